@@ -30,7 +30,7 @@ be added up anywhere, and relays are free to follow the machines (`links/relays.
   most 2 log2 of their number if they are consecutive. One sum from any set of tiles would tie the bits to the placement. Where the two
   directions differ, each has its own wiring.
 - Where some worker would have over 100 peers, groups of workers or of machines get relays too. A worker then sends at most about 64 messages on each of
-  O(log P) legs. `skew` at 1,000 processes on 20 simulated machines sends 67 to 73 a product from each, its guests' exchange included.
+  O(log P) legs. `skew` at 1,000 processes on 20 simulated machines sends 67 to 73 a product from each, its displaced nonzeros' exchange included.
 
 We feared the cost of evaluating a tree at the owner. A `Junction` needs a second partial sum only where both halves of a node have several parts and share a
 position, and on `rays` folding them took too little to be among the 12 busiest functions. Two other ways were judged but not built. A chain

@@ -57,8 +57,8 @@ A side of at most 2,048 positions that is far shorter than the other is replicat
 
 ## Heavy rows and columns
 Boxes cannot split the cell under a busy station. If some tile would have 1.35 times its share of the work, every tile
-gets a quota, and the excess goes as *guests* to tiles with room. That is settled before anything moves, so no process ever
-holds a heavy line. Guests cost each product one more dependent exchange: forcing them on `skew` at 32 tiles took the imbalance of
+gets a quota, and the excess goes as *displaced nonzeros* to tiles with room. That is settled before anything moves, so no process ever
+holds a heavy line. Displaced nonzeros cost each product one more dependent exchange: forcing them on `skew` at 32 tiles took the imbalance of
 nonzeros from 1.58 to 1.20, and the iteration from 2.9 to 3.2 ms. So small imbalances are left alone, and `nonzero_imbalance` is
 high wherever cells are the work (5.1 on `grid` at 1,000 tiles). At 1,000 tiles `skew` has 1.20, and the tests hold a
 half-heavy row or column to 1.25.

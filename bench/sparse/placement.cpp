@@ -38,7 +38,7 @@ int main(int argc, char** argv) {
   collectives::Team team(endpoint, std::stoi(argv[2]));
   const files::Declared declared{"A", Type::real(), shape, {1, region.rank - 1}};
   dense::Registry registry(team.tiles());
-  const sparse::Placement placement = sparse::place(
+  const sparse::NonzeroPlacement placement = sparse::place(
       team, *sparse::read_entries(team, location, declared, region, Storage::sparse), registry);
   for (const std::uint32_t bin : placement.bins) put(bin / sparse::kBinsPerTile);
   put_owners(*placement.rows);

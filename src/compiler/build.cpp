@@ -52,7 +52,7 @@ Words levels_for([[maybe_unused]] Processors processors) {
   return {processor_levels().front()};
 }
 
-Words flags_for(const emit::Source& source, const std::string& level) {
+Words flags_for(const emit::KernelSource& source, const std::string& level) {
   Words flags = kFlags;
   // Otherwise the compiler would work out 1e-300 * 1e-10 itself, and keep the subnormal result.
   if (source.subnormals == Subnormals::flushed)
@@ -81,7 +81,7 @@ Words flags_for(const emit::Source& source, const std::string& level) {
 }
 
 /// The compiler is no part of the key: kernels give the same bits whichever one built them.
-std::string cache_name(const emit::Source& source, const std::string& level) {
+std::string cache_name(const emit::KernelSource& source, const std::string& level) {
   std::string name;
   for (std::uint64_t seed : {0, 1}) {
     Hasher hasher(seed);
@@ -125,7 +125,7 @@ std::optional<job::Executable> read_cached_plan(const KernelCache& cache, const 
 
 /// Deals the pieces out to translation units. Each costs a compiler's start, so small programs get
 /// one.
-std::vector<std::string> split(const emit::Source& source, std::size_t most) {
+std::vector<std::string> split(const emit::KernelSource& source, std::size_t most) {
   constexpr std::size_t kBytesPerUnit = 6000;
   auto pieces = source.pieces;
   std::ranges::stable_sort(pieces, std::greater(), &std::string::size);

@@ -20,7 +20,7 @@ struct Options {
 struct Compiled {
   ir::Program program;
   plan::Plan plan;
-  emit::Source source;
+  emit::KernelSource source;
 };
 
 Compiled compile(const tree::Program& program, Options options = {});

@@ -243,7 +243,7 @@ class Explainer {
         if (array.product)
           needs.insert("takes the product with " + name(*array.product) + " block by block");
         else if (sweep.sharing == Sharing::replicated ||
-                 (is_table(*read) && !std::ranges::count(extents_of(*read), Extent::followed)))
+                 (is_table(*read) && !std::ranges::count(extents_of(*read), TableExtent::followed)))
           needs.insert("each tile holds a whole copy of " + name(array_of(*read)));
         else if (sweep.sharing == Sharing::in_order)
           needs.insert("an extra exchange deals " + name(array_of(*read)) + " out in index order");

@@ -89,8 +89,9 @@ class Pricer {
     for (const Statement& statement : block) sweep = sweep ? sweep : statement.as<Sweep>();
     for (const Expr* read : sweep ? elements_read(sweep->tasks[0]) : std::vector<const Expr*>()) {
       double held = 1;
-      for (int d = 0; const Extent extent : extents_of(*read))
-        held *= (++d, extent == Extent::followed) ? 1 : sizes_.extent(array(*read).region, d - 1);
+      for (int d = 0; const TableExtent extent : extents_of(*read))
+        held *=
+            (++d, extent == TableExtent::followed) ? 1 : sizes_.extent(array(*read).region, d - 1);
       if (held > std::max(kMostElements, sizes_.size(sweep->region) / 4)) return false;
     }
     return true;

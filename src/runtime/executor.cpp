@@ -240,11 +240,11 @@ void Executor::execute(const plan::Deliver& deliver) {
   std::vector<plan::ReductionId> ids = deliver.reductions;
   // A sweep along lines may have run where its results lie.
   std::erase_if(ids, [&](plan::ReductionId id) { return !worker_.groupings[id].target; });
-  std::vector<reductions::Keyed::Delivery> deliveries;
+  std::vector<reductions::KeyedReduction::Delivery> deliveries;
   for (plan::ReductionId id : ids)
     deliveries.push_back(
         {&worker_.keyed(id), &instances_.for_writing(*worker_.groupings[id].target)});
-  reductions::Keyed::deliver(worker_.team, deliveries);
+  reductions::KeyedReduction::deliver(worker_.team, deliveries);
   for (std::size_t i = 0; i < deliveries.size(); ++i) {
     deliveries[i].target->mark_written();
     if (!std::exchange(worker_.groupings[ids[i]], {}).replicated)

@@ -205,7 +205,7 @@ void LineSweeper::reduce_with_elements(const Binding& binding) {
   const bool replicated = binding.layout().is_replicated();
   const SharedInstance& target = worker_.instances.name(lines_.target);
   worker_.groupings[lines_.reduction] = {target, replicated};
-  reductions::Keyed& keyed = worker_.keyed(lines_.reduction);
+  reductions::KeyedReduction& keyed = worker_.keyed(lines_.reduction);
   keyed.begin(worker_.instances.dense(*target).shared_layout(),
               {binding.boxes(), replicated, lines_.kept});
   run_pass(binding, [&](const Binding::Share& share) {

@@ -146,7 +146,7 @@ SharedArray PatternEntries::find(Worker& worker, const plan::Pattern& pattern,
   std::vector<Leaf> leaves;
   pattern.for_each_leaf([&](const plan::Access& leaf) {
     const Instance& instance = worker.instances[leaf.array];
-    leaves.push_back({obstacle(worker, leaf, region) ? nullptr : instance.sparse->skeleton(),
+    leaves.push_back({obstacle(worker, leaf, region) ? nullptr : instance.sparse->sparsity(),
                       indices_of(leaf, region, worker.frame), instance.format.border});
   });
   if (!listed_ || listed_->shape() != shape || leaves != leaves_) {

@@ -34,7 +34,7 @@ class PatternEntries {
 
  private:
   struct Leaf {
-    std::shared_ptr<sparse::Skeleton> skeleton;
+    std::shared_ptr<sparse::SparsityPattern> sparsity;
     dense::Affine indices;
     Border border;
     bool operator==(const Leaf&) const = default;

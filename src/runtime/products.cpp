@@ -8,7 +8,7 @@
 namespace tessel::runtime {
 namespace {
 
-void check_layout(const sparse::Link& side, const dense::Layout& layout) {
+void check_layout(const sparse::SidePlan& side, const dense::Layout& layout) {
   TESSEL_CHECK(side.layout.get() == &layout || *side.layout == layout,
                "a sweep must meet a product on the layout of the product's own region");
 }

@@ -43,7 +43,7 @@ void LineSweeper::scan(const Binding& binding) {
   const Box all = binding.region().box();
   const std::vector<int> order = scan_order(lines_);
   const Box in_order = projection(all, order);
-  const reductions::Lines lines{all.size(), projection(all, lines_.reduced).size()};
+  const reductions::ScanLines lines{all.size(), projection(all, lines_.reduced).size()};
   std::vector<reductions::Runs> runs(binding.boxes().size());
   const auto runs_of = [&](const Binding::Share& share) -> reductions::Runs& {
     return runs[share.tile - worker_.team.own_tiles().begin];

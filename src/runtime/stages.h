@@ -27,13 +27,13 @@ class Stages {
   struct Action {
     const plan::Action* planned;
     kernel::BlockKernel kernel = nullptr;
-    reductions::Whole* whole = nullptr;
-    reductions::Keyed* keyed = nullptr;
+    reductions::WholeReduction* whole = nullptr;
+    reductions::KeyedReduction* keyed = nullptr;
     BoundProduct* product = nullptr;  // For the current run.
   };
   /// A reduction that kernels accumulate.
   struct InLanes {
-    reductions::Whole* whole;
+    reductions::WholeReduction* whole;
     const kernel::Reducer* reducer;
     std::size_t lanes_bytes, state_offset;  // The offset is among the states of one slab.
   };

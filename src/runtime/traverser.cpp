@@ -37,14 +37,14 @@ void Traverser::run() {
         row_rank_of(worker_.plan.arrays[worker_.instances[step_.result.access->array].declared_as]);
   array_ = pattern_.find(worker_, step_.pattern, region.factor(0, step_.bound), row_rank);
   entries_ = &array_->sorted(worker_.team);
-  if (array_->skeleton() != skeleton_ || region != region_) {
-    skeleton_ = array_->skeleton();
+  if (array_->sparsity() != sparsity_ || region != region_) {
+    sparsity_ = array_->sparsity();
     region_ = region;
     tables_ = std::vector<KeptTable>(step_.tables.size());
     result_ = {};
-    pieces_.clear();
+    chunks_.clear();
     for (int tile = 0; tile < tiles(); ++tile)
-      pieces_.push_back(cut_into_pieces(entries_->tiles[tile].size(), lines_of(tile),
+      chunks_.push_back(cut_into_chunks(entries_->tiles[tile].size(), lines_of(tile),
                                         step_.reduction.has_value()));
   }
   if (worker_.job.survey)
@@ -60,15 +60,15 @@ void Traverser::run() {
   array_.reset();
 }
 
-const std::vector<sparse::Skeleton::Slots>* Traverser::slots_of(const Table& table) const {
+const std::vector<sparse::SparsityPattern::Slots>* Traverser::slots_of(const Table& table) const {
   const sparse::Dimensions own = table.dimensions & step_.bound_dimensions();
-  if (step_.lookup_for(table) == Lookup::by_line) return &skeleton_->lines(*entries_, own);
-  if (step_.lookup_for(table) == Lookup::by_number) return &skeleton_->slots(*entries_, own);
+  if (step_.lookup_for(table) == Lookup::by_line) return &sparsity_->lines(*entries_, own);
+  if (step_.lookup_for(table) == Lookup::by_number) return &sparsity_->slots(*entries_, own);
   return nullptr;
 }
 
-const sparse::Skeleton::Slots* Traverser::lines_of(int tile) const {
-  return step_.lines() ? &skeleton_->lines(*entries_, *step_.lines())[tile] : nullptr;
+const sparse::SparsityPattern::Slots* Traverser::lines_of(int tile) const {
+  return step_.lines() ? &sparsity_->lines(*entries_, *step_.lines())[tile] : nullptr;
 }
 
 std::int64_t Traverser::size_of_table(const Table& table, int tile) const {
@@ -159,7 +159,7 @@ void Traverser::start_fetching(const Table& table, KeptTable& kept, const dense:
     kept.waits.clear();
     const auto* slots = slots_of(table);
     for (int tile = 0; tile < tiles(); ++tile)
-      kept.waits.push_back(pieces_that_read(pieces_[tile], kept.route->remote(tile),
+      kept.waits.push_back(chunks_that_read(chunks_[tile], kept.route->remote(tile),
                                             step_.lookup_for(table),
                                             slots ? &(*slots)[tile] : nullptr));
   }
@@ -222,13 +222,13 @@ void Traverser::for_each_tile(const std::function<void(int, std::int64_t)>& work
   worker_.threads.run(tiles(), work);
 }
 
-/// Each tile's pieces that can run before any message has come, in order.
-std::vector<std::vector<std::size_t>> Traverser::pieces_at_hand() const {
+/// Each tile's chunks that can run before any message has come, in order.
+std::vector<std::vector<std::size_t>> Traverser::chunks_at_hand() const {
   std::vector<std::vector<std::size_t>> at_hand(tiles());
   for (int tile = 0; tile < tiles(); ++tile) {
     bool is_at_hand = true;
-    for (std::size_t p = 0; p < pieces_[tile].size(); ++p) {
-      is_at_hand = (is_at_hand || !pieces_[tile][p].follows) &&
+    for (std::size_t p = 0; p < chunks_[tile].size(); ++p) {
+      is_at_hand = (is_at_hand || !chunks_[tile][p].follows) &&
                    std::ranges::none_of(travelling_, [&](const KeptTable* kept) -> bool {
                      return kept->waits[tile][p];
                    });
@@ -239,26 +239,26 @@ std::vector<std::vector<std::size_t>> Traverser::pieces_at_hand() const {
 }
 
 /// Works ahead only for as long as some message has not come.
-void Traverser::run_pieces(const PieceRunner& run_piece) {
+void Traverser::run_chunks(const ChunkRunner& run_chunk) {
   const auto have_all_arrived = [&] {
     bool all = true;
     for (KeptTable* kept : travelling_) all &= kept->route->has_arrived();
     return all;
   };
   std::vector<std::vector<std::size_t>> ahead(tiles());
-  if (!have_all_arrived()) ahead = pieces_at_hand();
+  if (!have_all_arrived()) ahead = chunks_at_hand();
   const std::size_t most = std::ranges::max_element(ahead, {}, std::ranges::size)->size();
   std::size_t done = 0;
   for (; done < most && !have_all_arrived(); ++done)
     for_each_tile([&](int thread, int tile) {
-      if (done < ahead[tile].size()) run_piece(thread, tile, pieces_[tile][ahead[tile][done]]);
+      if (done < ahead[tile].size()) run_chunk(thread, tile, chunks_[tile][ahead[tile][done]]);
     });
 
   for (KeptTable* kept : std::exchange(travelling_, {})) kept->route->finish();
   for_each_tile([&](int thread, int tile) {
     const std::span skipped(ahead[tile].data(), std::min(done, ahead[tile].size()));
-    for (std::size_t p = 0; p < pieces_[tile].size(); ++p)
-      if (!std::ranges::binary_search(skipped, p)) run_piece(thread, tile, pieces_[tile][p]);
+    for (std::size_t p = 0; p < chunks_[tile].size(); ++p)
+      if (!std::ranges::binary_search(skipped, p)) run_chunk(thread, tile, chunks_[tile][p]);
   });
 }
 
@@ -267,7 +267,7 @@ std::int64_t Traverser::run_kernel(
   struct View {
     Lookup lookup;
     std::size_t slot_bytes;
-    const std::vector<sparse::Skeleton::Slots>* slots;
+    const std::vector<sparse::SparsityPattern::Slots>* slots;
     const std::vector<const char*>& addresses;
   };
   std::vector<const char*> results(tiles());
@@ -283,14 +283,14 @@ std::int64_t Traverser::run_kernel(
   }
 
   std::atomic<std::int64_t> zeros = 0;
-  run_pieces([&](int thread, int tile, const Piece& piece) {
+  run_chunks([&](int thread, int tile, const Chunk& chunk) {
     std::vector<const char*> tables(views.size());
     std::vector<const std::uint32_t*> numbers(views.size());
     for (std::size_t t = 0; const auto& [lookup, slot_bytes, slots, addresses] : views) {
-      if (lookup == Lookup::by_number) numbers[t] = &(*slots)[tile].numbers[piece.begin];
-      tables[t++] = addresses[tile] + first_slot(piece, lookup) * slot_bytes;
+      if (lookup == Lookup::by_number) numbers[t] = &(*slots)[tile].numbers[chunk.begin];
+      tables[t++] = addresses[tile] + first_slot(chunk, lookup) * slot_bytes;
     }
-    kernel::Entries entries{piece.end - piece.begin, piece.line_ends.data(), numbers.data(),
+    kernel::Entries entries{chunk.end - chunk.begin, chunk.line_ends.data(), numbers.data(),
                             tables.data()};
     kernel_(&worker_.workspaces[thread].context, &entries);
     if (entries.zeros > 0) zeros += entries.zeros;
@@ -300,7 +300,7 @@ std::int64_t Traverser::run_kernel(
 }
 
 void Traverser::reduce_whole(plan::ReductionId id) {
-  reductions::Whole& whole = worker_.whole(id);
+  reductions::WholeReduction& whole = worker_.whole(id);
   whole.begin();
   run_kernel([&](const kernel::Context&, int tile) {
     return whole.state(worker_.team.own_tiles().begin + tile);
@@ -355,7 +355,7 @@ void Traverser::store() {
   const Type& element = worker_.plan.arrays[step_.result.access->array].element;
   // An entry's new value needs no other entry's old one, except through a copy. So if the keys can
   // stay, the values are overwritten where they lie.
-  const bool keys_stay = target.is_sparse() && target.sparse->skeleton() == array_->skeleton();
+  const bool keys_stay = target.is_sparse() && target.sparse->sparsity() == array_->sparsity();
   sparse::Sorted stored = keys_stay ? sparse::Sorted() : with_keys_of(*entries_, element);
   const sparse::Sorted& written = keys_stay ? target.sparse->sorted(worker_.team) : stored;
   const std::int64_t zeros = run_kernel([&](const kernel::Context&, int tile) {
@@ -367,7 +367,7 @@ void Traverser::store() {
         target, without_zeros(worker_.team, std::move(stored),
                               unstored_zeros(worker_.plan.arrays[target.declared_as])));
   worker_.instances.make_sparse(target, std::move(stored));
-  target.sparse->share(array_->skeleton());
+  target.sparse->share(array_->sparsity());
 }
 
 }  // namespace tessel::runtime

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "data/sparse/queries/route.h"
+#include "runtime/chunks.h"
 #include "runtime/patterns.h"
-#include "runtime/pieces.h"
 #include "runtime/worker.h"
 
 namespace tessel::runtime {
@@ -32,14 +32,14 @@ class Traverser {
   struct KeptTable : Kept<sparse::RouteToTables> {
     std::optional<std::uint64_t> version;  // Of the array whose elements it holds.
     std::vector<const char*> addresses;    // By tile.
-    std::vector<std::vector<bool>> waits;  // By tile and piece: whether it reads a remote element.
+    std::vector<std::vector<bool>> waits;  // By tile and chunk: whether it reads a remote element.
   };
-  /// Runs one piece of one tile.
-  using PieceRunner = std::function<void(int thread, int tile, const Piece&)>;
+  /// Runs one chunk of one tile.
+  using ChunkRunner = std::function<void(int thread, int tile, const Chunk&)>;
 
   int tiles() const { return worker_.team.own_tiles().size(); }
-  const std::vector<sparse::Skeleton::Slots>* slots_of(const Table& table) const;
-  const sparse::Skeleton::Slots* lines_of(int tile) const;
+  const std::vector<sparse::SparsityPattern::Slots>* slots_of(const Table& table) const;
+  const sparse::SparsityPattern::Slots* lines_of(int tile) const;
   std::int64_t size_of_table(const Table& table, int tile) const;
   std::int64_t width_of(const Table& table) const;
   std::size_t element_bytes(const Table& table) const;
@@ -54,8 +54,8 @@ class Traverser {
                         Border border) const;
 
   void for_each_tile(const std::function<void(int thread, std::int64_t tile)>& work);
-  std::vector<std::vector<std::size_t>> pieces_at_hand() const;
-  void run_pieces(const PieceRunner& run_piece);
+  std::vector<std::vector<std::size_t>> chunks_at_hand() const;
+  void run_chunks(const ChunkRunner& run_chunk);
   /// Returns how many of the values that it stored are zeros.
   std::int64_t run_kernel(
       const std::function<const char*(const kernel::Context&, int tile)>& result);
@@ -73,10 +73,10 @@ class Traverser {
   dense::Region region_;
   std::shared_ptr<sparse::Array> array_;
   const sparse::Sorted* entries_ = nullptr;
-  std::shared_ptr<sparse::Skeleton> skeleton_;
+  std::shared_ptr<sparse::SparsityPattern> sparsity_;
   std::vector<KeptTable*> travelling_;  // The tables whose remote elements are still to come.
 
-  std::vector<std::vector<Piece>> pieces_;  // By tile.
+  std::vector<std::vector<Chunk>> chunks_;  // By tile.
   std::vector<KeptTable> tables_;
   Kept<scatter::Reduce> result_;
 };

@@ -57,23 +57,24 @@ reductions::Operation Worker::operation(plan::ReductionId id) const {
   return {&plan.reductions[id], &kernels.reducer(id), &context()};
 }
 
-reductions::Whole& Worker::whole(plan::ReductionId id) {
+reductions::WholeReduction& Worker::whole(plan::ReductionId id) {
   if (wholes_[id]) return *wholes_[id];
   std::vector<reductions::Operation> parts;
   for (const plan::Strand& strand : plan.reductions[id].strands)
     parts.push_back(operation(strand.part));
-  return *(wholes_[id] = std::make_unique<reductions::Whole>(team, operation(id), parts));
+  return *(wholes_[id] = std::make_unique<reductions::WholeReduction>(team, operation(id), parts));
 }
 
-reductions::Keyed& Worker::keyed(plan::ReductionId id) {
+reductions::KeyedReduction& Worker::keyed(plan::ReductionId id) {
   if (keyeds_[id]) return *keyeds_[id];
   if (const auto at_owners = plan.reductions[id].at_owners)
-    return *(keyeds_[id] =
-                 std::make_unique<reductions::Keyed>(team, operation(id), operation(*at_owners)));
+    return *(keyeds_[id] = std::make_unique<reductions::KeyedReduction>(team, operation(id),
+                                                                        operation(*at_owners)));
   const std::vector<plan::Strand>& strands = plan.reductions[id].strands;
-  return *(keyeds_[id] = strands.empty() ? std::make_unique<reductions::Keyed>(team, operation(id))
-                                         : std::make_unique<reductions::Keyed>(
-                                               team, operation(strands[0].part), operation(id)));
+  return *(keyeds_[id] = strands.empty()
+                             ? std::make_unique<reductions::KeyedReduction>(team, operation(id))
+                             : std::make_unique<reductions::KeyedReduction>(
+                                   team, operation(strands[0].part), operation(id)));
 }
 
 }  // namespace tessel::runtime

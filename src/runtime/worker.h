@@ -69,8 +69,8 @@ struct Worker {
   bool note_trap() { return note_trap(workspaces.front()); }
 
   reductions::Operation operation(plan::ReductionId id) const;
-  reductions::Whole& whole(plan::ReductionId id);
-  reductions::Keyed& keyed(plan::ReductionId id);
+  reductions::WholeReduction& whole(plan::ReductionId id);
+  reductions::KeyedReduction& keyed(plan::ReductionId id);
 
   const job::Job& job;
   job::Host& host;
@@ -108,8 +108,8 @@ struct Worker {
   std::array<bool, 61> ended_at_start{};
 
  private:
-  IdVector<plan::ReductionId, std::unique_ptr<reductions::Whole>> wholes_;
-  IdVector<plan::ReductionId, std::unique_ptr<reductions::Keyed>> keyeds_;
+  IdVector<plan::ReductionId, std::unique_ptr<reductions::WholeReduction>> wholes_;
+  IdVector<plan::ReductionId, std::unique_ptr<reductions::KeyedReduction>> keyeds_;
 };
 
 }  // namespace tessel::runtime

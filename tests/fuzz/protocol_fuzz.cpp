@@ -65,7 +65,7 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
   if (kind == 0) read_message(bytes);
   if (kind == 1) read_delivery(bytes);
   if (kind == 2) checkpoint::decode_manifest(bytes, {.hash = hash_text(bytes)});
-  if (kind == 3) checkpoint::Root::parse(std::as_bytes(std::span(bytes)));
+  if (kind == 3) checkpoint::Superblock::parse(std::as_bytes(std::span(bytes)));
   if (kind == 4) serve_requests(bytes);
   return 0;
 }

@@ -33,7 +33,7 @@ class Hdf5Dataset {
   std::vector<Piece> unseen_sources_;  // Of a virtual dataset. One that was seen loses its path.
   Shape shape_;
   Element element_;
-  std::optional<Packing> packing_;
+  std::optional<NetcdfPacking> packing_;
 };
 
 }  // namespace tessel::files

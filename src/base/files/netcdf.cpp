@@ -65,19 +65,19 @@ bool is_bare_dimension(hid_t dataset) {
       .starts_with("This is a netCDF dimension but not a netCDF variable");
 }
 
-double Packing::unpack(double stored) const {
+double NetcdfPacking::unpack(double stored) const {
   if (stored < 0) stored += wrap;
   if (std::ranges::count(missing, stored) || stored < lowest || stored > highest) return NAN;
   if (scale == 1 && offset == 0) return stored;
   return is_single ? float(stored) * float(scale) + float(offset) : stored * scale + offset;
 }
 
-std::optional<Packing> packing_of(hid_t variable, Number stored) {
+std::optional<NetcdfPacking> packing_of(hid_t variable, Number stored) {
   const Attribute scale = read_attribute(variable, "scale_factor");
   const Attribute offset = read_attribute(variable, "add_offset");
   const bool is_float = stored.kind == Number::Kind::real;
-  Packing packing{.is_single =
-                      !scale.is_double && !offset.is_double && stored.bytes <= (is_float ? 4 : 2)};
+  NetcdfPacking packing{.is_single = !scale.is_double && !offset.is_double &&
+                                     stored.bytes <= (is_float ? 4 : 2)};
   packing.missing = read_attribute(variable, "_FillValue").values;
   if (packing.missing.empty()) packing.missing = default_fill(stored);
   for (const double value : read_attribute(variable, "missing_value").values)

@@ -11,7 +11,7 @@
 namespace tessel::files {
 
 /// How the numbers that a variable stores stand for its values.
-struct Packing {
+struct NetcdfPacking {
   std::vector<double> missing;  // `_FillValue` and `missing_value`, which become NaN.
   double lowest = -INFINITY, highest = INFINITY;  // So does whatever is outside the valid range.
   double wrap = 0;  // For `_Unsigned`: added to what is stored as negative.
@@ -28,6 +28,6 @@ bool is_unsigned(hid_t variable);
 bool is_bare_dimension(hid_t dataset);
 
 /// Nothing if every stored number stands for itself.
-std::optional<Packing> packing_of(hid_t variable, Number stored);
+std::optional<NetcdfPacking> packing_of(hid_t variable, Number stored);
 
 }  // namespace tessel::files

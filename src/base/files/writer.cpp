@@ -7,11 +7,11 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "base/files/entry_list.h"
 #include "base/files/hdf5.h"
 #include "base/files/npy.h"
 #include "base/files/raw.h"
 #include "base/files/segy.h"
+#include "base/files/sparse_draft.h"
 #include "base/files/temporary.h"
 
 namespace tessel::files {
@@ -31,7 +31,7 @@ std::int64_t start_file(const Temporary& draft, const Location& location, const 
                         const DraftOptions& options) {
   const Format format = format_of(location);
   if (lists_entries(format)) {
-    EntryList(array, options.entries).start(draft.file());
+    SparseDraft(array, options.entries).start(draft.file());
     return 0;
   }
   const auto item_bytes = std::int64_t(packed_bytes(element_of(array.element)));
@@ -91,7 +91,7 @@ void Draft::publish(Durability durability) {
   expect_unfenced(fence_);  // Whoever takes over after this will remove the draft.
   const Format format = format_of(location_);
   if (!lists_entries(format)) return file_->publish(durability, second_name_);
-  const EntryList list(array_, address_.entries);
+  const SparseDraft list(array_, address_.entries);
   Temporary finished(location_.path, /*anonymous=*/false);
   if (format == Format::npz)
     list.copy_to_npz(file_->path(), finished.path());
@@ -138,7 +138,8 @@ void Writer::write_run(std::int64_t first, std::int64_t count, const std::byte* 
 void Writer::write_entries(std::int64_t first, const Entries& entries) {
   if (lists_entries(format_)) {
     const std::byte* values = pack(element_, entries.values, entries.size(), buffer_);
-    return EntryList(array_, entries_).write(file_, first, {entries.rows, entries.columns, values});
+    return SparseDraft(array_, entries_)
+        .write(file_, first, {entries.rows, entries.columns, values});
   }
   const std::int64_t columns = array_.columns();
   const auto position = [&](std::size_t i) {

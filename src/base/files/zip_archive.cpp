@@ -79,7 +79,7 @@ class MemberBytes : public ByteSource {
   std::int64_t position_ = 0;
 };
 
-bool add_member(zip* archive, const Member& member, const std::string& stretches_of) {
+bool add_member(zip* archive, const ZipMember& member, const std::string& stretches_of) {
   zip_source_t* source =
       member.text.empty()
           ? zip_source_file(archive, stretches_of.c_str(), member.offset, member.bytes)
@@ -144,12 +144,14 @@ std::uint32_t ZipArchive::checksum_share(Share share) const {
   return difference;
 }
 
-void write_archive(const std::string& path, const std::vector<Member>& members,
+void write_archive(const std::string& path, const std::vector<ZipMember>& members,
                    const std::string& stretches_of) {
   int code = 0;
   zip* archive = zip_open(path.c_str(), ZIP_CREATE | ZIP_TRUNCATE, &code);
   if (!archive) throw WorldError(fmt::format("cannot write {}: {}", path, zip_message(code)));
-  const auto add = [&](const Member& member) { return add_member(archive, member, stretches_of); };
+  const auto add = [&](const ZipMember& member) {
+    return add_member(archive, member, stretches_of);
+  };
   if (std::ranges::all_of(members, add) && zip_close(archive) == 0) return;
   const WorldError error(fmt::format("cannot write {}: {}", path, zip_strerror(archive)));
   zip_discard(archive);

@@ -29,13 +29,13 @@ class ZipArchive {
 };
 
 /// A member to be written: `text`, or if that is empty, a stretch of some file.
-struct Member {
+struct ZipMember {
   std::string name, text;
   std::int64_t offset = 0, bytes = 0;
 };
 
 /// Writes an uncompressed archive with no dates in it.
-void write_archive(const std::string& path, const std::vector<Member>& members,
+void write_archive(const std::string& path, const std::vector<ZipMember>& members,
                    const std::string& stretches_of);
 
 }  // namespace tessel::files

@@ -43,7 +43,7 @@ class TypedTransform final : public Transform {
       roots_.push_back(root_of_unity<T>(k, length));
   }
 
-  void run(const Lines& lines) const override {
+  void run(const LineBatch& lines) const override {
     constexpr std::int64_t kMostRoomForLanes = 1 << 19;  // Then the buffers take 128 MB.
     if (lines.starts.size() == 1 || complex_.room() > kMostRoomForLanes) return run_alone(lines);
 #ifdef __x86_64__
@@ -55,21 +55,21 @@ class TypedTransform final : public Transform {
   }
 
  private:
-  [[gnu::flatten]] void run_alone(const Lines& lines) const { run_in_lanes<1>(lines); }
-  [[gnu::flatten]] void run_in_128(const Lines& lines) const {
+  [[gnu::flatten]] void run_alone(const LineBatch& lines) const { run_in_lanes<1>(lines); }
+  [[gnu::flatten]] void run_in_128(const LineBatch& lines) const {
     run_in_lanes<16 / sizeof(T)>(lines);
   }
 #ifdef __x86_64__
-  [[gnu::flatten, gnu::target("avx2")]] void run_in_256(const Lines& lines) const {
+  [[gnu::flatten, gnu::target("avx2")]] void run_in_256(const LineBatch& lines) const {
     run_in_lanes<32 / sizeof(T)>(lines);
   }
-  [[gnu::flatten, gnu::target("avx512f")]] void run_in_512(const Lines& lines) const {
+  [[gnu::flatten, gnu::target("avx512f")]] void run_in_512(const LineBatch& lines) const {
     run_in_lanes<64 / sizeof(T)>(lines);
   }
 #endif
 
   template <int kLanes>
-  void run_in_lanes(const Lines& lines) const {
+  void run_in_lanes(const LineBatch& lines) const {
     using V = typename Lanes<T, kLanes>::Vector;
     struct alignas(64) CacheLine {
       char bytes[64];
@@ -78,7 +78,7 @@ class TypedTransform final : public Transform {
     std::vector<CacheLine> memory(2 * room * sizeof(Complex<V>) / sizeof(CacheLine) + 1);
     Complex<V>*x = reinterpret_cast<Complex<V>*>(memory.data()), *spare = x + room;
     for (std::size_t first = 0; first < lines.starts.size(); first += kLanes) {
-      Lines batch = lines;
+      LineBatch batch = lines;
       batch.starts =
           lines.starts.subspan(first, std::min<std::size_t>(kLanes, lines.starts.size() - first));
       load(batch, x, spare);
@@ -90,7 +90,7 @@ class TypedTransform final : public Transform {
   /// Leaves in `x` what the complex FFT takes. An inverse is a forward transform between
   /// conjugates.
   template <class V>
-  void load(const Lines& lines, Complex<V>*& x, Complex<V>*& spare) const {
+  void load(const LineBatch& lines, Complex<V>*& x, Complex<V>*& spare) const {
     const auto read = [step = lines.from_step](Line line, std::int64_t k, int part, T& lane) {
       lane = reinterpret_cast<const T*>(line.from + k * step)[part];
     };
@@ -115,7 +115,7 @@ class TypedTransform final : public Transform {
   }
 
   template <class V>
-  void store(const Lines& lines, Complex<V>* x, Complex<V>* spare) const {
+  void store(const LineBatch& lines, Complex<V>* x, Complex<V>* spare) const {
     const auto write = [step = lines.to_step](Line line, std::int64_t k, int part, T lane) {
       reinterpret_cast<T*>(line.to + k * step)[part] = lane;
     };

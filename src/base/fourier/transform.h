@@ -27,7 +27,7 @@ struct Line {
 };
 
 /// Lines whose elements lie so many bytes apart.
-struct Lines {
+struct LineBatch {
   std::span<const Line> starts;
   std::int64_t from_step = 0, to_step = 0;
 };
@@ -40,7 +40,7 @@ class Transform {
   virtual ~Transform() = default;
 
   /// Any number of threads may call it at once.
-  virtual void run(const Lines& lines) const = 0;
+  virtual void run(const LineBatch& lines) const = 0;
 };
 
 }  // namespace tessel::fourier

@@ -15,7 +15,7 @@ namespace {
 void write_compactly(CopyReader& from, Manifest manifest, const FileDescriptor& to,
                      const std::function<void()>& after_each_part) {
   std::vector<std::byte> buffer(kMaxPartBytes);
-  std::uint64_t end = Root::kEnd;
+  std::uint64_t end = Superblock::kEnd;
   for (Part& part : manifest.parts) {
     if (!from.read_part(part, buffer)) {
       throw WorldError(fmt::format("this machine's copy of tile {} is damaged", part.tile));
@@ -26,9 +26,9 @@ void write_compactly(CopyReader& from, Manifest manifest, const FileDescriptor& 
     after_each_part();
   }
   std::string encoded = encode(manifest);
-  Root root = Root::of(manifest, encoded, end);
+  Superblock superblock = Superblock::of(manifest, encoded, end);
   to.write_at(end, std::as_bytes(std::span(encoded)));
-  to.write_at(0, std::as_bytes(std::span(&root, 1)));
+  to.write_at(0, std::as_bytes(std::span(&superblock, 1)));
   to.sync();
 }
 

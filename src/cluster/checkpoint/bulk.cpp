@@ -86,7 +86,8 @@ FileDescriptor make_socket() {
   return socket;
 }
 
-void call(const FileDescriptor& socket, const Dock& dock, Purpose purpose, const CopyName& copy) {
+void call(const FileDescriptor& socket, const DockAddress& dock, Purpose purpose,
+          const CopyName& copy) {
   sockaddr_in address = net::socket_address(net::Address::parse(dock.address));
   set_timeout(socket, SO_SNDTIMEO, 5);
   while (::connect(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 &&
@@ -155,7 +156,7 @@ Write receive_write(const FileDescriptor& socket, ReceiveWindow& window) {
   return write;
 }
 
-std::unique_ptr<CopyReader> fetch_from(const Dock& dock, const CopyName& copy) {
+std::unique_ptr<CopyReader> fetch_from(const DockAddress& dock, const CopyName& copy) {
   FileDescriptor socket = make_socket();
   call(socket, dock, Purpose::fetch, copy);
   set_timeout(socket, SO_RCVTIMEO, 30);

@@ -28,7 +28,8 @@ FileDescriptor make_socket();
 
 // All of these block, and throw a WorldError if the connection fails or the peer talks nonsense.
 
-void call(const FileDescriptor& socket, const Dock& dock, Purpose purpose, const CopyName& copy);
+void call(const FileDescriptor& socket, const DockAddress& dock, Purpose purpose,
+          const CopyName& copy);
 
 /// Staged bytes are lent to the kernel and not copied, by way of a pipe. SIGPIPE must be ignored.
 class Sender {
@@ -46,7 +47,7 @@ class Sender {
 /// The write's bytes are in `window`, and have been checked.
 Write receive_write(const FileDescriptor& socket, ReceiveWindow& window);
 
-std::unique_ptr<CopyReader> fetch_from(const Dock& dock, const CopyName& copy);
+std::unique_ptr<CopyReader> fetch_from(const DockAddress& dock, const CopyName& copy);
 /// Answers requests until the connection fails.
 [[noreturn]] void serve(const FileDescriptor& socket, CopyReader& copy);
 

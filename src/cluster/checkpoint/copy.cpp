@@ -87,25 +87,26 @@ std::vector<CopyName> copies_in(const std::filesystem::path& directory) {
   return names;
 }
 
-std::vector<Root> CopyReader::roots() {
-  std::array<std::byte, Root::kEnd> pages;
-  std::vector<Root> roots;
-  if (!read(0, pages)) return roots;
+std::vector<Superblock> CopyReader::superblocks() {
+  std::array<std::byte, Superblock::kEnd> pages;
+  std::vector<Superblock> superblocks;
+  if (!read(0, pages)) return superblocks;
   for (std::uint64_t at : {std::uint64_t{0}, kPageBytes}) {
-    if (auto root = Root::parse(std::span(pages).subspan(at))) roots.push_back(*root);
+    if (auto superblock = Superblock::parse(std::span(pages).subspan(at)))
+      superblocks.push_back(*superblock);
   }
-  return roots;
+  return superblocks;
 }
 
-std::optional<Manifest> CopyReader::manifest(const Root& root) {
-  std::string bytes(root.bytes, '\0');
-  if (!read(root.offset, std::as_writable_bytes(std::span(bytes)))) return std::nullopt;
-  return decode_manifest(bytes, root);
+std::optional<Manifest> CopyReader::manifest(const Superblock& superblock) {
+  std::string bytes(superblock.bytes, '\0');
+  if (!read(superblock.offset, std::as_writable_bytes(std::span(bytes)))) return std::nullopt;
+  return decode_manifest(bytes, superblock);
 }
 
 std::optional<Manifest> CopyReader::manifest(const CheckpointId& checkpoint) {
-  for (const Root& root : roots()) {
-    if (root.checkpoint == checkpoint) return manifest(root);
+  for (const Superblock& superblock : superblocks()) {
+    if (superblock.checkpoint == checkpoint) return manifest(superblock);
   }
   return std::nullopt;
 }

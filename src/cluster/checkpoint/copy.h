@@ -1,6 +1,6 @@
 // A copy is one file with one machine's share of the tiles, for one epoch:
 //
-//   root 0 | root 1 | parts and manifests, wherever there was room
+//   superblock 0 | superblock 1 | parts and manifests, wherever there was room
 //
 // It holds the last saved checkpoint and the one being written, which overwrites only what the
 // saved one does not use. Both holders get the same bytes at the same offsets. Nothing orders the
@@ -36,8 +36,8 @@ class CopyReader {
   virtual bool read(std::uint64_t offset, std::span<std::byte> into) = 0;
 
   /// Those that are intact.
-  std::vector<Root> roots();
-  std::optional<Manifest> manifest(const Root& root);
+  std::vector<Superblock> superblocks();
+  std::optional<Manifest> manifest(const Superblock& superblock);
   std::optional<Manifest> manifest(const CheckpointId& checkpoint);
   /// False unless the checksum is right.
   bool read_part(const Part& part, std::span<std::byte> into);

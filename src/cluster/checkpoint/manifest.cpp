@@ -8,10 +8,10 @@
 namespace tessel::checkpoint {
 namespace {
 
-static_assert(std::has_unique_object_representations_v<Root>);
+static_assert(std::has_unique_object_representations_v<Superblock>);
 
-std::uint64_t hash_of(const Root& root) {
-  return hash_bytes(std::as_bytes(std::span(&root, 1)).subspan(sizeof root.own_hash));
+std::uint64_t hash_of(const Superblock& superblock) {
+  return hash_bytes(std::as_bytes(std::span(&superblock, 1)).subspan(sizeof superblock.own_hash));
 }
 
 /// Whether `part` may follow `before`, if there is one, in a manifest.
@@ -40,27 +40,29 @@ void StagingCursor::add(const Part& part) {
   end_ = part.offset + part.bytes;
 }
 
-Root Root::of(const Manifest& manifest, std::string_view encoded, std::uint64_t offset) {
-  Root root{0, manifest.checkpoint, offset, encoded.size(), hash_text(encoded)};
-  root.own_hash = hash_of(root);
-  return root;
+Superblock Superblock::of(const Manifest& manifest, std::string_view encoded,
+                          std::uint64_t offset) {
+  Superblock superblock{0, manifest.checkpoint, offset, encoded.size(), hash_text(encoded)};
+  superblock.own_hash = hash_of(superblock);
+  return superblock;
 }
 
-std::optional<Root> Root::parse(std::span<const std::byte> page) {
+std::optional<Superblock> Superblock::parse(std::span<const std::byte> page) {
   constexpr std::uint64_t kLongestManifest = 1 << 30;
-  Root root;
-  if (page.size() < sizeof root) return std::nullopt;
-  std::memcpy(&root, page.data(), sizeof root);
-  if (root.own_hash != hash_of(root) || root.bytes > kLongestManifest) return std::nullopt;
-  return root;
+  Superblock superblock;
+  if (page.size() < sizeof superblock) return std::nullopt;
+  std::memcpy(&superblock, page.data(), sizeof superblock);
+  if (superblock.own_hash != hash_of(superblock) || superblock.bytes > kLongestManifest)
+    return std::nullopt;
+  return superblock;
 }
 
 std::string encode(const Manifest& manifest) { return encoding::encode(manifest); }
 
-std::optional<Manifest> decode_manifest(std::string_view bytes, const Root& root) {
-  if (hash_text(bytes) != root.hash) return std::nullopt;
+std::optional<Manifest> decode_manifest(std::string_view bytes, const Superblock& superblock) {
+  if (hash_text(bytes) != superblock.hash) return std::nullopt;
   std::optional<Manifest> manifest = encoding::decode<Manifest>(bytes);
-  if (!manifest || manifest->checkpoint != root.checkpoint) return std::nullopt;
+  if (!manifest || manifest->checkpoint != superblock.checkpoint) return std::nullopt;
   const Part* before = nullptr;
   for (const Part& part : manifest->parts) {
     if (!manifest->tiles.contains(part.tile) || !follows(before, part)) return std::nullopt;

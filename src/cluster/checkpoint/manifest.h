@@ -65,20 +65,21 @@ class StagingCursor {
   std::uint64_t end_ = 0, last_cut_ = 0;
 };
 
-/// The first two pages of a copy's file are roots, used in turn, each of which leads to a manifest.
-struct Root {
+/// The first two pages of a copy's file are superblocks, used in turn, each of which leads to a
+/// manifest.
+struct Superblock {
   std::uint64_t own_hash = 0;  // Of the fields below.
   CheckpointId checkpoint;
   std::uint64_t offset = 0, bytes = 0, hash = 0;  // Of the manifest.
 
   static constexpr std::uint64_t kEnd = 2 * kPageBytes;
-  static Root of(const Manifest& manifest, std::string_view encoded, std::uint64_t offset);
-  /// Nothing unless `page` starts with an intact root.
-  static std::optional<Root> parse(std::span<const std::byte> page);
+  static Superblock of(const Manifest& manifest, std::string_view encoded, std::uint64_t offset);
+  /// Nothing unless `page` starts with an intact superblock.
+  static std::optional<Superblock> parse(std::span<const std::byte> page);
 };
 
 std::string encode(const Manifest& manifest);
-/// Nothing unless `bytes` are the well-formed manifest that `root` leads to.
-std::optional<Manifest> decode_manifest(std::string_view bytes, const Root& root);
+/// Nothing unless `bytes` are the well-formed manifest that `superblock` leads to.
+std::optional<Manifest> decode_manifest(std::string_view bytes, const Superblock& superblock);
 
 }  // namespace tessel::checkpoint

@@ -19,7 +19,7 @@ struct alignas(kPageBytes) Page {
 }  // namespace
 
 Planner::Planner(CopyName name, int parcels)
-    : parcels_(parcels), manifest_{{name.epoch}, name.tiles}, gaps_{{Root::kEnd, kNoEnd}} {}
+    : parcels_(parcels), manifest_{{name.epoch}, name.tiles}, gaps_{{Superblock::kEnd, kNoEnd}} {}
 
 std::vector<Write> Planner::add(const Parcel& parcel, std::span<const std::byte> memory,
                                 const std::shared_ptr<const void>& owner) {
@@ -82,15 +82,16 @@ void Planner::finish() {
   std::ranges::sort(manifest_.parts, {},
                     [](const Part& part) { return std::tuple(part.tile, part.key, part.index); });
   std::string encoded = encode(manifest_);
-  Root root = Root::of(manifest_, encoded, allocate(whole_pages(encoded.size())));
+  Superblock superblock = Superblock::of(manifest_, encoded, allocate(whole_pages(encoded.size())));
   auto bytes = std::as_bytes(std::span(encoded));
   for (std::uint64_t at = 0; at < bytes.size(); at += kStretchBytes) {
-    add_write(root.offset + at, bytes.subspan(at, std::min(kStretchBytes, bytes.size() - at)), 0);
+    add_write(superblock.offset + at, bytes.subspan(at, std::min(kStretchBytes, bytes.size() - at)),
+              0);
   }
-  add_write(checkpoints_++ % 2 * kPageBytes, std::as_bytes(std::span(&root, 1)), writes_ + 1);
+  add_write(checkpoints_++ % 2 * kPageBytes, std::as_bytes(std::span(&superblock, 1)), writes_ + 1);
 
   previous_ = manifest_;
-  find_gaps(root);
+  find_gaps(superblock);
   manifest_.parts.clear();
   arrived_ = 0;
   writes_ = last_end_ = 0;
@@ -123,14 +124,14 @@ std::uint64_t Planner::allocate(std::uint64_t bytes) {
   return start;
 }
 
-void Planner::find_gaps(const Root& root) {
-  std::vector<std::pair<std::uint64_t, std::uint64_t>> used{{root.offset, root.bytes}};
+void Planner::find_gaps(const Superblock& superblock) {
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> used{{superblock.offset, superblock.bytes}};
   for (const Part& part : previous_.parts) {
     if (part.bytes > 0) used.emplace_back(part.offset, part.bytes);
   }
   std::ranges::sort(used);
   gaps_.clear();
-  std::uint64_t free_from = Root::kEnd;
+  std::uint64_t free_from = Superblock::kEnd;
   for (auto [offset, bytes] : used) {
     std::uint64_t page = offset / kPageBytes * kPageBytes;
     if (page > free_from) gaps_[free_from] = page;

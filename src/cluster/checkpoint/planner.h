@@ -15,7 +15,7 @@ class Planner {
   Planner(CopyName name, int parcels);
 
   /// `memory` is the worker's staging memory, which `owner` keeps mapped. After the last parcel of
-  /// a checkpoint, the writes include its manifest and its root.
+  /// a checkpoint, the writes include its manifest and its superblock.
   std::vector<Write> add(const Parcel& parcel, std::span<const std::byte> memory,
                          const std::shared_ptr<const void>& owner);
 
@@ -26,7 +26,7 @@ class Planner {
   void finish();
   void add_write(std::uint64_t offset, std::span<const std::byte> bytes, std::uint64_t count);
   std::uint64_t allocate(std::uint64_t bytes);
-  void find_gaps(const Root& root);
+  void find_gaps(const Superblock& superblock);
 
   int parcels_, arrived_ = 0;
   std::uint64_t checkpoints_ = 0, writes_ = 0;

@@ -50,7 +50,7 @@ struct Holding {
 };
 
 /// Where a machine takes and serves copies of tiles. Only those who know `token` are heard.
-struct Dock {
+struct DockAddress {
   std::string address, token;
   TESSEL_FIELDS(address, token)
 };

@@ -61,8 +61,8 @@ FileDescriptor Store::occupy(const std::filesystem::path& directory) {
 std::vector<Holding> Store::holdings() const {
   std::vector<Holding> holdings;
   for (const CopyName& name : copies_in(directory_)) {
-    for (const Root& root : read_copy(directory_ / name.file_name())->roots()) {
-      holdings.push_back({root.checkpoint, name.tiles});
+    for (const Superblock& superblock : read_copy(directory_ / name.file_name())->superblocks()) {
+      holdings.push_back({superblock.checkpoint, name.tiles});
     }
   }
   return holdings;

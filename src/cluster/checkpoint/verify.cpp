@@ -19,12 +19,12 @@ using AllFindings = std::map<CheckpointId, Findings>;
 
 void check_copy(CopyReader& reader, const CopyName& name, AllFindings& found) {
   std::vector<std::byte> buffer(kMaxPartBytes);
-  std::vector<Root> roots = reader.roots();
+  std::vector<Superblock> superblocks = reader.superblocks();
   // The later one first, because a running job overwrites it last.
-  std::ranges::sort(roots, std::greater{}, &Root::checkpoint);
-  for (const Root& root : roots) {
-    std::optional<Manifest> manifest = reader.manifest(root);
-    Findings& findings = found[root.checkpoint];
+  std::ranges::sort(superblocks, std::greater{}, &Superblock::checkpoint);
+  for (const Superblock& superblock : superblocks) {
+    std::optional<Manifest> manifest = reader.manifest(superblock);
+    Findings& findings = found[superblock.checkpoint];
     for (int tile = name.tiles.begin; tile < name.tiles.end; ++tile) {
       auto is_intact = [&](const Part& part) { return reader.read_part(part, buffer); };
       bool intact = manifest && std::ranges::all_of(manifest->parts_of(tile), is_intact);

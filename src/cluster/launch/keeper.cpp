@@ -110,10 +110,10 @@ class Keeper {
 
   void obey() {
     const auto order = ledger_.take_order();
-    if (order == Order::revive || order == Order::accept_older) {
-      if (order == Order::accept_older) client_->watcher().accept_older();
+    if (order == KeeperOrder::revive || order == KeeperOrder::accept_older) {
+      if (order == KeeperOrder::accept_older) client_->watcher().accept_older();
       ask_revival();
-    } else if (order == Order::leave) {
+    } else if (order == KeeperOrder::leave) {
       abandon({ExitStatus::try_later, "the job's machines are gone; another command resumes it"});
     } else if (order && is_silent()) {
       abandon({ExitStatus::try_later, "stopped; the same command resumes the job", true});
@@ -196,7 +196,7 @@ class Keeper {
   std::optional<Reception> reception_;
   std::optional<Client> client_;
   std::vector<net::Wait> timers_;
-  net::Background background_{loop_};
+  net::BackgroundThread background_{loop_};
 };
 
 /// Whoever reads the command's output waits for every copy of it to be closed.

@@ -136,14 +136,14 @@ bool Ledger::has_keeper() const { return is_locked(directory_ / "lock", kKeeperB
 bool Ledger::has_viewers() const { return is_locked(directory_ / "lock", kViewerByte); }
 
 // The order is in the name, so that it can be given when the disk is full.
-void Ledger::give(Order order) const {
+void Ledger::give(KeeperOrder order) const {
   FileDescriptor::open(directory_ / kOrderFiles[static_cast<int>(order)], O_WRONLY | O_CREAT);
 }
 
-std::optional<Order> Ledger::take_order() const {
-  std::optional<Order> first;
+std::optional<KeeperOrder> Ledger::take_order() const {
+  std::optional<KeeperOrder> first;
   for (int order = std::ssize(kOrderFiles); order-- > 0;) {
-    if (::unlink((directory_ / kOrderFiles[order]).c_str()) == 0) first = Order{order};
+    if (::unlink((directory_ / kOrderFiles[order]).c_str()) == 0) first = KeeperOrder{order};
   }
   return first;
 }

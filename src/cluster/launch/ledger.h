@@ -50,7 +50,7 @@ struct RunState {
   std::vector<int> workers;  // Their process ids, in a local run.
 };
 
-enum class Order {
+enum class KeeperOrder {
   leave,  // No node is left, and another keeper wants to start them.
   stop,
   accept_older,  // As `revive`, but if they do not come, give up the checkpoint that they hold.
@@ -90,8 +90,8 @@ class Ledger {
   bool has_keeper() const;
   bool has_viewers() const;
 
-  void give(Order order) const;
-  std::optional<Order> take_order() const;
+  void give(KeeperOrder order) const;
+  std::optional<KeeperOrder> take_order() const;
 
  private:
   std::filesystem::path directory_;

@@ -27,11 +27,11 @@ LedgerWriter::LedgerWriter(const Request& request)
 
 void LedgerWriter::open_ledger() {
   ledger_.emplace(request_.job_directory);
-  all_events_ = Appender(ledger_->events());
+  all_events_ = AppendedFile(ledger_->events());
   if (all_events_.file().size() > 0) all_events_.append("\n");  // Ends any line that was torn.
 
   // Lines past the synced length may be torn, and the job still has them.
-  log_ = Appender(ledger_->log());
+  log_ = AppendedFile(ledger_->log());
   std::ifstream(ledger_->log_length()) >> written_.lines >> written_.bytes;
   if (log_.file().size() > written_.bytes) log_.file().resize(written_.bytes);
   written_.bytes = log_.file().size();

@@ -2,7 +2,7 @@
 
 #include <mutex>
 
-#include "cluster/launch/appender.h"
+#include "cluster/launch/appended_file.h"
 #include "cluster/launch/ledger.h"
 
 namespace tessel::launch {
@@ -40,7 +40,7 @@ class LedgerWriter {
 
   const Request& request_;
   std::optional<Ledger> ledger_;
-  Appender public_events_, all_events_{""}, log_{""};
+  AppendedFile public_events_, all_events_{""}, log_{""};
   Length received_, written_;
   std::mutex syncing_;
   std::int64_t synced_lines_ = 0;

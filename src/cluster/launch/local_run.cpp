@@ -78,7 +78,7 @@ class LocalRun {
     }
     if (request.job_directory.empty()) return;
     waits_.push_back(loop_.every(200ms, [this, ledger = Ledger(request.job_directory)] {
-      if (ledger.take_order() == Order::stop) stop();
+      if (ledger.take_order() == KeeperOrder::stop) stop();
     }));
   }
 

@@ -173,7 +173,7 @@ FileDescriptor lock_unless_running(const Ledger& ledger) {
     if (!state || state->ended || asked_to_leave) continue;
     if (state->state == JobState::starting || !state->workers.empty() || live_status(ledger))
       return {};
-    ledger.give(Order::leave);
+    ledger.give(KeeperOrder::leave);
     asked_to_leave = true;
   }
 }
@@ -197,7 +197,7 @@ Outcome run_in_directory(Request& request) {
       check_attachment(request, ledger.description().value());
     }
     if (lock && request.machines.launcher == Launcher::none) return run_locally(request);
-    if (!lock) ledger.give(request.consent.given ? Order::accept_older : Order::revive);
+    if (!lock) ledger.give(request.consent.given ? KeeperOrder::accept_older : KeeperOrder::revive);
     if (!viewer) viewer.emplace(request);
     if (lock) keeper = start_keeper(request, std::move(lock));
     if (const auto outcome = viewer->follow(keeper.get())) return *outcome;

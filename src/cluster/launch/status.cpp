@@ -102,7 +102,7 @@ std::string stop(const fs::path& job_directory) {
   const Ledger ledger = open_ledger(job_directory);
   const bool stopped = has_had_nodes(job_directory) && stop_job(job_directory);
   if (!stopped && !ledger.has_keeper()) return "the job is not running";
-  if (!stopped) ledger.give(Order::stop);
+  if (!stopped) ledger.give(KeeperOrder::stop);
   for (int tries = 0; ledger.has_keeper(); ++tries) {
     if (tries == 3000) throw WorldError("the job has not stopped yet; see `tessel status`");
     std::this_thread::sleep_for(std::chrono::milliseconds(20));

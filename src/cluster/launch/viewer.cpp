@@ -46,7 +46,7 @@ Viewer::~Viewer() {
 
 std::optional<Outcome> Viewer::follow(int keeper) {
   const RunState first = ledger_.state().value_or(RunState{});
-  events_ = Appender(first.events == request_.events ? "" : request_.events);
+  events_ = AppendedFile(first.events == request_.events ? "" : request_.events);
   events_read_ = first.first_event;
   if (keeper < 0) {
     display_.say("attached to the running job");
@@ -107,7 +107,7 @@ void Viewer::read_events(bool catching_up) {
 void Viewer::pass_on_signals() {
   const int signals = interrupts + warnings;
   if (std::exchange(signals_seen_, signals) == signals) return;
-  ledger_.give(Order::stop);
+  ledger_.give(KeeperOrder::stop);
   if (interrupts > 1) {
     throw WorldError("detached while the job is stopping; `tessel status` tells how far it is");
   }

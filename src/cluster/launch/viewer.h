@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/launch/appender.h"
+#include "cluster/launch/appended_file.h"
 #include "cluster/launch/display.h"
 #include "cluster/launch/ledger.h"
 
@@ -27,7 +27,7 @@ class Viewer {
   Ledger ledger_;
   FileDescriptor lock_;
   Display display_;
-  Appender events_{""};  // Unless the keeper writes to the same file.
+  AppendedFile events_{""};  // Unless the keeper writes to the same file.
   std::int64_t log_read_ = 0, events_read_ = 0;
   int signals_seen_ = 0;
   std::optional<Outcome> outcome_;

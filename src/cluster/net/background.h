@@ -5,11 +5,11 @@
 namespace tessel::net {
 
 /// A thread for work that blocks, such as a disk's, so that a loop never does.
-class Background {
+class BackgroundThread {
  public:
-  explicit Background(Loop& loop);
+  explicit BackgroundThread(Loop& loop);
   /// Waits for the task in hand and drops the rest. No callback is called afterwards.
-  ~Background();
+  ~BackgroundThread();
 
   /// Runs tasks one at a time, in order. The callback that a task returns, if any, is then called
   /// on the loop. An exception that a task lets out is thrown from the loop's `run`.

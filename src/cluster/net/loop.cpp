@@ -104,15 +104,15 @@ Wait Loop::while_readable(int fd, Callback callback) {
 
 asio::io_context& Loop::context() { return state_->context; }
 
-struct Background::Thread {
+struct BackgroundThread::Thread {
   asio::thread_pool pool{1};
 };
 
-Background::Background(Loop& loop) : loop_(loop), thread_(std::make_unique<Thread>()) {}
+BackgroundThread::BackgroundThread(Loop& loop) : loop_(loop), thread_(std::make_unique<Thread>()) {}
 
-Background::~Background() { *alive_ = false; }
+BackgroundThread::~BackgroundThread() { *alive_ = false; }
 
-void Background::run(std::function<Callback()> task) {
+void BackgroundThread::run(std::function<Callback()> task) {
   asio::post(thread_->pool, [this, task = std::move(task)] {
     Callback then;
     try {

@@ -35,7 +35,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
         guarded_(setting_, setting_.guarded),
         loop_(&loop) {}
 
-  void serve(std::shared_ptr<Board> board, const protocol::Dock& partner) {
+  void serve(std::shared_ptr<Board> board, const protocol::DockAddress& partner) {
     board_ = std::move(board);
     planner_.emplace(own_.name, board_->workers());
     staging_.resize(board_->workers());
@@ -153,7 +153,7 @@ Copier::Copier(net::Loop& loop, Setting setting, Handlers handlers)
 
 Copier::~Copier() { shared_->close(); }
 
-void Copier::serve(std::shared_ptr<Board> board, const protocol::Dock& partner) {
+void Copier::serve(std::shared_ptr<Board> board, const protocol::DockAddress& partner) {
   shared_->serve(std::move(board), partner);
 }
 

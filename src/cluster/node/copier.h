@@ -37,7 +37,7 @@ class Copier {
   ~Copier();
 
   /// From now on, saves the parcels that are posted on `board`.
-  void serve(std::shared_ptr<Board> board, const protocol::Dock& partner);
+  void serve(std::shared_ptr<Board> board, const protocol::DockAddress& partner);
   /// Takes a connection that delivers `copy`, unless that is not the one it guards.
   void receive(const checkpoint::CopyName& copy, FileDescriptor socket);
 

@@ -37,7 +37,7 @@ void Crew::start(const checkpoint::CheckpointId& from, const protocol::Begin& be
   try {
     start_workers(from, begin);
     const protocol::Roster& roster = epoch_->roster;
-    const protocol::Dock& partner = roster.seats.at(roster.partner_of(epoch_->seat)).dock;
+    const protocol::DockAddress& partner = roster.seats.at(roster.partner_of(epoch_->seat)).dock;
     if (epoch_->copier) epoch_->copier->serve(epoch_->board, partner);
   } catch (const WorldError& error) {
     epoch_->start_failure =
@@ -71,7 +71,7 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
   order.earlier_end_mark = setting_.earlier_end_mark;
   order.keys = setting_.options.job_directory / "keys";
   checkpoint::TileRun own = roster.tiles_of(epoch_->seat);
-  for (const protocol::Source& source : begin.sources) {
+  for (const protocol::CopySource& source : begin.sources) {
     bool is_own = source.peer == roster.seats.at(epoch_->seat).peer;
     if (source.tiles.overlaps(own) && !is_own) order.sources.push_back(source);
   }
@@ -132,7 +132,7 @@ std::int64_t Crew::hold() { return epoch_->board ? epoch_->board->close_gate() :
 /// Lines go on in batches, at the latest with the next tick.
 void Crew::take_line(says::Line line) {
   constexpr std::size_t kBatchLines = 256, kLongLine = 4096;
-  protocol::Lines& batch = epoch_->lines;
+  protocol::PrintedLines& batch = epoch_->lines;
   if (line.number != batch.first + std::ssize(batch.lines)) flush_lines();
   if (batch.lines.empty()) batch.first = line.number;
   batch.lines.push_back(std::move(line.text));

@@ -62,7 +62,7 @@ class Crew final : public protocol::Crew {
     std::unique_ptr<Supervisor> workers;
     std::vector<protocol::WorkerContact> listening;
     int running = 0;
-    protocol::Lines lines;
+    protocol::PrintedLines lines;
     net::Wait start_failure;
   };
 

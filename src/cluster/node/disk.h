@@ -25,8 +25,8 @@ class Disk final : public protocol::Disk {
 
   checkpoint::Store& store_;
   std::shared_ptr<Activity> activity_;
-  net::Background writer_;
-  net::Background sweeper_;  // Removing a large file is slow, and no save should wait for it.
+  net::BackgroundThread writer_;
+  net::BackgroundThread sweeper_;  // Removing a large file is slow, and no save should wait for it.
 };
 
 }  // namespace tessel::node

@@ -19,7 +19,7 @@ class Dock {
   Dock(net::Loop& loop, const std::string& host, net::PortRange ports, std::filesystem::path store,
        OnDelivery on_delivery);
 
-  const checkpoint::Dock& contact() const { return contact_; }
+  const checkpoint::DockAddress& contact() const { return contact_; }
 
  private:
   struct Caller {
@@ -37,7 +37,7 @@ class Dock {
   std::filesystem::path store_;
   OnDelivery on_delivery_;
   FileDescriptor socket_;
-  checkpoint::Dock contact_;
+  checkpoint::DockAddress contact_;
   std::list<Caller> callers_;  // The oldest first.
   net::Wait wait_;
 };

@@ -61,7 +61,7 @@ class Mesh final : public protocol::Messenger {
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   std::vector<protocol::Peer> addresses_;
   bool looking_ = false;
-  net::Background looker_;
+  net::BackgroundThread looker_;
 };
 
 }  // namespace tessel::node

@@ -109,7 +109,7 @@ class Node {
     return fmt::format("{}.{:04x}", name, hash_text(options_.scratch.string()) & 0xffff);
   }
 
-  protocol::Profile profile() const {
+  protocol::NodeProfile profile() const {
     return {
         .peer = mesh_.self(),
         .name = options_.name,
@@ -189,7 +189,7 @@ class Node {
   Dock dock_;
   protocol::Machine machine_;
 
-  net::Background mark_reader_;
+  net::BackgroundThread mark_reader_;
   bool reading_mark_ = false;
   std::int64_t ticks_ = 0;
   std::optional<ExitStatus> status_;

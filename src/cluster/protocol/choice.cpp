@@ -65,8 +65,8 @@ std::string quorum_lacking(const Record& record, Candidates fit, Circumstances n
   return {};
 }
 
-std::vector<Source> sources_of(const CheckpointId& checkpoint, Candidates candidates) {
-  std::vector<Source> sources;
+std::vector<CopySource> sources_of(const CheckpointId& checkpoint, Candidates candidates) {
+  std::vector<CopySource> sources;
   std::vector<Candidate> fit_first(candidates.begin(), candidates.end());
   std::ranges::stable_sort(fit_first, {},
                            [](auto& one) { return std::pair(!one.unfit.empty(), one.suspicion); });
@@ -91,7 +91,7 @@ std::string tiles_lacking(const JobTerms& job, const CheckpointId& checkpoint,
   }
   if (checkpoint == job.archived) return {};
   std::vector<TileRun> runs;
-  for (const Source& source : sources_of(checkpoint, candidates)) runs.push_back(source.tiles);
+  for (const CopySource& source : sources_of(checkpoint, candidates)) runs.push_back(source.tiles);
   std::optional<int> gap = checkpoint::first_gap(std::move(runs), job.tiles);
   if (!gap) return {};
   return fmt::format(

@@ -16,7 +16,7 @@
 namespace tessel::protocol {
 
 struct Candidate {
-  const Profile* profile = nullptr;
+  const NodeProfile* profile = nullptr;
   const Promise* promise = nullptr;
   /// Why it must be left out, if it must. It may still serve its copies.
   std::string unfit;
@@ -48,7 +48,7 @@ struct Choice {
   Roster roster;
   std::vector<Voter> voters;  // By seat.
   Record record;
-  std::vector<Source> sources;
+  std::vector<CopySource> sources;
   bool accept_older = false;
   bool resumes = false;       // It is not the job's first epoch.
   bool needs_client = false;  // The machines could not begin it on their own.

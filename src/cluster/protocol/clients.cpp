@@ -19,7 +19,7 @@ void Clients::attach(const Peer& client, const Attach& attach) {
   saved_.include(attach.witnessed);
   forget_lines(attach.logged_lines);
   if (first_line_ > attach.logged_lines)
-    messenger_.send(client, Lines{first_line_});  // Shows the gap.
+    messenger_.send(client, PrintedLines{first_line_});  // Shows the gap.
   send_lines(client, 0);
 }
 
@@ -49,7 +49,7 @@ void Clients::tell_saved(const Witness& saved) {
   tell({Event::Kind::saved, saved.iteration});
 }
 
-void Clients::print(Lines lines) {
+void Clients::print(PrintedLines lines) {
   std::int64_t next = first_line_ + std::ssize(lines_);
   // Rank 0 leaves out only lines that it has heard are in the log.
   if (lines.first > next) forget_lines(next = lines.first);
@@ -74,7 +74,7 @@ void Clients::forget_lines(std::int64_t logged) {
 void Clients::send_lines(const Peer& client, std::size_t from) {
   constexpr std::size_t kBatchBytes = 1 << 20;
   while (from < lines_.size()) {
-    Lines batch{first_line_ + static_cast<std::int64_t>(from)};
+    PrintedLines batch{first_line_ + static_cast<std::int64_t>(from)};
     for (std::size_t bytes = 0; from < lines_.size() && bytes < kBatchBytes; ++from) {
       batch.lines.push_back(lines_[from]);
       bytes += sizeof(std::string) + lines_[from].size();

@@ -28,7 +28,7 @@ class Clients {
 
   void tell(Event event);
   void tell_saved(const Witness& saved);
-  void print(Lines lines);
+  void print(PrintedLines lines);
   void broadcast(const Message& message);
 
   /// The latest iteration that any client has been told is saved, or will be.

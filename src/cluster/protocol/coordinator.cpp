@@ -146,7 +146,7 @@ void Coordinator::attach(const Peer& client, const Attach& attach) {
 
 void Coordinator::hear(const Peer& peer, Follower& follower, Message message) {
   follower.silence = 0;
-  if (auto* lines = std::get_if<Lines>(&message)) return clients_.print(std::move(*lines));
+  if (auto* lines = std::get_if<PrintedLines>(&message)) return clients_.print(std::move(*lines));
   if (auto* reply = std::get_if<HeartbeatReply>(&message)) follower.reply = *reply;
   if (auto* fault = std::get_if<Fault>(&message)) {
     if (fault->epoch != epoch_) return;
@@ -236,7 +236,7 @@ Status Coordinator::status() const {
                  : occasion_ <= Occasion::restart    ? JobState::starting
                                                      : JobState::recovering;
   for (const auto& [peer, follower] : followers_) {
-    const Profile& profile = follower.profile;
+    const NodeProfile& profile = follower.profile;
     if (follower.joining && !pause_) {
       status.joining.push_back(profile.name);
       continue;

@@ -120,7 +120,7 @@ class Coordinator {
     Ticks since = 0;
   };
   struct Follower {
-    Profile profile;
+    NodeProfile profile;
     int silence = 0;
     HeartbeatReply reply;
     bool joining = false;     // It may not be counted on until a new epoch has saved.

@@ -10,7 +10,7 @@
 namespace tessel::protocol {
 namespace {
 
-bool comes_before(const Profile* one, const Profile* other) {
+bool comes_before(const NodeProfile* one, const NodeProfile* other) {
   if (one->domain != other->domain) return natural_less(one->domain, other->domain);
   if (one->name != other->name) return natural_less(one->name, other->name);
   return one->peer < other->peer;
@@ -18,7 +18,7 @@ bool comes_before(const Profile* one, const Profile* other) {
 
 std::map<std::string, int> count_by_domain(const Machines& machines) {
   std::map<std::string, int> counts;
-  for (const Profile* machine : machines) {
+  for (const NodeProfile* machine : machines) {
     if (!machine->domain.empty()) ++counts[machine->domain];
   }
   return counts;
@@ -36,10 +36,10 @@ Machines spread_over(const Machines& line, int count) {
 Machines balanced(Machines holders, const Machines& line) {
   const std::string crowded = crowded_domain(holders);
   const int half = std::ssize(holders) / 2;
-  const std::set<const Profile*> chosen(holders.begin(), holders.end());
+  const std::set<const NodeProfile*> chosen(holders.begin(), holders.end());
   std::map<std::string, int> counts = count_by_domain(holders);
   auto leaver = holders.rbegin();
-  for (const Profile* other : line) {
+  for (const NodeProfile* other : line) {
     if (crowded.empty() || counts[crowded] <= half) break;
     if (chosen.contains(other) || (!other->domain.empty() && counts[other->domain] >= half))
       continue;
@@ -53,13 +53,13 @@ Machines balanced(Machines holders, const Machines& line) {
 
 /// How many holders share a domain with their partner, and how many share a third of the line.
 std::pair<int, int> exposure(const Machines& holders, const Machines& line) {
-  const auto place = [&](const Profile* machine) {
+  const auto place = [&](const NodeProfile* machine) {
     return std::ranges::lower_bound(line, machine, comes_before) - line.begin();
   };
   const std::vector<int> partners = choose_partners(holders);
   int in_one_domain = 0, near = 0;
   for (std::size_t i = 0; i < holders.size(); ++i) {
-    const Profile *one = holders[i], *partner = holders[partners[i]];
+    const NodeProfile *one = holders[i], *partner = holders[partners[i]];
     in_one_domain += !one->domain.empty() && one->domain == partner->domain;
     near += 3 * std::abs(place(one) - place(partner)) < std::ssize(line);
   }
@@ -68,7 +68,7 @@ std::pair<int, int> exposure(const Machines& holders, const Machines& line) {
 
 /// Whether some contiguous third of the line has half of the voters, or more.
 bool one_third_can_outvote(const Machines& voters, const Machines& line) {
-  const std::set<const Profile*> votes(voters.begin(), voters.end());
+  const std::set<const NodeProfile*> votes(voters.begin(), voters.end());
   const std::size_t third = line.size() / 3;
   std::size_t inside = 0;
   for (std::size_t end = 0; end < line.size(); ++end) {
@@ -104,7 +104,7 @@ Machines choose_holders(const Machines& machines, int count, const Peer& favouri
   put_in_line(line);
   std::vector<Machines> choices{{machines.begin(), machines.begin() + count}};  // The best first.
   const Machines spread = spread_over(line, count);
-  if (const auto wanted = std::ranges::find(line, favourite, &Profile::peer);
+  if (const auto wanted = std::ranges::find(line, favourite, &NodeProfile::peer);
       wanted != line.end() && std::ranges::count(spread, *wanted) == 0) {
     const int next = std::ranges::lower_bound(spread, *wanted, comes_before) - spread.begin();
     for (int neighbour : {next - 1, next}) {

@@ -17,7 +17,7 @@
 
 namespace tessel::protocol {
 
-using Machines = std::vector<const Profile*>;
+using Machines = std::vector<const NodeProfile*>;
 
 /// The order in which people number machines: node9 comes before node10.
 bool natural_less(const std::string& one, const std::string& other);

@@ -29,24 +29,24 @@ void Leader::hear(const Peer& child, Report report) {
   std::optional<Report> all = reports_.add(seat_of_[child], std::move(report));
   if (!all) return;
   switch (all->stage) {
-    case Stage::accepted:
+    case Milestone::accepted:
       replicator_.hear_holders(all->version);
       if (all->version.revision == 0) acceptance_ = std::move(all);
       return go_on_if_chosen();
-    case Stage::listening:
+    case Milestone::listening:
       return introduce(std::move(all->workers));
-    case Stage::running:
+    case Milestone::running:
       running_ = true;
       if (origin().iteration == 0 || saved_) announce_computing();
       return;
-    case Stage::stored:
+    case Milestone::stored:
       pace_ = all->pace;
       if (!last_commit_) commit(all->iteration);
       return;
-    case Stage::recorded:
+    case Milestone::recorded:
       acceptance_ = std::move(all);
       return go_on_if_chosen();
-    case Stage::held:
+    case Milestone::held:
       return retime(*all);
   }
 }
@@ -54,7 +54,7 @@ void Leader::hear(const Peer& child, Report report) {
 void Leader::go_on_if_chosen() {
   if (!acceptance_ || !replicator_.is_chosen(proposed_)) return;
   const Report report = *std::exchange(acceptance_, std::nullopt);
-  if (report.stage != Stage::accepted) return release(report);
+  if (report.stage != Milestone::accepted) return release(report);
   // Once begun, the epoch needs only its own machines. A job's first has no rival to shut out.
   awaits_client_ = choice_.needs_client && choice_.resumes;
   if (!awaits_client_) return begin();

@@ -17,8 +17,8 @@ bool is(const Message& message) {
 
 }  // namespace
 
-Machine::Machine(World world, Profile profile, checkpoint::HardState hard_state, std::uint32_t tag,
-                 std::int64_t patience_s)
+Machine::Machine(World world, NodeProfile profile, checkpoint::HardState hard_state,
+                 std::uint32_t tag, std::int64_t patience_s)
     : world_(world),
       profile_(std::move(profile)),
       tag_(tag),

@@ -17,7 +17,7 @@ namespace tessel::protocol {
 class Machine {
  public:
   /// `tag` is drawn at random. It gives up after `patience_s` without a coordinator.
-  Machine(World world, Profile profile, checkpoint::HardState hard_state, std::uint32_t tag,
+  Machine(World world, NodeProfile profile, checkpoint::HardState hard_state, std::uint32_t tag,
           std::int64_t patience_s);
 
   void receive(const Peer& from, Message message);
@@ -49,7 +49,7 @@ class Machine {
   const JobTerms* job() const;
 
   World world_;
-  Profile profile_;
+  NodeProfile profile_;
   std::uint32_t tag_;
   StoreId last_named_;  // Of the names that it gives to new stores when it coordinates.
   std::int64_t patience_s_;

@@ -72,7 +72,7 @@ void Member::take(const Adopt& adopt) {
   last_probed_ = seat_;
   world_.crew.open(roster_, seat_, *job_);
   has_begun_ |= roster_.is_spare(seat_);  // It will not be told when the others do.
-  if (!job_->saves) return report(Stage::accepted);
+  if (!job_->saves) return report(Milestone::accepted);
   write_record(adopt.record);
 }
 
@@ -88,7 +88,7 @@ void Member::write_record(const Record& record) {
   const auto then = [this, version = record.version()](Disk::Written) {
     current_ = true;
     holder_ = !roster_.is_spare(seat_);
-    report(Stage::accepted, {.version = version});
+    report(Milestone::accepted, {.version = version});
   };
   world_.disk.write_hard_state(hard_state_, once_written(then));
 }
@@ -110,8 +110,8 @@ void Member::take(const Begin& begin) {
     expect_copies(begin.gate.next_save);
   }
   if (roster_.ranks_of(seat_).size() > 0) return world_.crew.start(from, begin);
-  report(Stage::listening);
-  report(Stage::running);
+  report(Milestone::listening);
+  report(Milestone::running);
 }
 
 void Member::take(const Introduce& introduction) {
@@ -158,7 +158,7 @@ void Member::take(const Commit& commit) {
                            once_written([this, commit](Disk::Written) {
                              if (commit.archive && !roster_.tiles_of(seat_).empty())
                                return archive();
-                             report(Stage::recorded, {.iteration = commit.iteration});
+                             report(Milestone::recorded, {.iteration = commit.iteration});
                            }));
 }
 
@@ -167,7 +167,8 @@ void Member::archive() {
   const CheckpointId checkpoint = hard_state_.record->checkpoint;
   auto then = [this, checkpoint, visit = visit_](Disk::Written written) {
     if (visit != visit_) return;
-    report(Stage::recorded, {.iteration = checkpoint.iteration, .archive_error = written.error});
+    report(Milestone::recorded,
+           {.iteration = checkpoint.iteration, .archive_error = written.error});
   };
   world_.disk.archive(*job_, checkpoint, roster_.tiles_of(seat_), then);
 }
@@ -180,7 +181,7 @@ void Member::take(const Release& release) {
 }
 
 void Member::take(const Hold& hold) {
-  report(Stage::held, {.iteration = hold.iteration, .furthest = world_.crew.hold()});
+  report(Milestone::held, {.iteration = hold.iteration, .furthest = world_.crew.hold()});
 }
 
 void Member::take(const Retime& retime) {
@@ -193,7 +194,7 @@ void Member::expect_copies(std::int64_t iteration) {
   pace_ = {};
   awaited_copies_ = {roster_.tiles_of(seat_), roster_.guarded_by(seat_)};
   std::erase_if(awaited_copies_, [](TileRun tiles) { return tiles.empty(); });
-  if (awaited_copies_.empty()) report(Stage::stored, {.iteration = iteration});
+  if (awaited_copies_.empty()) report(Milestone::stored, {.iteration = iteration});
   for (auto [tiles, early] : std::exchange(early_copies_, {})) copy_synced(tiles, early, {});
 }
 
@@ -204,22 +205,22 @@ void Member::copy_synced(TileRun tiles, std::int64_t iteration, const Pace& pace
     return;
   }
   if (tiles == roster_.tiles_of(seat_)) pace_ = pace;
-  if (awaited_copies_.empty()) report(Stage::stored, {.iteration = iteration, .pace = pace_});
+  if (awaited_copies_.empty()) report(Milestone::stored, {.iteration = iteration, .pace = pace_});
 }
 
 void Member::workers_listening(std::vector<WorkerContact> workers) {
-  report(Stage::listening, {.workers = std::move(workers)});
+  report(Milestone::listening, {.workers = std::move(workers)});
 }
 
-void Member::workers_running() { report(Stage::running); }
+void Member::workers_running() { report(Milestone::running); }
 
-void Member::printed(Lines lines) { world_.messenger.send(coordinator_, std::move(lines)); }
+void Member::printed(PrintedLines lines) { world_.messenger.send(coordinator_, std::move(lines)); }
 
 void Member::finished(job::Summary summary) {
   world_.messenger.send(coordinator_, Finished{roster_.epoch, std::move(summary)});
 }
 
-void Member::report(Stage stage, Report details) {
+void Member::report(Milestone stage, Report details) {
   details.epoch = roster_.epoch;
   details.stage = stage;
   pass_up(seat_, std::move(details));

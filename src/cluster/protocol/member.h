@@ -49,7 +49,7 @@ class Member {
   void locate(int rank) { look_up(roster_.seat_with(rank), seat_); }
   /// One of its two copies is synced. Only its own workers' copy comes with a pace.
   void copy_synced(TileRun tiles, std::int64_t iteration, const Pace& pace);
-  void printed(Lines lines);
+  void printed(PrintedLines lines);
   void finished(job::Summary summary);
   void failed(Fault::Kind kind, std::string text);
 
@@ -73,7 +73,7 @@ class Member {
   void archive();
   void prune(Epoch kept);
   void expect_copies(std::int64_t iteration);
-  void report(Stage stage, Report details = {});
+  void report(Milestone stage, Report details = {});
   void pass_up(int seat, Report report);
   /// Wraps what is to follow a write, so that it is dropped if the epoch has ended meanwhile.
   Disk::OnWritten once_written(std::function<void(Disk::Written)> then);

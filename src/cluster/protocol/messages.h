@@ -50,7 +50,7 @@ struct Invitation {
   TESSEL_FIELDS(claim)
 };
 struct Join {
-  Profile profile;
+  NodeProfile profile;
   Epoch promised;
   TESSEL_FIELDS(profile, promised)
 };
@@ -104,9 +104,9 @@ struct Promise {
 
 // An epoch. Orders go down its tree, and reports come up, one from each child.
 
-struct Source {
+struct CopySource {
   Peer peer;
-  Dock dock;
+  DockAddress dock;
   TileRun tiles;
   TESSEL_FIELDS(peer, dock, tiles)
 };
@@ -116,15 +116,15 @@ struct WorkerContact {
   TESSEL_FIELDS(rank, pid, address)
 };
 
-/// Write this record, and make ready to hold copies. Answered by `Stage::accepted`.
+/// Write this record, and make ready to hold copies. Answered by `Milestone::accepted`.
 struct Adopt {
   Roster roster;
   Record record;
   JobTerms job;
   TESSEL_FIELDS(roster, record, job)
 };
-/// Write this later version of the record. Answered by `Stage::accepted`. It is all that a spare
-/// hears of saves; holders get it only when the configuration changes.
+/// Write this later version of the record. Answered by `Milestone::accepted`. It is all that a
+/// spare hears of saves; holders get it only when the configuration changes.
 struct Accept {
   Record record;
   Epoch kept;  // Of the earliest copies that may still be needed.
@@ -133,7 +133,7 @@ struct Accept {
 /// Start workers from the record's checkpoint. They save it again before they compute.
 struct Begin {
   Gate gate;
-  std::vector<Source> sources;
+  std::vector<CopySource> sources;
   bool accept_older = false;  // If this checkpoint is of no use, an older one will be tried.
   TESSEL_FIELDS(gate, sources, accept_older)
 };
@@ -149,7 +149,7 @@ struct Introduce {
   std::vector<Listing> listings;
   TESSEL_FIELDS(listings)
 };
-/// Every tile of this iteration is on two machines: record that. Answered by `Stage::recorded`.
+/// Every tile of this iteration is on two machines: record that. Answered by `Milestone::recorded`.
 struct Commit {
   std::int64_t iteration = 0;
   bool archive = false;  // And copy it to the shared directory.
@@ -161,7 +161,7 @@ struct Release {
   TESSEL_FIELDS(gate)
 };
 /// Close the gate, so that the save planned for `iteration` can be brought forward. Answered by
-/// `Stage::held`. The next `Retime` or `Release` opens it.
+/// `Milestone::held`. The next `Retime` or `Release` opens it.
 struct Hold {
   std::int64_t iteration = 0;
   TESSEL_FIELDS(iteration)
@@ -184,12 +184,12 @@ struct Locate {
   TESSEL_FIELDS(epoch, seat)
 };
 
-enum class Stage : std::uint8_t { accepted, listening, running, stored, recorded, held };
+enum class Milestone : std::uint8_t { accepted, listening, running, stored, recorded, held };
 
 /// The sender and all below it have reached `stage`.
 struct Report {
   Epoch epoch;
-  Stage stage = Stage::accepted;
+  Milestone stage = Milestone::accepted;
   std::int64_t iteration = 0;          // For `stored`, `recorded` and `held`.
   std::vector<WorkerContact> workers;  // For `listening`.
   Pace pace;                           // For `stored`.
@@ -225,7 +225,7 @@ struct Fault {
   TESSEL_FIELDS(epoch, kind, text, other, iteration, awaited)
 };
 /// Printed lines, from rank 0's machine to the coordinator and on to clients.
-struct Lines {
+struct PrintedLines {
   std::int64_t first = 0;
   std::vector<std::string> lines;
   TESSEL_FIELDS(first, lines)
@@ -299,7 +299,7 @@ struct StatusRequest {
 
 using Message = std::variant<FindCoordinator, Redirect, SubmitJob, Invitation, Join, Heartbeat,
                              HeartbeatReply, Ping, Prepare, Promise, Order, Locate, Report, Fault,
-                             Lines, Finished, Halt, Halted, End, Attach, Attached, Logged,
+                             PrintedLines, Finished, Halt, Halted, End, Attach, Attached, Logged,
                              RequestVote, Vote, Event, EndHeard, Stop, StatusRequest, Status>;
 
 std::string encode(const Message& message);

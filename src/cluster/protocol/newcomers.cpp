@@ -31,7 +31,7 @@ void Coordinator::review_newcomers(Leading& phase) {
   }
   if (!job_.saves || newcomers.empty() || !is_safer_with(newcomers, holders, spares))
     return phase.reseating.reset();
-  for (const Profile* newcomer : newcomers) followers_.at(newcomer->peer).joining = true;
+  for (const NodeProfile* newcomer : newcomers) followers_.at(newcomer->peer).joining = true;
   if (!phase.reseating) phase.reseating = {.due = now_ + delay_of_reseating(phase)};
 }
 

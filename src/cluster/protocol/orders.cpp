@@ -13,7 +13,7 @@ Begin part_for(const Begin& begin, const Roster& roster, int seat) {
   std::vector<TileRun> needed;
   for (collectives::Run level : roster.subtree_of(seat)) needed.push_back(roster.tiles_of(level));
   Begin part = begin;
-  std::erase_if(part.sources, [&](const Source& source) {
+  std::erase_if(part.sources, [&](const CopySource& source) {
     return std::ranges::none_of(needed, [&](TileRun run) { return run.overlaps(source.tiles); });
   });
   return part;

@@ -22,7 +22,7 @@ class ReportMerger {
     Report merged;
   };
   int reporters_;
-  std::map<std::tuple<Stage, std::int64_t, RecordVersion>, Partial> partials_;
+  std::map<std::tuple<Milestone, std::int64_t, RecordVersion>, Partial> partials_;
 };
 
 }  // namespace tessel::protocol

@@ -28,7 +28,7 @@ std::vector<int> seats_needed(const Roster& roster, int top) {
 
 }  // namespace
 
-void Roster::add(const Profile& machine, int workers) {
+void Roster::add(const NodeProfile& machine, int workers) {
   seats.emplace(size(), Seat{machine.peer, machine.name, machine.dock});
   if (rows.empty() || rows.back().workers != workers) rows.push_back({0, workers});
   ++rows.back().seats;

@@ -15,7 +15,7 @@
 namespace tessel::protocol {
 
 using checkpoint::CheckpointId;
-using checkpoint::Dock;
+using checkpoint::DockAddress;
 using checkpoint::Epoch;
 using checkpoint::Holding;
 using checkpoint::Record;
@@ -49,14 +49,14 @@ struct Benched {
 };
 
 /// How a node introduces itself.
-struct Profile {
+struct NodeProfile {
   Peer peer;
   StoreId store = 0;  // 0 until a coordinator has named it.
   std::string name, scratch;
   std::string domain;  // Its rack or switch, if that is known. See failure_domains.h.
   std::string kernel;  // Nodes with the same kernel die together, so they are one machine.
   int pid = 0, slots = 0;
-  Dock dock;
+  DockAddress dock;
   std::string caveat;               // Something that the user should be told about this machine.
   std::optional<Benched> resigned;  // It has just stopped coordinating because it is slow.
   TESSEL_FIELDS(peer, store, name, scratch, domain, kernel, pid, slots, dock, caveat, resigned)
@@ -65,7 +65,7 @@ struct Profile {
 struct Seat {
   Peer peer;
   std::string name;
-  Dock dock;
+  DockAddress dock;
   /// Of a holder: the seat that keeps the second copy of its tiles, and the one whose it keeps.
   int partner = 0, ward = 0;
   TESSEL_FIELDS(peer, name, dock, partner, ward)
@@ -93,7 +93,7 @@ struct Roster {
   int holders = 0;
   int processes = 1, tiles = 1, fan_out = 32;
 
-  void add(const Profile& machine, int workers);
+  void add(const NodeProfile& machine, int workers);
   /// Whom a seat must know: itself, those that it exchanges orders or tiles with, and the next two,
   /// so that the survivors of a loss can still find one another.
   std::vector<int> acquaintances_of(int seat) const;

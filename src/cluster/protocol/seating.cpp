@@ -11,8 +11,8 @@ namespace tessel::protocol {
 namespace {
 
 /// How many workers each of the first `count` machines gets, or nothing if they have too few slots.
-std::optional<std::vector<int>> deal(const JobTerms& job, std::span<const Profile* const> machines,
-                                     int count) {
+std::optional<std::vector<int>> deal(const JobTerms& job,
+                                     std::span<const NodeProfile* const> machines, int count) {
   int even_share = (job.processes + job.machines - 1) / job.machines;
   auto slots = [&](int seat) { return std::max(even_share, machines[seat]->slots); };
   std::vector<int> smallest_first(count), workers(count);
@@ -29,17 +29,17 @@ std::optional<std::vector<int>> deal(const JobTerms& job, std::span<const Profil
 
 /// Orders machines so that seat k goes to a holder of the k-th share of the tiles, as far as that
 /// is possible, and so that the others keep their order.
-void put_holders_first(Machines& machines, std::span<const Source> sources) {
-  std::map<Peer, const Profile*> unseated;
-  for (const Profile* machine : machines) unseated[machine->peer] = machine;
+void put_holders_first(Machines& machines, std::span<const CopySource> sources) {
+  std::map<Peer, const NodeProfile*> unseated;
+  for (const NodeProfile* machine : machines) unseated[machine->peer] = machine;
   std::map<int, std::vector<Peer>> holders;  // By the first tile of a share.
   std::map<Peer, int> shares_left;
-  for (const Source& source : sources) {
+  for (const CopySource& source : sources) {
     holders[source.tiles.begin].push_back(source.peer);
     ++shares_left[source.peer];
   }
 
-  std::vector<const Profile*> seated;
+  std::vector<const NodeProfile*> seated;
   for (auto& [first_tile, peers] : holders) {
     std::erase_if(peers, [&](const Peer& peer) { return !unseated.contains(peer); });
     for (const Peer& peer : peers) --shares_left[peer];
@@ -49,9 +49,9 @@ void put_holders_first(Machines& machines, std::span<const Source> sources) {
     seated.push_back(best == peers.end() ? nullptr : unseated.extract(*best).mapped());
   }
 
-  std::erase_if(machines, [&](const Profile* one) { return !unseated.contains(one->peer); });
+  std::erase_if(machines, [&](const NodeProfile* one) { return !unseated.contains(one->peer); });
   auto next = machines.begin();
-  for (const Profile*& seat : seated) {
+  for (const NodeProfile*& seat : seated) {
     if (!seat && next != machines.end()) seat = *next++;
   }
   std::erase(seated, nullptr);
@@ -63,7 +63,7 @@ void put_holders_first(Machines& machines, std::span<const Source> sources) {
 /// that resumes there may have lost its other domains.
 std::string caveat_about(const Machines& holders, const Machines& all, bool resumes) {
   const std::string domain = crowded_domain(holders);
-  const bool has_all = std::ranges::count(all, domain, &Profile::domain) == std::ssize(all);
+  const bool has_all = std::ranges::count(all, domain, &NodeProfile::domain) == std::ssize(all);
   if (domain.empty() || (has_all && !resumes)) return {};
   return fmt::format(
       "more than half of the working machines are in the failure domain {}, so it has both copies "
@@ -76,11 +76,11 @@ std::string caveat_about(const Machines& holders, const Machines& all, bool resu
 int machines_needed(const JobTerms& job) { return std::max(job.machines, job.saves ? 2 : 1); }
 
 std::optional<Seating> seat_machines(const JobTerms& job, Epoch epoch, Machines machines,
-                                     std::span<const Source> sources, const Peer& coordinator) {
+                                     std::span<const CopySource> sources, const Peer& coordinator) {
   const int count = std::min<int>(machines.size(), machines_needed(job));
   if (count < (job.saves ? 2 : 1)) return std::nullopt;
   put_in_line(machines);
-  const auto coordinates = [&](const Profile* one) { return one->peer == coordinator; };
+  const auto coordinates = [&](const NodeProfile* one) { return one->peer == coordinator; };
   std::ranges::stable_partition(machines, coordinates);
   put_holders_first(machines, sources);
   std::ranges::stable_partition(machines, coordinates);
@@ -102,8 +102,8 @@ std::optional<Seating> seat_machines(const JobTerms& job, Epoch epoch, Machines 
     roster.seats[seat].partner = partners[seat];
     roster.seats[partners[seat]].ward = seat;
   }
-  const std::set<const Profile*> seated(holders.begin(), holders.end());
-  for (const Profile* machine : machines) {
+  const std::set<const NodeProfile*> seated(holders.begin(), holders.end());
+  for (const NodeProfile* machine : machines) {
     if (!seated.contains(machine)) roster.add(*machine, 0);
   }
   return Seating{std::move(roster),

@@ -22,6 +22,6 @@ struct Seating {
 /// Every save passes through the coordinator, and its loss ends the epoch. So it is a holder, even
 /// if tiles must move to it, unless that would bring their two copies too near each other.
 std::optional<Seating> seat_machines(const JobTerms& job, Epoch epoch, Machines machines,
-                                     std::span<const Source> sources, const Peer& coordinator);
+                                     std::span<const CopySource> sources, const Peer& coordinator);
 
 }  // namespace tessel::protocol

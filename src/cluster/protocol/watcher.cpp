@@ -119,7 +119,8 @@ void Watcher::hear(Message message) {
         messenger_.send(followed_.coordinator, Logged{logged_lines_});
         if (heartbeat.claim.working) handlers_.on_progress(heartbeat.iteration, heartbeat.saved);
       },
-      [&](const Event& event) { pass_on(event); }, [&](Lines& lines) { pass_on(std::move(lines)); },
+      [&](const Event& event) { pass_on(event); },
+      [&](PrintedLines& lines) { pass_on(std::move(lines)); },
       [&](const RequestVote& request) { vote(request); },
       [&](const End& what) {
         if (what.dismissal) return;
@@ -187,7 +188,7 @@ void Watcher::tell_failures() {
   }
 }
 
-void Watcher::pass_on(Lines lines) {
+void Watcher::pass_on(PrintedLines lines) {
   std::int64_t end = lines.first + std::ssize(lines.lines);
   if (end <= next_line_) return;
   if (lines.first > next_line_ && handlers_.on_lost_lines)

@@ -52,7 +52,7 @@ class Watcher {
   void hear(Message message);
   void vote(const RequestVote& request);
   void pass_on(Event event);
-  void pass_on(Lines lines);
+  void pass_on(PrintedLines lines);
   void tell_failures();
   void lose_coordinator();
   void tick_alone();

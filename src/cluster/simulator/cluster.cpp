@@ -180,7 +180,8 @@ void Cluster::observe(const Process& from, const Peer& to, const Message& messag
   using namespace protocol;
   bool routine = std::holds_alternative<Heartbeat>(message) ||
                  std::holds_alternative<HeartbeatReply>(message) ||
-                 std::holds_alternative<Logged>(message) || std::holds_alternative<Lines>(message);
+                 std::holds_alternative<Logged>(message) ||
+                 std::holds_alternative<PrintedLines>(message);
   if (trace_ && !routine) note(fmt::format("    {} to {}: {}", from.peer(), to, describe(message)));
 
   if (std::holds_alternative<Finished>(message) && on_finished) std::exchange(on_finished, {})();

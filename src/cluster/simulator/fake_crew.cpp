@@ -42,7 +42,7 @@ void FakeCrew::start(const CheckpointId& from, const protocol::Begin& begin) {
   soon(workshop_.clock.about(50ms), [this, from, begin] { load(from, begin.sources); });
 }
 
-void FakeCrew::load(const CheckpointId& from, const std::vector<protocol::Source>& sources) {
+void FakeCrew::load(const CheckpointId& from, const std::vector<protocol::CopySource>& sources) {
   Image& own = epoch_->image;
   for (int tile = epoch_->tiles.begin; tile < epoch_->tiles.end; ++tile) {
     own.values.push_back(workshop_.program.start()[tile]);
@@ -52,7 +52,7 @@ void FakeCrew::load(const CheckpointId& from, const std::vector<protocol::Source
       own.values.back() = image.values[tile - tiles.begin];
       if (tile == 0) own.lines = image.lines;
     };
-    for (const protocol::Source& source : sources) {
+    for (const protocol::CopySource& source : sources) {
       if (found || !source.tiles.contains(tile)) continue;
       const FakeCrew& holder = *workshop_.crews.at(source.peer);
       if (!holder.process_.awake() ||

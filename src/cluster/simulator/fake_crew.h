@@ -62,7 +62,7 @@ class FakeCrew final : public protocol::Crew {
   bool serves(Epoch epoch) const;
   /// Does `action` later, unless the epoch has ended here by then.
   void soon(Time delay, Action action);
-  void load(const CheckpointId& from, const std::vector<protocol::Source>& sources);
+  void load(const CheckpointId& from, const std::vector<protocol::CopySource>& sources);
   void meet_neighbours();
   void run_if_ready();
   void stage();

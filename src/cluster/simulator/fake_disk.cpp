@@ -106,7 +106,7 @@ void FakeDisk::write_image(TileRun tiles, Image image, std::function<void(bool)>
   checkpoint::CopyName name{image.checkpoint.epoch, tiles};
   auto& images = drive_.contents.copies[name];
   int slot = images[1].checkpoint < images[0].checkpoint;
-  // Until the sync, what was there is spoilt, and either root may be found.
+  // Until the sync, what was there is spoilt, and either superblock may be found.
   images[slot].intact = false;
   if (clock_.one_in(2)) images[slot].checkpoint = image.checkpoint;
   ++pending_;

@@ -24,7 +24,7 @@ std::size_t most_bytes_to_swap(const transport::Placement& placement, const Owne
   if (placement.machines() <= 2) return SIZE_MAX;
   const Routes routes = Routes::between_machines(placement, placement.machines() / 2);
   std::size_t nodes = 0;
-  for (const Stage& stage : routes.stages())
+  for (const RouteStage& stage : routes.stages())
     for (const Run subgroup : stage.subgroups)
       if (!subgroup.contains(stage.member))
         nodes += forest_of_machines(placement, ownership, subgroup).size();
@@ -47,8 +47,8 @@ AllReduce::AllReduce(transport::Endpoint& endpoint, const Ownership& ownership)
     : endpoint_(endpoint),
       most_bytes_to_swap_(most_bytes_to_swap(endpoint.placement(), ownership)),
       has_one_tile_(ownership.tiles_of(endpoint.rank()).size() == 1),
-      own_fold_(Fold::of_tiles(ownership.tiles_of(endpoint.rank()), ownership.tiles())),
-      meeting_(endpoint, ownership, own_fold_),
+      own_fold_(TreeFold::of_tiles(ownership.tiles_of(endpoint.rank()), ownership.tiles())),
+      local_(endpoint, ownership, own_fold_),
       machines_(endpoint, Routes::between_machines(endpoint.placement(), endpoint.machine()),
                 ownership.tiles(),
                 [&](Run machines) {
@@ -73,7 +73,7 @@ void AllReduce::start(std::span<const Field> fields) {
       short_.add(field);
     }
   }
-  if (short_.count() > 0) meeting_.arrive(short_);
+  if (short_.count() > 0) local_.arrive(short_);
 }
 
 void AllReduce::finish() {
@@ -82,17 +82,17 @@ void AllReduce::finish() {
 }
 
 void AllReduce::finish_short_fields() {
-  meeting_.help(short_);
-  if (endpoint_.placement().machines() == 1) return short_.unpack_results(meeting_.forest(short_));
-  if (!meeting_.is_leader()) return short_.unpack_results(meeting_.result(short_));
+  local_.help(short_);
+  if (endpoint_.placement().machines() == 1) return short_.unpack_results(local_.forest(short_));
+  if (!local_.is_leader()) return short_.unpack_results(local_.result(short_));
 
-  const std::byte* forest = meeting_.forest(short_);
+  const std::byte* forest = local_.forest(short_);
   if (short_.bytes() <= most_bytes_to_swap_) {
     short_.unpack_results(machines_.swap_forests(short_, forest));
   } else {
-    machines_.scatter_and_gather(short_, states_in(short_, forest, meeting_.nodes()));
+    machines_.scatter_and_gather(short_, states_in(short_, forest, local_.nodes()));
   }
-  meeting_.announce_results(short_);
+  local_.announce_results(short_);
   endpoint_.flush();
 }
 

@@ -3,8 +3,8 @@
 #include <span>
 #include <vector>
 
-#include "comm/collectives/ladder.h"
-#include "comm/collectives/meeting.h"
+#include "comm/collectives/combining_tree.h"
+#include "comm/collectives/staged_all_reduce.h"
 
 namespace tessel::collectives {
 
@@ -25,9 +25,9 @@ class AllReduce {
   transport::Endpoint& endpoint_;
   std::size_t most_bytes_to_swap_;
   bool has_one_tile_;
-  Fold own_fold_;
-  Meeting meeting_;
-  Ladder machines_, workers_;
+  TreeFold own_fold_;
+  CombiningTree local_;
+  StagedAllReduce machines_, workers_;
   Packing short_;
   std::vector<const Field*> long_;
 };

@@ -43,7 +43,7 @@ void all_to_all(Team& team, std::span<const ParcelView> parcels,
   }
 
   std::vector<Buffer> messages;
-  for (const Stage& stage : team.routes().stages())
+  for (const RouteStage& stage : team.routes().stages())
     messages = forward(team, stage, routed, ParcelFormat{team.size()}, items);
 
   for (const auto& [label, bytes] : items) {

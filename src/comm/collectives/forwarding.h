@@ -15,7 +15,7 @@ namespace tessel::collectives {
 ///
 /// `format` has `rank_of(item)`, `bytes_of(item)`, `write(item, to)` and `read(message, items)`.
 template <class Item, class Format>
-std::vector<transport::Buffer> forward(Team& team, const Stage& stage, transport::Tag tag,
+std::vector<transport::Buffer> forward(Team& team, const RouteStage& stage, transport::Tag tag,
                                        const Format& format, std::vector<Item>& items) {
   transport::Endpoint& endpoint = team.endpoint();
   const Run customers = stage.customers();
@@ -66,7 +66,7 @@ std::vector<Record> deliver_each(Team& team, std::vector<Record> records, RankOf
     }
   };
   const transport::Tag tag = team.endpoint().new_tag();
-  for (const Stage& stage : team.routes().stages())
+  for (const RouteStage& stage : team.routes().stages())
     forward(team, stage, tag, Format{rank_of}, records);
   team.endpoint().flush();
   return records;

@@ -4,7 +4,7 @@
 
 namespace tessel::collectives {
 
-void Packing::fold_tiles(const Fold& fold, std::byte* registers) const {
+void Packing::fold_tiles(const TreeFold& fold, std::byte* registers) const {
   for (std::size_t i = 0; i < count(); ++i) {
     const Field& field = *fields_[i];
     fold_parts(

@@ -15,7 +15,8 @@ namespace tessel::collectives {
 constexpr std::size_t padded(std::size_t bytes) { return (bytes + 15) / 16 * 16; }
 
 /// Runs `fold` on some parts of one field. `input(i)` and `target(r)` point at the first of them.
-void fold_parts(const Fold& fold, const Field& field, std::size_t parts, auto input, auto target) {
+void fold_parts(const TreeFold& fold, const Field& field, std::size_t parts, auto input,
+                auto target) {
   if (parts == 0) return;
   fold.run(
       input, target,
@@ -46,7 +47,7 @@ class Packing {
   std::size_t bytes() const { return bytes_; }
 
   /// Runs `fold` on the states of this worker's tiles.
-  void fold_tiles(const Fold& fold, std::byte* registers) const;
+  void fold_tiles(const TreeFold& fold, std::byte* registers) const;
   /// Runs `merge` on packed forests.
   void merge(const Merge& merge, const std::byte* const* forests, std::byte* registers) const;
   /// The same for some parts of one field.

@@ -20,7 +20,7 @@ class Stack {
     const Forest added = cover(run, tiles_);
     const std::size_t kept = nodes_.size();
     nodes_.insert(nodes_.end(), added.begin(), added.end());
-    const Fold fold(nodes_, tiles_);
+    const TreeFold fold(nodes_, tiles_);
     Bytes registers(fold.registers() * stride_);
     fold_parts(
         fold, *field_, field_->parts,
@@ -57,7 +57,7 @@ Stack earlier_tiles(Team& team, const Ownership& ownership, const Field& field) 
   for (TileId tile = own.begin; tile < own.end; ++tile)
     group.push_forest({tile, tile + 1}, field.states + (tile - own.begin) * field.stride);
 
-  for (const Stage& stage : team.routes().stages()) {
+  for (const RouteStage& stage : team.routes().stages()) {
     for (const int member : stage.audience()) endpoint.send(Rank(member), tag, group.packed());
     Stack wider = empty;
     for (int subgroup = 0; subgroup < std::ssize(stage.subgroups); ++subgroup) {

@@ -52,11 +52,11 @@ std::vector<Run> split(Run group, int radix) {
   return subgroups;
 }
 
-int Stage::informant_in(int subgroup) const {
+int RouteStage::informant_in(int subgroup) const {
   return subgroups[subgroup].begin + (member - subgroups[own].begin) % subgroups[subgroup].size();
 }
 
-std::vector<int> Stage::audience() const {
+std::vector<int> RouteStage::audience() const {
   const Run mine = subgroups[own];
   std::vector<int> members;
   for (std::size_t step = 1; step < subgroups.size(); ++step) {
@@ -67,11 +67,11 @@ std::vector<int> Stage::audience() const {
   return members;
 }
 
-Run Stage::suppliers_in(int subgroup) const {
+Run RouteStage::suppliers_in(int subgroup) const {
   return overlapping(group, member, subgroups[subgroup]);
 }
 
-Run Stage::customers() const { return overlapping(subgroups[own], member, group); }
+Run RouteStage::customers() const { return overlapping(subgroups[own], member, group); }
 
 Routes Routes::between_workers(const transport::Placement& placement, Rank rank) {
   Routes routes;

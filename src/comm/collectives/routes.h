@@ -31,7 +31,7 @@ int holder_of(Run group, std::size_t item, std::size_t items);
 /// Cuts `group` into nearly equal subgroups: as few as `radix` allows without a deeper nesting.
 std::vector<Run> split(Run group, int radix);
 
-struct Stage {
+struct RouteStage {
   Run group;
   std::vector<Run> subgroups;
   int member = 0;  // The one whose stage this is,
@@ -62,7 +62,7 @@ class Routes {
 
   /// Smallest group first. There are none if there is one member. On uneven machines their number
   /// differs between members, so no common decision may rest on it.
-  const std::vector<Stage>& stages() const { return stages_; }
+  const std::vector<RouteStage>& stages() const { return stages_; }
   Rank rank_of(int member) const {
     return machines_ ? machines_->first_rank_on(member) : Rank(member);
   }
@@ -71,7 +71,7 @@ class Routes {
   /// Adds the stage of a group, below those added before, and returns the member's subgroup.
   int descend(std::vector<Run> subgroups, int member);
 
-  std::vector<Stage> stages_;
+  std::vector<RouteStage> stages_;
   const transport::Placement* machines_ = nullptr;  // If they are the members.
 };
 

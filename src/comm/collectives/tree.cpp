@@ -26,7 +26,7 @@ static Forest cover(const Forest& runs, int tiles) {
   return forest;
 }
 
-Fold::Fold(const Forest& inputs, int tiles) : outputs_(cover(inputs, tiles)) {
+TreeFold::TreeFold(const Forest& inputs, int tiles) : outputs_(cover(inputs, tiles)) {
   std::vector<TileId> firsts;
   for (const TileRun input : inputs) firsts.push_back(input.begin);
   auto begin = firsts.begin();
@@ -37,14 +37,14 @@ Fold::Fold(const Forest& inputs, int tiles) : outputs_(cover(inputs, tiles)) {
   }
 }
 
-Fold Fold::of_some(std::span<const TileId> tiles) {
-  Fold fold;
+TreeFold TreeFold::of_some(std::span<const TileId> tiles) {
+  TreeFold fold;
   fold.add_node(tiles, 0, 0);
   return fold;
 }
 
 /// The smallest node that has all these tiles divides them by the highest bit in which they differ.
-void Fold::add_node(std::span<const TileId> tiles, int first_input, int target) {
+void TreeFold::add_node(std::span<const TileId> tiles, int first_input, int target) {
   if (tiles.size() == 1) {
     registers_ = std::max(registers_, target + 1);
     return steps_.push_back({Step::load, target, first_input});
@@ -59,10 +59,10 @@ void Fold::add_node(std::span<const TileId> tiles, int first_input, int target) 
   steps_.push_back({Step::append_register, target, target + 1});
 }
 
-Fold Fold::of_tiles(TileRun run, int tiles) {
+TreeFold TreeFold::of_tiles(TileRun run, int tiles) {
   Forest leaves;
   for (TileId tile = run.begin; tile < run.end; ++tile) leaves.push_back({tile, tile + 1});
-  return Fold(leaves, tiles);
+  return TreeFold(leaves, tiles);
 }
 
 Merge::Merge(const std::vector<Forest>& forests, int tiles) {
@@ -72,7 +72,7 @@ Merge::Merge(const std::vector<Forest>& forests, int tiles) {
       origins.push_back({forest, node});
       inputs.push_back(forests[forest][node]);
     }
-  fold = Fold(inputs, tiles);
+  fold = TreeFold(inputs, tiles);
 }
 
 }  // namespace tessel::collectives

@@ -22,15 +22,15 @@ Forest cover(TileRun run, int tiles);
 
 /// Combines the states of a forest's nodes as far as the fixed tree allows. It is worked out once,
 /// and can be run on any states. Rounds, scans and scatters all get their order from it.
-class Fold {
+class TreeFold {
  public:
-  Fold() = default;
-  Fold(const Forest& inputs, int tiles);
+  TreeFold() = default;
+  TreeFold(const Forest& inputs, int tiles);
   /// Its inputs are the single tiles of `run`.
-  static Fold of_tiles(TileRun run, int tiles);
+  static TreeFold of_tiles(TileRun run, int tiles);
   /// Its inputs are all the parts of one node that have anything, each named by any of its tiles,
   /// in rising order. The others are left out, and the result is in register 0.
-  static Fold of_some(std::span<const TileId> tiles);
+  static TreeFold of_some(std::span<const TileId> tiles);
 
   const Forest& outputs() const { return outputs_; }
   /// How many states `run` needs room for. The first of them end up as those of `outputs()`.
@@ -76,7 +76,7 @@ struct Merge {
     int forest, node;
   };
   std::vector<Origin> origins;  // Of each input of `fold`.
-  Fold fold;
+  TreeFold fold;
 };
 
 }  // namespace tessel::collectives

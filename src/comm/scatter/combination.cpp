@@ -18,7 +18,7 @@ class Combination {
   Combination(Index roots, Gaps gaps, Sink& sink) : roots_(roots), gaps_(gaps), sink_(sink) {}
 
   /// Returns the roots that are reached.
-  IndexSet run(const collectives::Fold& fold, std::span<const Contribution> contributions) {
+  IndexSet run(const collectives::TreeFold& fold, std::span<const Contribution> contributions) {
     std::vector<Register> registers;
     for (int i = 0; i < fold.registers(); ++i) registers.push_back({register_row(i)});
     fold.run(
@@ -111,10 +111,10 @@ class Combination {
   std::vector<Index> lists_;  // Scratch.
 };
 
-collectives::Fold fold_of(std::span<const Contribution> contributions) {
+collectives::TreeFold fold_of(std::span<const Contribution> contributions) {
   std::vector<TileId> tiles;
   for (const Contribution& contribution : contributions) tiles.push_back(contribution.tile);
-  return collectives::Fold::of_some(tiles);
+  return collectives::TreeFold::of_some(tiles);
 }
 
 }  // namespace
@@ -167,7 +167,7 @@ std::size_t plan_combination(std::span<const Contribution> contributions, Index 
 
 void run_combination(std::span<const Contribution> contributions, Index roots,
                      const Combiner& combiner, char* const* rows, char* totals) {
-  const collectives::Fold fold = fold_of(contributions);
+  const collectives::TreeFold fold = fold_of(contributions);
   Mover mover(combiner, rows, totals, fold.registers() - 1, roots);
   Combination(roots, Gaps::skipped, mover).run(fold, contributions);
 }

@@ -91,7 +91,7 @@ void ReduceOnce::run(std::vector<Piece>& pieces) {
   std::optional<collectives::Routes> narrow;
   if (std::ranges::max(format_.element_bytes) >= kHeavyElementBytes)
     narrow = collectives::Routes::narrow(team_.size(), team_.rank());
-  for (const collectives::Stage& stage : (narrow ? *narrow : team_.routes()).stages()) {
+  for (const collectives::RouteStage& stage : (narrow ? *narrow : team_.routes()).stages()) {
     combine_nodes(stage.subgroups[stage.own], pieces);
     messages_ = collectives::forward(team_, stage, tag, format_, pieces);
     arena_ = {};

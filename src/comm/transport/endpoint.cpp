@@ -12,11 +12,11 @@
 #include "base/errors.h"
 #include "comm/transport/heap.h"
 #include "comm/transport/message_reader.h"
-#include "comm/transport/patience.h"
 #include "comm/transport/pin.h"
 #include "comm/transport/rdma.h"
 #include "comm/transport/sleep.h"
 #include "comm/transport/tcp.h"
+#include "comm/transport/wait_policy.h"
 
 namespace tessel::transport {
 namespace {
@@ -45,8 +45,8 @@ long involuntary_switches() {
 
 /// A yield is also long when a hypervisor takes the processor away. Sleeping would make that worse,
 /// so only those count in which this kernel ran another thread.
-void yield(Patience& patience, Pin& pin) {
-  if (!patience.minds_strangers()) {
+void yield(WaitPolicy& policy, Pin& pin) {
+  if (!policy.minds_strangers()) {
     sched_yield();
     return;
   }
@@ -54,9 +54,9 @@ void yield(Patience& patience, Pin& pin) {
   const Clock::time_point before = Clock::now();
   sched_yield();
   const Clock::time_point after = Clock::now();
-  if (!patience.is_long(after - before) || involuntary_switches() == switches) return;
-  patience.note_absence(before, after);
-  if (patience.is_wary(after)) patience.note_move(pin.move_on());
+  if (!policy.is_long(after - before) || involuntary_switches() == switches) return;
+  policy.note_absence(before, after);
+  if (policy.is_wary(after)) policy.note_move(pin.move_on());
 }
 
 std::unique_ptr<Network> open_network(Heap& heap, Rank rank, const Options& options) {
@@ -68,12 +68,12 @@ std::unique_ptr<Network> open_network(Heap& heap, Rank rank, const Options& opti
 
 struct Endpoint::Parts {
   Parts(const SharedMemory& memory, int seat, Options options)
-      : commons(*reinterpret_cast<Commons*>(memory.data())),
+      : shared_header(*reinterpret_cast<SharedHeader*>(memory.data())),
         seat(seat),
         options(std::move(options)),
-        heap(commons, memory.size(), seat),
-        patience(commons.threads_per_core),
-        pin(commons.cores) {}
+        heap(shared_header, memory.size(), seat),
+        policy(shared_header.threads_per_core),
+        pin(shared_header.cores) {}
 
   void file(Buffer message) {
     const BufferHeader::Envelope& envelope = message.header()->envelope;
@@ -88,13 +88,13 @@ struct Endpoint::Parts {
   void hand_over(int to_seat, Buffer message) {
     if (to_seat == seat) return file(std::move(message));
     TESSEL_CHECK(message.header()->owner >= 0, "a private buffer was sent through shared memory");
-    commons.seat(to_seat).mail.push(commons.base(), message.release());
-    transport::wake(commons, to_seat);
+    shared_header.seat(to_seat).mail.push(shared_header.base(), message.release());
+    transport::wake(shared_header, to_seat);
   }
 
   /// Returns whether the network had anything to do.
   bool poll() {
-    commons.seat(seat).mail.drain(commons.base(), [&](BufferHeader* message) {
+    shared_header.seat(seat).mail.drain(shared_header.base(), [&](BufferHeader* message) {
       file({heap, message});
     });
     if (!network) return false;
@@ -110,11 +110,11 @@ struct Endpoint::Parts {
     next_trim = now + kTrimEvery;
   }
 
-  Commons& commons;
+  SharedHeader& shared_header;
   int seat;
   Options options;
   Heap heap;
-  Patience patience;
+  WaitPolicy policy;
   Pin pin;
   std::multimap<Channel, Buffer> inbox;  // Equal keys stay in order of arrival.
   std::multiset<Channel> unwanted;
@@ -129,7 +129,8 @@ Endpoint::Endpoint(const SharedMemory& memory, Placement placement, Rank rank, O
       machine_(placement_.machine_of(rank)),
       shared_(memory.data()),
       parts_(std::make_unique<Parts>(memory, seat_of(rank), std::move(options))) {
-  TESSEL_CHECK(seats() <= parts_->commons.seats, "the shared memory was made for fewer workers");
+  TESSEL_CHECK(seats() <= parts_->shared_header.seats,
+               "the shared memory was made for fewer workers");
   if (placement_.machines() > 1)
     parts_->network = open_network(parts_->heap, rank, parts_->options);
 }
@@ -160,7 +161,7 @@ void Endpoint::connect(std::function<std::string(Rank rank)> address_of) {
   if (parts_->network) parts_->network->set_addresses(std::move(address_of));
 }
 
-bool Endpoint::is_crowded() const { return parts_->commons.threads_per_core > 1; }
+bool Endpoint::is_crowded() const { return parts_->shared_header.threads_per_core > 1; }
 
 Buffer Endpoint::allocate(Rank to, std::size_t bytes) {
   return is_near(to) ? parts_->heap.allocate_shared(bytes, to)
@@ -229,14 +230,14 @@ void Endpoint::flush() {
   if (parts_->network) wait_until([&] { return !parts_->network->is_sending(); });
 }
 
-void Endpoint::wake(Rank rank) { transport::wake(parts_->commons, seat_of(rank)); }
+void Endpoint::wake(Rank rank) { transport::wake(parts_->shared_header, seat_of(rank)); }
 
-void Endpoint::wake_machine() { wake_all(parts_->commons); }
+void Endpoint::wake_machine() { wake_all(parts_->shared_header); }
 
 void Endpoint::wait(Condition done, Rank rank) {
   const Clock::time_point start = Clock::now();
   parts_->trim_if_due(start);
-  if (!parts_->patience.is_wary(start)) parts_->pin.go_home();
+  if (!parts_->policy.is_wary(start)) parts_->pin.go_home();
   if (!wait_awake(done, start)) wait_asleep(done, rank, start);
   counters_.waited_s += seconds(Clock::now() - start);
 }
@@ -246,20 +247,20 @@ bool Endpoint::wait_awake(Condition done, Clock::time_point start) {
     const bool moved = parts_->poll();
     if (done()) return true;
     if (moved) continue;
-    switch (parts_->patience.way(start, resumed, now)) {
-      case Patience::Way::spin:
+    switch (parts_->policy.way(start, resumed, now)) {
+      case WaitPolicy::Way::spin:
         for (int spin = 0; spin < kSpinsBetweenPolls; ++spin) {
           relax();
           if (done()) return true;
         }
         now = Clock::now();
         break;
-      case Patience::Way::yield:
-        yield(parts_->patience, parts_->pin);
+      case WaitPolicy::Way::yield:
+        yield(parts_->policy, parts_->pin);
         if (done()) return true;
         now = resumed = Clock::now();
         break;
-      case Patience::Way::sleep:
+      case WaitPolicy::Way::sleep:
         return false;
     }
   }
@@ -267,7 +268,7 @@ bool Endpoint::wait_awake(Condition done, Clock::time_point start) {
 
 void Endpoint::wait_asleep(Condition done, Rank rank, Clock::time_point start) {
   Network* network = parts_->network.get();
-  Sleeper sleeper(parts_->commons, parts_->seat);
+  Sleeper sleeper(parts_->shared_header, parts_->seat);
   const bool is_far = rank >= 0 && !is_near(rank);
   for (Clock::time_point next_report = start + kNap;;) {
     progress();

@@ -84,7 +84,7 @@ void Heap::free(BufferHeader* buffer) {
   } else if (buffer->owner == seat_) {
     classes_[buffer->size_class].free.push_back({buffer, buffer->reader});
   } else {
-    commons_.seat(buffer->owner).returned.push(commons_.base(), buffer);
+    shared_header_.seat(buffer->owner).returned.push(shared_header_.base(), buffer);
   }
 }
 
@@ -101,13 +101,14 @@ void Heap::trim() {
 }
 
 void Heap::collect_returned() {
-  commons_.seat(seat_).returned.drain(commons_.base(), [&](BufferHeader* buffer) { free(buffer); });
+  shared_header_.seat(seat_).returned.drain(shared_header_.base(),
+                                            [&](BufferHeader* buffer) { free(buffer); });
 }
 
 BufferHeader* Heap::cut(std::size_t capacity) {
-  const std::uint64_t offset = commons_.heap_end.fetch_add(capacity);
+  const std::uint64_t offset = shared_header_.heap_end.fetch_add(capacity);
   if (offset + capacity > shared_bytes_) throw std::bad_alloc();
-  return reinterpret_cast<BufferHeader*>(commons_.base() + offset);
+  return reinterpret_cast<BufferHeader*>(shared_header_.base() + offset);
 }
 
 }  // namespace tessel::transport

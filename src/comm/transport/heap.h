@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "comm/transport/buffer.h"
-#include "comm/transport/commons.h"
+#include "comm/transport/shared_header.h"
 
 namespace tessel::transport {
 
@@ -13,8 +13,8 @@ namespace tessel::transport {
 /// the worker that cut them, so there are no locks for a dying worker to leave held.
 class Heap {
  public:
-  Heap(Commons& commons, std::size_t shared_bytes, int seat)
-      : commons_(commons), shared_bytes_(shared_bytes), seat_(seat) {}
+  Heap(SharedHeader& shared_header, std::size_t shared_bytes, int seat)
+      : shared_header_(shared_header), shared_bytes_(shared_bytes), seat_(seat) {}
 
   /// Prefers memory that `reader` had before, and so has mapped already.
   Buffer allocate_shared(std::size_t bytes, int reader);
@@ -42,7 +42,7 @@ class Heap {
   void collect_returned();
   BufferHeader* cut(std::size_t capacity);
 
-  Commons& commons_;
+  SharedHeader& shared_header_;
   std::size_t shared_bytes_;
   int seat_;
   std::array<SizeClass, 96> classes_;

@@ -13,7 +13,7 @@
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/processor.h"
-#include "comm/transport/commons.h"
+#include "comm/transport/shared_header.h"
 
 namespace tessel::transport {
 namespace {
@@ -48,16 +48,16 @@ std::byte* map(int descriptor, std::size_t size) {
 SharedMemory SharedMemory::create(int workers, int busy_threads) {
   FileDescriptor file(memfd_create("tessel", MFD_CLOEXEC));
   const std::size_t size = address_space();
-  const std::size_t heap_start = sizeof(Commons) + workers * sizeof(Seat);
+  const std::size_t heap_start = sizeof(SharedHeader) + workers * sizeof(Mailbox);
   if (size < heap_start) throw WorldError("`ulimit` leaves no room for the workers' shared memory");
   if (!file || ftruncate(file.get(), size) != 0)
     throw_errno("cannot make the workers' shared memory");
-  auto* commons = reinterpret_cast<Commons*>(map(file.get(), size));
-  commons->seats = workers;
-  sched_getaffinity(0, sizeof commons->cores, &commons->cores);
-  commons->threads_per_core = 1 + (std::max(workers, busy_threads) - 1) / usable_cores();
-  commons->heap_end = heap_start;
-  return {file.release(), commons->base(), size};
+  auto* shared_header = reinterpret_cast<SharedHeader*>(map(file.get(), size));
+  shared_header->seats = workers;
+  sched_getaffinity(0, sizeof shared_header->cores, &shared_header->cores);
+  shared_header->threads_per_core = 1 + (std::max(workers, busy_threads) - 1) / usable_cores();
+  shared_header->heap_end = heap_start;
+  return {file.release(), shared_header->base(), size};
 }
 
 SharedMemory SharedMemory::adopt(int descriptor) {

@@ -22,12 +22,12 @@ void prepare_for_alarm() {
   pthread_sigmask(SIG_BLOCK, &alarm, nullptr);
 }
 
-bool anyone_asleep(Commons& commons) {
+bool anyone_asleep(SharedHeader& shared_header) {
   std::atomic_signal_fence(std::memory_order_seq_cst);
-  return commons.sleepers.load(std::memory_order_relaxed) != 0;
+  return shared_header.sleepers.load(std::memory_order_relaxed) != 0;
 }
 
-void ring(Seat& seat) {
+void ring(Mailbox& seat) {
   if (seat.sleeper.load() == 0) return;
   if (const std::uint64_t sleeper = seat.sleeper.exchange(0))
     tgkill(static_cast<pid_t>(sleeper >> 32), static_cast<pid_t>(sleeper), kAlarm);
@@ -35,19 +35,20 @@ void ring(Seat& seat) {
 
 }  // namespace
 
-Sleeper::Sleeper(Commons& commons, int seat) : commons_(commons), seat_(seat) {
+Sleeper::Sleeper(SharedHeader& shared_header, int seat)
+    : shared_header_(shared_header), seat_(seat) {
   prepare_for_alarm();
-  ++commons.sleepers;
+  ++shared_header.sleepers;
 }
 
 Sleeper::~Sleeper() {
-  commons_.seat(seat_).sleeper = 0;
-  --commons_.sleepers;
+  shared_header_.seat(seat_).sleeper = 0;
+  --shared_header_.sleepers;
 }
 
 void Sleeper::sleep(int descriptor, std::chrono::milliseconds limit) {
   const std::uint64_t self = static_cast<std::uint64_t>(getpid()) << 32 | gettid();
-  if (commons_.seat(seat_).sleeper.exchange(self) == 0) limit = kFirstSleep;
+  if (shared_header_.seat(seat_).sleeper.exchange(self) == 0) limit = kFirstSleep;
   sigset_t blocked;
   pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
   sigdelset(&blocked, kAlarm);
@@ -56,13 +57,13 @@ void Sleeper::sleep(int descriptor, std::chrono::milliseconds limit) {
   ppoll(&network, 1, &timeout, &blocked);
 }
 
-void wake(Commons& commons, int seat) {
-  if (anyone_asleep(commons)) ring(commons.seat(seat));
+void wake(SharedHeader& shared_header, int seat) {
+  if (anyone_asleep(shared_header)) ring(shared_header.seat(seat));
 }
 
-void wake_all(Commons& commons) {
-  if (!anyone_asleep(commons)) return;
-  for (int seat = 0; seat < commons.seats; ++seat) ring(commons.seat(seat));
+void wake_all(SharedHeader& shared_header) {
+  if (!anyone_asleep(shared_header)) return;
+  for (int seat = 0; seat < shared_header.seats; ++seat) ring(shared_header.seat(seat));
 }
 
 }  // namespace tessel::transport

@@ -7,7 +7,7 @@
 
 #include <chrono>
 
-#include "comm/transport/commons.h"
+#include "comm/transport/shared_header.h"
 
 namespace tessel::transport {
 
@@ -17,7 +17,7 @@ namespace tessel::transport {
 /// The first sleep after saying so is therefore short, and the test after it sees what they stored.
 class Sleeper {
  public:
-  Sleeper(Commons& commons, int seat);
+  Sleeper(SharedHeader& shared_header, int seat);
   Sleeper(const Sleeper&) = delete;
   ~Sleeper();
 
@@ -25,12 +25,12 @@ class Sleeper {
   void sleep(int descriptor, std::chrono::milliseconds limit);
 
  private:
-  Commons& commons_;
+  SharedHeader& shared_header_;
   int seat_;
 };
 
 /// Call these after making a condition true.
-void wake(Commons& commons, int seat);
-void wake_all(Commons& commons);
+void wake(SharedHeader& shared_header, int seat);
+void wake_all(SharedHeader& shared_header);
 
 }  // namespace tessel::transport

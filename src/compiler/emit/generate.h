@@ -9,7 +9,7 @@
 namespace tessel::emit {
 
 /// C++ for a program's kernels. The prelude followed by any of the pieces is a translation unit.
-struct Source {
+struct KernelSource {
   std::string prelude;
   std::vector<std::string> pieces;
   Subnormals subnormals = Subnormals::kept;
@@ -18,7 +18,7 @@ struct Source {
 
 struct Generated {
   plan::Plan plan;
-  Source source;
+  KernelSource source;
 };
 
 Generated generate(const ir::Program& program);

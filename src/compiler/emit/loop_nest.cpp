@@ -29,7 +29,7 @@ class NestWriter {
 
   /// Which checker the loop over a row uses: kernel::Checked, Speculative, SpeculativeStores, or
   /// none that matters.
-  enum class Checks { as_they_come, by_row, in_haste, outside_rows };
+  enum class Checks { as_they_come, by_row, speculative_stores, outside_rows };
 
   std::string write(Checks checks) const {
     std::string code = open_loops(last_);
@@ -244,7 +244,7 @@ class NestWriter {
 
 /// Whether it has an `int(x)`, and the second run would overwrite all that a
 /// kernel::SpeculativeStores first one got wrong.
-bool suits_haste(Writer& writer, const loops::Nest& nest) {
+bool may_speculate_stores(Writer& writer, const loops::Nest& nest) {
   bool truncates = false, is_masked = false;
   for (const loops::Instruction& instruction : nest.per_index) {
     for (const Expr* value : values_of(instruction)) {
@@ -327,7 +327,7 @@ plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Opera
     return writer.add_kernel(parameters,
                              guard + "tk::Checked k{context};\n" +
                                  nest_writer.write_recurrence(recurrence->downward, checks));
-  const bool is_hasty = suits_haste(writer, nest) && is_repeatable(nest);
+  const bool is_hasty = may_speculate_stores(writer, nest) && is_repeatable(nest);
   if (!checks && !is_hasty)
     return writer.add_kernel(parameters, guard + "tk::Checked k{context};\n" +
                                              nest_writer.write(NestWriter::Checks::outside_rows) +
@@ -342,7 +342,7 @@ plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Opera
       // The second run must find the lanes as the first did.
       guard + fmt::format(
                   "tk::Speculative k{{context}};\n{}if (k.failed()) return {}(context, block);\n{}",
-                  nest_writer.write(is_hasty ? NestWriter::Checks::in_haste
+                  nest_writer.write(is_hasty ? NestWriter::Checks::speculative_stores
                                              : NestWriter::Checks::by_row),
                   again, store),
       fmt::format(

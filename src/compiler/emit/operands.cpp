@@ -51,9 +51,9 @@ void Operands::note(const Expr& element, bool writes, bool guarded) {
 void Operands::assign(Use& use) {
   const plan::Access wanted = access(use.element);
   std::vector<int> anywhere;
-  const std::vector<Extent> extents = extents_of(use.element);
+  const std::vector<TableExtent> extents = extents_of(use.element);
   for (int d = 0; d < std::ssize(extents); ++d)
-    if (extents[d] != Extent::followed) anywhere.push_back(d);
+    if (extents[d] != TableExtent::followed) anywhere.push_back(d);
   const bool dense_rows = writer_.program.arrays[wanted.array].region.axes.back().unit_stride;
   for (std::uint32_t i = 0; dense_rows && i < operands_.size(); ++i) {
     plan::Operand& operand = operands_[i];
@@ -74,7 +74,7 @@ void Operands::assign(Use& use) {
   }
   use.reference = {std::uint32_t(operands_.size())};
   operands_.push_back({wanted, use.reads, use.writes, 0, 0, use.guarded, use.element.span, anywhere,
-                       stage_, std::ranges::count(extents, Extent::packed) > 0,
+                       stage_, std::ranges::count(extents, TableExtent::packed) > 0,
                        writer_.program.quoted_as_written(use.element)});
 }
 

@@ -11,8 +11,9 @@ namespace tessel::emit {
 namespace {
 
 void write_stages(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
-  const loops::Pipeline pipeline = loops::pipeline_for(
-      writer.program, sweep, out.recurrence ? loops::Order::along_rows : loops::Order::any);
+  const loops::Pipeline pipeline =
+      loops::pipeline_for(writer.program, sweep,
+                          out.recurrence ? loops::IndexOrder::along_rows : loops::IndexOrder::any);
   for (const Type& column : pipeline.columns) out.columns.add(size_of(column));
 
   auto stage = pipeline.stages.begin();

@@ -101,7 +101,7 @@ Generated Writer::finish() && {
       "\"base/kernel/tables.h\"\nnamespace tk = "
       "tessel::kernel;\n" +
       types_.definitions() + declarations_ + definitions_;
-  Source source{prelude, std::move(pieces_), plan.subnormals, calls_library_};
+  KernelSource source{prelude, std::move(pieces_), plan.subnormals, calls_library_};
   return {std::move(plan), std::move(source)};
 }
 

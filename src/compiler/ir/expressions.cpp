@@ -139,13 +139,13 @@ bool calls_library(const Expr& expr) {
          (last.is_float() && expr.builtin == Builtin::power);
 }
 
-std::vector<Extent> extents_of(const Expr& element) {
-  std::vector<Extent> extents;
-  for (const std::byte extent : element.value) extents.push_back(Extent(extent));
+std::vector<TableExtent> extents_of(const Expr& element) {
+  std::vector<TableExtent> extents;
+  for (const std::byte extent : element.value) extents.push_back(TableExtent(extent));
   return extents;
 }
 
-void add_extent(Expr& table, Extent extent) { table.value.push_back(std::byte(extent)); }
+void add_extent(Expr& table, TableExtent extent) { table.value.push_back(std::byte(extent)); }
 
 bool same(const Expr& left, const Expr& right) {
   return left.op == right.op && left.op != Op::reduce && left.id == right.id &&

@@ -61,7 +61,7 @@ bool calls_library(const Expr& expr);
 inline bool is_small(const Type& type) { return size_of(type) <= 64; }
 
 /// How much of one of its array's dimensions a table spans.
-enum class Extent : std::uint8_t {
+enum class TableExtent : std::uint8_t {
   followed,  // Only the element that its subscript names.
   whole,
   packed,  // All of it, and with no gaps between rows.
@@ -69,8 +69,8 @@ enum class Extent : std::uint8_t {
 
 /// Once it is lowered, a table starts at the element that its subscripts name, and has an extent
 /// for each of them. Nothing else has any.
-std::vector<Extent> extents_of(const Expr& element);
-void add_extent(Expr& table, Extent extent);
+std::vector<TableExtent> extents_of(const Expr& element);
+void add_extent(Expr& table, TableExtent extent);
 
 using tree::is_table;
 inline ArrayId array_of(const Expr& element) { return ArrayId(element.id); }

@@ -4,7 +4,7 @@
 
 namespace tessel::loops {
 
-Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep, Order order) {
+Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep, IndexOrder order) {
   Pipeline pipeline = translate(program, sweep);
   auto stage = pipeline.stages.begin();
   for (const std::span<const ir::Task> tasks : stages_of(sweep)) {
@@ -12,7 +12,8 @@ Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep, Order 
     share_subexpressions(pipeline, nests.front());
     hoist_invariants(program, sweep.region.rank(), pipeline, nests.front());
     const bool has_columns = skew_of(sweep, tasks[0]) == plan::Skew{} && !runs_alone(tasks[0]);
-    if (has_columns && order == Order::any) nests = split_loop(program, pipeline, nests.front());
+    if (has_columns && order == IndexOrder::any)
+      nests = split_loop(program, pipeline, nests.front());
     for (Nest& nest : nests) narrow_rows(program, sweep.region, nest);
   }
   return pipeline;

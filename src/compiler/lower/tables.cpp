@@ -87,7 +87,7 @@ class CallOfTables {
     const int rank = builder_.program.arrays[array].region.rank();
     Expr operand =
         Table(builder_, array, std::vector<std::optional<Expr>>(rank), space_).operand(builder_);
-    std::ranges::fill(operand.value, std::byte(Extent::packed));
+    std::ranges::fill(operand.value, std::byte(TableExtent::packed));
     operand.span = span;
     return operand;
   }
@@ -201,7 +201,7 @@ Expr Table::operand(const Builder& builder) const {
   Expr table = element(builder.program, array_, {}, builder.span);
   table.type = Type::table(source.info.element);
   for (int a = 0; const auto& followed : followed_) {
-    add_extent(table, followed ? Extent::followed : Extent::whole);
+    add_extent(table, followed ? TableExtent::followed : TableExtent::whole);
     table.operands.push_back(followed ? followed->subscript : builder.first_of(source.region, a));
     ++a;
   }

@@ -19,7 +19,7 @@ bool is_contiguous(const Box& inner, const Box& outer) {
 }
 
 /// Has a state for each position of a box of the target, in row-major order.
-class BoxTable : public Table {
+class BoxTable : public StateTable {
  public:
   Kind kind() const override { return Kind::box; }
 
@@ -89,6 +89,6 @@ class BoxTable : public Table {
 
 }  // namespace
 
-std::unique_ptr<Table> make_box_table() { return std::make_unique<BoxTable>(); }
+std::unique_ptr<StateTable> make_box_table() { return std::make_unique<BoxTable>(); }
 
 }  // namespace tessel::reductions

@@ -28,7 +28,7 @@ struct alignas(16) Summary {
   }
 };
 
-void carry_in_order(collectives::Team& team, const Operation& operation, Lines lines,
+void carry_in_order(collectives::Team& team, const Operation& operation, ScanLines lines,
                     std::vector<Runs>& runs) {
   const std::size_t bytes = operation.state_bytes(),
                     stride = sizeof(Summary) + collectives::padded(bytes);
@@ -72,7 +72,7 @@ struct DealtRun {
 };
 
 /// A request is some runs' starts and then their states. Its answer is their carries.
-void answer_in_order(collectives::Team& team, const Operation& operation, Lines lines,
+void answer_in_order(collectives::Team& team, const Operation& operation, ScanLines lines,
                      std::int64_t per_tile, std::span<collectives::Parcel> requests) {
   const std::size_t bytes = operation.state_bytes(), run_bytes = sizeof(std::int64_t) + bytes;
   std::vector<DealtRun> all;
@@ -100,8 +100,8 @@ void answer_in_order(collectives::Team& team, const Operation& operation, Lines 
 
 }  // namespace
 
-void find_carries(collectives::Team& team, const Operation& operation, Lines lines, bool in_order,
-                  std::vector<Runs>& runs) {
+void find_carries(collectives::Team& team, const Operation& operation, ScanLines lines,
+                  bool in_order, std::vector<Runs>& runs) {
   if (in_order) return carry_in_order(team, operation, lines, runs);
   const std::size_t bytes = operation.state_bytes();
   const std::int64_t per_tile = dense::divide_up(lines.elements, team.tiles());

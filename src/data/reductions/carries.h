@@ -9,7 +9,7 @@
 namespace tessel::reductions {
 
 /// A scan's elements, in the order in which it takes them: line after line, each scanned by itself.
-struct Lines {
+struct ScanLines {
   std::int64_t elements = 0, length = 0;
 };
 
@@ -24,7 +24,7 @@ struct Runs {
 ///
 /// If `in_order`, going through the tiles and their runs in turn is the order of the scan.
 /// Otherwise the states are first dealt out to the tiles so that it is.
-void find_carries(collectives::Team& team, const Operation& operation, Lines lines, bool in_order,
-                  std::vector<Runs>& runs);
+void find_carries(collectives::Team& team, const Operation& operation, ScanLines lines,
+                  bool in_order, std::vector<Runs>& runs);
 
 }  // namespace tessel::reductions

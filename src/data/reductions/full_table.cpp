@@ -10,7 +10,7 @@ namespace {
 
 /// Has a place for every key, in row-major order. Only the groups of keys that are `ready_` have
 /// states, and only states that are not the identity are sent, unless they are most of a bin.
-class FullTable : public Table {
+class FullTable : public StateTable {
  public:
   void cut(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) override {
     for (std::int64_t bin = 0; bin < bins_->count(); ++bin) {
@@ -152,7 +152,7 @@ class StrandTable : public FullTable {
 
 }  // namespace
 
-std::unique_ptr<Table> make_direct_table() { return std::make_unique<DirectTable>(); }
-std::unique_ptr<Table> make_strand_table() { return std::make_unique<StrandTable>(); }
+std::unique_ptr<StateTable> make_direct_table() { return std::make_unique<DirectTable>(); }
+std::unique_ptr<StateTable> make_strand_table() { return std::make_unique<StrandTable>(); }
 
 }  // namespace tessel::reductions

@@ -14,20 +14,21 @@ namespace {
 /// to ask whether it is: whether nobody has more than a few owners to serve.
 constexpr double kAskFromBytes = 16 << 10;
 
-Table::Kind kind_for(const Operation& operation, const Table::Shape& shape) {
-  if (shape.whole) return Table::Kind::strand;
-  if (!shape.dimensions->empty()) return Table::Kind::box;
+StateTable::Kind kind_for(const Operation& operation, const StateTable::Shape& shape) {
+  if (shape.whole) return StateTable::Kind::strand;
+  if (!shape.dimensions->empty()) return StateTable::Kind::box;
   // A direct table may take this much for each element, and a little besides.
   constexpr double kBytesPerElement = 32, kFreeBytes = 16 << 10;
   const bool is_small = double(shape.bins->keys()) * operation.state_bytes() <=
                         kFreeBytes + kBytesPerElement * shape.elements.size();
-  return is_small && !operation.plan->at_owners ? Table::Kind::direct : Table::Kind::sorted;
+  return is_small && !operation.plan->at_owners ? StateTable::Kind::direct
+                                                : StateTable::Kind::sorted;
 }
 
-std::unique_ptr<Table> make_table(Table::Kind kind) {
-  if (kind == Table::Kind::box) return make_box_table();
-  if (kind == Table::Kind::strand) return make_strand_table();
-  return kind == Table::Kind::direct ? make_direct_table() : make_sorted_table();
+std::unique_ptr<StateTable> make_table(StateTable::Kind kind) {
+  if (kind == StateTable::Kind::box) return make_box_table();
+  if (kind == StateTable::Kind::strand) return make_strand_table();
+  return kind == StateTable::Kind::direct ? make_direct_table() : make_sorted_table();
 }
 
 /// If a few workers owned all the keys, everyone would serve few owners, and flood them.
@@ -51,20 +52,21 @@ std::span<const Piece> those_with(std::span<const Piece> pieces, auto member, st
 
 }  // namespace
 
-Keyed::Keyed(collectives::Team& team, Operation operation, std::optional<Operation> whole)
+KeyedReduction::KeyedReduction(collectives::Team& team, Operation operation,
+                               std::optional<Operation> whole)
     : team_(&team), operation_(operation), whole_(whole) {}
-Keyed::Keyed(Keyed&&) noexcept = default;
-Keyed::~Keyed() = default;
+KeyedReduction::KeyedReduction(KeyedReduction&&) noexcept = default;
+KeyedReduction::~KeyedReduction() = default;
 
-void Keyed::begin(dense::SharedLayout target, const Source& source) {
+void KeyedReduction::begin(dense::SharedLayout target, const Source& source) {
   if (!bins_ || &bins_->layout() != target.get()) bins_ = std::make_unique<Bins>(std::move(target));
   replicated_ = source.replicated;
   by_dimensions_ = !source.dimensions.empty();
   tables_.resize(source.boxes.size());
   for (std::size_t i = 0; i < tables_.size(); ++i) {
-    const Table::Shape shape{bins_.get(), source.boxes[i], &source.dimensions,
-                             operation_.plan->at_owners ? std::nullopt : whole_};
-    const Table::Kind kind = kind_for(operation_, shape);
+    const StateTable::Shape shape{bins_.get(), source.boxes[i], &source.dimensions,
+                                  operation_.plan->at_owners ? std::nullopt : whole_};
+    const StateTable::Kind kind = kind_for(operation_, shape);
     if (shape.elements.empty()) {
       tables_[i].reset();
       continue;
@@ -74,15 +76,17 @@ void Keyed::begin(dense::SharedLayout target, const Source& source) {
   }
 }
 
-void Keyed::add(const kernel::Context& context, TileId tile, const Elements& elements,
-                const std::int64_t* keys) {
+void KeyedReduction::add(const kernel::Context& context, TileId tile, const Elements& elements,
+                         const std::int64_t* keys) {
   tables_[tile - team_->own_tiles().begin]->add({operation_.plan, operation_.reducer, &context},
                                                 elements, keys);
 }
 
-char* Keyed::states(TileId tile) { return tables_[tile - team_->own_tiles().begin]->states(); }
+char* KeyedReduction::states(TileId tile) {
+  return tables_[tile - team_->own_tiles().begin]->states();
+}
 
-void Keyed::deliver(collectives::Team& team, std::span<const Delivery> deliveries) {
+void KeyedReduction::deliver(collectives::Team& team, std::span<const Delivery> deliveries) {
   if (deliveries.empty()) return;
   Arena arena;
   std::vector<Piece> pieces, complete;
@@ -115,7 +119,7 @@ void Keyed::deliver(collectives::Team& team, std::span<const Delivery> deliverie
                                       *deliveries[i].target);
 }
 
-void Keyed::cut(int number, Arena& arena, std::vector<Piece>& pieces) {
+void KeyedReduction::cut(int number, Arena& arena, std::vector<Piece>& pieces) {
   for (std::size_t i = 0; i < tables_.size(); ++i) {
     if (!tables_[i]) continue;
     const std::size_t earlier = pieces.size();
@@ -127,8 +131,8 @@ void Keyed::cut(int number, Arena& arena, std::vector<Piece>& pieces) {
   }
 }
 
-void Keyed::finalize(scatter::ReduceOnce& reduce, std::span<const Piece> pieces,
-                     dense::Array& target) {
+void KeyedReduction::finalize(scatter::ReduceOnce& reduce, std::span<const Piece> pieces,
+                              dense::Array& target) {
   const std::size_t bytes = target.element_bytes();
   for (const dense::Tile& tile : target.tiles()) {
     if (tile.box.empty()) continue;
@@ -155,7 +159,7 @@ void Keyed::finalize(scatter::ReduceOnce& reduce, std::span<const Piece> pieces,
   }
 }
 
-void Keyed::finalize_bin(const Piece& all, std::int64_t keys, char* results) {
+void KeyedReduction::finalize_bin(const Piece& all, std::int64_t keys, char* results) {
   const std::int64_t count = all.label.count;
   const std::size_t bytes = operation_.plan->result_bytes;
   if (count < keys) {
@@ -174,7 +178,8 @@ void Keyed::finalize_bin(const Piece& all, std::int64_t keys, char* results) {
 
 /// A stable counting sort brings each key's records together, so that one state serves all the
 /// keys.
-void Keyed::reduce_records(std::span<const Piece> pieces, std::int64_t keys, char* results) {
+void KeyedReduction::reduce_records(std::span<const Piece> pieces, std::int64_t keys,
+                                    char* results) {
   const std::size_t bytes = operation_.state_bytes();
   std::vector<std::int64_t> next(keys + 1), places;
   for (const Piece& piece : pieces)
@@ -198,7 +203,8 @@ void Keyed::reduce_records(std::span<const Piece> pieces, std::int64_t keys, cha
 }
 
 /// Order and grouping do not matter, so the pieces go straight into a state for every key.
-void Keyed::finalize_exact_bin(std::span<const Piece> pieces, std::int64_t keys, char* results) {
+void KeyedReduction::finalize_exact_bin(std::span<const Piece> pieces, std::int64_t keys,
+                                        char* results) {
   const bool in_place = operation_.plan->result_is_state;
   if (!in_place) scratch_.resize(std::max(scratch_.size(), keys * operation_.state_bytes()));
   char* const states = in_place ? results : scratch_.data();

@@ -12,20 +12,20 @@
 
 namespace tessel::reductions {
 
-class Table;
+class StateTable;
 
 /// A reduction by key or along dimensions, from the sweep that fills a table for each tile to the
 /// delivery of the results.
 ///
 /// Within a tile a key's elements are taken in the order given. The tiles that touched it then
 /// combine along the fixed tree. Calls that name different tiles may run on different threads.
-class Keyed {
+class KeyedReduction {
  public:
   /// If there is a `whole`, it takes the elements, and the keys are the parts of its one strand.
   /// But if `operation` only records elements, `whole` is the one that its plan runs `at_owners`.
-  Keyed(collectives::Team& team, Operation operation, std::optional<Operation> whole = {});
-  Keyed(Keyed&&) noexcept;
-  ~Keyed();
+  KeyedReduction(collectives::Team& team, Operation operation, std::optional<Operation> whole = {});
+  KeyedReduction(KeyedReduction&&) noexcept;
+  ~KeyedReduction();
 
   struct Source {
     /// The sweep's positions for each of this worker's tiles, in order.
@@ -44,7 +44,7 @@ class Keyed {
   char* states(TileId tile);
 
   struct Delivery {
-    Keyed* reduction;
+    KeyedReduction* reduction;
     dense::Array* target;  // Has the layout given to `begin`.
   };
   /// The Deliver step: writes every element of the targets. All share one set of messages.
@@ -64,7 +64,7 @@ class Keyed {
   std::optional<Operation> whole_;
   std::unique_ptr<Bins> bins_;
   bool replicated_ = false, by_dimensions_ = false;
-  std::vector<std::unique_ptr<Table>> tables_;
+  std::vector<std::unique_ptr<StateTable>> tables_;
   std::vector<char> scratch_;
 };
 

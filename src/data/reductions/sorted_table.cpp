@@ -14,7 +14,7 @@
 namespace tessel::reductions {
 namespace {
 
-class SortedTable : public Table {
+class SortedTable : public StateTable {
  public:
   Kind kind() const override { return Kind::sorted; }
 
@@ -112,6 +112,6 @@ class SortedTable : public Table {
 
 }  // namespace
 
-std::unique_ptr<Table> make_sorted_table() { return std::make_unique<SortedTable>(); }
+std::unique_ptr<StateTable> make_sorted_table() { return std::make_unique<SortedTable>(); }
 
 }  // namespace tessel::reductions

@@ -12,7 +12,7 @@
 namespace tessel::reductions {
 
 /// One tile's states of a keyed reduction. A table is used again if the next sweep wants its kind.
-class Table {
+class StateTable {
  public:
   enum class Kind {
     box,     // Keys are dimensions of the sweep: a state for each that the tile has.
@@ -27,7 +27,7 @@ class Table {
     std::optional<Operation> whole;
   };
 
-  virtual ~Table() = default;
+  virtual ~StateTable() = default;
 
   virtual Kind kind() const = 0;
   virtual void begin(const Operation& operation, const Shape& shape) = 0;
@@ -39,9 +39,9 @@ class Table {
   virtual void cut(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) = 0;
 };
 
-std::unique_ptr<Table> make_box_table();
-std::unique_ptr<Table> make_direct_table();
-std::unique_ptr<Table> make_sorted_table();
-std::unique_ptr<Table> make_strand_table();
+std::unique_ptr<StateTable> make_box_table();
+std::unique_ptr<StateTable> make_direct_table();
+std::unique_ptr<StateTable> make_sorted_table();
+std::unique_ptr<StateTable> make_strand_table();
 
 }  // namespace tessel::reductions

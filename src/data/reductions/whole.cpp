@@ -22,7 +22,8 @@ bool fails(const kernel::Context& context, auto step) {
 
 }  // namespace
 
-Whole::Whole(collectives::Team& team, Operation operation, std::vector<Operation> parts)
+WholeReduction::WholeReduction(collectives::Team& team, Operation operation,
+                               std::vector<Operation> parts)
     : team_(&team),
       operation_(operation),
       parts_(std::move(parts)),
@@ -31,7 +32,7 @@ Whole::Whole(collectives::Team& team, Operation operation, std::vector<Operation
                   1, (operation.state_bytes() + has_flag() + kCacheLine - 1) / kCacheLine) *
               kCacheLine) {}
 
-void Whole::begin(bool replicated) {
+void WholeReduction::begin(bool replicated) {
   if (ticket_) team_->await(*std::exchange(ticket_, std::nullopt));  // A result that nobody wanted.
   replicated_ = replicated;
   const int tiles = team_->own_tiles().size();
@@ -39,15 +40,16 @@ void Whole::begin(bool replicated) {
   for (int i = 0; i < tiles; ++i) operation_.identity(states_.data() + i * stride_);
 }
 
-void Whole::add(const kernel::Context& context, TileId tile, const Elements& elements) {
+void WholeReduction::add(const kernel::Context& context, TileId tile, const Elements& elements) {
   operation_.reducer->accumulate(&context, state(tile), elements.inputs, elements.count);
 }
 
-void Whole::append(const kernel::Context& context, TileId tile, const char* next) {
+void WholeReduction::append(const kernel::Context& context, TileId tile, const char* next) {
   operation_.reducer->combine(&context, state(tile), next, 1);
 }
 
-collectives::Field Whole::field_of(const Operation& part, std::size_t offset, std::size_t count) {
+collectives::Field WholeReduction::field_of(const Operation& part, std::size_t offset,
+                                            std::size_t count) {
   auto* states = reinterpret_cast<std::byte*>(states_.data()) + offset;
   return {count,
           part.state_bytes(),
@@ -59,7 +61,7 @@ collectives::Field Whole::field_of(const Operation& part, std::size_t offset, st
           }};
 }
 
-void Whole::end() {
+void WholeReduction::end() {
   if (replicated_) return;
   for (std::size_t i = 0; i < parts_.size(); ++i) {
     const plan::Strand& strand = operation_.plan->strands[i];
@@ -81,7 +83,7 @@ void Whole::end() {
   ticket_ = team_->enqueue(std::move(field));
 }
 
-bool Whole::finish() {
+bool WholeReduction::finish() {
   if (ticket_) team_->await(*std::exchange(ticket_, std::nullopt));
   const bool failed = fails(*operation_.context, [&](const kernel::Context* own) {
     operation_.reducer->finalize(own, states_.data(), own->frame + operation_.plan->result.value,

@@ -14,10 +14,10 @@ namespace tessel::reductions {
 /// It lasts as long as the job, and must not move between `end` and `finish`.
 ///
 /// Calls that name different tiles may run on different threads, each with a context of its own.
-class Whole {
+class WholeReduction {
  public:
   /// `parts` has the operation of each of its strands.
-  Whole(collectives::Team& team, Operation operation, std::vector<Operation> parts = {});
+  WholeReduction(collectives::Team& team, Operation operation, std::vector<Operation> parts = {});
 
   /// Makes the state of each of this worker's tiles the identity. If the sweep is `replicated`,
   /// every worker gives all the elements to its first tile, and no round is needed.

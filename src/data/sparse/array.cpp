@@ -34,7 +34,7 @@ void Array::update(collectives::Team& team, Updates updates) {
   else
     waiting_ = std::move(updates);
   operator_.reset();
-  skeleton_ = std::make_shared<Skeleton>();
+  sparsity_ = std::make_shared<SparsityPattern>();
 }
 
 Sorted Array::take_sorted(collectives::Team& team) && {
@@ -43,14 +43,14 @@ Sorted Array::take_sorted(collectives::Team& team) && {
 }
 
 bool Array::has_keys_of(collectives::Team& team, Array& other) {
-  if (skeleton_ == other.skeleton_) return true;
+  if (sparsity_ == other.sparsity_) return true;
   if (nonzeros(team) != other.nonzeros(team) || shape_ != other.shape_) return false;
   const Sorted &own = sorted(team), &others = other.sorted(team);
   const bool alike = std::ranges::equal(own.tiles, others.tiles, &EntryList::has_keys_of);
   if (collectives::max_of_all(team, !alike)) return false;
   // Keeping the older lets any number of arrays come to agree.
-  skeleton_ = other.skeleton_ =
-      skeleton_->serial < other.skeleton_->serial ? skeleton_ : other.skeleton_;
+  sparsity_ = other.sparsity_ =
+      sparsity_->serial < other.sparsity_->serial ? sparsity_ : other.sparsity_;
   return true;
 }
 

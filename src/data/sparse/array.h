@@ -5,7 +5,7 @@
 
 #include "data/dense/registry.h"
 #include "data/sparse/products/operator.h"
-#include "data/sparse/queries/skeleton.h"
+#include "data/sparse/queries/sparsity_pattern.h"
 #include "data/sparse/sorted.h"
 #include "data/sparse/updates.h"
 
@@ -41,10 +41,10 @@ class Array {
   /// Leaves it fit only to be destroyed.
   Sorted take_sorted(collectives::Team& team) &&;
 
-  const std::shared_ptr<Skeleton>& skeleton() const { return skeleton_; }
-  /// The skeleton must be that of an array with the same shape and keys.
-  void share(std::shared_ptr<Skeleton> skeleton) { skeleton_ = std::move(skeleton); }
-  /// If so then the two share a skeleton from now on, and asking again costs nothing.
+  const std::shared_ptr<SparsityPattern>& sparsity() const { return sparsity_; }
+  /// The sparsity pattern must be that of an array with the same shape and keys.
+  void share(std::shared_ptr<SparsityPattern> sparsity) { sparsity_ = std::move(sparsity); }
+  /// If so then the two share a sparsity pattern from now on, and asking again costs nothing.
   bool has_keys_of(collectives::Team& team, Array& other);
 
   /// For an array over two regions. It takes the place of the sorted form, which is kept beside
@@ -59,7 +59,7 @@ class Array {
   Zeros zeros_;
   std::optional<Sorted> sorted_;
   std::optional<Updates> waiting_;
-  std::shared_ptr<Skeleton> skeleton_ = std::make_shared<Skeleton>();
+  std::shared_ptr<SparsityPattern> sparsity_ = std::make_shared<SparsityPattern>();
   bool keeps_sorted_ = false;
   std::shared_ptr<const Operator> operator_;
 };

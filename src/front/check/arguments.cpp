@@ -12,7 +12,8 @@ namespace {
 using Kind = syntax::TypeExpr::Kind;
 using Parameters = std::span<const syntax::Parameter>;
 
-Whole check_argument(Context& context, const syntax::Parameter& parameter, const Syntax& written) {
+ArrayExpr check_argument(Context& context, const syntax::Parameter& parameter,
+                         const Syntax& written) {
   if (parameter.type.kind == Kind::array) return check_whole(context, written);
   if (parameter.type.kind == Kind::region)
     return {check_region(context, written), {}, written.span};
@@ -22,7 +23,7 @@ Whole check_argument(Context& context, const syntax::Parameter& parameter, const
     throw Mistake("wrong-kind", written.span, "`{}` must be the name of a function",
                   parameter.name.text)
         .help("declare one with `fn`, and pass its name without arguments");
-  return {look_up(context, name_of(written), Wanted::callable).entity, {}, written.span};
+  return {look_up(context, name_of(written), NameKind::callable).entity, {}, written.span};
 }
 
 std::vector<std::string> names_of(Parameters parameters) {

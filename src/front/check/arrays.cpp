@@ -53,7 +53,7 @@ BorderRule border_like(Context& context, const Syntax& model, const Type& elemen
 void refuse_matrix_product(const Context& context, const Entity& left, const Syntax& shift) {
   const Syntax& right = shift.operands[1];
   if (!std::holds_alternative<ArrayView>(left) || right.kind != Syntax::Kind::name) return;
-  const Symbol* symbol = find_symbol(context, right.text, Wanted::anything);
+  const Symbol* symbol = find_symbol(context, right.text, NameKind::anything);
   const ArrayView* array = symbol ? std::get_if<ArrayView>(&symbol->entity) : nullptr;
   if (!array) return;
   if (const Type& element = context.program.arrays[array->id].element;
@@ -112,7 +112,7 @@ BorderRule check_border(Context& context, const syntax::TypeExpr& array, const T
   if (written.kind == Kind::call && written.operands.size() == 2 &&
       written.operands[0].is_name("like"))
     return border_like(context, written.operands[1], element);
-  if (written.kind == Kind::name && !find_symbol(context, written.text, Wanted::anything))
+  if (written.kind == Kind::name && !find_symbol(context, written.text, NameKind::anything))
     throw Mistake("bad-border", written.span, "there is no border called `{}`", written.text)
         .help(suggest(written.text, {"clamp", "wrap", "reflect"},
                       "a border is a value, `clamp`, `wrap`, `reflect` or `like(array)`"));
@@ -197,25 +197,25 @@ ArrayView as_array(const Context& context, const Entity& entity, Span span) {
       .help("declare one, as in `var a: [Grid] f64 = ...`, and use its name");
 }
 
-Whole check_whole(Context& context, const Syntax& written, const std::optional<Region>& over) {
+ArrayExpr check_whole(Context& context, const Syntax& written, const std::optional<Region>& over) {
   Pushed domain(context.domains);
   if (over) close_domain(context, *domain, *over, written.span);
   Entity entity = check_entity(context, written);
   return {std::move(entity), *domain, written.span};
 }
 
-std::optional<Region> region_of(const Context& context, const Whole& whole) {
+std::optional<Region> region_of(const Context& context, const ArrayExpr& whole) {
   if (const ArrayView* array = std::get_if<ArrayView>(&whole.entity))
     return region_of(context, *array);
   return std::holds_alternative<Expr>(whole.entity) ? whole.domain.region : std::nullopt;
 }
 
-Type element_type(const Context& context, const Whole& whole) {
+Type element_type(const Context& context, const ArrayExpr& whole) {
   if (const Expr* value = std::get_if<Expr>(&whole.entity)) return value->type;
   return element_type(context, as_array(context, whole.entity, whole.span));
 }
 
-void fill_array(Context& context, ArrayId array, Whole whole) {
+void fill_array(Context& context, ArrayId array, ArrayExpr whole) {
   const Region region = context.arrays[array].region;
   if (const auto own = region_of(context, whole); own && own->rank() != region.rank())
     throw Mistake("rank-mismatch", whole.span, "{} has {}, but must have {}",
@@ -231,7 +231,7 @@ void fill_array(Context& context, ArrayId array, Whole whole) {
         whole.span);
 }
 
-ArrayId to_array(Context& context, Whole whole) {
+ArrayId to_array(Context& context, ArrayExpr whole) {
   const auto region = region_of(context, whole);
   if (!region || std::holds_alternative<ArrayView>(whole.entity))
     if (const ArrayView view = as_array(context, whole.entity, whole.span); !view.shape)

@@ -37,22 +37,22 @@ Expr check_shift(Context& context, const Syntax& written);
 ArrayView as_array(const Context& context, const Entity& entity, Span span);
 
 /// An expression that may stand for a whole array, such as `a + b`, checked but not yet computed.
-struct Whole {
+struct ArrayExpr {
   Entity entity;
   Domain domain;  // Has the region of the first array that a value read without subscripts, if any.
   Span span;
 };
 /// If the region that it must have is known, pass that as `over`.
-Whole check_whole(Context& context, const Syntax& written,
-                  const std::optional<Region>& over = std::nullopt);
-std::optional<Region> region_of(const Context& context, const Whole& whole);
-Type element_type(const Context& context, const Whole& whole);
+ArrayExpr check_whole(Context& context, const Syntax& written,
+                      const std::optional<Region>& over = std::nullopt);
+std::optional<Region> region_of(const Context& context, const ArrayExpr& whole);
+Type element_type(const Context& context, const ArrayExpr& whole);
 
 /// Stores `whole` in `array`, at every index of the array.
-void fill_array(Context& context, ArrayId array, Whole whole);
+void fill_array(Context& context, ArrayId array, ArrayExpr whole);
 
 /// The array that `whole` names, or else a new one that holds it.
-ArrayId to_array(Context& context, Whole whole);
+ArrayId to_array(Context& context, ArrayExpr whole);
 
 /// Stops the program with "`what` is over ..., but must be over ..." if the two differ.
 void require_same_region(Context& context, const Expr& found, const Expr& wanted,

@@ -23,14 +23,14 @@ using Kind = syntax::TypeExpr::Kind;
 bool is_passed_at_run_time(const Expr& value) { return value.type.kind != Type::Kind::string; }
 
 Entity bind_value(Context& context, const syntax::Parameter& parameter,
-                  std::optional<Whole> argument, std::int64_t trial) {
+                  std::optional<ArrayExpr> argument, std::int64_t trial) {
   if (parameter.inout && (parameter.default_value || parameter.type.kind == Kind::region ||
                           parameter.type.kind == Kind::function || parameter.type.name == "string"))
     throw Mistake("bad-signature", parameter.name.span,
                   "only a value or an array, without a default, can be `inout`");
   if (!argument && parameter.default_value)
-    argument =
-        Whole{check_entity(context, *parameter.default_value), {}, parameter.default_value->span};
+    argument = ArrayExpr{
+        check_entity(context, *parameter.default_value), {}, parameter.default_value->span};
   if (parameter.type.kind == Kind::region)
     return as_region(context, std::move(argument->entity), argument->span);
   if (parameter.type.kind == Kind::function) return std::move(argument->entity);
@@ -51,7 +51,7 @@ Entity bind_value(Context& context, const syntax::Parameter& parameter,
 }
 
 void require_in_place(const Context& context, const syntax::Parameter& parameter,
-                      const Whole& argument, bool fits) {
+                      const ArrayExpr& argument, bool fits) {
   const ArrayView* view = std::get_if<ArrayView>(&argument.entity);
   if (fits && context.arrays[view->id].access == ArrayFacts::Access::writable) return;
   throw Mistake("bad-inout", argument.span,
@@ -62,7 +62,7 @@ void require_in_place(const Context& context, const syntax::Parameter& parameter
 }
 
 ArrayView bind_array(Context& context, const Signature& signature,
-                     const syntax::Parameter& parameter, std::optional<Whole> argument) {
+                     const syntax::Parameter& parameter, std::optional<ArrayExpr> argument) {
   const Type element = check_type(context, parameter.type.parts[0]);
   const Region region = check_extent(context, *parameter.type.extent);
   const Expr box = box_of(region, parameter.type.extent->span);
@@ -97,7 +97,7 @@ ArrayView bind_array(Context& context, const Signature& signature,
 }
 
 /// In `axpy(inout y, a, y)` the second `y` keeps the values that it had at the call.
-void copy_if_also_changed(Context& context, const Signature& signature, Binding& binding,
+void copy_if_also_changed(Context& context, const Signature& signature, CallBinding& binding,
                           Span use) {
   std::set<ArrayId> changed;
   for (std::size_t i = 0; i < binding.arguments.size(); ++i)
@@ -147,9 +147,9 @@ void replace_reads(Expr& expr, VariableId variable, const Expr& value) {
 
 }  // namespace
 
-Binding bind_arguments(Context& context, const Signature& signature, Arguments arguments, Span use,
-                       std::int64_t trial) {
-  Binding binding{std::vector<Entity>(arguments.size())};
+CallBinding bind_arguments(Context& context, const Signature& signature, Arguments arguments,
+                           Span use, std::int64_t trial) {
+  CallBinding binding{std::vector<Entity>(arguments.size())};
   deduce_generics(context, signature, arguments, binding, use, trial != 0);
   Temporarily names(context.names, {signature.module, {binding.generics}});
   Temporarily domains(context.domains, {});
@@ -172,7 +172,7 @@ Binding bind_arguments(Context& context, const Signature& signature, Arguments a
   return binding;
 }
 
-std::vector<Expr> values_of(const Binding& binding) {
+std::vector<Expr> values_of(const CallBinding& binding) {
   std::vector<Expr> values;
   for (const Entity& argument : binding.arguments) {
     if (const Expr* value = std::get_if<Expr>(&argument); value && is_passed_at_run_time(*value))
@@ -182,8 +182,8 @@ std::vector<Expr> values_of(const Binding& binding) {
   return values;
 }
 
-Instance* find_instance(Context& context, std::multimap<InstanceKey, Instance>& instances,
-                        const InstanceKey& key, const std::vector<Expr>& values) {
+Instantiation* find_instance(Context& context, std::multimap<InstanceKey, Instantiation>& instances,
+                             const InstanceKey& key, const std::vector<Expr>& values) {
   auto agrees = [&](VariableId parameter, const Expr& value) {
     const auto pinned = context.variables[parameter].pinned;
     return !pinned || pinned == demand_constant(context, value);

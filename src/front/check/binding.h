@@ -18,7 +18,7 @@ Signature signature_of(FunctionName function);
 Signature signature_of(ReductionName reduction);
 
 /// One for each parameter; empty if it takes its default.
-using Arguments = std::vector<std::optional<Whole>>;
+using Arguments = std::vector<std::optional<ArrayExpr>>;
 
 /// Checks a call's arguments, by position or by name. `noun` is what messages call them.
 Arguments check_arguments(Context& context, const syntax::Name& callee,
@@ -26,7 +26,7 @@ Arguments check_arguments(Context& context, const syntax::Name& callee,
                           std::span<const Syntax> written, Span call,
                           std::string_view noun = "argument");
 
-struct Binding {
+struct CallBinding {
   /// Where a generic region is to be found: in these dimensions of this array parameter.
   struct RegionSource {
     std::string name;
@@ -44,15 +44,15 @@ struct Binding {
 /// Works out the generics and makes each argument fit, emitting checks of regions where needed.
 /// Arguments that are missing and have no default are made up, with integers equal to `trial`; that
 /// serves to check a declaration that is never used.
-Binding bind_arguments(Context& context, const Signature& signature, Arguments arguments, Span use,
-                       std::int64_t trial = 0);
+CallBinding bind_arguments(Context& context, const Signature& signature, Arguments arguments,
+                           Span use, std::int64_t trial = 0);
 
 /// The values among the arguments, in order, as an instance receives them.
-std::vector<Expr> values_of(const Binding& binding);
+std::vector<Expr> values_of(const CallBinding& binding);
 
 /// An instance under `key` whose pinned parameters agree with `values`.
-Instance* find_instance(Context& context, std::multimap<InstanceKey, Instance>& instances,
-                        const InstanceKey& key, const std::vector<Expr>& values);
+Instantiation* find_instance(Context& context, std::multimap<InstanceKey, Instantiation>& instances,
+                             const InstanceKey& key, const std::vector<Expr>& values);
 
 /// Writes in the values of those parameters that are pinned.
 void substitute_pinned(const Context& context, tree::Block& block,

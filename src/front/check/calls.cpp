@@ -56,7 +56,7 @@ Expr construct(Context& context, RecordName record, const Syntax& call) {
 }
 
 /// If the signature names the result's region, the caller can know which region that is.
-ArrayId receive_result(Context& context, FunctionName function, const Binding& binding,
+ArrayId receive_result(Context& context, FunctionName function, const CallBinding& binding,
                        const Result& result, Span span) {
   if (function.syntax->result) {
     Temporarily names(context.names, binding.names);
@@ -72,7 +72,7 @@ ArrayId receive_result(Context& context, FunctionName function, const Binding& b
                           result.border);
 }
 
-std::vector<ArrayId> arrays_of(const Binding& binding) {
+std::vector<ArrayId> arrays_of(const CallBinding& binding) {
   std::vector<ArrayId> arrays;
   for (const Entity& argument : binding.arguments) {
     if (const ArrayView* view = std::get_if<ArrayView>(&argument)) arrays.push_back(view->id);
@@ -88,8 +88,8 @@ struct Outcome {
   std::optional<ArrayId> array;
 };
 
-Outcome emit_call(Context& context, FunctionName function, const Binding& binding,
-                  const Instance& instance, const std::optional<Type>& type, Span span) {
+Outcome emit_call(Context& context, FunctionName function, const CallBinding& binding,
+                  const Instantiation& instance, const std::optional<Type>& type, Span span) {
   tree::Call call{tree::FunctionId(instance.id), values_of(binding), arrays_of(binding)};
   if (instance.result && instance.result->rank > 0)
     call.result_array = receive_result(context, function, binding, *instance.result, span);
@@ -99,15 +99,15 @@ Outcome emit_call(Context& context, FunctionName function, const Binding& bindin
           call.result_array};
 }
 
-bool differs_by_element(const Context& context, const Binding& binding) {
+bool differs_by_element(const Context& context, const CallBinding& binding) {
   return std::ranges::any_of(values_of(binding),
                              [&](const Expr& value) { return find_free_index(context, value); });
 }
 
-Outcome call_declared(Context& context, FunctionName function, const Binding& binding,
+Outcome call_declared(Context& context, FunctionName function, const CallBinding& binding,
                       const std::vector<Expr>& inouts, Span span) {
   const syntax::Function& written = *function.syntax;
-  const Instance* instance = &instantiate(context, function, binding, span);
+  const Instantiation* instance = &instantiate(context, function, binding, span);
   if (!instance->finished && (!written.result || written.result->kind == Kind::region) &&
       syntax::returns_value(written.body))
     throw Mistake("recursion-needs-type", span,
@@ -137,7 +137,7 @@ std::optional<Entity> call_function(Context& context, FunctionName function, con
                                     Stands stands) {
   const syntax::Function& written = *function.syntax;
   if (gives_row(written)) misplace_row(written.name.text, call.span);
-  Binding binding = bind_call(context, function, call);
+  CallBinding binding = bind_call(context, function, call);
   std::optional<Temporarily<std::deque<Domain>>> outside_domains;
   if (std::ranges::any_of(written.parameters, is_inout_value) && stands == Stands::in_expression) {
     if (differs_by_element(context, binding))
@@ -167,7 +167,7 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
         .help(callee.kind == Syntax::Kind::field
                   ? "there are no methods or module prefixes: write `sum(a)`, not `a.sum()`"
                   : "a product needs `*`");
-  const Entity named = look_up(context, name_of(callee), Wanted::callable).entity;
+  const Entity named = look_up(context, name_of(callee), NameKind::callable).entity;
   if (const auto* function = std::get_if<FunctionName>(&named))
     return call_function(context, *function, call, stands);
   if (const auto* record = std::get_if<RecordName>(&named))
@@ -186,11 +186,11 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
 const FunctionName* function_called(const Context& context, const Syntax& call) {
   if (call.kind != Syntax::Kind::call || call.operands[0].kind != Syntax::Kind::name)
     return nullptr;
-  const Symbol* symbol = find_symbol(context, call.operands[0].text, Wanted::callable);
+  const Symbol* symbol = find_symbol(context, call.operands[0].text, NameKind::callable);
   return symbol ? std::get_if<FunctionName>(&symbol->entity) : nullptr;
 }
 
-Binding bind_call(Context& context, FunctionName function, const Syntax& call) {
+CallBinding bind_call(Context& context, FunctionName function, const Syntax& call) {
   const syntax::Function& written = *function.syntax;
   return bind_arguments(
       context, signature_of(function),
@@ -232,8 +232,8 @@ void check_unused(Context& context, FunctionName function) {
   if (written.library) require_c_signature(written);
   if (!written.generics.empty() || std::ranges::any_of(written.parameters, is_open)) return;
   const Span span = written.name.span;
-  const Binding binding = bind_arguments(context, signature_of(function),
-                                         Arguments(written.parameters.size()), span, kTrialInteger);
+  const CallBinding binding = bind_arguments(
+      context, signature_of(function), Arguments(written.parameters.size()), span, kTrialInteger);
   if (written.library)
     call_extern(context, written, binding, span);
   else

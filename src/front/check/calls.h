@@ -6,7 +6,7 @@ namespace tessel::check {
 
 /// The declared function that `call` calls, if it is a call of one.
 const FunctionName* function_called(const Context& context, const Syntax& call);
-Binding bind_call(Context& context, FunctionName function, const Syntax& call);
+CallBinding bind_call(Context& context, FunctionName function, const Syntax& call);
 
 /// Anything written as a call: of a function, a builtin, a type or a reduction.
 Entity check_call(Context& context, const Syntax& call);

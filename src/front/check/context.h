@@ -147,7 +147,7 @@ struct Names {
 };
 
 /// A function or reduction, checked for one combination of types.
-struct Instance {
+struct Instantiation {
   std::uint32_t id = 0;
   std::vector<VariableId> parameters;
   std::optional<Result> result;
@@ -163,7 +163,7 @@ struct Context {
            int>
       numbering;
   int last_number = 0;
-  std::multimap<InstanceKey, Instance> functions, reductions;
+  std::multimap<InstanceKey, Instantiation> functions, reductions;
   std::set<InstanceKey> known_impure;
   /// For each `?`, the input that gives its size, once one does.
   std::map<VariableId, std::optional<tree::Measure>> unknown_sizes;

@@ -23,7 +23,7 @@ bool is_pattern(const Syntax& written) {
 bool declares_index(const Context& context, const Syntax& item) {
   if (item.op != Operator::in || !is_pattern(item.operands[0])) return false;
   const Syntax& pattern = item.operands[0];
-  const Symbol* symbol = find_symbol(context, pattern.text, Wanted::anything);
+  const Symbol* symbol = find_symbol(context, pattern.text, NameKind::anything);
   if (!symbol) return true;
   const Expr* value = std::get_if<Expr>(&symbol->entity);
   auto is_int = [](const Type& type) { return type.is_integer(); };
@@ -49,7 +49,7 @@ std::vector<VariableId> indices_named(const Context& context, const Syntax& writ
     return indices;
   }
   const Symbol* symbol =
-      written.kind == Kind::name ? find_symbol(context, written.text, Wanted::anything) : nullptr;
+      written.kind == Kind::name ? find_symbol(context, written.text, NameKind::anything) : nullptr;
   const Expr* value = symbol ? std::get_if<Expr>(&symbol->entity) : nullptr;
   if (!value) return {};
   for (const Expr& part :

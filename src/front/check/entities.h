@@ -42,13 +42,13 @@ struct Module;
 
 /// A declaration, which is checked for each way in which it is used.
 template <class Declaration>
-struct Declared {
+struct DeclarationName {
   const Declaration* syntax;
   Module* module;
 };
-using FunctionName = Declared<syntax::Function>;
-using ReductionName = Declared<syntax::Reduction>;
-using RecordName = Declared<syntax::Record>;
+using FunctionName = DeclarationName<syntax::Function>;
+using ReductionName = DeclarationName<syntax::Reduction>;
+using RecordName = DeclarationName<syntax::Record>;
 
 struct BuiltinName {
   std::string name;

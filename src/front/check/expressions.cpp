@@ -41,7 +41,7 @@ Expr check_string(const Syntax& string) {
 }
 
 Entity check_name(Context& context, const Syntax& name) {
-  const Symbol& symbol = look_up(context, name_of(name), Wanted::anything);
+  const Symbol& symbol = look_up(context, name_of(name), NameKind::anything);
   if (symbol.role == Symbol::Role::per_element && !context.domains.empty())
     context.domains.back().element_read = {name.span, symbol.span};
   if (const Expr* value = std::get_if<Expr>(&symbol.entity)) {
@@ -322,8 +322,8 @@ namespace {
 Expr value_to_show(Context& context, const Syntax& written, ArraysInText arrays) {
   const Span span = written.span;
   const bool shows_wholes = arrays == ArraysInText::shown && context.domains.empty();
-  Whole whole =
-      shows_wholes ? check_whole(context, written) : Whole{check_entity(context, written)};
+  ArrayExpr whole =
+      shows_wholes ? check_whole(context, written) : ArrayExpr{check_entity(context, written)};
   if (shows_wholes && region_of(context, whole))
     return excerpt_of(context, to_array(context, std::move(whole)), span);
   if (const Region* region = std::get_if<Region>(&whole.entity)) return box_of(*region, span);

@@ -25,7 +25,7 @@ using Kind = syntax::TypeExpr::Kind;
 }
 
 std::optional<Type> result_of(Context& context, const syntax::Function& function,
-                              const Binding& binding) {
+                              const CallBinding& binding) {
   if (!function.result) return std::nullopt;
   if (gives_row(function)) return Type::integer();
   Temporarily names(context.names, binding.names);
@@ -35,7 +35,7 @@ std::optional<Type> result_of(Context& context, const syntax::Function& function
   return type;
 }
 
-Type entry_of(Context& context, const syntax::Function& function, const Binding& binding) {
+Type entry_of(Context& context, const syntax::Function& function, const CallBinding& binding) {
   Temporarily names(context.names, binding.names);
   const Type type = check_type(context, function.result->parts[0]);
   if (!type.is_number() || function.result->border)
@@ -89,7 +89,7 @@ bool assigns_rows(const Context& context, const syntax::Assign& assign) {
 void check_rows(Context& context, const syntax::Assign& assign, Span span) {
   const FunctionName function = *row_function_called(context, assign.value);
   const syntax::Function& written = *function.syntax;
-  const Binding binding = bind_call(context, function, assign.value);
+  const CallBinding binding = bind_call(context, function, assign.value);
   Expr call = call_extern(context, written, binding, assign.value.span);
   Region row;
   {
@@ -129,7 +129,7 @@ void require_c_signature(const syntax::Function& function) {
   }
 }
 
-Expr call_extern(Context& context, const syntax::Function& function, const Binding& binding,
+Expr call_extern(Context& context, const syntax::Function& function, const CallBinding& binding,
                  Span span) {
   require_c_signature(function);
   tree::Extern declared{function.library->text,

@@ -19,7 +19,7 @@ void check_rows(Context& context, const syntax::Assign& assign, Span span);
 void require_c_signature(const syntax::Function& function);
 
 /// The call, which gives what tree::Extern says.
-Expr call_extern(Context& context, const syntax::Function& function, const Binding& binding,
+Expr call_extern(Context& context, const syntax::Function& function, const CallBinding& binding,
                  Span span);
 
 }  // namespace tessel::check

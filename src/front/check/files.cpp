@@ -22,7 +22,7 @@ tree::Text check_path(Context& context, const Syntax& written) {
 
 /// A small array is written as an array of its shape, and a scalar as an array of one element.
 ArrayId array_to_write(Context& context, const Syntax& written) {
-  Whole whole = check_whole(context, written);
+  ArrayExpr whole = check_whole(context, written);
   if (const Expr* scalar = std::get_if<Expr>(&whole.entity); scalar && !whole.domain.region) {
     std::vector<Region> ranges;
     for (const Type* type = &scalar->type; type->kind == Type::Kind::small; type = &type->fields[0])

@@ -20,7 +20,7 @@ Type float_like(const Type& number, bool complex) {
 
 /// The first argument, in the type that the transform takes.
 ArrayId operand_of(const BuiltinCall& call, Kind kind) {
-  Whole whole = check_whole(call.context, call.arguments[0]);
+  ArrayExpr whole = check_whole(call.context, call.arguments[0]);
   const Type found = element_type(call.context, whole);
   if (!found.is_number() || (kind == Kind::rfft && found.is_complex()))
     throw Mistake("operand-types", whole.span, "`{}` cannot take an array of `{}`", call.name,

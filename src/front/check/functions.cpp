@@ -70,14 +70,14 @@ Entity receive(Context& context, tree::Function& function, const syntax::Paramet
 
 /// The caller has made sure that each array is over the region that its parameter names.
 void declare_parameters(Context& context, tree::Function& function, const syntax::Function& written,
-                        const Binding& binding) {
+                        const CallBinding& binding) {
   Scope& scope = context.names.scopes.emplace_back(binding.generics);
   std::vector<Entity> received;
   for (std::size_t i = 0; i < written.parameters.size(); ++i) {
     received.push_back(receive(context, function, written.parameters[i], binding.arguments[i]));
     declare(context, written.parameters[i].name, received.back());
   }
-  for (const Binding::RegionSource& source : binding.regions) {
+  for (const CallBinding::RegionSource& source : binding.regions) {
     const Expr whole = region_of(context, std::get<ArrayView>(received[source.parameter])).box;
     const int rank = std::reduce(source.factors.begin(), source.factors.end());
     scope[source.name].entity =
@@ -133,8 +133,8 @@ void make_per_element(const Context& context, tree::Function& function, Variable
   add_tables(function);
 }
 
-void check_instance(Context& context, FunctionName function, const Binding& binding,
-                    Instance& instance, bool may_be_pure, Called called) {
+void check_instance(Context& context, FunctionName function, const CallBinding& binding,
+                    Instantiation& instance, bool may_be_pure, Called called) {
   const syntax::Function& written = *function.syntax;
   const tree::FunctionId id(instance.id);
   const VariableId first_own(context.variables.size());
@@ -178,7 +178,7 @@ void check_instance(Context& context, FunctionName function, const Binding& bind
   context.program.functions[id] = std::move(checked);
 }
 
-void return_array(Context& context, Whole whole, Span span) {
+void return_array(Context& context, ArrayExpr whole, Span span) {
   Routine& routine = context.routine;
   const Region region = routine.result_region ? *routine.result_region : *region_of(context, whole);
   if (!routine.result)
@@ -219,10 +219,10 @@ void return_value(Context& context, Entity entity, Span span) {
 
 }  // namespace
 
-const Instance& instantiate(Context& context, FunctionName function, const Binding& binding,
-                            Span use, Called called) {
+const Instantiation& instantiate(Context& context, FunctionName function,
+                                 const CallBinding& binding, Span use, Called called) {
   const InstanceKey key{function.syntax, binding.key + (called == Called::once ? "" : "each")};
-  if (Instance* known = find_instance(context, context.functions, key, values_of(binding))) {
+  if (Instantiation* known = find_instance(context, context.functions, key, values_of(binding))) {
     known->called_recursively |= !known->finished;
     for (VariableId parameter : known->parameters)
       context.variables[parameter].passed_recursively |= !known->finished;
@@ -232,8 +232,9 @@ const Instance& instantiate(Context& context, FunctionName function, const Bindi
   Pushed in_use(context.uses, {use, !function.syntax->generics.empty()});
   const Savepoint before(context);
   const bool may_be_pure = !context.known_impure.contains(key);
-  Instance& instance =
-      context.functions.emplace(key, Instance{context.program.functions.add({}).value})->second;
+  Instantiation& instance =
+      context.functions.emplace(key, Instantiation{context.program.functions.add({}).value})
+          ->second;
   try {
     check_instance(context, function, binding, instance, may_be_pure, called);
   } catch (Mistake& mistake) {
@@ -266,7 +267,7 @@ void check_return(Context& context, const syntax::Return& statement, Span span) 
   Temporarily domains(context.domains, {});
   if (routine.result && routine.result->rank == 0)
     return return_value(context, check_entity(context, *statement.value), statement.value->span);
-  Whole whole = check_whole(context, *statement.value, routine.result_region);
+  ArrayExpr whole = check_whole(context, *statement.value, routine.result_region);
   if (region_of(context, whole)) return return_array(context, std::move(whole), span);
   if (routine.result) as_array(context, whole.entity, whole.span);
   return_value(context, std::move(whole.entity), whole.span);

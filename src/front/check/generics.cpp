@@ -12,7 +12,7 @@ using Kind = syntax::TypeExpr::Kind;
 
 class Deduction {
  public:
-  Deduction(Context& context, const Signature& signature, Binding& binding)
+  Deduction(Context& context, const Signature& signature, CallBinding& binding)
       : context_(context), signature_(signature), binding_(binding) {}
 
   /// An array decides a type outright. Values decide it as they would in a sum.
@@ -125,19 +125,19 @@ class Deduction {
 
   Context& context_;
   const Signature& signature_;
-  Binding& binding_;
+  CallBinding& binding_;
   std::map<std::string, Expr> samples_;
 };
 
 }  // namespace
 
 void deduce_generics(Context& context, const Signature& signature, const Arguments& arguments,
-                     Binding& binding, Span use, bool trial) {
+                     CallBinding& binding, Span use, bool trial) {
   Deduction deduction(context, signature, binding);
   for (std::size_t i = 0; i < arguments.size() && !signature.generics.empty(); ++i) {
     if (!arguments[i]) continue;
     const syntax::TypeExpr& type = signature.parameters[i]->type;
-    const Whole& argument = *arguments[i];
+    const ArrayExpr& argument = *arguments[i];
     if (type.kind == Kind::array) {
       const auto region = region_of(context, argument);
       // A number fills the array, if earlier arguments have said over what region.

@@ -7,6 +7,6 @@ namespace tessel::check {
 /// Fills in `binding.generics` and `binding.regions` from the arguments. In a trial, a generic
 /// that no argument decides is `f64`.
 void deduce_generics(Context& context, const Signature& signature, const Arguments& arguments,
-                     Binding& binding, Span use, bool trial);
+                     CallBinding& binding, Span use, bool trial);
 
 }  // namespace tessel::check

@@ -40,7 +40,7 @@ void name_parts(Context& context, const Syntax& pattern, Expr value) {
 }
 
 std::optional<Expr> substitute(Context& context, const syntax::Function& function,
-                               const Binding& binding, const Result& result) {
+                               const CallBinding& binding, const Result& result) {
   if (!result.type || result.rank > 0 || result.type->kind == Type::Kind::region ||
       function.body.empty())
     return std::nullopt;
@@ -68,7 +68,7 @@ std::optional<Expr> substitute(Context& context, const syntax::Function& functio
 }  // namespace
 
 std::optional<Expr> inline_call(Context& context, const syntax::Function& function,
-                                const Binding& binding, const Result& result) {
+                                const CallBinding& binding, const Result& result) {
   try {
     return substitute(context, function, binding, result);
   } catch (const Mistake& mistake) {

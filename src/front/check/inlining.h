@@ -8,6 +8,6 @@ namespace tessel::check {
 /// compiler sees the reads instead, it fetches only what they need. So one whose body is only
 /// `let`s and a `return` of a value can be inlined. Gives nothing for any other function.
 std::optional<Expr> inline_call(Context& context, const syntax::Function& function,
-                                const Binding& binding, const Result& result);
+                                const CallBinding& binding, const Result& result);
 
 }  // namespace tessel::check

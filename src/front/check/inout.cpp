@@ -59,7 +59,7 @@ bool changes_values(const Context& context, const Syntax& call) {
 }
 
 void require_changeable(const Context& context, const syntax::Parameter& parameter,
-                        const Type& type, const Whole& argument) {
+                        const Type& type, const ArrayExpr& argument) {
   const Expr& value = std::get<Expr>(argument.entity);
   const Expr& root = root_of(value);
   const bool is_variable =
@@ -95,7 +95,7 @@ void return_inouts(tree::Function& function, const std::vector<Expr>& inouts) {
 }
 
 std::vector<Expr> inout_targets(Context& context, const syntax::Function& function,
-                                Binding& binding) {
+                                CallBinding& binding) {
   std::vector<Expr> targets;
   for (std::size_t i = 0; i < function.parameters.size(); ++i) {
     if (!is_inout_value(function.parameters[i])) continue;

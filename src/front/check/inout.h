@@ -14,7 +14,7 @@ inline bool is_inout_value(const syntax::Parameter& parameter) {
 bool changes_values(const Context& context, const Syntax& call);
 
 void require_changeable(const Context& context, const syntax::Parameter& parameter,
-                        const Type& type, const Whole& argument);
+                        const Type& type, const ArrayExpr& argument);
 
 /// Of what a call gives: those values and any result but an array, as a tuple if there are several.
 std::optional<Type> outcome_type(const std::vector<Expr>& inouts, const Result& result);
@@ -24,7 +24,7 @@ void return_inouts(tree::Function& function, const std::vector<Expr>& inouts);
 
 /// The arguments for those parameters, with their subscripts evaluated now.
 std::vector<Expr> inout_targets(Context& context, const syntax::Function& function,
-                                Binding& binding);
+                                CallBinding& binding);
 
 /// Throws if the function would also know a target by its own name, and so miss its changes.
 void require_one_name(const Context& context, tree::FunctionId function,

@@ -119,7 +119,7 @@ void for_each_definition(Context& context, Module& module, Visit visit) {
   }
 }
 
-bool is_used(const std::multimap<InstanceKey, Instance>& instances, const void* declaration) {
+bool is_used(const std::multimap<InstanceKey, Instantiation>& instances, const void* declaration) {
   const auto first = instances.lower_bound({declaration, ""});
   return first != instances.end() && first->first.first == declaration;
 }

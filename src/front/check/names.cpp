@@ -34,14 +34,14 @@ std::vector<const Scope*> visible_scopes(const Context& context) {
   return scopes;
 }
 
-bool suits(const Entity& entity, Wanted wanted) {
+bool suits(const Entity& entity, NameKind wanted) {
   return match(
       entity, [&](const Broken&) { return true; }, [&](const Type&) { return true; },
       [&](const RecordName&) { return true; },
-      [&](const Expr&) { return wanted == Wanted::anything; },
-      [&](const ArrayView&) { return wanted == Wanted::anything; },
-      [&](const Region&) { return wanted == Wanted::anything; },
-      [&](const auto&) { return wanted != Wanted::type; });
+      [&](const Expr&) { return wanted == NameKind::anything; },
+      [&](const ArrayView&) { return wanted == NameKind::anything; },
+      [&](const Region&) { return wanted == NameKind::anything; },
+      [&](const auto&) { return wanted != NameKind::type; });
 }
 
 const syntax::Declare* declaration_at_top(const Module& module, std::string_view name) {
@@ -51,7 +51,7 @@ const syntax::Declare* declaration_at_top(const Module& module, std::string_view
   return nullptr;
 }
 
-std::string cure_for_unknown(const Context& context, const std::string& name, Wanted wanted) {
+std::string cure_for_unknown(const Context& context, const std::string& name, NameKind wanted) {
   static const std::map<std::string_view, std::string_view> kHabits = {
       {"float", "f64"},
       {"double", "f64"},
@@ -98,14 +98,14 @@ std::string cure_for_unknown(const Context& context, const std::string& name, Wa
     if (name == solver) return "add `import solvers`";
   if (name == "index")
     return "only `accumulate` sees `index`; elsewhere name one, as in `[i in Rays]`";
-  if (wanted == Wanted::anything && !context.domains.empty() && (name == "i" || name == "j"))
+  if (wanted == NameKind::anything && !context.domains.empty() && (name == "i" || name == "j"))
     return "an index is named in brackets, as in `[i in Rows] y = sum[j in Columns](A[i, j])`";
   std::vector<std::string> candidates;
   for (const Scope* scope : visible_scopes(context))
     for (const auto& [candidate, symbol] : *scope)
       if (suits(symbol.entity, wanted)) candidates.push_back(candidate);
   return suggest(name, candidates,
-                 wanted == Wanted::anything ? "declare it first, with `let` or `var`" : "");
+                 wanted == NameKind::anything ? "declare it first, with `let` or `var`" : "");
 }
 
 }  // namespace
@@ -126,7 +126,7 @@ void declare_broken(Context& context, const Syntax& pattern) {
     context.names.innermost().try_emplace(pattern.text, Symbol{Broken{}, pattern.span});
 }
 
-const Symbol* find_symbol(const Context& context, std::string_view name, Wanted wanted) {
+const Symbol* find_symbol(const Context& context, std::string_view name, NameKind wanted) {
   for (const Scope* scope : visible_scopes(context))
     if (const auto found = scope->find(name);
         found != scope->end() && suits(found->second.entity, wanted))
@@ -134,17 +134,17 @@ const Symbol* find_symbol(const Context& context, std::string_view name, Wanted 
   return nullptr;
 }
 
-const Symbol& look_up(const Context& context, const syntax::Name& name, Wanted wanted) {
+const Symbol& look_up(const Context& context, const syntax::Name& name, NameKind wanted) {
   if (const Symbol* symbol = find_symbol(context, name.text, wanted)) {
     if (std::holds_alternative<Broken>(symbol->entity)) throw Mistake();
     return *symbol;
   }
-  const char* const noun = wanted == Wanted::type ? "type" : "function";
-  const Symbol* other = find_symbol(context, name.text, Wanted::anything);
+  const char* const noun = wanted == NameKind::type ? "type" : "function";
+  const Symbol* other = find_symbol(context, name.text, NameKind::anything);
   if (other && !std::holds_alternative<BuiltinName>(other->entity))
     throw Mistake("wrong-kind", name.span, "`{}` is {}, not a {}", name.text,
                   describe(other->entity), noun)
-        .help(wanted == Wanted::callable
+        .help(wanted == NameKind::callable
                   ? "subscripts go in square brackets, and a product needs `*`"
                   : "");
   if (const syntax::Declare* later = declaration_at_top(*context.names.module, name.text))
@@ -154,7 +154,7 @@ const Symbol& look_up(const Context& context, const syntax::Name& name, Wanted w
                   ? "move the declaration up"
                   : fmt::format("declare it before the first use of `{}`", context.routine.name));
   throw Mistake("unknown-name", name.span, "there is no {} called `{}`",
-                wanted == Wanted::anything ? "value" : noun, name.text)
+                wanted == NameKind::anything ? "value" : noun, name.text)
       .help(cure_for_unknown(context, name.text, wanted));
 }
 

@@ -9,7 +9,7 @@ namespace tessel::check {
 constexpr char kHowToTranspose[] = "exchange the subscripts: `[(i, j) in Grid] b = a[j, i]`";
 
 /// A variable called `min` does not hide the function `min`, nor one called `f64` the type.
-enum class Wanted { anything, callable, type };
+enum class NameKind { anything, callable, type };
 
 void declare(Context& context, const syntax::Name& name, Entity entity,
              Symbol::Role role = Symbol::Role::plain);
@@ -17,10 +17,10 @@ void declare(Context& context, const syntax::Name& name, Entity entity,
 /// Keeps later statements quiet about the names in a declaration that failed.
 void declare_broken(Context& context, const Syntax& pattern);
 
-const Symbol* find_symbol(const Context& context, std::string_view name, Wanted wanted);
+const Symbol* find_symbol(const Context& context, std::string_view name, NameKind wanted);
 
 /// Throws if there is no such name.
-const Symbol& look_up(const Context& context, const syntax::Name& name, Wanted wanted);
+const Symbol& look_up(const Context& context, const syntax::Name& name, NameKind wanted);
 
 inline syntax::Name name_of(const Syntax& name) { return {name.text, name.span}; }
 

@@ -37,8 +37,8 @@ Use take_apart(const Syntax& call) {
   return use;
 }
 
-Expr fold(Context& context, ReductionName reduction, const Domain& domain, const Binding& binding,
-          Span span) {
+Expr fold(Context& context, ReductionName reduction, const Domain& domain,
+          const CallBinding& binding, Span span) {
   tree::Reduce use{.reduction = instantiate(context, reduction, binding, span),
                    .domain = to_tree(domain)};
   const tree::Reduction& checked = context.program.reductions[use.reduction];
@@ -76,7 +76,7 @@ Expr fold_small(Context& context, ReductionName reduction, Domain& domain, Argum
                                                         read_variable(context, domain.indices[0])));
   }
   if (!domain.region) refuse();
-  const Binding binding =
+  const CallBinding binding =
       bind_arguments(context, signature_of(reduction), std::move(arguments), span);
   std::optional<Expr> call = fold_serially(context, reduction, domain, binding, span);
   if (!call) refuse();
@@ -123,7 +123,7 @@ struct CheckedUse {
 
 CheckedUse check_use(Context& context, const Syntax& call, Form form) {
   const Use use = take_apart(call);
-  const Entity named = look_up(context, name_of(*use.name), Wanted::callable).entity;
+  const Entity named = look_up(context, name_of(*use.name), NameKind::callable).entity;
   const ReductionName* reduction = std::get_if<ReductionName>(&named);
   if (!reduction)
     throw Mistake("wrong-kind", use.name->span, "`{}` is {}, not a reduction", use.name->text,
@@ -145,7 +145,7 @@ CheckedUse check_use(Context& context, const Syntax& call, Form form) {
     arguments.push_back(std::move(input));
   if (!domain->region)
     return {fold_small(context, *reduction, *domain, std::move(arguments), call.span)};
-  const Binding binding =
+  const CallBinding binding =
       bind_arguments(context, signature_of(*reduction), std::move(arguments), call.span);
   if (form == Form::fold && !key && is_serial(context, *domain, binding))
     if (auto loop = fold_serially(context, *reduction, *domain, binding, call.span))
@@ -220,7 +220,7 @@ bool is_reduction_use(const Context& context, const Syntax& call) {
   const Use use = take_apart(call);
   if (use.name->kind != Kind::name) return false;
   if (use.name != &call.operands[0]) return true;
-  const Symbol* symbol = find_symbol(context, use.name->text, Wanted::callable);
+  const Symbol* symbol = find_symbol(context, use.name->text, NameKind::callable);
   const ReductionName* reduction = symbol ? std::get_if<ReductionName>(&symbol->entity) : nullptr;
   // `min(a)` is a reduction and `min(a, b)` a builtin.
   return reduction && (use.inputs.size() == reduction->syntax->inputs.size() ||
@@ -270,7 +270,7 @@ Expr check_scan(Context& context, const Syntax& scan) {
 Expr fold_with_library(Context& context, std::string_view name, const Domain& domain,
                        std::vector<Expr> values, Span span) {
   Arguments arguments;
-  for (Expr& value : values) arguments.push_back(Whole{std::move(value), {}, span});
+  for (Expr& value : values) arguments.push_back(ArrayExpr{std::move(value), {}, span});
   const auto reduction = std::get<ReductionName>(context.prelude->scope.find(name)->second.entity);
   return fold(context, reduction, domain,
               bind_arguments(context, signature_of(reduction), std::move(arguments), span), span);

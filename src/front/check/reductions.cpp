@@ -36,7 +36,7 @@ class Steps {
         written_(written),
         checked_{written.name.text, written.name.span, written.commutative} {}
 
-  tree::Reduction check(const Binding& binding) {
+  tree::Reduction check(const CallBinding& binding) {
     receive(binding);
     declare_state();
     if (written_.identity)
@@ -52,7 +52,7 @@ class Steps {
  private:
   Type state_type() const { return context_.program.variables[checked_.state].type; }
 
-  void receive(const Binding& binding) {
+  void receive(const CallBinding& binding) {
     for (std::size_t i = 0; i < binding.arguments.size(); ++i) {
       const bool is_input = i >= written_.parameters.size();
       const syntax::Parameter& parameter =
@@ -161,7 +161,7 @@ bool try_instance(Context& context, ReductionName reduction, std::int64_t trial)
 
 }  // namespace
 
-tree::Reduction check_steps(Context& context, ReductionName reduction, const Binding& binding,
+tree::Reduction check_steps(Context& context, ReductionName reduction, const CallBinding& binding,
                             Span use) {
   const syntax::Reduction& written = *reduction.syntax;
   const auto depth = deeper(context, use, kLevelsPerCall);
@@ -178,17 +178,17 @@ tree::Reduction check_steps(Context& context, ReductionName reduction, const Bin
   }
 }
 
-tree::ReductionId instantiate(Context& context, ReductionName reduction, const Binding& binding,
+tree::ReductionId instantiate(Context& context, ReductionName reduction, const CallBinding& binding,
                               Span use) {
   const syntax::Reduction& written = *reduction.syntax;
   const InstanceKey key{&written, binding.key};
   std::vector<Expr> parameters = values_of(
       {{binding.arguments.begin(), binding.arguments.begin() + written.parameters.size()}});
-  if (const Instance* known = find_instance(context, context.reductions, key, parameters))
+  if (const Instantiation* known = find_instance(context, context.reductions, key, parameters))
     return tree::ReductionId(known->id);
 
   tree::Reduction checked = check_steps(context, reduction, binding, use);
-  Instance instance{0, checked.parameters};
+  Instantiation instance{0, checked.parameters};
   instance.id = context.program.reductions.add(std::move(checked)).value;
   return tree::ReductionId(context.reductions.emplace(key, std::move(instance))->second.id);
 }

@@ -5,11 +5,11 @@
 
 namespace tessel::check {
 
-tree::ReductionId instantiate(Context& context, ReductionName reduction, const Binding& binding,
+tree::ReductionId instantiate(Context& context, ReductionName reduction, const CallBinding& binding,
                               Span use);
 
 /// A new instance, with variables of its own, that is not added to the program.
-tree::Reduction check_steps(Context& context, ReductionName reduction, const Binding& binding,
+tree::Reduction check_steps(Context& context, ReductionName reduction, const CallBinding& binding,
                             Span use);
 
 /// Makes one instance of a reduction that nothing uses, so that its laws can still be tested.

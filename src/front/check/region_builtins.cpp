@@ -127,7 +127,7 @@ Entity to_index(const BuiltinCall& call) {
 
 Entity reshape(const BuiltinCall& call) {
   Context& context = call.context;
-  Whole whole = check_whole(context, call.arguments[0]);
+  ArrayExpr whole = check_whole(context, call.arguments[0]);
   const ArrayView* view = std::get_if<ArrayView>(&whole.entity);
   const ArrayId array = view ? view->id : to_array(context, std::move(whole));
   const Expr shape =

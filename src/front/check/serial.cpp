@@ -44,7 +44,7 @@ void continue_instead_of_return(tree::Block& block) {
 
 }  // namespace
 
-bool is_serial(const Context& context, const Domain& domain, const Binding& binding) {
+bool is_serial(const Context& context, const Domain& domain, const CallBinding& binding) {
   if (context.routine.kind == Routine::Kind::per_element && domain.names_indices) return true;
   if (context.routine.kind == Routine::Kind::main ||
       !(context.routine.kind == Routine::Kind::step || has_few_indices(context, domain)))
@@ -57,7 +57,7 @@ bool is_serial(const Context& context, const Domain& domain, const Binding& bind
 }
 
 std::optional<Expr> fold_serially(Context& context, ReductionName reduction, const Domain& domain,
-                                  const Binding& binding, Span span) {
+                                  const CallBinding& binding, Span span) {
   tree::Reduction steps = check_steps(context, reduction, binding, span);
   continue_instead_of_return(steps.accumulate);
   if (returns(steps.identity) || returns(steps.accumulate)) return std::nullopt;

@@ -8,10 +8,10 @@ namespace tessel::check {
 /// Whether a fold should be such a loop. It must read no distributed array, and be either in a
 /// reduction's step, or in a function and over few indices. The function then stays pure.
 /// In a function that runs for each element, so is any fold that names its indices.
-bool is_serial(const Context& context, const Domain& domain, const Binding& binding);
+bool is_serial(const Context& context, const Domain& domain, const CallBinding& binding);
 
 /// A call that folds over `domain`. Nothing if a step returns from where a loop cannot.
 std::optional<Expr> fold_serially(Context& context, ReductionName reduction, const Domain& domain,
-                                  const Binding& binding, Span span);
+                                  const CallBinding& binding, Span span);
 
 }  // namespace tessel::check

@@ -62,7 +62,7 @@ void require_declared(const Assignments& settings, const tree::Program& program)
 
 /// Values are tried here, so that a bad one is reported before anything is compiled or started.
 Assignments declared_values(const Assignments& given, const tree::Program& program,
-                            Purpose purpose) {
+                            LoadFor purpose) {
   Assignments values;
   std::string missing;
   for (const tree::Parameter& parameter : program.parameters) {
@@ -70,7 +70,7 @@ Assignments declared_values(const Assignments& given, const tree::Program& progr
     if (const auto found = given.find(variable.name); found != given.end()) {
       parse_value(variable.name, variable.type, found->second);
       values.insert(*found);
-    } else if (parameter.required && purpose == Purpose::run) {
+    } else if (parameter.required && purpose == LoadFor::run) {
       missing += render(program.sources,
                         {.code = "missing-parameter",
                          .message = fmt::format("the parameter `{}` has no value", variable.name),
@@ -85,13 +85,13 @@ Assignments declared_values(const Assignments& given, const tree::Program& progr
 
 }  // namespace
 
-LoadedProgram load(const ProgramOptions& options, Purpose purpose) {
+LoadedProgram load(const ProgramOptions& options, LoadFor purpose) {
   const Assignments settings = split_assignments(options.settings, "--set NAME=VALUE");
   require_directory("--input", options.input_directory);
   Assignments given = settings;
   given.merge(read_parameter_file(options.parameter_file));
 
-  const bool has_settings = purpose == Purpose::run || !given.empty();
+  const bool has_settings = purpose == LoadFor::run || !given.empty();
   LoadedProgram loaded{.tree = check::load_program(
                            options.path, has_settings ? std::optional(given) : std::nullopt,
                            options.flush_subnormals ? Subnormals::flushed : Subnormals::kept),

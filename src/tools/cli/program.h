@@ -17,9 +17,9 @@ struct LoadedProgram {
 };
 
 /// To run, every required parameter must be set; to be looked at, none need be.
-enum class Purpose { run, look };
+enum class LoadFor { run, look };
 
-LoadedProgram load(const ProgramOptions& options, Purpose purpose);
+LoadedProgram load(const ProgramOptions& options, LoadFor purpose);
 
 compiler::Options compiler_options(const ProgramOptions& options, const LoadedProgram& program);
 

@@ -15,7 +15,7 @@ void show(const std::string& text) {
 
 /// Storage is chosen from the inputs, so this runs the program's beginning.
 ExitStatus survey(const ExplainOptions& options, const compiler::Compiled& compiled) {
-  const LoadedProgram program = load(options.program, Purpose::run);
+  const LoadedProgram program = load(options.program, LoadFor::run);
   job::Job job{.executable = compiler::build(compiled, compiler::Processors::this_machine),
                .processes = options.processes,
                .tiles = options.tiles,
@@ -27,13 +27,13 @@ ExitStatus survey(const ExplainOptions& options, const compiler::Compiled& compi
 }  // namespace
 
 ExitStatus check_program(const CheckOptions& options) {
-  const LoadedProgram program = load(options.program, Purpose::look);
+  const LoadedProgram program = load(options.program, LoadFor::look);
   if (options.laws) show(interpret::check_laws(program.tree, {.parameters = program.parameters}));
   return ExitStatus::done;
 }
 
 ExitStatus explain_program(const ExplainOptions& options) {
-  const LoadedProgram program = load(options.program, Purpose::look);
+  const LoadedProgram program = load(options.program, LoadFor::look);
   const compiler::Options how = compiler_options(options.program, program);
   if (options.dump_ir) {
     show(compiler::dump_ir(program.tree, how));

@@ -118,7 +118,7 @@ launch::Outcome compile_and_run(RunOptions& options, const LoadedProgram& progra
 }  // namespace
 
 ExitStatus run_program(RunOptions options) {
-  const LoadedProgram program = load(options.program, Purpose::run);
+  const LoadedProgram program = load(options.program, LoadFor::run);
   require_directory("--output", options.request.job.output_directory);
   complete_request(options, program);
   require_writable_outputs(program.tree, options.request.job.output_directory, program.bindings);

@@ -73,7 +73,7 @@ ExitStatus serve_program(ServeOptions options) {
   const pid_t caller = getppid();
   take_descriptors();
   std::jthread watch = end_with(caller);
-  LoadedProgram program = load(options.program, Purpose::run);
+  LoadedProgram program = load(options.program, LoadFor::run);
   resident::Driver driver =
       resident::make_driver(options.program.path, program.parameters, program.tree.subnormals);
   program.tree = std::move(driver.program);

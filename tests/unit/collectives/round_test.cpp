@@ -76,7 +76,7 @@ TEST(Tree, FoldingAnyRunLeavesItsCover) {
   for (int tiles = 1; tiles <= 35; ++tiles)
     for (int begin = 0; begin < tiles; ++begin)
       for (int end = begin + 1; end <= tiles; ++end)
-        ASSERT_EQ(Fold::of_tiles({TileId(begin), TileId(end)}, tiles).outputs(),
+        ASSERT_EQ(TreeFold::of_tiles({TileId(begin), TileId(end)}, tiles).outputs(),
                   cover(TileRun{TileId(begin), TileId(end)}, tiles));
 }
 

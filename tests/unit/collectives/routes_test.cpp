@@ -15,7 +15,7 @@ void expect_matching(int members, std::size_t most, auto routes_of) {
   for (int member = 0; member < members; ++member) {
     const Routes routes = routes_of(member);
     const std::size_t before = scattered.size();
-    for (const Stage& stage : routes.stages()) {
+    for (const RouteStage& stage : routes.stages()) {
       const int size = stage.group.size();
       for (int to = stage.customers().begin; to < stage.customers().end; ++to)
         scattered.emplace(member, to, size);

@@ -150,7 +150,7 @@ TEST_F(Network, ADroppedWaitIsNeverCalled) {
 }
 
 TEST_F(Network, BackgroundErrorsComeOutOfTheLoop) {
-  Background background(loop);
+  BackgroundThread background(loop);
   background.run([]() -> Callback { throw WorldError("the disk is full"); });
   EXPECT_THROW(loop.run(), WorldError);
 }

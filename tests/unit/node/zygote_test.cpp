@@ -26,7 +26,7 @@ void act(WorkerStart start) {
 }
 
 struct Workers : testing::Test {
-  std::vector<Worker> start(Zygote::Batch batch) {
+  std::vector<SpawnedWorker> start(Zygote::Batch batch) {
     ends.clear();
     return zygote.start(loop, batch, [this, count = batch.count](const WorkerEnd& end) {
       ends[end.index] = end;

@@ -42,7 +42,7 @@ class Choosing : public testing::Test {
   Circumstances now{.epoch = {5, 1}, .all_have_arrived = true};
 
  private:
-  std::deque<Profile> profiles_;
+  std::deque<NodeProfile> profiles_;
   std::deque<Promise> promises_;
   std::vector<Candidate> candidates_;
 };

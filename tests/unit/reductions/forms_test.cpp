@@ -106,10 +106,10 @@ std::vector<Box> own_boxes(Team& team, const Layout& layout) {
   return boxes;
 }
 
-TEST(Whole, TakesEachElementOnceAndInOrder) {
+TEST(WholeReduction, TakesEachElementOnceAndInOrder) {
   expect_same_bits_everywhere([](Team& team) {
     const Operation operation = digest_operation();
-    Whole whole(team, operation);
+    WholeReduction whole(team, operation);
     std::uint64_t hash = 0;
     for (const MakeLayout make : {Layout::in_order, Layout::replicated}) {
       for (const std::int64_t rows : {0, 1, 53}) {
@@ -158,7 +158,7 @@ void add_along(char* states, const Grouping& grouping, const Box& tile,
 /// Delivers all the groupings together, twice.
 std::uint64_t group(Team& team, const std::vector<Grouping>& groupings) {
   const Operation operation = digest_operation();
-  std::vector<Keyed> reductions;
+  std::vector<KeyedReduction> reductions;
   std::vector<Array> targets;
   for (const Grouping& grouping : groupings) {
     reductions.emplace_back(team, operation);
@@ -166,7 +166,7 @@ std::uint64_t group(Team& team, const std::vector<Grouping>& groupings) {
                          dense::Format{sizeof(Digest), {grouping.ghosts}}, team.own_tiles());
   }
   for (int use = 0; use < 2; ++use) {
-    std::vector<Keyed::Delivery> deliveries;
+    std::vector<KeyedReduction::Delivery> deliveries;
     for (std::size_t i = 0; i < groupings.size(); ++i) {
       const Grouping& grouping = groupings[i];
       const Layout layout = grouping.source_layout(grouping.source, team.tiles());
@@ -183,7 +183,7 @@ std::uint64_t group(Team& team, const std::vector<Grouping>& groupings) {
             });
       deliveries.push_back({&reductions[i], &targets[i]});
     }
-    Keyed::deliver(team, deliveries);
+    KeyedReduction::deliver(team, deliveries);
   }
   std::uint64_t hash = 0;
   for (std::size_t i = 0; i < groupings.size(); ++i) {
@@ -197,7 +197,7 @@ std::uint64_t group(Team& team, const std::vector<Grouping>& groupings) {
   return hash;
 }
 
-TEST(Keyed, TakesEachKeysElementsOnceAndInOrder) {
+TEST(KeyedReduction, TakesEachKeysElementsOnceAndInOrder) {
   const auto spread = [](std::int64_t keys) {
     return [=](std::int64_t i) { return std::int64_t(scramble(i) % keys); };
   };
@@ -240,7 +240,7 @@ Grouping along(const Region& source, std::vector<int> dimensions, MakeLayout fro
   return {source, target, from, to, dimensions, key_of, masked};
 }
 
-TEST(Keyed, ReducesAlongDimensionsInOrder) {
+TEST(KeyedReduction, ReducesAlongDimensionsInOrder) {
   const Region grid = Region::of({11, 13, 17});
   expect_same_bits_everywhere([&](Team& team) {
     std::uint64_t hash = 0;
@@ -261,7 +261,7 @@ TEST(Keyed, ReducesAlongDimensionsInOrder) {
 std::uint64_t carry(Team& team, const Region& region, MakeLayout make, int line_rank) {
   const Layout layout = make(region, team.tiles());
   const Box all = region.box();
-  const Lines lines{all.size(), region.factor(region.rank - line_rank, line_rank).size()};
+  const ScanLines lines{all.size(), region.factor(region.rank - line_rank, line_rank).size()};
   std::vector<Runs> runs;
   for (const Box& box : own_boxes(team, layout)) {
     auto& [starts, states] = runs.emplace_back();

@@ -67,15 +67,15 @@ int64_t count_keys(Team& team, int64_t touched) {
   const auto layout = std::make_shared<dense::Layout>(
       dense::Layout::balanced(dense::Region::of({kBuckets}), team.tiles()));
   dense::Array target(layout, {8}, team.own_tiles());
-  Keyed keyed(team, {&plan, &kCount, &context});
+  KeyedReduction keyed(team, {&plan, &kCount, &context});
   keyed.begin(layout, {{dense::Region::of({touched}).box()}});
   std::vector<int64_t> keys(std::min<int64_t>(touched, 2048));
   for (int64_t done = 0; done < touched; done += keys.size()) {
     std::iota(keys.begin(), keys.end(), done);
     keyed.add(context, team.own_tiles().begin, {.count = std::ssize(keys)}, keys.data());
   }
-  const Keyed::Delivery delivery{&keyed, &target};
-  Keyed::deliver(team, {&delivery, 1});
+  const KeyedReduction::Delivery delivery{&keyed, &target};
+  KeyedReduction::deliver(team, {&delivery, 1});
   const dense::Tile& tile = target.tiles().front();
   int wrong = 0;
   for (int64_t key = tile.box.low[0]; key < tile.box.high[0]; ++key)

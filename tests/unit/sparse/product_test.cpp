@@ -52,7 +52,7 @@ void weigh(const kernel::Context*, const kernel::ProductCall* call) {
 }
 
 /// Calls `visit(tile, block, positions)` for this worker's blocks of one side.
-void for_each_block(const Link& link, bool backwards, auto visit) {
+void for_each_block(const SidePlan& link, bool backwards, auto visit) {
   const dense::Box whole = link.layout->region().box();
   for (TileId tile; tile < std::ssize(link.owners); ++tile) {
     const dense::Blocks& blocks = link.owners[tile].blocks;
@@ -71,8 +71,8 @@ template <class Real>
 std::vector<Real> multiply(Team& team, Product& product, bool transposed,
                            const std::vector<Real>& x, bool backwards = false,
                            Product::Fusion fusion = {}) {
-  const Link& from = product.matrix()->link(transposed ? Side::rows : Side::columns);
-  const Link& to = product.matrix()->link(transposed ? Side::columns : Side::rows);
+  const SidePlan& from = product.matrix()->side_plan(transposed ? Side::rows : Side::columns);
+  const SidePlan& to = product.matrix()->side_plan(transposed ? Side::columns : Side::rows);
   std::vector<Real> column(dense::Blocks::kMostElements), y(to.layout->region().size());
   product.begin_feed();
   for_each_block(from, backwards, [&](int tile, std::int64_t block, const auto& positions) {
@@ -124,7 +124,7 @@ std::uint64_t check_products(Team& team, const Matrix& matrix, std::optional<Pol
   expect_product(matrix, false, x, u);
   expect_product(matrix, true, weighted, q);
 
-  dense::Array weights(prepared->link(Side::rows).layout, {sizeof(Real)}, team.own_tiles());
+  dense::Array weights(prepared->side_plan(Side::rows).layout, {sizeof(Real)}, team.own_tiles());
   const dense::Box rows = weights.region().box();
   for (const dense::Tile& tile : weights.tiles())
     dense::copy(dense::Patch::packed(w.data(), rows, sizeof(Real)), tile.patch, tile.box);
@@ -156,7 +156,7 @@ std::uint64_t hash_of_products(const Crew& crew, const Matrix& matrix,
 }
 
 /// Counts the distinct pairs of a row or column and a tile that touches it but does not own it.
-std::int64_t values_needed(Team& team, const Sorted& matrix, const Placement& placement) {
+std::int64_t values_needed(Team& team, const Sorted& matrix, const NonzeroPlacement& placement) {
   std::vector<std::array<std::int64_t, 3>> needs;
   const std::uint32_t* bin = placement.bins.data();
   for (const EntryList& list : matrix.tiles)
@@ -221,7 +221,7 @@ TEST(Product, TakesMoreHopsRatherThanAMessageForEveryWorker) {
       dense::Registry registry(team.tiles());
       const Operator prepared(team, matrix.distribute(team), registry, Policy::with_rows);
       std::size_t messages = 0;
-      for (const auto& hop : prepared.link(Side::columns).plan->schedule({}).hops)
+      for (const auto& hop : prepared.side_plan(Side::columns).plan->schedule({}).hops)
         messages += hop.received.peers.size();
       EXPECT_LT(collectives::sum_of_all(team, messages), 130 * 30);
     });
@@ -284,7 +284,8 @@ TEST(Product, CanBeEmittedByTheSweepThatFeedsItAgain) {
       std::vector<double> column(dense::Blocks::kMostElements);
       product.begin_feed(Last::still_wanted);
       for_each_block(
-          product.matrix()->link(Side::rows), false, [&](int tile, auto block, auto& positions) {
+          product.matrix()->side_plan(Side::rows), false,
+          [&](int tile, auto block, auto& positions) {
             product.emit(tile, block, reinterpret_cast<char*>(column.data()));
             EXPECT_TRUE(std::equal(&y[positions.front()], &y[positions.back()], column.begin()));
             product.feed(tile, block, reinterpret_cast<char*>(column.data()));
@@ -303,7 +304,7 @@ TEST(Product, LeavesOutZerosEvenAgainstNaN) {
   });
 }
 
-TEST(Placement, CutsARowOrColumnThatHasHalfOfAllNonzeros) {
+TEST(NonzeroPlacement, CutsARowOrColumnThatHasHalfOfAllNonzeros) {
   for (const bool heavy_row : {true, false})
     for (const int tiles : {16, 1000})
       testing::run_workers({.workers = 4, .tiles = tiles}, [&](Team& team) {
@@ -314,8 +315,9 @@ TEST(Placement, CutsARowOrColumnThatHasHalfOfAllNonzeros) {
       });
 }
 
-TEST(Placement, SendsLessThanAByteForEachTileToEachWorker) {
-  // Nearly all the nonzeros are in one row, so the layout is fitted to them and most become guests.
+TEST(NonzeroPlacement, SendsLessThanAByteForEachTileToEachWorker) {
+  // Nearly all the nonzeros are in one row, so the layout is fitted to them and most become
+  // displaced.
   const Matrix matrix =
       random_matrix("", {dense::Region::of({100'000, 100'000})}, 5000, [](auto& random, int i) {
         return Key{i % 10 ? 7 : std::int64_t(random() % 100'000), std::int64_t(random() % 100'000)};
@@ -324,15 +326,15 @@ TEST(Placement, SendsLessThanAByteForEachTileToEachWorker) {
     dense::Registry registry(team.tiles());
     const Sorted sorted = matrix.distribute(team);
     const std::int64_t before = team.endpoint().counters().sent_bytes;
-    const Placement placement = place(team, sorted, registry, Policy::with_rows);
+    const NonzeroPlacement placement = place(team, sorted, registry, Policy::with_rows);
     const std::int64_t sent = team.endpoint().counters().sent_bytes - before;
     EXPECT_LT(collectives::sum_of_all(team, sent), team.tiles() * team.size());
-    const auto is_guest = [](std::uint32_t bin) { return bin % kBinsPerTile == kGuests; };
+    const auto is_guest = [](std::uint32_t bin) { return bin % kBinsPerTile == kDisplaced; };
     EXPECT_GT(collectives::sum_of_all(team, std::ranges::count_if(placement.bins, is_guest)), 4000);
   });
 }
 
-TEST(Placement, PutsAShortSideOnAFewTilesIfEveryTileHasSomethingForAllOfIt) {
+TEST(NonzeroPlacement, PutsAShortSideOnAFewTilesIfEveryTileHasSomethingForAllOfIt) {
   const Matrix matrix = scattered("", {dense::Region::of({3000, 40, 40, 40})}, 60'000);
   const auto owners_of_rows = [&](int tiles) {
     const testing::Shared<int> owners;
@@ -355,14 +357,14 @@ TEST(Product, SendsOnlyWhatThePlacementNeeds) {
       for (const Policy policy : {Policy::with_rows, Policy::with_columns, Policy::clustered}) {
         dense::Registry registry(team.tiles());
         const Sorted sorted = matrix.distribute(team);
-        const Placement placement = place(team, sorted, registry, policy);
+        const NonzeroPlacement placement = place(team, sorted, registry, policy);
         if (placement.rows->is_replicated() || placement.columns->is_replicated()) continue;
         Product product(std::make_shared<Operator>(team, sorted, registry, policy), false,
                         plus_times());
         const std::int64_t before = team.endpoint().counters().sent_bytes;
         product.begin_feed();
         const std::vector<double> zeros(dense::Blocks::kMostElements);
-        for_each_block(product.matrix()->link(Side::columns), false,
+        for_each_block(product.matrix()->side_plan(Side::columns), false,
                        [&](int tile, auto block, auto&) {
                          product.feed(tile, block, reinterpret_cast<const char*>(zeros.data()));
                        });
@@ -375,7 +377,7 @@ TEST(Product, SendsOnlyWhatThePlacementNeeds) {
   });
 }
 
-TEST(Placement, StoresNothingForEmptyRows) {
+TEST(NonzeroPlacement, StoresNothingForEmptyRows) {
   testing::run_workers({.workers = 2, .tiles = 4}, [](Team& team) {
     const Matrix matrix = scattered("", {dense::Region::of({3'000'000, 5'000'000})}, 200'000);
     dense::Registry registry(team.tiles());

@@ -1,4 +1,4 @@
-#include "comm/transport/patience.h"
+#include "comm/transport/wait_policy.h"
 
 #include <gtest/gtest.h>
 
@@ -8,20 +8,20 @@ namespace tessel::transport {
 namespace {
 
 using namespace std::chrono_literals;
-using Way = Patience::Way;
+using Way = WaitPolicy::Way;
 
 const Clock::time_point kStart = Clock::time_point() + 1h;
 
-TEST(Patience, SpinsOnlyOnACoreOfItsOwn) {
-  EXPECT_EQ(Patience(1).way(kStart, kStart, kStart), Way::spin);
-  EXPECT_EQ(Patience(1).way(kStart, kStart, kStart + 1ms), Way::yield);
-  EXPECT_EQ(Patience(1).way(kStart, kStart + 1ms, kStart + 1ms), Way::spin);
-  EXPECT_EQ(Patience(2).way(kStart, kStart, kStart), Way::yield);
-  EXPECT_EQ(Patience(2).way(kStart, kStart, kStart + 1s), Way::sleep);
+TEST(WaitPolicy, SpinsOnlyOnACoreOfItsOwn) {
+  EXPECT_EQ(WaitPolicy(1).way(kStart, kStart, kStart), Way::spin);
+  EXPECT_EQ(WaitPolicy(1).way(kStart, kStart, kStart + 1ms), Way::yield);
+  EXPECT_EQ(WaitPolicy(1).way(kStart, kStart + 1ms, kStart + 1ms), Way::spin);
+  EXPECT_EQ(WaitPolicy(2).way(kStart, kStart, kStart), Way::yield);
+  EXPECT_EQ(WaitPolicy(2).way(kStart, kStart, kStart + 1s), Way::sleep);
 }
 
-TEST(Patience, SeldomYieldsToAStrangerThatStaysButForgetsOneThatLeaves) {
-  Patience patience(1);
+TEST(WaitPolicy, SeldomYieldsToAStrangerThatStaysButForgetsOneThatLeaves) {
+  WaitPolicy patience(1);
   int slices_lost = 0;
   Clock::time_point now = kStart;
   for (; now < kStart + 10s; now += 200us) {
@@ -36,8 +36,8 @@ TEST(Patience, SeldomYieldsToAStrangerThatStaysButForgetsOneThatLeaves) {
   EXPECT_EQ(patience.way(now + 4ms, now + 4ms, now + 5ms), Way::yield);
 }
 
-TEST(Patience, StaysAwakeIfItCouldMoveAwayFromAStranger) {
-  Patience patience(1);
+TEST(WaitPolicy, StaysAwakeIfItCouldMoveAwayFromAStranger) {
+  WaitPolicy patience(1);
   patience.note_absence(kStart, kStart + 60ms);
   EXPECT_EQ(patience.way(kStart + 60ms, kStart + 60ms, kStart + 61ms), Way::sleep);
   patience.note_move(true);
@@ -64,8 +64,8 @@ TEST(Pin, LeavesItsCoreForAWhileAndComesBack) {
   sched_setaffinity(0, sizeof allowed, &allowed);
 }
 
-TEST(Patience, StaysAwakeBesideAThreadThatSavesCheckpoints) {
-  Patience patience(1);
+TEST(WaitPolicy, StaysAwakeBesideAThreadThatSavesCheckpoints) {
+  WaitPolicy patience(1);
   for (Clock::time_point now = kStart; now < kStart + 10s; now += 12ms) {
     patience.note_absence(now, now + 2ms);
     patience.note_absence(now + 2ms, now + 4ms);

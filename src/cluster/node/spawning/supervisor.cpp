@@ -37,7 +37,7 @@ Supervisor::Supervisor(net::Loop& loop, Zygote& zygote, const Zygote::Batch& bat
       living_(batch.count),
       watch_(loop.every(std::chrono::seconds(1), [this] { watch_for_frozen(); })) {
   try {
-    for (Worker& worker : zygote.start(loop, batch, [this](auto& end) { ended(end); })) {
+    for (SpawnedWorker& worker : zygote.start(loop, batch, [this](auto& end) { ended(end); })) {
       const int index = std::ssize(pids_);
       pids_.push_back(worker.pid);
       channels_.push_back(net::adopt(loop, std::move(worker.channel)));

@@ -273,7 +273,7 @@ void Zygote::wait_until_gone() {
   pid_ = -1;
 }
 
-std::vector<Worker> Zygote::start(net::Loop& loop, const Batch& batch, OnEnd on_end) {
+std::vector<SpawnedWorker> Zygote::start(net::Loop& loop, const Batch& batch, OnEnd on_end) {
   kill_workers();
   // A dying process closes its sockets one at a time, so either may be the first to show it.
   if (std::exchange(ends_closed_, false) || net::readable(control_.get())) wait_until_gone();
@@ -283,7 +283,7 @@ std::vector<Worker> Zygote::start(net::Loop& loop, const Batch& batch, OnEnd on_
                    encoding::encode(ZygoteRequest{++batch_number_, batch.count, batch.cores}),
                    batch.shared);
   net::write_frame(control_.get(), batch.order);
-  std::vector<Worker> workers;
+  std::vector<SpawnedWorker> workers;
   while (std::ssize(workers) < batch.count) {
     std::vector<FileDescriptor> channel;
     const auto reply = net::read_frame(control_.get(), &channel);
@@ -294,7 +294,7 @@ std::vector<Worker> Zygote::start(net::Loop& loop, const Batch& batch, OnEnd on_
     }
     workers.push_back({std::stoi(reply->substr(1)), std::move(channel[0])});
   }
-  for (const Worker& worker : workers) workers_.push_back(worker.pid);
+  for (const SpawnedWorker& worker : workers) workers_.push_back(worker.pid);
   on_end_ = std::move(on_end);
   wait_ = loop.while_readable(ends_.get(), [this] { read_end(); });
   return workers;

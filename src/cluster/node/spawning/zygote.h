@@ -20,7 +20,7 @@ struct WorkerStart {
   FileDescriptor channel;              // To its starter; see net/frames.h.
 };
 
-struct Worker {
+struct SpawnedWorker {
   pid_t pid = 0;
   FileDescriptor channel;  // For net::adopt.
 };
@@ -66,7 +66,7 @@ class Zygote {
 
   /// Kills any earlier batch and starts this one. `on_end` is called on the loop for each worker
   /// that ends, perhaps before the last frames on its channel have been read.
-  std::vector<Worker> start(net::Loop& loop, const Batch& batch, OnEnd on_end);
+  std::vector<SpawnedWorker> start(net::Loop& loop, const Batch& batch, OnEnd on_end);
 
   /// Sends SIGKILL to all workers, frozen ones too. Their ends are not reported. Call this before
   /// the loop is destroyed.

@@ -48,7 +48,7 @@ std::vector<checkpoint::Origin> WorkerHost::origins() const {
     }
   };
   add_files(order_.store);
-  for (const protocol::Source& source : order_.sources) {
+  for (const protocol::CopySource& source : order_.sources) {
     origins.push_back({source.tiles, [&source, epoch = order_.from.epoch] {
                          return checkpoint::bulk::fetch_from(source.dock, {epoch, source.tiles});
                        }});

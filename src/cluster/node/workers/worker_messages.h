@@ -26,8 +26,8 @@ struct WorkerOrder {
 
   bool saves = false, accept_older = false;
   checkpoint::CheckpointId from;
-  std::string store, archive;             // Directories. The archive's may be empty.
-  std::vector<protocol::Source> sources;  // Other machines that have `from`.
+  std::string store, archive;                 // Directories. The archive's may be empty.
+  std::vector<protocol::CopySource> sources;  // Other machines that have `from`.
   TESSEL_FIELDS(job, job_name, machine, draft_mark, rows, first_rank, workers, host, rdma, ports,
                 secret, keys, earlier_end_mark, saves, accept_older, from, store, archive, sources)
 };

@@ -23,7 +23,7 @@ struct Line {
 };
 
 /// Lines, in panels. The majors of a panel span at most 65,536.
-struct Draft {
+struct PanelDraft {
   LargeVector<Line> lines;
   std::vector<std::size_t> starts{0};  // Of the panels among the lines, and last their end.
   std::size_t strips = 1;              // So many panels in a row share their majors.

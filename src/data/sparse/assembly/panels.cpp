@@ -214,7 +214,7 @@ FormatCounts FormatCounts::operator+(const FormatCounts& other) const {
   return sum;
 }
 
-Panels::Panels(const Nonzeros& nonzeros, const Draft& draft)
+Panels::Panels(const Nonzeros& nonzeros, const PanelDraft& draft)
     : element_bytes_(nonzeros.element_bytes), strips_(draft.strips) {
   if (draft.lines.empty()) return;
   const std::size_t count = size_of(draft.lines);

@@ -15,7 +15,7 @@ namespace tessel::sparse {
 using kernel::Panel;
 
 /// The formats of kernel/spmv.h, in the order in which a panel stores them.
-enum Format { kCsr, kDia, kSell, kDense, kCoo, kFormats };
+enum PanelFormat { kCsr, kDia, kSell, kDense, kCoo, kFormats };
 inline constexpr const char* kFormatNames[] = {"long lines (CSR)", "bands (DIA)",
                                                "slices of 8 short lines (SELL)", "dense lines",
                                                "single entries (COO)"};
@@ -35,7 +35,7 @@ struct FormatCounts {
 class Panels {
  public:
   Panels() = default;
-  Panels(const Nonzeros& nonzeros, const Draft& draft);
+  Panels(const Nonzeros& nonzeros, const PanelDraft& draft);
 
   /// Each block of the tile has one panel, or if its lines were cut into strips, one for each.
   std::int64_t blocks() const { return std::ssize(panels_) / std::int64_t(strips_); }

@@ -45,8 +45,8 @@ Nonzeros nonzeros_of(EntryList& list, Side side, Numbering& numbering) {
 }
 
 /// A panel for each of a tile's blocks, whose lines are rows.
-Draft rows_by_block(std::span<const Run> runs, Locator& locator, std::int64_t blocks) {
-  Draft draft;
+PanelDraft rows_by_block(std::span<const Run> runs, Locator& locator, std::int64_t blocks) {
+  PanelDraft draft;
   draft.lines.reserve(runs.size());
   for (const Run& run : runs)
     draft.lines.push_back({Address(locator.place(run.row)), std::uint32_t(run.size()), run.begin});
@@ -60,8 +60,8 @@ Draft rows_by_block(std::span<const Run> runs, Locator& locator, std::int64_t bl
   return draft;
 }
 
-Draft draft_home(EntryList list, Nonzeros& nonzeros, Side side, const dense::Layout& layout,
-                 TileId tile) {
+PanelDraft draft_home(EntryList list, Nonzeros& nonzeros, Side side, const dense::Layout& layout,
+                      TileId tile) {
   Locator locator(layout);
   const std::int64_t blocks = addressable_blocks(layout.box(tile)).count();
   if (side == Side::rows) return rows_by_block(list.runs(), locator, blocks);
@@ -73,7 +73,7 @@ Draft draft_home(EntryList list, Nonzeros& nonzeros, Side side, const dense::Lay
 }
 
 /// Once the majors are final. A panel is small enough to be read again from cache.
-void cut_into_panels(Draft& draft) {
+void cut_into_panels(PanelDraft& draft) {
   constexpr std::uint32_t kMostRows = 1024;
   constexpr std::uint32_t kEnoughNonzeros = 2048;
   std::size_t nonzeros = 0;
@@ -110,7 +110,7 @@ class Renumbering {
     if (final == kNone) final = next_++;
     number = final;
   }
-  void apply_to_minors(const Draft& draft, Nonzeros& nonzeros) {
+  void apply_to_minors(const PanelDraft& draft, Nonzeros& nonzeros) {
     for (const Line& line : draft.lines)
       for (std::uint32_t& minor : std::span(&nonzeros.minors[line.begin], line.size)) apply(minor);
   }
@@ -145,7 +145,7 @@ scatter::Leaves assign_slots(Numbering numbering, const dense::Layout& layout, S
 }
 
 /// The last few blocks that have nonzeros, and no slot of another tile's position.
-std::vector<std::int64_t> interior_blocks(const Draft& home, const Nonzeros& nonzeros,
+std::vector<std::int64_t> interior_blocks(const PanelDraft& home, const Nonzeros& nonzeros,
                                           const scatter::Leaves& slots, TileId tile) {
   // They are copied, so there should be no more than take as long as a message on a network does.
   constexpr std::size_t kMostBlocks = 4, kEnoughNonzeros = 40'000;
@@ -170,48 +170,49 @@ std::vector<std::int64_t> interior_blocks(const Draft& home, const Nonzeros& non
 
 }  // namespace
 
-Shard build_shard(const Placement& placement, TileId tile, EntryList home, EntryList guests,
-                  Slots& slots) {
+Shard build_shard(const NonzeroPlacement& placement, TileId tile, EntryList home,
+                  EntryList displaced, Slots& slots) {
   const std::optional<Side> side = home_of(placement.policy);
   // Without a home side, the whole rows need slots on both sides too.
   const std::size_t in_whole_rows = side ? 0 : home.size();
   if (!side) {
-    home.append(guests);
-    guests = std::exchange(home, EntryList());
+    home.append(displaced);
+    displaced = std::exchange(home, EntryList());
   }
   const bool by_rows = side == Side::rows;
-  Numbering rows = numbering_for(Side::rows, {&guests, by_rows ? nullptr : &home});
-  Numbering columns = numbering_for(Side::columns, {&guests, by_rows ? &home : nullptr});
+  Numbering rows = numbering_for(Side::rows, {&displaced, by_rows ? nullptr : &home});
+  Numbering columns = numbering_for(Side::columns, {&displaced, by_rows ? &home : nullptr});
 
   const bool square = placement.rows->region() == placement.columns->region();
-  const SlotOrder order =
-      square || is_made_of_runs(by_rows ? home : guests) ? SlotOrder::travel : SlotOrder::first_use;
+  const SlotOrder order = square || is_made_of_runs(by_rows ? home : displaced)
+                              ? SlotOrder::travel
+                              : SlotOrder::first_use;
 
   Nonzeros at_home;
-  Draft home_lines, whole_rows, cut_rows;
+  PanelDraft home_lines, whole_rows, cut_rows;
   if (!home.empty()) {
     at_home = nonzeros_of(home, by_rows ? Side::columns : Side::rows, by_rows ? columns : rows);
     home_lines = draft_home(std::move(home), at_home, *side,
                             by_rows ? *placement.rows : *placement.columns, tile);
   }
-  const std::vector<Run> runs = side ? std::vector(guests.runs().begin(), guests.runs().end())
-                                     : in_local_order(guests, placement.columns->region());
+  const std::vector<Run> runs = side ? std::vector(displaced.runs().begin(), displaced.runs().end())
+                                     : in_local_order(displaced, placement.columns->region());
   for (const Run& run : runs)
     (run.begin < in_whole_rows ? whole_rows : cut_rows)
         .lines.push_back({rows(run.row), std::uint32_t(run.size()), run.begin});
-  Nonzeros of_guests = nonzeros_of(guests, Side::columns, columns);
-  guests = EntryList();
+  Nonzeros of_displaced = nonzeros_of(displaced, Side::columns, columns);
+  displaced = EntryList();
 
   slots.rows = assign_slots(std::move(rows), *placement.rows, side ? order : SlotOrder::first_use,
                             [&](Renumbering& numbers) {
-                              for (Draft* draft : {&whole_rows, &cut_rows})
+                              for (PanelDraft* draft : {&whole_rows, &cut_rows})
                                 for (Line& line : draft->lines) numbers.apply(line.major);
                               if (!by_rows) numbers.apply_to_minors(home_lines, at_home);
                             });
   slots.columns =
       assign_slots(std::move(columns), *placement.columns, order, [&](Renumbering& numbers) {
-        for (const Draft* draft : {&whole_rows, &cut_rows})
-          numbers.apply_to_minors(*draft, of_guests);
+        for (const PanelDraft* draft : {&whole_rows, &cut_rows})
+          numbers.apply_to_minors(*draft, of_displaced);
         if (by_rows) numbers.apply_to_minors(home_lines, at_home);
       });
 
@@ -220,8 +221,10 @@ Shard build_shard(const Placement& placement, TileId tile, EntryList home, Entry
   cut_into_strips(home_lines, at_home);
   cut_into_panels(whole_rows);
   cut_into_panels(cut_rows);
-  return {
-      {at_home, home_lines}, {of_guests, whole_rows}, {of_guests, cut_rows}, std::move(interior)};
+  return {{at_home, home_lines},
+          {of_displaced, whole_rows},
+          {of_displaced, cut_rows},
+          std::move(interior)};
 }
 
 }  // namespace tessel::sparse

@@ -14,8 +14,8 @@ struct Shard {
   /// Panels for each of the tile's blocks on the home side, or none. Majors are offsets in the
   /// block, and minors are slots of the other side.
   Panels home;
-  /// Guests, whose majors are row slots and whose minors are column slots: the rows that this tile
-  /// has all of, and pieces of other rows.
+  /// Displaced nonzeros, whose majors are row slots and whose minors are column slots: the rows
+  /// that this tile has all of, and pieces of other rows.
   Panels whole_rows, cut_rows;
   /// Some of the blocks, in order, whose nonzeros touch only the tile's own positions. They are the
   /// work that can overlap an exchange.
@@ -30,7 +30,7 @@ struct Slots {
 };
 
 /// Files the entries of a tile's two bins.
-Shard build_shard(const Placement& placement, TileId tile, EntryList home, EntryList guests,
-                  Slots& slots);
+Shard build_shard(const NonzeroPlacement& placement, TileId tile, EntryList home,
+                  EntryList displaced, Slots& slots);
 
 }  // namespace tessel::sparse

@@ -4,7 +4,7 @@
 
 namespace tessel::sparse {
 
-void cut_into_strips(Draft& draft, const Nonzeros& nonzeros) {
+void cut_into_strips(PanelDraft& draft, const Nonzeros& nonzeros) {
   constexpr std::size_t kWidest = 65536;
   constexpr std::size_t kLeastMeanPiece = 48;
   const std::size_t count = nonzeros.minors.size();
@@ -29,7 +29,7 @@ void cut_into_strips(Draft& draft, const Nonzeros& nonzeros) {
       !std::ranges::all_of(draft.lines, rises))
     return;
 
-  Draft cut{.strips = strips};
+  PanelDraft cut{.strips = strips};
   for (std::size_t panel = 0; panel < draft.panels(); ++panel)
     for (std::size_t strip = 0; strip < strips; ++strip, cut.end_panel())
       for (const Line& line : draft[panel]) {

@@ -13,8 +13,8 @@ namespace {
 
 constexpr std::uint32_t kBlock = dense::Blocks::kMostElements;
 
-Draft transpose_as(Nonzeros& nonzeros, LargeVector<Address> addresses, std::int64_t blocks,
-                   auto bytes) {
+PanelDraft transpose_as(Nonzeros& nonzeros, LargeVector<Address> addresses, std::int64_t blocks,
+                        auto bytes) {
   std::vector<std::size_t> starts(blocks + 1);
   for (Address address : addresses) ++starts[address / kBlock + 1];
   const std::size_t count = addresses.size();
@@ -34,7 +34,7 @@ Draft transpose_as(Nonzeros& nonzeros, LargeVector<Address> addresses, std::int6
   }
   addresses = LargeVector<Address>();
 
-  Draft draft;
+  PanelDraft draft;
   draft.lines.reserve(std::min<std::size_t>(count, blocks * kBlock));
   for (std::int64_t block = 0; block < blocks; ++block, draft.end_panel()) {
     if (starts[block] == starts[block + 1]) continue;
@@ -57,8 +57,8 @@ Draft transpose_as(Nonzeros& nonzeros, LargeVector<Address> addresses, std::int6
 
 }  // namespace
 
-Draft transpose(Nonzeros& nonzeros, LargeVector<Address> addresses, std::int64_t blocks) {
-  Draft draft;
+PanelDraft transpose(Nonzeros& nonzeros, LargeVector<Address> addresses, std::int64_t blocks) {
+  PanelDraft draft;
   with_size(nonzeros.element_bytes, [&](auto bytes) {
     draft = transpose_as(nonzeros, std::move(addresses), blocks, bytes);
   });

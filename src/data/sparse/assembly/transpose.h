@@ -7,6 +7,6 @@ namespace tessel::sparse {
 
 /// Reorders nonzeros by their `addresses` in a tile of so many blocks, and otherwise leaves their
 /// order. Returns a panel for each block, with a line for each address that has any.
-Draft transpose(Nonzeros& nonzeros, LargeVector<Address> addresses, std::int64_t blocks);
+PanelDraft transpose(Nonzeros& nonzeros, LargeVector<Address> addresses, std::int64_t blocks);
 
 }  // namespace tessel::sparse

@@ -61,7 +61,7 @@ std::vector<Node> cut_together(Team& team, const Bisection& bisection,
   for (std::size_t i = 0; i < level.size(); ++i) {
     const Node& node = level[i];
     const Cut cut = bisection.choose(node.box, node.leaves, [&](int d) {
-      return Profile(node.box, d, bisection.weights, slice_width(node.box, d), histogram(i, d));
+      return WorkProfile(node.box, d, bisection.weights, slice_width(node.box, d), histogram(i, d));
     });
     cuts.push_back({node.first, node.leaves, cut});
     std::ranges::copy(children_of(node, cut), std::back_inserter(next));
@@ -72,7 +72,7 @@ std::vector<Node> cut_together(Team& team, const Bisection& bisection,
 void cut_alone(const Bisection& bisection, const Node& node, std::vector<Cut>& cuts) {
   if (node.leaves <= bisection.most_uncut) return;
   const Cut cut = bisection.choose(node.box, node.leaves, [&](int d) {
-    return Profile(node.box, d, bisection.weights, node.points);
+    return WorkProfile(node.box, d, bisection.weights, node.points);
   });
   cuts.push_back(cut);
   for (const Node& child : children_of(node, cut)) cut_alone(bisection, child, cuts);
@@ -119,8 +119,8 @@ double plane_of(const Box& box, int dimension) {
 
 }  // namespace
 
-Profile::Profile(const Box& box, int dimension, Weights weights, std::int64_t width,
-                 std::span<const std::uint32_t> counts)
+WorkProfile::WorkProfile(const Box& box, int dimension, Weights weights, std::int64_t width,
+                         std::span<const std::uint32_t> counts)
     : low_(box.low[dimension]),
       high_(box.high[dimension]),
       width_(width),
@@ -130,8 +130,9 @@ Profile::Profile(const Box& box, int dimension, Weights weights, std::int64_t wi
   std::partial_sum(counts.begin(), counts.end(), before_.begin() + 1);
 }
 
-Profile::Profile(const Box& box, int dimension, Weights weights, std::span<const Point> points)
-    : Profile(box, dimension, weights, 1, {}) {
+WorkProfile::WorkProfile(const Box& box, int dimension, Weights weights,
+                         std::span<const Point> points)
+    : WorkProfile(box, dimension, weights, 1, {}) {
   if (high_ - low_ > std::ssize(points)) {
     before_.clear();
     for (const Point& point : points) coordinates_.push_back(point[dimension]);
@@ -143,14 +144,14 @@ Profile::Profile(const Box& box, int dimension, Weights weights, std::span<const
   std::partial_sum(before_.begin(), before_.end(), before_.begin());
 }
 
-double Profile::below(std::int64_t position) const {
+double WorkProfile::below(std::int64_t position) const {
   const std::int64_t points =
       before_.empty() ? std::ranges::lower_bound(coordinates_, position) - coordinates_.begin()
                       : before_[divide_up(position - low_, width_)];
   return per_plane_ * double(position - low_) + per_point_ * double(points);
 }
 
-std::int64_t Profile::position_for(double share) const {
+std::int64_t WorkProfile::position_for(double share) const {
   const auto share_of = [&](std::int64_t slices) { return share_below(low_ + slices * width_); };
   const auto inside = std::views::iota(std::int64_t{1}, divide_up(high_ - low_, width_) - 1);
   const std::int64_t above =

@@ -18,14 +18,14 @@ struct Weights {
 };
 
 /// How the work in a box is spread along one dimension, which has several positions.
-class Profile {
+class WorkProfile {
  public:
   /// From the points themselves.
-  Profile(const dense::Box& box, int dimension, Weights weights,
-          std::span<const dense::Point> points);
+  WorkProfile(const dense::Box& box, int dimension, Weights weights,
+              std::span<const dense::Point> points);
   /// From their `counts` in slices of `width`, between which alone it can then be cut.
-  Profile(const dense::Box& box, int dimension, Weights weights, std::int64_t width,
-          std::span<const std::uint32_t> counts);
+  WorkProfile(const dense::Box& box, int dimension, Weights weights, std::int64_t width,
+              std::span<const std::uint32_t> counts);
 
   double share_below(std::int64_t position) const { return below(position) / below(high_); }
   /// The position inside the box that has the nearest share below it.
@@ -47,7 +47,7 @@ struct Bisection {
   int most_uncut = 1;
   Weights weights;
   std::function<dense::Cut(const dense::Box& box, int leaves,
-                           const std::function<Profile(int dimension)>& profile_of)>
+                           const std::function<WorkProfile(int dimension)>& profile_of)>
       choose;
 };
 

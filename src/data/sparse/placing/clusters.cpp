@@ -33,12 +33,12 @@ Features features_of(std::span<const std::int64_t> columns, const dense::Box& re
 
 /// Cuts at the median of the feature that varies most.
 dense::Cut median_cut(const dense::Box& box, int leaves,
-                      const std::function<Profile(int)>& profile_of) {
+                      const std::function<WorkProfile(int)>& profile_of) {
   dense::Cut best{box.high[0], 0, leaves / 2};
   std::int64_t widest = -1;
   for (int f = 0; f < box.rank && !box.empty(); ++f) {
     if (box.extent(f) < 2) continue;
-    const Profile profile = profile_of(f);
+    const WorkProfile profile = profile_of(f);
     const std::int64_t spread = profile.position_for(0.85) - profile.position_for(0.15);
     if (spread <= widest) continue;
     widest = spread;
@@ -170,7 +170,7 @@ Bins cluster_rows(collectives::Team& team, const Sorted& matrix) {
   bins.reserve(matrix.held());
   for (const auto& [start, size, is_of_long_row] : line_up(team, matrix))
     bins.insert(bins.end(), size,
-                bin_of(start * team.tiles() / matrix.count, is_of_long_row ? kGuests : kHome));
+                bin_of(start * team.tiles() / matrix.count, is_of_long_row ? kDisplaced : kHome));
   return bins;
 }
 

@@ -11,7 +11,7 @@ namespace tessel::sparse {
 
 /// A bin for each of this worker's entries. The tiles get equal counts, to within one piece of a
 /// row. A row is at home where all of it goes; only the pieces of rows as long as
-/// `longest_whole_row` are guests. Collective.
+/// `longest_whole_row` are displaced. Collective.
 Bins cluster_rows(collectives::Team& team, const Sorted& matrix);
 
 /// The runs of `list`, with similar ones near one another.

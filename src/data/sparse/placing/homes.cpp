@@ -14,7 +14,8 @@ namespace {
 
 using collectives::Team;
 
-/// Guests cost every product one more dependent exchange, which is worth about this many nonzeros.
+/// Displaced nonzeros cost every product one more dependent exchange, which is worth about this
+/// many nonzeros.
 constexpr double kExchangeCost = 3000;
 /// Tiles are left alone until one has this much more than its share of the work...
 constexpr double kTolerance = 1.35;
@@ -112,7 +113,7 @@ bool set_quotas(Team& team, std::span<Load> loads, std::int64_t total, double al
 
 /// Imagine all tiles' excess entries standing in one line, and all their spare room in another
 /// beside it: an entry goes to the room that is next to it. Each worker pairs off one section.
-class Lines {
+class ExcessMatcher {
  public:
   /// `count` places from `start` on. They are room if there is no holder.
   struct Segment {
@@ -122,7 +123,7 @@ class Lines {
     std::int64_t first = 0;  // Among the holder's entries of that tile.
   };
 
-  Lines(Team& team, std::int64_t excess)
+  ExcessMatcher(Team& team, std::int64_t excess)
       : team_(team), excess_(excess), section_(excess / team.size() + 1) {}
 
   void add(Segment rest) {
@@ -159,8 +160,8 @@ class Lines {
 /// A tile keeps the first of its entries, in the order of the matrix.
 std::vector<Diversion> divert_excess(Team& team, std::span<const Load> loads,
                                      std::vector<Holding> holdings) {
-  // A guest is multiplied only after its tile's sweep, so the most that one tile has is what they
-  // cost. They are spread as thinly as is worth a message.
+  // A tile multiplies its displaced nonzeros only after its sweep, so they delay everyone by the
+  // largest count on any tile. So spread them thinly, but give no tile too few to repay a message.
   const auto room = [](const Load& load, std::int64_t most) {
     return std::min(load.quota - load.count, most);
   };
@@ -169,7 +170,7 @@ std::vector<Diversion> divert_excess(Team& team, std::span<const Load> loads,
   std::array<std::int64_t, 2> own{};  // Excess and room.
   for (const Load& load : loads) own[room(load, most) > 0] += std::abs(room(load, most));
   std::vector<std::int64_t> next = collectives::exclusive_sums(team, own);
-  Lines lines(team, collectives::sum_of_all(team, own[0]));
+  ExcessMatcher lines(team, collectives::sum_of_all(team, own[0]));
 
   std::ranges::stable_sort(holdings, {}, &Holding::tile);
   for (TileId tile = team.own_tiles().begin; const Load& load : loads) {
@@ -197,7 +198,7 @@ void send_away(const std::vector<Diversion>& diversions, Bins& bins) {
   for (std::uint32_t& bin : bins) {
     auto& [seen, rest] = homes[TileId(bin / kBinsPerTile)];
     if (rest.empty() || seen++ < rest.back().first) continue;
-    bin = bin_of(rest.back().host, kGuests);
+    bin = bin_of(rest.back().host, kDisplaced);
     if (seen == rest.back().first + rest.back().count) rest.pop_back();
   }
 }

@@ -64,7 +64,7 @@ void add_slots(Team& team, const SlotSample& sample, const Layout& layout,
   estimate.messages += double(counts[2]);
 }
 
-/// Ignores guests, which change the slots little. `clusters` is only for that policy.
+/// Ignores displaced nonzeros, which change the slots little. `clusters` is only for that policy.
 Estimate estimate(Team& team, const Sorted& matrix, const std::array<SlotSample, 2>& samples,
                   Policy policy, const Layouts& layouts, const Bins& clusters) {
   Estimate estimate{policy};
@@ -202,8 +202,8 @@ std::string to_string(Policy policy) {
   }
 }
 
-Placement place(Team& team, const Sorted& matrix, dense::Registry& registry,
-                std::optional<Policy> forced) {
+NonzeroPlacement place(Team& team, const Sorted& matrix, dense::Registry& registry,
+                       std::optional<Policy> forced) {
   Layouts layouts{registry.find(matrix.shape.row_region()),
                   registry.find(matrix.shape.column_region())};
   Choice choice =
@@ -217,11 +217,11 @@ Placement place(Team& team, const Sorted& matrix, dense::Registry& registry,
     layouts[index(away)] = few;
   for (SharedLayout& layout : layouts) layout = registry.offer(*layout);
 
-  Placement placement{choice.policy,
-                      layouts[index(Side::rows)],
-                      layouts[index(Side::columns)],
-                      {},
-                      std::move(choice.estimates)};
+  NonzeroPlacement placement{choice.policy,
+                             layouts[index(Side::rows)],
+                             layouts[index(Side::columns)],
+                             {},
+                             std::move(choice.estimates)};
   if (const std::optional<Side> home = home_of(choice.policy)) {
     placement.bins = send_home(team, matrix, *home, *layouts[index(*home)]);
   } else {

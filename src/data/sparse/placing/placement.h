@@ -30,7 +30,7 @@ struct Estimate {
   double cost = 0;                                   // In readings of one nonzero.
 };
 
-struct Placement {
+struct NonzeroPlacement {
   Policy policy = Policy::with_rows;
   dense::SharedLayout rows, columns;
   Bins bins;                        // For each of this worker's entries.
@@ -40,7 +40,7 @@ struct Placement {
 /// Gives a side's region the layout that suits the matrix, if the registry has none for it. The
 /// rest depends only on the matrix, T and the two layouts, so a resumed job decides the same.
 /// Collective.
-Placement place(collectives::Team& team, const Sorted& matrix, dense::Registry& registry,
-                std::optional<Policy> forced = {});
+NonzeroPlacement place(collectives::Team& team, const Sorted& matrix, dense::Registry& registry,
+                       std::optional<Policy> forced = {});
 
 }  // namespace tessel::sparse

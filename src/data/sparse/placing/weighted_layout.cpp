@@ -15,12 +15,12 @@ using dense::Layout;
 
 /// Like the balanced layout, it prefers long dimensions, and keeps rows whole unless that would
 /// cost much balance. Sides may get unequal numbers of tiles, if the work divides better so.
-dense::Cut best_cut(const Box& box, int tiles, const std::function<Profile(int)>& profile_of) {
+dense::Cut best_cut(const Box& box, int tiles, const std::function<WorkProfile(int)>& profile_of) {
   dense::Cut best{box.high[0], 0, tiles / 2};
   double best_merit = 0;
   for (int d = 0; d < box.rank && !box.empty(); ++d) {
     if (box.extent(d) < 2) continue;
-    const Profile profile = profile_of(d);
+    const WorkProfile profile = profile_of(d);
     for (const int aim : {tiles / 2, tiles - tiles / 2, tiles / 2 - 1, tiles / 2 + 1}) {
       if (aim < 1 || aim >= tiles) continue;
       const std::int64_t position = profile.position_for(double(aim) / tiles);
@@ -38,7 +38,7 @@ dense::Cut best_cut(const Box& box, int tiles, const std::function<Profile(int)>
 }
 
 /// Only the top of the tree is fitted to the work, so that the sample and the cuts that everyone
-/// must be told do not grow with the job. Guests even out what that leaves.
+/// must be told do not grow with the job. Displacing nonzeros (homes.h) evens out what that leaves.
 constexpr int kMostFittedTiles = Layout::kGroups, kSamplesPerTile = 128;
 
 /// The most work that a tile has, given a sample of the nonzeros' positions.

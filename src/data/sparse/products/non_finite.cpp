@@ -103,7 +103,7 @@ std::unique_ptr<Product> NonFinite::count_met(int lane, const ForEachTile& for_e
                  .result_bytes = sizeof(double),
                  .states = scatter::Combiner::sum(sizeof(double), sizeof(double))});
   met->begin_feed();
-  for (int tile = 0; const Link::Owner& owner : met->fed_side().owners) {
+  for (int tile = 0; const SidePlan::Owner& owner : met->fed_side().owners) {
     for (std::int64_t block = 0; block < owner.blocks.count(); ++block) {
       std::vector<double> ones(owner.sizes[block]);
       if (const auto found = tiles_[tile].flags.find(block); found != tiles_[tile].flags.end())

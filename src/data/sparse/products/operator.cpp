@@ -37,7 +37,7 @@ std::vector<std::int64_t> positions_in(const dense::Box& block, const dense::Box
 /// Slots do not remember their positions. They get them back as they would a vector's elements.
 class SlotFinder {
  public:
-  explicit SlotFinder(const Link& link) : fetch_(link.plan, sizeof(std::int64_t)) {
+  explicit SlotFinder(const SidePlan& link) : fetch_(link.plan, sizeof(std::int64_t)) {
     const dense::Box whole = link.layout->region().box();
     fetch_.begin();
     for (int tile = 0; tile < std::ssize(link.owners); ++tile) {
@@ -71,7 +71,7 @@ Operator::Operator(Team& team, Sorted matrix, dense::Registry& registry,
                    std::optional<Policy> forced)
     : element_bytes_(size_of(matrix.element)) {
   const bool has_huge = has_huge_entries(matrix);
-  Placement placement = place(team, matrix, registry, forced);
+  NonzeroPlacement placement = place(team, matrix, registry, forced);
   policy_ = placement.policy;
   estimates_ = placement.estimates;
   std::vector<EntryList> bins =
@@ -82,12 +82,12 @@ Operator::Operator(Team& team, Sorted matrix, dense::Registry& registry,
     Slots slots;
     shards_.push_back(build_shard(placement, team.own_tiles().begin + i,
                                   std::move(bins[bin_of(i, kHome)]),
-                                  std::move(bins[bin_of(i, kGuests)]), slots));
+                                  std::move(bins[bin_of(i, kDisplaced)]), slots));
     rows.push_back(std::move(slots.rows));
     columns.push_back(std::move(slots.columns));
   }
-  rows_ = Link(team, placement.rows, std::move(rows), sizeof(double));
-  columns_ = Link(team, placement.columns, std::move(columns), sizeof(double));
+  rows_ = SidePlan(team, placement.rows, std::move(rows), sizeof(double));
+  columns_ = SidePlan(team, placement.columns, std::move(columns), sizeof(double));
   count(team, has_huge);
 }
 
@@ -96,15 +96,15 @@ void Operator::count(Team& team, bool has_huge) {
   for (std::size_t i = 0; const Shard& shard : shards_) {
     own.formats = own.formats + shard.counts();
     own.fullest_tile = std::max(own.fullest_tile, shard.counts().nonzeros());
-    own.guests += shard.counts().nonzeros() - shard.home.counts().nonzeros();
+    own.displaced += shard.counts().nonzeros() - shard.home.counts().nonzeros();
     own.in_cut_rows += shard.cut_rows.counts().nonzeros();
     own.slots += rows_.slots(i) + columns_.slots(i);
     ++i;
   }
   counts_ = collectives::combine_all(team, own, [](const Counts& a, const Counts& b) {
-    return Counts{a.formats + b.formats,   std::max(a.fullest_tile, b.fullest_tile),
-                  a.guests + b.guests,     a.in_cut_rows + b.in_cut_rows,
-                  a.slots + b.slots,       a.remote_slots + b.remote_slots,
+    return Counts{a.formats + b.formats,     std::max(a.fullest_tile, b.fullest_tile),
+                  a.displaced + b.displaced, a.in_cut_rows + b.in_cut_rows,
+                  a.slots + b.slots,         a.remote_slots + b.remote_slots,
                   a.has_huge || b.has_huge};
   });
 }
@@ -146,7 +146,7 @@ EntryList Operator::entries(Team&) const {
   for (int tile = 0; tile < std::ssize(shards_); ++tile) {
     const Shard& shard = shards_[tile];
     for (std::int64_t block = 0; block < shard.home.blocks(); ++block) {
-      const Link& side = link(*home());
+      const SidePlan& side = side_plan(*home());
       const auto majors =
           positions_in(side.owners[tile].blocks[block], side.layout->region().box());
       shard.home.for_each(
@@ -156,8 +156,8 @@ EntryList Operator::entries(Team&) const {
                         value);
           });
     }
-    for (const Panels* guests : {&shard.whole_rows, &shard.cut_rows})
-      guests->for_each(guests->all(), [&](auto major, auto minor, const char* value) {
+    for (const Panels* displaced : {&shard.whole_rows, &shard.cut_rows})
+      displaced->for_each(displaced->all(), [&](auto major, auto minor, const char* value) {
         list.append({rows.position(tile, major), columns.position(tile, minor)}, value);
       });
   }

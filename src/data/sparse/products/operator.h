@@ -5,7 +5,7 @@
 
 #include "data/sparse/assembly/shard.h"
 #include "data/sparse/placing/placement.h"
-#include "data/sparse/products/link.h"
+#include "data/sparse/products/side_plan.h"
 
 namespace tessel::sparse {
 
@@ -15,7 +15,7 @@ class Operator {
   /// Over all tiles.
   struct Counts {
     FormatCounts formats;
-    std::int64_t fullest_tile = 0, guests = 0, in_cut_rows = 0, slots = 0, remote_slots = 0;
+    std::int64_t fullest_tile = 0, displaced = 0, in_cut_rows = 0, slots = 0, remote_slots = 0;
     /// Some entry is a float above 2^52. Below that, an underflow in a vector changes a term by
     /// less
     /// than the smallest normal number.
@@ -29,7 +29,7 @@ class Operator {
 
   std::size_t element_bytes() const { return element_bytes_; }
   std::optional<Side> home() const { return home_of(policy_); }
-  const Link& link(Side side) const { return side == Side::rows ? rows_ : columns_; }
+  const SidePlan& side_plan(Side side) const { return side == Side::rows ? rows_ : columns_; }
   /// By this worker's tiles, from 0.
   const std::vector<Shard>& shards() const { return shards_; }
   const Counts& counts() const { return counts_; }
@@ -49,7 +49,7 @@ class Operator {
   Policy policy_;
   std::vector<Estimate> estimates_;
   std::vector<Shard> shards_;
-  Link rows_, columns_;
+  SidePlan rows_, columns_;
   Counts counts_;
 };
 

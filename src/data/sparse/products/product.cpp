@@ -8,7 +8,8 @@
 
 namespace tessel::sparse {
 
-void SideOperand::update(const Link& link, const dense::Array& array, bool by_slot, bool by_block) {
+void SideOperand::update(const SidePlan& link, const dense::Array& array, bool by_slot,
+                         bool by_block) {
   if (version_ == array.version()) return;
   TESSEL_CHECK(array.layout() == *link.layout,
                "an operand is not laid out like its product's side");
@@ -17,7 +18,7 @@ void SideOperand::update(const Link& link, const dense::Array& array, bool by_sl
   if (by_slot) fetch_->begin();
   block_bytes_ = by_block ? dense::Blocks::kMostElements * array.element_bytes() : 0;
   blocks_.resize(link.owners.size());
-  for (int tile = 0; const Link::Owner& owner : link.owners) {
+  for (int tile = 0; const SidePlan::Owner& owner : link.owners) {
     blocks_[tile].reserve(owner.blocks.count() * block_bytes_ +
                           owner.blocks.most_elements() * array.element_bytes());
     for (std::int64_t block = 0; block < owner.blocks.count(); ++block) {
@@ -41,9 +42,9 @@ Product::Product(std::shared_ptr<const Operator> matrix, bool transposed, Arithm
       to_(transposed ? Side::columns : Side::rows),
       feeds_home_(matrix_->home() == from_),
       emits_home_(matrix_->home() == to_) {
-  const bool has_guests = matrix_->counts().guests > 0;
-  if (!feeds_home_ || has_guests) fetch_.emplace(fed_side().plan, arithmetic_.vector_bytes);
-  if (!emits_home_ || has_guests) reduce_.emplace(result_side().plan, arithmetic_.states);
+  const bool has_displaced = matrix_->counts().displaced > 0;
+  if (!feeds_home_ || has_displaced) fetch_.emplace(fed_side().plan, arithmetic_.vector_bytes);
+  if (!emits_home_ || has_displaced) reduce_.emplace(result_side().plan, arithmetic_.states);
   for (const Shard& shard : matrix_->shards()) tiles_.push_back({shard});
 }
 
@@ -103,7 +104,7 @@ void Product::multiply(const ForEachTile& for_each_tile, const Fusion& fusion) {
   if (whole_rows_done_ && !has_cut_rows()) return void(whole_rows_done_ = false);
   is_fetching_ = fetches();
   if (is_fetching_) fetch_->start();
-  if (matrix_->counts().guests > 0 || (reduce_ && !feeds_home_)) {
+  if (matrix_->counts().displaced > 0 || (reduce_ && !feeds_home_)) {
     if (fusion.back) {
       fusion.back->reduce_->begin();
       fusion.back->whole_rows_done_ = true;
@@ -117,7 +118,7 @@ void Product::multiply(const ForEachTile& for_each_tile, const Fusion& fusion) {
       if (is_fetching_) tiles_[tile].slots = fetch_->take(tile);
       if (!feeds_home_ && !whole_rows_done_) clear_slots(tile);
       if (fusion.back) multiply_fused(tile, fusion);
-      multiply_guests(tile, !fusion.back && !whole_rows_done_);
+      multiply_displaced(tile, !fusion.back && !whole_rows_done_);
     });
     is_fetching_ = false;
   }
@@ -133,12 +134,13 @@ void Product::multiply(const ForEachTile& for_each_tile, const Fusion& fusion) {
   });
 }
 
-void Product::multiply_guests(int tile, bool with_whole_rows) {
+void Product::multiply_displaced(int tile, bool with_whole_rows) {
   const Shard& shard = tiles_[tile].shard;
   const kernel::ProductKernel kernel = from_ == Side::rows ? arithmetic_.across : arithmetic_.along;
-  for (const Panels* guests : {&shard.whole_rows, &shard.cut_rows})
-    if (with_whole_rows || guests != &shard.whole_rows)
-      run(kernel, guests->all(), tiles_[tile].slots, reduce_->leaves(tile), scales_in_slots(tile));
+  for (const Panels* displaced : {&shard.whole_rows, &shard.cut_rows})
+    if (with_whole_rows || displaced != &shard.whole_rows)
+      run(kernel, displaced->all(), tiles_[tile].slots, reduce_->leaves(tile),
+          scales_in_slots(tile));
 }
 
 void Product::multiply_fused(int tile, const Fusion& fusion) {
@@ -207,7 +209,7 @@ void Product::compute(int tile, std::int64_t block, char* column) {
 
 void Product::emit(int tile, std::int64_t block, char* column) {
   Tile& own = tiles_[tile];
-  const Link::Owner& owner = result_side().owners[tile];
+  const SidePlan::Owner& owner = result_side().owners[tile];
   const std::size_t bytes = owner.sizes[block] * arithmetic_.result_bytes;
   if (own.is_kept.empty()) return compute(tile, block, column);
   if (own.is_kept[block]) return void(std::memcpy(column, kept(tile, block), bytes));

@@ -32,7 +32,7 @@ struct Arithmetic {
 class SideOperand {
  public:
   /// Collective.
-  void update(const Link& link, const dense::Array& array, bool by_slot, bool by_block);
+  void update(const SidePlan& link, const dense::Array& array, bool by_slot, bool by_block);
   const char* slots(int tile) const { return slots_[tile]; }
   const char* block(int tile, std::int64_t block) const {
     return blocks_[tile].data() + block * block_bytes_;
@@ -64,8 +64,8 @@ class Product {
   Product(std::shared_ptr<const Operator> matrix, bool transposed, Arithmetic arithmetic);
 
   const std::shared_ptr<const Operator>& matrix() const { return matrix_; }
-  const Link& fed_side() const { return matrix_->link(from_); }
-  const Link& result_side() const { return matrix_->link(to_); }
+  const SidePlan& fed_side() const { return matrix_->side_plan(from_); }
+  const SidePlan& result_side() const { return matrix_->side_plan(to_); }
 
   /// `last` says whether the sweep that feeds it will also emit its last result. `scales` is the
   /// kernels' operand, over the result's side, if they have one.
@@ -113,7 +113,7 @@ class Product {
   }
   void clear_slots(int tile);
   void feed_home(int tile, std::int64_t block, const char* column);
-  void multiply_guests(int tile, bool with_whole_rows);
+  void multiply_displaced(int tile, bool with_whole_rows);
   void multiply_fused(int tile, const Fusion& fusion);
   void work_ahead();
   void compute(int tile, std::int64_t block, char* column);

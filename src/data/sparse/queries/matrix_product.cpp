@@ -57,9 +57,9 @@ std::vector<Run> runs_of(const EntryList& list, std::span<const std::int64_t> ro
 }
 
 /// The rows that any tile wants, in order.
-std::vector<std::int64_t> rows_of(const std::vector<Skeleton::Slots>& tiles) {
+std::vector<std::int64_t> rows_of(const std::vector<SparsityPattern::Slots>& tiles) {
   std::vector<std::int64_t> rows;
-  for (const Skeleton::Slots& slots : tiles)
+  for (const SparsityPattern::Slots& slots : tiles)
     rows.insert(rows.end(), slots.positions.begin(), slots.positions.end());
   return tiles.size() == 1 ? rows : number_in_order(rows).positions;
 }
@@ -68,18 +68,18 @@ std::vector<std::int64_t> rows_of(const std::vector<Skeleton::Slots>& tiles) {
 struct Factor {
   EntryList right;  // The rows that they meet.
   std::optional<EntryList> wanted;
-  Skeleton::Slots columns;  // Of the entries of `right`, and then of `wanted`.
+  SparsityPattern::Slots columns;  // Of the entries of `right`, and then of `wanted`.
 };
 
 /// What one tile multiplies.
 struct LeftTile {
   const EntryList& entries;
-  const Skeleton::Slots &rows, &columns;
+  const SparsityPattern::Slots &rows, &columns;
 };
 
 template <class Number>
 void multiply(const LeftTile& left, const Factor& factor, EntryList& result) {
-  const Skeleton::Slots& columns = factor.columns;
+  const SparsityPattern::Slots& columns = factor.columns;
   const std::vector<Run> rows = runs_of(factor.right, left.columns.positions);
   const std::vector<Run> wanted =
       factor.wanted ? runs_of(*factor.wanted, left.rows.positions) : std::vector<Run>();
@@ -140,8 +140,8 @@ Sorted multiply(collectives::Team& team, Array& left, Array& right, const Shape&
                 Array* wanted) {
   const Sorted& lefts = left.sorted(team);
   const Dimensions inner = column_dimensions(left.shape());
-  const auto& columns = left.skeleton()->slots(lefts, inner);
-  const auto& rows = left.skeleton()->lines(lefts, (1ul << left.shape().row_rank) - 1);
+  const auto& columns = left.sparsity()->slots(lefts, inner);
+  const auto& rows = left.sparsity()->lines(lefts, (1ul << left.shape().row_rank) - 1);
   Factor factor{fetch_rows(team, right.sorted(team), rows_of(columns))};
   LargeVector<std::int64_t> reached(factor.right.columns().begin(), factor.right.columns().end());
   if (wanted) {

@@ -4,7 +4,7 @@
 
 #include "data/dense/affine.h"
 #include "data/dense/array.h"
-#include "data/sparse/queries/skeleton.h"
+#include "data/sparse/queries/sparsity_pattern.h"
 
 namespace tessel::sparse {
 

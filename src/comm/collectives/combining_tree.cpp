@@ -1,4 +1,4 @@
-#include "comm/collectives/meeting.h"
+#include "comm/collectives/combining_tree.h"
 
 #include <algorithm>
 #include <cstring>
@@ -8,47 +8,48 @@ namespace {
 
 using transport::prefetch;
 
-constexpr int kParties = 4;
+constexpr int kArity = 4;
 constexpr std::size_t kShareFromBytes = 4096, kSliceBytes = 256;
 
 /// Cuts seats where their ranks are multiples of a power of 4. With the usual numbers of tiles each
-/// party then brings just one node of the fixed tree.
-std::vector<Run> parties_for(Run seats, Rank first_rank) {
+/// child then brings just one node of the fixed tree.
+std::vector<Run> children_of(Run seats, Rank first_rank) {
   const int first = first_rank + seats.begin, last = first_rank + seats.end - 1;
   int block = 1;
-  while (last / block - first / block >= kParties) block *= kParties;
-  std::vector<Run> parties;
-  for (int begin = seats.begin; begin < seats.end; begin = parties.back().end)
-    parties.push_back({begin, std::min(seats.end, begin + block - (first_rank + begin) % block)});
-  return parties;
+  while (last / block - first / block >= kArity) block *= kArity;
+  std::vector<Run> children;
+  for (int begin = seats.begin; begin < seats.end; begin = children.back().end)
+    children.push_back({begin, std::min(seats.end, begin + block - (first_rank + begin) % block)});
+  return children;
 }
 
 }  // namespace
 
 /// Says where some bytes are, once they are ready.
-struct alignas(128) Meeting::Notice {
+struct alignas(128) CombiningTree::Notice {
   std::atomic<std::uint64_t> round;
   std::uint64_t offset;
 };
 
-struct alignas(128) Meeting::Table {
+struct alignas(128) CombiningTree::Vertex {
   std::atomic<std::uint64_t> arrivals;
-  std::uint64_t forests[kParties];
+  std::uint64_t forests[kArity];
 };
 
-/// Followed by a table and two notices for each seat. Those are used only when work is shared.
-struct Meeting::Board {
+/// Followed by a vertex and two notices for each seat. Those are used only when work is shared.
+struct CombiningTree::Board {
   Notice forest, result;
 
   static std::size_t bytes_for(std::size_t seats) {
-    return sizeof(Board) + seats * (sizeof(Table) + 2 * sizeof(Notice));
+    return sizeof(Board) + seats * (sizeof(Vertex) + 2 * sizeof(Notice));
   }
-  Table* tables() { return reinterpret_cast<Table*>(this + 1); }
-  Notice* own_forests(std::size_t seats) { return reinterpret_cast<Notice*>(tables() + seats); }
+  Vertex* vertices() { return reinterpret_cast<Vertex*>(this + 1); }
+  Notice* own_forests(std::size_t seats) { return reinterpret_cast<Notice*>(vertices() + seats); }
   Notice* combined_slices(std::size_t seats) { return own_forests(seats) + seats; }
 };
 
-Meeting::Meeting(transport::Endpoint& endpoint, const Ownership& ownership, const Fold& own_fold)
+CombiningTree::CombiningTree(transport::Endpoint& endpoint, const Ownership& ownership,
+                             const TreeFold& own_fold)
     : endpoint_(endpoint),
       ownership_(ownership),
       leader_(endpoint.rank() - endpoint.seat()),
@@ -67,16 +68,16 @@ Meeting::Meeting(transport::Endpoint& endpoint, const Ownership& ownership, cons
     offset = endpoint.receive(leader_, tag, sizeof offset).as<std::uint64_t>()[0];
   }
   board_ = reinterpret_cast<Board*>(endpoint.at(offset));
-  plan_visits();
+  plan_levels();
 }
 
 // Slower workers may still be reading these, so they are never used again.
-Meeting::~Meeting() {
+CombiningTree::~CombiningTree() {
   for (transport::Buffer* buffer : {&board_memory_, &slice_registers_, &result_}) buffer->release();
-  for (Visit& visit : visits_) visit.registers.release();
+  for (Level& level : levels_) level.registers.release();
 }
 
-void Meeting::arrive(const Packing& packing) {
+void CombiningTree::arrive(const Packing& packing) {
   ++round_;
   std::byte* own = reserve(own_, own_fold_.registers() * packing.bytes());
   packing.fold_tiles(own_fold_, own);
@@ -86,7 +87,7 @@ void Meeting::arrive(const Packing& packing) {
   if (const std::byte* forest = climb(packing, own)) post(board_->forest, forest);
 }
 
-void Meeting::help(const Packing& packing) {
+void CombiningTree::help(const Packing& packing) {
   if (!sharing_) return;
   plan_slices(packing);
   const std::span mine(std::ranges::lower_bound(slices_, seat_, {}, &Slice::seat),
@@ -106,51 +107,52 @@ void Meeting::help(const Packing& packing) {
   post(board_->combined_slices(seats_)[seat_], registers);
 }
 
-const std::byte* Meeting::forest(const Packing& packing) {
-  if (!visits_.empty()) count_read(nodes() * packing.bytes());
+const std::byte* CombiningTree::forest(const Packing& packing) {
+  if (!levels_.empty()) count_read(nodes() * packing.bytes());
   if (sharing_) return collect_slices(packing);
   const std::byte* forest = await(board_->forest);
   prefetch({forest, packing.bytes()});
   return forest;
 }
 
-void Meeting::announce_results(const Packing& packing) {
-  if (visits_.empty()) return;
+void CombiningTree::announce_results(const Packing& packing) {
+  if (levels_.empty()) return;
   packing.pack_results(reserve(result_, packing.bytes()));
   post(board_->result, result_.data());
 }
 
-const std::byte* Meeting::result(const Packing& packing) {
+const std::byte* CombiningTree::result(const Packing& packing) {
   const std::byte* result = await(board_->result);
   prefetch({result, packing.bytes()});
   count_read(packing.bytes());
   return result;
 }
 
-Forest Meeting::forest_of(Run seats) const {
+Forest CombiningTree::forest_of(Run seats) const {
   return cover(ownership_.tiles_of({leader_ + seats.begin, leader_ + seats.end}),
                ownership_.tiles());
 }
 
-void Meeting::plan_visits() {
+void CombiningTree::plan_levels() {
   for (Run group{0, seats_}; group.size() > 1;) {
-    const std::vector<Run> parties = parties_for(group, leader_);
-    Visit visit;
-    visit.table = board_->tables() + parties[1].begin;  // No other table divides the seats there.
-    visit.parties = static_cast<int>(parties.size());
+    const std::vector<Run> children = children_of(group, leader_);
+    Level level;
+    level.vertex =
+        board_->vertices() + children[1].begin;  // No other vertex divides the seats there.
+    level.children = static_cast<int>(children.size());
     std::vector<Forest> forests;
-    for (const Run party : parties) {
-      if (party.contains(seat_)) visit.place = static_cast<int>(forests.size());
-      forests.push_back(forest_of(party));
-      visit.nodes.push_back(forests.back().size());
+    for (const Run child : children) {
+      if (child.contains(seat_)) level.place = static_cast<int>(forests.size());
+      forests.push_back(forest_of(child));
+      level.nodes.push_back(forests.back().size());
     }
-    visit.merge = Merge(forests, ownership_.tiles());
-    group = parties[visit.place];
-    visits_.insert(visits_.begin(), std::move(visit));
+    level.merge = Merge(forests, ownership_.tiles());
+    group = children[level.place];
+    levels_.insert(levels_.begin(), std::move(level));
   }
 }
 
-bool Meeting::shares_work(const Packing& packing) const {
+bool CombiningTree::shares_work(const Packing& packing) const {
   if (packing.bytes() < kShareFromBytes || seats_ == 1 || endpoint_.is_crowded()) return false;
   std::size_t divisible = 0;
   for (std::size_t f = 0; f < packing.count(); ++f)
@@ -158,12 +160,12 @@ bool Meeting::shares_work(const Packing& packing) const {
   return 2 * divisible > packing.bytes();
 }
 
-std::byte* Meeting::reserve(transport::Buffer& buffer, std::size_t bytes) {
+std::byte* CombiningTree::reserve(transport::Buffer& buffer, std::size_t bytes) {
   if (buffer.size() < bytes) buffer = endpoint_.allocate(endpoint_.rank(), bytes);
   return buffer.data();
 }
 
-void Meeting::plan_slices(const Packing& packing) {
+void CombiningTree::plan_slices(const Packing& packing) {
   if (!everyone_) {
     std::vector<Forest> forests;
     for (int seat = 0; seat < seats_; ++seat) forests.push_back(forest_of({seat, seat + 1}));
@@ -189,7 +191,7 @@ void Meeting::plan_slices(const Packing& packing) {
   }
 }
 
-const std::byte* Meeting::collect_slices(const Packing& packing) {
+const std::byte* CombiningTree::collect_slices(const Packing& packing) {
   const std::span notices(board_->combined_slices(seats_), slices_.back().seat + 1);
   await_all(notices);
   collected_.resize(nodes() * packing.bytes());
@@ -204,35 +206,35 @@ const std::byte* Meeting::collect_slices(const Packing& packing) {
   return collected_.data();
 }
 
-const std::byte* Meeting::climb(const Packing& packing, const std::byte* forest) {
-  for (Visit& visit : visits_) {
-    visit.table->forests[visit.place] = endpoint_.offset_of(forest);
-    if (++visit.table->arrivals % visit.parties != 0) return nullptr;
-    const std::byte* forests[kParties];
-    for (int party = 0; party < visit.parties; ++party) {
-      forests[party] = endpoint_.at(visit.table->forests[party]);
-      prefetch({forests[party], visit.nodes[party] * packing.bytes()});
-      if (party != visit.place) count_read(visit.nodes[party] * packing.bytes());
+const std::byte* CombiningTree::climb(const Packing& packing, const std::byte* forest) {
+  for (Level& level : levels_) {
+    level.vertex->forests[level.place] = endpoint_.offset_of(forest);
+    if (++level.vertex->arrivals % level.children != 0) return nullptr;
+    const std::byte* forests[kArity];
+    for (int child = 0; child < level.children; ++child) {
+      forests[child] = endpoint_.at(level.vertex->forests[child]);
+      prefetch({forests[child], level.nodes[child] * packing.bytes()});
+      if (child != level.place) count_read(level.nodes[child] * packing.bytes());
     }
-    std::byte* registers = reserve(visit.registers, visit.merge.fold.registers() * packing.bytes());
-    packing.merge(visit.merge, forests, registers);
+    std::byte* registers = reserve(level.registers, level.merge.fold.registers() * packing.bytes());
+    packing.merge(level.merge, forests, registers);
     forest = registers;
   }
   return forest;
 }
 
-void Meeting::post(Notice& notice, const std::byte* bytes) {
+void CombiningTree::post(Notice& notice, const std::byte* bytes) {
   notice.offset = endpoint_.offset_of(bytes);
   notice.round.store(round_, std::memory_order_release);
   endpoint_.wake_machine();
 }
 
-std::byte* Meeting::await(const Notice& notice) {
+std::byte* CombiningTree::await(const Notice& notice) {
   endpoint_.wait_until([&] { return notice.round.load(std::memory_order_acquire) == round_; });
   return endpoint_.at(notice.offset);
 }
 
-void Meeting::await_all(std::span<const Notice> notices) {
+void CombiningTree::await_all(std::span<const Notice> notices) {
   endpoint_.wait_until([&] {
     bool all = true;  // With no early exit, the misses overlap.
     for (const Notice& notice : notices)
@@ -242,7 +244,7 @@ void Meeting::await_all(std::span<const Notice> notices) {
 }
 
 // Only the reader knows what passed, so it counts the sending too. Totals over workers are right.
-void Meeting::count_read(std::size_t bytes) {
+void CombiningTree::count_read(std::size_t bytes) {
   endpoint_.counters().count_sent(bytes);
   endpoint_.counters().count_received(bytes);
 }

@@ -11,22 +11,25 @@
 
 namespace tessel::collectives {
 
-/// A machine's part of a round, in shared memory.
+/// The part of an all-reduce inside one machine: a software combining tree in shared memory.
 ///
-/// Workers arrive at the tables of a small tree. The last to reach a table combines what lies on it
-/// and carries that up, so nobody waits except for the result, and on a crowded host a round needs
-/// each worker to be scheduled only once. But where each has a core, long fields are instead
-/// sliced, and every worker combines one slice of all the states.
-class Meeting {
+/// Each vertex has up to four children, and the workers are the leaves. The last child to arrive at
+/// a vertex combines what all of them brought, and carries that up. So nobody waits except for the
+/// result, and on a crowded host a round needs each worker to be scheduled only once. But where
+/// each has a core, long fields are instead sliced, and every worker combines one slice.
+///
+/// A worker's *seat* is its rank within the machine, and seat 0 is the leader.
+class CombiningTree {
  public:
-  /// `own_fold` combines the tiles of this worker, and must outlive the meeting.
-  Meeting(transport::Endpoint& endpoint, const Ownership& ownership, const Fold& own_fold);
-  ~Meeting();
+  /// `own_fold` combines the tiles of this worker, and must outlive this object.
+  CombiningTree(transport::Endpoint& endpoint, const Ownership& ownership,
+                const TreeFold& own_fold);
+  ~CombiningTree();
 
   bool is_leader() const { return seat_ == 0; }
   /// In the machine's forest.
   std::size_t nodes() const {
-    return (visits_.empty() ? own_fold_ : visits_.back().merge.fold).outputs().size();
+    return (levels_.empty() ? own_fold_ : levels_.back().merge.fold).outputs().size();
   }
 
   /// Brings the states of this worker's tiles. Never waits.
@@ -42,15 +45,15 @@ class Meeting {
 
  private:
   struct Notice;
-  struct Table;
+  struct Vertex;
   struct Board;
 
-  /// A table on this worker's way up.
-  struct Visit {
-    Table* table = nullptr;
-    int parties = 0, place = 0;
+  /// A vertex on this worker's way up.
+  struct Level {
+    Vertex* vertex = nullptr;
+    int children = 0, place = 0;
     Merge merge;
-    std::vector<std::size_t> nodes;  // In each party's forest.
+    std::vector<std::size_t> nodes;  // In each child's forest.
     transport::Buffer registers;
   };
 
@@ -63,7 +66,7 @@ class Meeting {
   };
 
   Forest forest_of(Run seats) const;
-  void plan_visits();
+  void plan_levels();
   bool shares_work(const Packing& packing) const;
   std::byte* reserve(transport::Buffer& buffer, std::size_t bytes);
   void plan_slices(const Packing& packing);
@@ -79,8 +82,8 @@ class Meeting {
   Ownership ownership_;
   Rank leader_;
   int seats_, seat_;
-  const Fold& own_fold_;
-  std::vector<Visit> visits_;
+  const TreeFold& own_fold_;
+  std::vector<Level> levels_;
   std::optional<Merge> everyone_;  // Of all the seats' forests at once.
   transport::Buffer board_memory_, own_, slice_registers_, result_;
   Board* board_ = nullptr;

@@ -41,7 +41,7 @@ class alignas(kApart) BufferList {
 };
 
 /// One worker's place on its machine.
-struct Seat {
+struct Mailbox {
   BufferList mail;      // Messages for it.
   BufferList returned;  // Its own buffers, which others have finished with.
   /// Its process and thread, while it is asleep and nobody has yet undertaken to wake it.
@@ -49,7 +49,7 @@ struct Seat {
 };
 
 /// Followed by the seats, and then by the heap.
-struct Commons {
+struct SharedHeader {
   std::int32_t seats;
   std::int32_t threads_per_core;  // On the whole host, rounded up.
   cpu_set_t cores;                // All that the job may use there.
@@ -57,7 +57,7 @@ struct Commons {
   alignas(kApart) std::atomic<std::int32_t> sleepers;
 
   std::byte* base() { return reinterpret_cast<std::byte*>(this); }
-  Seat& seat(int number) { return reinterpret_cast<Seat*>(this + 1)[number]; }
+  Mailbox& seat(int number) { return reinterpret_cast<Mailbox*>(this + 1)[number]; }
 };
 
 }  // namespace tessel::transport

@@ -1,16 +1,16 @@
-#include "data/sparse/products/link.h"
+#include "data/sparse/products/side_plan.h"
 
 #include "data/sparse/locator.h"
 
 namespace tessel::sparse {
 
-Link::Owner::Owner(const dense::Box& tile) : blocks(addressable_blocks(tile)) {
+SidePlan::Owner::Owner(const dense::Box& tile) : blocks(addressable_blocks(tile)) {
   for (std::int64_t block = 0; block < blocks.count(); ++block)
     sizes.push_back(blocks[block].size());
 }
 
-Link::Link(collectives::Team& team, dense::SharedLayout shared_layout,
-           std::vector<scatter::Leaves> slots, std::size_t element_bytes)
+SidePlan::SidePlan(collectives::Team& team, dense::SharedLayout shared_layout,
+                   std::vector<scatter::Leaves> slots, std::size_t element_bytes)
     : layout(std::move(shared_layout)) {
   if (layout->is_replicated()) {
     owners.resize(slots.size());

@@ -1,4 +1,4 @@
-#include "comm/collectives/ladder.h"
+#include "comm/collectives/staged_all_reduce.h"
 
 #include <algorithm>
 
@@ -6,57 +6,57 @@ namespace tessel::collectives {
 
 using transport::Buffer;
 
-Ladder::Ladder(transport::Endpoint& endpoint, Routes routes, int tiles,
-               const std::function<Forest(Run members)>& forest_of)
+StagedAllReduce::StagedAllReduce(transport::Endpoint& endpoint, Routes routes, int tiles,
+                                 const std::function<Forest(Run members)>& forest_of)
     : endpoint_(endpoint), tag_(endpoint.new_tag()), routes_(std::move(routes)) {
-  for (const Stage& stage : routes_.stages()) {
-    Rung& rung = rungs_.emplace_back();
+  for (const RouteStage& stage : routes_.stages()) {
+    StageState& state = stages_.emplace_back();
     std::vector<Forest> forests;
     for (const Run subgroup : stage.subgroups) {
       forests.push_back(forest_of(subgroup));
-      rung.nodes.push_back(forests.back().size());
+      state.nodes.push_back(forests.back().size());
     }
-    rung.merge = Merge(forests, tiles);
-    rung.audience = stage.audience();
+    state.merge = Merge(forests, tiles);
+    state.audience = stage.audience();
   }
 }
 
-const std::byte* Ladder::swap_forests(const Packing& packing, const std::byte* forest) {
-  for (std::size_t level = 0; level < rungs_.size(); ++level) {
-    const Stage& stage = routes_.stages()[level];
-    Rung& rung = rungs_[level];
-    for (const int member : rung.audience)
+const std::byte* StagedAllReduce::swap_forests(const Packing& packing, const std::byte* forest) {
+  for (std::size_t level = 0; level < stages_.size(); ++level) {
+    const RouteStage& stage = routes_.stages()[level];
+    StageState& state = stages_[level];
+    for (const int member : state.audience)
       endpoint_.send(routes_.rank_of(member), tag_,
-                     {forest, rung.nodes[stage.own] * packing.bytes()});
+                     {forest, state.nodes[stage.own] * packing.bytes()});
     forests_.assign(stage.subgroups.size(), forest);
     for (int other = 0; other < std::ssize(stage.subgroups); ++other) {
       if (other == stage.own) continue;
       received_.push_back(endpoint_.receive(routes_.rank_of(stage.informant_in(other)), tag_,
-                                            rung.nodes[other] * packing.bytes()));
+                                            state.nodes[other] * packing.bytes()));
       forests_[other] = received_.back().data();
     }
-    const std::size_t bytes = rung.merge.fold.registers() * packing.bytes();
-    if (rung.registers.size() < bytes) rung.registers.resize(bytes);
-    packing.merge(rung.merge, forests_.data(), rung.registers.data());
+    const std::size_t bytes = state.merge.fold.registers() * packing.bytes();
+    if (state.registers.size() < bytes) state.registers.resize(bytes);
+    packing.merge(state.merge, forests_.data(), state.registers.data());
     received_.clear();
-    forest = rung.registers.data();
+    forest = state.registers.data();
   }
   return forest;
 }
 
 /// One stage of `scatter_and_gather`. A supplier and a customer trade the parts that are in both
 /// the supplier's share of its subgroup and the customer's share of the group.
-class Ladder::Scatter {
+class StagedAllReduce::Scatter {
  public:
-  Scatter(Ladder& ladder, const Packing& packing, std::size_t level)
+  Scatter(StagedAllReduce& ladder, const Packing& packing, std::size_t level)
       : ladder_(ladder),
         packing_(packing),
         stage_(ladder.routes_.stages()[level]),
-        rung_(ladder.rungs_[level]) {}
+        state_(ladder.stages_[level]) {}
 
   /// `states` point at the start of this member's share of its subgroup.
   void send_up(const std::vector<const std::byte*>& states) const {
-    const std::size_t nodes = rung_.nodes[stage_.own], fields = packing_.count();
+    const std::size_t nodes = state_.nodes[stage_.own], fields = packing_.count();
     for_each_customer([&](Rank rank, const Trade& trade) {
       Buffer message = ladder_.endpoint_.allocate(rank, nodes * trade.bytes);
       for (std::size_t node = 0; node < nodes; ++node) {
@@ -78,16 +78,16 @@ class Ladder::Scatter {
   std::vector<const std::byte*> receive_up(std::vector<std::byte>& memory) const {
     std::vector<std::vector<Delivery>> deliveries(stage_.subgroups.size());
     for_each_supplier([&](int subgroup, Rank rank, const Trade& trade) {
-      const std::size_t bytes = rung_.nodes[subgroup] * trade.bytes;
+      const std::size_t bytes = state_.nodes[subgroup] * trade.bytes;
       deliveries[subgroup].push_back({trade, ladder_.endpoint_.receive(rank, ladder_.tag_, bytes)});
     });
     const Trade held =
         trade_between({stage_.member, stage_.member + 1}, stage_.member, stage_.member);
-    memory.resize(rung_.merge.fold.registers() * held.bytes);
+    memory.resize(state_.merge.fold.registers() * held.bytes);
     for (std::size_t f = 0; f < packing_.count(); ++f) combine(deliveries, f, held, memory.data());
 
     std::vector<const std::byte*> states;
-    for (std::size_t node = 0; node < rung_.merge.fold.outputs().size(); ++node)
+    for (std::size_t node = 0; node < state_.merge.fold.outputs().size(); ++node)
       for (const std::size_t offset : held.offsets)
         states.push_back(memory.data() + node * held.bytes + offset);
     return states;
@@ -185,35 +185,36 @@ class Ladder::Scatter {
                (begin - trade.parts[f].begin) * field.part_bytes;
       };
       const auto input = [&](int i) {
-        const auto [subgroup, node] = rung_.merge.origins[i];
+        const auto [subgroup, node] = state_.merge.origins[i];
         return current[subgroup]->message.data() + place(current[subgroup]->trade, node);
       };
-      fold_parts(rung_.merge.fold, field, end - begin, input,
+      fold_parts(state_.merge.fold, field, end - begin, input,
                  [&](int target) { return registers + place(held, target); });
     }
   }
 
-  Ladder& ladder_;
+  StagedAllReduce& ladder_;
   const Packing& packing_;
-  const Stage& stage_;
-  const Rung& rung_;
+  const RouteStage& stage_;
+  const StageState& state_;
 };
 
-void Ladder::scatter_and_gather(const Packing& packing, std::vector<const std::byte*> states) {
+void StagedAllReduce::scatter_and_gather(const Packing& packing,
+                                         std::vector<const std::byte*> states) {
   std::vector<std::byte> memory;
-  for (std::size_t level = 0; level < rungs_.size(); ++level) {
+  for (std::size_t level = 0; level < stages_.size(); ++level) {
     const Scatter scatter(*this, packing, level);
     scatter.send_up(states);
     states = scatter.receive_up(memory);
   }
-  const Stage& top = routes_.stages().back();
+  const RouteStage& top = routes_.stages().back();
   for (std::size_t f = 0; f < packing.count(); ++f) {
     const Field& field = packing.field(f);
     const Share held = share_of(top.group, top.member, field.parts);
     std::copy_n(states[f], held.size() * field.part_bytes,
                 field.result + held.begin * field.part_bytes);
   }
-  for (std::size_t level = rungs_.size(); level-- > 0;) Scatter(*this, packing, level).pass_down();
+  for (std::size_t level = stages_.size(); level-- > 0;) Scatter(*this, packing, level).pass_down();
 }
 
 }  // namespace tessel::collectives

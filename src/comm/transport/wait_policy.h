@@ -16,12 +16,12 @@ using Clock = std::chrono::steady_clock;
 /// have been giving away most of its time, a worker is wary for a while, and for longer if the
 /// stranger is then still there. It moves to another core if it can, and otherwise sleeps instead
 /// of yielding, since a sleeper that is woken gets its core back sooner.
-class Patience {
+class WaitPolicy {
  public:
   enum class Way { spin, yield, sleep };
 
   /// `threads_per_core` is rounded up.
-  explicit Patience(int threads_per_core)
+  explicit WaitPolicy(int threads_per_core)
       : threads_per_core_(threads_per_core), long_yield_(kLongYield * (1 + threads_per_core) / 2) {}
 
   /// For a wait that began at `start`, and came back from its latest yield (or began) at `resumed`.

@@ -1,4 +1,4 @@
-#include "cluster/launch/appender.h"
+#include "cluster/launch/appended_file.h"
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -7,7 +7,7 @@
 
 namespace tessel::launch {
 
-Appender::Appender(const std::filesystem::path& path) {
+AppendedFile::AppendedFile(const std::filesystem::path& path) {
   if (path.empty()) return;
   std::error_code ignored;
   std::filesystem::create_directories(path.parent_path(), ignored);
@@ -18,7 +18,7 @@ Appender::Appender(const std::filesystem::path& path) {
   }
 }
 
-bool Appender::append(std::string_view text) {
+bool AppendedFile::append(std::string_view text) {
   if (!file_) return true;
   unwritten_ += text;
   while (!unwritten_.empty()) {

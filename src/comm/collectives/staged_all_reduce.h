@@ -10,12 +10,14 @@
 
 namespace tessel::collectives {
 
-/// Combines the forests of all the members of some routes into one state, by messages.
-class Ladder {
+/// An all-reduce by messages, among machines or workers, in one stage for each level of `routes`.
+/// Short states go by recursive doubling with a higher radix (`swap_forests`), and long ones by
+/// Rabenseifner's algorithm (`scatter_and_gather`). Both combine along the fixed tree.
+class StagedAllReduce {
  public:
   /// `forest_of` gives the nodes that a run of members has between them.
-  Ladder(transport::Endpoint& endpoint, Routes routes, int tiles,
-         const std::function<Forest(Run members)>& forest_of);
+  StagedAllReduce(transport::Endpoint& endpoint, Routes routes, int tiles,
+                  const std::function<Forest(Run members)>& forest_of);
 
   /// Fewest steps: at each stage every member gets every subgroup's whole forest. Takes this
   /// member's packed forest, and returns the packed result, which lasts until the next call.
@@ -27,7 +29,7 @@ class Ladder {
   void scatter_and_gather(const Packing& packing, std::vector<const std::byte*> states);
 
  private:
-  struct Rung {
+  struct StageState {
     Merge merge;                     // Of the subgroups' forests.
     std::vector<std::size_t> nodes;  // In each of those.
     std::vector<int> audience;
@@ -38,7 +40,7 @@ class Ladder {
   transport::Endpoint& endpoint_;
   transport::Tag tag_;
   Routes routes_;
-  std::vector<Rung> rungs_;  // One for each stage.
+  std::vector<StageState> stages_;  // One for each stage.
   std::vector<transport::Buffer> received_;
   std::vector<const std::byte*> forests_;
 };

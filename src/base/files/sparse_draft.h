@@ -7,9 +7,9 @@
 
 namespace tessel::files {
 
-class EntryList {
+class SparseDraft {
  public:
-  EntryList(const Declared& array, std::int64_t entries);
+  SparseDraft(const Declared& array, std::int64_t entries);
 
   void start(const FileDescriptor& draft) const;
   void write(const FileDescriptor& draft, std::int64_t first, const Entries& entries) const;

@@ -16,7 +16,7 @@ using Dimensions = std::bitset<dense::kMaxRank>;
 ///
 /// Seen along some of its dimensions, a tile's entries fall on fewer positions: the rows that they
 /// touch, say. Those are its slots, numbered in row-major order.
-class Skeleton {
+class SparsityPattern {
  public:
   struct Slots {
     /// Row-major positions in the box of those dimensions.
@@ -28,7 +28,8 @@ class Skeleton {
   /// Says which of two was made first, alike on all workers.
   const std::uint64_t serial = next_serial();
 
-  /// For each of this worker's tiles. `entries` are those of any array that has this skeleton.
+  /// For each of this worker's tiles. `entries` are those of any array that has this sparsity
+  /// pattern.
   const std::vector<Slots>& slots(const Sorted& entries, Dimensions dimensions);
   /// The same for the first few dimensions, in which a slot's entries are consecutive.
   const std::vector<Slots>& lines(const Sorted& entries, Dimensions dimensions);
@@ -40,7 +41,7 @@ class Skeleton {
 };
 
 /// The distinct positions, and the slot of each one given.
-Skeleton::Slots number_in_order(std::span<const std::int64_t> positions);
+SparsityPattern::Slots number_in_order(std::span<const std::int64_t> positions);
 
 Dimensions column_dimensions(const Shape& shape);
 

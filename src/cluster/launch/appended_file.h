@@ -7,10 +7,10 @@
 namespace tessel::launch {
 
 /// Adds to a file. What a full disk refuses is kept and written later, so it is not an error.
-class Appender {
+class AppendedFile {
  public:
   /// With an empty path, all is dropped. Throws a UserError if the file cannot be opened.
-  explicit Appender(const std::filesystem::path& path);
+  explicit AppendedFile(const std::filesystem::path& path);
 
   /// Whether everything so far has been written.
   bool append(std::string_view text = "");

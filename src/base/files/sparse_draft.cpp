@@ -1,4 +1,4 @@
-#include "base/files/entry_list.h"
+#include "base/files/sparse_draft.h"
 
 #include <fmt/core.h>
 
@@ -10,7 +10,7 @@
 
 namespace tessel::files {
 
-EntryList::EntryList(const Declared& array, std::int64_t entries)
+SparseDraft::SparseDraft(const Declared& array, std::int64_t entries)
     : array_(array), entries_(entries) {
   if (element_of(array.element).is_record())
     throw Malformed(fmt::format("a sparse matrix holds numbers, but this array is of {}. Use .npy",
@@ -24,14 +24,14 @@ EntryList::EntryList(const Declared& array, std::int64_t entries)
   add("data.npy", array.element);
 }
 
-void EntryList::start(const FileDescriptor& draft) const {
+void SparseDraft::start(const FileDescriptor& draft) const {
   draft.resize(columns_.back().offset_of(entries_));
   for (const Column& column : columns_)
     draft.write_at(column.start, std::as_bytes(std::span(column.header)));
 }
 
-void EntryList::write(const FileDescriptor& draft, std::int64_t first,
-                      const Entries& entries) const {
+void SparseDraft::write(const FileDescriptor& draft, std::int64_t first,
+                        const Entries& entries) const {
   TESSEL_CHECK(first + std::int64_t(entries.size()) <= entries_, "too many entries were written");
   draft.write_at(columns_[0].offset_of(first), std::as_bytes(entries.rows));
   draft.write_at(columns_[1].offset_of(first), std::as_bytes(entries.columns));
@@ -39,9 +39,9 @@ void EntryList::write(const FileDescriptor& draft, std::int64_t first,
                  {entries.values, entries.size() * columns_[2].item_bytes});
 }
 
-void EntryList::copy_to_npz(const std::string& draft, const std::string& path) const {
+void SparseDraft::copy_to_npz(const std::string& draft, const std::string& path) const {
   const std::int64_t shape[] = {array_.rows(), array_.columns()};
-  std::vector<Member> members{
+  std::vector<ZipMember> members{
       {"format.npy", npy_header("'|S3'", {}) + "coo"},
       {"shape.npy", npy_header(Type::integer(), {2}) +
                         std::string(reinterpret_cast<const char*>(shape), sizeof shape)}};
@@ -50,8 +50,8 @@ void EntryList::copy_to_npz(const std::string& draft, const std::string& path) c
   write_archive(path, members, draft);
 }
 
-void EntryList::copy_to_matrix_market(const FileDescriptor& draft,
-                                      const FileDescriptor& out) const {
+void SparseDraft::copy_to_matrix_market(const FileDescriptor& draft,
+                                        const FileDescriptor& out) const {
   out.write(matrix_market_header(array_, entries_));
   EntryBatch batch(array_.element);
   for (std::int64_t first = 0; first < entries_; first += EntryBatch::kMost) {

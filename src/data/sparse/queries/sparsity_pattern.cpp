@@ -1,4 +1,4 @@
-#include "data/sparse/queries/skeleton.h"
+#include "data/sparse/queries/sparsity_pattern.h"
 
 #include <algorithm>
 #include <atomic>
@@ -12,7 +12,7 @@
 namespace tessel::sparse {
 namespace {
 
-using Slots = Skeleton::Slots;
+using Slots = SparsityPattern::Slots;
 
 Dimensions first_dimensions(int count) { return (1ul << count) - 1; }
 
@@ -99,16 +99,16 @@ const std::vector<Slots>& remember(std::vector<Slots>& known, const Sorted& entr
 
 }  // namespace
 
-std::uint64_t Skeleton::next_serial() {
+std::uint64_t SparsityPattern::next_serial() {
   static std::atomic<std::uint64_t> latest = 0;
   return ++latest;
 }
 
-const std::vector<Slots>& Skeleton::slots(const Sorted& entries, Dimensions dimensions) {
+const std::vector<Slots>& SparsityPattern::slots(const Sorted& entries, Dimensions dimensions) {
   return remember(slots_[dimensions.to_ulong()], entries, dimensions, number);
 }
 
-const std::vector<Slots>& Skeleton::lines(const Sorted& entries, Dimensions dimensions) {
+const std::vector<Slots>& SparsityPattern::lines(const Sorted& entries, Dimensions dimensions) {
   return remember(lines_[dimensions.to_ulong()], entries, dimensions, find_lines);
 }
 

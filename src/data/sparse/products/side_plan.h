@@ -16,7 +16,7 @@ static_assert(scatter::kBlock == dense::Blocks::kMostElements);
 /// A tile has a slot, which is a leaf, for each position of this side that its nonzeros touch. The
 /// roots are a vector's elements, by Address. If the vector is replicated, every tile has a slot
 /// for every address.
-struct Link {
+struct SidePlan {
   /// A tile as an owner of blocks.
   struct Owner {
     Owner() = default;
@@ -26,10 +26,10 @@ struct Link {
     std::vector<std::uint16_t> sizes;  // Of the blocks.
   };
 
-  Link() = default;
+  SidePlan() = default;
   /// `slots` has those of each of this worker's tiles. Collective.
-  Link(collectives::Team& team, dense::SharedLayout layout, std::vector<scatter::Leaves> slots,
-       std::size_t element_bytes);
+  SidePlan(collectives::Team& team, dense::SharedLayout layout, std::vector<scatter::Leaves> slots,
+           std::size_t element_bytes);
 
   std::size_t slots(int tile) const { return plan->leaves(tile).count; }
   /// Gives a block of the vector to a fetch.
