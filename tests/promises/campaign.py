@@ -9,6 +9,7 @@ import traceback
 from collections import Counter
 from multiprocessing import Pool
 from pathlib import Path
+from string import digits
 
 sys.path[0] = str(Path(__file__).resolve().parents[1])
 
@@ -26,7 +27,7 @@ def report(summaries):
     whole = [summary for summary in summaries if "setup" in summary]
     print(f"{len(summaries)} runs, {sum(bool(one['faults']) for one in whole)} of them faulted")
     for key in "weather", "program":
-        print(f"{key}:", dict(Counter(one["setup"][key] for one in whole)))
+        print(f"{key}:", dict(Counter(one["setup"][key].rstrip(digits) for one in whole)))
     for key in "faults", "events":
         counts = Counter(name for one in whole for name in one[key])
         print(f"{counts.total()} {key}:", dict(counts.most_common()))

@@ -1,7 +1,9 @@
 """Holds the record of a run against each claim. Every check yields what it finds wrong."""
 
+import re
 from collections import Counter, defaultdict
 
+from promises.programs import GRAPH
 from support import files_in
 
 MOST_LOST = 50
@@ -26,6 +28,8 @@ def same_bytes(world):
 def whole_files(world):
     expected = world.program.files
     for name, digest in world.seen_files:
+        if world.setup.program.startswith(GRAPH) and name.startswith("state"):
+            continue  # Only its last version is known, and `same_bytes` holds it to that.
         if digest != expected.get(name) and not (name == "latest.npy" and digest in expected.values()):
             yield f"{name} was once seen with contents that no undisturbed run gives it"
 
@@ -75,20 +79,32 @@ def resumes_from_the_latest(world):
             yield f"{event} came after iteration {saved} was saved"
 
 
-def _places(world):
-    """Racks, unless losses may have left too few, and the run has said so."""
-    warned = any("both copies of some tiles" in command.running.stderr for command in world.commands)
-    if world.setup.racks and not (warned and world.setup.weather == "hasty"):
-        return world.setup.racks
-    return [machine.name for machine in world.machines]
+def _crowded_racks(world, moment):
+    """Those that may have both copies of a tile: the run has said so of them, and the machines that
+    counted at that moment were too few to give no rack more than half of the work."""
+    setup = world.setup
+    if setup.weather != "hasty":  # No other loses a rack before the last one counts again.
+        return set()
+    counting = next((names for time, names in reversed(world.census.history) if time <= moment), set())
+    sizes = Counter(rack for machine, rack in zip(world.machines, setup.racks) if machine.name in counting)
+    if sum(min(size, setup.machines // 2) for size in sizes.values()) >= setup.machines:
+        return set()
+    said = "".join(command.running.stderr for command in world.commands)
+    return set(re.findall(r"failure domain (\w+), so it has both copies of some tiles", said))
+
+
+def _places(world, moment):
+    """The two copies must lie in two of these."""
+    racks, crowded = world.setup.racks or [None] * len(world.machines), {None, *_crowded_racks(world, moment)}
+    return [machine.name if rack in crowded else rack for machine, rack in zip(world.machines, racks)]
 
 
 def _held_twice(world, moment, new_since=0):
     """The (epoch, iteration) of each checkpoint that had been synced whole on two machines (or racks), in
     files made after `new_since`. A disk that the harness spoiled is credited with what it held until then."""
     holders = defaultdict(set)
-    for place, machine in zip(_places(world), world.machines):
-        old = {name for history in machine.disk.histories for name in history.synced(new_since)}
+    for place, machine in zip(_places(world, moment), world.machines):
+        old = {name for history in machine.disk.histories for name in history.at_best(new_since)}
         for history in machine.disk.histories:
             for held in history.verify(moment, without=old)["checkpoints"]:
                 for tile in held["tiles"]:
@@ -162,23 +178,32 @@ def same_layout(world):
             yield f"`status` said running, with the ranks {ranks[:20]}"
     workers = Counter(iteration for _, iteration in set(_trace(world)))
     if world.finished() and world.setup.program != "main":
-        if short := [done for done in range(1, world.program.iterations + 1) if workers[done] < min(asked)]:
+        if short := [done for done in range(1, world.program.traced + 1) if workers[done] < min(asked)]:
             yield f"fewer than {min(asked)} processes did the iterations {short[:10]}"
 
 
+def _may_have_missed(world, command, end):
+    """Whether it was given just before that end, and found the job only when it was over."""
+    reports = len(re.findall(r"finished (?:[\d,]+ iterations? )?in ", command.running.stderr))
+    ended_again = any(end < event["time"] < command.ended for event in world.events("finished"))
+    return command.began <= end < command.ended and reports <= ended_again
+
+
 def stays_finished(world):
-    """No worker begins after `finished`, unless a command runs the job again. That may have been given
-    just before, and have found the job only when it was over."""
+    """No epoch begins after `finished`, unless a command that was not told of it runs the job again."""
     births = {}
     for line in (world.directory / "trace").read_text().splitlines():
         pid, _, nanoseconds = map(int, line.split())
         births.setdefault(pid, nanoseconds / 1e9)
-    for event in world.events("finished"):
-        until = min((one.began for one in world.commands if one.began > event["time"]), default=float("inf"))
-        if anew := [one["time"] for one in world.events("started") if one["time"] > event["time"]]:
-            until = min(until, max(one.began for one in world.commands if one.began < anew[0]))
-        if late := [birth for birth in births.values() if event["time"] < birth < until]:
-            yield f"{len(late)} workers began, {min(late) - event['time']:.1f} s after the job had finished"
+    signs = [(time, "a worker began") for time in births.values()]
+    signs += [(one["time"], f"`{one['event']}` came") for one in world.events() if one["event"] in ("started", "resumed")]
+    for end in (event["time"] for event in world.events("finished")):
+        started_anew = any(event["time"] > end for event in world.events("started"))
+        if started_anew and any(_may_have_missed(world, command, end) for command in world.commands):
+            continue
+        again = [one.began for one in world.commands if one.began > end and "to run it afresh" not in one.running.stderr]
+        if late := [(time, what) for time, what in signs if end < time < min(again, default=float("inf"))]:
+            yield f"{min(late)[1]} {min(late)[0] - end:.1f} s after the job had finished"
 
 
 def no_needless_pause(world):

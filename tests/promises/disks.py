@@ -7,6 +7,7 @@ import subprocess
 import tempfile
 import time
 from pathlib import Path
+from random import Random
 
 from support import TESSEL
 
@@ -14,50 +15,90 @@ PAGE = 4096
 SECOND_DISK = "second"  # Inside the first, so that one history has both.
 
 
-def _link_stripes(scratch):
-    """The probe keeps no links, so those that lead to the second disk are taken to last as their targets do."""
+def _link_stripes(scratch, names):
+    """The probe keeps only the names of the links that lead to the second disk."""
     for stripe in (scratch / SECOND_DISK).glob("*/*.copy*"):
         link = scratch / stripe.parent.name / f"{stripe.name.split('.copy')[0]}.copy.1"
-        if link.parent.exists() and not link.is_symlink():
+        if str(link.relative_to(scratch)) in names and link.parent.exists() and not link.is_symlink():
             link.symlink_to(stripe)
 
 
+def _folder_of(name):
+    return ".." if name == "." else os.path.dirname(name) or "."
+
+
 class History:
-    """Every synced version of every file of one disk, as probe.c records them."""
+    """Every synced version of every file and directory of one disk, as probe.c records them."""
 
     def __init__(self, directory):
-        self.directory, self._verified = directory, {}
+        self.directory, self._verified, self._listings = directory, {}, {}
         directory.mkdir(parents=True, exist_ok=True)
 
-    def add(self, name, content):
-        """`content` is None for a file that is gone."""
-        now, ending = time.time_ns(), " gone" if content is None else ""
-        (self.directory / f"{now} {now} {name.replace('/', '~')}{ending}").write_bytes(content or b"")
+    def add(self, name, content, ending=""):
+        now = time.time_ns()
+        (self.directory / f"{now} {now} {name.replace('/', '~')}{ending}").write_bytes(content)
 
     def moments(self):
         """A Unix time just after each change."""
         return sorted(int(name.split(" ")[1]) / 1e9 + 1e-6 for name in os.listdir(self.directory) if name[0] != ".")
 
-    def synced(self, moment):
-        """The version of each file that a power cut at this Unix time was sure to leave."""
-        files = {}
+    def _listing(self, folder, version):
+        if version not in self._listings:
+            entries = (self.directory / version).read_text().splitlines()
+            self._listings[version] = [entry if folder in (".", "..") else f"{folder}/{entry}" for entry in entries]
+        return self._listings[version]
+
+    def _replay(self, moment):
+        """The file that each name led to, as programs saw it and as its directory was last synced.
+        A file is the list of its synced versions."""
+        seen, folders = {}, {}
         for version in sorted(name for name in os.listdir(self.directory) if name[0] != "."):
-            _, ended, name, *change = version.split(" ")
-            if int(ended) <= moment * 1e9:
-                # A file that is gone takes the content of the file named "gone", which is none.
-                files[name] = files.pop(change[-1], None) if change else self.directory / version
-        return {name.replace("~", "/"): version for name, version in files.items() if version}
+            _, ended, name, *change = version.replace("~", "/").split(" ")
+            if int(ended) > moment * 1e9:
+                continue
+            if not change:
+                seen.setdefault(name, []).append(version)
+            elif change[0] == "names":
+                folders[name] = {entry: seen.setdefault(entry, []) for entry in self._listing(name, version)}
+            elif change[0] == "was":
+                seen[name] = seen.pop(change[1], [])
+            else:
+                seen.pop(name, None)
+
+        def lasts(name):
+            return name == ".." or (name in folders.get(_folder_of(name), ()) and lasts(_folder_of(name)))
+
+        return seen, {name: file for folder in folders.values() for name, file in folder.items() if lasts(name)}
+
+    def _latest(self, files):
+        return {name: self.directory / versions[-1] for name, versions in files.items() if versions}
+
+    def at_best(self, moment):
+        """The synced version of each file, if a power cut at this Unix time left every name as it was."""
+        return self._latest(self._replay(moment)[0])
+
+    def at_worst(self, moment):
+        """The same if it undid every change of a name that was not synced; and all the names that were."""
+        lasting = self._replay(moment)[1]
+        return self._latest(lasting), set(lasting)
+
+    def synced(self, moment):
+        """The same for what it was sure to leave, which is nothing that was being removed."""
+        seen, lasting = self._replay(moment)
+        sure = {name: file for name, file in lasting.items() if name in seen}
+        return self._latest(sure), set(sure)
 
     def verify(self, moment, without=()):
         """What `tessel verify` finds on the disk that such a power cut leaves, less some files."""
-        files = {name: version for name, version in self.synced(moment).items() if name not in without}
-        key = tuple(files.values())
+        files, names = self.synced(moment)
+        files = {name: version for name, version in files.items() if name not in without}
+        key = tuple(files.values()), frozenset(names)
         if key not in self._verified:
             with tempfile.TemporaryDirectory(dir=self.directory.parent) as disk:
                 for name, version in files.items():
                     Path(disk, name).parent.mkdir(parents=True, exist_ok=True)
                     os.link(version, Path(disk, name))
-                _link_stripes(Path(disk))
+                _link_stripes(Path(disk), names)
                 self._verified[key] = json.loads(subprocess.check_output([TESSEL, "verify", disk, "--json"]))
         return self._verified[key]
 
@@ -80,11 +121,33 @@ class Disk:
         self.histories.append(History(self.directory / f"history-{len(self.histories)}"))
         for name in self._files():
             self.histories[-1].add(name, (self.scratch / name).read_bytes())
+        self._record_names()
+
+    def _record_names(self):
+        """All that a machine finds when it starts is durable."""
+        self.histories[-1].add("..", b"." * self.scratch.exists(), " names")
+        for folder, folders, files in os.walk(self.scratch):
+            self.histories[-1].add(os.path.relpath(folder, self.scratch), "\n".join(folders + files).encode(), " names")
+
+    def _undo_names(self):
+        """Files that were made, renamed or removed since their directory was synced are as before."""
+        history, now = self.histories[-1], time.time()
+        newer, (older, names) = history.at_best(now), history.at_worst(now)
+        for path in [*self.scratch.rglob("*"), self.scratch]:
+            if (name := os.path.relpath(path, self.scratch)) not in names:
+                shutil.rmtree(path, ignore_errors=True) if path.is_dir() else path.unlink(missing_ok=True)
+                history.add(name, b"", " gone")
+        for name, version in older.items():
+            if newer.get(name) != version and (self.scratch / name).parent.exists():
+                shutil.copy(version, self.scratch / name)
+                history.add(name, version.read_bytes())
 
     def lose_unsynced(self, random):
-        """Each page that was written but not synced is old or new, by chance."""
+        """Each page that was written but not synced is old or new, by chance, and so are the names."""
         history = self.histories[-1]
-        synced = history.synced(time.time())
+        if Random(repr(random.getstate())).random() < 0.6:  # A copy, so that old seeds keep their faults.
+            self._undo_names()
+        synced = history.at_best(time.time())
         for name in self._files():
             path = self.scratch / name
             old, new = synced[name].read_bytes() if name in synced else b"", path.read_bytes()
@@ -99,6 +162,7 @@ class Disk:
                         torn[at : at + len(page)] = page
                 path.write_bytes(torn)
                 history.add(name, torn)
+        self._record_names()
 
     def erase(self):
         shutil.rmtree(self.scratch, ignore_errors=True)
@@ -113,13 +177,13 @@ class Disk:
         self.restore(random.choice(self.histories[-1].moments() or [0]))
 
     def restore(self, moment):
-        files = self.histories[-1].synced(moment)
+        files, names = self.histories[-1].synced(moment)
         for name in self._files():
             (self.scratch / name).unlink()
         for name, version in files.items():
             (self.scratch / name).parent.mkdir(parents=True, exist_ok=True)
             shutil.copy(version, self.scratch / name)
-        _link_stripes(self.scratch)
+        _link_stripes(self.scratch, names)
         self._begin_history()
 
     def rot(self, random):

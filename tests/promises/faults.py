@@ -6,6 +6,7 @@ from contextlib import suppress
 from subprocess import CalledProcessError
 
 from promises.machines import CLIENT, signal_process
+from promises.programs import GRAPH
 
 
 class Faults:
@@ -31,6 +32,7 @@ class Faults:
         return pid if any(pid in machine.tessel.processes() for machine in self.world.machines) else None
 
     def hold_down(self, *hosts):
+        are_back = self.world.census.miss(*hosts)
         for host in hosts:
             host.held_down += 1
             if host is self.world.client:
@@ -43,6 +45,7 @@ class Faults:
             host.kill()
 
         def release():
+            are_back()
             for host in hosts:
                 host.held_down -= 1
 
@@ -104,7 +107,8 @@ class Faults:
     def ambush(self):
         """Kills or freezes whichever of a few machines first reaches a delicate moment."""
         calls = ["write", "sync", "synced", "reduction", "reduction"]
-        calls += ["output", "rename", "renamed"] * 2 * (self.world.setup.program in ("writing", "rereading", "replacing"))
+        writes = self.world.setup.program.startswith(("writing", "rereading", "replacing", GRAPH))
+        calls += ["output", "rename", "renamed"] * 2 * writes
         return self.ambush_at(self.random.choice(calls), [self._victim()])
 
     def ambush_at(self, call, machines, seconds=2, number=None):
@@ -150,6 +154,11 @@ class Faults:
             victims = world.machines[first : first + third]
         names, how = [victim.name for victim in victims], self.random.choice(["spoil", "spoil", "power", "cut", "freeze"])
         self._strike(f"lose_rack {how} {names}")
+        are_back, cure = world.census.miss(*victims), self._lose_together(victims, how)
+        return lambda: [cure(), are_back()]
+
+    def _lose_together(self, victims, how):
+        world, names = self.world, [victim.name for victim in victims]
         if how == "cut":
             others = [host.name for host in [world.client, *world.machines] if host not in victims]
             return world.network.cut([link for one in names for other in others for link in [(one, other), (other, one)]])

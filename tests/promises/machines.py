@@ -58,7 +58,7 @@ class Host:
             "PROBE_TRACE": self.world.directory / "trace",
             "PROBE_PACE": self.world.setup.pace,
             "PROBE_LEASH": self.world.leash,
-            "PROBE_LAST": self.world.program.iterations,
+            "PROBE_LAST": self.world.program.traced,
             "PROBE_SCRATCH": self.disk.scratch,
             "PROBE_HISTORY": self.disk.histories[-1].directory,
             "PROBE_DIALS": self.dials,

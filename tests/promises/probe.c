@@ -6,14 +6,17 @@
 //   PROBE_LEASH    a file; while it exists, workers wait in the iteration PROBE_LAST
 //   PROBE_SCRATCH  the machine's scratch directory
 //   PROBE_HISTORY  a directory that gets a copy of each scratch file as it is synced, named
-//                  "BEGAN ENDED PATH"; an empty "BEGAN ENDED PATH gone" when one is removed; and
-//                  an empty "BEGAN ENDED PATH was OTHER" when one is renamed
+//                  "BEGAN ENDED PATH"; an empty "BEGAN ENDED PATH gone" when one is removed;
+//                  an empty "BEGAN ENDED PATH was OTHER" when one is renamed; and the names in a
+//                  directory as it is synced, in "BEGAN ENDED PATH names". Scratch itself is "."
+//                  there, and its parent ".."
 //   PROBE_DIALS    a directory of files that hold one number each:
 //                    lag          microseconds that a sync takes
 //                    error        the errno of every write and sync in scratch
 //                    output-error the same, for output files
 //                    ambush-CALL  a signal for the whole machine at its next such call
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -89,13 +92,42 @@ static void name_version(Path version, long began, const char* name, const char*
   for (char* slash; (slash = strchr(version + folder, '/'));) *slash = '~';
 }
 
+// The names that are in the directory when the sync begins count as durable when it ends.
+static int sync_names(int file, int (*sync)(int), const char* path) {
+  Path copy, version;
+  const char *scratch = setting("PROBE_SCRATCH"), *name = in_scratch(path);
+  size_t length = strlen(path);
+  if (strcmp(path, scratch) == 0) name = ".";
+  if (strrchr(scratch, '/') == scratch + length && strncmp(path, scratch, length) == 0) name = "..";
+  long began = now();
+  DIR* directory = name ? opendir(path) : NULL;
+  if (!directory) return sync(file);
+
+  snprintf(copy, sizeof copy, "%s/.%d", setting("PROBE_HISTORY"), gettid());
+  int to = open(copy, O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
+  for (struct dirent* entry; (entry = readdir(directory));) {
+    if (strcmp(name, "..") == 0) {
+      if (strcmp(entry->d_name, scratch + length + 1) == 0) dprintf(to, ".\n");
+    } else if (strcmp(entry->d_name, ".") != 0 && strcmp(entry->d_name, "..") != 0) {
+      dprintf(to, "%s\n", entry->d_name);
+    }
+  }
+  close(to);
+  closedir(directory);
+  if (sync(file) != 0) return -1;
+  name_version(version, began, name, " names", "");
+  REAL(rename)(copy, version);
+  return 0;
+}
+
 // What is in the file when the sync begins counts as durable when it ends.
 static int sync_and_record(int file, int (*sync)(int)) {
   Path path, copy, version;
   struct stat status;
   const char* name = in_scratch(path_of(file, path));
-  if (!name || fstat(file, &status) != 0 || !S_ISREG(status.st_mode) || status.st_nlink == 0)
-    return sync(file);
+  if (fstat(file, &status) != 0 || status.st_nlink == 0) return sync(file);
+  if (S_ISDIR(status.st_mode)) return sync_names(file, sync, path);
+  if (!name || !S_ISREG(status.st_mode)) return sync(file);
   ambush("ambush-sync");
   if ((errno = dial("error", version))) return -1;
 

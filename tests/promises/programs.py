@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import sys
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -15,6 +16,8 @@ PROGRAMS = [*EXACT_PROGRAMS, "main", "main-traced"]  # `main` is the main job, u
 # `main-swept` takes the main job's one-sweep loop, and `in-pieces` is `patching` with `--pieces`.
 WIDER_PROGRAMS = ["solving", "patching", "in-pieces", "looping", "replacing", "main-swept"]
 NEWEST_PROGRAMS = ["routing"]
+GRAPH = "graph-"  # And a seed: a random call graph, which rewrites the files that it reads.
+GRAPH_PARAMETERS = "param n = 700\nparam salt = 1\nparam warm_up = 7\nparam length = 600\n"
 
 
 @dataclass
@@ -25,9 +28,20 @@ class Program:
     printed: str
     iterations: int
     status: int
+    traced: int  # The last number in the trace. A call graph has more iterations, which it does not trace.
+
+
+def _call_graphs():
+    sys.path.append(str(HERE.parent / "random"))
+    import call_graphs  # Not on separate machines.
+
+    return call_graphs
 
 
 def _source(name):
+    if name.startswith(GRAPH):
+        text = _call_graphs().generate(int(name.removeprefix(GRAPH))).replace("STRIKE", "PROBE")
+        return text.replace(" beat(", " trace(").replace("param n, salt, warm_up, length: int\n", GRAPH_PARAMETERS)
     if not name.startswith("main"):
         return "".join((HERE / "programs" / f"{part}.tsl").read_text() for part in ("common", name))
     text, last_line = yardstick.PROGRAM.read_text(), "    gamma = rr\n"
@@ -40,28 +54,34 @@ def _source(name):
 
 
 def lay_out_inputs(name, directory):
-    """`replacing` finds its inputs among its outputs."""
+    """`replacing` and the call graphs find their inputs among their outputs."""
+    import numpy as np  # Not on separate machines.
+
     (directory / "out").mkdir(parents=True, exist_ok=True)
     if name == "replacing":
-        import numpy as np  # Not on separate machines.
-
         np.save(directory / "out" / "latest.npy", np.arange(2500) ** 2)
         np.save(directory / "out" / "fixed.npy", np.arange(2500) % 77)
+    if name.startswith(GRAPH):
+        for number in range(_call_graphs().FILES):
+            np.save(directory / "out" / f"state{number}.npy", np.arange(700) * (number + 2))
 
 
 def _run_in_peace(name, arguments, directory):
     """One process, no checkpoints. Exact results are confirmed by the interpreter."""
     status = int(name == "mistaken")
     lay_out_inputs(name, directory)
+    (trace := directory / "trace").touch()
     with Tessel(directory) as tessel:
-        printed = tessel("run", *arguments, "-n", 1, "--output", "out", "--events", "events", status=status).stdout
+        options = ["-n", 1, "--output", "out", "--events", "events"]
+        printed = tessel("run", *arguments, *options, status=status, env={"PROBE_TRACE": str(trace)}).stdout
         files = files_in(directory / "out")
         if name in [*EXACT_PROGRAMS, *NEWEST_PROGRAMS, "looping"] and name not in TOO_LARGE_TO_INTERPRET:
             interpreted = tessel("run", arguments[0], "--interpret", "--output", "interpreted", status=status)
             assert interpreted.stdout == printed
             assert files_in(directory / "interpreted") == files
     iterations = printed.count("\n") - 1 if status else events_in(directory / "events", "finished")[0]["iterations"]
-    return [files, printed, iterations, status]
+    traced = int(trace.read_text().split()[-2]) if name.startswith(GRAPH) else iterations
+    return [files, printed, iterations, status, traced]
 
 
 def prepare(shelf, name, tiles):
@@ -78,6 +98,7 @@ def prepare(shelf, name, tiles):
             source.write_text(_source(name.replace("in-pieces", "patching")).replace("PROBE", str(probe)))
 
     arguments = [source, "--tiles", tiles, *{"in-pieces": ["--pieces"], "replacing": ["--input", "out"]}.get(name, [])]
+    arguments += ["--input", "out"] * name.startswith(GRAPH)
     if name.startswith("main"):
         lengths = ["--set", "outer=3", "--set", f"inner={210 if tiles < 1000 else 70}"]
         arguments += ["--input", inputs, "--params", inputs / "params.json", *lengths]

@@ -64,17 +64,17 @@ class Record:
         self.statuses = notes_in(self.directory / "statuses")
         self.seen_files = {(note["name"], note["digest"]) for note in notes_in(self.directory / "files")}
         notes = notes_in(self.directory / "commands")
-        statuses = {note["name"]: note["status"] for note in notes if "status" in note}
-        self.commands = [self._command(note, statuses.get(note["name"])) for note in notes if "status" not in note]
+        ends = zip(notes, [*notes[1:], {"time": float("inf")}])  # One command is given at a time.
+        self.commands = [self._command(note, end) for note, end in ends if "status" not in note]
         steps = sorted((time, number << 32 | pid, done)
                        for number, home in enumerate(self.homes) for pid, done, time in _read_trace(home))
         (self.directory / "trace").write_text("".join(f"{pid} {done} {time}\n" for time, pid, done in steps))
 
-    def _command(self, note, status):
+    def _command(self, note, end):
         """It has no status if it died with its machine."""
         texts = {name: Path(self.directory, f"{name}-{note['name']}").read_text() for name in ("stdout", "stderr")}
-        running = SimpleNamespace(process=SimpleNamespace(poll=lambda: status), **texts)
-        return Command(running, self.setup.processes, note["time"], {self.program.status, -9})
+        running = SimpleNamespace(process=SimpleNamespace(poll=lambda: end.get("status")), **texts)
+        return Command(running, self.setup.processes, note["time"], {self.program.status, -9}, ended=end["time"])
 
     def events(self, name=None):
         return events_in(self.directory / "events", name)

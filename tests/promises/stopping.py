@@ -6,6 +6,7 @@ import signal
 
 def hold(world):
     """Expects the job to stop. Until `resume`, nothing is restarted."""
+    world.census.miss(*world.machines)
     for host in [world.client, *world.machines]:
         host.held_down += 1
     for command in world.commands:
@@ -29,6 +30,7 @@ def stop(world, random):
 
 
 def resume(world):
+    world.census.miss(*world.machines)()
     for host in [world.client, *world.machines]:
         host.held_down -= 1
 

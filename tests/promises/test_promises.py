@@ -7,6 +7,7 @@ import time
 import pytest
 
 from faults.namespaces import Namespaces
+from promises.checks import stays_finished
 from promises.trial import run_trial
 from promises.weather import Weather
 
@@ -16,10 +17,11 @@ SMALL = dict(machines=2, spares=1, processes=3, tiles=6, threads=1, streamed=Fal
 
 @pytest.fixture
 def trial(shared_directory):
-    def run(seed, **options):
+    def run(seed, finds=(), **options):
         directory = shared_directory / "promises"
         summary = run_trial(seed, directory, **SMALL | {"again": False} | options)
-        assert not summary["findings"], (directory / str(seed) / "story").read_text()
+        story = directory / str(seed) / "story"
+        assert {claim for claim, _ in summary["findings"]} == set(finds), story.exists() and story.read_text()
         return summary
 
     return run
@@ -28,7 +30,7 @@ def trial(shared_directory):
 @pytest.mark.parametrize(
     "seed, weather, program",
     [(1, "calm", "main-traced"), (2, "storm", "scattered"), (3, "hail", "stateful"), (4, "dusk", "rereading"),
-     (5, "ruin", "nested"), (6, "dawn", "ordered")],
+     (5, "ruin", "nested"), (6, "dawn", "ordered"), (7, "storm", "graph-7")],
 )
 def test_a_sample(trial, seed, weather, program):
     assert trial(seed, weather=weather, program=program, leashed=True)["faults"]
@@ -137,3 +139,48 @@ class OneRackIsLeft(Weather):
 
 def test_a_job_that_is_left_with_one_rack_says_so(trial):
     assert "resumed" in trial(18, script=OneRackIsLeft, weather="hasty", program="ordered", racks="aab")["events"]
+
+
+# Doctored records, which show that the checks can fail.
+
+
+class CrowdedAfterAllCountAgain(OneRackIsLeft):
+    def hasty(self):
+        super().hasty()
+        census = self.world.census
+        assert self._await(lambda: len(census.history[-1][1]) == 3, "every machine to count")
+        doctored = census.history.copy()  # It leaves out the second loss.
+        super().hasty()
+        self._await(lambda: False, "the end")
+        census.history = doctored
+
+
+def test_a_warning_waives_the_rule_of_racks_only_until_the_machines_count_again(trial):
+    trial(19, finds=["two copies"], script=CrowdedAfterAllCountAgain, weather="hasty", program="ordered", racks="aab",
+          pace=20_000)
+
+
+class NobodyAskedAgain(Peace):
+    def pass_through(self):
+        super().pass_through()
+        world = self.world
+        end, again = world.events("finished")[0]["time"], world.commands[1]
+        again.began = end - 0.01  # Too late to attach, so it may run the job again.
+        assert not list(stays_finished(world))
+        again.ended = again.began  # Now only the command that reported the end could have.
+
+
+def test_a_start_after_the_end_is_not_credited_to_the_command_that_reported_it(trial):
+    trial(20, finds=["stays finished"], script=NobodyAskedAgain, weather="calm", program="ordered", again=True)
+
+
+class NamesNeverSynced(Peace):
+    def pass_through(self):
+        super().pass_through()
+        for machine in self.world.machines:
+            for listing in machine.disk.histories[-1].directory.glob("* job-* names"):
+                listing.unlink()
+
+
+def test_a_copy_whose_name_was_not_synced_does_not_count(trial):
+    trial(21, finds=["two copies"], script=NamesNeverSynced, weather="calm", program="ordered")

@@ -7,7 +7,8 @@ from random import Random
 
 from promises.checks import CHECKS
 from promises.programs import prepare
-from promises.weather import FIRST_NEWEST_SEED, FIRST_WIDER_SEED, Weather, choose_setup, widen, widen_again
+from promises.weather import (FIRST_GRAPH_SEED, FIRST_NEWEST_SEED, FIRST_WIDER_SEED, Weather, choose_setup,
+                              draw_a_graph, widen, widen_again)
 from promises.world import World
 
 
@@ -44,6 +45,8 @@ def run_trial(seed, directory, large=False, script=Weather, **changes):
         widen(setup, random)
     if seed >= FIRST_NEWEST_SEED and not large:
         widen_again(setup, random)
+    if seed >= FIRST_GRAPH_SEED and not large:
+        draw_a_graph(setup, random)
     vars(setup).update(changes)
     program = prepare(directory / "shelf", setup.program, setup.tiles)
     shutil.rmtree(directory / str(seed), ignore_errors=True)

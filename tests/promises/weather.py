@@ -22,7 +22,7 @@ from random import Random
 
 from promises import stopping
 from promises.faults import Faults
-from promises.programs import LATER_PROGRAMS, NEWEST_PROGRAMS, PROGRAMS, WIDER_PROGRAMS
+from promises.programs import GRAPH, LATER_PROGRAMS, NEWEST_PROGRAMS, PROGRAMS, WIDER_PROGRAMS
 
 # The job must get past each of these while it lasts.
 SURVIVABLE = ["kill_worker", "freeze_worker", "kill_machine", "kill_node_only", "kill_machine", "freeze_machine",
@@ -32,6 +32,7 @@ OF_THE_SUBMITTER = ["kill_submitter", "freeze_submitter", "cut_submitter", "part
                     "submitter_power_cut", "second_command"]
 FIRST_WIDER_SEED = 60_000  # Earlier seeds keep their jobs and faults.
 FIRST_NEWEST_SEED = 200_000
+FIRST_GRAPH_SEED = 400_000
 PATIENCE = 90  # Seconds without progress that count as a hang.
 
 
@@ -104,6 +105,12 @@ def widen_again(setup, random):
         setup.pace = 10_000  # So that the job lasts for more losses.
     elif setup.weather != "bare" and setup.program not in ("main", "mistaken") and random.random() < 0.08:
         setup.weather = "coda"
+
+
+def draw_a_graph(setup, random):
+    """Without checkpoints it would read its own outputs."""
+    if random.random() < 0.15 and setup.weather != "bare":
+        setup.program, setup.streamed = f"{GRAPH}{random.randrange(10**6)}", False
 
 
 class Weather:
@@ -202,7 +209,7 @@ class Weather:
     def coda(self):
         world, random = self.world, self.random
         world.leash.touch()
-        last = f" {world.program.iterations} "
+        last = f" {world.program.traced} "
         if not self._await(lambda: last in (world.directory / "trace").read_text()[-4000:], "the last iteration"):
             return
         leaders = [one["name"] for one in world.status()["machines"] if one["coordinator"]]

@@ -8,6 +8,7 @@ import time
 from contextlib import suppress
 from dataclasses import dataclass
 
+from promises.census import Census
 from promises.machines import CLIENT, Host, Machine, Network
 from promises.programs import lay_out_inputs
 from support import Tessel, events_in
@@ -22,6 +23,7 @@ class Command:
     began: float
     may_end_with: set
     followed: bool = False  # Another command was given while it ran.
+    ended: float = float("inf")  # When that was first seen.
 
     def ended_wrongly(self):
         status = self.running.process.poll()
@@ -46,6 +48,7 @@ class World:
         self.network = Network(self.holder)
         self.client = Host(self, CLIENT, directory / "job")
         self.machines = [Machine(self, f"m{number}") for number in range(setup.machines + setup.spares)]
+        self.census = Census(self)
         for machine, lag in zip(self.machines, setup.lags):
             machine.lag = lag
             machine.set_dial("lag", lag)
@@ -88,12 +91,16 @@ class World:
 
     def status(self):
         """Empty if there is no answer soon."""
-        asking = self.ask("status", "job", "--json")
+        asked, asking = time.time(), self.ask("status", "job", "--json")
         if not self.wait(lambda: asking.process.poll() is not None, 3 * self.setup.slowness):
             asking.process.kill()
         if asking.process.wait() != 0:
             return {"state": "", "machines": []}
-        self.statuses.append(json.loads(asking.stdout))
+        return self.hear_status(asked, asking.stdout)
+
+    def hear_status(self, asked, text):
+        self.statuses.append(json.loads(text))
+        self.census.hear(asked, self.statuses[-1])
         return self.statuses[-1]
 
     # What a user sees.
@@ -133,6 +140,11 @@ class World:
                     with open(entry.path, "rb") as file:
                         self.seen_files.add((entry.name, hashlib.sha256(file.read()).hexdigest()))
 
+    def _look_at_commands(self):
+        for command in self.commands:
+            if command.running.process.poll() is not None:
+                command.ended = min(command.ended, time.time())
+
     # Time passes.
 
     def later(self, seconds, cure):
@@ -148,8 +160,11 @@ class World:
         deadline = time.monotonic() + seconds
         while True:
             self.cure(due=time.monotonic())
+            self._look_at_commands()
             self._restart()
             self._look_at_outputs()
+            if self.setup.weather == "hasty" and self.setup.racks and not self.finished():
+                self.census.keep_asking()
             if condition():
                 return True
             if time.monotonic() > deadline:
@@ -179,6 +194,7 @@ class World:
             if (not machine.node or machine.node.process.poll() is not None) and self._may_restart(machine):
                 self.collect(machine)
                 self.note("sent", f"node {machine.name}")
+                self.census.miss(machine)()
                 machine.start()
 
     def collect(self, machine):

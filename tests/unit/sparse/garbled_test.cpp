@@ -4,10 +4,16 @@
 
 #include "base/errors.h"
 #include "comm/collectives/exchange.h"
+#include "comm/collectives/forwarding.h"
 #include "comm/collectives/framing.h"
 #include "comm/collectives/setup.h"
+#include "comm/scatter/one_off.h"
 #include "comm/scatter/piece.h"
+#include "data/reductions/carries.h"
 #include "data/sparse/entries.h"
+#include "data/sparse/queries/look_up.h"
+#include "data/sparse/redistribute.h"
+#include "reductions/digest.h"
 #include "support/workers.h"
 
 namespace tessel::sparse {
@@ -46,6 +52,75 @@ TEST(Garbled, MessagesOfAnotherLengthThanAgreedAreRefused) {
 
     std::vector<std::int64_t> values(100 + 100 * team.rank());
     EXPECT_THROW(collectives::exclusive_sums(team, values), WorldError);
+  });
+}
+
+/// Rank 1 does something else than rank 0 expects, and rank 0 must say that `what` is garbled.
+void expect_refusal(const std::string& what, const std::function<void(collectives::Team&)>& body) {
+  testing::run_workers({.workers = 2, .machines = 2}, [&](collectives::Team& team) {
+    if (team.rank() == 1) return body(team);
+    std::string complaint;
+    try {
+      body(team);
+    } catch (const WorldError& error) {
+      complaint = error.what();
+    }
+    EXPECT_TRUE(complaint.starts_with(what + " arrived garbled")) << complaint;
+  });
+}
+
+TEST(Garbled, BareRecordsOfAnotherSizeAreRefused) {
+  expect_refusal("some records", [](collectives::Team& team) {
+    const auto to_first = [](auto) { return 0; };
+    if (team.rank() == 0) collectives::deliver_each(team, std::vector<std::int64_t>(1), to_first);
+    if (team.rank() == 1) collectives::deliver_each(team, std::vector<std::int32_t>(3), to_first);
+  });
+}
+
+TEST(Garbled, AParcelForABinThatIsNotHereIsRefused) {
+  expect_refusal("a parcel of sparse entries", [](collectives::Team& team) {
+    const int bins_per_tile = 1 + team.rank();
+    const double value = 1;
+    std::vector lists{EntryList(sizeof value)};
+    lists[0].append({0, 0}, &value);
+    Bins bins;
+    bins.push_back(team.rank());  // The first that rank 0 does not have.
+    redistribute(team, std::move(lists), std::move(bins), bins_per_tile);
+  });
+}
+
+/// Rank 0 has one run, which is dealt to rank 1. That asks and answers with so many bytes.
+void scan_with_a_liar(collectives::Team& team, std::size_t asked, std::size_t answered) {
+  const reductions::Operation operation = testing::digest_operation();
+  std::vector<reductions::Runs> runs(1);
+  if (team.rank() == 0) {
+    runs[0] = {{1}, std::vector<char>(operation.state_bytes())};
+    return find_carries(team, operation, {2, 2}, /*in_order=*/false, runs);
+  }
+  std::vector<collectives::Parcel> requests{{0, collectives::Bytes(asked)}};
+  if (asked > 0) return void(collectives::all_to_all(team, requests));
+  scatter::fetch_once(team, requests, [&](std::span<collectives::Parcel> received) {
+    find_carries(team, operation, {2, 2}, /*in_order=*/true, runs);
+    received[0].bytes.resize(answered);
+  });
+}
+
+TEST(Garbled, AScansRunsAndCarriesMustBeWhole) {
+  constexpr std::size_t kState = sizeof(testing::Digest);
+  expect_refusal("a scan's runs", [](auto& team) { scan_with_a_liar(team, kState, 0); });
+  expect_refusal("a scan's carries", [](auto& team) { scan_with_a_liar(team, 0, kState - 1); });
+}
+
+TEST(Garbled, AShortAnswerToALookUpIsRefused) {
+  expect_refusal("the answer to a look-up", [](collectives::Team& team) {
+    Sorted source{.element = team.rank() == 0 ? Type::real() : Type::boolean(), .count = 1};
+    EntryList& own = source.tiles.emplace_back(size_of(source.element));
+    const Key key{3, 4};
+    double value = 0;
+    if (team.rank() == 1) own.append(key, &value);
+    look_up(team, source, [&](const Want& want) {
+      if (team.rank() == 0) want({&key, 1}, reinterpret_cast<char*>(&value));
+    });
   });
 }
 
