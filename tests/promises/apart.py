@@ -46,8 +46,12 @@ def plan(options):
                       random.choice([6, 13]), random.choice([1, 1, 2]), True, [], random.choice([10_000, 25_000]))
         program = prepare(options.plan / "shelf", setup.program, setup.tiles)
         _make_keys(nothing, options.plan / "keys" / str(seed))
+        chosen = random.sample(range(1, options.machines + 1), machines + spares)
+        setup.two_disks = random.random() < 0.3
+        if machines > 2 and random.random() < 0.5:  # No rack is large enough for the job to start wholly in it.
+            setup.racks = "abcabc"[: len(chosen)]
         jobs.append({"seed": seed, "number": number, "setup": asdict(setup), "program": asdict(program),
-                     "machines": random.sample(range(1, options.machines + 1), machines + spares)})
+                     "machines": chosen})
     (options.plan / "jobs.json").write_text(json.dumps(jobs, default=str))
 
 
@@ -123,7 +127,7 @@ def main():
     option("--port", type=int, default=4000, help=f"and {witnesses.PORTS_EACH} more for each job")
     option("--jobs", type=int, default=4, help="at once")
     option("--until", type=float, default=float("inf"), help="the Unix time after which no job begins")
-    command(spoil, "harm the disk of a machine that is down")("harm", choices=["erase", "roll_back", "rot"])
+    command(spoil, "harm the disk of a machine that is down")("harm", choices=["erase", "erase_second", "roll_back", "rot"])
     command(pack, "put this machine's record in a file")("archive", **path)
     option = command(judge, "hold the records against the promises")
     option("archives", nargs="+", **path)

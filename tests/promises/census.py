@@ -7,6 +7,10 @@ from math import inf
 PERIOD = 0.1
 
 
+def counted_in(status):
+    return {one["name"] for one in status["machines"] if not one["slow"]} - set(status["joining"])
+
+
 class Census:
     def __init__(self, world):
         self.world, self.history = world, [(0, set())]
@@ -18,6 +22,9 @@ class Census:
             if self.world.setup.racks:
                 self.world.note("counting", " ".join(sorted(names)))
 
+    def counting(self, moment):
+        return next(names for since, names in reversed(self.history) if since <= moment)
+
     def miss(self, *hosts):
         """Returns what to call when they are healthy again."""
         names = {host.name for host in hosts}
@@ -27,8 +34,7 @@ class Census:
 
     def hear(self, asked, status):
         if status["state"] == "running":
-            listed = {one["name"] for one in status["machines"] if not one["slow"]} - set(status["joining"])
-            self._count({name for name in listed if self._back_since.get(name, 0) < asked})
+            self._count({name for name in counted_in(status) if self._back_since.get(name, 0) < asked})
 
     def keep_asking(self):
         """Never waits, so that no fault comes later for it."""
@@ -38,3 +44,17 @@ class Census:
             self._asking = None
         if not self._asking and time.time() > self._asked + PERIOD:
             self._asked, self._asking = time.time(), self.world.ask("status", "job", "--json")
+
+
+class RecordedCensus:
+    """Where the faults are not known, a status holds until there is a sign of one, or for three seconds."""
+
+    def __init__(self, record):
+        self.statuses = [status for status in record.statuses if status["state"] == "running"]
+        self.upsets = [event["time"] for event in record.events() if event["event"] != "saved"]
+        self.upsets += [command.began for command in record.commands]
+
+    def counting(self, moment):
+        since = max([moment - 3, *(upset for upset in self.upsets if upset <= moment)])
+        fresh = [status for status in self.statuses if since < status["asked"] and status["time"] <= moment]
+        return counted_in(fresh[-1]) if fresh else set()

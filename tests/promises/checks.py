@@ -83,10 +83,10 @@ def _crowded_racks(world, moment):
     """Those that may have both copies of a tile: the run has said so of them, and the machines that
     counted at that moment were too few to give no rack more than half of the work."""
     setup = world.setup
-    if setup.weather != "hasty":  # No other loses a rack before the last one counts again.
+    if not setup.racks or setup.weather not in ("hasty", "apart"):  # No other leaves too few that count.
         return set()
-    counting = next((names for time, names in reversed(world.census.history) if time <= moment), set())
-    sizes = Counter(rack for machine, rack in zip(world.machines, setup.racks) if machine.name in counting)
+    racks = {machine.name: rack for machine, rack in zip(world.machines, setup.racks)}
+    sizes = Counter(racks[name] for name in world.census.counting(moment) & set(racks))
     if sum(min(size, setup.machines // 2) for size in sizes.values()) >= setup.machines:
         return set()
     said = "".join(command.running.stderr for command in world.commands)

@@ -11,6 +11,7 @@ import tarfile
 from pathlib import Path
 from types import SimpleNamespace
 
+from promises.census import RecordedCensus
 from promises.disks import Disk
 from promises.programs import Program
 from promises.weather import Setup
@@ -61,11 +62,14 @@ class Record:
         self.verified, self.most_lost = 0, 0
         self.homes = sorted(directory.glob("m*"))
         self.machines = [SimpleNamespace(name=home.stem, disk=Disk(home, home / "none")) for home in self.homes]
+        if racks := self.setup.racks:
+            self.setup.racks = "".join(racks[job["machines"].index(int(home.stem[1:]))] for home in self.homes)
         self.statuses = notes_in(self.directory / "statuses")
         self.seen_files = {(note["name"], note["digest"]) for note in notes_in(self.directory / "files")}
         notes = notes_in(self.directory / "commands")
         ends = zip(notes, [*notes[1:], {"time": float("inf")}])  # One command is given at a time.
         self.commands = [self._command(note, end) for note, end in ends if "status" not in note]
+        self.census = RecordedCensus(self)
         steps = sorted((time, number << 32 | pid, done)
                        for number, home in enumerate(self.homes) for pid, done, time in _read_trace(home))
         (self.directory / "trace").write_text("".join(f"{pid} {done} {time}\n" for time, pid, done in steps))

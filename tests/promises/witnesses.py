@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-from promises.disks import Disk
+from promises.disks import SECOND_DISK, Disk
 from support import TESSEL
 
 PORTS_EACH = 100
@@ -93,8 +93,9 @@ class Submission(Part):
 
     def _ask_for_status(self):
         with suppress(subprocess.SubprocessError):
-            words = [TESSEL, "status", self.work / "job", "--json"]
-            self.note("statuses", **json.loads(subprocess.run(words, capture_output=True, check=True, timeout=2).stdout))
+            asked, words = time.time(), [TESSEL, "status", self.work / "job", "--json"]
+            answer = subprocess.run(words, capture_output=True, check=True, timeout=2).stdout
+            self.note("statuses", asked=asked, **json.loads(answer))
 
 
 def submit(options, jobs):
@@ -147,6 +148,9 @@ class Loan(Part):
             "PROBE_HISTORY": self.disk.histories[-1].directory,
         }
         words = ["node", "--join", self.record / "job", "--scratch", self.disk.scratch, "--name", f"m{self.options.index}"]
+        words += ["--scratch", self.disk.scratch / SECOND_DISK] * self.job["setup"]["two_disks"]
+        if racks := self.job["setup"]["racks"]:
+            words += ["--failure-domain", racks[self.job["machines"].index(self.options.index)]]
         with open(self.record / "stderr", "a") as errors:
             self.node, self.started = self.launch(*words, environment=probe, stderr=errors), time.monotonic()
 
@@ -188,4 +192,4 @@ def spoil(options, random):
     for seed in _running(options):
         if Path(options.record, seed).exists():
             disk = Disk(options.record / seed, options.work / seed / "scratch")
-            disk.erase() if options.harm == "erase" else getattr(disk, options.harm)(random)
+            getattr(disk, options.harm)(*[] if options.harm.startswith("erase") else [random])
