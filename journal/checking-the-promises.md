@@ -34,8 +34,19 @@ Before `784ac3c`, 164 runs on one host and 43 on separate machines gave finding 
 The same `racks` weather fails 3 of 12 runs on `9862c99`, and none of 81 now, 78 of which lost two racks or more. `hasty` does not wait. Of its 103 runs 13 paused, never when `status` had listed every machine.
 Twelve went on when the rack returned, and one, whose disks had been spoiled, needed `--accept-older`. The manual promised too much for a returning machine that is slow, and too little harm from the other half of an even split; both are corrected.
 
-**The harness was changed twice after a finding,** and nobody else has read either change yet. In `hasty` weather only, `two_copies` counts machines in place of racks once the run has said that one rack has both copies.
-And the new `stays_finished` blamed the job when a command that was given just before the end ran it again, as documented (seeds 210039, 210523, 210978 and 211057). Those records pass the corrected check.
+**The harness was changed twice after a finding,** and a second reader found both changes looser than the manual. A fifth checker tightened them, and closed some holes:
+
+| | It was | It is | Shown to fail by |
+|---|---|---|---|
+| Racks in `hasty` | One warning waived the rule for the whole run | Only for the rack that was named, and while the machines that `status` has listed since their last fault are too few to do without it | A planted bug: newcomers never restart the workers. The old check passed it. Also a doctored record |
+| `stays_finished` | Any earlier command excused a later start | Only one that was alive at the end and did not report it (as in seed 210039). `started` and `resumed` count as well as workers | A doctored record |
+| Names | A synced file counted, whatever became of its name | Its directories must have been synced too, up to scratch's parent. Most power cuts undo the creations, renames and removals that were not | A planted bug: a copy's directory is not synced. The old check passed it. Also a doctored record |
+| Random programs | Only kills and stops | 15% of the seeds from 400,000 on, in any weather with checkpoints | |
+| Separate machines | No racks, one disk | Both. So far only rehearsed in namespaces on one host: 16 jobs, 14 struck, no finding | |
+
+On `b825d57`, 173 runs had no finding in Tessel; 160 were struck, 51 were of random programs, and at least 40 were `hasty` with labelled racks. Three early ones raised a false alarm, because a random
+program does not trace every iteration; its trace is now held against that of an undisturbed run. Trying by hand what the documents claim and no test held found three small bugs:
+the names of new directories (outputs, and the upper levels of scratch and the job) were not synced; `tessel stop --json` printed no JSON; and an answer to a look-up or a scan that was too long was accepted.
 
 **Changes to fault tests since `9862c99`** were all read.
 
@@ -239,6 +250,3 @@ wrong, and at most 50 iterations were lost. Two runs had findings. Both are mend
   woken worker that begins a draft after the last good write, and is then killed. Its node now removes such drafts when the job is over, and so does the client (`tests/faults/test_moments.py`).
 - Seed 5053: a second command died of SIGINT without a word, where Ctrl-C should end it with a message and a status. It was still asking
   whether the job ran, across a cut, and had no handler yet. It now has one from its first line (`tests/launch/test_jobs.py`).
-
-A second reader judged the harness's two changes above. No check that existed at 9862c99 is looser. But both new ones are looser than the manual, and are still to be tightened: in `hasty`, one warning
-waives the rule of racks for the whole run, and not only until all machines count again; and `stays_finished` credits a later start to any earlier command, even the one that reported the end.

@@ -71,7 +71,7 @@ void expect_refusal(const std::string& what, const std::function<void(collective
 
 TEST(Garbled, BareRecordsOfAnotherSizeAreRefused) {
   expect_refusal("some records", [](collectives::Team& team) {
-    const auto to_first = [](auto) { return 0; };
+    const auto to_first = [](auto) { return Rank(0); };
     if (team.rank() == 0) collectives::deliver_each(team, std::vector<std::int64_t>(1), to_first);
     if (team.rank() == 1) collectives::deliver_each(team, std::vector<std::int32_t>(3), to_first);
   });
@@ -97,7 +97,7 @@ void scan_with_a_liar(collectives::Team& team, std::size_t asked, std::size_t an
     runs[0] = {{1}, std::vector<char>(operation.state_bytes())};
     return find_carries(team, operation, {2, 2}, /*in_order=*/false, runs);
   }
-  std::vector<collectives::Parcel> requests{{0, collectives::Bytes(asked)}};
+  std::vector<collectives::Parcel> requests{{Rank(0), collectives::Bytes(asked)}};
   if (asked > 0) return void(collectives::all_to_all(team, requests));
   scatter::fetch_once(team, requests, [&](std::span<collectives::Parcel> received) {
     find_carries(team, operation, {2, 2}, /*in_order=*/true, runs);
