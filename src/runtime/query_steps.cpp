@@ -132,7 +132,8 @@ void check_listed_sweep(Worker& worker, const plan::Listed& listed) {
     }
   }
   // The region that starts at that index.
-  trap.region = {index.size() <= dense::kMaxRank ? int(index.size()) : 0};
+  trap.region = {!listed.indices.empty() && index.size() <= dense::kMaxRank ? int(index.size())
+                                                                            : 0};
   for (int d = 0; d < trap.region.rank; ++d) {
     trap.region.ranges[d] = {index[d], 2, 1};
     trap.details.position[d] = 0;

@@ -17,6 +17,10 @@ fn put(inout m: [Line, Line] f64, k: int) { [e in 0..50] m[e * e + k, e * k] += 
 STAYS_SPARSE = {
     "wraps = a; b = wraps@(1, 1) + wraps@(-1, 0); print sum(b)": 2 * 500500,
     "b = sum[di in -1..2, dj in -1..2](a@(di, dj)); print sum(b)": 9 * 500500 - 5,
+    "b = sum[di in -7..8, dj in -7..8](a@(di, dj)); print sum(b)": 225 * 500500 - 225 + 64,
+    "[i in Line, j in Line] b = sum[d in -200..201](2 * a[i + d, j]); print sum(b)": 802 * 500500 - 400,
+    "print max[i in Line, j in Line](sum[di in -1..2, dj in -1..2](a[i + di, j + dj]))": 1000,
+    "print sum[i in Line, j in Line](max[di in -1..2, dj in -1..2](a[i + di, j + dj]))": 9 * 500500 - 5,
     "for d in 1..4 { b = b + 2 * a@(-d, 0) }; print sum(b)": 6 * 500500,
     "print histogram(10, 0, 1000)[Line, Line where a < 50](a)[0]": 10**12 - 951,
     "[0..4] keyed = mean[Line, Line where a < 40 per int(a / 10)](a); print keyed[3]": 34.5,

@@ -67,8 +67,15 @@ class SparseSums {
   void compute_first(const std::optional<Pattern>& pattern);
 
  private:
+  struct Sum {
+    Expr* written;
+    Site site;
+    std::optional<Expr> by_key;  // If it is a long window.
+    const Expr& expr() const { return by_key ? *by_key : *written; }
+  };
+
   Builder& builder_;
-  std::vector<std::pair<Expr*, Site>> found_;
+  std::vector<Sum> found_;
 };
 
 }  // namespace tessel::lower

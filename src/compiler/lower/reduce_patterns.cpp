@@ -58,6 +58,39 @@ bool ReducePattern::try_counting_gaps() {
   return counts_gaps_;
 }
 
+Expr ReducePattern::operands_are_sparse() const {
+  Expr all = boolean(true);
+  for (const Expr* leaf : pattern_ ? leaves_of(*pattern_) : std::vector<const Expr*>())
+    all = both(all, is_stored_sparsely(builder_, array_of(*leaf)));
+  return all;
+}
+
+Expr ReducePattern::has_few_terms(const tree::Domain& window) const {
+  // A listed term takes some hundred times as long as a dense one, and eight results' memory.
+  constexpr std::int64_t kTimeOfTerm = 256, kMemoryOfTerm = 8;
+  const Expr memory =
+      times_size(builder_, integer(kMemoryOfTerm), lower_space(builder_, window).region);
+  const Expr cost = builtin(Builtin::max, memory.type, {memory, as_real(integer(kTimeOfTerm))});
+  Expr are_few = operands_are_sparse();
+  for (const Expr* leaf : leaves_of(*pattern_)) {
+    Space all{{}, builder_.program.arrays[array_of(*leaf)].region};
+    for (int d = 0; d < all.region.rank(); ++d)
+      all.indices.push_back(builder_.new_local("", Type::integer()));
+    const Expr element = builder_.at_index(array_of(*leaf), all);
+    Expr count{.op = Op::reduce, .type = Type::integer(), .span = expr_.span};
+    count.reduce = {
+        {.reduction = builder_.count,
+         .domain = {all.indices,
+                    builder_.read(all.region.variable),
+                    {apply(Op::not_equal, Type::boolean(), {element, zero(element.type)})}},
+         .inputs = {integer(1)}}};
+    are_few = both(are_few, apply(Op::less, Type::boolean(),
+                                  {apply(Op::multiply, cost.type, {as_real(count), cost}),
+                                   times_size(builder_, integer(1), all.region)}));
+  }
+  return are_few;
+}
+
 bool ReducePattern::may_do_harm() const {
   EffectAnalysis effects(builder_.program);
   const auto needs_guard = [&](const Expr& value) { return effects.of(value).needs_guard(); };

@@ -5,8 +5,7 @@
 
 namespace tessel::lower {
 
-/// Finds which indices a reduction must visit, and what it would have met at all the others. It
-/// emits nothing; `reduce_queries.cpp` does.
+/// Finds which indices a reduction must visit, and what it would have met at all the others.
 class ReducePattern {
  public:
   ReducePattern(Builder& builder, const Expr& expr, const Site& outer);
@@ -16,6 +15,12 @@ class ReducePattern {
   /// A last resort, for a mask or keys that differ from gap to gap. If order means nothing, each
   /// result need only know how many elements it missed. Returns whether that gives a pattern.
   bool try_counting_gaps();
+
+  /// Emits what finds whether all the pattern's arrays are stored sparsely just now.
+  Expr operands_are_sparse() const;
+  /// And whether a term for each of their entries and each index of the window is less to compute
+  /// and to hold than all their elements are.
+  Expr has_few_terms(const tree::Domain& window) const;
 
  protected:
   bool ignores_order() const;

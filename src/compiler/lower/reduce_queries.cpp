@@ -45,13 +45,6 @@ class ReduceQuery : public ReducePattern {
     return is_possible_ && !needs_guard_ && reduce_.form == Form::fold && !sums_in(copy).empty();
   }
 
-  Expr operands_are_sparse() const {
-    Expr all = boolean(true);
-    for (const Expr* leaf : pattern_ ? leaves_of(*pattern_) : std::vector<const Expr*>())
-      all = both(all, is_stored_sparsely(builder_, array_of(*leaf)));
-    return all;
-  }
-
   /// Whether it is a sum whose results are zero wherever no entry falls. `wanted` says that the
   /// statement's target is sparse; otherwise this must be a product of sparse matrices.
   bool suits_sparse_result(bool wanted) const {
@@ -144,7 +137,7 @@ class ReduceQuery : public ReducePattern {
       store(over(listed, listing));
     };
     query.otherwise = [=, this] {
-      if (sparse_result && reduce_.form == Form::keyed) return add_up_unless_crowded();
+      if (sparse_result && original_->reduce[0].form == Form::keyed) return add_up_unless_crowded();
       store_dense(*original_);
     };
     return query;
@@ -296,6 +289,17 @@ std::optional<Expr> lower_with_masked_gaps(Builder& builder, const Expr& expr, c
   return query.emit(false);
 }
 
+std::optional<Expr> lower_with_windows_written_out(Builder& builder, const Expr& expr,
+                                                   const Site& site) {
+  Expr shifts = expr;
+  for (Expr& input : shifts.reduce[0].inputs)
+    write_out_sparse_windows(builder, input, {{expr.reduce[0].domain.indices}});
+  ReduceQuery query(builder, shifts, site);
+  if (!query.has_pattern()) return std::nullopt;
+  query.stand_for(expr, boolean(true));
+  return query.emit(false);
+}
+
 /// Keys that come from the indices differ from gap to gap. But if they leave some indices unused,
 /// the reduction along those has gaps as usual, and its states can then be reduced by key.
 std::optional<Expr> lower_by_keyed_rows(Builder& builder, const Expr& expr, const Site& site) {
@@ -320,9 +324,12 @@ std::optional<Expr> lower_by_keyed_rows(Builder& builder, const Expr& expr, cons
 
 void SparseSums::find(Expr& value, const Site& site, bool wanted) {
   if (value.op == Op::reduce) {
-    const ReduceQuery query(builder_, value, site);
-    if (!query.suits_sparse_result(wanted)) return;
-    found_.emplace_back(&value, site);
+    Sum sum{&value, site};
+    if (!ReduceQuery(builder_, value, site).has_pattern())
+      sum.by_key = window_by_key(builder_, value, site);
+    if (sum.by_key && !ReduceQuery(builder_, *sum.by_key, site).has_pattern()) return;
+    if (ReduceQuery(builder_, sum.expr(), site).suits_sparse_result(wanted))
+      found_.push_back(std::move(sum));
     return;
   }
   for (std::size_t i = 0; i < value.operands.size(); ++i)
@@ -332,22 +339,26 @@ void SparseSums::find(Expr& value, const Site& site, bool wanted) {
 
 Expr SparseSums::are_sparse() const {
   Expr any = boolean(false);
-  for (const auto& [sum, site] : found_)
-    any = either(any, ReduceQuery(builder_, *sum, site).operands_are_sparse());
+  for (const Sum& sum : found_)
+    any = either(any, ReduceQuery(builder_, sum.expr(), sum.site).operands_are_sparse());
   return any;
 }
 
 void SparseSums::compute_first(const std::optional<Pattern>& pattern) {
   std::optional<Wanted> wanted;
   if (pattern && !found_.empty()) {
-    const Space& space = found_.front().second.space;
+    const Space& space = found_.front().site.space;
     if (const auto array = array_that_covers(builder_, *pattern, space))
       wanted = {*array, pattern->hazards.empty()
                             ? std::nullopt
                             : std::optional(emit_test(builder_, space, *pattern))};
   }
-  for (const auto& [sum, site] : found_)
-    *sum = Expr(ReduceQuery(builder_, *sum, site).emit(true, wanted));
+  for (const Sum& sum : found_) {
+    ReduceQuery query(builder_, sum.expr(), sum.site);
+    if (sum.by_key)
+      query.stand_for(*sum.written, query.has_few_terms(sum.written->reduce[0].domain));
+    *sum.written = Expr(query.emit(true, wanted));
+  }
 }
 
 std::optional<Expr> lower_reduce_query(Builder& builder, const Expr& expr, const Site& site) {
@@ -367,6 +378,7 @@ std::optional<Expr> lower_reduce_query(Builder& builder, const Expr& expr, const
   if (query.has_pattern() || query.has_sparse_sums()) return query.emit(false);
   const tree::Reduce& reduce = expr.reduce[0];
   if (reduce.form > Form::keyed || !reads_sparse(builder, expr)) return std::nullopt;
+  if (auto result = lower_with_windows_written_out(builder, expr, site)) return result;
   if (!reduce.domain.mask.empty())
     if (auto result = lower_with_masked_gaps(builder, expr, site)) return result;
   if (auto result = lower_by_keyed_rows(builder, expr, site)) return result;

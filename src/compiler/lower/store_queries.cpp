@@ -223,12 +223,7 @@ class StoreQuery {
 void lower_parallel(Builder& builder, tree::Domain domain, Expr target, Expr value) {
   const Space space = lower_space(builder, domain);
   domain.region = builder.read(space.region.variable);
-  rewrite(value, [&](Expr& part) {  // A window's shifts of a sparse array then make a pattern.
-    if (part.op != Op::reduce || !reads_sparse(builder, part)) return;
-    auto terms = written_out(builder, part, {space});
-    if (!terms) terms = written_as_calls(builder, part, {space});
-    if (terms) part = std::move(*terms);
-  });
+  write_out_sparse_windows(builder, value, {space});
   StoreQuery(builder, space, std::move(domain), std::move(target), std::move(value)).emit();
 }
 

@@ -129,8 +129,12 @@ void lower_sibling_reductions(Builder& builder, Expr& expr, const Site& site);
 // windows.cpp
 /// A short sum over a window, term by term. It is not yet lowered.
 std::optional<Expr> written_out(const Builder& builder, const Expr& expr, const Site& site);
-/// The same for any other reduction. Trying that on zeros shows whether it keeps them.
-std::optional<Expr> written_as_calls(Builder& builder, const Expr& expr, const Site& site);
+/// Writes out all short windows over sparse arrays, so that their shifts make a pattern. Any but a
+/// sum becomes nested calls of its steps; trying that on zeros shows whether it keeps them.
+void write_out_sparse_windows(Builder& builder, Expr& expr, const Site& site);
+/// A long sum over a window of a sparse array, turned round: a keyed sum, in which each element
+/// goes to the results whose windows hold it.
+std::optional<Expr> window_by_key(Builder& builder, const Expr& expr, const Site& site);
 
 // products.cpp
 

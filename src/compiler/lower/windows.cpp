@@ -8,6 +8,7 @@
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/gaps.h"
+#include "compiler/lower/patterns.h"
 #include "compiler/lower/values.h"
 
 namespace tessel::lower {
@@ -36,6 +37,10 @@ bool enumerate(const Builder& builder, const Expr& region,
   return true;
 }
 
+bool has_reduction(const Expr& expr) {
+  return contains(expr, [](const Expr& part) { return part.op == Op::reduce; });
+}
+
 bool reads_window(const Expr& term, const tree::Domain& domain, const Site& site) {
   return contains(term, [&](const Expr& part) {
     return part.op == Op::element && std::ranges::any_of(part.operands, [&](const Expr& subscript) {
@@ -61,12 +66,51 @@ Expr at(Expr term, const std::vector<VariableId>& names, const std::vector<std::
 std::vector<std::vector<std::int64_t>> window_of(const Builder& builder, const Expr& terms,
                                                  const tree::Domain& domain, const Site& site) {
   std::vector<std::vector<std::int64_t>> indices(1);
-  if (!reads_window(terms, domain, site) ||
-      contains(terms, [](const Expr& part) { return part.op == Op::reduce; }) ||
+  if (!reads_window(terms, domain, site) || has_reduction(terms) ||
       !enumerate(builder, domain.region, indices) ||
       indices.size() * node_count(terms) > kMostNodes)
     return {};
   return indices;
+}
+
+std::optional<Expr> written_as_calls(Builder& builder, const Expr& expr, const Site& site) {
+  constexpr std::size_t kLargestState = 128;  // Each call copies it.
+  if (expr.reduce[0].form != tree::Reduce::Form::fold ||
+      state_bytes(builder, expr.reduce[0]) > kLargestState)
+    return std::nullopt;
+  const Expr unmasked =
+      expr.reduce[0].domain.mask.empty() ? expr : with_mask_as_input(builder, expr);
+  const tree::Reduce& reduce = unmasked.reduce[0];
+  Expr terms = apply(Op::make_tuple, Type::tuple({}), reduce.inputs);  // Only to be looked at.
+  std::ranges::copy(reduce.parameters, std::back_inserter(terms.operands));
+  std::vector<std::vector<Expr>> elements;
+  for (const auto& index : window_of(builder, terms, reduce.domain, site))
+    for (auto& inputs = elements.emplace_back(); const Expr& input : reduce.inputs)
+      inputs.push_back(at(input, reduce.domain.indices, index));
+  if (elements.empty()) return std::nullopt;
+  return fold_by_calls(builder, reduce, std::move(elements));
+}
+
+/// For each dimension of the space along which the terms read a sparse array at `i + 2 * d` or the
+/// like, the factors of the window's indices.
+std::vector<std::vector<std::int64_t>> reach_of(const Builder& builder, const tree::Reduce& reduce,
+                                                const Space& space) {
+  std::vector<std::vector<std::int64_t>> reach(space.indices.size());
+  if (!is_sum(builder.program.source.reductions[reduce.reduction])) return reach;
+  walk(reduce.inputs[0], [&](const Expr& part) {
+    if (part.op != Op::element || !builder.may_be_sparse.contains(array_of(part))) return;
+    for (const Expr& subscript : part.operands) {
+      const auto outer = affine_in(subscript, space.indices);
+      const auto own = affine_in(subscript, reduce.domain.indices);
+      if (!outer || !own || outer->dimensions().size() != 1 || own->dimensions().empty() ||
+          !std::ranges::all_of(own->factors, &Term::is_near))
+        continue;
+      const int d = outer->dimensions()[0];
+      if (!outer->factors[d].is(1) || !reach[d].empty()) continue;
+      for (const Term& factor : own->factors) reach[d].push_back(factor.constant);
+    }
+  });
+  return reach;
 }
 
 }  // namespace
@@ -87,22 +131,69 @@ std::optional<Expr> written_out(const Builder& builder, const Expr& expr, const 
   return total;
 }
 
-std::optional<Expr> written_as_calls(Builder& builder, const Expr& expr, const Site& site) {
-  constexpr std::size_t kLargestState = 128;  // Each call copies it.
-  if (expr.reduce[0].form != tree::Reduce::Form::fold ||
-      state_bytes(builder, expr.reduce[0]) > kLargestState)
+void write_out_sparse_windows(Builder& builder, Expr& expr, const Site& site) {
+  rewrite(expr, [&](Expr& part) {
+    if (part.op != Op::reduce || !reads_sparse(builder, part)) return;
+    auto terms = written_out(builder, part, site);
+    if (!terms) terms = written_as_calls(builder, part, site);
+    if (terms) part = std::move(*terms);
+  });
+}
+
+std::optional<Expr> window_by_key(Builder& builder, const Expr& expr, const Site& site) {
+  const tree::Reduce& reduce = expr.reduce[0];
+  const std::vector<VariableId>& outer = site.space.indices;
+  const int own = reduce.domain.indices.size(), rank = outer.size();
+  if (reduce.form != tree::Reduce::Form::fold || site.space.region.rank() != rank ||
+      own + rank > kernel::kMaxRank || has_reduction(reduce.inputs[0]) ||
+      std::ranges::any_of(reduce.domain.mask, has_reduction) || written_out(builder, expr, site))
     return std::nullopt;
-  const Expr unmasked =
-      expr.reduce[0].domain.mask.empty() ? expr : with_mask_as_input(builder, expr);
-  const tree::Reduce& reduce = unmasked.reduce[0];
-  Expr terms = apply(Op::make_tuple, Type::tuple({}), reduce.inputs);  // Only to be looked at.
-  std::ranges::copy(reduce.parameters, std::back_inserter(terms.operands));
-  std::vector<std::vector<Expr>> elements;
-  for (const auto& index : window_of(builder, terms, reduce.domain, site))
-    for (auto& inputs = elements.emplace_back(); const Expr& input : reduce.inputs)
-      inputs.push_back(at(input, reduce.domain.indices, index));
-  if (elements.empty()) return std::nullopt;
-  return fold_by_calls(builder, reduce, std::move(elements));
+  const std::vector<std::vector<std::int64_t>> reach = reach_of(builder, reduce, site.space);
+  if (std::ranges::all_of(reach, &std::vector<std::int64_t>::empty)) return std::nullopt;
+
+  Expr keyed = expr;
+  tree::Reduce& turned = keyed.reduce[0];
+  turned.form = tree::Reduce::Form::keyed;
+  turned.key_region = {builder.read(site.space.region.variable)};
+  std::vector<Expr> ranges{reduce.domain.region};
+  for (int d = 0; d < rank; ++d) {
+    const Expr range = axis(builder.program, site.space.region, d);
+    Expr key =
+        builder.read(turned.domain.indices.emplace_back(builder.new_local("", Type::integer())));
+    Expr low = builtin(Builtin::range_first, Type::integer(), {range});
+    Expr high = builtin(Builtin::range_end, Type::integer(), {range});
+    for (int k = 0; k < std::ssize(reach[d]); ++k) {
+      if (reach[d][k] == 0) continue;
+      Expr along = apply(Op::axis, Type::region(1), {reduce.domain.region});
+      along.id = k;
+      const auto times = [&](Builtin end) {
+        return multiply(integer(reach[d][k]), builtin(end, Type::integer(), {along}));
+      };
+      low = add(low, times(reach[d][k] > 0 ? Builtin::range_first : Builtin::range_last));
+      high = add(high, times(reach[d][k] > 0 ? Builtin::range_last : Builtin::range_first));
+      key = add(key, multiply(integer(-reach[d][k]), builder.read(reduce.domain.indices[k])));
+    }
+    ranges.push_back(reach[d].empty() ? range : apply(Op::range, Type::region(1), {low, high}));
+    turned.keys.push_back(std::move(key));
+    turned.at.push_back(builder.read(outer[d]));
+  }
+  turned.domain.region = apply(Op::product, Type::region(own + rank), std::move(ranges));
+  const auto turn = [&](Expr& part) {
+    for (int d = 0; d < rank; ++d)
+      if (is_variable(part, outer[d])) part = turned.keys[d];
+    if (part.op != Op::element || is_table(part)) return;
+    for (Expr& subscript : part.operands)  // In which the window's indices now cancel.
+      if (const auto affine = affine_in(subscript, turned.domain.indices))
+        subscript = affine->expr(builder.program, turned.domain.indices);
+  };
+  rewrite(turned.inputs[0], turn);
+  Expr is_wanted = is_inside(builder, site.space.region, turned.keys);
+  for (Expr& mask : turned.domain.mask) {
+    rewrite(mask, turn);
+    is_wanted = both(is_wanted, mask);
+  }
+  turned.domain.mask = {std::move(is_wanted)};
+  return keyed;
 }
 
 }  // namespace tessel::lower

@@ -169,7 +169,7 @@ struct Stage {
 };
 
 /// One of a sweep's dimensions counts the entries of a ListPattern, which has these `indices`. An
-/// error is reported at those.
+/// error is reported at those, if there are any.
 struct Listed {
   int dimension = 0;
   std::vector<ArrayId> indices;
