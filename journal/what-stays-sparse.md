@@ -35,17 +35,47 @@ three or five runs, so diagonals, triangles and bands of 10^12 cells cost a pass
 
 Zeros now come last, so `min` and `max` may give the other of 0 and -0 than the interpreter does. `commutative` allows that.
 
+A bound may be hidden in a sum, as in `abs(i - j) < 5`. Two more kinds of index are taken in runs. One under a remainder by a number, as in `(i + j) % 4`, has a run for each residue. One that moves a key in step, as in `j - i`, makes
+each row cover a stretch of keys: the stretches' beginnings and ends are counted by key, and a scan adds them up. A bound that itself compared the index, as in `j < (if j < 9 then 4 else 30)`, had been taken as fixed, which gave a wrong count. A mean of each diagonal of 10^12 cells takes 0.13 s.
+
+## Visiting zeros without storing them
+Some reductions must meet every index: `max_at` under `where i != j`, an ordered one by key, any whose mask also reads the zeros. Each made a dense copy, and each cure so far
+had been one more special case. Now any sweep can read a sparse array as it is (`runtime/expansion.cpp`): a tile is sent the entries in the box that it reads, and writes them among zeros
+for one block at a time. The kernels and the bits are those of the dense copy, which is still made if it is small, under 16 cells for each entry, or less than twice what the sweep stores.
+
+| 20,000 x 20,000 with 1,000 entries, on 4 processes of a busy machine | Dense copy | Block by block |
+|---|---|---|
+| `max_at` under `where i != j` | 0.68 s, 534 MB each | 0.73 s, 10 MB |
+| `min` under a mask that reads the zeros | 0.15 s, 534 MB | 0.09 s, 10 MB |
+| 3,000 trips that each read a column | 0.13 s | 0.06 s |
+
+It replaced the dense windows on a vast array's rows and corners. Those had a layout of their own, so a reduction over one row used every tile; now it uses those that the row crosses, as
+with a dense array. It replaced nothing in the compiler, whose cases all save time and not only memory. Beyond 2^38 indices a tile, the copy is asked for and refused, with its advice.
+
+## States or elements, again
+Bytes are for 8 processes.
+
+| What broke | Cure | Before | After |
+|---|---|---|---|
+| A scan of 1,000 elements with a state of 56 KB sent states | Each tile fetches its lines whole, and reduces what comes before its own part | 3.1 MB | 0.06 |
+| An ordered reduction `per j % 4` dealt out a grid of 14 MB | A state for each row and key, and then those by key (`lower/row_states.cpp`) | 12.6 MB | 0.07 |
+| So did one `per j` | An index that is itself a key needs no order | 13.3 MB | 0.10 |
+
+We had meant to scan a copy on every process. But a large state's `finalize` is most of a scan's time, and would then not be shared out.
+
+A sum over a window too long to write out is turned round (`lower/windows.cpp`): each entry goes to the results that it reaches, as a keyed sum with a sparse result. Since each term is
+listed, that is done only under one entry in 256 cells, and in 8 times the window. A window of 401 on 10^12 cells takes 0.19 s. A short window inside another reduction is written out.
+
 ## What still visits every index, or moves too much
-`explain` warns of all but the last, if they are a large share of the program's time. An array without the word `sparse` that a long window reads is dense from the start, and is listed so without a warning.
-- A mask or key that is any other formula of all the indices is evaluated at each. That takes time, but no memory. The key `j - i` is one.
-- These make a dense copy: a reduction that sees `index`, such as `max_at`, by key or under a mask on the indices; an ordered one there, unless each row has one key and the mask
-  keeps whole rows; a mask or key that follows the indices and also reads the zeros, as `i < j and a < 1`; a row's state of over 256 bytes under such a mask; a window that is
-  long, has a large state, or is inside another reduction. So does a scan, but its result is dense, which is what the program asked for.
-- An ordered reduction whose key changes along a row moves its elements. If the key changes at every element, as `j % 4` does, no two neighbours share a state; a state for each
-  row and key would still be fewer bytes when keys are few and rows long, and is not built. It sent 5.9 MB of a 6.7 MB grid on 8 processes, where one key for each row, with a mask, sends 0.17.
-- A scan with a large state sends states, however few its elements. With 1,000 elements (8 KB) and a state of 56 KB, 8 processes sent 3.1 MB. Scanning a copy on every process
-  would cure it, but such a sweep cannot yet write an array.
-- An array without the word `sparse` that a loop spreads, as in `a = a + a@(1, 1)`, or that is filled by single elements or by slices. Those are usually dense.
+`explain` warns of the first three, if they are a large share of the program's time.
+- These take the time of every index, but only the entries' memory: a mask or key that is any other formula of all the indices, such as `i * j % 3`; a reduction
+  that sees `index`, by key or under a mask on the indices; an ordered one there, unless each row has one key and the mask keeps whole rows; a mask or key that follows the indices
+  and also reads the zeros; and under such a mask, a row's state of over 256 bytes and over a byte for each 16 of its indices.
+- These have dense results, and then read a dense copy too: a scan; a window other than a sum that is long or has a large state; and a long one inside another reduction, under a
+  statement's mask, or with a stride, as in `a[2 * i + d]`.
+- An ordered reduction by key moves its elements if a state for each row and key would be over an eighth of their bytes. It may be that each row meets few of many keys, as with labels
+  of patches; a table of only those would be fewer bytes, and is not built.
+- A reduction by key other than a sum has a result for every key. An array without the word `sparse` is dense if it holds a sum by key, if a loop spreads it, as in `a = a + a@(1, 1)`, or if it is filled by single elements or by slices. Those are usually dense.
 
 ## The sparse everyday programs
 Three sets of alternating runs on one process of a busy machine gave geometric means of 1.19, 1.21 and 1.28 times the twins, where 1.2 was wanted. `ray_matrix` (2.0 to 2.4)

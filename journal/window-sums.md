@@ -14,4 +14,4 @@ numbers, and some subscript adds its index to the statement's, lowering writes o
 | 3 x 3 window | 0.54 s, 108 MB | 0.15 s, 58 MB |
 | 9 points along a line | 0.48 s, 109 MB | 0.05 s, 58 MB |
 
-Windows whose size is a launch parameter, and those of other reductions, still take the general way.
+Windows whose size is a launch parameter, and those of other reductions, still take the general way. For long sums over sparse arrays, see [what a statement may cost](what-stays-sparse.md).

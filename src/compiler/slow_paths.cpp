@@ -77,16 +77,31 @@ class Pricer {
     using enum If::Asks;
     if (branch.asks == if_first_trip) return;
     if (branch.asks == the_program) return price(branch.then, 0.5), price(branch.otherwise, 0.5);
-    const bool is_other = branch.asks == if_table_fits && !tables_fit(branch.then);
+    const bool is_other = (branch.asks == if_table_fits && !tables_fit(branch.then)) ||
+                          (branch.asks == if_less_moves && has_many_keyed_rows(branch.then));
     const bool outer = std::exchange(in_query_, in_query_ || branch.asks == if_listable);
     price(is_other ? branch.otherwise : branch.then);
     in_query_ = outer;
   }
 
+  static const Sweep* first_sweep(const Block& block) {
+    for (const Statement& statement : block)
+      if (const auto* sweep = statement.as<Sweep>()) return sweep;
+    return nullptr;
+  }
+
+  /// Whether it would keep a state for each row and key, in more bytes than there are elements.
+  bool has_many_keyed_rows(const Block& block) const {
+    const Sweep* sweep = first_sweep(block);
+    const auto* group = sweep ? std::get_if<Group>(&sweep->tasks[0].work) : nullptr;
+    if (!group) return false;
+    const Reduction& use = program_.reductions[group->reduction];
+    return !use.at_owners && bytes(program_.arrays[use.target]) > sizes_.size(sweep->region);
+  }
+
   bool tables_fit(const Block& block) const {
     constexpr double kMostElements = 1 << 21;  // About what kernel::can_look_up allows 8 tiles.
-    const Sweep* sweep = nullptr;
-    for (const Statement& statement : block) sweep = sweep ? sweep : statement.as<Sweep>();
+    const Sweep* sweep = first_sweep(block);
     for (const Expr* read : sweep ? elements_read(sweep->tasks[0]) : std::vector<const Expr*>()) {
       double held = 1;
       for (int d = 0; const TableExtent extent : extents_of(*read))

@@ -38,6 +38,8 @@ STAYS_SPARSE = {
     "var d: [0..1000000] int; d = count[i in Line, j in Line where j <= i per i - j](a < 50); print sum(d)": (
         1000001 * 500000 - 951
     ),
+    "print histogram(10, 0, 1000)[i in Line, j in Line where abs(i - j) < 2](a)[0]": 3 * 10**6 - 2,
+    "print histogram(10, 0, 1000)[i in Line, j in Line where i + j < 1000](a)[0]": 500500,
     "b = max[di in -1..2, dj in -1..2](a@(di, dj)); print sum(b)": 9 * 500500 - 5,
     "b = max[di in -1..2, dj in -1..2 where di != 0](a@(di, dj)); print sum(b)": 6 * 500500 - 4,
     "for k in 0..100 { [e in 0..50] b[k, e * e] = 1 }; print sum(b)": 5000,
@@ -62,6 +64,7 @@ LARGE = VAST.replace("1000000]", "20000]").replace("e * 1000, e * 999", "e * 20,
 # These may visit every index. A dense copy would take 3.2 GB.
 NEEDS_NO_COPY = {
     "print histogram(10, 0, 1000)[i in Line, j in Line where abs(i - j) < 1](a)[0]": 20000,
+    "print histogram(10, 0, 1000)[i in Line, j in Line where i * i == j * j](a)[0]": 20000,
     "[0..4] keyed = max[i in Line, j in Line per (i + j) % 4](a); print keyed[0]": 997,
     "print sum[i in Line](max[j in Line where j != i](a[i, j]))": 500500 - 1,
     "print max_at[i in Line, j in Line where i != j](a).index": 999 * (20 * 20000 + 19),
@@ -69,6 +72,7 @@ NEEDS_NO_COPY = {
     "print count[i in Line, j in Line where i > j and a < 2](a > 0)": 0,
     "print min[i in Line, j in Line where i > j and a > i - 20000](1 - a)": -999,
     "print sum[i in Line](histogram(40, 0, 40)[j in Line where j != i](a[i, j])[0])": 20000 * 19999 - 999,
+    "print sum[i in 0..2000](histogram(400, 0, 400)[j in Line where j != i](a[i, j])[0])": 2000 * 19999 - 99,
 }
 
 
@@ -127,7 +131,7 @@ var x, m: [0..1000] int
 [i in 0..1000] x = i * i % 97
 var u: [0..60, 0..70, 0..200] int
 var v: [0..20, 0..5000, 0..3] int
-var w: [0..1000, 0..1200] int
+var w: [0..300, 0..6000] int
 [c in region_of(w)] w = flatten(c, region_of(w)) % 13
 [c in region_of(u)] u = flatten(c, region_of(u)) % 13
 [c in region_of(v)] v = flatten(c, region_of(v)) % 13
@@ -148,10 +152,10 @@ SENDS_AT_MOST = {
     "[0..4] m = digest[(i, j) in region_of(w) per j % 4](w)": 500e3,
     "[0..4] m = digest[(i, j) in region_of(w) where w > 8 per w % 4](w)": 500e3,
     "[0..4] m = digest[(i, j, k) in region_of(v) per j % 4](v)": 50e3,
-    "[0..1000] m = digest[(i, j) in region_of(w) where j < 1000 per j](w)": 300e3,
-    "var p: [0..200, 0..4] int; p = digest[(i, j) in region_of(w) per (i div 5, j div 300)](w); print digest(p)": 500e3,
-    "[0..1000] m = scan mode(7000)(x)": 100e3,
-    "var s: [0..30, 0..30] int = 7; s = scan mode(7000)(s); print digest(s)": 100e3,
+    "var c: [0..6000] int; c = digest[(i, j) in region_of(w) per j](w); print digest(c)": 300e3,
+    "var p: [0..200, 0..4] int; p = digest[(i, j) in region_of(w) per (i div 5, j div 1500)](w); print digest(p)": 500e3,
+    "[0..1000] m = scan mode(7000)(x); print digest(x)": 100e3,
+    "var s: [0..30, 0..30] int; s = scan sum(s + 1); s = scan mode(7000)(s); print digest(s)": 100e3,
 }
 
 
@@ -180,12 +184,26 @@ def test_a_gather_stops_planning_for_a_source_that_does_not_change(tessel):
 
 
 @pytest.mark.parametrize(
+    "program",
+    [
+        VAST + "[0..4] keyed = max[i in Line, j in Line per (i + j) % 4](a); print keyed[0]",
+        REDUCTIONS + "[0..1000] m = scan mode(70000)(x); print m[9]",
+        REDUCTIONS + "param n = 9000\nvar z: [0..n, 0..n] int\n"
+        "[0..4] m = digest[(i, j) in region_of(z) per j % 4](z); print m[0]",
+    ],
+    ids=["counted", "scan", "ordered"],
+)
+def test_explain_does_not_warn_of_what_costs_no_more(tessel, program):
+    assert "Warnings" not in tessel("explain", tessel.write(program)).stdout
+
+
+@pytest.mark.parametrize(
     "program, problem",
     [
         (VAST + "print max_at[i in Line, j in Line where i != j](a).index", "visits the zeros"),
         (VAST + "print max[i in Line, j in Line where i * j % 3 == 1](a)", "to count the zeros"),
         (
-            REDUCTIONS + "var z: [0..9000, 0..9000] int\n"
+            REDUCTIONS + "param n = 9000\nvar z: [0..n, 0..n] int\n"
             "[0..1000] m = digest[(i, j) in region_of(z) per j % 1000](z); print m[0]",
             "dealt out anew",
         ),

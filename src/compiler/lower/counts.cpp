@@ -18,7 +18,7 @@ Expr of_integers(Builtin function, std::vector<Expr> operands) {
 Expr less(Expr left, Expr right) { return apply(Op::less, Type::boolean(), {left, right}); }
 Expr minus(Expr left, Expr right) { return apply(Op::subtract, Type::integer(), {left, right}); }
 
-constexpr std::int64_t kModestIndex = std::int64_t{1} << 44;
+constexpr std::int64_t kModestIndex = std::int64_t{1} << 44, kLongestPeriod = 1 << 16;
 
 /// How a count depends on one index. Between the `bounds` that it is compared with, the mask and
 /// keys repeat every `period`, but for one key that may rise or fall with it.
@@ -29,50 +29,79 @@ struct Dependence {
   bool falls = false;
 };
 
+/// If it is a sum of small multiples of the indices and a number. With modest indices, that is
+/// under 2^60.
+std::optional<Affine> modest_sum(const Expr& expr, std::span<const VariableId> indices) {
+  const auto is_within = [](const Term& term, std::int64_t most) {
+    return !term.rest && -most <= term.constant && term.constant <= most;
+  };
+  const auto is_small = [&](const Term& factor) { return is_within(factor, 1 << 12); };
+  const auto sum = affine_in(expr, indices);
+  return sum && is_within(sum->offset, kModestIndex) && std::ranges::all_of(sum->factors, is_small)
+             ? sum
+             : std::nullopt;
+}
+
+bool is_comparison(const Expr& expr) { return expr.op >= Op::equal && expr.op <= Op::less_equal; }
+
+/// The values of `index` at which `side` equals `other`, if it is like `j`, `i - j` or `abs(j -
+/// i)`.
+std::vector<Expr> solutions(const Expr& side, const Expr& other, const VariableId& index,
+                            std::span<const VariableId> all) {
+  if (is_variable(side, index)) return {other};
+  const Expr& sum = side.builtin == Builtin::abs ? side.operands[0] : side;
+  if (side.type != Type::integer() || !modest_sum(sum, all)) return {};
+  const Affine line = *affine_in(sum, {&index, 1});
+  if (!line.factors[0].is(1) && !line.factors[0].is(-1)) return {};
+  constexpr std::int64_t kFar = std::int64_t{1} << 61;
+  const Expr near = of_integers(
+      Builtin::max, {integer(-kFar), of_integers(Builtin::min, {other, integer(kFar)})});
+  std::vector<Expr> found{near};
+  if (&sum != &side) found.push_back(minus(integer(0), near));
+  for (Expr& value : found)
+    value = multiply(line.factors[0].expr(), minus(value, line.offset.expr()));
+  return found;
+}
+
 /// If `expr` is like `(i + 2 * j) % 3`, a step in `index` that leaves it unchanged.
 std::optional<std::int64_t> period_of(const Expr& expr, const VariableId& index,
                                       std::span<const VariableId> all) {
-  constexpr std::int64_t kMostFactor = 1 << 16;
   if (expr.builtin != Builtin::remainder || expr.type != Type::integer() ||
       !uses(expr, {&index, 1}))
     return std::nullopt;
   const std::int64_t period = constant_of(expr.operands[1]).value_or(0);
-  if (period <= 0 || period > kMostFactor) return std::nullopt;
+  if (period <= 0 || period > kLongestPeriod) return std::nullopt;
   // An overflow would break the rhythm, except of a power of two.
-  const auto is_within = [](const Term& term, std::int64_t most) {
-    return !term.rest && -most <= term.constant && term.constant <= most;
-  };
-  const auto affine = affine_in(expr.operands[0], all);
-  const bool repeats = std::has_single_bit(std::uint64_t(period))
-                           ? affine_in(expr.operands[0], {&index, 1}).has_value()
-                           : affine && is_within(affine->offset, kModestIndex) &&
-                                 std::ranges::all_of(affine->factors, [&](const Term& f) {
-                                   return is_within(f, kMostFactor);
-                                 });
-  return repeats ? std::optional(period) : std::nullopt;
+  const auto sum = std::has_single_bit(std::uint64_t(period))
+                       ? affine_in(expr.operands[0], {&index, 1})
+                       : modest_sum(expr.operands[0], all);
+  return sum ? std::optional(period) : std::nullopt;
 }
 
 /// Nothing if the count has any other use for the index. `all` has the enclosing indices too.
 std::optional<Dependence> dependence_on(Builder& builder, Expr count, const VariableId& index,
                                         std::span<const VariableId> all) {
   constexpr std::size_t kMostBounds = 2;  // The code grows with their square.
-  constexpr std::int64_t kLongestPeriod = 1 << 16;
   tree::Reduce& use = count.reduce[0];
   const auto rewrite_all = [&](const auto& change) {
     for (auto* parts : {&use.domain.mask, &use.keys})
       for (Expr& part : *parts) rewrite(part, change);
   };
+  // It stands for a comparison that has been seen to. A bound that has one in it is not fixed.
+  const VariableId compared = builder.new_local("", Type::boolean());
   const auto is_bound = [&](const Expr& other) {
-    return !uses(other, {&index, 1}) && !names_array(other) &&
+    return !uses(other, std::array{index, compared}) && !names_array(other) &&
            !EffectAnalysis(builder.program).of(other).needs_guard();
   };
   Dependence found;
   rewrite_all([&](Expr& part) {
-    if (part.op < Op::equal || part.op > Op::less_equal) return;
+    if (!is_comparison(part)) return;
     for (const int side : {0, 1}) {
-      if (!is_variable(part.operands[side], index) || !is_bound(part.operands[1 - side])) continue;
-      found.bounds.push_back(part.operands[1 - side]);
-      part = boolean(true);
+      const Expr& other = part.operands[1 - side];
+      const std::vector<Expr> bounds = solutions(part.operands[side], other, index, all);
+      if (bounds.empty() || !is_bound(other)) continue;
+      found.bounds.insert(found.bounds.end(), bounds.begin(), bounds.end());
+      part = builder.read(compared);
       return;
     }
   });
@@ -188,6 +217,10 @@ Expr count_of_elements(Builder& builder, Expr expr) {
 
 Expr can_be_counted(const Builder& builder, const Expr& use, const Region& region) {
   const bool minds_overflow = contains(use, [](const Expr& part) {
+    const auto is_computed = [](const Expr& side) {
+      return side.type == Type::integer() && !side.operands.empty() && !names_array(side);
+    };
+    if (is_comparison(part)) return std::ranges::any_of(part.operands, is_computed);
     return part.builtin == Builtin::remainder &&
            !std::has_single_bit(std::uint64_t(constant_of(part.operands[1]).value_or(1)));
   });

@@ -8,11 +8,13 @@ namespace tessel::lower {
 /// How many elements each result of a use of a reduction takes. It is not yet lowered.
 Expr count_of_elements(Builder& builder, Expr expr);
 
-/// Whether `lower_count` serves a region: it has indices, and no remainder's operand overflows.
+/// Whether `lower_count` serves a region: it has indices, and none is so large that sums of them
+/// might overflow.
 Expr can_be_counted(const Builder& builder, const Expr& use, const Region& region);
 
 /// Lowers such a count. It skips the indices that its mask and keys do not follow. It takes in a
-/// few runs one that is only compared with bounds, as in `i != j`, is under a remainder, as in
+/// few runs one that is only compared with bounds, as in `i != j` or `abs(i - j) < 5`, is under a
+/// remainder, as in
 /// `(i + j) % 4`, or moves a key in step, as in `j - i`.
 Expr lower_count(Builder& builder, Expr count, const Region& region, const Site& site);
 

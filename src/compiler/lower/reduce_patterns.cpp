@@ -41,10 +41,7 @@ ReducePattern::ReducePattern(Builder& builder, const Expr& expr, const Site& out
 }
 
 bool ReducePattern::try_counting_gaps() {
-  constexpr std::size_t kLargestState = 256;  // If there is one for each row.
-  if (!is_possible_ || needs_guard_ || !ignores_order() ||
-      (kept_ > 0 && state_bytes(builder_, reduce_) > kLargestState))
-    return false;
+  if (!is_possible_ || needs_guard_ || !ignores_order()) return false;
   find_background();
   for (const Expr& mask : reduce_.domain.mask)
     pattern_ = only_if(builder_, mask, std::move(pattern_), indices_);

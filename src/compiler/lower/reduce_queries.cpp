@@ -145,12 +145,19 @@ class ReduceQuery : public ReducePattern {
 
   Query counting_query() {
     // Without elements there are no keys and no mask, so none may fail.
+    Expr condition = can_be_counted(builder_, expr_, space_.region);
+    // A state for each row must be small, or small beside the row.
+    constexpr std::int64_t kSmallState = 256, kLeastIndicesPerByte = 16;
+    if (const std::int64_t state = state_bytes(builder_, reduce_); kept_ > 0 && state > kSmallState)
+      condition = both(condition, apply(Op::less, Type::boolean(),
+                                        {as_real(integer(kLeastIndicesPerByte * state)),
+                                         times_size(builder_, integer(1), own_)}));
     return {.space = space_,
             .pattern = pattern_,
             .work = [](const Pattern&) { return std::optional<EntryWork>(); },
             .over_list = [this](const Listing& all) { store_with_one_gap(all, count_gaps(all)); },
             .otherwise = [this] { store_dense(expr_); },
-            .condition = can_be_counted(builder_, expr_, space_.region),
+            .condition = std::move(condition),
             .remark = "its zeros are counted"};
   }
 
