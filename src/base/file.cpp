@@ -99,6 +99,20 @@ void sync_directory(const std::string& path) {
     throw_errno("cannot sync " + path);
 }
 
+void sync_ancestors(const std::string& directory) {
+  std::error_code ignored;
+  struct stat own, parent;
+  if (stat(directory.c_str(), &own) < 0) return;
+  for (auto path = std::filesystem::canonical(directory, ignored); path.has_relative_path();) {
+    path = path.parent_path();
+    // What is mounted was there before, and so was whatever this user may not change.
+    if (stat(path.c_str(), &parent) < 0 || parent.st_dev != own.st_dev ||
+        access(path.c_str(), R_OK | W_OK) < 0)
+      return;
+    sync_directory(path);
+  }
+}
+
 std::string directory_of(const std::string& path) {
   const auto parent = std::filesystem::path(path).parent_path();
   return parent.empty() ? "." : parent.string();

@@ -58,6 +58,8 @@ std::string read_or_nothing(const std::string& path);
 
 /// Makes the creations, renames and removals in a directory survive a power cut.
 void sync_directory(const std::string& path);
+/// Makes a directory's own name survive one, and the names above it, whoever has just made them.
+void sync_ancestors(const std::string& directory);
 
 /// The directory that holds `path`: "." for a bare name.
 std::string directory_of(const std::string& path);

@@ -468,6 +468,32 @@ def test_a_power_cut_after_the_end_brings_no_hidden_file_back(job, cut_power, ca
     job.check(result)
 
 
+SYNC_LOGGER = """
+#include <stdio.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int file) {
+  char link[64], path[4096] = "";
+  snprintf(link, sizeof link, "/proc/self/fd/%%d", file);
+  FILE* log = fopen("%s/synced", "ae");
+  if (readlink(link, path, sizeof path - 1) > 0) fprintf(log, "%%s\\n", path);
+  fclose(log);
+  return syscall(SYS_fsync, file);
+}
+"""
+
+
+def test_the_names_of_new_directories_are_synced(tessel):
+    """A power cut would not show this on ext4, whose journal keeps more than was asked."""
+    here = tessel.directory.resolve()
+    build_library(here / "logger.so", SYNC_LOGGER % here)
+    program = tessel.write("var u: [0..100] f64\niterate k in 0..120 { u += 1 }\noutput u")
+    places = [word for name in ("job", "output", "scratch", "archive") for word in (f"--{name}", f"{name}/new/too")]
+    tessel("run", program, "-n", 2, "--simulate-machines", 2, *places, "--archive-period", 0, env={"LD_PRELOAD": str(here / "logger.so")})
+    parents = {str(parent) for place in places[1::2] for parent in (here / place).parents[:3]}
+    assert parents <= set((here / "synced").read_text().splitlines())
+
+
 def test_a_new_job_is_told_where_an_abandoned_one_left_the_originals(job):
     job.expect(restart_file(job.data))
     job.start(9)

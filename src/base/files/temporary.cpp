@@ -84,7 +84,12 @@ void Temporary::publish(Durability durability, const std::string& second_name) {
     if ((!named && !link_as(hidden_)) || std::rename(hidden_.c_str(), target_.c_str()) < 0)
       throw_errno("cannot write " + target_);
   }
-  if (durability == Durability::synced) sync_directory(directory_of(target_));
+  if (durability != Durability::synced) return;
+  sync_directory(directory_of(target_));
+  // Once is enough, and a job may write at every iteration.
+  thread_local std::string last_directory;
+  if (last_directory != directory_of(target_)) sync_ancestors(directory_of(target_));
+  last_directory = directory_of(target_);
 }
 
 }  // namespace tessel::files

@@ -80,7 +80,8 @@ void Archive::add(const CheckpointId& checkpoint, const std::filesystem::path& f
   write_compactly(*reader, *manifest, FileDescriptor::open(draft, O_WRONLY | O_CREAT, 0600),
                   after_each_part);
   if (std::rename(draft.c_str(), path.c_str()) != 0) throw_errno("cannot make " + path.string());
-  for (const auto& directory : {folder, directory_, directory_ / ".."}) sync_directory(directory);
+  sync_directory(folder);
+  sync_ancestors(folder);
 }
 
 }  // namespace tessel::checkpoint

@@ -19,10 +19,10 @@ namespace {
 
 void make_directory(const std::filesystem::path& directory) {
   std::error_code ignored;
-  std::filesystem::path scratch = directory.parent_path();
-  if (std::filesystem::create_directories(scratch, ignored)) sync_directory(scratch / "..");
-  if (::mkdir(directory.c_str(), 0700) == 0) return sync_directory(scratch);
-  if (errno != EEXIST) throw_errno("cannot make " + directory.string());
+  std::filesystem::create_directories(directory.parent_path(), ignored);
+  if (::mkdir(directory.c_str(), 0700) < 0 && errno != EEXIST)
+    throw_errno("cannot make " + directory.string());
+  sync_ancestors(directory);
 }
 
 }  // namespace

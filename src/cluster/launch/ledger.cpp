@@ -64,9 +64,8 @@ void Ledger::sync() const {
     FileDescriptor::open(key.path(), O_RDONLY).sync();
   }
   FileDescriptor::open(directory_ / "job.json", O_RDONLY).sync();
-  for (const fs::path& folder : {directory_ / "keys", directory_, directory_.parent_path()}) {
-    if (::access(folder.c_str(), R_OK) == 0) sync_directory(folder);
-  }
+  sync_directory(directory_ / "keys");
+  sync_ancestors(directory_ / "keys");
 }
 
 void Ledger::describe(const Json& description) const {

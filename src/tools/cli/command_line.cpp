@@ -182,7 +182,8 @@ void add_options(CLI::App& command, NodeOptions& node) {
 
 void add_options(CLI::App& command, DirectoryOptions& options) {
   option(command, "DIRECTORY", " ", options.directory, "")->required();
-  command.add_flag("--json", options.json, "For programs to read");
+  if (command.get_name() != "stop")
+    command.add_flag("--json", options.json, "For programs to read");
 }
 
 void add_options(CLI::App& command, ReportOptions& options) {
