@@ -121,10 +121,13 @@ std::optional<Expr> layers_reached(Builder& builder, const Region& target,
     if (builder.loop_depth == 0 || constant_of(key) || uses(key, updates.domain.indices) ||
         contains(key, may_fail))
       continue;
-    // A key that is outside is an error only if some update is made.
-    const Expr layer = builtin(Builtin::clamp_index, Type::integer(), {range, key});
+    // A key that is outside is an error only if some update is made, which then names all of it.
+    const Expr is_inside = builtin(Builtin::range_contains, Type::boolean(), {range, key});
+    const Expr low = select(is_inside, key, builtin(Builtin::range_first, key.type, {range}));
+    const Expr high =
+        select(is_inside, add(key, integer(1)), builtin(Builtin::range_end, key.type, {range}));
     range = builtin(Builtin::range_meet, range.type,
-                    {range, apply(Op::range, range.type, {layer, add(layer, integer(1))})});
+                    {range, apply(Op::range, range.type, {low, high})});
     narrows = true;
   }
   if (!narrows) return std::nullopt;

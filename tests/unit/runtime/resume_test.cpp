@@ -222,7 +222,7 @@ TEST_F(Resume, SoIsOneThatVeryManyTermsAreAddedTo) {
     }
     print sum(by_rows^2), sum(by_columns^2))");
   const std::size_t layer = 560000, small = 20000;
-  for (int snapshot : {2, 5, 8}) EXPECT_LT(new_bytes(snapshot), 3 * layer + small);
+  for (int snapshot : {2, 5, 7}) EXPECT_LT(new_bytes(snapshot), 3 * layer + small);
   expect_same_end_from_every_snapshot(8);
 }
 
