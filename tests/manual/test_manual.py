@@ -25,8 +25,8 @@ def test_example_prints_what_it_says(tessel, program, how):
 def test_every_function_and_reduction_is_listed():
     builtins = "".join(path.read_text() for path in (ROOT / "src/front/check").glob("*_builtins.cpp"))
     names = set(re.findall(r'rules\["(\w+)"\]', builtins))
-    for group in re.findall(r"name :\s+{(.*?)}", builtins, re.S):
-        names |= set(re.findall(r"\w+", group))
+    for group in re.findall(r"const B f :\s+{(.*?)}", builtins, re.S):
+        names |= set(re.findall(r"B::(\w+)", group))
     names |= set(re.findall(r"^reduction (\w+)", (ROOT / "stdlib" / "reductions.tsl").read_text(), re.M))
     names |= set(re.findall(r"^fn (\w+)", (ROOT / "stdlib" / "math.tsl").read_text(), re.M))
     quoted = set(re.findall(r"\w+", " ".join(re.findall(r"`([^`\n]+)`", MANUAL))))
