@@ -1,7 +1,6 @@
-// `tessel explain`: the optimised IR in words, or its counts of rounds and passes as JSON.
+// `tessel explain`: the optimised IR in words.
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
 #include <set>
 
 #include "base/overloaded.h"
@@ -13,74 +12,12 @@
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/ir/walk.h"
 #include "compiler/slow_paths.h"
+#include "compiler/trip_cost.h"
 
 namespace tessel::compiler {
 namespace {
 
 using namespace ir;
-
-struct TripCost {
-  int rounds = 0, passes = 0;
-  bool may_have_failed = false;  // In a kernel, since the last round, which tells everyone so.
-};
-
-/// The blocks inside a statement, but only one of two branches that mean the same.
-std::vector<const Block*> distinct_blocks(const Statement& statement) {
-  const auto* branch = statement.as<If>();
-  if (!branch || branch->asks == If::Asks::the_program) return blocks_of(statement);
-  return {&branch->then};
-}
-
-bool makes_checks(const Program& program, const Statement& statement) {
-  EffectAnalysis effects(program);
-  const auto* sweep =
-      statement.as<Recurrence>() ? &statement.as<Recurrence>()->sweep : statement.as<Sweep>();
-  for (const Task& task : sweep ? std::span(sweep->tasks) : std::span<const Task>())
-    for (const Expr* value : values_of(task))
-      if (effects.of(*value).can_fail) return true;
-  return statement.as<Deliver>() && effects.of(statement).can_fail;
-}
-
-/// Of a trip on which no conditional statement runs. Inner loops count once.
-void add_cost(const Program& program, const Block& block, TripCost& cost) {
-  for (const Statement& statement : block) {
-    if (statement.as<Print>() || statement.as<Write>() || statement.as<Read>())
-      cost.rounds += std::exchange(cost.may_have_failed, false);
-    cost.may_have_failed =
-        !statement.as<Round>() && (cost.may_have_failed || makes_checks(program, statement));
-    cost.rounds += statement.as<Round>() || statement.as<Deliver>();
-    if (const auto* sweep = statement.as<Sweep>())
-      if (const auto* lines = std::get_if<Lines>(&sweep->tasks[0].work))
-        cost.rounds += program.reductions[lines->reduction].is_scan();
-    const auto* traversal = statement.as<Traversal>();
-    cost.rounds += traversal && traversal->reduction;
-    cost.passes += statement.as<Sweep>() || statement.as<Recurrence>() || traversal;
-    const auto* branch = statement.as<If>();
-    if (!branch ||
-        (branch->asks != If::Asks::the_program && branch->asks != If::Asks::if_first_trip))
-      for (const Block* inner : distinct_blocks(statement)) add_cost(program, *inner, cost);
-  }
-}
-
-TripCost cost_of(const Program& program, const Repeat& loop) {
-  TripCost before;
-  add_cost(program, loop.body, before);
-  TripCost cost{.may_have_failed = before.may_have_failed};
-  add_cost(program, loop.body, cost);
-  return cost;
-}
-
-void list_loops(const Program& program, const Block& block, nlohmann::json& loops) {
-  for (const Statement& statement : block) {
-    if (const auto* loop = statement.as<Repeat>(); loop && loop->iterate) {
-      const TripCost cost = cost_of(program, *loop);
-      loops.push_back({{"line", line_of(program.source.sources, statement.span)},
-                       {"rounds", cost.rounds},
-                       {"passes", cost.passes}});
-    }
-    for (const Block* inner : distinct_blocks(statement)) list_loops(program, *inner, loops);
-  }
-}
 
 class Explainer {
  public:
@@ -407,20 +344,6 @@ class Explainer {
 
 std::string explain(const Compiled& compiled, Detail detail, const Settings& settings) {
   return Explainer(compiled.program, detail).run(find_slow_paths(compiled.program, settings));
-}
-
-std::string explain_json(const Compiled& compiled, const Settings& settings) {
-  const Program& program = compiled.program;
-  auto loops = nlohmann::json::array();
-  for (const Procedure& procedure : program.procedures) list_loops(program, procedure.body, loops);
-  TripCost whole;
-  add_cost(program, program.procedures[kMain].body, whole);
-  nlohmann::json all{{"loops", loops}, {"rounds", whole.rounds}, {"passes", whole.passes}};
-  auto& warnings = all["warnings"] = nlohmann::json::array();
-  for (const auto& [span, problem, cure] : find_slow_paths(program, settings))
-    warnings.push_back(
-        {{"line", line_of(program.source.sources, span)}, {"problem", problem}, {"cure", cure}});
-  return all.dump(2) + "\n";
 }
 
 }  // namespace tessel::compiler

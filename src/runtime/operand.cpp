@@ -48,41 +48,6 @@ bool ghosts_cover(const Box& held, const Box& needed, const dense::Format& forma
 
 }  // namespace
 
-Affine indices_of(const plan::Access& access, const dense::Region& region, const Frame& frame) {
-  Affine map{region.rank, int(access.subscripts.size())};
-  for (int a = 0; a < map.array_rank; ++a) {
-    const plan::Subscript& subscript = access.subscripts[a];
-    map.base[a] = frame.value_of(subscript.offset);
-    for (std::size_t d = 0; d < subscript.factors.size(); ++d) {
-      const std::int64_t factor = frame.value_of(subscript.factors[d]);
-      const kernel::Range& range = region.ranges[d];
-      map.base[a] = add(map.base[a], multiply(factor, range.first));
-      if (range.count > 1) map.slope[a][d] = multiply(factor, range.stride);
-    }
-  }
-  return map;
-}
-
-std::optional<Stray> find_stray(const plan::Operand& operand, const Affine& indices,
-                                const dense::Region& region, const Instance& array) {
-  const Border border = operand.writes ? Border::none : array.format.border;
-  if (border == Border::constant || (dense::echoes(border) && !array.region.box().empty()))
-    return std::nullopt;
-  const int last = indices.array_rank - 1;
-  std::optional<Stray> first;
-  const auto try_shift = [&](std::int64_t shift) {
-    Affine moved = indices;
-    moved.base[last] = add(moved.base[last], shift * array.region.ranges[last].stride);
-    const auto position = dense::first_stray(moved, region.box(), array.region);
-    if (position && (!first || *position < first->position)) first = {*position, moved(*position)};
-  };
-  try_shift(0);
-  if (array.format.border != Border::none) return first;
-  if (operand.before > 0) try_shift(-operand.before);
-  if (operand.after > 0) try_shift(operand.after);
-  return first;
-}
-
 void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, const Affine& indices,
                        const Array& array, bool is_produced) {
   region_ = array.region();

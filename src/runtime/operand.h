@@ -6,15 +6,11 @@
 #include "base/ids.h"
 #include "data/dense/partition.h"
 #include "data/dense/transfer.h"
-#include "runtime/frame.h"
+#include "runtime/access.h"
 #include "runtime/instances.h"
 #include "runtime/picked_cells.h"
 
 namespace tessel::runtime {
-
-/// From the positions of `region` to the indices that `access` names, given the frame's values.
-dense::Affine indices_of(const plan::Access& access, const dense::Region& region,
-                         const Frame& frame);
 
 /// How the tiles of a sweep get at one operand: in their own storage, with its ghosts, in a copy
 /// of the box that they need, or in a copy of just the elements that they need. It suits any array
@@ -131,12 +127,5 @@ class BoundOperand {
   Values fetched_;
   bool is_fetching_ = false;
 };
-
-/// The first position of `region` at which an unguarded operand names an index that has no value.
-struct Stray {
-  dense::Point position, index;
-};
-std::optional<Stray> find_stray(const plan::Operand& operand, const dense::Affine& indices,
-                                const dense::Region& region, const Instance& array);
 
 }  // namespace tessel::runtime

@@ -97,7 +97,7 @@ class PlanWriter {
     }
     const std::string body =
         "tk::Checked k{context};\n" + writer_.refer(variables) + writer_.block(code, "");
-    add(plan::Scalars{writer_.add_kernel("const tk::Context* context", body)});
+    add(plan::Scalars{writer_.add_kernel(KernelKind::scalar, body)});
   }
 
   void write(const If& branch) {

@@ -60,7 +60,7 @@ class LineWriter {
         writer_.load(text_.variables) + bounds_and_views(operands_, region_, text_.operands),
         text_.per_call, is_across ? loops(lines_.kept, find_states() + across()) : along_rows());
     return writer_.add_kernel(
-        "const tk::Context* context, const tk::Block* block", body,
+        KernelKind::block, body,
         fmt::format("extern \"C\" const tk::Reducer tessel_reducer_{};\n", lines_.reduction.value));
   }
 

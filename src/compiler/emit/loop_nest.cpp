@@ -318,27 +318,26 @@ bool can_fail(Writer& writer, const loops::Nest& nest) {
 plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Operands& operands,
                                const loops::Pipeline& pipeline, const loops::Nest& nest,
                                const std::optional<plan::Recurrence>& recurrence) {
-  const std::string parameters = "const tk::Context* context, const tk::Block* block";
   const NestWriter nest_writer(writer, region, operands, pipeline, nest);
   const std::string store = nest_writer.store_lanes();
   const std::string guard = nest_writer.fall_back_to_rows();
   const bool checks = can_fail(writer, {.per_index = nest.per_index});
   if (recurrence)
-    return writer.add_kernel(parameters,
+    return writer.add_kernel(KernelKind::block,
                              guard + "tk::Checked k{context};\n" +
                                  nest_writer.write_recurrence(recurrence->downward, checks));
   const bool is_hasty = may_speculate_stores(writer, nest) && is_repeatable(nest);
   if (!checks && !is_hasty)
-    return writer.add_kernel(parameters, guard + "tk::Checked k{context};\n" +
-                                             nest_writer.write(NestWriter::Checks::outside_rows) +
-                                             store);
+    return writer.add_kernel(KernelKind::block,
+                             guard + "tk::Checked k{context};\n" +
+                                 nest_writer.write(NestWriter::Checks::outside_rows) + store);
   const std::string loops = nest_writer.write(NestWriter::Checks::as_they_come) + store;
   if (!is_repeatable(nest))
-    return writer.add_kernel(parameters, guard + "tk::Checked k{context};\n" + loops);
+    return writer.add_kernel(KernelKind::block, guard + "tk::Checked k{context};\n" + loops);
 
   const std::string again = fmt::format("find_trap{}", writer.next_kernel().value);
   return writer.add_kernel(
-      parameters,
+      KernelKind::block,
       // The second run must find the lanes as the first did.
       guard + fmt::format(
                   "tk::Speculative k{{context}};\n{}if (k.failed()) return {}(context, block);\n{}",
@@ -347,7 +346,7 @@ plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Opera
                   again, store),
       fmt::format(
           "[[gnu::cold, gnu::noinline]] static void {}({}) {{\ntk::Checked k{{context}};\n{}}}\n",
-          again, parameters, loops));
+          again, parameters_of(KernelKind::block), loops));
 }
 
 }  // namespace tessel::emit

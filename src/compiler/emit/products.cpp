@@ -38,9 +38,7 @@ class ProductWriter {
   /// The loops take long to compile, so products that compute alike share them.
   plan::KernelId kernel(const std::string& body) {
     const auto [known, is_new] = kernels_.try_emplace(body);
-    if (is_new)
-      known->second =
-          writer_.add_kernel("const tk::Context* context, const tk::ProductCall* block", body);
+    if (is_new) known->second = writer_.add_kernel(KernelKind::product, body);
     return known->second;
   }
 

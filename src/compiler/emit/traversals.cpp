@@ -40,7 +40,7 @@ class TraversalWriter {
 
   plan::Traversal write() && {
     const std::string body = set_up() + (source_.reduction ? reduce() : store());
-    out_.kernel = writer_.add_kernel("const tk::Context* context, tk::Entries* block", body);
+    out_.kernel = writer_.add_kernel(KernelKind::traversal, body);
     return std::move(out_);
   }
 

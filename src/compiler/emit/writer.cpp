@@ -78,12 +78,20 @@ std::string Writer::arguments(const std::vector<VariableId>& variables) {
   return code;
 }
 
-plan::KernelId Writer::add_kernel(const std::string& parameters, const std::string& body,
+std::string parameters_of(KernelKind kind) {
+  const std::string context = "const tk::Context* context";
+  if (kind == KernelKind::block) return context + ", const tk::Block* block";
+  if (kind == KernelKind::traversal) return context + ", tk::Entries* block";
+  if (kind == KernelKind::product) return context + ", const tk::ProductCall* block";
+  return context;
+}
+
+plan::KernelId Writer::add_kernel(KernelKind kind, const std::string& body,
                                   const std::string& helpers) {
   // A call that is left in a block's loop keeps all of it from vectorising.
-  const char* inlining = parameters.ends_with("block") ? "[[gnu::flatten]] " : "";
+  const char* inlining = kind != KernelKind::scalar ? "[[gnu::flatten]] " : "";
   add_piece(fmt::format("{}extern \"C\" {}void tessel_kernel_{}({}) {{\n{}}}\n", helpers, inlining,
-                        plan.kernel_count, parameters, body));
+                        plan.kernel_count, parameters_of(kind), body));
   return plan::KernelId(plan.kernel_count++);
 }
 

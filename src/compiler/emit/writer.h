@@ -13,6 +13,11 @@ namespace tessel::emit {
 
 using namespace ir;
 
+/// Which of the kernel types of base/kernel/abi.h and spmv.h a function is.
+enum class KernelKind { scalar, block, traversal, product };
+/// Its C++ parameters: `context`, and unless it is scalar, `block`.
+std::string parameters_of(KernelKind kind);
+
 /// Writes scalar code as C++, and holds what the writers of kernels share: the frame, the prelude
 /// and the plan.
 ///
@@ -51,7 +56,7 @@ class Writer {
 
   void define(const std::string& code) { definitions_ += code; }
   /// Adds `tessel_kernel_N`, after the helpers that it needs.
-  plan::KernelId add_kernel(const std::string& parameters, const std::string& body,
+  plan::KernelId add_kernel(KernelKind kind, const std::string& body,
                             const std::string& helpers = "");
   plan::KernelId next_kernel() const { return plan::KernelId(plan.kernel_count); }
   void add_piece(std::string code) { pieces_.push_back(std::move(code)); }

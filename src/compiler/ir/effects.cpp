@@ -1,9 +1,9 @@
+// The effects of expressions, scalar code, functions and products. Those of the IR's own statements
+// are in statement_effects.cpp.
 #include "compiler/ir/effects.h"
 
 #include <algorithm>
 
-#include "base/overloaded.h"
-#include "compiler/ir/affine.h"
 #include "compiler/ir/expressions.h"
 #include "compiler/ir/walk.h"
 
@@ -30,27 +30,12 @@ void add_operation(Effects& effects, const Expr& part) {
   effects.calls_extern |= part.op == Op::extern_call;
 }
 
-void forget(Effects& effects, VariableId local) {
-  effects.variables.read.erase(local);
-  effects.variables.written.erase(local);
-}
-
 void forget_locals(Effects& effects, const tree::Stmt& code) {
   for_each_statement(code, [&](const tree::Stmt& stmt) {
     if (const auto* declare = std::get_if<tree::Declare>(&stmt.node))
-      forget(effects, declare->variable);
+      effects.forget(declare->variable);
     if (const auto* loop = std::get_if<tree::Loop>(&stmt.node); loop && loop->counter)
-      forget(effects, loop->counter->variable);
-  });
-}
-
-/// `inside` holds the scopes that an Exit can leave without leaving the outermost statement.
-bool is_barrier(const Statement& statement, std::set<Label> inside = {}) {
-  if (statement.as<Call>() || statement.as<Return>() || statement.as<Iteration>()) return true;
-  if (const auto* exit = statement.as<Exit>()) return !inside.contains(exit->label);
-  if (const auto* scope = statement.as<Scope>()) inside.insert(scope->label);
-  return std::ranges::any_of(blocks_of(statement), [&](const Block* block) {
-    return std::ranges::any_of(*block, [&](const Statement& s) { return is_barrier(s, inside); });
+      effects.forget(loop->counter->variable);
   });
 }
 
@@ -87,6 +72,11 @@ void Effects::merge(const Effects& other) {
   barrier |= other.barrier;
 }
 
+void Effects::forget(VariableId local) {
+  variables.read.erase(local);
+  variables.written.erase(local);
+}
+
 bool conflict(const Effects& earlier, const Effects& later) {
   auto observed = [](const Effects& e) { return e.visible || e.can_fail || e.reads_files; };
   return earlier.barrier || later.barrier || (earlier.visible && observed(later)) ||
@@ -94,27 +84,6 @@ bool conflict(const Effects& earlier, const Effects& later) {
          overlap(earlier.arrays, later.arrays) || overlap(earlier.states, later.states) ||
          overlap(earlier.vectors, later.vectors) || overlap(earlier.layouts, later.layouts) ||
          (earlier.settles && later.settles);
-}
-
-std::vector<Region> regions_laid_out(const Program& program, const Statement& statement,
-                                     const Touched<ArrayId>& arrays) {
-  if (statement.as<Declare>() || statement.as<Release>() || statement.as<Alias>() ||
-      statement.as<Call>() || statement.as<Return>() || statement.as<Clear>())
-    return {};
-  std::vector<Region> regions;
-  for (const std::set<ArrayId>* touched : {&arrays.read, &arrays.written})
-    for (ArrayId array : *touched) regions.push_back(program.arrays[array].region);
-  if (const auto* sweep = statement.as<Sweep>(); sweep && !sweep->anchor)
-    regions.push_back(sweep->region);
-  return regions;
-}
-
-bool always_readable(const Program& program, const Expr& element, const Region& region) {
-  if (runs_over_axes(program, element, program.indices, region)) return true;
-  const Array& array = program.arrays[array_of(element)];
-  // Even with a border, an index between the strides is an error.
-  return constant_of(array.border).value_or(0) != std::int64_t(Border::none) &&
-         std::ranges::all_of(array.region.axes, &Axis::unit_stride);
 }
 
 void EffectAnalysis::add(Effects& effects, const Expr& expr) {
@@ -153,8 +122,8 @@ Effects EffectAnalysis::of(const Product& described, bool with_fusion) {
     });
     add(own, without_result);
   }
-  for (VariableId local : {described.entry, described.element, described.scale}) forget(own, local);
-  for (VariableId index : program_.indices) forget(own, index);
+  for (VariableId local : {described.entry, described.element, described.scale}) own.forget(local);
+  for (VariableId index : program_.indices) own.forget(index);
   own.arrays.read.insert({info.matrix, info.scales.value_or(info.matrix)});
   return own;
 }
@@ -165,48 +134,6 @@ void EffectAnalysis::add_body(Effects& effects, const tree::Block& body) {
     if (std::holds_alternative<tree::Fail>(stmt.node)) effects.can_fail = true;
   });
   for (const tree::Stmt& stmt : body) forget_locals(effects, stmt);
-}
-
-void EffectAnalysis::add_use(Effects& effects, ReductionId reduction) {
-  const Reduction& use = program_.reductions[reduction];
-  effects.merge(of(use.declaration));
-  if (use.at_owners) effects.merge(of(program_.reductions[*use.at_owners].declaration));
-  effects.variables.read.insert(use.parameters.begin(), use.parameters.end());
-  effects.states.written.insert(reduction);
-}
-
-void EffectAnalysis::add_traversal(Effects& effects, const Traversal& traversal) {
-  for (const Expr* value : values_of(traversal)) add(effects, *value);
-  for (const Traversal::Inner& inner : traversal.inners) {
-    add_use(effects, inner.reduction);
-    forget(effects, inner.result);
-  }
-  if (traversal.reduction) add_use(effects, *traversal.reduction);
-  if (traversal.target)
-    effects.arrays.written.insert(array_of(*traversal.target));
-  else
-    effects.variables.written.insert(program_.reductions[*traversal.reduction].result);
-  for (VariableId index : program_.indices) forget(effects, index);
-}
-
-/// A call is a barrier, so only its arrays matter: it may use any of main's that a procedure names.
-void EffectAnalysis::add_call(Effects& effects, const Call& call) {
-  effects.arrays.read.insert(call.arguments.begin(), call.arguments.end());
-  if (call.result) effects.arrays.written.insert(*call.result);
-  const auto& shared = program_.procedures[kMain].arrays;
-  for (ProcedureId id : program_.procedures.ids()) {
-    if (id == kMain || program_.procedures[id].is_guess) continue;
-    walk(program_.procedures[id].body, [&](const Statement& statement) {
-      if (!blocks_of(statement).empty()) return;
-      Touched<ArrayId> touched;
-      if (const auto* inner = statement.as<Call>())
-        touched.read.insert(inner->arguments.begin(), inner->arguments.end());
-      else
-        touched = of(statement).arrays;
-      for (ArrayId array : shared)
-        if (touched.has(array)) effects.arrays.read.insert(array);
-    });
-  }
 }
 
 Effects EffectAnalysis::of(const Expr& expr) {
@@ -245,7 +172,7 @@ const Effects& EffectAnalysis::of(tree::FunctionId function) {
           (loop && loop->condition) || std::holds_alternative<tree::Break>(stmt.node);
     });
     for (const tree::Stmt& stmt : callee.body) forget_locals(effects, stmt);
-    for (VariableId parameter : callee.parameters) forget(effects, parameter);
+    for (VariableId parameter : callee.parameters) effects.forget(parameter);
   }
   return functions_[function] = std::move(effects);
 }
@@ -259,210 +186,12 @@ const Effects& EffectAnalysis::of(tree::ReductionId id) {
     add_body(effects, *step);
   if (reduction.accumulate_run) {
     add_body(effects, reduction.accumulate_run->body);
-    forget(effects, reduction.accumulate_run->length);
+    effects.forget(reduction.accumulate_run->length);
   }
   for (const auto& own :
        {reduction.parameters, reduction.inputs, {reduction.state, reduction.right}})
-    for (VariableId local : own) forget(effects, local);
+    for (VariableId local : own) effects.forget(local);
   return reductions_[id] = std::move(effects);
-}
-
-Effects EffectAnalysis::of(const Task& task, const Region& region) {
-  Effects effects;
-  effects.variables.read.insert(region.variable);
-  for (const Expr* value : values_of(task)) add(effects, *value);
-  for (const Expr* read : elements_read(task))
-    effects.can_fail |= !always_readable(program_, *read, region);
-  match(
-      task.work,
-      [&](const Store& store) {
-        for (const Expr& subscript : store.target.operands) add(effects, subscript);
-        if (store.kept) effects.arrays.written.insert(array_of(store.target));
-        effects.can_fail |= !is_aligned(program_, store.target, region);
-      },
-      [&](const Fold& fold) { add_use(effects, fold.reduction); },
-      [&](const Group& group) {
-        add_use(effects, group.reduction);
-        effects.arrays.written.insert(program_.reductions[group.reduction].target);
-      },
-      [&](const Lines& lines) {
-        for (const Lines::Inner& inner : lines.inners) {
-          add_use(effects, inner.reduction);
-          effects.states.written.erase(inner.reduction);  // It also ends here.
-          forget(effects, inner.result);
-        }
-        add_use(effects, lines.reduction);
-        effects.arrays.written.insert(program_.reductions[lines.reduction].target);
-      },
-      [&](const Append& append) {
-        effects.arrays.written.insert(append.array);
-        if (!append.replaces) effects.arrays.read.insert(append.array);
-        if (append.if_few) effects.variables.written.insert(*append.if_few);
-      },
-      [&](const Feed& feed) {
-        add_product(effects, feed.product);
-        effects.vectors.written.insert(feed.product);
-      });
-  for (VariableId index : program_.indices) forget(effects, index);
-  return effects;
-}
-
-Effects EffectAnalysis::of(const Statement& statement) {
-  Effects effects;
-  auto reads = [&](auto... arrays) { (effects.arrays.read.insert(arrays), ...); };
-  auto writes = [&](auto... arrays) { (effects.arrays.written.insert(arrays), ...); };
-  auto settles = [&](const Region& region) {
-    effects.layouts.written.insert(region.axes);
-    effects.settles = true;
-  };
-  auto text = [&](const tree::Text& pieces) {
-    for (const tree::TextPiece& piece : pieces)
-      if (piece.value) add(effects, *piece.value);
-  };
-  auto pattern = [&](const auto& step) {
-    effects.variables.read.insert(step.region.variable);
-    step.pattern.for_each_leaf([&](const Expr& leaf) { add(effects, leaf); });
-    for (VariableId index : program_.indices) forget(effects, index);
-  };
-  match(
-      statement.node, [&](const Scalar& s) { effects = of(s.code); },
-      [&](const If& s) { effects.variables.read.insert(s.condition); }, [](const Repeat&) {},
-      [](const Scope&) {}, [](const Exit&) {}, [&](const Call& s) { add_call(effects, s); },
-      [&](const Return& s) {
-        if (s.array) reads(*s.array);
-      },
-      [&](const Iteration& s) {
-        if (s.is_last) effects.variables.read.insert(*s.is_last);
-      },
-      [&](const Declare& s) {
-        const Array& array = program_.arrays[s.array];
-        effects.variables.read = {array.region.variable};
-        if (constant_of(array.border) == std::int64_t(Border::constant))
-          effects.variables.read.insert(array.border_value);
-        writes(s.array);
-      },
-      [&](const Release& s) { writes(s.array); },
-      [&](const Alias& s) {
-        reads(s.from);
-        writes(s.to);
-      },
-      [&](const Swap& s) {
-        reads(s.first, s.second);
-        writes(s.first, s.second);
-      },
-      [&](const Settle& s) {
-        effects.variables.read = {s.region.variable};
-        settles(s.region);
-      },
-      [&](const Prepare& s) {
-        reads(s.matrix);
-        effects.settles = true;
-      },
-      [&](const Sweep& s) {
-        for (const Task& task : s.tasks) effects.merge(of(task, s.region));
-        if (s.anchor) add(effects, *s.anchor);
-        if (const auto listed = listed_in(program_, s.region); listed && effects.can_fail)
-          effects.arrays.read.insert(listed->indices.begin(), listed->indices.end());
-        for (VariableId index : program_.indices) forget(effects, index);
-      },
-      [&](const Recurrence& s) {
-        effects = of(Statement{s.sweep});
-        effects.variables.written.insert(s.done);
-        effects.arrays.read.insert(effects.arrays.written.begin(), effects.arrays.written.end());
-      },
-      [&](const StartHalo& s) { reads(s.array); },
-      [&](const Round& s) {
-        for (ReductionId id : s.reductions) {
-          add_use(effects, id);
-          effects.variables.written.insert(program_.reductions[id].result);
-        }
-      },
-      [&](const Deliver& s) {
-        for (ReductionId id : s.reductions) {
-          add_use(effects, id);
-          reads(program_.reductions[id].target);  // The sweep may have filled it already.
-          writes(program_.reductions[id].target);
-        }
-      },
-      [&](const Fourier& s) {
-        reads(s.source);
-        writes(s.target);
-      },
-      [&](const Gather& s) {
-        reads(s.source, s.positions);
-        writes(s.target);
-      },
-      [&](const Scatter& s) {
-        reads(s.values, s.positions);
-        writes(s.target);
-      },
-      [&](const TestPattern& s) {
-        pattern(s);
-        effects.variables.written.insert(s.result);
-      },
-      [&](const ListPattern& s) {
-        pattern(s);
-        effects.variables.written.insert(s.entries);
-        for (ArrayId array : s.indices) {
-          writes(array);
-          settles(program_.arrays[array].region);
-        }
-        if (s.values) writes(*s.values);
-      },
-      [&](const Traversal& s) {
-        pattern(s);
-        add_traversal(effects, s);
-      },
-      [&](const MultiplyMatrices& s) {
-        reads(s.left, s.right, s.wanted.value_or(s.left));
-        writes(s.result);
-      },
-      [&](const Assemble& s) {
-        reads(s.rows);
-        writes(s.target);
-      },
-      [&](const Clear& s) {
-        if (s.only_if_unwritten) reads(s.array);
-        writes(s.array);
-      },
-      [&](const Multiply& s) {
-        add_product(effects, s.product);
-        effects.vectors.read.insert(s.product);
-        writes(program_.products[s.product].result);
-        if (const auto& fusion = program_.products[s.product].info.fusion)
-          writes(program_.products[fusion->back].result);
-      },
-      [&](const Print& s) {
-        text(s.text);
-        effects.visible = true;
-      },
-      [&](const Fail& s) {
-        text(s.text);
-        effects.visible = true;
-      },
-      [&](const Measure& s) {
-        text(s.file.path);
-        effects.reads_files = true;
-        effects.variables.written.insert(s.result);
-      },
-      [&](const Read& s) {
-        text(s.file.path);
-        writes(s.array);
-        effects.reads_files = true;
-        effects.settles = program_.arrays[s.array].info.is_operator;
-      },
-      [&](const Write& s) {
-        text(s.file.path);
-        reads(s.array);
-        effects.visible = true;
-      });
-
-  for (const Region& region : regions_laid_out(program_, statement, effects.arrays))
-    effects.layouts.read.insert(region.axes);
-  for (const Block* block : blocks_of(statement))
-    for (const Statement& inner : *block) effects.merge(of(inner));
-  effects.barrier = is_barrier(statement);
-  return effects;
 }
 
 }  // namespace tessel::ir

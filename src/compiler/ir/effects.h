@@ -33,6 +33,8 @@ struct Effects {
   /// Whether it may run only where the program asks: elsewhere it might fail, crash or never end.
   bool needs_guard() const { return can_fail || calls_extern || has_open_loop; }
   void merge(const Effects& other);
+  /// Drops a variable that no other code can see.
+  void forget(VariableId local);
 };
 
 /// Whether `later` must stay after `earlier`. What can fail keeps its place among what is visible.

@@ -25,7 +25,7 @@ bool is_passed_at_run_time(const Expr& value) { return value.type.kind != Type::
 Entity bind_value(Context& context, const syntax::Parameter& parameter,
                   std::optional<ArrayExpr> argument, std::int64_t trial) {
   if (parameter.inout && (parameter.default_value || parameter.type.kind == Kind::region ||
-                          parameter.type.kind == Kind::function || parameter.type.name == "string"))
+                          parameter.type.kind == Kind::function || parameter.type.is_string()))
     throw Mistake("bad-signature", parameter.name.span,
                   "only a value or an array, without a default, can be `inout`");
   if (!argument && parameter.default_value)

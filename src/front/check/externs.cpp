@@ -120,7 +120,7 @@ void require_c_signature(const syntax::Function& function) {
   if (!function.generics.empty()) refuse(function.name.span, "cannot be generic");
   for (const syntax::Parameter& parameter : function.parameters) {
     const syntax::TypeExpr& type = parameter.type;
-    if (type.kind == Kind::region || type.kind == Kind::function || type.name == "string")
+    if (type.kind == Kind::region || type.kind == Kind::function || type.is_string())
       refuse(type.span, "cannot take this");
     if (type.kind == Kind::array && parameter.inout)
       refuse(parameter.name.span, "cannot change a distributed array");

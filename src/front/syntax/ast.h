@@ -81,6 +81,8 @@ struct TypeExpr {
     function,  // fn
     region,    // region
   };
+  bool is_string() const { return name == "string"; }
+
   Kind kind = Kind::name;
   Span span;
   std::string name;

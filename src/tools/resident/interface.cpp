@@ -32,7 +32,7 @@ Entry entry_of(const syntax::Function& function, const std::string& source) {
   if (syntax::returns_value(function.body)) entry.result = Entry::Result::array;
   for (const syntax::Parameter& parameter : function.parameters) {
     const syntax::TypeExpr& type = parameter.type;
-    if (type.kind == TypeKind::function || type.kind == TypeKind::region || type.name == "string") {
+    if (type.kind == TypeKind::function || type.kind == TypeKind::region || type.is_string()) {
       if (!parameter.default_value)
         entry.obstacle =
             fmt::format("its parameter `{}` is not a number or an array", parameter.name.text);

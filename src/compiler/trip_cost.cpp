@@ -1,0 +1,88 @@
+#include "compiler/trip_cost.h"
+
+#include <nlohmann/json.hpp>
+
+#include "compiler/compiler.h"
+#include "compiler/ir/effects.h"
+#include "compiler/ir/walk.h"
+#include "compiler/slow_paths.h"
+
+namespace tessel::compiler {
+namespace {
+
+using namespace ir;
+
+/// The blocks inside a statement, but only one of two branches that mean the same.
+std::vector<const Block*> distinct_blocks(const Statement& statement) {
+  const auto* branch = statement.as<If>();
+  if (!branch || branch->asks == If::Asks::the_program) return blocks_of(statement);
+  return {&branch->then};
+}
+
+bool makes_checks(const Program& program, const Statement& statement) {
+  EffectAnalysis effects(program);
+  const auto* sweep =
+      statement.as<Recurrence>() ? &statement.as<Recurrence>()->sweep : statement.as<Sweep>();
+  for (const Task& task : sweep ? std::span(sweep->tasks) : std::span<const Task>())
+    for (const Expr* value : values_of(task))
+      if (effects.of(*value).can_fail) return true;
+  return statement.as<Deliver>() && effects.of(statement).can_fail;
+}
+
+void add_cost(const Program& program, const Block& block, TripCost& cost) {
+  for (const Statement& statement : block) {
+    if (statement.as<Print>() || statement.as<Write>() || statement.as<Read>())
+      cost.rounds += std::exchange(cost.may_have_failed, false);
+    cost.may_have_failed =
+        !statement.as<Round>() && (cost.may_have_failed || makes_checks(program, statement));
+    cost.rounds += statement.as<Round>() || statement.as<Deliver>();
+    if (const auto* sweep = statement.as<Sweep>())
+      if (const auto* lines = std::get_if<Lines>(&sweep->tasks[0].work))
+        cost.rounds += program.reductions[lines->reduction].is_scan();
+    const auto* traversal = statement.as<Traversal>();
+    cost.rounds += traversal && traversal->reduction;
+    cost.passes += statement.as<Sweep>() || statement.as<Recurrence>() || traversal;
+    const auto* branch = statement.as<If>();
+    if (!branch ||
+        (branch->asks != If::Asks::the_program && branch->asks != If::Asks::if_first_trip))
+      for (const Block* inner : distinct_blocks(statement)) add_cost(program, *inner, cost);
+  }
+}
+
+void list_loops(const Program& program, const Block& block, nlohmann::json& loops) {
+  for (const Statement& statement : block) {
+    if (const auto* loop = statement.as<Repeat>(); loop && loop->iterate) {
+      const TripCost cost = cost_of(program, *loop);
+      loops.push_back({{"line", line_of(program.source.sources, statement.span)},
+                       {"rounds", cost.rounds},
+                       {"passes", cost.passes}});
+    }
+    for (const Block* inner : distinct_blocks(statement)) list_loops(program, *inner, loops);
+  }
+}
+
+}  // namespace
+
+TripCost cost_of(const Program& program, const Repeat& loop) {
+  TripCost before;
+  add_cost(program, loop.body, before);
+  TripCost cost{.may_have_failed = before.may_have_failed};
+  add_cost(program, loop.body, cost);
+  return cost;
+}
+
+std::string explain_json(const Compiled& compiled, const Settings& settings) {
+  const Program& program = compiled.program;
+  auto loops = nlohmann::json::array();
+  for (const Procedure& procedure : program.procedures) list_loops(program, procedure.body, loops);
+  TripCost whole;
+  add_cost(program, program.procedures[kMain].body, whole);
+  nlohmann::json all{{"loops", loops}, {"rounds", whole.rounds}, {"passes", whole.passes}};
+  auto& warnings = all["warnings"] = nlohmann::json::array();
+  for (const auto& [span, problem, cure] : find_slow_paths(program, settings))
+    warnings.push_back(
+        {{"line", line_of(program.source.sources, span)}, {"problem", problem}, {"cure", cure}});
+  return all.dump(2) + "\n";
+}
+
+}  // namespace tessel::compiler

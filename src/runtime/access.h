@@ -1,0 +1,23 @@
+// Which indices of its array a plan::Access names, now that its subscripts have values.
+#pragma once
+
+#include <optional>
+
+#include "data/dense/affine.h"
+#include "runtime/frame.h"
+#include "runtime/instances.h"
+
+namespace tessel::runtime {
+
+/// From the positions of `region` to the indices that `access` names, given the frame's values.
+dense::Affine indices_of(const plan::Access& access, const dense::Region& region,
+                         const Frame& frame);
+
+/// The first position of `region` at which an unguarded operand names an index that has no value.
+struct Stray {
+  dense::Point position, index;
+};
+std::optional<Stray> find_stray(const plan::Operand& operand, const dense::Affine& indices,
+                                const dense::Region& region, const Instance& array);
+
+}  // namespace tessel::runtime
