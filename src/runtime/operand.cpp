@@ -301,7 +301,7 @@ void BoundOperand::plan_fetch(const Setting& setting, const Array& array) {
     for (Rank rank; rank < setting.team.size(); ++rank)
       serve(setting.team.ownership().tiles_of(rank).begin, setting.partition.whole());
   }
-  transfer_.emplace(setting.team, array.layout(), array.format(), requests);
+  transfer_.emplace(setting.team, array.layout(), array.format(), requests, &census_);
   targets_.resize(shares_.size());
 }
 

@@ -116,6 +116,7 @@ class BoundOperand {
   std::vector<TileView> shares_;
   std::vector<dense::Patch> targets_;
   std::optional<dense::Transfer> transfer_;
+  dense::Census census_;
 
   /// The copies of a table, or of a small array such as a profile, last for as long as its values
   /// do.

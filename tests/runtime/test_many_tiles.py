@@ -12,3 +12,24 @@ PROGRAM = Path(__file__).parents[2] / "bench" / "planning.tsl"
 @pytest.mark.parametrize("tiles", [1025, 64000])
 def test_layouts_that_are_no_tables_give_the_interpreters_answer(tessel, tiles):
     assert tessel("run", PROGRAM, "-n", 3, "--tiles", tiles).stdout == tessel("run", PROGRAM, "--interpret").stdout
+
+
+TRANSPOSES = """
+region Grid = [0..160, 0..160]
+var u: [Grid] int
+var v: [Grid] int
+var column: [0..160] int
+[(i, j) in Grid] u = (i * 7 + j * j) % 101
+iterate t in 0..11 {
+  [(i, j) in Grid] v = u[i * j % 160, i] + u[j, (i + t) % 160]
+  [i in 0..160] column = sum[j in 0..160](v[j, i] * v[i, j]) % 1009
+  [(i, j) in Grid] u = (v[j, i] + column[(i + j) % 160] + v[t, j]) % 1009
+}
+print sum[(i, j) in Grid]((i + 3 * j) * u)
+"""
+
+
+def test_boxes_that_are_relayed_between_machines_give_the_interpreters_answer(tessel, tmp_path):
+    (program := tmp_path / "transposes.tsl").write_text(TRANSPOSES)
+    for each in PROGRAM, program:
+        assert tessel("run", each, "-n", 72, "--simulate-machines", 6).stdout == tessel("run", each, "--interpret").stdout

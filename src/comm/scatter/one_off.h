@@ -17,6 +17,24 @@ namespace tessel::scatter {
 void fetch_once(collectives::Team& team, std::vector<collectives::Parcel>& requests,
                 const std::function<void(std::span<collectives::Parcel>)>& answer);
 
+/// Those who name the same `leader` all get what it makes of their `values`, joined in order of
+/// rank.
+template <class Value>
+std::vector<Value> pool(collectives::Team& team, Rank leader, const std::vector<Value>& values,
+                        auto make) {
+  using collectives::Parcel;
+  std::vector<Parcel> requests{Parcel::of(leader, values)};
+  fetch_once(team, requests, [&](std::span<Parcel> received) {
+    std::vector<Value> all;
+    for (const Parcel& parcel : received)
+      all.insert(all.end(), parcel.as<Value>().begin(), parcel.as<Value>().end());
+    const std::vector<Value> made = make(std::move(all));
+    for (Parcel& parcel : received) parcel = Parcel::of(parcel.rank, made);
+  });
+  const auto answer = requests[0].as<Value>();
+  return {answer.begin(), answer.end()};
+}
+
 /// Takes pieces to their owners: a reduce-scatter that keeps the order of the fixed tree.
 ///
 /// After each stage of the routes a worker has all that its group had for some owners, and combines

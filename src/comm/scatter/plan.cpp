@@ -12,7 +12,7 @@ Plan::Plan(collectives::Team& team, std::vector<Leaves> leaves, std::size_t typi
       bytes_for[team.owner_of(owner)] += (end - begin) * typical_bytes;
       reaches_another_machine_ |= !team.endpoint().is_near(team.owner_of(owner));
     }
-  route_.emplace(team, Route::measure(team, bytes_for));
+  route_.emplace(team, bytes_for);
 }
 
 Plan Plan::replicated(collectives::Team& team, std::size_t roots) {

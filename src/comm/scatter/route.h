@@ -18,15 +18,8 @@ namespace tessel::scatter {
 /// talks to a few dozen others on each of O(log P) hops. A hop with nothing to do is left out.
 class Route {
  public:
-  /// The most that any worker has, if it sent straight to the owners.
-  struct Traffic {
-    int peers = 0, peer_machines = 0;
-    std::int64_t bytes_for_a_machine = 0;
-  };
   /// Takes what this worker has for each rank. Collective.
-  static Traffic measure(collectives::Team& team, const std::map<Rank, std::int64_t>& bytes_for);
-
-  Route(const collectives::Team& team, Traffic traffic);
+  Route(collectives::Team& team, const std::map<Rank, std::int64_t>& bytes_for);
 
   int hops() const { return int(hops_.size()); }
   bool crosses_network(int hop) const { return hops_[hop].kind == Hop::Kind::across; }
@@ -50,6 +43,7 @@ class Route {
   collectives::Run group_of(int machines) const;
   int seats_on(int machine) const { return placement_.workers_on(machine); }
   Rank rank_at(int machine, int seat) const { return placement_.first_rank_on(machine) + seat; }
+  int stripes_for(int machine) const;
   int stripe_of(Rank rank) const;
   int aggregator_seat(int machine, int next_machine, Rank owner) const;
   Rank gateway(int machine, Rank owner) const;
@@ -58,8 +52,9 @@ class Route {
   const transport::Placement& placement_;
   int machine_, seat_;
   /// One worker would be too slow to combine and send a long message, so that is cut by its owners
-  /// into stripes, each with an aggregator and a gateway of its own.
-  int stripes_ = 1;
+  /// into stripes, each with an aggregator and a gateway of its own. These are the machines for
+  /// which this one has a long message, and the number of its stripes.
+  std::map<int, int> stripes_;
   std::vector<Hop> hops_;
 };
 

@@ -1,6 +1,7 @@
 #include "data/dense/transfer.h"
 
-#include <map>
+#include <bit>
+#include <ranges>
 #include <set>
 
 #include "comm/collectives/setup.h"
@@ -8,11 +9,45 @@
 
 namespace tessel::dense {
 
+bool Census::finds_many(collectives::Team& team, std::size_t sends, std::size_t receives) {
+  // Relaying costs every worker a dozen or two messages, even if only one has anything to say.
+  constexpr std::size_t kManyForEach = 32, kManyForOne = 256;
+  const std::size_t workers = team.size();
+  if (workers <= kManyForEach || team.endpoint().placement().machines() == 1) return false;
+  if (!std::has_single_bit(++transfers_)) return many_;
+  struct Count {
+    std::size_t all, most;
+  };
+  const auto [all, most] =
+      collectives::combine_all(team, Count{sends, std::max(sends, receives)}, [](Count a, Count b) {
+        return Count{a.all + b.all, std::max(a.most, b.most)};
+      });
+  return many_ = all >= kManyForEach * workers || most >= kManyForOne;
+}
+
+void Transfer::Message::add(Part part, std::size_t element_bytes) {
+  part.offset = std::exchange(bytes, bytes + part.echo.source.size() * element_bytes);
+  parts.push_back(part);
+}
+
+void Transfer::Message::pack_into(std::byte* packed, const Array& source) const {
+  for (const Part& part : parts)
+    pack(source.tile(part.source_tile).patch, part.echo.source, packed + part.offset);
+}
+
+void Transfer::Message::unpack_from(const std::byte* packed, std::span<const Patch> targets) const {
+  for (const auto& [echo, tile, target, offset] : parts) {
+    const Patch& to = targets[target];
+    copy(Patch::packed(packed + offset, echo.source, to.element_bytes), echo.first(),
+         echo.direction, to, echo.box);
+  }
+}
+
 Transfer::Transfer(collectives::Team& team, const Layout& layout, const Format& format,
-                   std::span<const Request> requests) {
+                   std::span<const Request> requests, Census* census) {
   const TileRun owned = team.own_tiles();
   const Box whole = layout.region().box();
-  std::map<Rank, Message> to_rank, from_rank;
+  ByRank to_rank, from_rank;
   for (const Request& request : requests) {
     const bool mine = owned.contains(request.tile);
     if (mine && format.border == Border::constant)
@@ -26,38 +61,70 @@ Transfer::Transfer(collectives::Team& team, const Layout& layout, const Format& 
       }
       layout.for_each_overlap(echo.source, [&](TileId tile, const Box& shared) {
         const Part part{echo.from(shared), tile, request.target};
-        if (owned.contains(tile))
-          (mine ? local_ : to_rank[team.owner_of(request.tile)]).push_back(part);
+        if (mine && owned.contains(tile))
+          local_.push_back(part);
         else if (mine)
-          from_rank[team.owner_of(tile)].push_back(part);
+          from_rank[team.owner_of(tile)].add(part, format.element_bytes);
+        else if (owned.contains(tile))
+          to_rank[team.owner_of(request.tile)].add(part, format.element_bytes);
       });
     });
   }
+  if (census && !layout.is_replicated()) plan_relay(team, *census, to_rank, from_rank);
 
-  const auto lay_out = [&](std::map<Rank, Message>& by_rank, std::vector<Message>& messages) {
+  const auto list = [](ByRank& by_rank, std::vector<Message>& messages) {
     std::vector<collectives::Exchange::Peer> peers;
     for (auto& [rank, message] : by_rank) {
-      std::size_t bytes = 0;
-      for (Part& part : message) {
-        part.offset = bytes;
-        bytes += part.echo.source.size() * format.element_bytes;
-      }
-      peers.push_back({rank, bytes});
+      peers.push_back({rank, message.bytes});
       messages.push_back(std::move(message));
     }
     return peers;
   };
-  exchange_.emplace(team, lay_out(to_rank, outgoing_), lay_out(from_rank, incoming_));
+  exchange_.emplace(team, list(to_rank, outgoing_), list(from_rank, incoming_));
+}
+
+void Transfer::plan_relay(collectives::Team& team, Census& census, ByRank& to_rank,
+                          ByRank& from_rank) {
+  const auto is_short_and_far = [&](const ByRank::value_type& entry) {
+    return entry.second.bytes <= scatter::Relay::kMostBytes &&
+           !team.endpoint().is_near(entry.first);
+  };
+  if (!census.finds_many(team, std::ranges::count_if(to_rank, is_short_and_far),
+                         std::ranges::count_if(from_rank, is_short_and_far)))
+    return;
+
+  std::vector<scatter::Relay::Send> sends;
+  std::map<std::vector<std::pair<Point, Point>>, std::size_t> by_contents;
+  for (auto& [rank, message] : to_rank | std::views::filter(is_short_and_far)) {
+    std::vector<std::pair<Point, Point>> boxes;
+    for (const Part& part : message.parts)
+      boxes.emplace_back(part.echo.source.low, part.echo.source.high);
+    const auto [same, is_new] = by_contents.try_emplace(std::move(boxes), sends.size());
+    if (is_new) {
+      sends.push_back({.bytes = message.bytes});
+      relayed_out_.push_back(message);
+    }
+    sends[same->second].ranks.push_back(rank);
+  }
+  std::vector<scatter::Relay::Receive> receives;
+  for (auto& [rank, message] : from_rank | std::views::filter(is_short_and_far)) {
+    receives.push_back({rank, message.bytes});
+    relayed_in_.push_back(message);
+  }
+  std::erase_if(to_rank, is_short_and_far);
+  std::erase_if(from_rank, is_short_and_far);
+  relay_ = std::make_unique<scatter::Relay>(team, std::move(sends), std::move(receives));
 }
 
 void Transfer::start(const Array& source, std::span<const Patch> targets) {
   exchange_->start();
   for (std::size_t i = 0; i < outgoing_.size(); ++i) {
-    std::byte* const message = exchange_->outgoing(i).data();
-    for (const Part& part : outgoing_[i])
-      pack(source.tile(part.source_tile).patch, part.echo.source, message + part.offset);
+    outgoing_[i].pack_into(exchange_->outgoing(i).data(), source);
     exchange_->send(i);
   }
+  for (std::size_t i = 0; i < relayed_out_.size(); ++i)
+    relayed_out_[i].pack_into(relay_->outgoing(i), source);
+  if (relay_) relay_->start();
   for (const auto& [echo, tile, target, offset] : local_)
     copy(source.tile(tile).patch, echo.first(), echo.direction, targets[target], echo.box);
   for (const Request& side : constant_)
@@ -65,14 +132,11 @@ void Transfer::start(const Array& source, std::span<const Patch> targets) {
 }
 
 void Transfer::finish(std::span<const Patch> targets) {
-  for (std::size_t i = 0; i < incoming_.size(); ++i) {
-    const std::byte* const message = exchange_->incoming(i).data();
-    for (const auto& [echo, tile, target, offset] : incoming_[i]) {
-      const Patch& to = targets[target];
-      copy(Patch::packed(message + offset, echo.source, to.element_bytes), echo.first(),
-           echo.direction, to, echo.box);
-    }
-  }
+  if (relay_) relay_->finish();
+  for (std::size_t i = 0; i < relayed_in_.size(); ++i)
+    relayed_in_[i].unpack_from(relay_->incoming(i), targets);
+  for (std::size_t i = 0; i < incoming_.size(); ++i)
+    incoming_[i].unpack_from(exchange_->incoming(i).data(), targets);
 }
 
 void redistribute(collectives::Team& team, const Array& from, Array& to) {
@@ -88,7 +152,8 @@ void redistribute(collectives::Team& team, const Array& from, Array& to) {
   std::vector<Patch> targets;
   for (const Tile& tile : to.tiles()) targets.push_back(tile.patch);
 
-  Transfer transfer(team, from.layout(), from.format(), requests);
+  Census census;
+  Transfer transfer(team, from.layout(), from.format(), requests, &census);
   transfer.start(from, targets);
   transfer.finish(targets);
   to.mark_written();

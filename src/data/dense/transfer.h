@@ -1,23 +1,39 @@
 // Moving boxes of an array between workers.
 #pragma once
 
+#include <map>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "base/ids.h"
 #include "comm/collectives/exchange.h"
+#include "comm/scatter/relay.h"
 #include "data/dense/array.h"
 #include "data/dense/border.h"
 
 namespace tessel::dense {
 
+/// Finds out whether a transfer has so many short messages between machines that they are better
+/// relayed. That takes a round. An operand that moves makes a new transfer on every trip, so it
+/// keeps one census, which counts only the 1st, 2nd, 4th, 8th... and takes the rest to be alike.
+class Census {
+ public:
+  /// Takes how many this worker sends and receives. Collective.
+  bool finds_many(collectives::Team& team, std::size_t sends, std::size_t receives);
+
+ private:
+  std::uint64_t transfers_ = 0;
+  bool many_ = false;
+};
+
 /// Copies boxes of a distributed array to the workers that want them, with the array's border
 /// applied. Halos, fetches and changes of layout are all transfers.
 ///
-/// Both ends work out each message from the layout, so planning sends nothing, and a use is one
-/// message between each pair of workers that have something to say. A plan suits any array with
-/// that layout, element size and border. Every worker makes and uses each transfer.
+/// Both ends work out each message from the layout, and a use is one message between each pair of
+/// workers that have something to say. A plan suits any array with that layout, element size and
+/// border. Every worker makes and uses each transfer.
 class Transfer {
  public:
   struct Request {
@@ -27,9 +43,10 @@ class Transfer {
   };
 
   /// `requests` has all of this worker's, and at least those of others that concern its tiles. Any
-  /// two workers list a worker's requests in the same order.
+  /// two workers list a worker's requests in the same order. Without a `census`, planning sends
+  /// nothing and every message goes straight to its worker, which suits a few neighbours.
   Transfer(collectives::Team& team, const Layout& layout, const Format& format,
-           std::span<const Request> requests);
+           std::span<const Request> requests, Census* census = nullptr);
 
   /// Reads the source, which may change afterwards. Fills the parts that need no message.
   void start(const Array& source, std::span<const Patch> targets);
@@ -43,12 +60,24 @@ class Transfer {
     int target = 0;
     std::size_t offset = 0;  // In the message, where the echo's source is packed.
   };
-  using Message = std::vector<Part>;
+  struct Message {
+    std::vector<Part> parts;
+    std::size_t bytes = 0;
+
+    void add(Part part, std::size_t element_bytes);
+    void pack_into(std::byte* packed, const Array& source) const;
+    void unpack_from(const std::byte* packed, std::span<const Patch> targets) const;
+  };
+  using ByRank = std::map<Rank, Message>;
+
+  /// Takes the messages that are to be relayed, if any, out of these.
+  void plan_relay(collectives::Team& team, Census& census, ByRank& to_rank, ByRank& from_rank);
 
   std::vector<Part> local_;
   std::vector<Request> constant_;  // What lies beyond a constant border.
-  std::vector<Message> outgoing_, incoming_;
+  std::vector<Message> outgoing_, incoming_, relayed_out_, relayed_in_;
   std::optional<collectives::Exchange> exchange_;
+  std::unique_ptr<scatter::Relay> relay_;
 };
 
 /// Copies all values to an array of the same region and element, which has any other layout.

@@ -10,7 +10,6 @@
 namespace tessel::sparse {
 namespace {
 
-using collectives::Parcel;
 using collectives::Team;
 using Group = collectives::Share;
 
@@ -25,16 +24,7 @@ int own_group(const Team& team) {
 /// Every member of a group gets what its first makes of all their `values`.
 template <class Value>
 std::vector<Value> pool_in_group(Team& team, const std::vector<Value>& values, auto make) {
-  std::vector<Parcel> requests{Parcel::of(Rank(group_at(team, own_group(team)).begin), values)};
-  scatter::fetch_once(team, requests, [&](std::span<Parcel> received) {
-    std::vector<Value> all;
-    for (const Parcel& parcel : received)
-      all.insert(all.end(), parcel.as<Value>().begin(), parcel.as<Value>().end());
-    const std::vector<Value> made = make(std::move(all));
-    for (Parcel& parcel : received) parcel = Parcel::of(parcel.rank, made);
-  });
-  const auto answer = requests[0].as<Value>();
-  return {answer.begin(), answer.end()};
+  return scatter::pool(team, Rank(group_at(team, own_group(team)).begin), values, make);
 }
 
 /// This worker's part of a sample that is large enough to cut all `count` keys into `parts`.
@@ -100,31 +90,26 @@ EntryList split_by_key(Team& team, EntryList list, std::int64_t count) {
   return send(team, std::move(list), std::move(bins), [&](int part) { return group.begin + part; });
 }
 
-std::vector<KeyRange> find_holders(Team& team, std::span<const EntryList> tiles,
-                                   const KeyRange& wanted) {
+std::vector<Holders> find_holders(Team& team, std::span<const EntryList> tiles) {
   KeyRange own{.rank = team.rank()};
   for (const EntryList& list : tiles)
     if (!list.empty()) own = {std::min(own.front, list.front()), list.back(), own.rank};
-  const std::vector held(own.meets(own), own);
-  if (group_count(team) == 1) return collectives::concatenate(team, held);
+  const Holders held(own.empty() ? 0 : 1, own);
+  if (group_count(team) == 1) return {collectives::concatenate(team, held)};
 
-  const std::vector<KeyRange> members = pool_in_group(team, held, std::identity());
-  std::vector<KeyRange> groups(group_count(team));
+  Holders groups(group_count(team));
   groups[own_group(team)] = own;
   collectives::combine_each(team, std::span(groups), [](const KeyRange& a, const KeyRange& b) {
     return KeyRange{std::min(a.front, b.front), std::max(a.back, b.back)};
   });
-  std::vector<Parcel> requests;
-  for (int number = 0; number < group_count(team); ++number)
-    if (const Group group = group_at(team, number); groups[number].meets(wanted))
-      requests.push_back({Rank(group.begin + team.rank() % group.size())});
-  scatter::fetch_once(team, requests, [&](std::span<Parcel> received) {
-    for (Parcel& parcel : received) parcel = Parcel::of(parcel.rank, members);
-  });
-  std::vector<KeyRange> holders;
-  for (const Parcel& answer : requests)
-    holders.insert(holders.end(), answer.as<KeyRange>().begin(), answer.as<KeyRange>().end());
-  return holders;
+  // Each member of a group is asked by one member of each other group, or by two.
+  const std::size_t place = team.rank() - group_at(team, own_group(team)).begin;
+  for (int number = 0; KeyRange & range : groups) {
+    const Group group = group_at(team, number++);
+    range.rank = group.begin + place % group.size();
+  }
+  std::erase_if(groups, std::mem_fn(&KeyRange::empty));
+  return {groups, pool_in_group(team, held, std::identity())};
 }
 
 }  // namespace tessel::sparse

@@ -1,5 +1,5 @@
 // Which worker has which range of keys. In a large job nobody learns that of every worker: they
-// form groups, and a worker knows the ranges of the groups, and of the members of some.
+// form groups, and a worker knows the ranges of the groups, and of the members of its own.
 // Both calls are collective.
 #pragma once
 
@@ -14,18 +14,16 @@ EntryList split_by_key(collectives::Team& team, EntryList list, std::int64_t cou
 
 /// From `front` to `back`, both included. At first it is empty.
 struct KeyRange {
-  void include(Key key) { *this = {std::min(front, key), std::max(back, key), rank}; }
-  bool meets(const KeyRange& other) const {
-    return std::max(front, other.front) <= std::min(back, other.back);
-  }
+  bool empty() const { return back < front; }
 
   Key front{INT64_MAX, INT64_MAX}, back{-1, -1};
-  std::int64_t rank = 0;  // Of the worker that has them.
+  std::int64_t rank = 0;  // Of the worker to ask for them.
 };
+/// In order, and none empty.
+using Holders = std::vector<KeyRange>;
 
-/// Takes this worker's tiles of a sorted array. Returns, in order, the ranges of at least those
-/// workers who have keys that are `wanted`.
-std::vector<KeyRange> find_holders(collectives::Team& team, std::span<const EntryList> tiles,
-                                   const KeyRange& wanted);
+/// Takes this worker's tiles of a sorted array. Returns whom it asks at each step of a search: in a
+/// large job, first a member of each group, and then, for those who asked it, its own group's.
+std::vector<Holders> find_holders(collectives::Team& team, std::span<const EntryList> tiles);
 
 }  // namespace tessel::sparse

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "comm/collectives/setup.h"
 #include "data/dense/halo.h"
 #include "data/dense/indirect.h"
 #include "samples.h"
@@ -66,6 +67,106 @@ TEST_P(Transfers, RedistributingKeepsEveryValue) {
     number(from, 5);
     redistribute(team, from, to);
     expect_fresh_ghosts(to, 5);
+  });
+}
+
+/// What all workers together sent between machines in the last of three uses of a transfer, and the
+/// most connections that one of them then had.
+struct Traffic {
+  std::int64_t messages, bytes, connections;
+};
+
+/// Each tile fetches `wanted(tile)` of an array whose tiles are rows, and checks what it gets.
+Traffic fetch_boxes(const testing::Crew& crew, std::int64_t columns, auto wanted) {
+  const testing::Shared<Traffic> result;
+  testing::run_workers(crew, [&](Team& team) {
+    const Region region = Region::of({team.tiles(), columns});
+    const auto by_rows = [](const Box& box, int, int count) {
+      return Cut{box.low[0] + count / 2, 0, count / 2};
+    };
+    Array array(std::make_shared<Layout>(testing::layout_by(region, team.tiles(), by_rows)),
+                {.element_bytes = 8, .border = Border::wrap}, team.own_tiles());
+    std::vector<Transfer::Request> requests;
+    std::vector<Bytes> copies;
+    std::vector<Patch> targets;
+    for (int tile = 0; tile < team.tiles(); ++tile) {
+      const Box box = wanted(tile);
+      requests.push_back({tile, box, tile - team.own_tiles().begin});
+      if (team.own_tiles().contains(tile))
+        targets.push_back(Patch::packed(copies.emplace_back(8 * box.size()).data(), box, 8));
+    }
+    Census census;
+    Transfer transfer(team, array.layout(), array.format(), requests, &census);
+    transport::Counters before;
+    for (const std::int64_t start : {1000, 2000, 3000}) {
+      number(array, start);
+      before = team.endpoint().counters();
+      transfer.start(array, targets);
+      transfer.finish(targets);
+      for (int tile = team.own_tiles().begin; const Patch& target : targets)
+        for_each_position(wanted(tile++), [&](const Point& position) {
+          ASSERT_EQ(element(target, position), numbered(array, start, position));
+        });
+    }
+    const transport::Counters after = team.endpoint().counters();
+    const Traffic all{
+        collectives::sum_of_all(team, after.network_messages - before.network_messages),
+        collectives::sum_of_all(team, after.network_bytes - before.network_bytes),
+        collectives::max_of_all(team, after.connections)};
+    if (team.rank() == 0) result[0] = all;
+  });
+  return result[0];
+}
+
+TEST(Relaying, ATransposeSendsOneMessageForEachPairOfMachines) {
+  for (const testing::Crew& crew : {testing::Crew{96, 96, 8}, testing::Crew{90, 131, 7}}) {
+    const Traffic traffic = fetch_boxes(crew, 3 * crew.tiles, [&](int tile) {
+      return Box{2, {-1, 3 * tile - 1}, {crew.tiles, 3 * tile + tile % 7}};
+    });
+    EXPECT_EQ(traffic.messages, crew.machines * (crew.machines - 1)) << crew;
+    EXPECT_LE(traffic.connections, 30) << crew;  // Of 77 workers on other machines, or more.
+  }
+}
+
+TEST(Relaying, WhatAllWantEntersAMachineOnce) {
+  const Traffic traffic = fetch_boxes({64, 64, 4}, 8, [](int) { return Box{2, {}, {64, 8}}; });
+  EXPECT_EQ(traffic.messages, 4 * 3);
+  EXPECT_EQ(traffic.bytes, 3 * 64 * 8 * 8);
+}
+
+TEST(Relaying, LongMessagesGoStraightBesideTheRelayedOnes) {
+  const Traffic traffic = fetch_boxes({64, 64, 4}, 2048, [](int tile) {
+    return Box{2, {}, {64, tile == 5 ? 2048 : 1}};
+  });
+  EXPECT_EQ(traffic.messages, 4 * 3 + 48);
+}
+
+TEST(Relaying, AFewNeighboursSpeakDirectly) {
+  const Traffic traffic = fetch_boxes({64, 64, 4}, 8, [](int tile) {
+    return Box{2, {tile - 2, 0}, {tile + 3, 8}};
+  });
+  EXPECT_EQ(traffic.messages, 4 * 2 * (1 + 2));
+}
+
+TEST(Relaying, ServesManyMachinesAndUnevenOnes) {
+  for (const testing::Crew& crew : {testing::Crew{53, 53, 53}, testing::Crew{70, 70, 30, true}}) {
+    const Traffic traffic = fetch_boxes(crew, crew.tiles, [&](int tile) {
+      return Box{2, {0, tile}, {crew.tiles, tile + 1}};
+    });
+    EXPECT_LE(traffic.messages, crew.machines * 29) << crew;
+  }
+}
+
+TEST(Relaying, AnOperandThatMovesSeldomCountsItsMessages) {
+  testing::run_workers({40, 40, 2}, [](Team& team) {
+    Census census;
+    for (int trip = 1; trip <= 20; ++trip) {
+      const std::int64_t before = team.endpoint().counters().network_messages;
+      EXPECT_EQ(census.finds_many(team, trip < 6 ? 2 : 35, 0), trip >= 8);
+      const bool counts = trip == 1 || trip == 2 || trip == 4 || trip == 8 || trip == 16;
+      EXPECT_EQ(team.endpoint().counters().network_messages > before,
+                counts && team.endpoint().seat() == 0);
+    }
   });
 }
 

@@ -217,6 +217,49 @@ TEST(Scatter, SendsOneMessageForEachPairOfMachinesAndEachValueToAMachineOnce) {
   }
 }
 
+/// The messages that each machine puts on the network in one reduce, as the transport counts them.
+/// The first `senders` workers of machine 0 have `bytes` in all for machine 1, spread over its
+/// workers. Besides, every tile has a leaf on every tile.
+std::vector<std::int64_t> messages_by_machine(const Crew& crew, int senders, int bytes) {
+  const testing::Shared<std::atomic<std::int64_t>> messages(crew.machines);
+  testing::run_workers(crew, [&](Team& team) {
+    transport::Endpoint& endpoint = team.endpoint();
+    const SharedPlan plan = plan_of(team, [&](int tile) {
+      std::vector<Root> roots;
+      for (int owner = 0; owner < team.tiles(); ++owner) roots.push_back({owner, 0});
+      for (int i = 0; tile < senders && i < bytes / senders / 8; ++i)
+        roots.push_back({endpoint.seats() + i % endpoint.seats(), Index(1 + i)});
+      return roots;
+    });
+    Reduce reduce(plan, Combiner::sum(8, 8));
+    const std::int64_t before = endpoint.counters().network_messages;
+    reduce.begin();
+    reduce.start();
+    reduce.finish();
+    messages[endpoint.machine()] += endpoint.counters().network_messages - before;
+  });
+  return {messages.begin(), messages.end()};
+}
+
+TEST(Scatter, CutsOnlyALongMessageIntoStripesAndByItsBytesAlone) {
+  using Counts = std::vector<std::int64_t>;
+  constexpr int kKilobyte = 1024;
+  for (const int seats : {12, 24}) {
+    const Crew two{2 * seats, 0, 2};
+    for (const int senders : {1, seats}) {
+      EXPECT_EQ(messages_by_machine(two, senders, 100 * kKilobyte), (Counts{1, 1})) << two;
+      EXPECT_EQ(messages_by_machine(two, senders, 200 * kKilobyte), (Counts{3, 1})) << two;
+    }
+    // The shortest stripes that there can be, and the most.
+    EXPECT_EQ(messages_by_machine(two, seats, (seats / 2 + 1) * 65 * kKilobyte),
+              (Counts{seats, 1}));
+    EXPECT_EQ(messages_by_machine(two, seats, 4000 * kKilobyte), (Counts{seats, 1}));
+  }
+  EXPECT_EQ(messages_by_machine({36, 0, 3}, 1, 200 * kKilobyte), (Counts{3 + 1, 2, 2}));
+  // Each seat has a machine to speak to already.
+  EXPECT_EQ(messages_by_machine({16, 0, 4}, 4, 4000 * kKilobyte), (Counts{3, 3, 3, 3}));
+}
+
 TEST(Scatter, SendsOneSumForEachNodeOfTheFixedTreeOnAMachine) {
   EXPECT_EQ(traffic_of({12, 12, 3}).elements[1], 120 * 2);
   EXPECT_EQ(traffic_of({4, 128, 2}).elements[1], 1280);

@@ -73,7 +73,50 @@ TEST(Sorted, IsSortedAndSearchedInGroupsOfWorkers) {
     look_up(team, sorted, [&](const Want& want) { want(keys, reinterpret_cast<char*>(found)); });
     EXPECT_TRUE(found[0] == last[row] && found[1] == 0 && found[2] == last[keys[2].row]);
     EXPECT_EQ(fetch_rows(team, sorted, {&row, 1}).size(), 1u);
-    EXPECT_LE(find_holders(team, sorted.tiles, {keys[0], keys[0]}).size(), 150u);
+
+    // Even a search among all the keys knows only the two groups, and the members of its own.
+    const std::vector<Holders> steps = find_holders(team, sorted.tiles);
+    ASSERT_EQ(steps.size(), 2u);
+    EXPECT_EQ(steps[0].size(), 2u);
+    EXPECT_LE(steps[1].size(), 150u);
+    std::vector<std::int64_t> rows;
+    std::vector<Key> everywhere;
+    for (std::int64_t next = team.rank() % 97; next < kRows; next += 97) {
+      rows.push_back(next);
+      everywhere.push_back({next, 7});
+    }
+    std::vector<double> values(rows.size());
+    look_up(team, sorted,
+            [&](const Want& want) { want(everywhere, reinterpret_cast<char*>(values.data())); });
+    const EntryList fetched = fetch_rows(team, sorted, rows);
+    ASSERT_EQ(fetched.size(), rows.size());
+    for (std::size_t i = 0; i < rows.size(); ++i) {
+      EXPECT_EQ(values[i], last[rows[i]]);
+      EXPECT_EQ(*reinterpret_cast<const double*>(fetched.value(i)), last[rows[i]]);
+    }
+  });
+}
+
+TEST(Sorted, GivesWholeRowsThatSpanWorkersAndGroups) {
+  testing::run_workers({.workers = 300, .machines = 3, .seconds = 600}, [](Team& team) {
+    constexpr std::int64_t kRows = 7, kColumns = 900, kEach = kRows * kColumns / 300;
+    EntryList list(sizeof(double));
+    for (std::int64_t at = team.rank() * kEach; at < (team.rank() + 1) * kEach; ++at) {
+      const double value = at + 1;
+      list.append({at / kColumns, at % kColumns}, &value);
+    }
+    const Sorted sorted = sort_entries(team, {dense::Region::of({kRows, kColumns})}, Type::real(),
+                                       std::move(list), adding(Type::real()));
+    const std::int64_t rows[] = {team.rank() % 4, 4 + team.rank() % 3};
+    std::vector<double> found, expected;
+    fetch_rows(team, sorted, rows).for_each([&](Key key, const std::byte* value) {
+      found.push_back(*reinterpret_cast<const double*>(value));
+      EXPECT_EQ(found.back(), key.row * kColumns + key.column + 1);
+    });
+    for (const std::int64_t row : rows)
+      for (std::int64_t column = 0; column < kColumns; ++column)
+        expected.push_back(row * kColumns + column + 1);
+    EXPECT_TRUE(found == expected);
   });
 }
 

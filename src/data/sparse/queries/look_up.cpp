@@ -111,9 +111,10 @@ std::span<const std::int64_t> between(std::span<const std::int64_t> rows, Key fr
   return {std::ranges::lower_bound(rows, front.row), std::ranges::upper_bound(rows, back.row)};
 }
 
-/// Appends this worker's entries in some rows, which rise.
-void append_rows(const Sorted& source, std::span<const std::int64_t> rows, EntryList& found) {
-  for (const EntryList& list : source.tiles) {
+/// Appends the entries of some rows, which rise.
+void append_rows(std::span<const EntryList> lists, std::span<const std::int64_t> rows,
+                 EntryList& found) {
+  for (const EntryList& list : lists) {
     if (list.empty()) continue;
     auto run = list.runs().begin();
     for (const std::int64_t row : between(rows, list.front(), list.back())) {
@@ -124,45 +125,38 @@ void append_rows(const Sorted& source, std::span<const std::int64_t> rows, Entry
   }
 }
 
-}  // namespace
+/// Keys, and where to store the value at each.
+struct Wanted {
+  std::vector<Key> keys;
+  std::vector<void*> places;
 
-void look_up(Team& team, const Sorted& source, const std::function<void(const Want&)>& ask) {
-  const std::size_t bytes = size_of(source.element);
-  struct Wanted {
-    std::vector<Key> keys;
-    std::vector<void*> places;
-  } elsewhere;
-  KeyRange range;
-  OwnEntries own(source);
-  ask([&](std::span<const Key> keys, char* places) {
-    std::memset(places, 0, keys.size() * bytes);
-    for (std::size_t i = 0; i < keys.size(); ++i) {
-      if (keys[i].row < 0 || own.copy(keys[i], places + i * bytes)) continue;
-      elsewhere.keys.push_back(keys[i]);
-      elsewhere.places.push_back(places + i * bytes);
-      range.include(keys[i]);
-    }
-  });
+  void add(Key key, void* place) {
+    keys.push_back(key);
+    places.push_back(place);
+  }
+};
 
-  const std::vector<KeyRange> holders = find_holders(team, source.tiles, range);
+/// Takes the `steps` of a search that are left. It stores nothing for a key that nobody could have.
+void ask_for_values(Team& team, OwnEntries& own, std::size_t bytes, std::span<const Holders> steps,
+                    const Wanted& wanted) {
   std::map<Rank, Wanted> by_holder;
-  for (auto place = elsewhere.places.begin(); const Key key : elsewhere.keys) {
-    const auto holder = std::ranges::lower_bound(holders, key, {}, &KeyRange::back);
-    void* const to = *place++;
-    if (holder == holders.end() || key < holder->front) continue;
-    Wanted& wanted = by_holder[Rank(holder->rank)];
-    wanted.keys.push_back(key);
-    wanted.places.push_back(to);
+  for (auto place = wanted.places.begin(); const Key key : wanted.keys) {
+    const auto holder = std::ranges::lower_bound(steps[0], key, {}, &KeyRange::back);
+    if (holder != steps[0].end() && holder->front <= key) by_holder[Rank(holder->rank)].add(key, *place);
+    ++place;
   }
   std::vector<Parcel> requests;
-  for (const auto& [rank, wanted] : by_holder) requests.push_back(Parcel::of(rank, wanted.keys));
+  for (const auto& [rank, some] : by_holder) requests.push_back(Parcel::of(rank, some.keys));
   scatter::fetch_once(team, requests, [&](std::span<Parcel> received) {
+    Wanted further;
     for (Parcel& request : received) {
       const auto keys = request.as<Key>();
       Bytes values(keys.size() * bytes);
-      for (std::size_t i = 0; i < keys.size(); ++i) own.copy(keys[i], &values[i * bytes]);
+      for (std::size_t i = 0; i < keys.size(); ++i)
+        if (!own.copy(keys[i], &values[i * bytes])) further.add(keys[i], &values[i * bytes]);
       request.bytes = std::move(values);
     }
+    if (steps.size() > 1) ask_for_values(team, own, bytes, steps.subspan(1), further);
   });
   for (const auto& [rank, answer] : requests) {
     transport::MessageReader values(answer, "the answer to a look-up");
@@ -171,30 +165,63 @@ void look_up(Team& team, const Sorted& source, const std::function<void(const Wa
   }
 }
 
-EntryList fetch_rows(Team& team, const Sorted& source, std::span<const std::int64_t> rows) {
-  const KeyRange range =
-      rows.empty() ? KeyRange() : KeyRange{{rows.front(), 0}, {rows.back(), INT64_MAX}};
+std::vector<std::int64_t> all_rows_in(std::span<const Parcel> requests) {
+  std::vector<std::int64_t> rows;
+  for (const Parcel& request : requests)
+    std::ranges::copy(request.as<std::int64_t>(), std::back_inserter(rows));
+  std::ranges::sort(rows);
+  rows.erase(std::ranges::unique(rows).begin(), rows.end());
+  return rows;
+}
+
+EntryList ask_for_rows(Team& team, const Sorted& source, std::span<const Holders> steps,
+                       std::span<const std::int64_t> rows) {
   std::vector<Parcel> requests;
-  for (const auto& [front, back, rank] : find_holders(team, source.tiles, range)) {
+  for (const auto& [front, back, rank] : steps[0]) {
     const auto held = std::as_bytes(between(rows, front, back));
     if (!held.empty()) requests.push_back({Rank(rank), Bytes(held.begin(), held.end())});
   }
+  std::span<const EntryList> known = source.tiles;
+  std::vector<EntryList> fetched;
   scatter::fetch_once(team, requests, [&](std::span<Parcel> received) {
+    if (steps.size() > 1) {
+      fetched.push_back(ask_for_rows(team, source, steps.subspan(1), all_rows_in(received)));
+      known = fetched;
+    }
     for (Parcel& request : received) {
       if (request.rank == team.rank()) continue;
       EntryList found(size_of(source.element));
-      append_rows(source, request.as<std::int64_t>(), found);
+      append_rows(known, request.as<std::int64_t>(), found);
       request.bytes = found.image();
     }
   });
   EntryList all(size_of(source.element));
   for (const auto& [rank, answer] : requests) {
     if (rank == team.rank())
-      append_rows(source, rows, all);
+      append_rows(known, rows, all);
     else
       all.append_image(answer);
   }
   return all;
+}
+
+}  // namespace
+
+void look_up(Team& team, const Sorted& source, const std::function<void(const Want&)>& ask) {
+  const std::size_t bytes = size_of(source.element);
+  Wanted elsewhere;
+  OwnEntries own(source);
+  ask([&](std::span<const Key> keys, char* places) {
+    std::memset(places, 0, keys.size() * bytes);
+    for (std::size_t i = 0; i < keys.size(); ++i)
+      if (keys[i].row >= 0 && !own.copy(keys[i], places + i * bytes))
+        elsewhere.add(keys[i], places + i * bytes);
+  });
+  ask_for_values(team, own, bytes, find_holders(team, source.tiles), elsewhere);
+}
+
+EntryList fetch_rows(Team& team, const Sorted& source, std::span<const std::int64_t> rows) {
+  return ask_for_rows(team, source, find_holders(team, source.tiles), rows);
 }
 
 void gather(Team& team, const Sorted& source, const dense::Array& positions, dense::Array& target) {

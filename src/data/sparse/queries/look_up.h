@@ -7,7 +7,7 @@
 namespace tessel::sparse {
 
 /// Stores the values at the keys that `ask` wants, side by side from the address that it gives.
-/// Each request goes to the one worker that could hold its key. A negative row gives zero.
+/// Each request ends at the one worker that could hold its key. A negative row gives zero.
 using Want = std::function<void(std::span<const Key>, char* places)>;
 void look_up(collectives::Team& team, const Sorted& source,
              const std::function<void(const Want&)>& ask);
