@@ -126,6 +126,7 @@ void find_carries(collectives::Team& team, const Operation& operation, ScanLines
     transport::MessageReader carries(answer, "a scan's carries");
     for (const DealtRun& run : by_rank[rank])
       std::memcpy(run.state, carries.take_bytes(bytes).data(), bytes);
+    carries.expect(carries.is_done());
   }
 }
 

@@ -18,6 +18,8 @@ using Run = EntryList::Run;
 /// Entries travel in waves, so that the copies on the way stay in cache and touch few fresh pages.
 /// These are how many a worker sends in one, and how many waves are worth their latency.
 constexpr std::int64_t kSmallWave = 1 << 13, kLargeWave = 1 << 16, kFewWaves = 64;
+/// A wave waits for the network, which outweighs the cache. So it grows with the machines, to this.
+constexpr std::int64_t kLargestWave = 1 << 19;
 
 /// Calls `visit(bin, list, piece)` for each longest piece of a run that goes to one bin, among the
 /// entries from `first` up to `last`.
@@ -70,7 +72,9 @@ class Inbox {
 void send_in_waves(Team& team, std::span<const EntryList> lists, const Bins& bins,
                    int bins_per_tile, Inbox& inbox) {
   const std::int64_t most = collectives::max_of_all(team, std::ssize(bins));
-  const std::int64_t wave = std::clamp(most / kFewWaves, kSmallWave, kLargeWave);
+  const int other_machines = team.endpoint().placement().machines() - 1;
+  const std::int64_t wave = std::max(std::clamp(most / kFewWaves, kSmallWave, kLargeWave),
+                                     std::min(other_machines * kSmallWave, kLargestWave));
   struct Outbox {
     EntryList entries;
     Bytes parcel;

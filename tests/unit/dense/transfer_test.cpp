@@ -89,7 +89,7 @@ Traffic fetch_boxes(const testing::Crew& crew, std::int64_t columns, auto wanted
     std::vector<Transfer::Request> requests;
     std::vector<Bytes> copies;
     std::vector<Patch> targets;
-    for (int tile = 0; tile < team.tiles(); ++tile) {
+    for (TileId tile(0); tile < team.tiles(); ++tile) {
       const Box box = wanted(tile);
       requests.push_back({tile, box, tile - team.own_tiles().begin});
       if (team.own_tiles().contains(tile))

@@ -226,9 +226,9 @@ std::vector<std::int64_t> messages_by_machine(const Crew& crew, int senders, int
     transport::Endpoint& endpoint = team.endpoint();
     const SharedPlan plan = plan_of(team, [&](int tile) {
       std::vector<Root> roots;
-      for (int owner = 0; owner < team.tiles(); ++owner) roots.push_back({owner, 0});
+      for (int owner = 0; owner < team.tiles(); ++owner) roots.push_back({TileId(owner), 0});
       for (int i = 0; tile < senders && i < bytes / senders / 8; ++i)
-        roots.push_back({endpoint.seats() + i % endpoint.seats(), Index(1 + i)});
+        roots.push_back({TileId(endpoint.seats() + i % endpoint.seats()), Index(1 + i)});
       return roots;
     });
     Reduce reduce(plan, Combiner::sum(8, 8));

@@ -142,7 +142,8 @@ void ask_for_values(Team& team, OwnEntries& own, std::size_t bytes, std::span<co
   std::map<Rank, Wanted> by_holder;
   for (auto place = wanted.places.begin(); const Key key : wanted.keys) {
     const auto holder = std::ranges::lower_bound(steps[0], key, {}, &KeyRange::back);
-    if (holder != steps[0].end() && holder->front <= key) by_holder[Rank(holder->rank)].add(key, *place);
+    if (holder != steps[0].end() && holder->front <= key)
+      by_holder[Rank(holder->rank)].add(key, *place);
     ++place;
   }
   std::vector<Parcel> requests;
@@ -162,6 +163,7 @@ void ask_for_values(Team& team, OwnEntries& own, std::size_t bytes, std::span<co
     transport::MessageReader values(answer, "the answer to a look-up");
     for (void* place : by_holder[rank].places)
       std::memcpy(place, values.take_bytes(bytes).data(), bytes);
+    values.expect(values.is_done());
   }
 }
 
