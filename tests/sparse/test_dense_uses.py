@@ -86,3 +86,26 @@ def test_a_few_entries_do_not_make_sparse_what_a_loop_fills(tessel, loop):
         for t in 0..100 {{ {loop} }}
         print sum(h), sum(u)""")
     assert "visiting where" not in tessel("explain", program).stdout
+
+
+@pytest.mark.parametrize("processes", [1, 3])
+def test_reading_block_by_block_gives_the_bits_of_a_dense_copy(tessel, processes):
+    """Which of the two runs depends on whether an earlier statement left a copy; a restart drops it."""
+    program = tessel.write("""
+        param copies = false
+        region Map = [0..30, 0..70000]
+        var a: sparse [Map] f64
+        var whole: dense [Map] f64
+        var rows: [0..30] f64
+        var columns: [0..70000] f64
+        [e in 0..3000] a[e % 30, e * e % 70000] = 1 / f64(e + 1)
+        if copies { whole = a + 1 }
+        [i in 0..30] rows = sum[j in 0..70000](sqrt(a[i, j] + i + j))
+        [j in 0..70000] columns = sum[i in 0..30](sqrt(a[i, j] + i + j))
+        var total: [0..1] f64 = sum[(i, j) in Map](sqrt(a + i + j)) + whole[0, 0] * 0
+        output rows, columns, total""")
+    results = []
+    for copies in ("false", "true"):
+        tessel("run", program, "-n", processes, "--set", f"copies={copies}", "--output", copies)
+        results.append([path.read_bytes() for path in sorted((tessel.directory / copies).glob("*.npy"))])
+    assert len(results[0]) == 3 and results[0] == results[1]

@@ -154,6 +154,8 @@ SENDS_AT_MOST = {
     "[0..4] m = digest[(i, j, k) in region_of(v) per j % 4](v)": 50e3,
     "var c: [0..6000] int; c = digest[(i, j) in region_of(w) per j](w); print digest(c)": 300e3,
     "var p: [0..200, 0..4] int; p = digest[(i, j) in region_of(w) per (i div 5, j div 1500)](w); print digest(p)": 500e3,
+    "var p: [0..200, 0..4] int; p = digest[(i, j) in region_of(w) where i < 200 per (i, j % 4)](w); print digest(p)": 500e3,
+    "var p: [0..200, 0..4] int; p = digest[(i, j) in region_of(w) where i > 100 per (i - 100, j % 4)](w); print digest(p)": 500e3,
     "[0..1000] m = scan mode(7000)(x); print digest(x)": 100e3,
     "var s: [0..30, 0..30] int; s = scan sum(s + 1); s = scan mode(7000)(s); print digest(s)": 100e3,
 }

@@ -92,7 +92,8 @@ std::optional<Expr> lower_moving_keyed_rows(Builder& builder, Expr expr, const S
   tree::Reduce& reduce = expr.reduce[0];
   Site keys{{{}, builder.region(lower_value(builder, reduce.key_region[0]))}, uniform_guard(site)};
   std::vector<std::pair<Region, int>> changing;
-  for (const int k : keys_along_rows(reduce, leading)) changing.emplace_back(keys.space.region, k);
+  for (const int k : keys_along_rows(builder, reduce, leading))
+    changing.emplace_back(keys.space.region, k);
   if (dimensions_of_one_result(reduce)[0] >= leading ||
       leading + std::ssize(changing) > kernel::kMaxRank)
     return std::nullopt;

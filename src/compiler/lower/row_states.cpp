@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "compiler/ir/effects.h"
 #include "compiler/lower/counts.h"
 #include "compiler/lower/derived_reductions.h"
 
@@ -97,11 +98,15 @@ std::vector<int> dimensions_of_one_result(const tree::Reduce& reduce) {
   return dimensions;
 }
 
-std::vector<int> keys_along_rows(const tree::Reduce& reduce, int leading) {
+std::vector<int> keys_along_rows(const Builder& builder, const tree::Reduce& reduce, int leading) {
   std::vector<int> changing;
-  // Under a mask a row may have no elements, and then none of its key may be evaluated.
+  // Under a mask a row may have no elements, and then its key must not fail.
+  const auto needs_elements = [&](const Expr& key) {
+    return !reduce.domain.mask.empty() &&
+           (names_array(key) || EffectAnalysis(builder.program).of(key).needs_guard());
+  };
   for (int k = 0; k < std::ssize(reduce.keys); ++k)
-    if (!reduce.domain.mask.empty() ||
+    if (needs_elements(reduce.keys[k]) ||
         uses(reduce.keys[k], std::span(reduce.domain.indices).subspan(leading)))
       changing.push_back(k);
   return changing;
@@ -109,7 +114,7 @@ std::vector<int> keys_along_rows(const tree::Reduce& reduce, int leading) {
 
 Expr lower_by_rows_and_keys(Builder& builder, Expr whole, int leading, const Site& site) {
   const Space own = lower_space(builder, whole.reduce[0].domain);
-  const std::vector<int> changing = keys_along_rows(whole.reduce[0], leading);
+  const std::vector<int> changing = keys_along_rows(builder, whole.reduce[0], leading);
   Expr rows = without_finalize(builder, whole);
   tree::Reduce& first = rows.reduce[0];
   first.keys.clear();
@@ -123,7 +128,14 @@ Expr lower_by_rows_and_keys(Builder& builder, Expr whole, int leading, const Sit
     first.keys.push_back(whole.reduce[0].keys[k]);
     dimensions.emplace_back(site.space.region, k);
   }
-  first.keys[0].span = whole.reduce[0].keys[0].span;  // Where a stray key is reported.
+  const Span span = first.keys[0].span = whole.reduce[0].keys[0].span;  // For a stray key.
+  // The rest of the key is checked at each element, so that a row which strays has none.
+  for (int k = 0; k < site.space.region.rank(); ++k)
+    if (!std::ranges::count(changing, k))
+      first.keys.back() =
+          after(checked_position(builder, site.space.region, k, whole.reduce[0].keys[k],
+                                 "the region of keys", span),
+                first.keys.back());
   Space states{{}, builder.product(dimensions)};
   for (int d = 0; d < states.region.rank(); ++d)
     first.at.push_back(
@@ -134,7 +146,8 @@ Expr lower_by_rows_and_keys(Builder& builder, Expr whole, int leading, const Sit
   tree::Reduce& second = whole.reduce[0];
   for (int d = leading; const int k : changing) second.keys[k] = first.at[d++];
   second.reduction = combining(builder, second.reduction);
-  second.domain = {states.indices, first.key_region[0]};
+  second.domain = {
+      states.indices, first.key_region[0], {is_inside(builder, site.space.region, second.keys)}};
   second.inputs = {lower_as_one_sweep(builder, rows, {states, site.guard})};
   return lower_as_one_sweep(builder, whole, site);
 }

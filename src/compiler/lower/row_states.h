@@ -20,7 +20,7 @@ std::vector<int> dimensions_of_one_result(const tree::Reduce& reduce);
 
 /// Of a keyed reduction whose rows are told apart by the first `leading` indices: the dimensions of
 /// the region of keys along which one row needs several states.
-std::vector<int> keys_along_rows(const tree::Reduce& reduce, int leading);
+std::vector<int> keys_along_rows(const Builder& builder, const tree::Reduce& reduce, int leading);
 /// Lowers it by way of a state for each row and each of those keys. The site covers the keys.
 Expr lower_by_rows_and_keys(Builder& builder, Expr whole, int leading, const Site& site);
 
