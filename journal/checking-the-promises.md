@@ -47,6 +47,7 @@ Twelve went on when the rack returned, and one, whose disks had been spoiled, ne
 On `b825d57`, 173 runs had no finding in Tessel; 160 were struck, 51 were of random programs, and at least 40 were `hasty` with labelled racks. Three early ones raised a false alarm, because a random
 program does not trace every iteration; its trace is now held against that of an undisturbed run. Trying by hand what the documents claim and no test held found three small bugs:
 the names of new directories (outputs, and the upper levels of scratch and the job) were not synced; `tessel stop --json` printed no JSON; and an answer to a look-up or a scan that was too long was accepted.
+They are fixed in `1049d08` and `09477c3`. Seeds 420000 to 420149 on `b177177` gave 150 more runs, 139 of them struck, with no finding.
 
 **Changes to fault tests since `9862c99`** were all read.
 

@@ -109,6 +109,7 @@ TEST(Garbled, AScansRunsAndCarriesMustBeWhole) {
   constexpr std::size_t kState = sizeof(testing::Digest);
   expect_refusal("a scan's runs", [](auto& team) { scan_with_a_liar(team, kState, 0); });
   expect_refusal("a scan's carries", [](auto& team) { scan_with_a_liar(team, 0, kState - 1); });
+  expect_refusal("a scan's carries", [](auto& team) { scan_with_a_liar(team, 0, kState + 1); });
 }
 
 TEST(Garbled, AShortAnswerToALookUpIsRefused) {
