@@ -10,9 +10,9 @@
 namespace tessel::sparse {
 namespace {
 
-/// Only the largest exponent carries into the sign bit.
+/// Only the largest exponent carries into the sign bit. TSan cannot start a program with clones.
 template <class Real>
-#ifdef __x86_64__
+#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
 [[gnu::target_clones("avx512f", "avx2", "default")]]
 #endif
 bool all_finite(std::span<const Real> reals) {

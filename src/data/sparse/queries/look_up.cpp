@@ -214,7 +214,7 @@ void look_up(Team& team, const Sorted& source, const std::function<void(const Wa
   Wanted elsewhere;
   OwnEntries own(source);
   ask([&](std::span<const Key> keys, char* places) {
-    std::memset(places, 0, keys.size() * bytes);
+    std::fill_n(places, keys.size() * bytes, 0);
     for (std::size_t i = 0; i < keys.size(); ++i)
       if (keys[i].row >= 0 && !own.copy(keys[i], places + i * bytes))
         elsewhere.add(keys[i], places + i * bytes);
