@@ -38,6 +38,9 @@ After the end, without one, the other half published its next write and then fai
 It costs a round trip and two synced files, only in epochs that resume by the client's vote. The referee's excuse for a tie and its exemption for the other half are gone, and so is the model's.
 A new `torn` schedule moves the client across just as it votes: the old protocol fails about 140 of 150 such schedules. Spin finds both halves of the rule when they are broken.
 
+The stricter referee then found one schedule in a million with two jobs (seed 86366). A coordinator lost power and was back in a second with an old disk, which beside a new client was half of an old configuration.
+The true majority was in reach, but still waited for its dead coordinator. A restart now waits out such refusals. If they are out of reach, nothing can tell that the disk is old.
+
 Machines that the user gives up are a second job that no vote can prevent. For them, rank 0 now makes sure before its first write that the submitter's sign is among the outputs, or that the submitter answers.
 Without the sign it had to reach the submitter anyway, so that delays no job. The end removes the sign, and then the fences, and syncs that. What they can do before the end is in the manual.
 

@@ -79,6 +79,8 @@ void Coordinator::receive(const Peer& from, Message message) {
       },
       [&](Redirect& hint) {
         if (!hint.coordinator.empty()) contacts_.insert(hint.coordinator);
+        // The sender may soon find its own coordinator dead, and know more than these disks do.
+        if (occasion_ == Occasion::restart && now_ < ticks::silence) arrivals_.last = now_;
         clients_.detach(from);
         drop(from, "has left");
       },

@@ -41,10 +41,12 @@ void Coordinator::hear(Leading& phase, const Peer& peer, Message message) {
 }
 
 void Coordinator::tick(Leading& phase) {
-  if (phase.leader.awaits_client() && clients_.empty()) return prepare_anew();
+  // A client whose disk is slow falls silent while it syncs its vote, and would do so again.
+  const bool awaits_client = phase.leader.awaits_client();
+  if (awaits_client && clients_.empty() && now_ - phase.since >= ticks::vote) return prepare_anew();
   phase.leader.tick();
   note_progress(phase);
-  if (leading()) watch_for_stall(phase);
+  if (leading() && !awaits_client) watch_for_stall(phase);
   if (leading() && now_ % ticks::second == 0) watch_for_stragglers(phase);
 }
 

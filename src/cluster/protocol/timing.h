@@ -24,6 +24,7 @@ inline constexpr int before_pause = 20;  // A shortage that lasts this long is c
 // The same, if machines may be starting or electing. It outlasts one connection that times out.
 inline constexpr int before_unsure_pause = 130;
 inline constexpr int before_advice = 300;  // A pause that lasts this long may be for good.
+inline constexpr int vote = 300;           // For a silent client to accept an epoch.
 inline constexpr int retry = 40;           // Before a machine that failed is tried again.
 inline constexpr int doubt = 5;            // For the real cause of a broken connection to show.
 inline constexpr int before_probes = 10;   // All workers have waited so long: test the links.

@@ -38,7 +38,7 @@ void WrittenFiles::fence_off_earlier_workers() {
 /// Machines that the job went on without may begin an epoch long after its end, and make a fence of
 /// their own. If they do not share the job's directory, only the submitter's absence stops them.
 void WrittenFiles::expect_to_be_wanted() {
-  if (fence_.empty() || std::exchange(has_asked_, true)) return;
+  if (!host_.saves() || std::exchange(has_asked_, !fence_.empty())) return;
   try {
     host_.expect_outputs_wanted();
   } catch (const WorldError&) {

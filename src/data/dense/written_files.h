@@ -83,7 +83,7 @@ class WrittenFiles {
   std::int64_t last_snapshot_ = 0;
   std::string unsaved_version_;  // Superseded by the write in progress, and in no snapshot.
   std::string fence_;  // An empty file, which the next epoch removes, and so does the job's end.
-  bool has_asked_ = false;
+  bool has_asked_ = false;  // Whether it is wanted. From then on the fence tells, if there is one.
 };
 
 }  // namespace tessel::dense

@@ -129,6 +129,21 @@ TEST(Stragglers, OneThatIsNeededAndSlowToPromiseIsNoPause) {
   EXPECT_EQ(job.cluster.events[Kind::failed], 1);
 }
 
+TEST(Stragglers, AClientThatIsSlowToSyncItsVoteStillBreaksATie) {
+  Rehearsal job(2, 0);
+  ASSERT_TRUE(job.await(Kind::saved));
+  job.kill(1);
+  job.cluster.start_node(job.cluster.add_host());
+  const Epoch first = job.cluster.referee.latest_epoch();
+  while (job.cluster.referee.latest_epoch() == first) job.clock.step();
+  const Epoch second = job.cluster.referee.latest_epoch();
+  job.cluster.client->freeze();
+  job.run_for(20s);
+  job.cluster.client->thaw();
+  EXPECT_TRUE(job.await(Kind::resumed, 5s));
+  EXPECT_EQ(job.cluster.referee.begun_epoch(), second);  // Another would need another sync.
+}
+
 TEST(Stragglers, AHiccupIsIgnored) {
   Rehearsal job(3, 1);
   ASSERT_TRUE(job.await(Kind::saved));
