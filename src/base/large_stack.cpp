@@ -25,7 +25,8 @@ struct Call {
 
 thread_local Call* starting = nullptr;
 
-/// As far as the gap below it allows, which is not promised to be far.
+/// Raises the limit on the main thread's stack. It can still grow only into the unmapped gap below
+/// it, which may be small.
 void let_main_stack_grow() {
   rlimit limit{};
   getrlimit(RLIMIT_STACK, &limit);

@@ -198,7 +198,7 @@ class Pricer {
     }
   }
 
-  /// Of a reduction that reads every element of a sparse array, or counts its zeros one by one.
+  /// Prices a reduction that reads every element of a sparse array, or counts its zeros one by one.
   void price_zeros(const Sweep& sweep, const Task& task) {
     if (!std::holds_alternative<Fold>(task.work) && !std::holds_alternative<Group>(task.work) &&
         !std::holds_alternative<Lines>(task.work))

@@ -280,7 +280,7 @@ void Executor::run_indirect(std::unique_ptr<Indirect>& kept, plan::ArrayId from,
   const dense::Array& source = instances_.for_reading(from);
   const dense::Array& places = instances_.for_reading(positions);
   kept->run(worker_.team, source, places, instances_.for_writing(to));
-  // A plan is larger than its arrays, and many steps run only once.
+  // A scatter plan takes more memory than its arrays, so it is kept only once the step runs again.
   if (!std::exchange(kept_[current_].has_run, true)) kept.reset();
 }
 

@@ -21,7 +21,8 @@ class BoundOperand {
     collectives::Team& team;
     const dense::Partition& partition;
     std::span<const dense::Box> shares;  // Of this worker's tiles.
-    /// The binding will not last, so it may not take time in proportion to the number of tiles.
+    /// The binding is for one use, so making it may not take time in proportion to the number of
+    /// tiles.
     bool passing = false;
   };
 

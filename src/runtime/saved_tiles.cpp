@@ -81,7 +81,7 @@ Fit fit_of(const dense::Tile& values, const dense::Tile& guess) {
   constexpr double kBreakEvenBits = 57 - 3;
   std::vector<Word> differences;
   for (int i = 1; i <= kSamples; ++i) {
-    // Steps of the golden ratio fall in step with no dimension.
+    // Multiples of the golden ratio spread the samples evenly, whatever the tile's extents.
     const double share = std::fmod(i * std::numbers::phi, 1);
     const dense::Point at = values.box.position_at(std::int64_t(share * values.box.size()));
     const Word value = *reinterpret_cast<const Word*>(values.patch.at(at));

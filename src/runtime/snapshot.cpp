@@ -217,7 +217,8 @@ void restore_names(Worker& worker, const Control& control) {
     worker.stack.push_back({plan::StepId(caller.call), caller.slots, instances_of(caller.arrays)});
 }
 
-/// Under another name, a guess could read the very array that it is to restore.
+/// Whether the array has an alias. If so it is not saved by a guess, which could read through the
+/// alias the very array that it is to restore.
 bool has_other_names(Worker& worker, plan::ArrayId id) {
   return std::ranges::count(worker.instances.names(), worker.instances.name(id)) > 1;
 }

@@ -310,7 +310,7 @@ void Stages::run_action(Workspace& workspace, const Action& action, TileId tile,
                           elements_of(accumulate.inputs, workspace, box_of(block, sweep_.rank)));
       },
       [&](const plan::Group& group) {
-        // With no key to fall back on, the kernel has recorded a trap for any element there is.
+        // If the target is empty then every key is outside it, and the kernel has recorded a trap.
         if (worker_.instances.name(group.target)->region.box().empty()) return;
         const char* const keys = group.key ? workspace.columns[group.key->value] : nullptr;
         action.keyed->add(workspace.context, tile,

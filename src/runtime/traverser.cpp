@@ -16,7 +16,7 @@ namespace {
 using dense::Point;
 using Lookup = plan::Traversal::Lookup;
 
-/// Its values are not yet set.
+/// An array with the same keys, whose values are not yet set.
 sparse::Sorted with_keys_of(const sparse::Sorted& entries, const Type& element) {
   sparse::Sorted keys{entries.shape, element, entries.count, {}, entries.before};
   for (const sparse::EntryList& list : entries.tiles)

@@ -62,7 +62,7 @@ class Hdf5Source : public DenseSource {
     convert_box(converter, box.count, stored.data(), view.strides(strides), out, out_strides);
   }
 
-  /// Of the numbers alone, since text is read as pointers.
+  /// Hashes only the elements' numbers, since the library gives text as pointers.
   std::uint64_t hash_values(Share share) {
     const std::int64_t count = volume(shape);
     const std::int64_t step =

@@ -15,7 +15,7 @@ std::string npy_header(const Type& element, Shape shape);
 /// What the header calls `descr`, for a type that is not a small array.
 std::string npy_description(const Type& type);
 
-/// As the first, for any type that NumPy can name, such as `'|S3'`.
+/// A header for any type that NumPy can name, such as `'|S3'`.
 std::string npy_header(std::string_view descr, const Shape& shape);
 
 }  // namespace tessel::files

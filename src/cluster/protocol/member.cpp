@@ -46,7 +46,7 @@ HeartbeatReply Member::answer(const Heartbeat& heartbeat) {
 }
 
 void Member::obey(const Order& order) {
-  if (order.epoch != hard_state_.promised) return;  // The fence.
+  if (order.epoch != hard_state_.promised) return;  // This fences off earlier epochs.
   const auto* adopt = std::get_if<Adopt>(&order.what);
   if (phase_ != (adopt ? Phase::promised : Phase::seated)) return;
   if (adopt) {
@@ -71,7 +71,7 @@ void Member::take(const Adopt& adopt) {
   pruned_to_.reset();
   last_probed_ = seat_;
   world_.crew.open(roster_, seat_, *job_);
-  has_begun_ |= roster_.is_spare(seat_);  // It will not be told when the others do.
+  has_begun_ |= roster_.is_spare(seat_);  // A spare is never sent `Begin`.
   if (!job_->saves) return report(Milestone::accepted);
   write_record(adopt.record);
 }

@@ -19,7 +19,7 @@ namespace tessel::protocol {
 inline constexpr std::int64_t kMaxUnsavedIterations = 50;
 inline constexpr std::int64_t kShortestInterval = (kMaxUnsavedIterations + 1) / 2;
 
-/// What a machine's workers know of the saves.
+/// What a machine's workers know of the saves, and so how far they may go.
 struct Gate {
   std::int64_t saved = 0, next_save = 0;
   bool closed = false;  // While the next save is being named anew.

@@ -18,8 +18,8 @@ Forest forest_of_machines(const transport::Placement& placement, const Ownership
   return cover(ownership.tiles_of(ranks), ownership.tiles());
 }
 
-/// The largest state for which swapping whole forests beats a scatter and gather, which has twice
-/// the steps. All must agree, so all judge by one typical machine.
+/// The largest state for which `swap_forests` beats `scatter_and_gather`, which has twice the
+/// steps. All must agree, so all judge by one typical machine.
 std::size_t most_bytes_to_swap(const transport::Placement& placement, const Ownership& ownership) {
   if (placement.machines() <= 2) return SIZE_MAX;
   const Routes routes = Routes::between_machines(placement, placement.machines() / 2);

@@ -1,5 +1,6 @@
-// A sender may not run far ahead. If its receiver also sends to it, that is seen to already, for
-// `start` waits for all of the last use. Otherwise the receiver says how far it has got.
+// Flow control: a sender may not run far ahead of its receiver. If messages go both ways nothing
+// more is needed, since `start` waits for all of the previous use. Otherwise the receiver sends
+// credits.
 #include "comm/collectives/exchange.h"
 
 #include <algorithm>

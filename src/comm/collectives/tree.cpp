@@ -43,7 +43,8 @@ TreeFold TreeFold::of_some(std::span<const TileId> tiles) {
   return fold;
 }
 
-/// The smallest node that has all these tiles divides them by the highest bit in which they differ.
+/// Adds the steps that combine these tiles. They split into a left and a right half at the highest
+/// bit in which their numbers differ.
 void TreeFold::add_node(std::span<const TileId> tiles, int first_input, int target) {
   if (tiles.size() == 1) {
     registers_ = std::max(registers_, target + 1);

@@ -28,8 +28,8 @@ class TreeFold {
   TreeFold(const Forest& inputs, int tiles);
   /// Its inputs are the single tiles of `run`.
   static TreeFold of_tiles(TileRun run, int tiles);
-  /// Its inputs are all the parts of one node that have anything, each named by any of its tiles,
-  /// in rising order. The others are left out, and the result is in register 0.
+  /// For a node of which only some subtrees have a state. Each of those is named by any of its
+  /// tiles, in rising order. The result is in register 0.
   static TreeFold of_some(std::span<const TileId> tiles);
 
   const Forest& outputs() const { return outputs_; }

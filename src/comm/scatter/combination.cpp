@@ -52,7 +52,8 @@ class Combination {
 
   void append(Register& left, const Contribution& right) {
     if (gaps_ == Gaps::zeros || left.roots.is_full()) return move_all(Action::append, left, right);
-    // New roots and known ones are parted without a branch, for it could not be predicted.
+    // Sorts the roots into those that the left side has and those that it lacks, without a branch,
+    // which could not be predicted.
     lists_.resize(std::max(lists_.size(), 4 * right.count));
     Index *const new_places = lists_.data(), *const new_roots = new_places + right.count;
     Index *const known_places = new_roots + right.count, *const known_roots =
@@ -86,8 +87,9 @@ class Combination {
     left.roots.insert(right.roots);
   }
 
-  /// Tries to append a register without parting new roots from known ones, by changing the moves
-  /// that filled it.
+  /// Combining usually takes two moves: a copy for the roots that `left` lacks, and an append for
+  /// those that it has. This tries to do with one or none, by changing the moves that filled
+  /// `right`.
   bool appends_in_one_move(const Register& left, const Register& right) {
     if (!left.roots.meets(right.roots)) {
       sink_.redirect(right.first_move, right.row, left.row);

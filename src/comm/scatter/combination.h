@@ -41,7 +41,7 @@ struct Contribution {
   Selection elements;  // Where they lie, in the same order.
 };
 
-/// What becomes of a root that one half of a node lacks.
+/// What happens when only one half of a node of the fixed tree has an element for some root.
 enum class Gaps {
   skipped,  // The other half's element is taken as it is.
   zeros,    // It may be added to a zero, which spares most lists. For sums only.

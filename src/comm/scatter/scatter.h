@@ -13,7 +13,8 @@
 
 namespace tessel::scatter {
 
-/// Whether what the last use gave will still be read while the next is being filled.
+/// Whether the results of the previous use will still be read while the next is being filled. If
+/// so, the leaves are double-buffered.
 enum class Last { finished_with, still_wanted };
 
 /// Private memory for a worker's leaves. It has a second copy once that has been wanted.

@@ -4,8 +4,8 @@
 
 namespace tessel::transport {
 
-/// Lets a pinned thread leave its core while a stranger is computing there. Sharing a core with one
-/// of our own workers, who yields whenever it waits, costs far less.
+/// Lets a pinned thread leave its core while another program is computing there. Sharing a core
+/// with one of our own workers, which yields whenever it waits, costs far less.
 class Pin {
  public:
   /// `allowed` is every core that the job may use.

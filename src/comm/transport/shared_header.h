@@ -40,7 +40,8 @@ class alignas(kApart) BufferList {
   std::atomic<std::uint64_t> newest_;
 };
 
-/// One worker's place on its machine.
+/// How the other workers of a machine reach one of them. It is found by that worker's seat: its
+/// rank within the machine.
 struct Mailbox {
   BufferList mail;      // Messages for it.
   BufferList returned;  // Its own buffers, which others have finished with.
@@ -48,7 +49,7 @@ struct Mailbox {
   alignas(kApart) std::atomic<std::uint64_t> sleeper;
 };
 
-/// Followed by the seats, and then by the heap.
+/// Followed by a mailbox for each seat, and then by the heap.
 struct SharedHeader {
   std::int32_t seats;
   std::int32_t threads_per_core;  // On the whole host, rounded up.

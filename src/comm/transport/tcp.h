@@ -16,8 +16,9 @@ namespace tessel::transport {
 /// One TCP connection for each pair of workers that talk, made by whichever speaks first. Until its
 /// handshake is done, nothing is read from it but a greeting of fixed size.
 ///
-/// Strangers cannot crowd out colleagues. Only so many connections are kept that have proved
-/// nothing, the oldest making way, and a colleague that was turned away calls again.
+/// Connections from outside the job (*strangers*) cannot crowd out those from its workers
+/// (*colleagues*). Only so many are kept that have proved nothing, the oldest making way, and a
+/// colleague that was turned away calls again.
 class TcpNetwork final : public Network {
  public:
   TcpNetwork(Heap& heap, Rank rank, const Options& options);

@@ -12,10 +12,10 @@ using Clock = std::chrono::steady_clock;
 /// Sleep comes late. A virtual processor that halts may take milliseconds to get back from its
 /// host; the others then wait long enough to sleep too, and every round pays again.
 ///
-/// But a stranger that computes keeps the core for a whole time slice after a yield. So when yields
-/// have been giving away most of its time, a worker is wary for a while, and for longer if the
-/// stranger is then still there. It moves to another core if it can, and otherwise sleeps instead
-/// of yielding, since a sleeper that is woken gets its core back sooner.
+/// But a busy process of another program (a *stranger*) keeps the core for a whole time slice after
+/// a yield. So when yields have been giving away most of its time, a worker is *wary* for a while,
+/// and for longer if the stranger is then still there. It moves to another core if it can, and
+/// otherwise sleeps instead of yielding, since a sleeper that is woken gets its core back sooner.
 class WaitPolicy {
  public:
   enum class Way { spin, yield, sleep };
@@ -34,7 +34,8 @@ class WaitPolicy {
     return is_early && !must_sleep ? Way::yield : Way::sleep;
   }
 
-  /// With more to a core, our own workers make yields long, and waking them all is slow.
+  /// Whether to look for strangers at all. With more than four threads to a core, our own workers
+  /// make yields long, and waking them all is slow.
   bool minds_strangers() const { return threads_per_core_ <= 4; }
   bool is_wary(Clock::time_point now) const { return now < wary_until_; }
   /// Says whether a wary worker has found another core.

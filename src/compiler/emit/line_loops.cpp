@@ -65,7 +65,7 @@ class LineWriter {
   }
 
  private:
-  /// Over those of the dimensions that are not the last.
+  /// Wraps `body` in a loop for each of the `dimensions`, other than the sweep's last.
   std::string loops(const std::vector<int>& dimensions, std::string body) const {
     for (auto d = dimensions.rbegin(); d != dimensions.rend(); ++d)
       if (*d != last_)
@@ -112,7 +112,8 @@ class LineWriter {
         rest);
   }
 
-  /// A scan's outer reduced dimensions may tell states apart too, one position in each call.
+  /// Declares `first`, the state at the start of the row. In a scan the states may also differ
+  /// along the outer reduced dimensions, but a call has only one position of those.
   std::string find_states() const {
     std::string offset = "0";
     for (int d = 0; d <= last_; ++d)

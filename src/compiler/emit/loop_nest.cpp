@@ -61,7 +61,9 @@ class NestWriter {
         rows(fmt::format("high{} - first", last_ - 1)), std::string(last_ - 1, '}'));
   }
 
-  /// Followers keep their distance only if they have their leader's steps, which copies may not.
+  /// An operand can be addressed from its leader's pointer (see `find_leaders`) only if both have
+  /// the same steps, which a fetched copy may not. This emits the test, and a fallback that runs
+  /// the block row by row.
   std::string fall_back_to_rows() const {
     std::vector<std::string> tests;
     for (const auto& [follower, leader] : leaders_)
@@ -89,8 +91,9 @@ class NestWriter {
     return code;
   }
 
-  /// The points of a wide stencil follow one pointer at fixed distances. Pointers of their own
-  /// would not fit in registers, and moving them all to each row costs as much as a short row.
+  /// Addresses the points of a wide stencil at fixed distances from one operand's pointer, their
+  /// leader's. Pointers of their own would not fit in registers, and moving them all to each row
+  /// costs as much as a short row.
   void find_leaders() {
     constexpr std::size_t kLeastFollowers = 6;
     const auto moves_alike = [&](std::uint32_t i, std::uint32_t j) {
@@ -242,8 +245,8 @@ class NestWriter {
   std::map<std::uint32_t, std::uint32_t> leaders_;  // By follower.
 };
 
-/// Whether it has an `int(x)`, and the second run would overwrite all that a
-/// kernel::SpeculativeStores first one got wrong.
+/// Whether to run the nest with kernel::SpeculativeStores: it has an `int(x)`, and a checked second
+/// run would overwrite all that the first got wrong.
 bool may_speculate_stores(Writer& writer, const loops::Nest& nest) {
   bool truncates = false, is_masked = false;
   for (const loops::Instruction& instruction : nest.per_index) {

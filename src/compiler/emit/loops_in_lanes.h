@@ -12,8 +12,8 @@
 
 namespace tessel::emit {
 
-/// Calls `ir::can_loop_in_lanes` allows, for each position `x` of a row. `arguments` is code that
-/// computes the call's operands at `x`. The results go in the C++ array `results`.
+/// The code of a call that `ir::can_loop_in_lanes`, for each position `x` of a row. `arguments` is
+/// code that computes the call's operands at `x`. The results go in the C++ array `results`.
 std::string call_in_lanes(Writer& writer, const Expr& call, const std::string& arguments,
                           const std::string& results);
 

@@ -157,7 +157,7 @@ class TraversalWriter {
            call_step(writer_, id, "accumulate", arguments) + ";\n";
   }
 
-  /// Those that follow a free dimension, or those that do not.
+  /// The code of the inner reductions that use a free dimension, or else of those that use none.
   std::string inners(bool of_free) const {
     std::string code;
     for (const Traversal::Inner& inner : source_.inners) {

@@ -22,7 +22,8 @@ bool overlap(const Touched<Thing>& left, const Touched<Thing>& right) {
          std::ranges::any_of(right.written, [&](Thing thing) { return left.has(thing); });
 }
 
-/// Of the operation itself, unless it reads an array or calls a pure function.
+/// Adds the effects of one operation, without its operands. Reads of arrays and calls of pure
+/// functions are left to the caller.
 void add_operation(Effects& effects, const Expr& part) {
   if (part.op == Op::variable) effects.variables.read.emplace(part.id);
   effects.can_fail |= part.op == Op::nonzero || part.op == Op::within;

@@ -48,9 +48,9 @@ class EffectAnalysis {
   Effects of(const Statement& statement);
   Effects of(const Task& task, const Region& region);
 
-  /// Of its kernels.
+  /// The effects of a product's kernels.
   Effects of(const Product& product, bool with_fusion);
-  /// Of scalar code. Variables declared inside its branches and loops are left out.
+  /// The effects of scalar code. Variables declared inside its branches and loops are left out.
   Effects of(const Expr& expr);
   Effects of(const tree::Stmt& stmt);
 

@@ -48,7 +48,8 @@ bool ignores_order(const Expr& on_integers) {
          has(on_integers.builtin, tree::kIgnoresOrder);
 }
 
-/// A longer small array fills a vector by itself.
+/// How many scalars a value has. A long small array counts as too many, since it fills a vector by
+/// itself and gains nothing from lanes.
 int count_scalars(const Type& type) {
   constexpr int kTooMany = 1000, kLongestSmall = 7;
   if (type.is_number() || type.kind == Type::Kind::boolean) return 1;

@@ -26,7 +26,9 @@ bool updates_densely(const tree::Program& source, const tree::Reduction& reducti
 /// From this many elements, a line repays dealing it out to lanes and combining those.
 int shortest_line_for_lanes(const tree::Program& source, const tree::Reduction& reduction);
 
-/// If the block does nothing unless one test passes, that If. It may follow constants.
+/// If the block does nothing unless one test passes, that If. It may follow constants. A top-k
+/// reduction has such a test, which few elements pass. To *sift* is to make it on whole vectors
+/// first.
 const tree::If* sifting_test(const tree::Block& body);
 inline const tree::If* sifting_test(const tree::Reduction& reduction) {
   return sifting_test(reduction.accumulate);

@@ -43,7 +43,8 @@ class Narrower {
   }
 
  private:
-  /// But for the index itself. It must also be harmless where the mask would not have reached it.
+  /// Whether nothing in it changes along a row, apart from the row's index itself. Calls are ruled
+  /// out, since a limit is evaluated even where the mask would not have reached it.
   bool is_fixed_in_row(const Expr& expr) const {
     return !ir::contains(expr, [&](const Expr& part) {
       return part.op == Op::call || (part.op == Op::variable && varying_.contains(part.id));

@@ -19,7 +19,7 @@ using ir::Op;
 /// Less work than this costs no more in a scalar loop than a column does.
 constexpr std::size_t kLeastVectorWork = 12;
 
-/// Only AVX-512 does that in vectors, unless the divisor is a power of two.
+/// Whether it divides 64-bit integers by other than a power of two. Only AVX-512 vectorises that.
 bool divides_ints(const Expr& expr) {
   return (expr.op == Op::divide || expr.builtin == ir::Builtin::remainder) &&
          expr.type == Type::integer() &&
@@ -150,7 +150,8 @@ class Splitter {
     return true;
   }
 
-  /// By loading it again, if that still gives the same value, or else through a column.
+  /// Makes a local available in a part: by repeating its load, if that still gives the same value,
+  /// or else by passing it through a column.
   bool bring(const Expr& local, std::size_t part) {
     std::set<std::size_t>& holders = held_[local.id];
     if (holders.contains(part)) return true;

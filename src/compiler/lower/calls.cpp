@@ -118,7 +118,8 @@ const StatementLowering::Linkage& StatementLowering::linkage_for(tree::FunctionI
       received.push_back(array);
       for (VariableId variable : description_variables(array))
         builder_.assign(variable, builder_.read(*argument++));
-      // Without these, every read would be checked and no statements could share a pass.
+      // Use what all calls agree on about regions and borders. Without that, every read would be
+      // checked and no statements could share a pass.
       arrays[array].region = arrays[received[known.same_region_as]].region;
       if (known.border != Border::none) arrays[array].border = integer(int(known.border));
     }

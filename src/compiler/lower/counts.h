@@ -12,10 +12,8 @@ Expr count_of_elements(Builder& builder, Expr expr);
 /// might overflow.
 Expr can_be_counted(const Builder& builder, const Expr& use, const Region& region);
 
-/// Lowers such a count. It skips the indices that its mask and keys do not follow. It takes in a
-/// few runs one that is only compared with bounds, as in `i != j` or `abs(i - j) < 5`, is under a
-/// remainder, as in
-/// `(i + j) % 4`, or moves a key in step, as in `j - i`.
+/// Lowers such a count over a `region` that is not empty. It need not loop over an index that the
+/// mask and keys do not use, nor over one that the mask only compares with bounds, as in `i != j`.
 Expr lower_count(Builder& builder, Expr count, const Region& region, const Site& site);
 
 }  // namespace tessel::lower

@@ -97,14 +97,15 @@ class InputFinder {
   std::vector<Expr> values;  // Of its inputs.
 };
 
-/// Runs of equal elements come only from gaps in sparse arrays, which are dealt with by now.
+/// Makes `use` run these steps. It drops `accumulate_run`, which only the gaps of sparse arrays
+/// need, and those have been lowered by now.
 void redeclare(Builder& builder, Reduction& use, tree::Reduction steps) {
   steps.accumulate_run.reset();
   steps.sees_index = false;
   use.declaration = builder.program.source.reductions.add(std::move(steps));
 }
 
-/// Puts it before `index`, which must stay last.
+/// Adds the mask to the reduction's inputs. It goes before `index`, which must stay last.
 void add_mask(Builder& builder, tree::Reduction& steps, std::vector<Expr>& inputs,
               const Expr& mask) {
   for (Expr& input : inputs)

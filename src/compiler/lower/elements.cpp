@@ -35,7 +35,8 @@ bool may_stride_far_outside(const Builder& builder, const Expr& element, const S
   return false;
 }
 
-/// The box around a sparse array's diagonal is the whole array.
+/// Whether the element is like `A[i, i]` of a sparse array. An affine read fetches the box around
+/// its indices, which here would be the whole array.
 bool is_sparse_diagonal(const Builder& builder, const Expr& element, const Space& space) {
   return builder.may_be_sparse.contains(array_of(element)) &&
          std::ranges::any_of(space.indices, [&](const VariableId& index) {

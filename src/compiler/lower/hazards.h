@@ -18,13 +18,14 @@ enum class Signs { ignored, kept };
 /// Nothing if there is no cheap test.
 using Hazards = std::optional<std::vector<Expr>>;
 
-/// Of zero times the factor, and of zero over the divisor.
+/// The hazards under which zero times the factor, or zero over the divisor, would not be zero.
 Hazards of_factor(const Builder& builder, const Expr& factor, std::span<const VariableId> indices,
                   Signs signs);
 Hazards of_divisor(const Expr& divisor, std::span<const VariableId> indices, Signs signs);
 
-/// Of multiplying and dividing by these numbers in another order than the program's: that one is so
-/// large or so small that a partial product, or a sum of those, could overflow or underflow.
+/// The hazards of multiplying and dividing by these numbers in another order than the program's:
+/// that one is so large or so small that a partial product, or a sum of those, could overflow or
+/// underflow.
 std::vector<Expr> of_regrouping(const std::vector<Expr>& factors);
 
 /// A bool: whether the value is anything but a zero, or with signs kept, anything but +0.

@@ -23,7 +23,8 @@ struct InnerReductions {
 std::optional<InnerReductions> find_inner_reductions(Builder& builder, const Expr& outer,
                                                      const Site& site);
 
-/// Whether their results, over `results`, would be about as large as any array that they read.
+/// A bool: whether the inner reductions' results, if stored over the region `results`, would be
+/// about as large as any array that they read.
 Expr outgrow_their_data(const Builder& builder, const InnerReductions& inners,
                         const Region& results);
 

@@ -19,7 +19,8 @@ struct NestedJoin {
 std::optional<NestedJoin> nest_join(Builder& builder, const Expr& sum,
                                     std::span<const VariableId> outer);
 
-/// Only the results at this array's nonzeros matter, unless there is a bool that turns out false.
+/// An output mask, as in GraphBLAS: only the results at this array's nonzeros matter. If there is a
+/// `condition`, that is so only where it turns out true.
 struct Wanted {
   ArrayId array;
   std::optional<VariableId> condition;

@@ -65,7 +65,8 @@ std::optional<Pattern> of_side(const Builder& builder, const Expr& product, int 
   return unless(hazards, std::move(pattern));
 }
 
-/// Spares a side's hazards if the other side can stand in for it.
+/// The pattern of a product: where both factors are nonzero. If one factor's pattern binds all the
+/// indices, the other's is dropped when that spares testing its hazards.
 std::optional<Pattern> of_product(const Builder& builder, const Expr& product,
                                   std::span<const VariableId> indices, Signs signs) {
   auto left = of_side(builder, product, 0, indices, signs),

@@ -48,7 +48,8 @@ std::vector<VariableId> indices_bound(const Pattern& pattern, std::span<const Va
 std::vector<Pattern> choices_of(const Builder& builder, const Pattern& pattern,
                                 std::span<const VariableId> indices);
 
-/// As a step over the space has it.
+/// The pattern with its leaves in the normal form of ir/affine.h, in terms of a sweep's own
+/// indices.
 Pattern normal_form(Builder& builder, Pattern pattern, const Space& space);
 
 }  // namespace tessel::lower

@@ -47,7 +47,8 @@ std::optional<Match> match_operator(const Builder& builder, const Expr& factor,
   return std::nullopt;
 }
 
-/// The product's result has no rows for the matrix's border.
+/// Whether the statement might read the matrix beyond its edge. A Product cannot serve that, since
+/// its result has an element only for each of the matrix's own rows.
 bool may_read_border(const Builder& builder, const Match& match, const Space& space) {
   if (constant_of(builder.program.arrays[match.matrix].border) == int(Border::none)) return false;
   for (std::size_t d = 0; d < match.result_subscripts.size(); ++d)
@@ -55,7 +56,8 @@ bool may_read_border(const Builder& builder, const Match& match, const Space& sp
   return false;
 }
 
-/// So many vectors fill a cache line. They cost about as much as three would one by one.
+/// A product takes up to 8 vectors side by side, which fills a cache line. That costs about as much
+/// as three single products, so fewer than three go one by one.
 constexpr int kMostLanes = 8, kLeastForLanes = 3;
 
 /// One reduction on its way to being a Product.

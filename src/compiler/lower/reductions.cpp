@@ -260,7 +260,8 @@ class ReduceLowering {
     return lowered;
   }
 
-  /// Than a state for every key in every tile. Nothing, if states are too small for it to matter.
+  /// A bool: whether sending the elements to their keys' owners takes fewer bytes than sending a
+  /// state for every key from every tile. Nothing, if states are too small for it to matter.
   std::optional<Expr> elements_are_fewer_bytes(const Region& keys) {
     constexpr std::size_t kLargeState = 256, kLeastGain = 16;
     const std::size_t state = size_of(builder_.program.source.variables[declaration().state].type);

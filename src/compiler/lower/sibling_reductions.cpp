@@ -19,7 +19,8 @@ bool can_share_a_loop(const tree::Program& source, const tree::Reduction& steps)
   return steps.commutative && steps.parameters.empty() && !returns && has_flat_state(source, steps);
 }
 
-/// Those that are sure to be evaluated.
+/// Lists the reductions along dimensions in `expr` that could share a loop, leaving out any that is
+/// under a condition.
 void find_candidates(const Builder& builder, Expr& expr, const Site& site,
                      std::vector<Expr*>& found) {
   for (Expr& operand : sure_operands(expr)) find_candidates(builder, operand, site, found);

@@ -16,9 +16,9 @@ class StatementLowering {
   Program run() &&;
 
  private:
-  /// Where a recursive function's caller leaves its arguments and finds its results. An array
-  /// travels with four values: its region, its kind of border, the border's constant and whether it
-  /// was declared `sparse`.
+  /// A calling convention: where a recursive function's caller leaves its arguments and finds its
+  /// results. An array travels with four values: its region, its kind of border, the border's
+  /// constant and whether it was declared `sparse`.
   struct Linkage {
     ProcedureId procedure;
     std::vector<VariableId> arguments, results;
@@ -76,9 +76,10 @@ class StatementLowering {
 
   // guesses.cpp
   bool starts_a_residual(const tree::Block& block, std::size_t at) const;
-  /// Of the last of these.
+  /// Lowers the last of these statements a second time, as a plan::Guess for its array.
   void lower_guess(std::span<const tree::Stmt> statements);
-  /// A recursive function is lowered once, for callers that may have made none.
+  /// The guesses that a checkpoint may use here. A recursive function has none, since it is lowered
+  /// once for all its callers.
   std::vector<Guess> guesses() const {
     return builder_.procedure == kMain ? guesses_ : std::vector<Guess>();
   }

@@ -160,7 +160,7 @@ class Chooser {
   }
 
  private:
-  /// Also those to the parameters that it is given for.
+  /// The stores to the array, including those in the functions that it is passed to.
   std::vector<const Parallel*> stores_to(ArrayId array) const {
     Arrays names{array};
     for (std::size_t known = 0; std::exchange(known, names.size()) < names.size();)
@@ -243,7 +243,8 @@ class Chooser {
     for (const Expr* use : find(Op::reduce, store.value, store.domain)) {
       const Reduce& reduce = use->reduce[0];
       if (is_vector || reduce.inputs.empty()) continue;
-      // With one that has all the target's indices, as for the norms of columns, each gets a term.
+      // A sparse operand that uses all the target's indices and more, as in the norms of columns,
+      // gives nearly every result a term. So it is no sign of a sparse result.
       const auto is_one_side = [&](const Expr* element) {
         return is_sparse(element) &&
                (element->operands.size() <= store.subscripts.size() ||

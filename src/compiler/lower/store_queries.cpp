@@ -47,7 +47,7 @@ class StoreQuery {
   }
 
  private:
-  /// If so, its old nonzeros are simply dropped.
+  /// Whether the store covers a sparse array, whose old nonzeros can then simply be dropped.
   bool replaces_all() const { return covers_sparse_array_ && domain_.mask.empty(); }
 
   /// The same statement, with its mask as a choice between new values and old, if that has a
@@ -68,7 +68,8 @@ class StoreQuery {
                                  [&](const Expr& e) { return is_variable(e, index); });
     };
     const Array& array = builder_.program.arrays[array_];
-    // Stores that wait cannot keep the sign of a zero in only one part of a complex number.
+    // A deferred store (sparse/updates.h) cannot keep the sign of a zero in only one part of a
+    // complex number.
     if (!array.starts_sparse || (array.info.keeps_zero_signs && target_.type.is_complex()) ||
         space_.indices.size() >= target_.operands.size() ||
         !(std::ranges::all_of(space_.indices, is_subscript) ||

@@ -166,7 +166,8 @@ void lower_adding_by_key(Builder& builder, const tree::Domain& domain, Expr targ
     lower_parallel(builder, reached, target, as_stored(builder, array_of(target), sum));
   };
   const Expr* total = &total_in(value);
-  // Stores that wait cannot keep the sign of a zero in only one part of a complex number.
+  // A deferred store (sparse/updates.h) cannot keep the sign of a zero in only one part of a
+  // complex number.
   if (total->op != Op::reduce ||
       (type.is_complex() && builder.may_be_sparse.contains(array_of(target)) && keeps_signs) ||
       reads_sparse(builder, *total) || !total->reduce[0].inputs[0].type.is_number())

@@ -133,7 +133,8 @@ class CallOfTables {
     });
   }
 
-  /// Comes first, since a look-up no longer names its array.
+  /// Marks which factors of a product are sparse (sparse_zeros.h). This must precede turning
+  /// elements into look-ups, which no longer name their arrays.
   void mark_sparse_factors(Expr& product, const Scope& scope) const {
     if (product.op != Op::multiply || product.type.is_integer()) return;
     Expr is_sparse[] = {boolean(false), boolean(false)};

@@ -29,7 +29,7 @@ Expr uniform_guard(const Site& site);
 Expr lower_guard_anywhere(Builder& builder, const Site& site);
 
 Expr as_real(Expr whole);
-/// `each` times the size of the region's dimensions from `first` on, as a float.
+/// `each` times the number of indices in the region's dimensions from `first` on, as a float.
 Expr times_size(const Builder& builder, Expr each, const Region& region, int first = 0);
 
 // elements.cpp

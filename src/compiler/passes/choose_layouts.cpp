@@ -58,8 +58,8 @@ std::map<Axes, int> regions_under_stencils(const Program& program) {
   return shifted;
 }
 
-/// Cut in row-major order, a key finds its owner without being taken apart, and a histogram's busy
-/// middle is shared out.
+/// The regions that keyed reductions fill. These are best cut in row-major order: a key's owner
+/// then follows from its position alone, and a histogram's busy middle is shared out.
 std::set<Axes> regions_of_keys(const Program& program) {
   std::set<Axes> keyed;
   for_each_sweep(program, [&](const Sweep& sweep) {
@@ -70,7 +70,8 @@ std::set<Axes> regions_of_keys(const Program& program) {
   return keyed;
 }
 
-/// Cut in row-major order, the arrays of a recurrence keep their rows whole, and on the same tiles.
+/// The regions that recurrences run over. These are best cut in row-major order, which keeps each
+/// row whole, and on the same tile in every array.
 std::set<Axes> regions_of_recurrences(const Program& program) {
   std::set<Axes> regions;
   for_each_statement(program, [&](const Statement& statement) {

@@ -17,7 +17,8 @@ bool reads(const Task& task, ArrayId array) {
                              [&](const Expr* read) { return array_of(*read) == array; });
 }
 
-/// A masked store leaves some old values, which must then be in memory.
+/// Whether each of the sweep's stores to the array covers it. A masked store leaves some old
+/// values, which must then be in memory.
 bool only_overwrites(const Program& program, const Sweep& sweep, ArrayId array) {
   return std::ranges::all_of(sweep.tasks, [&](const Task& task) {
     const auto* store = std::get_if<Store>(&task.work);

@@ -75,7 +75,8 @@ class Arrangement {
            add_shifted({i, j}, second, tasks_[i]);
   }
 
-  /// For each read by `reader` of another element than `target` of that array.
+  /// Adds a dependence for each read by `reader` of the array of `target`, at other subscripts.
+  /// Returns false if one of them is not a short, constant shift.
   bool add_shifted(Dependence dependence, const Expr* target, const Task& reader) {
     for (const Expr* read : target ? elements_read(reader) : std::vector<const Expr*>()) {
       if (read->id != target->id || same(*read, *target)) continue;
@@ -123,7 +124,8 @@ class Arrangement {
            });
   }
 
-  /// Those that can spare their readers a seam, with all that must precede them.
+  /// The tasks to compute redundantly on ghosts, so that their readers need no seam; and all the
+  /// tasks that those depend on.
   std::set<std::size_t> tasks_on_ghosts() const {
     std::set<std::size_t> chosen;
     for (const Dependence& wanted : dependences_) {
@@ -173,8 +175,8 @@ class Arrangement {
     }
   }
 
-  /// Only the differences between stages matter, so this makes those that need the blocks follow
-  /// them. Returns false if they cannot, or if two stages store to one array.
+  /// Only the differences between skews matter, so this shifts them all until the stages that use
+  /// columns have none. Returns false if it cannot, or if two stages store to one array.
   bool settle_skews() {
     std::optional<Offsets> origin;
     std::map<ArrayId, std::uint32_t> writers;

@@ -1,4 +1,5 @@
-// Keeps, of what lowering has proposed to make saves smaller, that which is valid.
+// Lowering proposes two ways to make saves smaller: guesses, and saving at the end of an outer
+// loop's trip (see plan::Iteration). This pass drops the proposals that are not valid.
 #include <algorithm>
 #include <ranges>
 

@@ -58,8 +58,8 @@ class Scheduler {
     State state = State::waiting;
   };
 
-  /// These wait until something needs them. So arrays are declared late, and scalar code between
-  /// two sweeps does not keep them apart.
+  /// A light statement is scheduled only when something needs it. So arrays are declared late, and
+  /// scalar code between two sweeps does not keep them apart.
   static bool is_light(const Node& node) {
     return node.statement.as<Scalar>() || node.statement.as<Declare>() ||
            node.statement.as<Settle>() || node.statement.as<Prepare>();

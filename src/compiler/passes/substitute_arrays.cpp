@@ -148,7 +148,8 @@ class Substitution {
     return users;
   }
 
-  /// For a function of the whole grid that is used on its interior, on a slice or at a stride.
+  /// Whether `user` may compute only the part of the array that it reads, as when a function of the
+  /// whole grid is used on its interior, on a slice or at a stride.
   bool can_take_part(const Sweep& user, const Sweep& source, ArrayId array) const {
     return user.region.axes != source.region.axes &&
            std::ranges::all_of(source.region.axes, &Axis::unit_stride) &&

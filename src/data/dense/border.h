@@ -8,6 +8,7 @@
 namespace tessel::dense {
 
 /// A box of positions, perhaps outside an array, whose values all come from one box inside it.
+/// Beyond the edge of an array that wraps, for instance, lies an echo of the opposite edge.
 struct Echo {
   Box box, source;
   Point direction{};  // Along each dimension: 1, -1 if mirrored, or 0 if one plane is repeated.

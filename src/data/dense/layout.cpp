@@ -57,7 +57,8 @@ void Layout::Node::find_cut() {
   }
 }
 
-/// All that lies beyond the model falls to its outer tiles.
+/// Translates a cut of the model's region into this one's. Positions beyond the model go to its
+/// outer tiles.
 void Layout::Node::set_cut(const Cut& of_model) {
   const int m = of_model.dimension, d = m + box_.rank - model_box_.rank;
   TESSEL_CHECK(m >= 0 && d < box_.rank && of_model.left_tiles > 0 && of_model.left_tiles < tiles_,

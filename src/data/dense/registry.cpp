@@ -7,7 +7,8 @@ namespace {
 
 constexpr std::ptrdiff_t kUnusedLayouts = 32;
 
-/// A smaller region's fullest tile can exceed the mean by the inverse of this.
+/// How much two regions must overlap (see `likeness`) for one to borrow the other's cuts. The
+/// smaller one's fullest tile can then have 1 / 0.7 times the mean.
 constexpr double kLeastLikeness = 0.7;
 
 /// The share of the larger region's extent that the two have in common, from 0 to 1.

@@ -18,7 +18,8 @@ Bins::Bins(dense::SharedLayout layout)
   count_ = first_bin(TileId(layout_->tiles()), keys_);
 }
 
-/// The second term grows with each tile that has a key, which makes room for its last, short bin.
+/// A tile's last bin may be short, so each earlier tile that has a key is allowed one number more
+/// than its full bins need. That is the second term.
 std::int64_t Bins::first_bin(TileId tile, std::int64_t keys_before) const {
   if (!first_bins_.empty()) return first_bins_[tile];
   return keys_before / kKeys + std::min<std::int64_t>(tile, keys_before);

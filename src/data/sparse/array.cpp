@@ -48,7 +48,7 @@ bool Array::has_keys_of(collectives::Team& team, Array& other) {
   const Sorted &own = sorted(team), &others = other.sorted(team);
   const bool alike = std::ranges::equal(own.tiles, others.tiles, &EntryList::has_keys_of);
   if (collectives::max_of_all(team, !alike)) return false;
-  // Keeping the older lets any number of arrays come to agree.
+  // Both keep the older one, so that any number of arrays with these keys end up sharing one.
   sparsity_ = other.sparsity_ =
       sparsity_->serial < other.sparsity_->serial ? sparsity_ : other.sparsity_;
   return true;

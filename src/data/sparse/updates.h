@@ -16,8 +16,9 @@ enum class Collisions : std::int64_t {
 
 /// The stores that one tile has made. Positions are row-major.
 struct UpdateList {
-  /// Takes the values whose positions are not negative. The first is the `turn`-th of the stores
-  /// that all tiles make or skip, and the others follow it.
+  /// Takes the values whose positions are not negative. A store's *turn* is its number in the
+  /// program's order, counted over all tiles, with skipped stores too. The first of these has
+  /// `turn`, and the others follow it.
   void add(std::int64_t turn, std::span<const std::int64_t> more, const char* their_values,
            std::size_t bytes);
 

@@ -136,7 +136,8 @@ std::vector<Expr> implicit_subscripts(Context& context, const ArrayView& array, 
 }
 
 void note_subscripts(Context& context, const ArrayView& array, std::span<const Expr> subscripts) {
-  // Those of `v[c][0]` are needed, and so are an outer index's inside an inner reduction.
+  // Subscripts are not needless in `v[c][0]`, nor if they are an outer index inside an inner
+  // reduction.
   if (context.domains.empty() || element_type(context, array).is_composite()) return;
   context.domains.back().spells_out_index |= are_indices_of(context.domains.back(), subscripts);
 }

@@ -90,7 +90,7 @@ class Loader {
     });
   }
 
-  /// They come last, so that anything imported hides them.
+  /// Imports the preludes last, so that anything else that is imported hides their names.
   void add_preludes(Module& module) {
     for (std::string_view name : kPreludes) {
       Module* prelude = &load(library_source({std::string(name)}), {});

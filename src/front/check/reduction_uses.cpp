@@ -87,7 +87,7 @@ Expr fold_small(Context& context, ReductionName reduction, Domain& domain, Argum
   return std::move(*call);
 }
 
-/// Both of these would mean something, but hardly ever what was meant.
+/// Refuses reductions that are well formed, but whose meaning is hardly ever what the user meant.
 void refuse_likely_slips(const Context& context, const Domain& domain, const Expr& fold,
                          bool is_plain_fold) {
   if (domain.element_read && !domain.names_indices)

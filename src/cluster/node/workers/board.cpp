@@ -93,8 +93,9 @@ protocol::Gate Board::gate() const {
   return {notices().saved, notices().next_save, closed};
 }
 
-// A worker posts its iteration and then looks at the gate, and this does the opposite. So one that
-// ends an iteration which is not seen here finds the gate closed.
+// As in Dekker's algorithm: a worker posts its iteration and then looks at the gate, and this
+// closes the gate and then looks at the iterations. So a worker that ends an iteration which is not
+// seen here finds the gate closed.
 std::int64_t Board::close_gate() {
   notices().gate_closed = true;
   std::int64_t ended = 0;

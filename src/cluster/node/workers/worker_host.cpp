@@ -82,7 +82,8 @@ void WorkerHost::read_input(const job::Input& input) {
   if (reports_inputs_) unreported_.emplace(input.name(), input);
 }
 
-/// Before a line that may depend on them. So a job that prints nothing pays nothing.
+/// Tells the submitter of the inputs that were read, just before a printed line that may depend on
+/// them. So a job that prints nothing pays nothing.
 void WorkerHost::report_inputs() {
   const job::Inputs inputs = std::exchange(unreported_, {});
   const std::optional<std::string> answer = sender().note(inputs);

@@ -78,8 +78,8 @@ void cut_alone(const Bisection& bisection, const Node& node, std::vector<Cut>& c
   for (const Node& child : children_of(node, cut)) cut_alone(bisection, child, cuts);
 }
 
-/// Says which nodes the cuts of `cut_alone` are of. Returns the first that is of none below this
-/// one.
+/// `cut_alone` gives a subtree's cuts in preorder, without their nodes. This walks the subtree
+/// again to pair them up, and returns the first cut that it has not used.
 const Cut* replay(const Bisection& bisection, const Node& node, const Cut* next, Cuts& cuts) {
   if (node.leaves <= bisection.most_uncut) return next;
   cuts.push_back({node.first, node.leaves, *next});

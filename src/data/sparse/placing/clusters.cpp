@@ -105,8 +105,9 @@ std::int64_t row_before(collectives::Team& team, const Sorted& matrix) {
   return collectives::combine_earlier(team, end, std::ranges::max) - 1;
 }
 
-/// Replaces this worker's count for each leaf by where those entries start, in a line of all
-/// entries by leaf and then by rank. Each worker counts off a few of the leaves.
+/// A distributed counting sort: replaces this worker's count for each leaf by where those entries
+/// start, when all entries are ordered by leaf and then by rank. Each worker sums a few of the
+/// leaves.
 void place_in_line(collectives::Team& team, std::vector<std::int64_t>& counts) {
   struct Count {
     int leaf;

@@ -111,8 +111,8 @@ bool set_quotas(Team& team, std::span<Load> loads, std::int64_t total, double al
   return true;
 }
 
-/// Imagine all tiles' excess entries standing in one line, and all their spare room in another
-/// beside it: an entry goes to the room that is next to it. Each worker pairs off one section.
+/// Matches excess entries with spare room, by prefix sums: all tiles' excess is numbered from 0,
+/// and so is all their room, and entry k goes to place k. Each worker pairs off one section.
 class ExcessMatcher {
  public:
   /// `count` places from `start` on. They are room if there is no holder.

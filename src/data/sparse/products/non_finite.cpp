@@ -10,7 +10,8 @@
 namespace tessel::sparse {
 namespace {
 
-/// Only the largest exponent carries into the sign bit. TSan cannot start a program with clones.
+/// Adds 1 to each number's exponent. That carries into the sign bit only for a NaN or an infinity.
+/// TSan cannot start a program with clones.
 template <class Real>
 #if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
 [[gnu::target_clones("avx512f", "avx2", "default")]]

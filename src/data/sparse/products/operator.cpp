@@ -34,7 +34,8 @@ std::vector<std::int64_t> positions_in(const dense::Box& block, const dense::Box
   return positions;
 }
 
-/// Slots do not remember their positions. They get them back as they would a vector's elements.
+/// Finds the position that each slot stands for. Those are not stored, so it fetches a vector whose
+/// elements are their own positions.
 class SlotFinder {
  public:
   explicit SlotFinder(const SidePlan& link) : fetch_(link.plan, sizeof(std::int64_t)) {

@@ -171,8 +171,8 @@ void Product::begin_emit(const ForEachTile& for_each_tile) {
   if (reduce_) reduce_->finish();
 }
 
-/// Goes on only until the messages are there. Inside a machine they take no time, and this measured
-/// slower than waiting.
+/// Multiplies interior blocks while the fetch is on the network, and stops when it has arrived.
+/// Inside one machine messages take no time, and this measured slower than waiting.
 void Product::work_ahead() {
   if (!fed_side().plan->reaches_another_machine()) return;
   for (int tile = 0; tile < std::ssize(tiles_); ++tile) {
