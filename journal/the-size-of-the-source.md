@@ -28,7 +28,7 @@ as long, without the product of two matrices 3 to 10, and without any of five wa
 | Ways to run a sparse statement | 5 | 2 | 4 |
 | Kinds of plan step | 32 | about 22 | 30 |
 | Allocators; supervisors of workers | 5; 2 | 2; 1 | 2; 1 |
-| Terms in the glossaries | about 60 | about 25 | 23 in `ARCHITECTURE.md`, but mostly because the others moved to their folders' READMEs |
+| Terms in the glossaries | about 60 | about 25 | 25 in `ARCHITECTURE.md`, but mostly because the others moved to their folders' READMEs |
 | Lines in `src/` | 68,090 | no more | 86,963 |
 
 What did go: etcd, UCX's TCP transport, the products' intrinsics and codings of repeated values, their links, relays and junctions, the rules for which arrays are sparse, and the keyed reductions' own exchange.
@@ -41,3 +41,11 @@ Someone who had not seen the code added a pass and a sparse format from `ARCHITE
 - The recipe for a pass did not say where in the order it must go to be tested at all, and a language test outside a subfolder was silently ignored.
 
 Both recipes were rewritten, in the READMEs of `passes` and `sparse`. The trial was not repeated.
+
+## Strings, ids and dead code
+Built-in functions were compared by name in some twenty files. They are now an enum with one table (`front/tree/builtins.h`); a list of macros would have been shorter, but hides the names from a search.
+
+No `int` becomes a `Rank` or a `TileId` unless it is named as one. That touched about 150 lines, and showed two places where an index into a list of peers was declared a `Rank`. It also turned
+`vector<Rank>{0}` into an empty vector without a warning, which a unit test caught. The other direction stays implicit, since ranks and tiles index vectors everywhere and cannot become each other that way.
+
+A build without inlining, linked with `--gc-sections`, and cppcheck found two unused functions between them. What is left of the excess is not dead code, but paths that programs take.

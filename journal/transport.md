@@ -42,7 +42,7 @@ a core each cost 193 ms at 256 processes. That was the first version (1e6acdc).
 It collapsed beside strangers. With compilers running on the same cores, an 8-byte round of 32 pinned
 workers took 4.8 ms, and the main job 28 to 43 ms an iteration, for a yield hands a stranger a whole
 time slice. Spinning for 200 us did not help (30 to 33 ms), and 5 ms was worse (about 100 ms).
-A sleeper, though, gets its core back when it is woken. So `transport/patience.h` times its yields,
+A sleeper, though, gets its core back when it is woken. So `transport/wait_policy.h` times its yields,
 and sleeps instead while they are long. With 4 workers and one busy loop on one of their cores, the
 old code did not finish a half-second benchmark in 4 s; the new took 6.5 us a round. With every core
 overloaded, an iteration still takes milliseconds. Asking the scheduler for 200 us slices gave 2.9,

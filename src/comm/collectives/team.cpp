@@ -40,12 +40,6 @@ void Team::finish_round() {
   ++finished_;
 }
 
-void Team::all_reduce(std::span<const Field> fields) {
-  finish_round();
-  by_tile_->start(fields);
-  by_tile_->finish();
-}
-
 void Team::all_reduce_by_rank(std::span<const Field> fields) {
   by_rank_->start(fields);
   by_rank_->finish();

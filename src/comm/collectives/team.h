@@ -49,8 +49,7 @@ class Team {
   void count_round() { ++other_rounds_; }
 
   /// Combines these fields now, leaving the queue alone. For set-up: it is not counted as a round.
-  void all_reduce(std::span<const Field> fields);
-  /// The same with one state for each worker, not for each tile.
+  /// There is one state for each worker, not for each tile.
   void all_reduce_by_rank(std::span<const Field> fields);
 
   /// For a collective that is about to follow them.

@@ -1,4 +1,5 @@
-// What a declared reduction's steps do. The compiler knows no reduction by name.
+// What a declared reduction's steps do. The compiler goes by these and not by names, with one
+// exception: lower/reduce_patterns.cpp knows the library's `sum`, for sums of small arrays.
 #pragma once
 
 #include "compiler/ir/program.h"

@@ -10,51 +10,12 @@
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/lower/factors.h"
 #include "compiler/lower/hazards.h"
+#include "compiler/lower/operator_match.h"
 #include "compiler/lower/sparse_zeros.h"
 #include "compiler/lower/values.h"
 
 namespace tessel::lower {
 namespace {
-
-/// An element of an operator, one of whose sides is subscripted by exactly the summed indices.
-struct Match {
-  ArrayId matrix;
-  bool transposed = false;
-  int result_begin = 0;  // The other side's first dimension.
-  std::vector<Expr> result_subscripts;
-  Expr element;
-};
-
-std::optional<Match> match_operator(const Builder& builder, const Expr& factor,
-                                    const Space& summed) {
-  if (factor.op != Op::element) return std::nullopt;
-  const Array& array = builder.program.arrays[array_of(factor)];
-  if (!array.info.is_operator || builder.changing.contains(array_of(factor))) return std::nullopt;
-  const int split = array.info.factors[0], rank = array.info.rank;
-  for (bool transposed : {false, true}) {
-    const int begin = transposed ? 0 : split, end = transposed ? split : rank;
-    const auto subscripts = std::span(factor.operands).subspan(begin, end - begin);
-    const auto axes = std::span(array.region.axes).subspan(begin, end - begin);
-    if (!std::ranges::equal(subscripts, summed.indices, is_variable) ||
-        !std::ranges::equal(axes, summed.region.axes))
-      continue;
-    Match found{array_of(factor), transposed, transposed ? split : 0, factor.operands, factor};
-    auto& rest = found.result_subscripts;
-    rest.erase(rest.begin() + begin, rest.begin() + end);
-    if (std::ranges::none_of(rest, [&](const Expr& e) { return uses(e, summed.indices); }))
-      return found;
-  }
-  return std::nullopt;
-}
-
-/// Whether the statement might read the matrix beyond its edge. A Product cannot serve that, since
-/// its result has an element only for each of the matrix's own rows.
-bool may_read_border(const Builder& builder, const Match& match, const Space& space) {
-  if (constant_of(builder.program.arrays[match.matrix].border) == int(Border::none)) return false;
-  for (std::size_t d = 0; d < match.result_subscripts.size(); ++d)
-    if (!builder.runs_over_axis(space, match.element, match.result_begin + d)) return true;
-  return false;
-}
 
 /// A product takes up to 8 vectors side by side, which fills a cache line. That costs about as much
 /// as three single products, so fewer than three go one by one.
@@ -63,7 +24,8 @@ constexpr int kMostLanes = 8, kLeastForLanes = 3;
 /// One reduction on its way to being a Product.
 class ProductLowering {
  public:
-  ProductLowering(Builder& builder, const Expr& expr, const Site& site, Space summed, Match match)
+  ProductLowering(Builder& builder, const Expr& expr, const Site& site, Space summed,
+                  OperatorMatch match)
       : builder_(builder),
         expr_(expr),
         site_(site),
@@ -314,7 +276,7 @@ class ProductLowering {
   Expr expr_;
   Site site_;
   Space summed_, side_;  // The vector's, and the result's.
-  Match match_;
+  OperatorMatch match_;
   std::vector<std::pair<Region, int>> side_dimensions_;
   std::vector<VariableId> kept_;  // The site's indices that the operator's element follows.
   std::vector<int> batch_;        // The site's dimensions that only other operands follow.
@@ -325,8 +287,9 @@ class ProductLowering {
 
 /// Finds an operator's element among the term's factors. `entry` becomes that as it is converted,
 /// and `others` the factors, in the order in which the program multiplies by them.
-std::optional<Match> match_term(const Builder& builder, const Expr& term, const Space& summed,
-                                Expr& entry, std::vector<Expr>& others) {
+std::optional<OperatorMatch> match_term(const Builder& builder, const Expr& term,
+                                        const Space& summed, Expr& entry,
+                                        std::vector<Expr>& others) {
   if (!is_product(term)) {
     entry = term;
     return match_operator(builder, term.op == Op::convert ? term.operands[0] : term, summed);
@@ -342,7 +305,8 @@ std::optional<Match> match_term(const Builder& builder, const Expr& term, const 
 
 /// A loop cannot afford a round for a test, so there A * w * x is taken as A * (w * x), and the
 /// operator stops the job if that overflows. It rarely could in f64.
-bool may_regroup(const Builder& builder, const Match& match, const std::vector<Expr>& others) {
+bool may_regroup(const Builder& builder, const OperatorMatch& match,
+                 const std::vector<Expr>& others) {
   return builder.loop_depth > 0 && others.size() == 2 && others[0].type == Type::real() &&
          match.element.type.is_float() &&
          (builder.may_be_sparse.contains(match.matrix) || builder.inputs.contains(match.matrix));

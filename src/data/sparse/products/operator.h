@@ -27,7 +27,6 @@ class Operator {
            std::optional<Policy> forced = {});
   Operator(const Operator&) = delete;
 
-  std::size_t element_bytes() const { return element_bytes_; }
   std::optional<Side> home() const { return home_of(policy_); }
   const SidePlan& side_plan(Side side) const { return side == Side::rows ? rows_ : columns_; }
   /// By this worker's tiles, from 0.
