@@ -101,9 +101,10 @@ class Explainer {
     std::string how = info.is_operator
                           ? "an operator: placed and stored by the counts of its nonzeros"
                           : "in tiles of " + name(array.region);
-    if (info.below != std::vector<std::int64_t>(info.rank) || info.above != info.below)
+    if (info.has_near_shifts())
       how += fmt::format(", with ghosts ({}) below and ({}) above", fmt::join(info.below, ", "),
                          fmt::join(info.above, ", "));
+    if (!array.far_shifts.empty()) how += ", with ghosts that are sized at launch";
     say(info.span, fmt::format("{}: {}, {}", info.name, to_string(info.element), how));
   }
 

@@ -5,7 +5,6 @@
 #include "compiler/ir/constants.h"
 #include "compiler/ir/effects.h"
 #include "compiler/ir/expressions.h"
-#include "compiler/ir/walk.h"
 
 namespace tessel::compiler {
 
@@ -22,19 +21,10 @@ Sizes::Sizes(const Program& program, const Settings& settings) : program_(progra
     if (program.source.variables[parameter.given].type == Type::integer())
       values_[parameter.given] = integer(value);
   }
-  std::map<VariableId, int> writers;
-  std::vector<const tree::Declare*> declarations;
-  for_each_statement(program, [&](const Statement& statement) {
-    if (!blocks_of(statement).empty()) return;
-    for (VariableId id : EffectAnalysis(program).of(statement).variables.written) ++writers[id];
-    if (const auto* scalar = statement.as<Scalar>())
-      declarations.push_back(std::get_if<tree::Declare>(&scalar->code.node));
-  });
-  for (const tree::Declare* declare : declarations) {
-    if (!declare || !declare->value || writers[declare->variable] > 1) continue;
-    Expr value = resolved(*declare->value);
+  for (const auto& [id, definition] : definitions(program)) {
+    Expr value = resolved(definition);
     if (is_whole_constant(value) || value.type.kind == Type::Kind::region)
-      values_[declare->variable] = std::move(value);
+      values_[id] = std::move(value);
   }
 }
 

@@ -21,9 +21,10 @@ class Sizes {
   double size(const ir::Region& region) const;
   /// Of a loop over this range, or of one that has none.
   double trips(const std::optional<ir::Expr>& range) const;
+  /// With numbers in place of the variables whose values are known.
+  ir::Expr resolved(ir::Expr expr) const;
 
  private:
-  ir::Expr resolved(ir::Expr expr) const;
   static std::optional<double> count(const ir::Expr& region, int dimension);
 
   const ir::Program& program_;

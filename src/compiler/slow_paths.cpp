@@ -266,11 +266,13 @@ class Pricer {
           "this goes down the columns of " + quoted(named.info) + ", whose elements lie far apart",
           "put the dimension that varies fastest last; or, in a loop along rows that do not read "
           "one another, leave only plain parallel statements");
-    if (named.region.axes == sweep.region.axes && is_far_shift(subscripts))
-      waste(2 * traffic(named), task.span,
-            "the shift of " + quoted(named.info) +
-                " is long or is not known beforehand, so a tile may copy all that it reads",
-            "make it a number, or a `let` of one, of at most 16");
+    if (named.region.axes == sweep.region.axes && is_copied_shift(named, subscripts))
+      waste(
+          2 * traffic(named), task.span,
+          "the shift of " + quoted(named.info) +
+              " is long or is not known beforehand, so a tile may copy all that it reads",
+          "make it a number, or a `let` of one, of at most 16; or, if the array is read at no such "
+          "shift, a `param` that is small beside the array");
     if (std::ssize(sweep.ordered) == sweep.region.rank() &&
         std::holds_alternative<Group>(task.work))
       waste(kSentByte * bytes(named), task.span,
@@ -278,11 +280,18 @@ class Pricer {
             "declare it `commutative`, if it is, or give each row few keys");
   }
 
-  static bool is_far_shift(const std::vector<Affine>& subscripts) {
-    for (int d = 0; d < std::ssize(subscripts); ++d)
+  /// Whether the subscripts are a shift that the array's ghosts do not cover.
+  bool is_copied_shift(const Array& named, const std::vector<Affine>& subscripts) const {
+    bool is_covered = true;
+    for (int d = 0; d < std::ssize(subscripts); ++d) {
       if (subscripts[d].dimensions() != std::vector{d} || !subscripts[d].factors[d].is(1))
         return false;
-    return !std::ranges::all_of(subscripts, &Term::is_near, &Affine::offset);
+      const auto distance = constant_of(sizes_.resolved(subscripts[d].offset.expr()));
+      is_covered &= subscripts[d].offset.is_near() ||
+                    (distance && !named.far_shifts.empty() &&
+                     plan::is_worth_ghosts(*distance, sizes_.extent(named.region, d)));
+    }
+    return !is_covered;
   }
 
   void price(const auto&, const Sweep&, Span) {}

@@ -276,7 +276,9 @@ void Binding::close(std::uint32_t stage, std::span<Instance* const> arrays) {
     array.mark_partly_written();
     for (const Share& share : shares_)
       array.mark_box_written(share.tile, operands_[i].written(share.tile - array.owned().begin));
-    if (skew_of(i).on_ghosts) array.mark_ghosts_fresh();
+    // A stage computes only the ghosts of near shifts.
+    if (skew_of(i).on_ghosts && worker_.plan.arrays[arrays[i]->declared_as].far_shifts.empty())
+      array.mark_ghosts_fresh();
   }
   for (std::uint32_t i : awaited_)
     if (sweep_.operands[*producer_of(i)].stage == stage) worker_.instances.start_halo(*arrays[i]);

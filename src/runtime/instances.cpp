@@ -53,8 +53,14 @@ Diagnostic too_large(const plan::Plan& plan, std::vector<const Instance*> instan
 
 }  // namespace
 
-Instances::Instances(collectives::Team& team, const plan::Plan& plan, Traps& traps, bool saves)
-    : team_(team), plan_(plan), traps_(traps), registry_(team.tiles()), saves_(saves) {
+Instances::Instances(collectives::Team& team, const plan::Plan& plan, const Frame& frame,
+                     Traps& traps, bool saves)
+    : team_(team),
+      plan_(plan),
+      frame_(frame),
+      traps_(traps),
+      registry_(team.tiles()),
+      saves_(saves) {
   names_.items.resize(plan.arrays.size());
   for (const plan::Array& array : plan.arrays)
     may_be_sparse_.push_back(array.storage == Storage::sparse || array.is_operator ||
@@ -97,8 +103,18 @@ SharedInstance Instances::declare(plan::ArrayId id, const dense::Region& region,
                                                   .border = border,
                                                   .border_value = std::move(border_value)}},
                           [this](Instance* unnamed) { retire(unnamed); });
-  std::ranges::copy(array.below, instance->format.below.begin());
-  std::ranges::copy(array.above, instance->format.above.begin());
+  dense::Format& format = instance->format;
+  std::ranges::copy(array.below, format.below.begin());
+  std::ranges::copy(array.above, format.above.begin());
+  for (const auto& [d, slot] : array.far_shifts) {
+    const auto distance = frame_.get<std::int64_t>(slot);
+    // The array has no layout yet, so a likely one stands in.
+    if (!plan::is_worth_ghosts(distance,
+                               dense::Layout::balanced(region, team_.tiles()).box(0).extent(d)))
+      continue;
+    format.below[d] = std::max(format.below[d], -distance);
+    format.above[d] = std::max(format.above[d], distance);
+  }
   next_serial_ = std::max(next_serial_, instance->serial + 1);
   all_[instance->serial] = instance.get();
   return instance;

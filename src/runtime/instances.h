@@ -11,6 +11,7 @@
 #include "data/dense/halo.h"
 #include "data/dense/registry.h"
 #include "data/sparse/array.h"
+#include "runtime/frame.h"
 #include "runtime/traps.h"
 
 namespace tessel::runtime {
@@ -64,7 +65,8 @@ inline sparse::Zeros unstored_zeros(const plan::Array& array) {
 /// All calls are collective. An instance lasts while it has a name, or is on the call stack.
 class Instances {
  public:
-  Instances(collectives::Team& team, const plan::Plan& plan, Traps& traps, bool saves);
+  Instances(collectives::Team& team, const plan::Plan& plan, const Frame& frame, Traps& traps,
+            bool saves);
   ~Instances();
 
   dense::Registry& registry() { return registry_; }
@@ -123,6 +125,7 @@ class Instances {
 
   collectives::Team& team_;
   const plan::Plan& plan_;
+  const Frame& frame_;
   Traps& traps_;
   dense::Registry registry_;
   std::map<std::uint64_t, Instance*> all_;

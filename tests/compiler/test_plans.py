@@ -253,7 +253,9 @@ def warnings_of(tessel, body, n):
 @pytest.mark.parametrize(
     "body, problem",
     [
-        ("a = b@(lag, 0) + a", "is not known beforehand"),
+        ("a = b@(k, 0) + a", "is not known beforehand"),
+        ("a = b@(lag, 0) + b@(1, 0) + a", "is not known beforehand"),
+        ("a = b@(lag * n div 5, 0) + a", "is not known beforehand"),
         ("for t in 0..n * n { a[0, t % n] += a[1, 2] }", "does so little"),
         ("for t in 0..n { [r in 0..n] a[r, t] = a[r - 1, t - 1] }", "down the columns"),
         ("[(i, j) in Grid] a += b[j, i]", "down the columns"),
@@ -271,6 +273,17 @@ def test_a_slow_path_is_warned_of_with_its_cure_if_it_matters(tessel, body, prob
 
 def test_a_slow_path_that_is_a_small_share_of_the_work_is_not_warned_of(tessel):
     assert warnings_of(tessel, "[i in 0..n] row += a[i, 0]; a = exp(sin(a) * cos(b))", 3000) == []
+
+
+def test_a_shift_that_is_a_parameter_copies_no_array(tessel):
+    assert warnings_of(tessel, "a = b@(lag, 0) + a", 3000) == []
+    program = tessel.write("""param lag = 1
+var x: [0..4000, 0..4000] f64 border 0 = 1
+x[5, 5] = 2
+print sum(x@(0, -lag) * x@(lag, 0))""")
+    tessel("run", program, "-n", 1, "--set", "lag=100", "--events", "events")
+    (finished,) = events_in(tessel.directory / "events", "finished")
+    assert finished["peak_memory_bytes"] < 1.9 * 8 * 4000**2
 
 
 def test_the_main_job_takes_no_slow_path(tessel):

@@ -43,7 +43,11 @@ class PlanWriter {
   void describe_program() {
     plan_.sources = program_.source.sources;
     plan_.subnormals = program_.source.subnormals;
-    for (const Array& array : program_.arrays) plan_.arrays.add(array.info);
+    for (const Array& array : program_.arrays) {
+      plan::Array& info = plan_.arrays[plan_.arrays.add(array.info)];
+      for (const auto& [d, distance] : array.far_shifts)
+        info.far_shifts.emplace_back(d, writer_.slot(distance));
+    }
     for (const tree::Extern& function : program_.source.externs)
       plan_.externs.push_back({function.library, function.symbol, function.span});
     for (const Parameter& parameter : program_.parameters) {

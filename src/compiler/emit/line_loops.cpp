@@ -218,14 +218,22 @@ class LineWriter {
     std::vector<int> others = lines_.kept;
     const int d = std::ranges::max(others);
     std::erase(others, d);
+    // The last group overlaps the one before it. The lines in both start again from their old
+    // states, and give what they gave before.
     return loops(
         others,
         fmt::format(
-            "int64_t line = low{d};\nfor (; {is_short} && line + tk::kLanes <= high{d}; line += "
-            "tk::kLanes) {{\n"
-            "const int64_t p{d} = line;\n{several}}}\n"
-            "for (int64_t p{d} = line; p{d} < high{d}; ++p{d}) {{\n{index}{one}}}\n",
-            "d"_a = d, "is_short"_a = is_short, "several"_a = find_states() + side_by_side(d),
+            "if (const int64_t last = high{d} - tk::kLanes; {is_short} && last >= low{d}) {{\n"
+            "const int64_t twice = (low{d} - high{d}) & (tk::kLanes - 1);\nState old[tk::kLanes];\n"
+            "for (int64_t l = 0, p{d} = last; l < twice; ++l, ++p{d}) {{\n{find}old[l] = "
+            "*first;\n}}\n"
+            "for (int64_t next = low{d}; next < high{d}; next += tk::kLanes) {{\n"
+            "const int64_t line = tk::min(next, last), p{d} = line;\n{find}"
+            "for (int64_t l = 0; l < next - line; ++l) first[l * states.step[{d}]] = old[l];\n"
+            "{several}}}\n}}\n"
+            "else for (int64_t p{d} = low{d}; p{d} < high{d}; ++p{d}) {{\n{index}{one}}}\n",
+            "d"_a = d, "is_short"_a = is_short, "find"_a = find_states(),
+            "several"_a = side_by_side(d),
             "index"_a = index_at(writer_, region_, d, fmt::format("p{}", d)), "one"_a = line));
   }
 

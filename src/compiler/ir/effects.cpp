@@ -195,4 +195,19 @@ const Effects& EffectAnalysis::of(tree::ReductionId id) {
   return reductions_[id] = std::move(effects);
 }
 
+std::vector<std::pair<VariableId, Expr>> definitions(const Program& program) {
+  EffectAnalysis analysis(program);
+  std::map<VariableId, int> writers;
+  std::vector<std::pair<VariableId, Expr>> found;
+  for_each_statement(program, [&](const Statement& statement) {
+    if (!blocks_of(statement).empty()) return;
+    for (VariableId id : analysis.of(statement).variables.written) ++writers[id];
+    const auto* scalar = statement.as<Scalar>();
+    const auto* declare = scalar ? std::get_if<tree::Declare>(&scalar->code.node) : nullptr;
+    if (declare && declare->value) found.emplace_back(declare->variable, *declare->value);
+  });
+  std::erase_if(found, [&](const auto& definition) { return writers[definition.first] > 1; });
+  return found;
+}
+
 }  // namespace tessel::ir

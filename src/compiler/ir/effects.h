@@ -76,6 +76,9 @@ class EffectAnalysis {
 std::vector<Region> regions_laid_out(const Program& program, const Statement& statement,
                                      const Touched<ArrayId>& arrays);
 
+/// The variables that only their declarations write, in the program's order, with their values.
+std::vector<std::pair<VariableId, Expr>> definitions(const Program& program);
+
 /// Whether a pure function can come to call itself. If so it can fail, by going too deep.
 bool is_recursive(const tree::Program& source, tree::FunctionId function);
 

@@ -9,6 +9,7 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <set>
 #include <variant>
 #include <vector>
 
@@ -55,6 +56,8 @@ struct Array {
 
   /// If it came through a call: a bool that says whether it was declared `sparse`.
   std::optional<VariableId> is_declared_sparse;
+
+  std::set<std::pair<int, VariableId>> far_shifts;  // As in plan::Array.
 
   bool is_swappable() const {
     return !is_list && !info.is_queried && !product && !info.is_operator &&

@@ -152,6 +152,15 @@ void size_ghosts(Program& program) {
   for (bool changed = true; std::exchange(changed, false);)
     for (const auto& [wider, other] : constraints)
       changed |= widen(program.arrays[wider].info, program.arrays[other].info);
+
+  find_far_shifts(program);
+  for (bool changed = true; std::exchange(changed, false);)
+    for (const auto& [wider, other] : constraints) {
+      Array &array = program.arrays[wider], &model = program.arrays[other];
+      if (array.info.has_near_shifts()) continue;
+      array.info.corners |= model.info.corners;
+      for (const auto& shift : model.far_shifts) changed |= array.far_shifts.insert(shift).second;
+    }
 }
 
 void start_halos_early(Program& program) {

@@ -68,6 +68,9 @@ void keep_spare_arrays(ir::Program& program);
 /// Gives each array the ghosts that its shifts need.
 void size_ghosts(ir::Program& program);
 
+/// Part of that: notes the shifts and windows that are long, or are known only at launch.
+void find_far_shifts(ir::Program& program);
+
 /// Starts each halo exchange as soon as its values are known, so that it overlaps with rounds.
 void start_halos_early(ir::Program& program);
 

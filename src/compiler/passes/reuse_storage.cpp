@@ -122,17 +122,13 @@ void overwrite_dying_arrays(Program& program) {
 }
 
 void keep_spare_arrays(Program& program) {
-  EffectAnalysis analysis(program);
-  std::map<VariableId, int> writers;
-  for_each_statement(program, [&](const Statement& statement) {
-    if (!blocks_of(statement).empty()) return;
-    for (VariableId variable : analysis.of(statement).variables.written) ++writers[variable];
-  });
+  std::set<VariableId> constants;
+  for (const auto& [id, value] : definitions(program))
+    if (real_constant(value)) constants.insert(id);
   move_before_loops(program, [&](const Statement& statement) {  // Such as a border's value.
     const auto* scalar = statement.as<Scalar>();
     const auto* declare = scalar ? std::get_if<tree::Declare>(&scalar->code.node) : nullptr;
-    return declare && declare->value && real_constant(*declare->value) &&
-           writers[declare->variable] == 1;
+    return declare && constants.contains(declare->variable);
   });
 
   const Liveness liveness(program);

@@ -49,7 +49,7 @@ TESSEL_MEMBERS(Recurrence, downward, done)
 TESSEL_MEMBERS(Sweep, region, rank, anchor, sharing, operands, columns, stages, can_fail, listed,
                recurrence, ordered)
 TESSEL_MEMBERS(Array, name, element, rank, factors, storage, is_operator, below, above, corners,
-               span, is_queried, size_origins, keeps_zero_signs, is_temporary)
+               span, is_queried, size_origins, keeps_zero_signs, is_temporary, far_shifts)
 TESSEL_MEMBERS(Strand, offset, parts, part)
 TESSEL_MEMBERS(Reduction, name, commutative, state_bytes, result_bytes, input_bytes, lanes_bytes,
                strands, at_owners, exact, result_is_state, can_fail, result, span)

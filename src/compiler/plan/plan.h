@@ -33,7 +33,18 @@ struct Array {
   std::vector<std::string> size_origins;  // As in files::Declared.
   bool keeps_zero_signs = false;          // The program could tell -0 from +0, so -0 is stored.
   bool is_temporary = true;               // The compiler made it, and `name` is a phrase.
+  /// Further ghosts that it may have: a dimension, and the slot of a distance along that.
+  std::vector<std::pair<int, Slot>> far_shifts;
+
+  bool has_near_shifts() const {
+    return below != std::vector<std::int64_t>(rank) || above != below;
+  }
 };
+
+/// Whether ghosts for a far shift take less room than the copy that they spare.
+constexpr bool is_worth_ghosts(std::int64_t distance, std::int64_t tile_extent) {
+  return is_near(distance) || (-tile_extent / 4 <= distance && distance <= tile_extent / 4);
+}
 
 /// For messages.
 inline std::string quoted(const Array& array) {
