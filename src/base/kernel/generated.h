@@ -62,16 +62,21 @@ inline R product(const Factors&... factors) {
 /// The positions begin <= x < end of a row whose position 0 has the index `first`.
 struct Interval {
   int64_t first, begin, end;
+  bool is_exact = true;  // No condition was passed over.
+
+  bool has_vector(int64_t start) const {
+    return is_exact && begin <= start && start + kLanes <= end;
+  }
 
   /// Drops those at which slope * index + left < right + slack is false, unless sums could wrap.
   Interval where(int64_t slope, int64_t left, int64_t right, int64_t slack) const {
     constexpr uint64_t kSafe = uint64_t(1) << 55;
     if (((first + kSafe) | (end + kSafe) | (left + kSafe) | (right + kSafe)) >= 2 * kSafe)
-      return *this;
+      return {first, begin, end, false};
     const int64_t room = right + slack - left - slope * first;  // It needs slope * x < room.
     const int64_t low = slope < 0 ? max(begin, divide(-room, -slope) + 1) : begin;
     const int64_t high = slope > 0 ? min(end, divide(room - 1, slope) + 1) : end;
-    return low < high && (slope != 0 || room > 0) ? Interval{first, low, high}
+    return low < high && (slope != 0 || room > 0) ? Interval{first, low, high, is_exact}
                                                   : Interval{first, 0, 0};
   }
 };

@@ -17,6 +17,7 @@ struct NestText {
   std::vector<Sifter> sifters;             // Their states are among the lanes.
   std::vector<std::string> inputs;         // Of an ir::Lines, whose loops take them into a state.
   std::optional<loops::CallInLanes> call;  // `per_index` computes only its operands.
+  bool limits_suffice = false;             // The mask is true within them.
 };
 
 NestText spell(Writer& writer, const Operands& operands, const loops::Pipeline& pipeline,

@@ -202,15 +202,22 @@ class NestWriter {
                          body);
     std::string before;
     for (const Sifter& sifter : nest_.sifters) before += sifter.before;
+    std::string vector =
+        "#pragma GCC ivdep\n#pragma GCC unroll 1\nfor (int64_t l = 0; l < tk::kLanes; ++l) {\n"
+        "const int64_t x = start + l, lane = l;\n" +
+        body + "}\n";
+    if (nest_.limits_suffice)
+      vector = fmt::format(
+          "if (wanted.has_vector(start)) {{\nconstexpr bool is_within_limits = true;\n{0}}}\nelse "
+          "{{\n{0}}}\n",
+          vector);
     return fmt::format(
         "for (; start + tk::kLanes <= length; start += tk::kLanes) "
-        "{{\n{prefetches}{before}"
-        "#pragma GCC ivdep\n#pragma GCC unroll 1\nfor (int64_t l = 0; l < tk::kLanes; ++l) {{\n"
-        "const int64_t x = start + l, lane = l;\n{body}}}\n{sift}}}\n{before}"
+        "{{\n{prefetches}{before}{vector}{sift}}}\n{before}"
         "#pragma GCC unroll 1\nfor (int64_t l = 0, x = start; x < length; ++l, ++x) "
         "{{\n{body}}}\n{sift_rest}",
         "prefetches"_a = prefetches("tk::kLanes"), "body"_a = body, "before"_a = before,
-        "sift"_a = sift("tk::kLanes"), "sift_rest"_a = sift("length - start"));
+        "vector"_a = vector, "sift"_a = sift("tk::kLanes"), "sift_rest"_a = sift("length - start"));
   }
 
   /// Strips are short enough to spread the prefetches out, and long enough for any vector.
@@ -278,7 +285,10 @@ std::string bounds_and_views(const Operands& operands, const Region& region,
   std::string code;
   for (int d = 0; d <= last; ++d)
     code += fmt::format("const int64_t low{0} = block->low[{0}], high{0} = block->high[{0}];\n", d);
-  code += fmt::format("const int64_t length = high{0} - low{0}, lane = -1;\n", last);
+  code += fmt::format(
+      "const int64_t length = high{0} - low{0}, lane = -1;\nconstexpr bool is_within_limits = "
+      "false;\n",
+      last);
   for (std::uint32_t i : used) {
     code += fmt::format("const tk::View view{0} = block->operands[{0}];\n", i);
     const auto step = operands.known_step(i);

@@ -1,10 +1,10 @@
 // Index-set splitting, as far as it pays: where one mask covers all that a nest does, and compares
 // the last index with something, each row need be run only between the bounds that this implies.
 //
-//   [i in R, j in R where abs(i - j) <= w]      has the limits   i - j < w + 1   and   j - i < w +
-//   1
+//   [i in R, j in R where abs(i - j) <= w]   has the limits   i - j < w + 1,   j - i < w + 1
 //
-// The mask stays, so a limit need only be true wherever the mask is.
+// The mask stays, so a limit need only be true wherever the mask is. If the limits are all of
+// the mask, a reduction's vectors that lie wholly within them need not test it.
 #include <algorithm>
 
 #include "compiler/ir/affine.h"
@@ -25,21 +25,20 @@ class Narrower {
       if (instruction.result) varying_[instruction.result->id] = instruction.as<Let>();
   }
 
-  void add(const Expr& condition) {
+  /// Returns whether the limits say all that the condition does.
+  bool add(const Expr& condition) {
     const auto& sides = condition.operands;
     if (condition.op == Op::variable && varying_.contains(condition.id)) {
-      if (const Let* let = varying_.at(condition.id)) add(let->value);
-    } else if (condition.op == Op::logical_and) {
-      add(sides[0]);
-      add(sides[1]);
-    } else if (is_fixed_in_row(condition) && !ir::uses(condition, {&index_, 1})) {
-      add_less(ir::integer(0), ir::apply(Op::convert, Type::integer(), {condition}), 0);
-    } else if (condition.op == Op::less || condition.op == Op::less_equal) {
-      add_less(sides[0], sides[1], condition.op == Op::less_equal);
-    } else if (condition.op == Op::equal) {
-      add_less(sides[0], sides[1], 1);
-      add_less(sides[1], sides[0], 1);
+      const Let* let = varying_.at(condition.id);
+      return let && add(let->value);
     }
+    if (condition.op == Op::logical_and) return std::ranges::min({add(sides[0]), add(sides[1])});
+    if (is_fixed_in_row(condition) && !ir::uses(condition, {&index_, 1}))
+      return add_less(ir::integer(0), ir::apply(Op::convert, Type::integer(), {condition}), 0);
+    if (condition.op == Op::less || condition.op == Op::less_equal)
+      return add_less(sides[0], sides[1], condition.op == Op::less_equal);
+    return condition.op == Op::equal &&
+           std::ranges::min({add_less(sides[0], sides[1], 1), add_less(sides[1], sides[0], 1)});
   }
 
  private:
@@ -52,16 +51,18 @@ class Narrower {
   }
 
   /// left < right + slack
-  void add_less(const Expr& left, const Expr& right, std::int64_t slack) {
-    if (left.type != Type::integer() || !is_fixed_in_row(left) || !is_fixed_in_row(right)) return;
-    if (left.builtin == ir::Builtin::abs && ir::uses(left, {&index_, 1})) {
-      add_less(left.operands[0], right, slack);
-      return add_less(ir::apply(Op::negate, left.type, {left.operands[0]}), right, slack);
-    }
+  bool add_less(const Expr& left, const Expr& right, std::int64_t slack) {
+    if (left.type != Type::integer() || !is_fixed_in_row(left) || !is_fixed_in_row(right))
+      return false;
+    if (left.builtin == ir::Builtin::abs && ir::uses(left, {&index_, 1}))
+      return std::ranges::min(
+          {add_less(left.operands[0], right, slack),
+           add_less(ir::apply(Op::negate, left.type, {left.operands[0]}), right, slack)});
     const auto low = ir::affine_in(left, {&index_, 1}), high = ir::affine_in(right, {&index_, 1});
-    if (low && high && low->factors[0].is_near() && high->factors[0].is_near())
-      nest_.limits.push_back({low->factors[0].constant - high->factors[0].constant,
-                              low->offset.expr(), high->offset.expr(), slack});
+    if (!low || !high || !low->factors[0].is_near() || !high->factors[0].is_near()) return false;
+    nest_.limits.push_back({low->factors[0].constant - high->factors[0].constant,
+                            low->offset.expr(), high->offset.expr(), slack});
+    return true;
   }
 
   const ir::VariableId index_;
@@ -89,8 +90,9 @@ std::optional<Expr> common_mask(const ir::Program& program, const Nest& nest) {
 }  // namespace
 
 void narrow_rows(const ir::Program& program, const ir::Region& region, Nest& nest) {
-  if (const auto mask = common_mask(program, nest); mask && region.axes.back().unit_stride)
-    Narrower(program, region.rank(), nest).add(*mask);
+  const auto mask = common_mask(program, nest);
+  if (mask && region.axes.back().unit_stride && Narrower(program, region.rank(), nest).add(*mask))
+    nest.true_within_limits = mask;
 }
 
 }  // namespace tessel::loops

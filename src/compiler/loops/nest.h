@@ -79,6 +79,7 @@ struct Limit {
 struct Nest {
   Code per_call, per_row, per_index;
   std::vector<Limit> limits;
+  std::optional<Expr> true_within_limits;  // The mask that they came from, if they say all of it.
 };
 
 /// The expressions that an instruction evaluates, without its mask and its subscripts.
