@@ -180,6 +180,7 @@ class Pricer {
 
   void price(const Sweep& sweep, Span) {
     price_step();
+    price_rows(sweep);
     std::set<ArrayId> seen;
     for (const Task& task : sweep.tasks) {
       double work = 0;
@@ -195,6 +196,31 @@ class Pricer {
         if (seen.insert(array_of(*element)).second) price_access(sweep, task, *element);
       price_zeros(sweep, task);
       std::visit([&](const auto& kind) { price(kind, sweep, task.span); }, task.work);
+    }
+  }
+
+  /// Rows shorter than a vector are run as one if they lie end to end, and side by side if each is
+  /// reduced. Otherwise each pays for starting a loop.
+  void price_rows(const Sweep& sweep) {
+    constexpr double kRow = 3;
+    const int last = sweep.region.rank() - 1;
+    const double length = sizes_.extent(sweep.region, last);
+    if (last == 0 || length < 1 || length >= kernel::kLanes) return;
+    for (const Task& task : sweep.tasks) {
+      const auto* lines = std::get_if<Lines>(&task.work);
+      const auto is_apart = [&](const Expr* read) {
+        const Array& named = array(*read);
+        return !shift_of(program_, *read, last + 1) ||
+               named.region.axes.back() != sweep.region.axes.back() ||
+               named.info.below.back() + named.info.above.back() > 0;
+      };
+      if (lines ? std::ranges::count(lines->kept, last) > 0
+                : !target_of(task) || is_apart(target_of(task)) ||
+                      std::ranges::any_of(elements_read(task), is_apart))
+        return waste(
+            kRow * sizes_.size(sweep.region) / length, task.span,
+            "its rows are shorter than a vector",
+            "declare the short dimension first, or make it part of the element, as in `f64[3]`");
     }
   }
 

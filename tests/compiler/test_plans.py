@@ -258,6 +258,7 @@ def warnings_of(tessel, body, n):
         ("a = b@(lag * n div 5, 0) + a", "is not known beforehand"),
         ("for t in 0..n * n { a[0, t % n] += a[1, 2] }", "does so little"),
         ("for t in 0..n { [r in 0..n] a[r, t] = a[r - 1, t - 1] }", "down the columns"),
+        ("var p: [0..n * n, 0..3] f64 = 1; p[0, 0] = k; total += sum(p)", "shorter than a vector"),
         ("[(i, j) in Grid] a += b[j, i]", "down the columns"),
         ("[(i, j) in Grid where (i * j) % 7 == 0] a = exp(exp(a) * log(b)) / exp(b) + log(a)", "where the mask is false"),
         ("[Grid where b > 0] a = tanh(a)", "one element at a time"),

@@ -137,7 +137,8 @@ NestText spell(Writer& writer, const Operands& operands, const loops::Pipeline& 
                        text.variables.end());
   for (const loops::Instruction& instruction : nest.per_index)
     if (instruction.result) text.variables.erase(VariableId(instruction.result->id));
-  for (VariableId index : writer.program.indices) text.variables.erase(index);
+  for (int d = 0; d < kernel::kMaxRank; ++d)
+    if (text.variables.erase(writer.program.indices[d])) text.last_index_used = d;
   return text;
 }
 

@@ -32,7 +32,7 @@ class NestWriter {
   enum class Checks { as_they_come, by_row, speculative_stores, outside_rows };
 
   std::string write(Checks checks) const {
-    std::string code = open_loops(last_);
+    std::string code = open_loops(last_, checks == Checks::as_they_come ? "" : join_rows());
     code += "{\n" + start_row() + nest_.per_row + "{\n" + narrow_row() + row(checks) + "}\n";
     for (std::uint32_t i : nest_.columns) code += fmt::format("c{} += length;\n", i);
     for (int d = 0; d <= last_; ++d) code += "}\n";
@@ -81,13 +81,27 @@ class NestWriter {
   }
 
  private:
-  std::string open_loops(int count) const {
-    std::string code = writer_.load(nest_.variables) + set_up();
+  std::string open_loops(int count, const std::string& new_bounds = "") const {
+    std::string code = writer_.load(nest_.variables) + set_up() + new_bounds;
     for (int d = 0; d <= last_; ++d) code += fmt::format("k.move_to({0}, low{0});\n", d);
     code += nest_.per_call;
     for (int d = 0; d < count; ++d)
       code += fmt::format("for (int64_t p{0} = low{0}; p{0} < high{0}; ++p{0}) {{\n{1}", d,
                           index(d, fmt::format("p{}", d)));
+    return code;
+  }
+
+  /// Rows that lie end to end in every operand run as one, so that short ones fill vectors too.
+  /// Lanes rule that out, since an element's lane follows from its place in its row.
+  std::string join_rows() const {
+    std::string code;
+    for (int d = nest_.last_index_used + 1; d < last_ && nest_.lanes.empty(); ++d) {
+      std::string adjoins = "true";
+      for (std::uint32_t i : nest_.operands)
+        adjoins += fmt::format(" && view{0}.step[{1}] == length * step{0}", i, d);
+      code = fmt::format("if ({0}) {{\nlength *= high{1} - low{1};\nhigh{1} = low{1} + 1;\n{2}}}\n",
+                         adjoins, d, code);
+    }
     return code;
   }
 
@@ -284,9 +298,10 @@ std::string bounds_and_views(const Operands& operands, const Region& region,
   const int last = region.rank() - 1;
   std::string code;
   for (int d = 0; d <= last; ++d)
-    code += fmt::format("const int64_t low{0} = block->low[{0}], high{0} = block->high[{0}];\n", d);
+    code += fmt::format("int64_t low{0} = block->low[{0}], high{0} = block->high[{0}];\n", d);
   code += fmt::format(
-      "const int64_t length = high{0} - low{0}, lane = -1;\nconstexpr bool is_within_limits = "
+      "int64_t length = high{0} - low{0};\nconst int64_t lane = -1;\nconstexpr bool "
+      "is_within_limits = "
       "false;\n",
       last);
   for (std::uint32_t i : used) {
