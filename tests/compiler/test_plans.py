@@ -279,12 +279,12 @@ def test_a_slow_path_that_is_a_small_share_of_the_work_is_not_warned_of(tessel):
 def test_a_shift_that_is_a_parameter_copies_no_array(tessel):
     assert warnings_of(tessel, "a = b@(lag, 0) + a", 3000) == []
     program = tessel.write("""param lag = 1
-var x: [0..4000, 0..4000] f64 border 0 = 1
+var x: [0..5000, 0..5000] f64 border 0 = 1
 x[5, 5] = 2
 print sum(x@(0, -lag) * x@(lag, 0))""")
     tessel("run", program, "-n", 1, "--set", "lag=100", "--events", "events")
     (finished,) = events_in(tessel.directory / "events", "finished")
-    assert finished["peak_memory_bytes"] < 1.9 * 8 * 4000**2
+    assert finished["peak_memory_bytes"] < 1.9 * 8 * 5000**2
 
 
 def test_the_main_job_takes_no_slow_path(tessel):
