@@ -200,13 +200,15 @@ class Pricer {
   }
 
   /// Rows shorter than a vector are run as one if they lie end to end, and side by side if each is
-  /// reduced. Otherwise each pays for starting a loop.
+  /// reduced. Otherwise each pays for starting a loop. A whole reduction also stalls where any row
+  /// ends in part of a vector.
   void price_rows(const Sweep& sweep) {
-    constexpr double kRow = 3;
+    constexpr double kRow = 4, kShortRow = 32;
     const int last = sweep.region.rank() - 1;
     const double length = sizes_.extent(sweep.region, last);
-    if (last == 0 || length < 1 || length >= kernel::kLanes) return;
+    if (last == 0 || length < 1 || length > kShortRow || int(length) % kernel::kLanes == 0) return;
     for (const Task& task : sweep.tasks) {
+      if (length > kernel::kLanes && !std::holds_alternative<Fold>(task.work)) continue;
       const auto* lines = std::get_if<Lines>(&task.work);
       const auto is_apart = [&](const Expr* read) {
         const Array& named = array(*read);
@@ -219,7 +221,7 @@ class Pricer {
                       std::ranges::any_of(elements_read(task), is_apart))
         return waste(
             kRow * sizes_.size(sweep.region) / length, task.span,
-            "its rows are shorter than a vector",
+            "its rows are short, and do not fill whole vectors",
             "declare the short dimension first, or make it part of the element, as in `f64[3]`");
     }
   }

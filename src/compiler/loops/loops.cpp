@@ -13,7 +13,7 @@ Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep, IndexO
     hoist_invariants(program, sweep.region.rank(), pipeline, nests.front());
     const bool has_columns = skew_of(sweep, tasks[0]) == plan::Skew{} && !runs_alone(tasks[0]);
     if (has_columns && order == IndexOrder::any)
-      nests = split_loop(program, pipeline, nests.front());
+      nests = split_loop(program, sweep.region.rank(), pipeline, nests.front());
     for (Nest& nest : nests) narrow_rows(program, sweep.region, nest);
   }
   return pipeline;

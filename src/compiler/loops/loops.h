@@ -24,7 +24,8 @@ void share_subexpressions(Pipeline& pipeline, Nest& nest);
 void hoist_invariants(const ir::Program& program, int rank, Pipeline& pipeline, Nest& nest);
 
 /// Cuts the nest around what would keep the rest from vectorising, if that is worth some columns.
-std::vector<Nest> split_loop(const ir::Program& program, Pipeline& pipeline, const Nest& nest);
+std::vector<Nest> split_loop(const ir::Program& program, int rank, Pipeline& pipeline,
+                             const Nest& nest);
 
 /// Finds the nest's limits.
 void narrow_rows(const ir::Program& program, const ir::Region& region, Nest& nest);

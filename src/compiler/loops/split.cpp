@@ -1,7 +1,8 @@
 // Loop fission. One operation that has no vector form makes its whole loop scalar, and so does a
 // check in a loop that overwrites its own input, since that cannot be run again to find what
 // failed. Such a nest is cut into several, which hand values on in columns. A call of a
-// function with an open loop gets a nest of its own, where several run side by side.
+// function with an open loop gets a nest of its own, where several run side by side. And long
+// calls are kept apart from a reduction's lanes, whose loop ends each row one index at a time.
 #include <algorithm>
 #include <bit>
 #include <utility>
@@ -28,8 +29,12 @@ bool divides_ints(const Expr& expr) {
 
 class Splitter {
  public:
-  Splitter(const ir::Program& program, Pipeline& pipeline, const Nest& nest)
-      : program_(program), pipeline_(pipeline), nest_(nest), effects_(program) {}
+  Splitter(const ir::Program& program, int rank, Pipeline& pipeline, const Nest& nest)
+      : program_(program),
+        has_rows_(rank > 1),
+        pipeline_(pipeline),
+        nest_(nest),
+        effects_(program) {}
 
   std::vector<Nest> run() {
     std::size_t vector_work = 0;
@@ -68,6 +73,16 @@ class Splitter {
   bool is_scalar(const Expr& expr) {
     return ir::contains(expr, [&](const Expr& part) { return is_scalar_operation(part); });
   }
+  bool has_long_call(const Expr& expr) const {
+    const auto is_long = [](const Expr& part) {
+      return ir::calls_library(part) || part.builtin == ir::Builtin::exp;
+    };
+    return ir::contains(expr, [&](const Expr& part) {
+      return part.op == Op::call
+                 ? ir::contains(program_.source.functions[tree::FunctionId(part.id)].body, is_long)
+                 : is_long(part);
+    });
+  }
   static std::size_t work_of(const Expr& expr) {
     std::size_t work = 0;
     ir::walk(expr, [&](const Expr& part) {
@@ -104,7 +119,7 @@ class Splitter {
   void cut(bool around_scalars) {
     struct {
       std::optional<bool> is_scalar;
-      bool checks = false, overwrites = false, is_call = false;
+      bool checks = false, overwrites = false, is_call = false, is_long = false, has_lanes = false;
     } part;
     std::set<ir::ArrayId> loaded;
     for (std::size_t i = 0; i < code_.size(); ++i) {
@@ -114,23 +129,29 @@ class Splitter {
       if (instruction.as<Load>() || instruction.as<ReadColumn>()) continue;
       const auto* store = instruction.as<Store>();
       const bool overwrites = store && loaded.contains(ir::array_of(store->element));
-      bool checks = false, scalar = false, computes = false;
+      bool checks = false, scalar = false, computes = false, is_long = false;
       for (const Expr* value : values_of(instruction)) {
         checks |= effects_.of(*value).can_fail;
         scalar |= is_scalar(*value);
+        is_long |= has_long_call(*value);
         computes |= !value->operands.empty();
       }
       const bool changes_kind = around_scalars && computes && part.is_scalar == !scalar;
       const bool spoils = part.is_scalar != true && !scalar &&
                           (checks ? part.overwrites : overwrites && part.checks);
       const bool is_call = instruction.as<CallInLanes>();
-      if (parts_.empty() || changes_kind || spoils || is_call || part.is_call) {
+      // A mask in a column would no longer bound the rows.
+      const bool has_lanes = has_rows_ && instruction.as<Accumulate>() && !instruction.mask;
+      const bool mixes = has_lanes ? part.is_long : is_long && part.has_lanes;
+      if (parts_.empty() || changes_kind || spoils || mixes || is_call || part.is_call) {
         parts_.emplace_back();
         part = {.is_call = is_call};
       }
       parts_.back().push_back(i);
       if (computes) part.is_scalar = scalar || part.is_scalar == true;
       part.checks |= checks;
+      part.is_long |= is_long;
+      part.has_lanes |= has_lanes;
       part.overwrites |= overwrites;
     }
   }
@@ -187,6 +208,7 @@ class Splitter {
   }
 
   const ir::Program& program_;
+  const bool has_rows_;
   Pipeline& pipeline_;
   const Nest& nest_;
   ir::EffectAnalysis effects_;
@@ -202,8 +224,9 @@ class Splitter {
 
 }  // namespace
 
-std::vector<Nest> split_loop(const ir::Program& program, Pipeline& pipeline, const Nest& nest) {
-  return Splitter(program, pipeline, nest).run();
+std::vector<Nest> split_loop(const ir::Program& program, int rank, Pipeline& pipeline,
+                             const Nest& nest) {
+  return Splitter(program, rank, pipeline, nest).run();
 }
 
 }  // namespace tessel::loops
