@@ -109,8 +109,8 @@ SharedInstance Instances::declare(plan::ArrayId id, const dense::Region& region,
   for (const auto& [d, slot] : array.far_shifts) {
     const auto distance = frame_.get<std::int64_t>(slot);
     // The array has no layout yet, so a likely one stands in.
-    if (!plan::is_worth_ghosts(distance,
-                               dense::Layout::balanced(region, team_.tiles()).box(0).extent(d)))
+    if (!plan::is_worth_ghosts(
+            distance, dense::Layout::balanced(region, team_.tiles()).box(TileId(0)).extent(d)))
       continue;
     format.below[d] = std::max(format.below[d], -distance);
     format.above[d] = std::max(format.above[d], distance);
