@@ -162,6 +162,7 @@ bool BoundOperand::share_copies_with(BoundOperand& other) {
 void BoundOperand::bind(const Setting& setting, const Array& array) {
   shares_.resize(setting.shares.size());
   transfer_.reset();
+  broadcast_.reset();
   fetched_ = {};
   if (reach_ == Reach::scattered) return bind_scattered(setting, array);
   for (std::size_t i = 0; i < shares_.size(); ++i) {
@@ -279,7 +280,26 @@ void BoundOperand::find_view(TileView& share, const dense::Patch& storage) const
       share.step[d] = add(share.step[d], multiply(cells_.slope[a][d], storage.step[a]));
 }
 
+/// Whether many workers all need the same box, and it is so small that its pieces would cost less
+/// than their messages.
+bool BoundOperand::is_worth_broadcasting(const Setting& setting, const Array& array) const {
+  constexpr double kFewWorkers = 64, kBytesLikeOneMessage = 1024;
+  if (setting.team.size() <= kFewWorkers || writes_ || array.layout().is_replicated()) return false;
+  const bool is_one_box = holds_all_ || setting.partition.layout().is_replicated() ||
+                          cells_.slope == decltype(cells_.slope){};
+  const Box box = needed_for(setting.partition.whole());
+  double bytes = array.element_bytes();
+  for (int a = 0; a < box.rank; ++a) bytes *= double(box.high[a]) - double(box.low[a]);
+  return is_one_box && !box.empty() && bytes <= kBytesLikeOneMessage * setting.team.size();
+}
+
 void BoundOperand::plan_fetch(const Setting& setting, const Array& array) {
+  targets_.resize(shares_.size());
+  if (is_worth_broadcasting(setting, array)) {
+    broadcast_.emplace(setting.team, array.layout(), array.format(),
+                       needed_for(setting.partition.whole()), census_);
+    return;
+  }
   const TileRun owned = array.owned();
   std::vector<dense::Transfer::Request> requests;
   for (int i = 0; i < owned.size(); ++i)
@@ -302,7 +322,6 @@ void BoundOperand::plan_fetch(const Setting& setting, const Array& array) {
       serve(setting.team.ownership().tiles_of(rank).begin, setting.partition.whole());
   }
   transfer_.emplace(setting.team, array.layout(), array.format(), requests, &census_);
-  targets_.resize(shares_.size());
 }
 
 void BoundOperand::start_fetch(collectives::Team& team, const Array& array) {
@@ -328,14 +347,20 @@ void BoundOperand::start_fetch(collectives::Team& team, const Array& array) {
            array.format().border_value.data());
   }
   if (transfer_) return transfer_->start(array, targets_);
+  if (broadcast_) {
+    const Bytes packed = broadcast_->run(team, array);
+    for (std::size_t i = 0; i < shares_.size(); ++i)
+      if (shares_[i].copied) unpack(packed.data(), targets_[i], shares_[i].needed);
+    return;
+  }
   std::vector<Box> boxes;
   for (const TileView& share : shares_) boxes.push_back(share.cells);
   pick(team, array, std::bind_front(&PickedCells::index_of, picked_), boxes, targets_);
 }
 
 void BoundOperand::finish_fetch() {
-  if (!transfer_ || !is_fetching_) return;
-  transfer_->finish(targets_);
+  if (reach_ == Reach::scattered || !is_fetching_) return;
+  if (transfer_) transfer_->finish(targets_);
   if (!spread_ || !dense::echoes(border_)) return;
   for (const TileView& share : shares_)
     if (share.copied)

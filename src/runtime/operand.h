@@ -42,7 +42,7 @@ class BoundOperand {
   bool slide(const Setting& setting, const dense::Affine& indices, const dense::Array& array);
 
   bool needs_ghosts() const { return reach_ == Reach::ghosts; }
-  bool fetches() const { return transfer_ || reach_ == Reach::scattered; }
+  bool fetches() const { return transfer_ || broadcast_ || reach_ == Reach::scattered; }
 
   /// Only if it fetches. `put_back` stores what was written to copies; `drop_copies` frees them.
   void start_fetch(collectives::Team& team, const dense::Array& array);
@@ -91,6 +91,7 @@ class BoundOperand {
   Reach reach_by_tiles(const Setting& setting, const dense::Array& array) const;
   bool is_scattered(const Setting& setting, const dense::Array& array) const;
   void bind_scattered(const Setting& setting, const dense::Array& array);
+  bool is_worth_broadcasting(const Setting& setting, const dense::Array& array) const;
   void plan_fetch(const Setting& setting, const dense::Array& array);
   bool must_copy(TileId tile, const dense::Box& needed, const dense::Array& array) const;
   void find_storage(TileView& share, const dense::Box& box, TileId tile,
@@ -117,6 +118,7 @@ class BoundOperand {
   std::vector<TileView> shares_;
   std::vector<dense::Patch> targets_;
   std::optional<dense::Transfer> transfer_;
+  std::optional<dense::BoxBroadcast> broadcast_;  // In its place.
   dense::Census census_;
 
   /// The copies of a table, or of a small array such as a profile, last for as long as its values

@@ -47,6 +47,8 @@ Transfer::Transfer(collectives::Team& team, const Layout& layout, const Format& 
                    std::span<const Request> requests, Census* census) {
   const TileRun owned = team.own_tiles();
   const Box whole = layout.region().box();
+  Box held{whole.rank};
+  for (TileId tile = owned.begin; tile < owned.end; ++tile) held = hull(held, layout.box(tile));
   ByRank to_rank, from_rank;
   for (const Request& request : requests) {
     const bool mine = owned.contains(request.tile);
@@ -59,7 +61,8 @@ Transfer::Transfer(collectives::Team& team, const Layout& layout, const Format& 
         if (mine) local_.push_back({echo, owned.begin, request.target});
         return;
       }
-      layout.for_each_overlap(echo.source, [&](TileId tile, const Box& shared) {
+      const Box of_concern = mine ? echo.source : intersection(echo.source, held);
+      layout.for_each_overlap(of_concern, [&](TileId tile, const Box& shared) {
         const Part part{echo.from(shared), tile, request.target};
         if (mine && owned.contains(tile))
           local_.push_back(part);
@@ -137,6 +140,20 @@ void Transfer::finish(std::span<const Patch> targets) {
     relayed_in_[i].unpack_from(relay_->incoming(i), targets);
   for (std::size_t i = 0; i < incoming_.size(); ++i)
     incoming_[i].unpack_from(exchange_->incoming(i).data(), targets);
+}
+
+BoxBroadcast::BoxBroadcast(collectives::Team& team, const Layout& layout, const Format& format,
+                           const Box& box, Census& census)
+    : box_(box),
+      to_first_(team, layout, format, std::array{Transfer::Request{TileId(0), box}}, &census) {}
+
+Bytes BoxBroadcast::run(collectives::Team& team, const Array& source) {
+  Bytes packed(box_.size() * source.element_bytes());
+  const std::array targets{Patch::packed(packed.data(), box_, source.element_bytes())};
+  to_first_.start(source, targets);
+  to_first_.finish(targets);
+  collectives::broadcast_in_place(team, Rank(0), packed);
+  return packed;
 }
 
 void redistribute(collectives::Team& team, const Array& from, Array& to) {

@@ -80,6 +80,21 @@ class Transfer {
   std::unique_ptr<scatter::Relay> relay_;
 };
 
+/// Copies one box of a distributed array to every worker. Rank 0 fetches it and passes it down a
+/// tree, so that no owner need plan or send a message for each worker. All calls are collective.
+class BoxBroadcast {
+ public:
+  BoxBroadcast(collectives::Team& team, const Layout& layout, const Format& format, const Box& box,
+               Census& census);
+
+  /// Returns the box's elements, packed.
+  Bytes run(collectives::Team& team, const Array& source);
+
+ private:
+  Box box_;
+  Transfer to_first_;
+};
+
 /// Copies all values to an array of the same region and element, which has any other layout.
 void redistribute(collectives::Team& team, const Array& from, Array& to);
 

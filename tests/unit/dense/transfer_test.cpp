@@ -170,6 +170,26 @@ TEST(Relaying, AnOperandThatMovesSeldomCountsItsMessages) {
   });
 }
 
+TEST(BoxBroadcast, NoOwnerSendsToEveryWorker) {
+  testing::run_workers({300, 300, 5}, [](Team& team) {
+    Array array(std::make_shared<Layout>(Layout::balanced(Region::of({40, 40}), team.tiles())),
+                {.element_bytes = 8, .border = Border::reflect}, team.own_tiles());
+    const Box box{2, {-2, 3}, {40, 43}};
+    Census census;
+    BoxBroadcast broadcast(team, array.layout(), array.format(), box, census);
+    for (const std::int64_t start : {1000, 2000, 3000}) {
+      number(array, start);
+      const std::int64_t before = team.endpoint().counters().sent_messages;
+      Bytes packed = broadcast.run(team, array);
+      EXPECT_LE(team.endpoint().counters().sent_messages - before, 25);
+      for_each_position(box, [&](const Point& position) {
+        ASSERT_EQ(element(Patch::packed(packed.data(), box, 8), position),
+                  numbered(array, start, position));
+      });
+    }
+  });
+}
+
 /// Some are negative, and many collide. From one `turn` to the next, only the first may change.
 std::int64_t pick(std::int64_t i, std::int64_t size, int turn) {
   return (i * i * 31 + i + (i == 0 ? turn / 2 : 0)) % (size + 1) - 1;
