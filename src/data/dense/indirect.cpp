@@ -82,11 +82,16 @@ Box box_around(const Tile& tile, std::span<const Index> roots) {
   return box;
 }
 
-/// Says where a scatter has written, and passes tile 0's on if the target is replicated.
-void finish_stores(Team& team, Array& target, auto roots_of_tile) {
+/// Says where a scatter has written, and passes tile 0's on if the target is replicated. Finding
+/// the `boxes` costs more than the stores do, so they are kept until the positions change.
+void finish_stores(Team& team, Array& target, bool is_new, std::vector<Box>& boxes,
+                   auto roots_of_tile) {
+  boxes.resize(target.tiles().size());
   target.mark_partly_written();
-  for (int i = 0; const Tile& tile : target.tiles())
-    target.mark_box_written(tile.number, box_around(tile, roots_of_tile(i++)));
+  for (int i = 0; const Tile& tile : target.tiles()) {
+    if (is_new) boxes[i] = box_around(tile, roots_of_tile(i));
+    target.mark_box_written(tile.number, boxes[i++]);
+  }
   replicate(team, target);
 }
 
@@ -251,12 +256,13 @@ void Scatter::plan(Team& team, const Array& values, const Array& target) {
 void Scatter::run(Team& team, const Array& values, const Array& positions, Array& target) {
   TESSEL_CHECK(values.shared_layout() == positions.shared_layout(),
                "a scatter's values must lie with its positions");
-  if (known_.update(team, positions, values, target)) plan(team, values, target);
+  const bool is_new = known_.update(team, positions, values, target);
+  if (is_new) plan(team, values, target);
   winners_->fetch(values);
   for (std::size_t i = 0; i < stored_.size(); ++i)
     winners_->copy_next(stored_[i].size(), first_root(target.tiles()[i]), stored_[i].data());
   finish_stores(
-      team, target, [&](int i) -> auto& { return stored_[i]; });
+      team, target, is_new, written_, [&](int i) -> auto& { return stored_[i]; });
 }
 
 template <class Number, class Total>
@@ -296,7 +302,7 @@ void ScatterAdd::run(Team& team, const Array& values, const Array& positions, Ar
   if (kind_ == Type::Kind::f64) add<double, double>(team, is_new, values, target);
   if (kind_ == Type::Kind::c64) add<std::complex<float>, Complex>(team, is_new, values, target);
   if (kind_ == Type::Kind::c128) add<Complex, Complex>(team, is_new, values, target);
-  finish_stores(team, target, [&](int i) { return reduce_->reached(i); });
+  finish_stores(team, target, is_new, written_, [&](int i) { return reduce_->reached(i); });
 }
 
 void pick(Team& team, const Array& array, const std::function<Point(const Point&)>& index_of,

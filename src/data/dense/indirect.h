@@ -92,6 +92,7 @@ class Scatter {
 
   KnownPositions known_;
   std::vector<std::vector<scatter::Index>> stored_;  // By this worker's tiles of the target.
+  std::vector<Box> written_;                         // Around each tile's of those.
   std::optional<ElementList> winners_;
 };
 
@@ -110,6 +111,7 @@ class ScatterAdd {
   Type::Kind kind_;
   KnownPositions known_;
   std::optional<scatter::Reduce> reduce_;
+  std::vector<Box> written_;  // By this worker's tiles of the target.
 };
 
 /// Fills `boxes` of the `targets`, one for each of this worker's tiles, with what the array has at
