@@ -106,3 +106,29 @@ def test_threads_and_processes_change_no_bit(tessel, shape):
         printed = run(tessel, text, shape, ("-n", processes, "--tiles", 3, "--threads", threads), output)
         results.append((printed, files_in(tessel.directory / output)))
     assert all(result == results[0] for result in results)
+
+
+def test_threads_share_the_result_of_one_tiles_product(tessel):
+    """They once finalised different blocks in the same scratch memory."""
+    program = tessel.write("""
+    region Line = [0..600000]
+    reduction length(x: f64) commutative {
+      state { squares: f64 }
+      identity { squares = 0 }
+      accumulate { squares += x * x }
+      combine(right) { squares += right.squares }
+      finalize { return sqrt(squares) }
+    }
+    var A: [Line, Line] f64
+    var x, y: [Line] f64
+    [i in Line] { A[i, i] = 3; x = i % 1009 }
+    [i in 0..599999] A[i, i + 1] = 4
+    iterate k in 0..40 {
+      [i in Line] y = length[j in Line where A[i, j] != 0](A[i, j] * x[j])
+      print "{sum(y):.17e}"
+    }
+    """)
+    x = np.arange(600000) % 1009
+    expected = np.hypot(3 * x, 4 * np.append(x[1:], 0)).sum()
+    sums = tessel("run", program, "-n", 1, "--threads", 4).stdout.split()
+    assert len(set(sums)) == 1 and float(sums[0]) == pytest.approx(expected, rel=1e-12)

@@ -84,6 +84,8 @@ class Reduce {
   void totals(int tile, std::size_t block, std::size_t count, char* totals) const;
   /// The same for the first `count` of the tile.
   void totals(int tile, std::size_t count, char* totals) const;
+  /// How many elements all the totals of a tile are combined from, each time they are asked for.
+  std::int64_t terms(int tile) const { return schedule_ ? schedule_->tiles[tile].terms : 0; }
   /// With Totals::of_reached_roots, which those are.
   std::span<const Index> reached(int tile) const { return schedule_->tiles[tile].reached; }
 

@@ -217,6 +217,7 @@ class Planner {
 
   void plan_roots(int tile) {
     Schedule::Tile& planned = schedule_.tiles[tile];
+    for (const Contribution& contribution : to_roots_[tile]) planned.terms += contribution.count;
     std::vector<std::vector<Index>> lists;
     if (purpose_.totals == Totals::of_reached_roots) {
       planned.reached = union_of(to_roots_[tile]);

@@ -60,6 +60,7 @@ struct Schedule {
     Moves of_leaves, of_repeats;
     std::vector<Index> reached;           // The roots, if only those have totals.
     std::vector<Index> reached_in_block;  // How many.
+    std::int64_t terms = 0;               // The elements that `of_roots` moves.
   };
   /// `leaves` has those of each of this worker's tiles. Collective.
   Schedule(collectives::Team& team, const Route& route, const std::vector<Leaves>& leaves,

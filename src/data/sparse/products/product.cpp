@@ -96,10 +96,10 @@ void Product::feed(int tile, std::int64_t block, const char* column) {
 
 void Product::multiply(const ForEachTile& for_each_tile, const Fusion& fusion) {
   emitted_again_ |= std::exchange(emissions_, 0) > 1;
-  for (Tile& own : tiles_) {
+  for (int tile = 0; Tile & own : tiles_) {
     TESSEL_CHECK(!feeds_home_ || own.next_block == own.shard.home.blocks(),
                  "a product was not fed every block of its vector");
-    own.is_kept.assign(emits_home_ ? own.shard.home.blocks() : 0, false);
+    own.is_kept.assign(result_side().owners[tile++].sizes.size(), false);
   }
   if (whole_rows_done_ && !has_cut_rows()) return void(whole_rows_done_ = false);
   is_fetching_ = fetches();
@@ -169,6 +169,16 @@ void Product::begin_emit(const ForEachTile& for_each_tile) {
     for_each_tile(int(tiles_.size()), [&](int tile) { tiles_[tile].slots = fetch_->take(tile); });
   }
   if (reduce_) reduce_->finish();
+  for (int tile = 0; tile < std::ssize(tiles_); ++tile)
+    if (keeps(tile)) kept(tile, 0);  // Gets the memory before threads can race for it.
+}
+
+/// Keeping an element moves about as many bytes as two of its terms do.
+bool Product::keeps(int tile) const {
+  if (!emitted_again_) return false;
+  const std::int64_t terms = (emits_home_ ? tiles_[tile].shard.home.counts().nonzeros() : 0) +
+                             (reduce_ ? reduce_->terms(tile) : 0);
+  return terms > 2 * result_side().owners[tile].blocks.box().size();
 }
 
 /// Multiplies interior blocks while the fetch is on the network, and stops when it has arrived.
@@ -195,13 +205,14 @@ char* Product::kept(int tile, std::int64_t block) {
 void Product::compute(int tile, std::int64_t block, char* column) {
   Tile& own = tiles_[tile];
   const std::size_t count = result_side().owners[tile].sizes[block];
-  if (arithmetic_.finalize) own.scratch.reserve(count * arithmetic_.states.element_bytes);
-  char* const states = arithmetic_.finalize ? own.scratch.data() : column;
+  thread_local Buffer scratch;
+  if (arithmetic_.finalize) scratch.reserve(count * arithmetic_.states.element_bytes);
+  char* const states = arithmetic_.finalize ? scratch.data() : column;
   if (reduce_)
     reduce_->totals(tile, block, count, states);
   else
     arithmetic_.states.identity(states, count);
-  if (!own.is_kept.empty())
+  if (emits_home_ && own.shard.home.blocks() > 0)
     run(arithmetic_.along, own.shard.home.of_block(block), own.slots, states,
         has_scales_ ? scales_.block(tile, block) : nullptr);
   if (arithmetic_.finalize) arithmetic_.finalize(states, column, count);
@@ -209,14 +220,10 @@ void Product::compute(int tile, std::int64_t block, char* column) {
 
 void Product::emit(int tile, std::int64_t block, char* column) {
   Tile& own = tiles_[tile];
-  const SidePlan::Owner& owner = result_side().owners[tile];
-  const std::size_t bytes = owner.sizes[block] * arithmetic_.result_bytes;
-  if (own.is_kept.empty()) return compute(tile, block, column);
+  const std::size_t bytes = result_side().owners[tile].sizes[block] * arithmetic_.result_bytes;
   if (own.is_kept[block]) return void(std::memcpy(column, kept(tile, block), bytes));
   compute(tile, block, column);
-  // Keeping an element moves about as many bytes as two nonzeros do.
-  own.is_kept[block] =
-      emitted_again_ && own.shard.home.counts().nonzeros() > 2 * owner.blocks.box().size();
+  own.is_kept[block] = keeps(tile);
   if (own.is_kept[block]) std::memcpy(kept(tile, block), column, bytes);
 }
 

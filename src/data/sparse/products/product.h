@@ -56,9 +56,9 @@ class SideOperand {
 /// during whatever comes between `multiply` and `begin_emit`, and during the work on interior
 /// blocks.
 ///
-/// `feed` and `emit` may run at once for different tiles; the rest are collective. Tiles count from
-/// this worker's first, and blocks are the dense::Blocks of a tile's box. A replicated vector is
-/// fed and emitted whole, as tile 0.
+/// `feed` may run at once for different tiles, and `emit` for different blocks; the rest are
+/// collective. Tiles count from this worker's first, and blocks are the dense::Blocks of a tile's
+/// box. A replicated vector is fed and emitted whole, as tile 0.
 class Product {
  public:
   Product(std::shared_ptr<const Operator> matrix, bool transposed, Arithmetic arithmetic);
@@ -97,11 +97,11 @@ class Product {
   struct Tile {
     const Shard& shard;
     const char* slots = nullptr;  // Of the vector.
-    Buffer scratch;               // For a block's states, or a fused normal product's vector.
+    Buffer scratch;               // For a fused normal product's vector.
     // If the vector is at home.
     std::int64_t next_block = 0;
     std::map<std::int64_t, std::vector<char>> waiting;  // Blocks that came early, or are interior.
-    // If the result is: blocks of it that have been computed already.
+    // Blocks of the result that have been computed already.
     Buffer kept;
     std::vector<char> is_kept;
   };
@@ -117,6 +117,7 @@ class Product {
   void multiply_fused(int tile, const Fusion& fusion);
   void work_ahead();
   void compute(int tile, std::int64_t block, char* column);
+  bool keeps(int tile) const;
   char* kept(int tile, std::int64_t block);
   /// Whether the slots of the vector are needed this time.
   bool fetches() const { return fetch_ && (!whole_rows_done_ || has_cut_rows()); }
