@@ -242,9 +242,15 @@ void Stages::run_slab(Workspace& workspace, const Binding& binding, Pass pass,
                       .lanes = workspace.lanes.data(),
                       .is_cached = binding.elements() <= kMostCached};
   kernel::Block moved = block;
+  const plan::Skew& lead = stages_.front().skew;
   const std::int64_t end = share.blocks.first_of_slab(slab + 1);
   for (std::int64_t number = share.blocks.first_of_slab(slab); number < end; ++number) {
     share.blocks.get_bounds(number, block.low, block.high);
+    if (lead.on_ghosts && !block.is_cached && number + 1 < share.blocks.count()) {
+      share.blocks.get_bounds(number + 1, moved.low, moved.high);
+      for (int d = 0; d < sweep_.rank; ++d)
+        block.to_lead[d] = moved.to_lead[d] = moved.low[d] + lead.ahead[d] - block.low[d];
+    }
     for (std::size_t i = 0; i < pass.size(); ++i) {
       if (pass[i].follows_blocks)
         run_actions(workspace, binding, pass[i], share.tile, number, block);

@@ -60,7 +60,9 @@ struct Block {
                          // row-major order without gaps, aligned to 64 bytes.
   char* const* lanes;    // For each of the sweep's `in_lanes` reductions, aligned to 64 bytes.
   const View* states;    // Of plan::Lines: the state of the line that each position is in.
-  bool is_cached;        // The sweep is so small that prefetching would only cost instructions.
+  /// If the sweep's first stage runs on ghosts: from this block to the one that it will take next.
+  int64_t to_lead[kMaxRank];
+  bool is_cached;  // The sweep is so small that prefetching would only cost instructions.
 };
 
 /// One tile's share of a traversal (plan/traversal.h).

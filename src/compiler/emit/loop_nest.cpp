@@ -132,6 +132,9 @@ class NestWriter {
   std::string set_up() const {
     std::string code = bounds_and_views(operands_, region_, nest_.operands) +
                        "const bool is_cached = block->is_cached;\n";
+    for (std::uint32_t i : streams())
+      if (operands_.follows_lead(i))
+        code += fmt::format("const int64_t to_lead{} = {};\n", i, elements_to_lead(i));
     for (const auto& [follower, leader] : leaders_)
       code += fmt::format("const int64_t apart{0} = tk::bytes_apart<{1}, {2}>(*block, {0}, {3});\n",
                           follower, element_type(follower), region_.rank(), leader);
@@ -186,10 +189,24 @@ class NestWriter {
     return operands;
   }
 
+  /// The lead reads its arrays unshifted. A wrong distance would only waste the prefetch.
+  std::string elements_to_lead(std::uint32_t operand) const {
+    const std::vector<plan::Subscript>& subscripts = operands_.list()[operand].access.subscripts;
+    std::string sum = "0";
+    for (int d = 0; d <= last_ && d < std::ssize(subscripts); ++d)
+      sum += fmt::format(" + (block->to_lead[{0}] - int64_t({1})) * view{2}.step[{0}]", d,
+                         int(subscripts[d].offset.constant), operand);
+    return sum;
+  }
+
+  /// The lead, a first stage that runs on ghosts, computes too little to hide its waits for memory,
+  /// and leaves its arrays in cache for this stage. So this one fetches the lead's next block.
   std::string prefetches(const char* count) const {
     std::string code;
     for (std::uint32_t i : streams())
-      code += fmt::format("tk::prefetch_ahead<{}>(a{} + start);\n", count, i);
+      code += operands_.follows_lead(i)
+                  ? fmt::format("tk::prefetch<{0}>(a{1} + start + to_lead{1});\n", count, i)
+                  : fmt::format("tk::prefetch_ahead<{}>(a{} + start);\n", count, i);
     return code;
   }
 

@@ -11,7 +11,11 @@ namespace tessel::emit {
 
 Operands::Operands(Writer& writer, const Region& region, std::span<const Task> tasks,
                    plan::Sweep& sweep)
-    : writer_(writer), region_(region), operands_(sweep.operands), stage_(sweep.stages.size()) {
+    : writer_(writer),
+      region_(region),
+      operands_(sweep.operands),
+      stage_(sweep.stages.size()),
+      is_after_lead_(stage_ == 1 && sweep.stages[0].skew.on_ghosts) {
   for (const Task& task : tasks) {
     for (const Expr* value : values_of(task)) note_reads(*value, task.mask && value != &*task.mask);
     if (const auto* store = std::get_if<Store>(&task.work)) {
@@ -26,6 +30,12 @@ Operands::Operands(Writer& writer, const Region& region, std::span<const Task> t
     return use.writes || access(use.element).subscripts.back().offset.constant == 0;
   });
   for (Use& use : uses_) assign(use);
+}
+
+bool Operands::follows_lead(std::uint32_t operand) const {
+  return is_after_lead_ && std::ranges::any_of(operands_, [&](const plan::Operand& other) {
+           return other.stage == 0 && other.access.array == operands_[operand].access.array;
+         });
 }
 
 void Operands::note_reads(const Expr& expr, bool guarded) {

@@ -28,6 +28,8 @@ class Operands {
   bool moves_along(std::uint32_t operand, int d) const;
   /// The step along the sweep's last dimension, if it is known before the program runs.
   std::optional<std::int64_t> known_step(std::uint32_t operand) const;
+  /// Whether the stage before this one runs on ghosts, and has just used the same array.
+  bool follows_lead(std::uint32_t operand) const;
 
  private:
   struct Use {
@@ -49,6 +51,7 @@ class Operands {
   std::vector<Use> uses_;
   std::vector<plan::Operand>& operands_;
   std::uint32_t stage_;
+  bool is_after_lead_;
 };
 
 }  // namespace tessel::emit
