@@ -62,24 +62,78 @@ std::vector<Node> cut_together(Team& team, const Bisection& bisection,
     const Node& node = level[i];
     const Cut cut = bisection.choose(node.box, node.leaves, [&](int d) {
       return WorkProfile(node.box, d, bisection.weights, slice_width(node.box, d), histogram(i, d));
-    });
+    })[0];
     cuts.push_back({node.first, node.leaves, cut});
     std::ranges::copy(children_of(node, cut), std::back_inserter(next));
   }
   return next;
 }
 
-void cut_alone(const Bisection& bisection, const Node& node, std::vector<Cut>& cuts) {
-  if (node.leaves <= bisection.most_uncut) return;
-  const Cut cut = bisection.choose(node.box, node.leaves, [&](int d) {
-    return WorkProfile(node.box, d, bisection.weights, node.points);
-  });
-  cuts.push_back(cut);
-  for (const Node& child : children_of(node, cut)) cut_alone(bisection, child, cuts);
-}
+/// Cuts a node whose points are all here. Slices are coarse where the work is dense, so the cut
+/// that looks best may leave a part that no later cut divides well. Near the leaves it looks ahead.
+class Fitter {
+ public:
+  Fitter(const Bisection& bisection, const Node& branch) : bisection_(bisection) {
+    if (std::isinf(bisection.tolerance)) return;
+    std::vector<std::int64_t> offsets;
+    for (const Point& point : branch.points) offsets.push_back(branch.box.offset_of(point));
+    radix_sort(offsets, std::identity());
+    for (auto begin = offsets.begin(), end = begin; begin != offsets.end(); begin = end) {
+      end = std::find_if(begin, offsets.end(), [&](std::int64_t at) { return at != *begin; });
+      if ((end - begin) * kHeavyFromOneIn * branch.leaves >= std::ssize(offsets))
+        heavy_.emplace_back(branch.box.position_at(*begin), end - begin);
+    }
+  }
 
-/// `cut_alone` gives a subtree's cuts in preorder, without their nodes. This walks the subtree
-/// again to pair them up, and returns the first cut that it has not used.
+  void cut(const Node& node, std::vector<Cut>& cuts) const {
+    if (node.leaves <= bisection_.most_uncut) return;
+    const std::vector<Cut> choices = choices_for(node);
+    Cut best = choices[0];
+    if (node.leaves <= kMostSearched && choices.size() > 1) {
+      const double enough = bisection_.tolerance * work_of(node) / node.leaves;
+      double least = most_work(node, best);
+      for (std::size_t i = 1; i < choices.size() && least > enough; ++i)
+        if (const double most = most_work(node, choices[i]); most < 0.98 * least)
+          std::tie(best, least) = std::pair(choices[i], most);
+    }
+    cuts.push_back(best);
+    for (const Node& child : children_of(node, best)) cut(child, cuts);
+  }
+
+ private:
+  static constexpr int kMostSearched = 10, kHeavyFromOneIn = 32;  // Of a leaf's points.
+
+  std::vector<Cut> choices_for(const Node& node) const {
+    return bisection_.choose(node.box, node.leaves, [&](int d) {
+      return WorkProfile(node.box, d, bisection_.weights, node.points);
+    });
+  }
+
+  /// The heaviest position counts twice, since each of its nonzeros needs a slot of its own.
+  double work_of(const Node& node) const {
+    std::int64_t heaviest = 0;
+    for (const auto& [position, points] : heavy_)
+      if (node.box.contains(position)) heaviest = std::max(heaviest, points);
+    return bisection_.weights.per_point * double(std::ssize(node.points) + heaviest) +
+           bisection_.weights.per_element * double(node.box.size());
+  }
+
+  /// That any leaf would have after this cut, if all the later ones were first choices.
+  double most_work(const Node& node, const Cut& cut) const {
+    double most = 0;
+    for (const Node& child : children_of(node, cut))
+      most = std::max(most, child.leaves <= bisection_.most_uncut
+                                ? work_of(child) / child.leaves
+                                : most_work(child, choices_for(child)[0]));
+    return most;
+  }
+
+  const Bisection& bisection_;
+  std::vector<std::pair<Point, std::int64_t>> heavy_;  // Positions, and their numbers of points.
+};
+
+/// A Fitter gives a subtree's cuts in preorder, without their nodes. This walks the subtree again
+/// to pair them up, and returns the first cut that it has not used.
 const Cut* replay(const Bisection& bisection, const Node& node, const Cut* next, Cuts& cuts) {
   if (node.leaves <= bisection.most_uncut) return next;
   cuts.push_back({node.first, node.leaves, *next});
@@ -106,7 +160,7 @@ std::vector<Cut> cut_branches(Team& team, const Bisection& bisection,
     if (fitter_of(branch) != team.rank()) continue;
     branch.points =
         std::ranges::partition(points, [&](const Point& at) { return !branch.box.contains(at); });
-    cut_alone(bisection, branch, cuts);
+    Fitter(bisection, branch).cut(branch, cuts);
   }
   return cuts;
 }

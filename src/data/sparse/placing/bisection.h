@@ -3,6 +3,7 @@
 // tree.
 #pragma once
 
+#include <cmath>
 #include <functional>
 #include <span>
 #include <vector>
@@ -46,9 +47,13 @@ struct Bisection {
   /// Nodes with so few leaves are not cut.
   int most_uncut = 1;
   Weights weights;
-  std::function<dense::Cut(const dense::Box& box, int leaves,
-                           const std::function<WorkProfile(int dimension)>& profile_of)>
+  /// The best cut as far as it can see, and then any others that are worth following up.
+  std::function<std::vector<dense::Cut>(
+      const dense::Box& box, int leaves,
+      const std::function<WorkProfile(int dimension)>& profile_of)>
       choose;
+  /// If a leaf has this many times the mean work, those others are tried in the nodes above it.
+  double tolerance = INFINITY;
 };
 
 /// Takes this worker's part of the sample. The cuts do not depend on who has which. Collective.

@@ -32,8 +32,8 @@ Features features_of(std::span<const std::int64_t> columns, const dense::Box& re
 }
 
 /// Cuts at the median of the feature that varies most.
-dense::Cut median_cut(const dense::Box& box, int leaves,
-                      const std::function<WorkProfile(int)>& profile_of) {
+std::vector<dense::Cut> median_cut(const dense::Box& box, int leaves,
+                                   const std::function<WorkProfile(int)>& profile_of) {
   dense::Cut best{box.high[0], 0, leaves / 2};
   std::int64_t widest = -1;
   for (int f = 0; f < box.rank && !box.empty(); ++f) {
@@ -46,7 +46,7 @@ dense::Cut median_cut(const dense::Box& box, int leaves,
     best = {median, f,
             std::clamp(int(std::lround(profile.share_below(median) * leaves)), 1, leaves - 1)};
   }
-  return best;
+  return {best};
 }
 
 /// A k-d tree over all possible features, whose leaves have equal shares of the `sample`.

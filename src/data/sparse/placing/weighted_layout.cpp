@@ -15,8 +15,9 @@ using dense::Layout;
 
 /// Like the balanced layout, it prefers long dimensions, and keeps rows whole unless that would
 /// cost much balance. Sides may get unequal numbers of tiles, if the work divides better so.
-dense::Cut best_cut(const Box& box, int tiles, const std::function<WorkProfile(int)>& profile_of) {
-  dense::Cut best{box.high[0], 0, tiles / 2};
+std::vector<dense::Cut> good_cuts(const Box& box, int tiles,
+                                  const std::function<WorkProfile(int)>& profile_of) {
+  std::vector<dense::Cut> cuts{{box.high[0], 0, tiles / 2}};
   double best_merit = 0;
   for (int d = 0; d < box.rank && !box.empty(); ++d) {
     if (box.extent(d) < 2) continue;
@@ -29,12 +30,17 @@ dense::Cut best_cut(const Box& box, int tiles, const std::function<WorkProfile(i
       const double imbalance = tiles * std::max(share / left, (1 - share) / (tiles - left));
       const double merit = merit_of_cut(box, d, imbalance);
       if (merit > best_merit * 1.02) {
-        best = {position, d, left};
+        cuts[0] = {position, d, left};
         best_merit = merit;
       }
+      for (const std::int64_t near : {position, position - 1, position + 1})
+        if (const dense::Cut cut{near, d, left};
+            d < box.rank - 1 && box.low[d] < near && near < box.high[d] &&
+            std::find(cuts.begin() + 1, cuts.end(), cut) == cuts.end())
+          cuts.push_back(cut);
     }
   }
-  return best;
+  return cuts;
 }
 
 /// Only the top of the tree is fitted to the work, so that the sample and the cuts that everyone
@@ -75,7 +81,8 @@ Layout weighted_layout(collectives::Team& team, const Sorted& matrix, Side side)
   const double work = double(matrix.count) + per_element * double(region.size());
   const double share = double(matrix.count) / work;  // Only this much of the work is sampled.
   const std::int64_t wanted = std::max<std::int64_t>(
-      32768 * share * share, kSamplesPerTile * std::min(tiles, kMostFittedTiles));
+      std::clamp<std::int64_t>(matrix.count / 64, 32768, 131072) * share * share,
+      kSamplesPerTile * std::min(tiles, kMostFittedTiles));
   const auto sample = sample_entries<std::int64_t>(
       matrix, wanted, [&](const EntryList& list, const EntryList::Run& run, std::size_t i) {
         return side == Side::rows ? run.row : list.columns()[i];
@@ -90,7 +97,7 @@ Layout weighted_layout(collectives::Team& team, const Sorted& matrix, Side side)
   for (const Box whole = region.box(); std::int64_t position : sample)
     points.push_back(whole.position_at(position));
   const int group = int(dense::divide_up(tiles, kMostFittedTiles));
-  const Bisection bisection{region.box(), tiles, group, weights, best_cut};
+  const Bisection bisection{region.box(), tiles, group, weights, good_cuts, 1.03 + noise / 2};
   return {region, tiles, {.model = region, .chosen = bisect(team, bisection, std::move(points))}};
 }
 
