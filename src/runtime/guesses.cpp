@@ -12,14 +12,18 @@ namespace {
 
 /// A machine writes each byte twice, its own copy and its partner's, to a disk of 2 GB/s.
 constexpr double kSecondsToSaveAByte = 1e-9;
+/// If the workers go on meanwhile, they lose only about this share of that time.
+constexpr double kShareFelt = 0.2;
 
 struct Trial {
   double bytes_spared = 0, seconds = 0;
+  bool is_hidden = false;
 };
 
 /// The worker that came last has waited for nobody, so its time is the true one.
 Trial merge(Trial a, Trial b) {
-  return {a.bytes_spared + b.bytes_spared, std::min(a.seconds, b.seconds)};
+  return {a.bytes_spared + b.bytes_spared, std::min(a.seconds, b.seconds),
+          a.is_hidden && b.is_hidden};
 }
 
 }  // namespace
@@ -69,11 +73,13 @@ SharedInstance Guesses::try_guess(const plan::Guess& guess) {
   const double bytes_spared = bytes_spared_by(*storage->dense, *instance.dense);
   const std::chrono::duration<double> taken = std::chrono::steady_clock::now() - began;
 
-  const Trial all =
-      collectives::combine_all(worker_.team, Trial{bytes_spared, taken.count()}, merge);
+  const Trial all = collectives::combine_all(
+      worker_.team, Trial{bytes_spared, taken.count(), worker_.host.saves_quickly()}, merge);
   const int machines = worker_.team.endpoint().placement().machines();
+  const double seconds_spared =
+      all.bytes_spared / machines * kSecondsToSaveAByte * (all.is_hidden ? kShareFelt : 1);
   // The first gap is 0, since a first trial is slow: it plans its messages and gets its memory.
-  if (all.bytes_spared / machines * kSecondsToSaveAByte > all.seconds)
+  if (seconds_spared > all.seconds)
     record = {};
   else
     record = {record.next_gap, 4 * record.next_gap + 1};

@@ -91,6 +91,9 @@ class Host {
   /// Whether the job is ever saved. If not, inputs need not be hashed.
   virtual bool saves() const = 0;
 
+  /// Whether saves are lately over so soon that the job need never wait for one.
+  virtual bool saves_quickly() const { return false; }
+
   /// The worker is about to run its first step, with `iteration` iterations complete.
   virtual void running(std::int64_t iteration) = 0;
 

@@ -148,6 +148,9 @@ void WorkerHost::stage(std::int64_t iteration, const std::function<job::Snapshot
   }
   checkpoint::Parcel parcel = stager_.stage(iteration, state);
   pace.into_pass = iteration - state.passes.last_end;
+  // One at the end of a pass is small, and says nothing about the rest.
+  if (!std::exchange(was_at_pass_end_, pace.into_pass == 0) && pace.save_s > 0)
+    saves_quickly_ = pace.save_s < protocol::kShortestInterval * pace.iteration_s;
   pace.pass_length = state.passes.last_length;
   (pace.into_pass == 0 ? bytes_at_pass_end_ : bytes_elsewhere_) = parcel.bytes;
   if (bytes_elsewhere_ > 0) pace.share_at_pass_end = bytes_at_pass_end_ / bytes_elsewhere_;
