@@ -30,7 +30,7 @@ little the rest can be trusted: a difference under 25% means nothing.
 
 Huge pages helped the large cases in every batch. Strips probably help. Going backwards, staggering and
 alignment have shown no gain; they rest on reasoning alone, and should be timed on a quiet machine and removed
-if they still show none.
+if they still show none. (Going backwards has since [shown none on `skew`](what-checkpoints-cost.md#where-skew-goes) on a quiet EPYC. It has not been timed on a Xeon, and is still there.)
 
 **Unexplained.** With rows of 256 floats the wave was faster with blocks of 512 in every batch (medians of 0.59
 to 0.90), and with unaligned rows too (0.76 to 0.96), though the smaller blocks visit the same addresses in the

@@ -37,7 +37,7 @@ A save runs the guess as a procedure of its own, which the main loop's passes ne
 - If it fails, on a NaN say, the error is dropped and the array saved as it is.
 - Restoring computes it again, perhaps on other processes, and relies on the rule of bits. A checksum of the true values would make a breach of that loud.
 
-A guess costs about half an iteration, which on `rays` is more than the whole save. So the workers time it, against the bytes spared at 2 GB/s a machine, and try one that does not pay ever more seldom.
+A guess costs about half an iteration, which on `rays` is more than the whole save. So the workers time it, against the bytes spared at 2 GB/s a machine ([a fifth of that time](what-checkpoints-cost.md#where-skew-goes), if saves are hidden anyway), and try one that does not pay ever more seldom.
 That makes a snapshot collective, which [errors-and-snapshots.md](errors-and-snapshots.md) had avoided. All workers already took it at one iteration. Only arrays of `f64` and `c128` are guessed.
 
 ## Measured

@@ -50,5 +50,20 @@ The wrong guess was that a pipeline of thirteen arrays would need narrower strip
 On `grid` at one process the one-pass form was at first no faster than two passes (1.70-1.77 s against 1.55-1.62, for 30 iterations), because it reads the operator
 three times, and its stages take turns to wait for memory. [the-main-job.md](the-main-job.md) has the figures at 32 processes.
 
+## Prefetching for the lead
+The lead, `p = r + beta p`, took a fifth of `grid` at one process, all of it waiting for memory, and the next stage then prefetched `r` and `p`, which were in cache already. That stage now prefetches the lead's *next block* instead.
+Median ms an iteration at one process of a Zen 3 EPYC, in turn; the second table row is what we kept, but for useless prefetches that later stages still make.
+
+| | Three runs | Two, on another host |
+|---|---|---|
+| Before | 61 | |
+| **For the lead** | 53 | 52 |
+| And the next panel of the operator | 53 | |
+| And blocks of 1,024; of 512 | | 55; 63 |
+| And strips of 8,192; of 4,096 | | 53; 53 |
+| The rival (mean) | 44 | 48 |
+
+As landed it solves in 0.86 (0.86-0.88) of the former time. At 32 processes, where memory is the limit, nothing changed. What remains over the rival is that products, the search for NaNs and the last sum each read the block again.
+
 ## Not built
 A temporary that passes between stages is still stored whole (Halide would fold its storage). Borders that repeat elements, and strided regions, end a pipeline.

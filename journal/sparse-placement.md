@@ -55,6 +55,18 @@ small tiles, 2 in middling ones and 4 in those far beyond the cache. The optimum
 
 A side of at most 2,048 positions that is far shorter than the other is replicated, and its sums ride in the next round.
 
+## Looking ahead
+Under a busy station a single plane is much of a tile's share, so the cut that looks best can leave a part that nothing divides well. A larger sample alone made that no better.
+Now a node of up to 10 tiles whose worst tile would be too full tries other cuts, finishing each greedily, and a tile's heaviest position counts twice, for its slots.
+
+| `skew` at 32 tiles: the fullest tile over the mean, with a slot as 1.5 nonzeros (dense runs not counted) | Seed 1 | 2 | 3 |
+|---|---|---|---|
+| Greedy | 1.29 | 1.10 | 1.09 |
+| Greedy, from four times the sample | 1.29 | 1.37 | 1.07 |
+| **That sample, looking ahead** | 1.22 | 1.16 | 1.15 |
+
+So by this count it trims the bad cases and does nothing for the mean. It adds 10 to 20 ms to the set-up. It was [timed only with two other changes](what-checkpoints-cost.md#where-skew-goes), and **its own gain is not shown**.
+
 ## Heavy rows and columns
 Boxes cannot split the cell under a busy station. If some tile would have 1.35 times its share of the work, every tile
 gets a quota, and the excess goes as *displaced nonzeros* to tiles with room. That is settled before anything moves, so no process ever

@@ -99,3 +99,29 @@ At 784ac3c, on fresh seeds, `grid` takes 0.73 of MPI's time, `rays` 0.75, `laten
 One of the first three runs of `skew` failed one line of the checker: its pace was 1.7, against a limit of 1.5. All else passed, and its model was within 2.8e-5 of MPI's. The yardstick warns that correct runs can
 reach 1.9, and asks for a second reference. We could not give one for that run, because `versus.py` then printed the seed only on success. On three more seeds, which all passed, Tessel's pace against MPI on 32 and on 30
 processes was 1.0 to 1.3, and MPI's against itself 1.0 to 1.4. So it was probably rounding, but that is not shown.
+
+## Where `skew` goes
+On a Zen 3 EPYC at 32 processes an iteration took 3.4 ms on one machine, 3.7 on two, and 4.1 to 5.0 with saves (one run each). It does not slow as the job goes on: the last tenth of 8,000 was among the fastest.
+The two sweeps are 2.5 ms, waiting 0.9, and the histogram 0.1. With all values made to share a few cache lines, as a bound, the sweeps took 0.6 of their time. So they wait for `A`, which with the vectors just outgrows the L3 caches.
+
+Runs differ by 5%, which hides most changes. So variants that change no bit took turns *within* a run, every three iterations; that resolves about 1%.
+
+| Tried on `skew`, two machines | Median iteration, over that without |
+|---|---|
+| **Keeping `A p` for its second use,** rather than adding up its messages again | 0.99, twice |
+| Prefetching the matrix twice as far, past the caches, or both | 0.99-1.02 |
+| Prefetching the next panel; a scatter's next lists and messages | 1.01; 1.00-1.01 |
+| Ordinary stores into messages | 1.02 |
+| The second sweep backwards, in 8 or 32 slabs, to find the end of `A` in cache | 1.02 |
+| Slots in the order of their roots (seven separate runs) | 1.04, within the noise |
+
+We had expected most from going backwards. A plain streaming loop on that machine gained nothing from it either.
+
+**The guess cost more than it spared.** A save took 10 to 11 ms from the workers with it, and 6 without, though it then came every 33 iterations and not 36 to 40. The guess had been credited with all of the disk's time
+that it spares, but workers that go on meanwhile lose only an eighth of that on `skew` and a sixth on `grid`. It is now credited with a fifth while saves last under 25 iterations, and with all otherwise.
+
+With that, the kept result and [better cuts](sparse-placement.md#looking-ahead), solving with checkpoints took 0.95 (0.88-1.08), 0.98 (0.93-1.02) and 0.93 (0.89-1.01) of its former time on three seeds: seven pairs each, of 600 iterations,
+answers not checked. `latency` took 1.01 (0.95-1.02). The three changes were not timed apart.
+
+**A wrong answer, found on the way.** With `--threads`, several threads take blocks of one tile's product, and they shared the tile's scratch. A reduction with a `finalize` then gave wrong sums on tiles of more than one slab.
+Each thread now has its own, and `tests/runtime/test_large_tiles.py` keeps the case.
