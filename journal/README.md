@@ -49,6 +49,7 @@ Start with [where the main job stands](the-main-job.md).
 | [Reductions in the loop](reductions-in-the-loop.md) | A user's reduction is compiled into the loop that feeds it |
 | [Warnings](warnings.md) | `explain` prices what the compiler left, in place of matching spellings |
 | [Twelve programs on fields](fields.md) | Five were slow, from four general causes: flags, slices, conditional calls and conversions |
+| [Short rows and long shifts](short-rows-and-long-shifts.md) | Ghosts sized at launch, rows run as one, and fusion measured on every program |
 | [Reductions inside reductions](reductions-inside-reductions.md) | Short lines go side by side; nested and neighbouring reductions share a pass; one table for many keys |
 | [Twenty more programs](twenty-more-programs.md) | Written from the manual alone, they took 1.5 times as long as C++ at first, and none was wrong |
 | [Subnormals](subnormals.md), [Fourier transforms](fft.md) | A declared mode that flushes; an FFT with the same bits everywhere |

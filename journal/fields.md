@@ -65,4 +65,4 @@ At 0a6d433, on an otherwise idle 32-core EPYC with AVX2, from three alternating 
 | No guard slower than c15c021 | `kahan_rows` 0.54, `heat_diffusion` 0.92, `welford_variance` 0.99, `plain_product` 1.02 (0.72-1.25) | met |
 
 The two that fusion clearly harmed both divide 64-bit integers beside `exp` or `cos`, and AVX2 has no such division, so the whole loop was scalar. A loop is now cut around
-the division on every processor, which costs AVX-512 nothing that shows. Built for AVX2 they then took 0.99 and 0.95 of their unfused times (best of seven). The smaller four were not looked into, and may be noise.
+the division on every processor, which costs AVX-512 nothing that shows. Built for AVX2 they then took 0.99 and 0.95 of their unfused times (best of seven). Fusion and memory have [since been measured again](short-rows-and-long-shifts.md).

@@ -60,7 +60,7 @@ copies made cell by cell, such as a diagonal's. The oracle found it twice in 300
 
 ## Still slow
 `locate_events` uses the library's variance, which does twice the twin's arithmetic, on strided loads. `markov_transitions` (2.0) and `folded_stack` fill a column and then read it,
-where the twin overlaps the two. `largest_per_cell` (1.7 to 2.3) sorts elements that its mask leaves out. `sta_lta` stores a whole scan (2.7 times the memory).
+where the twin overlaps the two. `largest_per_cell` (1.7 to 2.3) sorts elements that its mask leaves out. `sta_lta` took 2.7 times the memory, [which was copies for its shifts](short-rows-and-long-shifts.md).
 
 On a quiet 32-core Zen 3, `bench/reductions.py -n 32` gives a geometric mean of 0.76 (0.74-0.78) of MPI's time at 1,000 values, and 0.98 (0.95-1.02) at a million, in
 three runs. Only the longest run at a million has a median above 1.1: 1.14 (1.00-1.16). Its twin counts runs in words of 64 bits.

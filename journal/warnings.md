@@ -24,7 +24,7 @@ Of the eight everyday programs that take over twice as long as C++ (at 0a6d433),
 **It misses `kendall_tau` (2.3), `amplitude_histogram` (2.2), `beam_power` (2.2) and `bootstrap_ratio` (2.1).** The first and last are under 2 with AVX-512, and the prices know no processor.
 None of those four takes a fall-back that another spelling would avoid. Profiles put over 90% of `kendall_tau` and `bootstrap_ratio` in their own generated loops; `amplitude_histogram` is timed against a twin that takes
 27 ms, where starting a job takes 16; and `beam_power` has since come to 1.4 on another machine. So a quiet `explain` does not promise the speed of C++.
-Of the other 81 it warns of five, which take 1.5 to 1.9.
+Of the other 81 it warns of five, which take 1.5 to 1.9. It has since learnt of [short rows](short-rows-and-long-shifts.md), which adds `three_components` (1.4).
 
 A wrong guess: that the prices would have to be right. They are off by up to a factor of twenty in total, and only their shares are used.
 But the threshold and the prices were set by looking at the everyday programs, so they flatter it.
