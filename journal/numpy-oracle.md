@@ -93,3 +93,27 @@ The flag had only changed which shuffle was asked for. Once we knew that, a prog
 
 The old build fails one of the 27 orders of three components, which are now a test. With the cure, 5,600 random orders of 3 to 9 components of four types were right, on AVX-512 and AVX2.
 The oracle optimises only about a sixth of its programs, which is why this took so long to meet; `--compiler g++` now optimises them all.
+
+## A second search by reading, from 715334b to 602f132
+**Read:** expanded sparse operands, counts of zeros in runs, long sparse windows, scans that fetch lines, states for rows and keys, the boxes that scatters and `+=` mark,
+relays, stripes, broadcast boxes, look-ups through groups, far shifts, joined rows, masks within limits, the new loop fission and the table of traits. **Only skimmed:** cuts that look ahead,
+kept products, and prefetching for a lead. **Not read:** `src/cluster`, renames, files that were only split, and the check of GCC's shuffles.
+
+Most of these paths begin at sizes that the interpreter cannot afford, or at 33 to 257 workers. So three runs in four used a throw-away build **with each threshold lowered to almost nothing.**
+
+| Run, on four successive builds | Compared with |
+|---|---|
+| 986 generated programs of seven statements, each at six sizes, strides and offsets, with up to 97 tiles | The interpreter |
+| 153 with inexact floats and up to 1,100 rows, on three threads or without fusion | The bits of one process, mostly with dense copies in place of expansion |
+| 115 with inexact floats, in which a worker was killed twice | The bits of an undisturbed process |
+| 61 by hand: NaN, -0, overflow, and reads and keys that stray. One more on 67 and 70 processes, at the true thresholds | The interpreter |
+| Over 300 of the oracle's, and 60 sparse ones of `tests/random` on simulated machines | As usual |
+
+Kernels were optimised for the second row and for the loop optimisations, and in about a third of the other generated programs. **No value was wrong.** But the same morning another
+search found a race between threads in a product's `finalize` (5b13e4a); none of these large programs had such a product.
+
+**Left as they are.**
+- A false error: an *empty* array with `border clamp` is taken to be always readable, so `sum[i in R where i > 7](c[i, 0])` fails even if the mask is never true.
+  The plain cure, a check at each element, would slow every masked stencil.
+- The note `at index` of an error in a window lists the indices in the loop's order, not the program's. For a division by zero in a long sparse window it names a failing index that depends on
+  the tiles, not the first.
