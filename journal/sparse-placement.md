@@ -65,7 +65,7 @@ Now a node of up to 10 tiles whose worst tile would be too full tries other cuts
 | Greedy, from four times the sample | 1.29 | 1.37 | 1.07 |
 | **That sample, looking ahead** | 1.22 | 1.16 | 1.15 |
 
-So by this count it trims the bad cases and does nothing for the mean. It adds 10 to 20 ms to the set-up. It was [timed only with two other changes](what-checkpoints-cost.md#where-skew-goes), and **its own gain is not shown**.
+So by this count it trims the bad cases and does nothing for the mean. It adds 10 to 20 ms to the set-up of `skew`, and about 85 to the 210 of `rays`, which prices such a layout and then does not use it. It was [timed only with two other changes](what-checkpoints-cost.md#where-skew-goes), and **its own gain is not shown**.
 
 ## Heavy rows and columns
 Boxes cannot split the cell under a busy station. If some tile would have 1.35 times its share of the work, every tile

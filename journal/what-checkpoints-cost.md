@@ -122,6 +122,9 @@ that it spares, but workers that go on meanwhile lose only an eighth of that on 
 
 With that, the kept result and [better cuts](sparse-placement.md#looking-ahead), solving with checkpoints took 0.95 (0.88-1.08), 0.98 (0.93-1.02) and 0.93 (0.89-1.01) of its former time on three seeds: seven pairs each, of 600 iterations,
 answers not checked. `latency` took 1.01 (0.95-1.02). The three changes were not timed apart.
+`grid` took 1.01 (0.98-1.02) and `rays` 1.04 (0.99-1.07), in three pairs of 400 iterations.
 
-**A wrong answer, found on the way.** With `--threads`, several threads take blocks of one tile's product, and they shared the tile's scratch. A reduction with a `finalize` then gave wrong sums on tiles of more than one slab.
+**Against MPI no gain shows.** Over all 8,000 iterations, with answers checked, `skew` took 0.86 (0.78-0.86) of its time, where another seed and host had given 0.87; and `latency` 0.84 (0.81-0.91), for 0.76.
+
+**A wrong answer, found on the way.** With `--threads`, several threads take blocks of one tile's product, and they shared the tile's scratch. A reduction with a `finalize` then gave wrong sums, or crashed, on tiles of more than one slab.
 Each thread now has its own, and `tests/runtime/test_large_tiles.py` keeps the case.
