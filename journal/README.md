@@ -54,7 +54,7 @@ Start with [where the main job stands](the-main-job.md).
 | [Twenty more programs](twenty-more-programs.md) | Written from the manual alone, they took 1.5 times as long as C++ at first, and none was wrong |
 | [Subnormals](subnormals.md), [Fourier transforms](fft.md) | A declared mode that flushes; an FFT with the same bits everywhere |
 | [One scatter plan](one-scatter-plan.md) | One way to move elements by index, which knows about machines |
-| [One-off routing](one-off-routing.md) | Keyed reductions, scans and look-ups joined it; four ways to run a sparse statement stay |
+| [One-off routing](one-off-routing.md) | Keyed reductions, scans, look-ups and boxes for many workers joined it; four ways to run a sparse statement stay |
 | [What a statement may cost](what-stays-sparse.md) | A third of 70 small programs went dense or sent too much, and most no longer do |
 | [No table of tiles](no-table-of-tiles.md) | A layout is a rule with a cached top, and all workers fit it together |
 | [Graph partitioners](graph-partitioners.md) | Neither METIS nor Scotch: the gain needs renumbered vectors, which layouts cannot express |

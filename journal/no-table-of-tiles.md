@@ -44,5 +44,14 @@ With that, and with entries that no longer send a notice ahead, set-up sends 2.6
 ## `rays` on 64 machines
 Its clusters were estimated at 2.46 a nonzero and its columns at 2.62, so it stayed in clusters, although they send half as much again. A remote slot cost the same whether or not it crossed a network.
 Placement may not know the network, but it knows T, and more than 32 tiles seldom share a machine. Such slots now cost up to 6 more; any price over 0.6 would have turned this choice, and 6 is a guess.
-Its iterations went from 0.97 of the rival's time (one pair) to 0.77 (three, on other machines). The wall time of 200 iterations is still 0.99, for set-up and the start weigh more.
-Next to try: its entries move in 50 waves, sized for the cache, and each waits for the network twice.
+Its iterations went from 0.97 of the rival's time (one pair) to 0.77 (three, on other machines). The wall time of 200 iterations was still 0.99, for set-up and the start weigh more.
+
+Its entries moved in 50 waves, sized for the cache, and each waited for the network twice. Seconds of set-up at 64 x 1, as the range of four runs taken in turn:
+
+| Entries in a wave | 8,192 | 32,768 | 65,536 | **524,288** |
+|---|---|---|---|---|
+| `rays` | 1.5-1.9 | 1.1-1.3 | 0.9-1.6 | 0.9-1.2 |
+| `skew` | 0.8-0.9 | 0.6-1.0 | 0.6-1.1 | 0.6-0.7 |
+
+So a wave has 8,192 entries for each other machine, up to the last of these, which costs 11 MB. Set-up of `rays` then took 1.15 s beside the rival's 1.48, and the job 0.82 of the rival's time (five pairs).
+That gain is small beside the network's drift: with waves of 65,536, and set-up at 1.5 s, two earlier sets on the same machines gave 0.78 and 0.80.

@@ -24,9 +24,25 @@ A first version reserved room for the most runs that its bytes could hold, since
 were touched before: 19% more memory.
 
 **No amount for every tile.** A keyed reduction's bins are numbered by a formula, with tables only up to 2,048 tiles. Above 256 workers, a sort goes through groups, and
-a look-up learns the keys of only those groups that lie in the range it wants. One that wants keys everywhere still learns every worker's range.
+so does a look-up: it asks one member of each group that may have its keys, who asks the rest. At first it fetched those groups' ranges, which was 40 bytes for every worker if it wanted keys everywhere.
 
 **Found on the way.** GCC 12 compiles `std::ranges::copy` from a span of constant bytes to a loop over single bytes. Every broadcast and long parcel went through one.
+
+## Boxes for many workers
+**Problem.** A fetch of boxes went straight from worker to worker. `bench/planning.tsl` at 8,192 processes on 32 machines opened 68,000 connections on each, and failed.
+
+| Way | |
+|---|---|
+| `all_to_all` | Needs no plan, and uses connections that exist. But every worker sends at every stage, and what many want crosses the network for each |
+| A scatter plan, whose roots are 32-byte pieces of the sender's packed messages | One message for a pair of machines, and each piece enters a machine once. Planning is five `all_to_all`s or more, which an operand that moves would pay on every trip |
+| **The first, and from the second use the second** | `scatter::Relay`. The first use also tells receivers where their pieces lie |
+| A plan whose roots are the array's elements | Not built: it would sort and send an index for every element |
+
+Whether to relay takes a round, so an operand that moves asks only on trips 1, 2, 4, 8 and so on, and a halo never does. The limits, 32 short messages a worker or 256 for one, were chosen and not fitted: a stencil of 27 points stays below them.
+On 32 machines of 8, 40 fetches of `u[i * j % n, i]` with n = 512 took 0.39 s, where they had taken 1.05. With a second operand that moved on each trip, the job took 3.3 s for 4.5, in a quarter of the packets (two runs each).
+
+**What that uncovered.** At 8,192 processes the job then finished, but one look-up sent 5.8 GB. Every worker wanted the same 180 KB, so its owners listed 8,192 messages each, and for each walked all the tiles of the box.
+Now an owner walks only its own part, and a small box that all want is broadcast. The most that a process receives fell from 7.8 MB to 1.4, and the largest process from 84 MB to 25.
 
 ## Four ways to run a sparse statement stay
 The design wanted two. Lists cannot go, for they alone take keys, computed subscripts and checks. We switched each of the others off, in `bench/sparse/solvers` with

@@ -67,6 +67,9 @@ leaves in place in 98782e9. Slots in the order of their roots deserve another lo
 and sends for 16. So a message is cut into a stripe for each 32 KB that one worker has for it. A stripe for every owner was no better than that (0.97, 0.96, and 1.02 on `grid`).
 There the rays of `grid` on all 32 tiles took 1.09 times as long as on a few.
 
+That rule went by the busiest worker of the whole job, so one long message cut every pair's short ones too. Now each machine adds up what it has for each other one, and cuts a stripe for each 64 KB of that (09477c3).
+On two simulated machines of 16, `rays` and `skew` send the same number of messages as before.
+
 ## Planning that does not grow with the job
 Set-up of `skew` sent 32 GB at 8,192 processes. Three vectors with a count for each tile were all-reduced or scanned, and each layout was broadcast whole. Now (44f7c68) a tile's owner decides its
 quota, excess entries meet spare room at a rendezvous, and only the top 1,024 leaves of a layout are fitted to the work; layouts travel and are saved as their departures from the balanced rule.
