@@ -50,4 +50,10 @@ and covers only the saves before it. After a start from the archive or beside an
 In a million schedules the stricter referee found nothing in the protocol. It also objected to the two halves above (seeds 200099 and 965267), which were excused until they were mended.
 And the faults were once more than is promised: a disk was erased after its promise but before its epoch, and a second one in that same epoch (seed 401354).
 
-The million of commit d5a39ae, seeds 0 to 999,999, was clean: 13,987 simulated hours and 1,238,080 failures.
+## Where it stands
+The million of commit 2b5564c, seeds 0 to 999,999, was clean: 14,641 simulated hours and 1,344,534 failures. But seed 86366 had been mended on those very seeds, so a fresh million
+was run on 602f132, whose protocol is the same. **It gave two alarms, which are open**: seeds 1241779 and 1703770, in 14,651 hours. The protocol before the client's vote gives both too.
+
+In each, the client had heard of no save, a majority was cut off from it, and enough machines with empty disks turned up on its side. They started from nothing, while the majority went on.
+The manual has this among the machines that are given up, but here the user asked for nothing. The referee excuses it only if the new job has the later epoch, and it was not loosened.
+A cure would be for the client to accept a job's first epoch too, and then to start from nothing only with consent. That costs a sync at every start, and a pause if all machines are replaced before the first save.
