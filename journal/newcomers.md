@@ -29,3 +29,6 @@ spoils the majority. Uneven racks can spoil the pairs alone, and a test of the s
 
 With the fix, 60 runs of `racks` weather had no finding. Of 40 more, one paused for 0.4 s (seed 60050): a machine that had been cut off was seated again and at once reported a broken link, most likely an old connection
 that timed out. So a healthy machine was left out just as a second rack was lost. One that is blamed for the first time is now tried again before the job pauses. The next 50 runs, that seed among them, had no finding.
+
+A later check found a gap (finding 18). Five processes on four machines fit on three, and a job that had been squeezed so weighed a newcomer by an epoch of *three* holders, of which two must share a rack.
+So it listed the machine, and kept both copies of some tiles in one rack. It now weighs the epoch that it would really begin. The model always has all its holders, so could not see this.

@@ -130,11 +130,13 @@ std::vector<int> choose_partners(const Machines& holders) {
   return partners;
 }
 
-bool is_safer_with(const Machines& newcomers, const Machines& holders, const Machines& spares) {
+bool is_safer_with(const Machines& newcomers, const Machines& holders, const Machines& spares,
+                   int most_holders) {
   const Machines voters = joined(holders, spares), all = joined(voters, newcomers);
   Machines line = all;
   put_in_line(line);
-  return exposure(choose_holders(all, std::ssize(holders), {}), line) < exposure(holders, line) ||
+  const int count = std::min<int>(all.size(), most_holders);
+  return exposure(choose_holders(all, count, {}), line) < exposure(holders, line) ||
          domains_that_can_outvote(all) < domains_that_can_outvote(voters) ||
          one_third_can_outvote(voters, line);
 }

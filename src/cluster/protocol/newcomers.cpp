@@ -10,6 +10,7 @@
 
 #include "cluster/protocol/coordinator.h"
 #include "cluster/protocol/failure_domains.h"
+#include "cluster/protocol/seating.h"
 #include "cluster/protocol/timing.h"
 
 namespace tessel::protocol {
@@ -29,7 +30,8 @@ void Coordinator::review_newcomers(Leading& phase) {
     if (is_able && kernels.insert(follower.profile.kernel).second)
       newcomers.push_back(&follower.profile);
   }
-  if (!job_.saves || newcomers.empty() || !is_safer_with(newcomers, holders, spares))
+  if (!job_.saves || newcomers.empty() ||
+      !is_safer_with(newcomers, holders, spares, machines_needed(job_)))
     return phase.reseating.reset();
   for (const NodeProfile* newcomer : newcomers) followers_.at(newcomer->peer).joining = true;
   if (!phase.reseating) phase.reseating = {.due = now_ + delay_of_reseating(phase)};

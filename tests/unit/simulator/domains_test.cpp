@@ -93,6 +93,19 @@ TEST(Domains, ANewcomerRelievesARackThatHasBothCopies) {
   EXPECT_EQ(job.cluster.events[Kind::failed], 0);
 }
 
+TEST(Domains, ANewcomerRelievesAJobThatIsSqueezedOntoFewerMachines) {
+  for (int lost = 0; lost < 4; ++lost) {
+    Rehearsal job(4, 0, "aabb", 1, 50'000, 1);  // Five processes fit on three machines.
+    ASSERT_TRUE(job.await(Kind::saved));
+    job.kill(lost);
+    ASSERT_TRUE(job.await(Kind::resumed));
+    ASSERT_EQ(job.cluster.holders().size(), 3);
+    job.run_for(2s);
+    bring_all_back(job);
+    EXPECT_EQ(job.cluster.holders().size(), 4) << lost;
+  }
+}
+
 TEST(Domains, ALinkThatFailedOnceIsTriedAgainBeforeAPause) {
   for (int seed = 0; seed < 10; ++seed) {
     Rehearsal job(3, 0, "", seed);

@@ -9,20 +9,20 @@ namespace tessel::simulator {
 using namespace std::chrono_literals;
 using Kind = protocol::Event::Kind;
 
-/// A simulated job that a test leads step by step. It has one process a machine.
+/// A simulated job that a test leads step by step. It has one process a machine, unless told.
 /// With TESSEL_TRACE set, all that happens is printed.
 class Rehearsal {
  public:
   /// `domains` has a letter for each host, or is empty.
   Rehearsal(int machines, int spares, std::string_view domains = "", std::uint64_t seed = 1,
-            std::int64_t iterations = 50'000)
+            std::int64_t iterations = 50'000, int more_processes = 0)
       : clock(seed),
-        shape{{.processes = machines,
-               .tiles = machines,
+        shape{{.processes = machines + more_processes,
+               .tiles = machines + more_processes,
                .machines = machines,
                .spares = spares,
                .iterations = iterations},
-              {machines, iterations},
+              {machines + more_processes, iterations},
               1ms,
               1ms,
               20ms},
