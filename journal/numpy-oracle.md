@@ -117,3 +117,11 @@ search found a race between threads in a product's `finalize` (5b13e4a); none of
   The plain cure, a check at each element, would slow every masked stencil.
 - The note `at index` of an error in a window lists the indices in the loop's order, not the program's. For a division by zero in a long sparse window it names a failing index that depends on
   the tiles, not the first.
+
+## A search for races between threads, at d93bed6
+ThreadSanitizer had missed the race of 5b13e4a, because threads share one tile's sweep only if it has several slabs, of up to 65,536 elements each. So we read all that a task of `Threads::run` can reach,
+and ran large programs on three threads, under the sanitizer and against the bits of one thread: the 89 everyday ones (shrunk), the 15 sparse solvers and two examples. **There was no further race, and no bit differed.**
+Most of the sanitized runs used a build from just before 5b13e4a, and six were cut short by a time limit.
+`tests/runtime/test_threads.py` now takes each threaded path. Its products' program makes the sanitizer report both races of that older build (the scratch, and the memory for kept blocks); at d93bed6 it reports nothing.
+
+A product's kernels all use thread 0's context. That is safe only while lowering refuses a product that can fail.
