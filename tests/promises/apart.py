@@ -50,6 +50,9 @@ def plan(options):
         setup.two_disks = random.random() < 0.3
         if machines > 2 and random.random() < 0.5:  # No rack is large enough for the job to start wholly in it.
             setup.racks = "abcabc"[: len(chosen)]
+            if options.machines >= 6:  # Machines I and I + 3 are then one rack in every job, and can be lost as one.
+                firsts = [rack + random.choice([0, 3]) for rack in random.sample(range(3), 3)]
+                chosen = [1 + (first + step) % 6 for step in (0, 3) for first in firsts][: len(chosen)]
         jobs.append({"seed": seed, "number": number, "setup": asdict(setup), "program": asdict(program),
                      "machines": chosen})
     (options.plan / "jobs.json").write_text(json.dumps(jobs, default=str))
