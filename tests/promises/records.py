@@ -8,6 +8,8 @@ All times in it are by the submitter's clock.
 
 import io
 import tarfile
+from bisect import bisect
+from itertools import groupby
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -29,19 +31,34 @@ def pack_submitter(options, archive):
                 archive.add(path, f"{record.name}/submitter/{name}")
 
 
+def submitters_clock(readings):
+    """Returns what moves a time, in nanoseconds, to the submitter's clock. Clocks drift by a millisecond
+    in 40 s, so it follows the quickest reading of every ten seconds, along straight lines that keep times in order."""
+    limit = 2 * min(one["took"] for one in readings)
+    spans = groupby((one for one in readings if one["took"] <= limit), lambda one: one["time"] // 10)
+    best = [min(span, key=lambda one: one["took"]) for _, span in spans]
+    times = [one["time"] for one in best]
+
+    def move(nanoseconds):
+        at = bisect(times, nanoseconds / 1e9)
+        before, after = best[max(at - 1, 0)], best[min(at, len(best) - 1)]
+        share = 0 if before is after else (nanoseconds / 1e9 - before["time"]) / (after["time"] - before["time"])
+        return nanoseconds + round(1e9 * (before["ahead"] + share * (after["ahead"] - before["ahead"])))
+
+    return move
+
+
 def pack_machine(options, archive):
     readings = notes_in(options.record / "clock")
+    move = submitters_clock(readings)
     for record in options.record.glob("[0-9]*"):
         home = f"{record.name}/m{options.index}.{readings[0]['time']:.0f}"
-        last = (record / "trace").stat().st_mtime
-        nearby = sorted(readings, key=lambda one: abs(one["time"] - last))[:300]
-        ahead = int(1e9 * min(nearby, key=lambda one: one["took"])["ahead"])
         for path in sorted(record.glob("history-*/[!.]*"), key=lambda path: path.name.split(" ")[2:]):
             began, ended, rest = path.name.split(" ", 2)
-            archive.add(path, f"{home}/{path.parent.name}/{int(began) + ahead} {int(ended) + ahead} {rest}")
+            archive.add(path, f"{home}/{path.parent.name}/{move(int(began))} {move(int(ended))} {rest}")
         for path in [*record.glob("history-*"), *record.glob("nodes"), *record.glob("stderr")]:
             archive.add(path, f"{home}/{path.name}", recursive=False)
-        trace = "".join(f"{pid} {done} {time + ahead}\n" for pid, done, time in _read_trace(record)).encode()
+        trace = "".join(f"{pid} {done} {move(time)}\n" for pid, done, time in _read_trace(record)).encode()
         entry = tarfile.TarInfo(f"{home}/trace")
         entry.size = len(trace)
         archive.addfile(entry, io.BytesIO(trace))

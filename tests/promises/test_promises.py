@@ -8,6 +8,7 @@ import pytest
 
 from faults.namespaces import Namespaces
 from promises.checks import stays_finished
+from promises.records import submitters_clock
 from promises.trial import run_trial
 from promises.weather import Weather
 
@@ -30,7 +31,8 @@ def trial(shared_directory):
 @pytest.mark.parametrize(
     "seed, weather, program",
     [(1, "calm", "main-traced"), (2, "storm", "scattered"), (3, "hail", "stateful"), (4, "dusk", "rereading"),
-     (5, "ruin", "nested"), (6, "dawn", "ordered"), (7, "storm", "graph-7")],
+     (5, "ruin", "nested"), (6, "dawn", "ordered"), (7, "storm", "graph-7"),
+     (8, "hail", "layering")],
 )
 def test_a_sample(trial, seed, weather, program):
     assert trial(seed, weather=weather, program=program, leashed=True)["faults"]
@@ -184,3 +186,12 @@ class NamesNeverSynced(Peace):
 
 def test_a_copy_whose_name_was_not_synced_does_not_count(trial):
     trial(21, finds=["two copies"], script=NamesNeverSynced, weather="calm", program="ordered")
+
+
+def test_times_follow_a_drifting_clock_and_ignore_slow_readings():
+    readings = [{"time": time, "took": 0.002, "ahead": 25e-6 * time} for time in range(1000)]
+    for reading in readings[400:430]:
+        reading.update(took=0.2, ahead=0.1)
+    move = submitters_clock(readings)
+    for second in 5, 415, 985:
+        assert move(second * 10**9) == pytest.approx(second * (10**9 + 25_000), abs=1000)
