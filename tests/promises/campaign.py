@@ -7,6 +7,7 @@ import os
 import sys
 import traceback
 from collections import Counter
+from functools import partial
 from multiprocessing import Pool
 from pathlib import Path
 from string import digits
@@ -16,11 +17,11 @@ sys.path[0] = str(Path(__file__).resolve().parents[1])
 from promises.trial import run_trial
 
 
-def attempt(arguments):
+def attempt(trial, directory, seed):
     try:
-        return run_trial(*arguments)
+        return trial(seed, directory)
     except Exception:
-        return {"seed": arguments[0], "findings": [("the harness", traceback.format_exc())]}
+        return {"seed": seed, "findings": [("the harness", traceback.format_exc())]}
 
 
 def report(summaries):
@@ -37,28 +38,36 @@ def report(summaries):
     print("seeds with findings:", sorted(one["seed"] for one in summaries if one["findings"]))
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+def add_options(parser):
     parser.add_argument("directory", type=Path, help="for the records; use a new one for each build")
     parser.add_argument("first", type=int, help="the first seed")
     parser.add_argument("count", type=int, nargs="?", default=1)
     parser.add_argument("--jobs", type=int, default=4, help="runs at once")
-    parser.add_argument("--large", action="store_true", help="1,000 processes on 22 machines")
-    options = parser.parse_args()
+
+
+def run_all(trial, options):
     directory = options.directory.resolve()
     directory.mkdir(parents=True, exist_ok=True)
     os.environ.setdefault("TESSEL_PIN", "0")
 
     summaries = []
-    trials = [(seed, directory, options.large) for seed in range(options.first, options.first + options.count)]
+    seeds = range(options.first, options.first + options.count)
     with Pool(options.jobs) as pool, open(directory / "summaries.jsonl", "a") as file:
-        for summary in pool.imap_unordered(attempt, trials):
+        for summary in pool.imap_unordered(partial(attempt, trial, directory), seeds):
             summaries.append(summary)
             print(json.dumps(summary), file=file, flush=True)
             for claim, text in summary["findings"]:
                 print(f"seed {summary['seed']}: {claim}: {text}", flush=True)
     report(summaries)
     return any(summary["findings"] for summary in summaries)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_options(parser)
+    parser.add_argument("--large", action="store_true", help="1,000 processes on 22 machines")
+    options = parser.parse_args()
+    return run_all(partial(run_trial, large=options.large), options)
 
 
 if __name__ == "__main__":

@@ -1,0 +1,90 @@
+#!/usr/bin/python3
+"""Campaigns aimed at what a seed rarely draws: saves of one layer, relayed messages, and even splits."""
+
+import argparse
+import sys
+from functools import partial
+from pathlib import Path
+from random import Random
+
+sys.path[0] = str(Path(__file__).resolve().parents[1])
+
+from promises.campaign import add_options, run_all
+from promises.machines import CLIENT
+from promises.trial import run_trial
+from promises.weather import Weather
+
+
+def _links(some, others):
+    return [link for one in some for other in others for link in [(one, other), (other, one)]]
+
+
+class Split(Weather):
+    """The machines are cut in halves, and the client changes sides, with or without a power cut."""
+
+    def _vote(self):
+        path = self.world.directory / "job" / "vote"
+        return path.read_bytes() if path.exists() else b""
+
+    def storm(self):
+        world, random = self.world, self.random
+        if not (self._await(self._all_present, "every machine") and self._await_iteration(random.randint(1, 100))):
+            return
+        holders = [one["name"] for one in world.status()["machines"] if one["workers"]]
+        names = holders + [one.name for one in world.machines if one.name not in holders]
+        halves, side = [names[0::2], names[1::2]], random.randrange(2)
+        world.note("fault", f"halve {halves}")
+        rejoin, mend = world.network.cut(_links([CLIENT], halves[side])), world.network.cut(_links(*halves))
+        for _ in range(random.randint(1, 3)):
+            before = self._vote()
+            world.wait(lambda: self._vote() != before or self._is_over(), 20)
+            if not self._linger(random.choice([0, 0, 0.01, 0.03, 0.1, 0.3, 1])):
+                break
+            side ^= 1
+            world.note("fault", f"client_leaves {halves[side]}")
+            rejoin_next = world.network.cut(_links([CLIENT], halves[side]))
+            if how := random.choice(["", "submitter_power_cut", "submitter_power_cut", "kill_submitter"]):
+                cure = getattr(self.faults, how)()
+                cure()
+            rejoin()
+            rejoin = rejoin_next
+        self._linger(random.choice([3, 12]))
+        rejoin()
+        mend()
+
+
+def layers(random):
+    return dict(program="layering", weather=random.choice(["hail", "hail", "storm", "calm"]), machines=3, spares=1,
+                processes=random.randint(3, 5), lags=[0] * 4)
+
+
+def relays(random):
+    return dict(program="relaying", weather=random.choice(["hail", "storm", "calm"]), machines=6, spares=1,
+                processes=72, tiles=72, threads=1, lags=[0] * 7, slowness=4, again=False)
+
+
+def splits(random):
+    spares = random.choice([2, 2, 4])
+    return dict(program=random.choice(["writing", "ordered", "stateful"]), script=Split, weather="storm", machines=2,
+                spares=spares, processes=random.randint(2, 4), pace=10_000,
+                lags=[random.choice([0, 5000, 20000, 100000]) for _ in range(2 + spares)])
+
+
+AIMS = {aim.__name__: aim for aim in (layers, relays, splits)}
+
+
+def aimed_trial(aim, seed, directory):
+    random = Random(f"aim {seed}")
+    return run_trial(seed, directory, racks="", streamed=random.random() < 0.3, **aim(random))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("aim", choices=AIMS)
+    add_options(parser)
+    options = parser.parse_args()
+    return run_all(partial(aimed_trial, AIMS[options.aim]), options)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
