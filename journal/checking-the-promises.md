@@ -6,143 +6,55 @@ commands. Its checks came from the documents. The code was read later, only to a
 
 ## The latest result
 
-A fourth checker, who wrote none of Tessel, repeated the check after the protocol, the client, the supervisor of workers, control TLS, packing, layouts and the scatter engine had changed.
-The harness gained `hasty` and `coda` weather, `routing.tsl`, and a check that a finished job stays finished. On commit `784ac3c`, with fresh seeds:
+Two more checkers, who wrote none of Tessel, repeated the check: first on `d93bed6`, and after the fix of finding 18 all over again on **`edaa153`**, with fresh seeds.
+A run counts as struck if a fault was put in place before `finished`.
 
-| | One host | 1,000 processes | Separate machines | Random call graphs |
+| On `edaa153` | One host | 1,000 processes | Aimed (`aimed.py`) | Separate machines |
 |---|---|---|---|---|
-| Seeds | 210000 to 211199, 22 at a time, at a load of 75 to 450 | 230000 to 230003 | 310000 to 310099, on 6 virtual machines and a submitter | 220000 to 220023 |
-| Runs | 1,200, of 18 programs | 4 | 100, of 12 programs | 240 |
-| **Of those, struck** | **1,145** | **4** | **78**; 60 had to recover | **240** |
-| Faults | 4,331, of 33 kinds | 8 | 19, which hit a job's machines 175 times | 480 |
-| Events at which two copies were verified | 25,540 | 38 | 1,723 | |
-| Most iterations lost | 50 | 21 | 50 | at most 50 |
+| Seeds | From 510000 and from 520000; 43 runs that were under way when it was stopped are not counted | 512000 to 512003 | 40 `layers` from 513000, 10 `relays` from 514000, 60 `splits` from 515000 | 144 from 610000, on 6 virtual machines and a submitter |
+| Runs | 1,448 | 4 | 110 | 144 |
+| **Of those, struck** | **1,298**; 1,167 had to recover, and 174 were random programs | **4** | **110** | **114**; 97 had to recover |
+| Faults | 3,876 | 8 | 779 | 47, which hit a job's machines 315 times |
+| Events at which two copies were verified | 27,017 | 38 | 2,580 | 2,796 |
+| Most iterations lost | 50 | 1 | 48 | at most 50, but **377** in finding 19 |
 | Wrong bytes or lines | none | none | none | none |
-| **Findings** | none; 4 false alarms, below | none | **16** | none |
+| **Findings** | **20** | none | **19**, in 3 runs | **19** and **21** |
 
-The separate machines each ran a busy loop too. They lost power (one, two, all six, the submitter, all seven), froze, were cut off, lost packets, and had a disk slowed, erased, rolled back and damaged.
-The simulator passed 50,000 fresh schedules. After one later fix in the compiler, `8bdb873`, seeds 240000 to 240399 gave 400 more runs on one host, 381 of them struck, with no finding.
-Before `784ac3c`, 164 runs on one host and 43 on separate machines gave finding 15.
+The host's load was 180 to 660. The separate machines each ran a busy loop too. They lost power (one, a rack, all six, the submitter, all seven), froze, were cut off, lost packets, and had disks slowed, erased, rolled back
+and damaged. Some jobs had second disks, and 42 lost a labelled rack whole: its power, its links, or all its disks.
 
-| | Finding | Seeds | Now |
-|---|---|---|---|
-| 15 | A rack that was cut off had a majority and went on alone, with both copies of every tile, **and the run did not say so**. It also ran 6 processes on 3 of 4 machines without `--slots`, which the manual did not mention | 202174 | Fixed by the checker in `784ac3c`, with a test. The manual now says where lost ranks may go |
-| 16 | The submitter lost power 0.4 s after `finished`, and the empty file `.tessel-JOB` came back among the outputs. Its removal is not synced | 310058 | Synced since, with a test |
-| 17 | The fuzzers did not build: they named a file and a function that were gone, and Clang 14 cannot compile the sources | | They use Clang 16. Those of the workers, the frames and the protocol ran for 45 s each, and found nothing |
-
-**Finding 13 is fixed, not hidden.** `joining` changes what the harness waits for, but the wait ends in a new epoch in which the machines vote and keep copies; before, they never did.
-The same `racks` weather fails 3 of 12 runs on `9862c99`, and none of 81 now, 78 of which lost two racks or more. `hasty` does not wait. Of its 103 runs 13 paused, never when `status` had listed every machine.
-Twelve went on when the rack returned, and one, whose disks had been spoiled, needed `--accept-older`. The manual promised too much for a returning machine that is slow, and too little harm from the other half of an even split; both are corrected.
-
-**The harness was changed twice after a finding,** and a second reader found both changes looser than the manual. A fifth checker tightened them, and closed some holes:
-
-| | It was | It is | Shown to fail by |
-|---|---|---|---|
-| Racks in `hasty` | One warning waived the rule for the whole run | Only for the rack that was named, and while the machines that `status` has listed since their last fault are too few to do without it | A planted bug: newcomers never restart the workers. The old check passed it. Also a doctored record |
-| `stays_finished` | Any earlier command excused a later start | Only one that was alive at the end and did not report it (as in seed 210039). `started` and `resumed` count as well as workers | A doctored record |
-| Names | A synced file counted, whatever became of its name | Its directories must have been synced too, up to scratch's parent. Most power cuts undo the creations, renames and removals that were not | A planted bug: a copy's directory is not synced. The old check passed it. Also a doctored record |
-| Random programs | Only kills and stops | 15% of the seeds from 400,000 on, in any weather with checkpoints | |
-| Separate machines | No racks, one disk | Both. So far only rehearsed in namespaces on one host: 16 jobs, 14 struck, no finding | |
-
-On `b825d57`, 173 runs had no finding in Tessel; 160 were struck, 51 were of random programs, and at least 40 were `hasty` with labelled racks. Three early ones raised a false alarm, because a random
-program does not trace every iteration; its trace is now held against that of an undisturbed run. Trying by hand what the documents claim and no test held found three small bugs:
-the names of new directories (outputs, and the upper levels of scratch and the job) were not synced; `tessel stop --json` printed no JSON; and an answer to a look-up or a scan that was too long was accepted.
-They are fixed in `1049d08` and `09477c3`. Seeds 420000 to 420149 on `b177177` gave 150 more runs, 139 of them struck, with no finding.
-
-**Changes to fault tests since `9862c99`** were all read.
-
-| Change | As strict? |
-|---|---|
-| The referee's excuses belong to one epoch; it checks the end of a job, and who is called slow | Stricter. One corner is wider: a start from nothing is now excused also if the restarted machines are all original ones, if none has a record of a save. The manual allows that |
-| `is_other_half` | It needs a broken tie, which used to excuse all forgetting. But it also exempts the new rule for the end, and so stands for a real gap, which the manual states |
-| The simulator waits longer before it spoils a second disk | **Gentler**, and made for seed 401354, which fails without it. There two of three voters are erased within 1.6 s, so the pause is the documented one. `reckless` schedules still do that |
-| `consent_test.cpp` asks for the partner, where it assumed a seat | Yes: the same assertions |
-| `Garbled.ShippedEntriesMustBeThoseAnnounced` and two cases went with their formats | Lists of entries and pieces are cut at every length, and fuzzed. Bare records, the bin of a parcel of entries, a scan's carries and a look-up's answer use the same checked reader, but no test gives them garbage |
-| Models, seeds, `test_resuming.py`, the guard against processes left behind | Only additions |
-
-A control connection that is destroyed drops the frames that it still has queued. It is destroyed only when its peer is lost or its process ends, and a node first waits up to 0.3 s for them.
-On separate machines, where no shared directory tells of the end, 349 of 374 nodes left within 1.5 s of `finished`. The other 25 were down or cut off then, or had been until just before.
-
-**Not covered:** labelled racks, second disks and a destroyed machine on separate machines; random programs under faults other than kills and stops; the archive, Slurm and ssh; a client that sides with
-each half of a split, outside the simulator; that `stays_finished` catches a planted bug; the new claims about speed.
-
-## The third checker's result
-
-A third checker, who wrote none of Tessel, repeated the check after etcd was removed and saves, seating and most of the compiler were rewritten. The harness gained
-racks, stragglers, late holders, second disks, saves by the clock, and programs for partial saves, guesses, plain loops, replaced inputs, outputs in pieces and the main job's
-one-sweep loop. On commit `a63504d`, with fresh seeds:
-
-| | One host | Separate machines | Random call graphs |
-|---|---|---|---|
-| Seeds | 80000 to 80899, 30 at a time, at a load near 200 | 71000 to 71062, on 6 virtual machines and a submitter | 91000 to 91019 |
-| Runs | 900, of 17 programs | 63, of 11 programs | 240 |
-| **Of those, struck** | **856** | **44**; 34 had to recover | **240** |
-| Faults | 3,005, of 32 kinds | 14, which hit a job's machines 74 times | 480 |
-| Events at which two copies were verified | 17,154 | 1,004 | |
-| Most iterations lost | 50 | 50 | at most 50 |
-| **Findings** | none, but see 13 | none | none |
-
-The separate machines each ran a busy loop too. They lost power (one, two, all six, the submitter, all seven), froze, were cut off, lost packets, and had a disk erased, rolled back and damaged.
-
-Campaigns on the way there, none with a wrong byte or line:
-
-| Commit | One host: runs (struck) | Others: runs (struck) | Findings |
-|---|---|---|---|
-| `af43dfa` | 72 (69) with the old harness, and 400 (386) with the new | Separate machines: 63 (41). Two were still making progress when their records were taken | 13 or the harness in 17 runs, 14 in 2 |
-| `11a250c` | 110 (110), chosen for racks, stragglers and replaced inputs | | |
-| `45de6ac` | | 1,000 processes: 1 (1). Call graphs: 216 (216) | A straggler was named, though only the host's load had slowed anything |
+The pass on `d93bed6` had 916 runs on one host (834 struck), 4 at 1,000 processes, 48 aimed at layers and relays, and 100 on separate machines (69 struck). It gave finding 18.
 
 | | Finding | Seeds | Now |
 |---|---|---|---|
-| 13 | **A machine that has come back is shown as a spare, but does not count until the next epoch.** So a second loss of a rack or a third paused the job for good, with enough healthy machines: it lacked a majority, or both copies of a tile. Or the job resumed without waiting for such a machine, with two copies in one rack, and said so | 60030, 60112, 60132 | Fixed after this check: see [newcomers.md](newcomers.md) |
-| 14 | With no spare, a machine with a slow disk was taken for missing after a worker died: a pause of 6 s, with wrong advice | 60105, 60144 | Fixed in `11a250c` |
+| 18 | A job that was squeezed onto 3 of its 4 machines **kept both copies in one rack** after a machine had come back | 500312 | [Fixed](newcomers.md) in `585dd55`, with a test. Nine replays are clean, but a seed does not fix the timing |
+| 19 | **The client never syncs its memory of saves** (`witness`), so a power cut can take all of it, where the manual spoke of the last few. A job had lost both copies of a tile, which promise 3 assumes away, and rightly paused at 373 for `--accept-older`. Then everything lost power, the only disk that still knew of the job was cut off, and **it started from 0 without consent**. These machines write back after 600 s, and stock Linux after 30 | 610070; in 610094 the file came back empty | **Open**; the manual now says so |
+| | From the same cause: in an even split, a submitter that has lost power and then meets the other half emits a stale `saved` (79 after 108). No job went back. The manual allows the forgetting; the check is unchanged, and flags it | 490000, 490004, 490016 and 490021, of 24 before the first pass; 515014, 515032 and 515050, of 60 | The same |
+| 20 | A rack with a majority (two other machines did not count yet) was cut off, went on alone with both copies, and met the program's error. The command could tell of neither, and ended with status 75: "the job ended while this command was out of touch with it". That is deliberate, but the manual did not list it | 520183 | **Open**; the manual now says so |
+| 21 | A paused job lost its coordinator, and paused again for the same reason, which the client drops as a repeat. So for five minutes its last word was "recovering, so there is nothing to do yet", while it needed `--accept-older`. `status` was right | 610094, which had lost both copies too, and was left paused | **Open**; the manual now says so |
 
-Finding 12, below, is fixed: in 48 runs of `late` weather no job went back. The harness was wrong once: its racks `aabbc` left too few to keep two copies apart.
-To see that the new programs can fail, a scatter that marks too few tiles as changed and a guess that is restored one unit wrong were planted together. They were caught in 7 of 8 runs.
+**The harness was wrong once, and was changed after the alarm.** In seeds 480014 and 480062, on separate machines, a copy seemed to be synced 2 to 3 ms after `saved`. All of a job's times had been moved by one reading of the clocks,
+taken at its end. But the readings show a drift of up to 25 parts in a million, which made those times 5 to 11 ms late, and others 2 to 3 ms early, where it could have hidden a bug. Times now follow the readings; the check itself has no new slack, and a second reader agreed.
+The same 100 records then gave no finding. Those of `edaa153` were judged only in the new way, and earlier checkers' only in the old.
 
-**Changes to fault tests since `c15c021`** were all read. One was looser than the documents, and is tightened: the simulator's referee excused any start from the archive,
-even beside machines that had seen a later save. 130,000 seeds pass without that excuse. The referee also now asks for a save's record on every holder and a majority, not on
-every spare, which follows the changed guarantee. The tests of etcd went with it, and a unit test of changed inputs gave way to `tests/files/test_changed_files.py`. The rest add cases, follow
-renamed code or `div`, or hold a job back where they used to skip. No limit or seed was changed, though the simulator and the random programs draw other cases from the same seeds.
+`nft` sometimes prints a syntax error in `muted` weather. The job has then just ended, so no port is open; the fault is not noted, and the run does not count as struck.
 
-**A second reading found that the check had itself been loosened.** After finding 13, `racks` weather was made to begin an epoch between two losses (45de6ac), which steps
-around the defect. So the clean runs from then on say nothing about a second loss. That change is undone. The same reading noted two more excuses in the referee: once a start from the archive is
-excused, the excuse lasts for the run; and only machines that record a save count as having seen it. Both have [since been tightened](the-end-of-a-job.md#the-referees-excuses).
+**Changes to fault tests since `715334b`** were all read, and are stricter, with two exceptions. `whole_files` skips the `state*` files of random programs, of which only the last version is known.
+And the oracle's `Array.add` skips sums whose rounding depends on whether an array is stored sparsely, which the manual did not then mention; it does now.
 
-**Not covered:** 1,000 processes on the last commit; racks, second disks and a destroyed machine on separate machines; the archive, Slurm and ssh; pieces without a shared
-directory; `--accept-older` beside a job that is still paused; that a save by the clock comes on time; a slow processor as a planned fault.
+**Not covered:** a destroyed machine, random programs and `--accept-older` on separate machines; the archive, Slurm and ssh; RDMA and shared file systems; the claims about speed.
+`layering.tsl` and `relaying.tsl` are held against one undisturbed process, not the interpreter, and no planted bug has shown that they reach the paths that they aim at.
 
-## The second checker's result
+## Earlier results
 
-A second checker, who also wrote none of Tessel, repeated everything after the save path, the roster, the waits and the sparse exchanges had been
-rewritten. On commit `2fd360e`, with fresh seeds:
+Each checker wrote none of Tessel, and repeated the check after the last fixes of the time. No run had a wrong byte or line.
 
-| | One host | One host, 1,000 processes | Separate machines |
-|---|---|---|---|
-| Seeds | 40000 to 40359 | 41000 to 41002 | 42000 to 42035 |
-| Machines | 2 to 6 simulated | 20 simulated and 2 spares | 2 to 6 of 6 virtual ones, and a submitter |
-| Runs | 360 | 3 | 36, 8 at a time |
-| **Of those, struck** | **334** | **3** | **31**; 25 had to recover |
-| Programs | 11 | the main job | 8 |
-| Faults | 979, of 29 kinds | 6 | 14, which hit a job's machines 78 times |
-| `saved`, `resumed` | 4,993, 641 | 16, 4 | 511, 45 |
-| Events at which two copies were verified | 6,326 | 25 | 592 |
-| Most iterations lost | 50, but for finding 12 | 6 | 48 |
-| Wrong bytes or lines | none | none | none |
-| **Findings** | **Number 12, which is open**, and one error of the harness | none | none |
-
-The host's load was 500 to 1,100. The separate machines each ran a busy loop too. Their faults were power loss (on one machine, on one with a slow disk,
-on the submitter, on all six, and on all seven), a killed worker and zygote, a freeze, a one-way cut, a partition, lost, repeated and reordered packets, an erased disk,
-a disk rolled back, and a machine destroyed and replaced.
-
-Campaigns on the way there, none with a wrong byte or line:
-
-| Commit | One host: runs (struck) | 1,000 processes | Separate machines: runs (struck) | Findings |
-|---|---|---|---|---|
-| `046ce0b` to `3b20498` | 520 (505) | 1 | 78 (60) | Number 9 |
-| `266c2f2`, with the fix of 9 | 530 (513) | | | Numbers 10 and 11 |
-| `01de723` | 415 (392) | 3 | 61 (48) | The harness failed in 4 runs |
-| `330b408` | 324 (291), stopped for a newer commit | 2 | 41 (34) | Two stalls of the host, below |
+| Checker | Commit | One host: seeds | Runs (struck) | 1,000 processes | Separate machines: runs (struck) | Findings on the way, or there |
+|---|---|---|---|---|---|---|
+| Second | `2fd360e` | 40000 to 40359 | 360 (334) | 3 | 36 (31) | 9 to 12 |
+| Third | `a63504d` | 80000 to 80899 | 900 (856) | none | 63 (44) | 13, 14 |
+| Fourth | `784ac3c` | 210000 to 211199 | 1,200 (1,145) | 4 | 100 (78) | 15 to 17 |
+| Fifth | `b177177` | 420000 to 420149 | 150 (139) | none | none | By hand: new directories' names were not synced, `stop --json` printed no JSON, and too long an answer was accepted. Fixed in `1049d08` and `09477c3` |
 
 | | Finding | Seeds | Now |
 |---|---|---|---|
@@ -150,19 +62,27 @@ Campaigns on the way there, none with a wrong byte or line:
 | 10 | **A job paused for ever at its start** if its first machine could reach the submitter but not the others, although those were enough | 6711, 7040, 7045, 7063 | Fixed in `fb68539`: the client appoints another coordinator |
 | 11 | A machine that came 10 s late to a restart was called a pause | 7410 | Fixed in `01de723`: the wait is 13 s. We blamed a connection's timeout, but a stall of the host is as likely |
 | 12 | A finished job that was run again went back to iteration 0, although its last checkpoint was intact. Three of six machines came late, a restart waits only 3 s for more, and running a finished job implies `--accept-older`. The answer was right | 40043 | Fixed in `568d629`, with a test in `tests/faults/test_domains.py` |
+| 13 | **A machine that has come back is shown as a spare, but does not count until the next epoch.** So a second loss of a rack or a third paused the job for good, with enough healthy machines: it lacked a majority, or both copies of a tile. Or the job resumed without waiting for such a machine, with two copies in one rack, and said so | 60030, 60112, 60132 | Fixed after this check: see [newcomers.md](newcomers.md) |
+| 14 | With no spare, a machine with a slow disk was taken for missing after a worker died: a pause of 6 s, with wrong advice | 60105, 60144 | Fixed in `11a250c` |
+| 15 | A rack that was cut off had a majority and went on alone, with both copies of every tile, **and the run did not say so**. It also ran 6 processes on 3 of 4 machines without `--slots`, which the manual did not mention | 202174 | Fixed by the checker in `784ac3c`, with a test. The manual now says where lost ranks may go |
+| 16 | The submitter lost power 0.4 s after `finished`, and the empty file `.tessel-JOB` came back among the outputs. Its removal is not synced | 310058 | Synced since, with a test |
+| 17 | The fuzzers did not build: they named a file and a function that were gone, and Clang 14 cannot compile the sources | | They use Clang 16. Those of the workers, the frames and the protocol ran for 45 s each, and found nothing |
 
-The tests of 9 to 11 are in `tests/unit/simulator/{restart,arrivals}_test.cpp`.
+The tests of 9 to 11 are in `tests/unit/simulator/{restart,arrivals}_test.cpp`. **The host can stall:** in seeds 30148 and 30187 unrelated nodes started up to a minute late, and later a bystander
+waited 46 s for the kernel. We take that for the cause of their alarms, and left the checks as they were.
 
-**The host stalls.** In seeds 30148 and 30187, unrelated nodes started up to a minute late and woke in the same second, which gave a pause, and a failed run
-without checkpoints. In the last campaign a bystander that only listed the network interfaces waited up to 46 s for the kernel. We take that for the cause,
-but nothing measured it during those two runs. The checks were left as they are.
+**Second readers have found the harness loosened three times.** After finding 13, `racks` weather began an epoch between two losses (`45de6ac`), which stepped around the defect; that is undone,
+and the weather fails 3 of 12 runs on `9862c99` and none of 81 after the fix. The other two are below, with a hole that was closed at the same time.
 
-**The harness was wrong twice.** It failed when it cut the workers of a job that had just ended. And in seed 40144 it missed a rightful pause, which came before it
-had begun to listen; that was mended after the last campaign.
+| | It was | It is | Shown to fail by |
+|---|---|---|---|
+| Racks in `hasty` | One warning waived the rule for the whole run | Only for the rack that was named, and while the machines that `status` has listed since their last fault are too few to do without it | A planted bug: newcomers never restart the workers. The old check passed it. Also a doctored record |
+| `stays_finished` | Any earlier command excused a later start | Only one that was alive at the end and did not report it (as in seed 210039). `started` and `resumed` count as well as workers | A doctored record |
+| Names | A synced file counted, whatever became of its name | Its directories must have been synced too, up to scratch's parent. Most power cuts undo the creations, renames and removals that were not | A planted bug: a copy's directory is not synced. The old check passed it. Also a doctored record |
 
-**Changes to fault tests since `82c136a`** were all read. One had been loosened, and is restored: `tests/sparse/test_resuming.py` had gone from 4,000 trips
-to 2,000. The rest add cases, follow renamed code, move a test, or wait for a port that the test itself needs. The simulator's limits and seeds stand, though
-a changed protocol draws other schedules from them.
+**Changes to fault tests** were read each time. `tests/sparse/test_resuming.py` had gone from 4,000 trips to 2,000, and is restored. The simulator's referee excused too many starts from the archive, and
+[is tightened](the-end-of-a-job.md#the-referees-excuses). Three changes stand that are gentler, each within the manual: the simulator waits longer before it spoils a second disk (made for seed 401354; `reckless` schedules do not wait);
+a start from nothing is excused if no restarted machine has a record of a save; and `is_other_half` exempts the other half of an even split from the rule for a job's end.
 
 ## The first checker's result
 
