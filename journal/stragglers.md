@@ -61,6 +61,17 @@ But their readings, and a referee that now objects to any false name, showed a w
 Then `bench/healthy.py` ran on five cores of a host with a load of 60 or more, partly beside the model checker: the main job on 1,000 processes and the uneven job, on 15 machines and on 4 (only those had
 cores of their own), for 40 s each. Nothing was named in the eight runs.
 
+At d93bed6 it ran again on 32 cores of a Zen 3 EPYC, with 15 machines and a spare, the whole `grid` as input, and 40 s for each job. **No machine was named or replaced.** The worst readings above the median machine's:
+
+| Job | Cores | Iterations | Starved | Disk busy | Round trip, ms | Waiting to wake, ms | Share of segments lost |
+|---|---|--:|--:|--:|--:|--:|--:|
+| Main, 1,000 processes | shared | 1,198 | 0.085 | 0.10 | 3.3 | 2.9 | 0.00008 |
+| | their own | 1,633 | 0.029 | 0.10 | 0.35 | 0.75 | 0 |
+| Uneven, 60 processes | shared | 2,730 | 0.14 | 0.10 | 0.28 | 0.82 | 0 |
+| | their own | 2,686 | 0.007 | 0.03 | 0.12 | 0.60 | 0 |
+
+The first row has little to spare: its round trip passed 2 ms, beside a wait for a processor that was nearly as long, and its losses came near their limit of 0.0001.
+
 ## Measured again, with those rules
 The same job and shape of cluster, in one run that met the conditions in turn. Rates are from the `saved` events in windows of 10 s; undisturbed they ranged from 71 to 83 iterations a second.
 There was no twin, and the job was not run to its end, so its bytes were not compared. Every machine that was named was the slowed one.

@@ -3,9 +3,13 @@
 Every figure is Tessel's wall time over the rival's, from runs made in turn on a 32-core AMD EPYC that other tenants share, with the
 median first and the range after. Their load comes and goes, so only such ratios mean anything.
 
-## Round 2
+## Now
+With checkpoints on both sides and all 8,000 iterations, no shape's median is above 0.9. The geometric mean was 0.78 at 784ac3c, which **misses the target of 0.72**. At d93bed6 it was 0.66, but on a disturbed host that
+slowed MPI most, so we do not count that; there the worst pairs were 1.10 on `grid` and 1.02 on `skew`. [Both runs](what-checkpoints-cost.md#all-8000-iterations) are in the entry on checkpoints. What follows is older.
+
+## Early in round 2
 Against the stronger rival, at 32 processes, with three pairs and every answer checked. The runs were of 400 iterations (8,000 for `latency`),
-not the 8,000 that the targets ask for, so starting and reading the data weigh more. "Now" is 1e2bafe, and "before" is 8e27372, before the speed work.
+not the 8,000 that the targets ask for, so starting and reading the data weigh more. In this section "now" is 1e2bafe, and "before" is 8e27372, before the speed work.
 
 | | `grid` | `rays` | `latency` | `skew` | Geometric mean |
 |---|---|---|---|---|---|

@@ -94,7 +94,14 @@ With checkpoints on both sides, over MPI's wall time: 32 processes of a Zen 3 EP
 So the round's gain is nearly all on `grid`, the worst shape and the users' own. On `latency` and `skew` there is none: the general kernels have only won back what the hand-written ones had.
 
 ## All 8,000 iterations
-At 784ac3c, on fresh seeds, `grid` takes 0.73 of MPI's time, `rays` 0.75, `latency` 0.76 and `skew` 0.87 (0.83-1.03); the README has the ranges. No median is above 0.9, which meets that target. **The mean of 0.78 misses 0.72.**
+Tessel's time over MPI's at 784ac3c, on 32 processes of an EPYC, from three pairs on fresh seeds (five for `skew` with checkpoints). [A later run](#again-on-a-disturbed-host) was less steady.
+
+| | `grid` | `rays` | `latency` | `skew` | Geometric mean |
+|---|---|---|---|---|---|
+| Checkpoints on both sides | 0.73 (0.69-0.75) | 0.75 (0.74-0.75) | 0.76 (0.73-0.84) | 0.87 (0.83-1.03) | 0.78 |
+| None; 600 iterations but for `latency` | 0.92 (0.88-0.96) | 0.70 (0.69-0.71) | 0.80 (0.77-0.83) | 0.74 (0.69-0.81) | 0.79 |
+
+With checkpoints no median is above 0.9, which meets that target. **The mean of 0.78 misses 0.72.**
 
 One of the first three runs of `skew` failed one line of the checker: its pace was 1.7, against a limit of 1.5. All else passed, and its model was within 2.8e-5 of MPI's. The yardstick warns that correct runs can
 reach 1.9, and asks for a second reference. We could not give one for that run, because `versus.py` then printed the seed only on success. On three more seeds, which all passed, Tessel's pace against MPI on 32 and on 30
@@ -128,3 +135,21 @@ answers not checked. `latency` took 1.01 (0.95-1.02). The three changes were not
 
 **A wrong answer, found on the way.** With `--threads`, several threads take blocks of one tile's product, and they shared the tile's scratch. A reduction with a `finalize` then gave wrong sums, or crashed, on tiles of more than one slab.
 Each thread now has its own, and `tests/runtime/test_large_tiles.py` keeps the case.
+
+## Again, on a disturbed host
+At d93bed6, on 32 processes of a Zen 3 EPYC, with checkpoints on both sides and all 8,000 iterations. Every answer passed the checker, `skew`'s pace included. Each cell is MPI's seconds, Tessel's, and the seed.
+
+| | `grid` | `rays` | `latency` | `skew` |
+|---|---|---|---|---|
+| First pair | 127.9, 105.6 (791038) | 94.0, 69.1 (541729) | 26.8, 11.7 (477704) | 51.9, 36.4 (585395) |
+| Second | **133.1, 146.4** (988450) | 65.9, 45.4 (34765) | 29.9, 4.8 (14973) | **40.5, 41.1** (786227) |
+| Third | 144.5, 104.3 (629232) | 65.3, 51.1 (359634) | 3.1, 2.3 (434210) | 91.4, 38.6 (363785) |
+| Tessel over MPI | 0.83 (0.72-1.10) | 0.73 (0.69-0.78) | 0.44 (0.16-0.75) | 0.70 (0.42-1.02) |
+
+No median is above 0.9, but Tessel lost two of the twelve pairs. **The mean is 0.66, and we do not count the target of 0.72 as met.** MPI usually takes 3 s on `latency` and 38 on `skew`, so those medians come from its bad runs.
+With the one undisturbed pair of `latency` the mean is 0.75, and with that and the 0.86 that `skew` gave above, 0.79.
+
+The machine's processors waited for its host for about 2% of the time, five times as much as in the runs of `skew` above. A job that meets thousands of times a second feels every such wait.
+We take that for the cause, also of Tessel's 146 s on `grid`, but did not show it, and did not watch the disk.
+
+Without checkpoints the README has the ratios. There too one pair of `latency` was disturbed: 8.6 s and 3.2, where both usually take under 2. The third pairs of `latency` and `skew` were cut off by the time allowed.
