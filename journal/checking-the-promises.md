@@ -28,10 +28,10 @@ The pass on `d93bed6` had 916 runs on one host (834 struck), 4 at 1,000 processe
 | | Finding | Seeds | Now |
 |---|---|---|---|
 | 18 | A job that was squeezed onto 3 of its 4 machines **kept both copies in one rack** after a machine had come back | 500312 | [Fixed](newcomers.md) in `585dd55`, with a test. Nine replays are clean, but a seed does not fix the timing |
-| 19 | **The client never syncs its memory of saves** (`witness`), so a power cut can take all of it, where the manual spoke of the last few. A job had lost both copies of a tile, which promise 3 assumes away, and rightly paused at 373 for `--accept-older`. Then everything lost power, the only disk that still knew of the job was cut off, and **it started from 0 without consent**. These machines write back after 600 s, and stock Linux after 30 | 610070; in 610094 the file came back empty | **Open**; the manual now says so |
+| 19 | **The client never syncs its memory of saves** (`witness`), so a power cut can take all of it, where the manual spoke of the last few. A job had lost both copies of a tile, which promise 3 assumes away, and rightly paused at 373 for `--accept-older`. Then everything lost power, the only disk that still knew of the job was cut off, and **it started from 0 without consent**. These machines write back after 600 s, and stock Linux after 30 | 610070; in 610094 the file came back empty | Fixed after this check, with a test. It syncs the first save of a run of them, and the last when a failure or pause ends it. Syncing every one would let a slow disk hold the client back |
 | | From the same cause: in an even split, a submitter that has lost power and then meets the other half emits a stale `saved` (79 after 108). No job went back. The manual allows the forgetting; the check is unchanged, and flags it | 490000, 490004, 490016 and 490021, of 24 before the first pass; 515014, 515032 and 515050, of 60 | The same |
 | 20 | A rack with a majority (two other machines did not count yet) was cut off, went on alone with both copies, and met the program's error. The command could tell of neither, and ended with status 75: "the job ended while this command was out of touch with it". That is deliberate, but the manual did not list it | 520183 | **Open**; the manual now says so |
-| 21 | A paused job lost its coordinator, and paused again for the same reason, which the client drops as a repeat. So for five minutes its last word was "recovering, so there is nothing to do yet", while it needed `--accept-older`. `status` was right | 610094, which had lost both copies too, and was left paused | **Open**; the manual now says so |
+| 21 | A paused job lost its coordinator, and paused again for the same reason, which the client drops as a repeat. So for five minutes its last word was "recovering, so there is nothing to do yet", while it needed `--accept-older`. `status` was right | 610094, which had lost both copies too, and was left paused | Fixed after this check, with a test |
 
 **The harness was wrong once, and was changed after the alarm.** In seeds 480014 and 480062, on separate machines, a copy seemed to be synced 2 to 3 ms after `saved`. All of a job's times had been moved by one reading of the clocks,
 taken at its end. But the readings show a drift of up to 25 parts in a million, which made those times 5 to 11 ms late, and others 2 to 3 ms early, where it could have hidden a bug. Times now follow the readings; the check itself has no new slack, and a second reader agreed.

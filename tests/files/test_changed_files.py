@@ -494,6 +494,14 @@ def test_the_names_of_new_directories_are_synced(tessel):
     assert parents <= set((here / "synced").read_text().splitlines())
 
 
+def test_a_power_cut_cannot_make_the_client_forget_every_save(tessel):
+    here = tessel.directory.resolve()
+    build_library(here / "logger.so", (SYNC_LOGGER % here).replace("fsync", "fdatasync"))
+    program = tessel.write("var u: [0..100] f64\niterate k in 0..120 { u += 1 }\noutput u")
+    tessel("run", program, "-n", 2, "--simulate-machines", 2, "--job", "job", env={"LD_PRELOAD": str(here / "logger.so")})
+    assert str(here / "job/witness") in (here / "synced").read_text().splitlines()
+
+
 def test_a_new_job_is_told_where_an_abandoned_one_left_the_originals(job):
     job.expect(restart_file(job.data))
     job.start(9)

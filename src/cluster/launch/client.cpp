@@ -63,11 +63,20 @@ Client::Client(net::Loop& loop, const Request& request, Reception& reception,
   watcher_.tick();
 }
 
+/// A sync at every save would let a slow disk hold the client back. So only the first of a run of
+/// saves is synced, and the last, when something interrupts them.
+void Client::remember_saves(protocol::Event::Kind kind) {
+  using enum protocol::Event::Kind;
+  const bool interrupts = is_saving_ && (kind == failed || kind == paused);
+  if (kind != saved && kind != resumed && !interrupts) return;
+  const bool is_routine = std::exchange(is_saving_, kind == saved) && kind == saved;
+  directory_.witness(watcher_.witnessed(), is_routine ? Durability::cached : Durability::synced);
+}
+
 protocol::Watcher::Handlers Client::with_bookkeeping(protocol::Watcher::Handlers handlers,
                                                      Reception& reception, bool saves) {
   handlers.on_event = [this, then = handlers.on_event](const protocol::Event& event) {
-    using enum protocol::Event::Kind;
-    if (event.kind == saved || event.kind == resumed) directory_.witness(watcher_.witnessed());
+    remember_saves(event.kind);
     then(event);
   };
   handlers.on_vote = [this](const protocol::Vote& vote) { directory_.keep_vote(vote); };

@@ -24,6 +24,7 @@ class Client {
  private:
   protocol::Watcher::Handlers with_bookkeeping(protocol::Watcher::Handlers handlers,
                                                Reception& reception, bool saves);
+  void remember_saves(protocol::Event::Kind kind);
   void hear(const protocol::Peer& from, protocol::Message message);
   void tick();
 
@@ -36,6 +37,7 @@ class Client {
   std::vector<std::uint16_t> lasting_ports_;
   std::set<protocol::Peer> noted_;
   std::int64_t ticks_ = 0;
+  bool is_saving_ = false;  // Nothing has interrupted the job since a save.
   node::Mesh mesh_;
   protocol::Watcher watcher_;
   net::Wait timer_;

@@ -79,11 +79,14 @@ protocol::Witness JobDirectory::witnessed() const {
   return saved;
 }
 
-void JobDirectory::witness(const protocol::Witness& saved) {
+void JobDirectory::witness(const protocol::Witness& saved, Durability durability) {
   try {
     if (!witness_) witness_ = FileDescriptor::open(path_ / "witness", O_WRONLY | O_CREAT);
     std::string text = fmt::format("{:19} {:10}\n", saved.iteration, saved.epoch);
     witness_.write_at(0, std::as_bytes(std::span(text)));
+    if (durability == Durability::cached) return;
+    witness_.sync();
+    sync_directory(path_);
   } catch (const WorldError&) {
     // Too low a witness only checks less.
   }

@@ -51,8 +51,8 @@ class JobDirectory {
   std::vector<std::string> addresses(std::size_t limit) const;
 
   protocol::Witness witnessed() const;
-  /// Not synced: after a power cut it may be too low, which is safe.
-  void witness(const protocol::Witness& saved);
+  /// After a power cut it is at least the last one that was synced.
+  void witness(const protocol::Witness& saved, Durability durability);
   protocol::Vote vote() const;
   /// Synced, if the disk takes it at all.
   void keep_vote(const protocol::Vote& vote) const;

@@ -184,6 +184,7 @@ void Watcher::pass_on(Event event) {
 void Watcher::tell_failures() {
   for (Event& failure : std::exchange(failures_, {})) {
     failure.iteration = std::max(failure.iteration, witnessed_.iteration);
+    pause_reason_.clear();  // So that a pause which outlasts the failure is told again.
     handlers_.on_event(failure);
   }
 }

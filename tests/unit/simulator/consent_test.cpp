@@ -38,6 +38,19 @@ class Consent : public testing::Test, protected Rehearsal {
   std::set<int> pair;
 };
 
+TEST_F(Consent, APauseThatOutlastsItsCoordinatorIsToldAgain) {
+  lose_the_pair();
+  ASSERT_TRUE(await(Kind::paused));
+  for (int host = 0; host < std::ssize(cluster.hosts); ++host) {
+    if (!cluster.hosts[host].up()) continue;
+    const int failures = cluster.events[Kind::failed], pauses = cluster.events[Kind::paused];
+    kill(host);
+    cluster.start_node(host);
+    run_for(20s);
+    EXPECT_TRUE(cluster.events[Kind::failed] == failures || cluster.events[Kind::paused] > pauses);
+  }
+}
+
 TEST_F(Consent, LeftInTheCommandItNeverGivesUpHoldersThatAreLate) {
   for (Time late : {4s, 6s, 20s, 200s}) {
     const std::int64_t saved = cluster.witnessed.iteration;
