@@ -152,4 +152,4 @@ With the one undisturbed pair of `latency` the mean is 0.75, and with that and t
 The machine's processors waited for its host for about 2% of the time, five times as much as in the runs of `skew` above. A job that meets thousands of times a second feels every such wait.
 We take that for the cause, also of Tessel's 146 s on `grid`, but did not show it, and did not watch the disk.
 
-Without checkpoints the README has the ratios. There too one pair of `latency` was disturbed: 8.6 s and 3.2, where both usually take under 2. The third pairs of `latency` and `skew` were cut off by the time allowed.
+Without checkpoints the README has the ratios. There too one pair of `latency` was disturbed: 8.6 s and 3.2, where both usually take under 2. The third pairs of `latency` and `skew` were cut off by the time allowed, and were run afterwards on another, quiet Zen 3.
