@@ -93,3 +93,14 @@ killed was never found. It is now known by the log that it holds open. And `scri
 
 Three tests once failed together at a load of 1,300, with false alarms, during 46 s in which the kernel blocked all listing of network interfaces. UCX listed them
 in every worker of every epoch, which would have made new workers look frozen; that too is inferred, as the spell could not be brought back. TCP no longer goes through UCX, and only a node or a client lists them, as it starts.
+
+## The sanitizers, after round 2
+Both had rotted, since CI runs neither. Under TSan the program did not even start, because a function with clones for several processors is chosen before the sanitizer is ready. UBSan found a `memset` of no bytes at a null pointer.
+
+| | Commit | Result |
+|---|---|---|
+| TSan, the threaded parts | 3c4910e | 6 unit suites and 646 tests pass. It had missed [a race](what-checkpoints-cost.md#where-skew-goes), for no test had tiles large enough for threads; `test_threads.py` now has |
+| ASan and UBSan: the unit suites, and the first 1,952 tests | b825d57 | 21 tests stopped at that `memset`, and nothing else was reported |
+| The same: `promises`, `python`, `reductions`, `report`, `runtime` and `sparse` | 3c4910e | 506 tests pass |
+
+So **the whole suite has not passed under ASan on one commit**, and `random` has not run under it in this series. It takes about 8 core-hours.

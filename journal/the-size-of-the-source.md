@@ -20,6 +20,9 @@ beside a recurrence.
 After 07d647e we set out to shrink every folder, by turning paths off one at a time and timing what was left. Nearly all stayed: without traversals sparse programs took 6 to 126 times
 as long, without the product of two matrices 3 to 10, and without any of five ways to run a dense reduction 1.2 to 12. Meanwhile each new set of programs found causes that needed more code.
 
+At ceebf05 it is 89,348. Sparse operands that are expanded block by block, relayed fetches, the client's vote and a second guard against GCC came meanwhile. A search with the linker and cppcheck
+found only two functions that nothing calls.
+
 ## The design's counts
 | | Before | Aim | At 784ac3c |
 |---|---|---|---|
