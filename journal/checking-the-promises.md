@@ -32,6 +32,14 @@ The pass on `d93bed6` had 916 runs on one host (834 struck), 4 at 1,000 processe
 | | From the same cause: in an even split, a submitter that has lost power and then meets the other half emits a stale `saved` (79 after 108). No job went back. The manual allows the forgetting; the check is unchanged, and flags it | 490000, 490004, 490016 and 490021, of 24 before the first pass; 515014, 515032 and 515050, of 60 | The same |
 | 20 | A rack with a majority (two other machines did not count yet) was cut off, went on alone with both copies, and met the program's error. The command could tell of neither, and ended with status 75: "the job ended while this command was out of touch with it". That is deliberate, but the manual did not list it | 520183 | **Open**; the manual now says so |
 | 21 | A paused job lost its coordinator, and paused again for the same reason, which the client drops as a repeat. So for five minutes its last word was "recovering, so there is nothing to do yet", while it needed `--accept-older`. `status` was right | 610094, which had lost both copies too, and was left paused | Fixed after this check, with a test |
+| 22 | The submitter lost power, and the command was given again about a second before the job finished. It ended with status 75, "out of touch", though no link was cut by then. The outputs were right. The coordinator did not linger, probably because it takes the dead client's broken connection for one that has heard the end (`Coordinator::lost`, which is older than the fix) | 530126, on `ceebf05` | **Open**; the manual says so |
+
+**After the fix of 19 and 21**, another checker who wrote none of Tessel repeated part of the check on **`ceebf05`**. No run had a wrong byte or line, or lost more than 50 iterations.
+- *One host:* 541 runs from seed 530000 (513 struck, 477 recovered, 73 random programs; 12 more were under way when it was stopped). They gave finding 22.
+- *Even splits:* seeds 515000 to 515059, and the four earlier ones that had a stale `saved`. All 64 were struck, and clean. Routine saves are still not synced (one power cut took a `witness` from 50 to 25), so by the code a stale `saved` is rarer but still possible.
+- *Separate machines:* 55 runs from 620000 (44 struck, 31 recovered) under 29 faults, of which 8 cut the submitter's power. 49 ended rightly, and one was under way at the end. The other five went through finding 19's sequence:
+  several disks erased at once, a pause, a power cut on all seven machines, and the disks that were left cut off. **All five stayed paused, named their last save and asked for `--accept-older`.** The judge flags these six as unfinished, and nothing else.
+- *Not repeated:* 1,000 processes, `layers` and `relays`. Machines lost power during those five pauses, but no `failed` came of it, so the fix of 21 was only read, and rests on its own test.
 
 **The harness was wrong once, and was changed after the alarm.** In seeds 480014 and 480062, on separate machines, a copy seemed to be synced 2 to 3 ms after `saved`. All of a job's times had been moved by one reading of the clocks,
 taken at its end. But the readings show a drift of up to 25 parts in a million, which made those times 5 to 11 ms late, and others 2 to 3 ms early, where it could have hidden a bug. Times now follow the readings; the check itself has no new slack, and a second reader agreed.
