@@ -92,7 +92,9 @@ The flag had only changed which shuffle was asked for. Once we knew that, a prog
 | **Have GCC write beside each instruction what it was meant to do (`-dP`), and check that** | Chosen. It costs no time that we could measure, and only a unit with a wrong shuffle is built again, with 256 bits |
 
 The old build fails one of the 27 orders of three components, which are now a test. With the cure, 5,600 random orders of 3 to 9 components of four types were right, on AVX-512 and AVX2.
-The oracle optimises only about a sixth of its programs, which is why this took so long to meet; `--compiler g++` now optimises them all.
+The oracle optimises only about a sixth of its programs, which is why this took so long to meet; `--compiler g++` now optimises them all, and 1,500 programs built so on 9692c22 were right.
+
+**On edaa153, seeds 800,000 to 819,999 gave no difference.** Only the client of a job with checkpoints has changed since.
 
 ## A second search by reading, from 715334b to 602f132
 **Read:** expanded sparse operands, counts of zeros in runs, long sparse windows, scans that fetch lines, states for rows and keys, the boxes that scatters and `+=` mark,

@@ -58,3 +58,4 @@ In each, the client had heard of no save, a majority was cut off from it, and en
 The manual has this among the machines that are given up, but here the user asked for nothing. The referee excuses it only if the new job has the later epoch, and it was not loosened.
 A cure would be for the client to accept a job's first epoch too, and then to start from nothing only with consent. That costs a sync at every start, and a pause if all machines are replaced before the first save.
 It was not built. Nothing that was confirmed as saved is lost here, the new job computes the same bytes, and we would rather recompute than wait.
+Seeds 0 to 999,999 were run again on ceebf05, and were clean. The second million was not run again.

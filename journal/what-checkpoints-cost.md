@@ -153,3 +153,5 @@ The machine's processors waited for its host for about 2% of the time, five time
 We take that for the cause, also of Tessel's 146 s on `grid`, but did not show it, and did not watch the disk.
 
 Without checkpoints the README has the ratios. There too one pair of `latency` was disturbed: 8.6 s and 3.2, where both usually take under 2. The third pairs of `latency` and `skew` were cut off by the time allowed, and were run afterwards on another, quiet Zen 3.
+
+After the client began to sync its memory of saves (ceebf05), `latency` with checkpoints took 0.72 (0.62-0.73) of MPI's time on a quiet host, and 715334b, in turn with it, 0.71 (0.66-0.76): six checked pairs each.
