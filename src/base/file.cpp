@@ -86,6 +86,13 @@ std::string read_file(const std::string& path) {
   return FileDescriptor::open(path, O_RDONLY).read_to_end();
 }
 
+std::optional<std::string> read_if_present(const std::string& path) {
+  const FileDescriptor file(TEMP_FAILURE_RETRY(::open(path.c_str(), O_RDONLY | O_CLOEXEC)), path);
+  if (!file && errno == ENOENT) return std::nullopt;
+  if (!file) throw_errno("cannot open " + path);
+  return file.read_to_end();
+}
+
 std::string read_or_nothing(const std::string& path) try {
   return read_file(path);
 } catch (const WorldError&) {

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -53,7 +54,9 @@ class FileDescriptor {
 };
 
 std::string read_file(const std::string& path);
-/// Empty if it cannot be read.
+/// Nothing only if there is no such file. Any other failure is an error, not an absence.
+std::optional<std::string> read_if_present(const std::string& path);
+/// Empty if it cannot be read. Only for hints, such as those in /proc, on which no data rests.
 std::string read_or_nothing(const std::string& path);
 
 /// Makes the creations, renames and removals in a directory survive a power cut.
@@ -64,7 +67,8 @@ void sync_ancestors(const std::string& directory);
 /// The directory that holds `path`: "." for a bare name.
 std::string directory_of(const std::string& path);
 
-/// What a directory holds, in no order, as far as it can be read.
+/// What a directory holds, in no order, as far as it can be read. So nothing may be removed or
+/// forgotten because it is not listed here; `OwnFolder::names` is for that.
 std::vector<std::filesystem::path> paths_in(const std::filesystem::path& directory);
 
 enum class Durability {

@@ -12,6 +12,7 @@
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/hash.h"
+#include "base/own_folder.h"
 #include "base/process.h"
 #include "base/processor.h"
 #include "base/version.h"

@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "base/hash.h"
+#include "base/own_folder.h"
 
 namespace tessel::compiler {
 namespace {
@@ -45,27 +46,6 @@ std::string checksum(const std::string& name, std::string_view contents) {
 }
 
 }  // namespace
-
-FileDescriptor open_safe_folder(const fs::path& folder) {
-  std::error_code error;
-  const fs::path whole = fs::canonical(folder, error);
-  if (error) throw WorldError(fmt::format("cannot open {}: {}", folder.string(), error.message()));
-  FileDescriptor step = FileDescriptor::open("/", O_PATH);
-  const uid_t administrator = status_of(step).st_uid;  // In a container it may not be 0.
-  for (const fs::path& part : whole) {
-    const std::string path = fs::path(step.name()) / part;
-    step = FileDescriptor(
-        openat(step.get(), part.c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC), path);
-    if (!step) throw_errno("cannot open " + path);
-    const struct stat status = status_of(step);
-    if (status.st_uid != geteuid() && status.st_uid != administrator)
-      throw UserError(path + " belongs to another user");
-    // In a sticky folder, such as /tmp, others cannot touch what is ours.
-    if ((status.st_mode & kOthersWrite) && !(status.st_mode & S_ISVTX))
-      throw UserError("others can write to " + path);
-  }
-  return step;
-}
 
 KernelCache::KernelCache() {
   const fs::path folder = chosen_folder();

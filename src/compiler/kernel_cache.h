@@ -1,18 +1,12 @@
 // Kernels are code that runs as the user, so nobody else may be able to supply them.
 #pragma once
 
-#include <filesystem>
 #include <optional>
 #include <string>
 
 #include "base/file.h"
 
 namespace tessel::compiler {
-
-/// Opens a folder that no other user can rename or replace, nor anything of ours in it. Each step
-/// from the root is opened and then tested, so nothing can change in between. Throws a UserError
-/// that names the first step that others could change.
-FileDescriptor open_safe_folder(const std::filesystem::path& folder);
 
 /// Files by name, in $TESSEL_CACHE or else ~/.cache/tessel. If others could write to that folder it
 /// is not used, with a warning. Whatever else fails only costs time.

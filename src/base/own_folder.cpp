@@ -1,0 +1,292 @@
+#include "base/own_folder.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <climits>
+#include <cstdio>
+#include <filesystem>
+#include <memory>
+
+namespace tessel {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The group's bit also shows what an ACL grants.
+constexpr mode_t kOthersWrite = S_IWGRP | S_IWOTH;
+constexpr mode_t kAsUmaskAllows = 0777;
+constexpr int kMostLinks = 40;
+
+struct stat status_of(const FileDescriptor& file) {
+  struct stat status;
+  if (fstat(file.get(), &status) < 0) throw_errno("cannot examine " + file.name());
+  return status;
+}
+
+/// Empty if there is no such name.
+FileDescriptor open_in(int folder, const std::string& name, const std::string& path, int flags,
+                       mode_t mode = 0) {
+  const int number = TEMP_FAILURE_RETRY(openat(folder, name.c_str(), flags | O_CLOEXEC, mode));
+  if (number < 0 && errno != ENOENT) throw_errno("cannot open " + path);
+  return FileDescriptor(number, path);
+}
+
+[[noreturn]] void throw_absent(const std::string& path) {
+  errno = ENOENT;
+  throw_errno("cannot open " + path);
+}
+
+[[noreturn]] void refuse_as_anothers(const std::string& path) {
+  throw Untrusted(path + " belongs to another user, so it is not used. Choose another place");
+}
+
+std::string target_of(const FileDescriptor& link) {
+  char target[PATH_MAX];
+  const ssize_t length = readlinkat(link.get(), "", target, sizeof target);
+  if (length < 0) throw_errno("cannot read the link " + link.name());
+  return std::string(target, length);
+}
+
+/// Follows a path one step at a time, testing each link that it has opened.
+class Walk {
+ public:
+  /// With a `mode` it makes the folders that are missing, and gives the last one that mode.
+  explicit Walk(std::optional<mode_t> mode) : mode_(mode) {}
+
+  /// Empty if a step is missing. `shown` is the path of `start`, for messages.
+  FileDescriptor follow(int start, const fs::path& shown, fs::path path) {
+    while (path.has_relative_path() && (!path.has_filename() || path.filename() == ".") &&
+           path.has_parent_path())
+      path = path.parent_path();
+    FileDescriptor step;
+    fs::path so_far = shown;
+    for (auto part = path.begin(); part != path.end(); ++part) {
+      const int folder = step ? step.get() : start;
+      const fs::path above = so_far;
+      so_far /= *part;
+      FileDescriptor next = enter(folder, *part, so_far, std::next(part) == path.end());
+      if (next && S_ISLNK(status_of(next).st_mode)) next = follow_link(folder, above, next);
+      if (!next) return {};
+      step = std::move(next);
+    }
+    return step;
+  }
+
+ private:
+  FileDescriptor enter(int folder, const std::string& name, const std::string& path, bool is_last) {
+    // O_DIRECTORY makes an automounter mount the folder. A link is no folder, so it fails for one.
+    const auto open_step = [&] {
+      FileDescriptor step(
+          openat(folder, name.c_str(), O_PATH | O_NOFOLLOW | O_DIRECTORY | O_CLOEXEC), path);
+      return step ? std::move(step) : open_in(folder, name, path, O_PATH | O_NOFOLLOW);
+    };
+    FileDescriptor step = open_step();
+    if (step || !mode_) return step;
+    if (mkdirat(folder, name.c_str(), is_last ? *mode_ : kAsUmaskAllows) < 0 && errno != EEXIST)
+      throw_errno("cannot make " + path);
+    return open_step();
+  }
+
+  FileDescriptor follow_link(int folder, const fs::path& shown, const FileDescriptor& link) {
+    if (!has_trusted_owner(status_of(link)))
+      throw Untrusted(fmt::format(
+          "{} is another user's link, so it is not followed. If you trust it, name {} instead",
+          link.name(), target_of(link)));
+    if (++links_ > kMostLinks) {
+      errno = ELOOP;
+      throw_errno("cannot open " + link.name());
+    }
+    return follow(folder, shown, target_of(link));
+  }
+
+  std::optional<mode_t> mode_;
+  int links_ = 0;
+};
+
+/// Opens what a walk has found, and makes sure that it is this user's alone. Empty if `step` is.
+FileDescriptor claim(const FileDescriptor& step, const std::string& path) {
+  if (!step) return {};
+  const struct stat status = status_of(step);
+  if (status.st_uid != geteuid()) refuse_as_anothers(path);
+  FileDescriptor folder = open_in(step.get(), ".", path, O_RDONLY | O_DIRECTORY);
+  if (!folder || !(status.st_mode & kOthersWrite)) return folder;
+  // What they may have left in it is refused when it is opened.
+  if ((status.st_mode & S_ISVTX) || fchmod(folder.get(), status.st_mode & ~kOthersWrite) < 0)
+    throw Untrusted("others can write to " + path + ", so it is not used. Choose another place");
+  return folder;
+}
+
+FileDescriptor open_own(int folder, const std::string& name, const std::string& path, int flags,
+                        mode_t mode) {
+  // Nothing is emptied, and no pipe is waited for, before it is known to be ours.
+  const int careful = (flags & ~O_TRUNC) | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC;
+  FileDescriptor file(TEMP_FAILURE_RETRY(openat(folder, name.c_str(), careful, mode)), path);
+  const int error = errno;
+  if (!file && error == ENOENT) return {};
+  struct stat status;
+  if (file) status = status_of(file);
+  if (file || fstatat(folder, name.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0) {
+    if (status.st_uid != geteuid()) refuse_as_anothers(path);
+    if (!S_ISREG(status.st_mode))
+      throw Untrusted(path + " is not a regular file, so it is not used. Remove it");
+  }
+  errno = error;
+  if (!file) throw_errno("cannot open " + path);
+  fcntl(file.get(), F_SETFL, fcntl(file.get(), F_GETFL) & ~O_NONBLOCK);
+  if (flags & O_TRUNC) file.resize(0);
+  return file;
+}
+
+std::vector<std::string> names_in(int folder, const std::string& path) {
+  FileDescriptor again = open_in(folder, ".", path, O_RDONLY | O_DIRECTORY);
+  if (!again) return {};
+  const std::unique_ptr<DIR, int (*)(DIR*)> listing(fdopendir(again.get()), closedir);
+  if (!listing) throw_errno("cannot list " + path);
+  again.release();
+  std::vector<std::string> names;
+  while (true) {
+    errno = 0;
+    const dirent* entry = readdir(listing.get());
+    if (!entry && errno != 0) throw_errno("cannot list " + path);
+    if (!entry) return names;
+    const std::string_view name = entry->d_name;
+    if (name != "." && name != "..") names.emplace_back(name);
+  }
+}
+
+void remove_in(int folder, const std::string& name, const std::string& path) {
+  if (unlinkat(folder, name.c_str(), 0) == 0 || errno == ENOENT) return;
+  if (errno != EISDIR) throw_errno("cannot remove " + path);
+  const FileDescriptor inner = open_in(folder, name, path, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
+  if (!inner) return;
+  for (const std::string& each : names_in(inner.get(), path))
+    remove_in(inner.get(), each, path + "/" + each);
+  if (unlinkat(folder, name.c_str(), AT_REMOVEDIR) < 0 && errno != ENOENT)
+    throw_errno("cannot remove " + path);
+}
+
+}  // namespace
+
+OwnFolder OwnFolder::make(const std::string& path, mode_t mode) {
+  FileDescriptor folder = claim(Walk(mode).follow(AT_FDCWD, {}, path), path);
+  if (!folder) throw_absent(path);
+  return OwnFolder(std::move(folder));
+}
+
+std::optional<OwnFolder> OwnFolder::find(const std::string& path) {
+  FileDescriptor folder = claim(Walk(std::nullopt).follow(AT_FDCWD, {}, path), path);
+  if (!folder) return std::nullopt;
+  return OwnFolder(std::move(folder));
+}
+
+OwnFolder OwnFolder::make_folder(const std::string& name, mode_t mode) const {
+  FileDescriptor folder = claim(Walk(mode).follow(folder_.get(), path(), name), path(name));
+  if (!folder) throw_absent(path(name));
+  return OwnFolder(std::move(folder));
+}
+
+std::optional<OwnFolder> OwnFolder::find_folder(const std::string& name) const {
+  FileDescriptor folder = claim(Walk(std::nullopt).follow(folder_.get(), path(), name), path(name));
+  if (!folder) return std::nullopt;
+  return OwnFolder(std::move(folder));
+}
+
+FileDescriptor OwnFolder::open(const std::string& name, int flags, mode_t mode) const {
+  FileDescriptor file = open_own(folder_.get(), name, path(name), flags, mode);
+  if (!file) throw_absent(path(name));
+  return file;
+}
+
+std::optional<FileDescriptor> OwnFolder::open_if_present(const std::string& name, int flags) const {
+  FileDescriptor file = open_own(folder_.get(), name, path(name), flags & ~O_CREAT, 0);
+  if (!file) return std::nullopt;
+  return file;
+}
+
+std::optional<std::string> OwnFolder::read(const std::string& name) const {
+  const std::optional<FileDescriptor> file = open_if_present(name, O_RDONLY);
+  if (!file) return std::nullopt;
+  return file->read_to_end();
+}
+
+bool OwnFolder::has(const std::string& name) const {
+  return bool(open_in(folder_.get(), name, path(name), O_PATH | O_NOFOLLOW));
+}
+
+std::vector<std::string> OwnFolder::names() const { return names_in(folder_.get(), path()); }
+
+void OwnFolder::replace(const std::string& name, std::string_view contents, Durability durability,
+                        mode_t mode) const {
+  const std::string draft = fmt::format("{}.{}.partial", name, unique_suffix());
+  const FileDescriptor file = open(draft, O_WRONLY | O_CREAT | O_EXCL, mode);
+  try {
+    file.write(contents);
+    if (durability == Durability::synced) file.sync();
+    rename(draft, name);
+  } catch (...) {
+    unlinkat(folder_.get(), draft.c_str(), 0);
+    throw;
+  }
+  if (durability == Durability::synced) sync();
+}
+
+void OwnFolder::rename(const std::string& from, const std::string& to) const {
+  if (renameat(folder_.get(), from.c_str(), folder_.get(), to.c_str()) < 0)
+    throw_errno("cannot replace " + path(to));
+}
+
+void OwnFolder::remove(const std::string& name) const {
+  remove_in(folder_.get(), name, path(name));
+}
+
+void OwnFolder::sync() const {
+  // Some network file systems refuse, because their directories are always synced.
+  if (TEMP_FAILURE_RETRY(fsync(folder_.get())) < 0 && errno != EINVAL)
+    throw_errno("cannot sync " + path());
+}
+
+bool OwnFolder::is_at_its_path() const {
+  struct stat there;
+  if (stat(path().c_str(), &there) < 0) {
+    if (errno == ENOENT || errno == ENOTDIR) return false;
+    throw_errno("cannot examine " + path());
+  }
+  const struct stat own = status_of(folder_);
+  return own.st_dev == there.st_dev && own.st_ino == there.st_ino;
+}
+
+std::optional<FileDescriptor> open_own_file(const std::string& path, int flags, mode_t mode) {
+  FileDescriptor file = open_own(AT_FDCWD, path, path, flags, mode);
+  if (!file) return std::nullopt;
+  return file;
+}
+
+bool has_trusted_owner(const struct stat& status) {
+  // In a container the administrator may not be 0.
+  static const uid_t administrator = status_of(FileDescriptor::open("/", O_PATH)).st_uid;
+  return status.st_uid == geteuid() || status.st_uid == administrator;
+}
+
+FileDescriptor open_safe_folder(const std::string& path) {
+  std::error_code error;
+  const fs::path whole = fs::canonical(path, error);
+  if (error) throw WorldError(fmt::format("cannot open {}: {}", path, error.message()));
+  FileDescriptor step = FileDescriptor::open("/", O_PATH);
+  for (const fs::path& part : whole) {
+    const std::string so_far = fs::path(step.name()) / part;
+    step = open_in(step.get(), part, so_far, O_PATH | O_DIRECTORY | O_NOFOLLOW);
+    if (!step) throw_absent(so_far);
+    const struct stat status = status_of(step);
+    if (!has_trusted_owner(status)) throw Untrusted(so_far + " belongs to another user");
+    // In a sticky folder, such as /tmp, others cannot touch what is ours.
+    if ((status.st_mode & kOthersWrite) && !(status.st_mode & S_ISVTX))
+      throw Untrusted("others can write to " + so_far);
+  }
+  return step;
+}
+
+}  // namespace tessel
