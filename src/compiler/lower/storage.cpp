@@ -46,6 +46,8 @@ struct Uses {
   std::vector<std::pair<const Function*, ArrayId>> returned;
   std::set<const Parallel*> top_stores, loop_stores;  // Outside all braces; in loops.
   Arrays read, named_in_loops, parameters;
+  Arrays declared,
+      filled;  // As zeros; and by anything but a store. A call's result is not declared.
   std::vector<FunctionId> called_in_loops;
 
  private:
@@ -53,11 +55,24 @@ struct Uses {
     for_each_statement(body, [&](const Stmt& stmt) {
       if (const auto* store = std::get_if<Parallel>(&stmt.node)) stores.push_back(store);
       if (const auto* call = std::get_if<Call>(&stmt.node)) calls.push_back(call);
+      std::visit([&](const auto& node) { note_values(node); }, stmt.node);
       if (const auto* file = std::get_if<Read>(&stmt.node)) read.insert(file->array);
       if (const auto* loop = std::get_if<Loop>(&stmt.node)) note_in_loop(loop->body);
       if (const auto* result = std::get_if<Return>(&stmt.node); result && result->array)
         returned.emplace_back(function, *result->array);
     });
+  }
+
+  /// A kind of statement that names an array is taken to fill it, unless it is known not to.
+  template <class Node>
+  void note_values(const Node& node) {
+    if constexpr (std::is_same_v<Node, DeclareArray>)
+      declared.insert(node.array);
+    else if constexpr (std::is_same_v<Node, Call>)
+      filled.insert(node.arrays.begin(), node.arrays.end());
+    else if constexpr (requires { node.array.value + 0; })
+      if (!std::is_same_v<Node, Parallel> && !std::is_same_v<Node, Write>)
+        filled.insert(node.array);
   }
 
   void note_in_loop(const Block& body) {
@@ -215,9 +230,6 @@ class Chooser {
 
   bool is_made_by_formula(ArrayId array) const {
     const auto stores_it = [&](const Parallel* store) { return store->array == array; };
-    const auto is_given_it = [&](const Call* call) {
-      return std::ranges::count(call->arrays, array);
-    };
     if (std::ranges::count_if(uses_.stores, stores_it) != 1) return false;
     const Parallel& store = **std::ranges::find_if(uses_.stores, stores_it);
     const auto is_wider = [&](const Expr* element) {
@@ -227,9 +239,10 @@ class Chooser {
            std::ranges::equal(store.subscripts, store.domain.indices, is_index) &&
            find(Op::reduce, store.value, store.domain).empty() &&
            std::ranges::none_of(find(Op::element, store.value, store.domain), is_wider) &&
-           // A function might have written to it, and a mask would keep that.
-           (store.domain.mask.empty() ? may_give_zeros(store.value)
-                                      : std::ranges::none_of(uses_.calls, is_given_it));
+           // A mask keeps what was there, so that must be zeros.
+           (store.domain.mask.empty()
+                ? may_give_zeros(store.value)
+                : uses_.declared.contains(array) && !uses_.filled.contains(array));
   }
 
   /// Whether the store names a sparse array, or multiplies two. A matrix's row is a plain vector.

@@ -15,7 +15,7 @@ struct StorageChoices {
   /// Declared `sparse`, or built entry by entry, as in A[i, i + 1] = -1 or A[row[e], column[e]] =
   /// v[e].
   std::set<tree::ArrayId> starts_sparse;
-  /// Its one store covers it, and is under a mask or has a branch of zero.
+  /// Its one store covers it, and has a branch of zero, or is under a mask and finds only zeros.
   std::set<tree::ArrayId> made_by_formula;
   /// Those, matrices from files that list entries, and all that is computed from any of them.
   std::set<tree::ArrayId> may_be_sparse;
