@@ -238,9 +238,8 @@ void run_step(Worker& worker, const plan::Write& write) {
   });
   std::optional<std::vector<std::filesystem::path>> old_pieces;
   if (goes_in_pieces(worker, location, instance, declared))
-    old_pieces = dense::write_in_pieces(
-        worker.team, location, declared, worker.instances.dense(instance),
-        worker.host.saves() ? Durability::synced : Durability::cached, options);
+    old_pieces = dense::write_in_pieces(worker.team, location, declared,
+                                        worker.instances.dense(instance), options);
   else if (instance.is_sparse())
     sparse::write_entries(worker.files, location, declared, instance.sparse->sorted(worker.team),
                           options);

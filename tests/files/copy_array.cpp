@@ -65,9 +65,9 @@ void copy_entries(const Location& from, const Location& to, const Declared& arra
       writer.write_entries(first, entries);
       first += entries.size();
     });
-    writer.finish(Durability::cached);
+    writer.finish();
   }
-  draft.publish(Durability::cached);
+  draft.publish();
 }
 
 void copy(const Json& request) {

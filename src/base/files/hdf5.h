@@ -16,7 +16,7 @@ std::vector<std::string> files_linked_by(const Location& location);
 /// As `hash_share`, of the dataset's shape and values.
 std::uint64_t hash_hdf5_values(const Location& location, Share share);
 
-/// Makes the empty file `draft` a copy of the output, if that exists, and gives it a dataset of
+/// Gives the file `draft`, which is empty or a copy of the output, a dataset of
 /// zeros for the array. Returns the offset at which its packed elements lie, in row-major order.
 /// So the serial library is enough for any number of processes to write at once.
 /// With `pieces`, the dataset is a virtual one of those instead.

@@ -55,15 +55,11 @@ Hdf5Id undated(hid_t list_class) {
 }
 
 /// Other datasets are the user's data, so an existing file is added to, never replaced.
-Hdf5Id open_draft(const std::string& draft, const std::string& output) {
+Hdf5Id open_draft(const std::string& draft) {
   const auto& h5 = hdf5();
-  std::error_code error;
-  if (!std::filesystem::exists(output, error) || std::filesystem::is_empty(output, error))
+  if (FileDescriptor::open(draft, O_RDONLY).size() == 0)
     return Hdf5Id(h5.H5Fcreate(draft.c_str(), kHdf5Truncate, undated(*h5.H5P_CLS_FILE_CREATE_ID_g),
                                hdf5_file_access()));
-  if (!std::filesystem::copy_file(output, draft, std::filesystem::copy_options::overwrite_existing,
-                                  error))
-    throw WorldError("cannot copy " + output + ": " + error.message());
   return Hdf5Id(h5.H5Fopen(draft.c_str(), kHdf5ReadWrite, hdf5_file_access()),
                 "the file that is already there to be HDF5");
 }
@@ -163,7 +159,7 @@ std::int64_t start_hdf5(const std::string& draft, const Location& output, const 
   const std::int64_t bytes = volume(array.shape) * packed_bytes(element_of(array.element));
   hdf5();  // Loaded once, and not by each child.
   Sandbox library(kHdf5Name, [&](std::string_view) {
-    const Hdf5Id file = open_draft(draft, output.path);
+    const Hdf5Id file = open_draft(draft);
     const auto offset =
         std::int64_t(place_dataset(file, dataset_to_write(output, array), array, pieces));
     if (hdf5().H5Fflush(file, H5F_SCOPE_LOCAL) < 0) throw_errno("cannot write " + draft);

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/files/temporary.h"
 
 namespace tessel::files {
 namespace {
@@ -25,14 +26,17 @@ void copy_whole(const std::string& from, const std::string& to) {
       fmt::format("cannot keep a copy of {} to recover from: {}", from, error.message()));
 }
 
-}  // namespace
-
-std::string entry_of(const std::string& path) {
+/// The entry itself, even if it is a link.
+std::string spelt_alike(const std::string& path) {
   const fs::path whole = fs::absolute(path);
   std::error_code error;
   const fs::path directory = fs::weakly_canonical(whole.parent_path(), error);
   return error ? whole.lexically_normal() : directory / whole.filename();
 }
+
+}  // namespace
+
+std::string entry_of(const std::string& path) { return spelt_alike(target_of(path)); }
 
 std::string Originals::prefix_in(const std::string& directory) const {
   return fs::path(directory) / fmt::format(".tessel-{}-", job_);
@@ -42,7 +46,8 @@ std::string Originals::hidden_name(const std::string& path, const std::string& t
   return prefix_in(directory_of(path)) + tag + "-" + fs::path(path).filename().string();
 }
 
-void Originals::keep(const std::string& path) const {
+void Originals::keep(const std::string& output) const {
+  const std::string path = target_of(output);
   const std::string kept = hidden_name(path, "original");
   std::error_code error;
   fs::create_directories(directory_of(path), error);
@@ -64,7 +69,7 @@ Originals::Trail Originals::follow(const std::string& path) const {
   Trail trail{.file = path};
   bool is_replaced = false;
   std::error_code error;
-  for (std::string entry = entry_of(path); trail.entries.size() < kMostLinks;) {
+  for (std::string entry = spelt_alike(path); trail.entries.size() < kMostLinks;) {
     trail.entries.push_back(entry);
     // Opening a directory makes NFS forget which names it did not find there before.
     const FileDescriptor directory(open(directory_of(entry).c_str(), O_RDONLY | O_CLOEXEC));
@@ -73,7 +78,7 @@ Originals::Trail Originals::follow(const std::string& path) const {
     const std::string file = is_kept ? kept : entry;
     is_replaced |= is_kept;
     if (fs::is_symlink(file, error)) {
-      entry = entry_of(fs::path(directory_of(entry)) / fs::read_symlink(file, error));
+      entry = spelt_alike(fs::path(directory_of(entry)) / fs::read_symlink(file, error));
       continue;
     }
     if (is_replaced) trail.file = is_kept && fs::is_empty(kept, error) ? "" : file;

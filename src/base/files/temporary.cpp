@@ -2,60 +2,253 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
+#include <sys/sendfile.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <chrono>
+#include <climits>
 #include <cstdio>
+#include <map>
+#include <random>
 #include <system_error>
+#include <thread>
 
 #include "base/errors.h"
 #include "base/files/originals.h"
+#include "base/own_folder.h"
 
 namespace tessel::files {
 namespace {
 
 namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
 
-std::string process_mark;
+constexpr char kAcl[] = "system.posix_acl_access";
+
+// Until it is told otherwise, a process is a job of its own.
+std::string process_job = unique_suffix(), process_mark = process_job;
 
 std::string hidden_prefix(const std::string& target) {
   return fmt::format(".{}.partial-", fs::path(target).filename().string());
 }
 
+[[noreturn]] void refuse(const std::string& target, std::string_view why) {
+  throw UserError(fmt::format("cannot write {}: {}", target, why));
+}
+
 [[noreturn]] void cannot_write(const std::string& target, int error) {
-  const std::string message =
-      fmt::format("cannot write {}: {}", target, std::generic_category().message(error));
+  const std::string why = std::generic_category().message(error);
   for (const int lasting : {EACCES, EPERM, EROFS, ENOENT, ENOTDIR, EISDIR, EEXIST, ENAMETOOLONG})
-    if (error == lasting) throw UserError(message);
-  throw WorldError(message);
+    if (error == lasting) refuse(target, why);
+  throw WorldError(fmt::format("cannot write {}: {}", target, why));
+}
+
+/// Of the directory's entry itself. Nothing if there is none.
+std::optional<struct stat> status_of(const std::string& path) {
+  // Opening a file makes NFS forget what it had cached about it.
+  const FileDescriptor opened(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  struct stat status;
+  if (lstat(path.c_str(), &status) == 0) return status;
+  if (errno != ENOENT) cannot_write(path, errno);
+  return std::nullopt;
+}
+
+bool is_unchanged(const std::optional<struct stat>& a, const std::optional<struct stat>& b) {
+  if (!a || !b) return !a && !b;
+  return a->st_ino == b->st_ino && a->st_size == b->st_size &&
+         a->st_mtim.tv_sec == b->st_mtim.tv_sec && a->st_mtim.tv_nsec == b->st_mtim.tv_nsec;
+}
+
+/// Whether it is another user's, in a directory such as /tmp where users cannot replace one
+/// another's files.
+bool is_strangers(const std::string& path, const struct stat& status) {
+  struct stat directory;
+  return !has_trusted_owner(status) && stat(directory_of(path).c_str(), &directory) == 0 &&
+         (directory.st_mode & S_ISVTX) && directory.st_uid != geteuid();
+}
+
+/// The old file's status, if there is one. Refuses whatever may not be replaced.
+std::optional<struct stat> expect_replaceable(const std::string& target) {
+  const std::optional<struct stat> old = status_of(target);
+  if (!old) return old;
+  if (S_ISDIR(old->st_mode)) cannot_write(target, EISDIR);
+  if (S_ISLNK(old->st_mode))
+    refuse(target, has_trusted_owner(*old)
+                       ? "its symbolic links go round in a circle"
+                       : "it is another user's link. If you trust it, name the file itself");
+  if (!S_ISREG(old->st_mode)) refuse(target, "it is not a regular file");
+  if (is_strangers(target, *old)) refuse(target, "it belongs to another user");
+  if (!(old->st_mode & (S_IWUSR | S_IWGRP | S_IWOTH)) ||
+      (faccessat(AT_FDCWD, target.c_str(), W_OK, AT_EACCESS) < 0 && errno == EACCES))
+    refuse(target, "the file is write-protected. Remove it, or allow writing with `chmod`");
+  return old;
+}
+
+/// Empty if the file has none.
+std::string acl_of(const std::string& path) {
+  std::string acl(64 << 10, '\0');  // The most that an attribute can hold.
+  const ssize_t bytes = lgetxattr(path.c_str(), kAcl, acl.data(), acl.size());
+  if (bytes < 0 && errno != ENODATA && errno != ENOTSUP && errno != ENOENT)
+    throw_errno("cannot examine " + path);
+  acl.resize(std::max<ssize_t>(bytes, 0));
+  return acl;
+}
+
+/// Gives a private file the old one's permissions, or fewer where its group cannot be had.
+void inherit_permissions(const FileDescriptor& file, const std::string& target,
+                         const struct stat& old) {
+  const std::string acl = acl_of(target);
+  mode_t mode = old.st_mode & ACCESSPERMS;
+  // Only the administrator can give a file away.
+  const bool has_group =
+      fchown(file.get(), old.st_uid, old.st_gid) == 0 || fchown(file.get(), -1, old.st_gid) == 0;
+  if (has_group && !acl.empty()) {
+    if (fsetxattr(file.get(), kAcl, acl.data(), acl.size(), 0) < 0) cannot_write(target, errno);
+    return;  // That sets the mode too.
+  }
+  if (!has_group) {
+    const mode_t for_all = acl.empty() ? (mode >> 3) & mode & S_IRWXO : 0;
+    mode = (mode & S_IRWXU) | for_all << 3 | for_all;
+  }
+  // The directory's default ACL may name users who could not read the old file.
+  if (fremovexattr(file.get(), kAcl) < 0 && errno != ENODATA && errno != ENOTSUP && errno != EPERM)
+    cannot_write(target, errno);
+  // A file system without modes refuses.
+  if (fchmod(file.get(), mode) < 0 && errno != EPERM && errno != ENOTSUP)
+    cannot_write(target, errno);
+}
+
+void copy_contents(const FileDescriptor& from, const FileDescriptor& to) {
+  for (off_t done = 0;;) {
+    const ssize_t bytes = TEMP_FAILURE_RETRY(sendfile(to.get(), from.get(), &done, 1 << 30));
+    if (bytes < 0) throw_errno("cannot copy " + from.name());
+    if (bytes == 0) return;
+  }
+}
+
+/// A hidden file's maker holds this for as long as it lives.
+struct flock sign_of_life() {
+  return {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_len = 1};
+}
+
+bool may_be_in_use(const std::string& hidden) {
+  const FileDescriptor file(open(hidden.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  if (!file) return errno == EACCES;  // A colleague's.
+  struct flock lock = sign_of_life();
+  return fcntl(file.get(), F_OFD_GETLK, &lock) < 0 || lock.l_type != F_UNLCK;
+}
+
+/// The other hidden files of one target, watched over time.
+class Rivals {
+ public:
+  Rivals(const std::string& target, const std::string& own)
+      : directory_(directory_of(target)),
+        prefix_(hidden_prefix(target)),
+        own_(fs::path(own).filename()) {}
+
+  std::vector<fs::path> list() const {
+    std::vector<fs::path> paths = paths_in(directory_);
+    std::erase_if(paths, [&](const fs::path& path) {
+      return !path.filename().string().starts_with(prefix_) || path.filename() == own_;
+    });
+    return paths;
+  }
+
+  /// Whether one of them is another job's, and is still being written.
+  bool any_is_busy(const std::vector<fs::path>& paths) {
+    return std::ranges::any_of(paths, [&](const fs::path& path) {
+      if (path.filename().string().starts_with(prefix_ + process_job)) return false;
+      const std::optional<struct stat> status = status_of(path);
+      return status && !is_strangers(path, *status) && may_be_in_use(path) && !is_stuck(*status);
+    });
+  }
+
+ private:
+  /// Whether it has not changed for longer than syncing it could take.
+  bool is_stuck(const struct stat& status) {
+    auto& [seen, since] = watched_[status.st_ino];
+    if (!is_unchanged(seen, status)) seen = status, since = Clock::now();
+    return Clock::now() - since > 60s + status.st_blocks * 512 / (10 << 20) * 1s;
+  }
+
+  std::string directory_, prefix_, own_;
+  std::map<ino_t, std::pair<std::optional<struct stat>, Clock::time_point>> watched_;
+};
+
+/// The HDF5 library locks a file that it writes exclusively. A shared lock keeps it out, and is in
+/// the way of neither its readers nor a later epoch. Empty if there is no file.
+FileDescriptor keep_library_out(const std::string& target) {
+  FileDescriptor file(open(target.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC), target);
+  if (!file && errno != ENOENT) cannot_write(target, errno);
+  const auto give_up = Clock::now() + 10s;
+  while (file && flock(file.get(), LOCK_SH | LOCK_NB) < 0 && errno == EWOULDBLOCK) {
+    if (Clock::now() > give_up)
+      throw WorldError(
+          fmt::format("cannot write {}: another program has it open for writing", target));
+    std::this_thread::sleep_for(20ms);
+  }
+  return file;
 }
 
 }  // namespace
 
-Temporary::Temporary(std::string target, bool anonymous) : target_(std::move(target)) {
+std::string target_of(const std::string& path) {
+  constexpr int kMostLinks = 40;  // As in Linux.
+  fs::path target = path;
+  for (int links = 0; links < kMostLinks; ++links) {
+    // Through one descriptor, so that the link which is read is the one which was tested.
+    const FileDescriptor link(open(target.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    struct stat status;
+    if (fstat(link.get(), &status) < 0 || !S_ISLNK(status.st_mode) || !has_trusted_owner(status))
+      break;
+    char text[PATH_MAX];
+    const ssize_t length = readlinkat(link.get(), "", text, sizeof text);
+    if (length < 0) throw_errno("cannot read the link " + target.string());
+    target = target.parent_path() / std::string(text, length);
+  }
+  return target;
+}
+
+Temporary::Temporary(const std::string& path, bool anonymous) : target_(target_of(path)) {
   const fs::path directory = fs::absolute(directory_of(target_));
   std::error_code error;
   if (fs::create_directories(directory, error); error) cannot_write(target_, error.value());
-  if (fs::is_directory(target_, error)) cannot_write(target_, EISDIR);
+  old_ = expect_replaceable(target_);
   hidden_ = directory / (hidden_prefix(target_) + process_mark + unique_suffix());
 
   if (anonymous) {
-    file_ = FileDescriptor(open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0666), target_);
+    file_ = FileDescriptor(
+        open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, old_ ? 0600 : 0666), target_);
     path_ = fmt::format("/proc/{}/fd/{}", getpid(), file_.get());
     if (file_ && access(path_.c_str(), W_OK) == 0) return;
   }
+  create_named();
+}
+
+void Temporary::create_named() {
   path_ = hidden_;
-  const int number = open(path_.c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, 0666);
+  const int number = open(path_.c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, old_ ? 0600 : 0666);
   if (number < 0) cannot_write(target_, errno);
   file_ = FileDescriptor(number, target_);
+  struct flock lock = sign_of_life();
+  fcntl(number, F_OFD_SETLK, &lock);
 }
 
 Temporary::~Temporary() { unlink(hidden_.c_str()); }
 
-void Temporary::remove_earlier(const std::string& target) {
+void Temporary::remove_earlier(const std::string& path) {
+  const std::string target = target_of(path);
   remove_prefixed(fs::path(directory_of(target)) / hidden_prefix(target));
 }
 
-void Temporary::mark_all(std::string mark) { process_mark = std::move(mark); }
+void Temporary::mark_all(std::string job, std::string mark) {
+  process_job = job.empty() ? mark : std::move(job);
+  process_mark = std::move(mark);
+}
 
 void Temporary::remove_marked(const std::string& directory, const std::string& mark) {
   for (const fs::path& path : paths_in(directory))
@@ -63,28 +256,72 @@ void Temporary::remove_marked(const std::string& directory, const std::string& m
       unlink(path.c_str());
 }
 
-void Temporary::publish(Durability durability, const std::string& second_name) {
-  // By name, because a library may have put another file in our descriptor's place.
-  if (durability == Durability::synced) FileDescriptor::open(path_, O_RDONLY).sync();
-  const auto link_as = [&](const std::string& name) {
-    return linkat(AT_FDCWD, path_.c_str(), AT_FDCWD, name.c_str(), AT_SYMLINK_FOLLOW) == 0;
-  };
-  // A link cannot replace a file, but a rename can.
-  if (!second_name.empty()) {
-    const std::string twin = hidden_ + "-twin";
-    std::error_code error;
-    if (!link_as(twin) && fs::copy_file(path_, twin, error))  // Some file systems have no links.
-      FileDescriptor::open(twin, O_RDONLY).sync();
-    if (error) throw WorldError(fmt::format("cannot write {}: {}", second_name, error.message()));
-    if (std::rename(twin.c_str(), second_name.c_str()) < 0)
-      throw_errno("cannot write " + second_name);
+void Temporary::lock() {
+  TESSEL_CHECK(path_ == hidden_, "an anonymous file cannot be a lock");
+  Rivals rivals(target_, hidden_);
+  std::minstd_rand random(std::random_device{}());
+  for (int most_ms = 20;; most_ms = std::min(2 * most_ms, 1000)) {
+    // Each makes its file before it looks for others', so of any two at least one sees the other.
+    const std::vector<fs::path> others = rivals.list();
+    if (!rivals.any_is_busy(others) && status_of(hidden_)) {
+      for (const fs::path& other : others) unlink(other.c_str());
+      old_file_ = keep_library_out(target_);
+      const bool is_private = std::exchange(old_, expect_replaceable(target_)).has_value();
+      if (is_private || !old_) break;
+    }
+    unlink(hidden_.c_str());
+    do std::this_thread::sleep_for(random() % most_ms * 1ms);
+    while (rivals.any_is_busy(rivals.list()));
+    old_ = expect_replaceable(target_);
+    create_named();
   }
+  is_locked_ = true;
+}
+
+void Temporary::copy(const std::string& from) const {
+  const FileDescriptor source(open(from.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC), from);
+  if (!source && errno != ENOENT) throw_errno("cannot copy " + from);
+  if (source) copy_contents(source, file_);
+}
+
+bool Temporary::link_as(const std::string& name) const {
+  return linkat(AT_FDCWD, path_.c_str(), AT_FDCWD, name.c_str(), AT_SYMLINK_FOLLOW) == 0;
+}
+
+/// A link cannot replace a file, but a rename can.
+void Temporary::link_as_second(const std::string& second_name) const {
+  const std::string twin = hidden_ + "-twin";
+  if (!link_as(twin)) {  // Some file systems have no links.
+    const FileDescriptor source = FileDescriptor::open(path_, O_RDONLY);
+    const FileDescriptor copy = FileDescriptor::open(twin, O_WRONLY | O_CREAT | O_EXCL, 0600);
+    copy_contents(source, copy);
+    copy.sync();
+  }
+  if (std::rename(twin.c_str(), second_name.c_str()) < 0)
+    throw_errno("cannot write " + second_name);
+}
+
+void Temporary::publish(const std::string& second_name) {
+  // By name, because a library may have put another file in our descriptor's place.
+  const FileDescriptor finished = FileDescriptor::open(path_, O_RDONLY);
+  const std::optional<struct stat> now = expect_replaceable(target_);
+  if (now || old_) inherit_permissions(finished, target_, now ? *now : *old_);
+  // Not only the contents, as `sync` does, but the permissions too.
+  if (TEMP_FAILURE_RETRY(fsync(finished.get())) < 0) throw_errno("cannot write " + target_);
+  if (!second_name.empty()) link_as_second(second_name);
+  if (is_locked_ && !is_unchanged(old_, status_of(target_)))
+    throw WorldError(fmt::format(
+        "cannot write {}: another program changed it meanwhile, and it is left as it is", target_));
+
   const bool named = path_ == hidden_;
   if (named || !link_as(target_)) {
     if ((!named && !link_as(hidden_)) || std::rename(hidden_.c_str(), target_.c_str()) < 0)
       throw_errno("cannot write " + target_);
   }
-  if (durability != Durability::synced) return;
+  old_file_.close();
+  struct flock lock = sign_of_life();
+  lock.l_type = F_UNLCK;
+  fcntl(file_.get(), F_OFD_SETLK, &lock);
   sync_directory(directory_of(target_));
   // Once is enough, and a job may write at every iteration.
   thread_local std::string last_directory;

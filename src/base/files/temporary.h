@@ -1,36 +1,67 @@
+// The one routine that replaces a user's file, whatever its format and whoever writes it.
+//
+// The new file is filled under a hidden name beside the old one, `.NAME.partial-*`, and renamed.
+// Removing a hidden file takes away its maker's right to publish. That is also the lock: whoever
+// has the only hidden file of a target is the only one who can replace it. So a frozen holder can
+// be deposed, and on a file system without locks a race ends in an error, never in a lost write.
 #pragma once
 
+#include <sys/stat.h>
+
+#include <optional>
 #include <string>
 
 #include "base/file.h"
 
 namespace tessel::files {
 
-/// A file that will become `target`, or else vanish.
+/// The file that a write to `path` replaces: `path`, or where its symbolic links lead. It stops at
+/// another user's link, through which nothing is written.
+std::string target_of(const std::string& path);
+
+/// A file that will become the target of `path`, or else vanish. Until then only this user can read
+/// it, if there is an old file; then it has that file's mode, group and ACL.
 class Temporary {
  public:
-  /// An anonymous one has no name in its directory, where the file system allows that.
-  Temporary(std::string target, bool anonymous);
+  /// An anonymous one has no name in its directory, where the file system allows that. Throws a
+  /// UserError if the target is write-protected, no regular file, or another user's link.
+  Temporary(const std::string& path, bool anonymous);
   Temporary(const Temporary&) = delete;
   ~Temporary();
 
   /// Removes those that were left by a crash, or belong to a worker that has been replaced.
-  static void remove_earlier(const std::string& target);
+  static void remove_earlier(const std::string& path);
 
-  /// Puts `mark` in the names of all that this process makes from now on, so that whoever outlives
-  /// it can remove them.
-  static void mark_all(std::string mark);
+  /// Puts `mark`, which starts with the job's name, in the names of all that this process makes
+  /// from now on, so that whoever outlives it can remove them.
+  static void mark_all(std::string job, std::string mark);
   static void remove_marked(const std::string& directory, const std::string& mark);
+
+  /// For a write that keeps part of the old file; to be called first, on one that has a name. Waits
+  /// for other jobs' writes, deposes this job's earlier ones, and keeps the HDF5 library's writers
+  /// out. If the target changes all the same, `publish` throws a WorldError.
+  void lock();
+  /// Fills it with the contents of a file, if there is one.
+  void copy(const std::string& from) const;
 
   /// By which other processes can open it: if it is anonymous, only those on this machine.
   const std::string& path() const { return path_; }
   const FileDescriptor& file() const { return file_; }
 
-  void publish(Durability durability, const std::string& second_name);
+  /// When this returns, the contents and the name would survive a power cut. If `second_name` is
+  /// given, the file has that path too, and has it first.
+  void publish(const std::string& second_name = "");
 
  private:
+  void create_named();
+  void link_as_second(const std::string& second_name) const;
+  bool link_as(const std::string& name) const;
+
   std::string target_, hidden_, path_;
   FileDescriptor file_;
+  std::optional<struct stat> old_;  // The target, as last seen.
+  bool is_locked_ = false;
+  FileDescriptor old_file_;  // Holds the HDF5 library's kind of lock.
 };
 
 }  // namespace tessel::files

@@ -13,6 +13,7 @@
 #include "base/files/segy.h"
 #include "base/files/sparse_draft.h"
 #include "base/files/temporary.h"
+#include "base/hash.h"
 
 namespace tessel::files {
 namespace {
@@ -24,6 +25,11 @@ void naming(const Location& location, Action action) {
   } catch (const Malformed& problem) {
     throw UserError(fmt::format("cannot write {}: {}", to_string(location), problem.what()));
   }
+}
+
+std::uint64_t kernel_id() {
+  static const std::uint64_t id = hash_text(read_file("/proc/sys/kernel/random/boot_id"));
+  return id;
 }
 
 /// Returns where the elements start.
@@ -40,9 +46,8 @@ std::int64_t start_file(const Temporary& draft, const Location& location, const 
     throw Malformed(fmt::format("the shape {} is too large for a dense file. Write .npz or .mtx",
                                 to_string(array.shape)));
   if (format == Format::hdf5) {
-    Location earlier = location;
-    earlier.path = options.earlier_contents.value_or(location.path);
-    return start_hdf5(draft.path(), earlier, array, options.pieces);
+    draft.copy(options.earlier_contents.value_or(location.path));
+    return start_hdf5(draft.path(), location, array, options.pieces);
   }
   if (format == Format::raw) {
     expect_writable(RawLayout(location.dataset), array);
@@ -75,9 +80,11 @@ Draft::Draft(Location location, Declared array, DraftOptions options)
     const bool is_hdf5 = format_of(location_) == Format::hdf5;
     if (!location_.dataset.empty() && !is_hdf5 && format_of(location_) != Format::raw)
       throw Malformed("only an HDF5 file can be given a dataset's name");
-    if (options.removes_earlier) Temporary::remove_earlier(location_.path);
+    if (options.removes_earlier && !is_hdf5) Temporary::remove_earlier(location_.path);
     // The HDF5 library opens only files that have names.
     file_ = std::make_unique<Temporary>(location_.path, options.one_machine && !is_hdf5);
+    if (options.removes_earlier && is_hdf5) file_->lock();
+    address_.kernel = kernel_id();
     file_->path().copy(address_.path, sizeof address_.path - 1);
     address_.entries = options.entries;
     address_.data_offset = start_file(*file_, location_, array_, options);
@@ -87,10 +94,10 @@ Draft::Draft(Location location, Declared array, DraftOptions options)
 
 Draft::~Draft() = default;
 
-void Draft::publish(Durability durability) {
+void Draft::publish() {
   expect_unfenced(fence_);  // Whoever takes over after this will remove the draft.
   const Format format = format_of(location_);
-  if (!lists_entries(format)) return file_->publish(durability, second_name_);
+  if (!lists_entries(format)) return file_->publish(second_name_);
   const SparseDraft list(array_, address_.entries);
   Temporary finished(location_.path, /*anonymous=*/false);
   if (format == Format::npz)
@@ -98,7 +105,7 @@ void Draft::publish(Durability durability) {
   else
     list.copy_to_matrix_market(file_->file(), finished.file());
   FileDescriptor::open(file_->path(), O_RDONLY);  // Fails if a later draft has removed this one.
-  finished.publish(durability, second_name_);
+  finished.publish(second_name_);
 }
 
 Writer::Writer(const Location& location, Declared array, const DraftAddress& draft, Share share)
@@ -109,6 +116,7 @@ Writer::Writer(const Location& location, Declared array, const DraftAddress& dra
       file_(FileDescriptor::open(draft.path, O_WRONLY).release(), location.path),
       data_offset_(draft.data_offset),
       entries_(draft.entries),
+      is_beside_maker_(draft.kernel == kernel_id()),
       element_(element_of(array_.element)) {
   if (format_ != Format::raw) return;
   if (const Number number = RawLayout(location.dataset).number; number.big_endian)
@@ -151,15 +159,14 @@ void Writer::write_entries(std::int64_t first, const Entries& entries) {
   }
 }
 
-void Writer::finish(Durability durability) {
+void Writer::finish() {
   if (format_ == Format::segy) SegyWriter(array_).write_trace_headers(file_, share_);
-  if (durability == Durability::synced) file_.sync();
+  if (!is_beside_maker_) file_.sync();
   // A network file system sends what it has cached, and reports errors, when a file is closed.
   if (::close(file_.release()) < 0) throw_errno("cannot write " + location_.path);
 }
 
-void write_array(const Location& location, const Declared& array, const std::byte* elements,
-                 Durability durability) {
+void write_array(const Location& location, const Declared& array, const std::byte* elements) {
   const std::int64_t count = volume(array.shape);
   const bool is_list = lists_entries(format_of(location));
   DraftOptions options{.one_machine = true};
@@ -177,8 +184,8 @@ void write_array(const Location& location, const Declared& array, const std::byt
   } else {
     writer.write_run(0, count, elements);
   }
-  writer.finish(Durability::cached);
-  draft.publish(durability);
+  writer.finish();
+  draft.publish();
 }
 
 }  // namespace tessel::files

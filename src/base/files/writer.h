@@ -23,6 +23,7 @@ class Temporary;
 struct DraftAddress {
   char path[4096] = {};
   std::int64_t data_offset = 0, entries = 0;
+  std::uint64_t kernel = 0;  // Processes under its maker's kernel share its page cache.
 };
 
 struct DraftOptions {
@@ -53,6 +54,7 @@ void expect_unfenced(const std::string& fence);
 ///
 /// No two drafts share a name, and each removes the earlier drafts of its output. So a worker that
 /// wakes after it was replaced can neither write into its successor's draft nor publish its own.
+/// A draft of an HDF5 file first waits for other jobs' drafts, since it must keep their datasets.
 class Draft {
  public:
   /// Makes the output's directory if need be. Throws a UserError if the output cannot be there, or
@@ -63,8 +65,8 @@ class Draft {
 
   const DraftAddress& address() const { return address_; }
 
-  /// Gives the file its real name. Every Writer has finished, with at least this durability.
-  void publish(Durability durability);
+  /// Gives the file its real name. Every Writer has finished. See Temporary::publish.
+  void publish();
 
  private:
   Location location_;
@@ -87,8 +89,8 @@ class Writer {
   /// places from `first` on in the list; otherwise `first` is ignored.
   void write_entries(std::int64_t first, const Entries& entries);
 
-  /// Once this returns, what was written is visible to the draft's maker.
-  void finish(Durability durability);
+  /// Once this returns, what was written is visible to the draft's maker, whose sync covers it.
+  void finish();
 
  private:
   Location location_;
@@ -97,13 +99,13 @@ class Writer {
   Share share_;
   FileDescriptor file_;
   std::int64_t data_offset_, entries_;
+  bool is_beside_maker_;
   Element element_;
   std::optional<Number> reversed_;  // If the file is raw and big-endian.
   Bytes buffer_, reversed_buffer_;
 };
 
 /// Does all of that for an array that one process holds, packed in row-major order.
-void write_array(const Location& location, const Declared& array, const std::byte* elements,
-                 Durability durability = Durability::cached);
+void write_array(const Location& location, const Declared& array, const std::byte* elements);
 
 }  // namespace tessel::files

@@ -147,7 +147,7 @@ bool Sender::fetch(const std::string& path) const {
       received += part.size();
     }
   });
-  if (size >= 0) copy.publish(Durability::cached, "");
+  if (size >= 0) copy.publish();
   return size >= 0;
 }
 
@@ -243,7 +243,7 @@ void Receiver::take(Transfer& transfer, const std::string& frame) {
   if (!transfer.incoming || transfer.bytes < heading.bytes) return;
   if (heading.number >= received_[heading.path]) {
     if (heading.keep_original) originals_.keep(heading.path);
-    transfer.incoming->publish(Durability::synced, "");
+    transfer.incoming->publish();
     received_[heading.path] = heading.number;
   }
   transfer.connection->send("");

@@ -39,7 +39,7 @@ class ArrayFiles {
   /// file. It is free for a file that was seen before.
   void test_checksums(const files::Location& location);
 
-  /// When this returns the file is whole, and if the job saves, synced.
+  /// When this returns the file is whole and synced.
   void write(const files::Location& location, const files::Declared& declared, const Array& array,
              files::DraftOptions options = {});
 
@@ -50,6 +50,8 @@ class ArrayFiles {
                      files::DraftOptions options = {});
 
  private:
+  bool drafts_need_no_name() const;
+
   collectives::Team& team_;
   job::Host& host_;
   std::set<std::string> tested_;

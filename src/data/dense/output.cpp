@@ -4,7 +4,6 @@
 
 #include <map>
 
-#include "base/hash.h"
 #include "comm/collectives/setup.h"
 #include "comm/transport/message_reader.h"
 #include "data/dense/array_files.h"
@@ -15,12 +14,6 @@ namespace {
 using collectives::Parcel;
 
 constexpr std::int64_t kChunkBytes = 1 << 20;  // What a writer gathers in one exchange.
-
-/// Processes under one kernel share its page cache, so one sync covers all that they wrote.
-std::uint64_t kernel_id() {
-  static const std::uint64_t id = hash_text(read_file("/proc/sys/kernel/random/boot_id"));
-  return id;
-}
 
 /// Into how many stretches of the file a box falls.
 std::int64_t runs_in(const Box& box, const Box& whole) {
@@ -109,29 +102,19 @@ Stretch own_stretch(const Array& array) {
 }  // namespace
 
 Output::Output(collectives::Team& team, const files::Location& location,
-               const files::Declared& declared, bool durable, files::DraftOptions options)
-    : team_(team),
-      element_bytes_(size_of(declared.element)),
-      durability_(durable ? Durability::synced : Durability::cached) {
-  struct {
-    files::DraftAddress address;
-    std::uint64_t kernel;
-  } maker{};
+               const files::Declared& declared, const files::DraftOptions& options)
+    : team_(team), element_bytes_(size_of(declared.element)) {
+  files::DraftAddress address;
   together(team, [&] {
-    if (team.rank() != 0) return;
-    // A job that saves needs drafts with names, by which a later epoch can remove them.
-    options.one_machine = !durable && team.endpoint().placement().machines() == 1;
-    draft_.emplace(location, declared, options);
-    maker = {draft_->address(), durable ? kernel_id() : 0};
+    if (team.rank() == 0) address = draft_.emplace(location, declared, options).address();
   });
-  collectives::broadcast_in_place(team, Rank(0), std::as_writable_bytes(std::span(&maker, 1)));
-  own_durability_ = durable && maker.kernel != kernel_id() ? durability_ : Durability::cached;
+  collectives::broadcast_in_place(team, Rank(0), std::as_writable_bytes(std::span(&address, 1)));
 
-  const bool is_hidden = collectives::max_of_all(team, access(maker.address.path, W_OK) != 0);
+  const bool is_hidden = collectives::max_of_all(team, access(address.path, W_OK) != 0);
   writers_ = is_hidden ? 1 : team.size();
   if (team.rank() < writers_)
     attempt([&] {
-      writer_.emplace(location, declared, maker.address, files::Share{team.rank(), writers_});
+      writer_.emplace(location, declared, address, files::Share{team.rank(), writers_});
     });
 }
 
@@ -243,10 +226,10 @@ void Output::send_entries_to_rank_0(
 void Output::publish() {
   together(team_, [&] {
     if (failure_) std::rethrow_exception(failure_);
-    if (writer_) writer_->finish(own_durability_);
+    if (writer_) writer_->finish();
   });
   together(team_, [&] {
-    if (draft_) draft_->publish(durability_);
+    if (draft_) draft_->publish();
   });
 }
 

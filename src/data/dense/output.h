@@ -17,7 +17,7 @@ namespace tessel::dense {
 class Output {
  public:
   Output(collectives::Team& team, const files::Location& location, const files::Declared& declared,
-         bool durable, files::DraftOptions options);
+         const files::DraftOptions& options);
 
   void write(const Array& array);
 
@@ -40,7 +40,6 @@ class Output {
 
   collectives::Team& team_;
   std::size_t element_bytes_;
-  Durability durability_, own_durability_;
   int writers_ = 0;
   std::optional<files::Draft> draft_;
   std::optional<files::Writer> writer_;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/files/hdf5.h"
+#include "base/files/temporary.h"
 #include "base/hash.h"
 #include "comm/collectives/setup.h"
 #include "data/dense/array_files.h"
@@ -35,11 +36,10 @@ fs::path folder_of(const files::Location& location, const files::Declared& decla
     dataset += std::isalnum(static_cast<unsigned char>(letter)) || letter == '_'
                    ? std::string(1, letter)
                    : fmt::format("-{:02x}", std::uint8_t(letter));
-  return fs::path(location.path + ".pieces").filename() / dataset;
+  return fs::path(files::target_of(location.path) + ".pieces").filename() / dataset;
 }
 
-WrittenTile write_tile(const fs::path& folder, const Tile& tile, const Box& box, const Type& type,
-                       Durability durability) {
+WrittenTile write_tile(const fs::path& folder, const Tile& tile, const Box& box, const Type& type) {
   constexpr std::size_t kRunBytes = 2 << 20;  // Each is a write of its own.
   const files::Element element = files::element_of(type);
   WrittenTile written{tile.number, box};
@@ -67,8 +67,8 @@ WrittenTile write_tile(const fs::path& folder, const Tile& tile, const Box& box,
     writer.write_run(done, run.size() / element.bytes, run.data());
     done += run.size() / element.bytes;
   });
-  writer.finish(Durability::cached);
-  draft.publish(durability);
+  writer.finish();
+  draft.publish();
   return written;
 }
 
@@ -84,18 +84,18 @@ std::vector<fs::path> others_in(const fs::path& folder, const std::vector<Writte
 
 std::vector<fs::path> write_in_pieces(collectives::Team& team, const files::Location& location,
                                       const files::Declared& declared, const Array& array,
-                                      Durability durability, files::DraftOptions options) {
+                                      files::DraftOptions options) {
   const fs::path relative = folder_of(location, declared),
-                 folder = directory_of(location.path) / relative;
+                 folder = directory_of(files::target_of(location.path)) / relative;
   const bool is_first_here = team.endpoint().seat() == 0;
   std::vector<WrittenTile> own;
   together(team, [&] {
     for (const Tile& tile : array.tiles())
       if (const Box box = array.layout().box(tile.number); !box.empty())
-        own.push_back(write_tile(folder, tile, box, declared.element, durability));
-    if (durability != Durability::synced || own.empty()) return;
+        own.push_back(write_tile(folder, tile, box, declared.element));
+    if (own.empty()) return;
     sync_directory(folder.parent_path());
-    sync_directory(directory_of(location.path));
+    sync_directory(directory_of(files::target_of(location.path)));
   });
   const std::vector<WrittenTile> all = collectives::values_in<WrittenTile>(
       broadcast_to_machines(team, gather_joined(team, std::as_bytes(std::span(own)))));
@@ -108,7 +108,7 @@ std::vector<fs::path> write_in_pieces(collectives::Team& team, const files::Loca
     if (team.rank() != 0) return;
     for (const WrittenTile& tile : all)
       options.pieces.push_back({relative / tile.file_name(), tile.place()});
-    files::Draft(location, declared, options).publish(durability);
+    files::Draft(location, declared, options).publish();
   });
   return stale;
 }

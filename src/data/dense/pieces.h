@@ -19,8 +19,10 @@ namespace tessel::dense {
 /// A piece is named by its contents. So the new ones never replace those that the old output names,
 /// which stays whole until the new one takes its place; and no gathering can mix two runs' pieces.
 /// Returns the old pieces that this worker is to remove, once the submitter has the new output.
-[[nodiscard]] std::vector<std::filesystem::path> write_in_pieces(
-    collectives::Team& team, const files::Location& location, const files::Declared& declared,
-    const Array& array, Durability durability, files::DraftOptions options);
+[[nodiscard]] std::vector<std::filesystem::path> write_in_pieces(collectives::Team& team,
+                                                                 const files::Location& location,
+                                                                 const files::Declared& declared,
+                                                                 const Array& array,
+                                                                 files::DraftOptions options);
 
 }  // namespace tessel::dense

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/files/originals.h"
 #include "base/files/reader.h"
 #include "base/files/writer.h"
 #include "base/kernel/ranges.h"
@@ -158,7 +159,7 @@ files::Location Interpreter::input_location(const tree::File& file, tree::ArrayI
   if (!file.name.empty())
     return files::find_input(file.name, settings_.input_directory, settings_.bindings);
   files::Location location = files::locate(show(file.path), settings_.output_directory);
-  if (!std::ranges::count(outcome_.outputs, location.path))
+  if (!std::ranges::count(outcome_.outputs, files::entry_of(location.path), files::entry_of))
     location = files::locate(show(file.path), settings_.input_directory);
   return files::for_array(location, program_.arrays[array].name);
 }

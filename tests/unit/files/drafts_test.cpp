@@ -23,14 +23,14 @@ class Drafts : public testing::TestWithParam<const char*> {
     const std::int64_t rows[] = {0, 1}, columns[] = {1, 0};
     const double values[] = {value, value};
     writer.write_entries(0, {rows, columns, reinterpret_cast<const std::byte*>(values)});
-    writer.finish(Durability::cached);
+    writer.finish();
   }
   Writer writer_of(const Draft& draft) const { return {output, array, draft.address()}; }
 
   void write_whole(double value, bool one_machine = false) const {
     Draft draft(output, array, {2, one_machine});
     fill(writer_of(draft), value);
-    draft.publish(Durability::synced);
+    draft.publish();
   }
 
   std::vector<double> values() const {
@@ -83,7 +83,7 @@ TEST_P(Drafts, AReplacedWorkerCanNeitherWriteNorPublish) {
   Writer late = writer_of(stale);
   write_whole(2);
   fill(std::move(late), 1);
-  EXPECT_THROW(stale.publish(Durability::cached), WorldError);
+  EXPECT_THROW(stale.publish(), WorldError);
   EXPECT_THAT(values(), ElementsAre(0, 2, 2, 0));
 }
 

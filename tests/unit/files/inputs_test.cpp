@@ -50,8 +50,8 @@ TEST(Inputs, PositionsPast32BitsAreReadWhereTheyWereWritten) {
     Draft draft(location, array);
     Writer writer(location, array, draft.address());
     writer.write_run(volume(array.shape) - 2, 2, reinterpret_cast<std::byte*>(values));
-    writer.finish(Durability::cached);
-    draft.publish(Durability::cached);
+    writer.finish();
+    draft.publish();
     Reader(location, array)
         .read_box({{1998, 1999, 1099}, {2, 1, 1}}, reinterpret_cast<std::byte*>(values));
     EXPECT_THAT(values, testing::ElementsAre(0, 8)) << name;

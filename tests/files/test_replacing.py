@@ -1,0 +1,152 @@
+"""How an output takes the place of the user's file."""
+
+import os
+import stat
+import struct
+
+import h5py
+import numpy as np
+import pytest
+from test_changed_files import build_library
+
+WAYS = pytest.mark.parametrize("way", [["-n", 2], ["--interpret"], ["-n", 2, "--simulate-machines", 2]], ids=["workers", "interpreter", "saving"])
+ENDINGS = ["npy", "npz", "mtx", "h5", "sgy", "bin:float64"]
+EVERY_FORMAT = "param value = 1\nvar m: [0..4, 0..4] f64 = value\n" + "".join(f'write m to "m.{ending}"\n' for ending in ENDINGS)
+NAMES = ["m." + ending.split(":")[0] for ending in ENDINGS]
+as_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+
+# Notes each sync, and each name that is given, with the file's inode and its mode at the time.
+SPY = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <unistd.h>
+static void note(const char* what, struct stat* status) {
+  int log = open(getenv("SPY"), O_WRONLY | O_APPEND | O_CREAT, 0600);
+  dprintf(log, "%s %lu %o\n", what, status->st_ino, status->st_mode & 0777);
+  close(log);
+}
+#define NEXT(f) ((typeof(&f))dlsym(RTLD_NEXT, #f))
+int fsync(int file) { struct stat s; fstat(file, &s); note("sync", &s); return NEXT(fsync)(file); }
+int fdatasync(int file) { struct stat s; fstat(file, &s); note("sync", &s); return NEXT(fdatasync)(file); }
+ssize_t pwrite(int file, const void* bytes, size_t count, off_t at) { struct stat s; fstat(file, &s); note("write", &s); return NEXT(pwrite)(file, bytes, count, at); }
+int rename(const char* from, const char* to) { struct stat s; if (!stat(from, &s)) note("name", &s); return NEXT(rename)(from, to); }
+"""
+
+
+def spied(tessel, *command):
+    build_library(tessel.directory / "spy.so", SPY)
+    tessel(*command, env={"LD_PRELOAD": str(tessel.directory / "spy.so"), "SPY": str(tessel.directory / "spied")})
+    return [(what, int(inode), int(mode, 8)) for what, inode, mode in map(str.split, (tessel.directory / "spied").read_text().splitlines())]
+
+
+@WAYS
+def test_a_file_is_synced_before_it_takes_the_name_and_its_directory_after(tessel, tmp_path, way):
+    program = tessel.write(EVERY_FORMAT)
+    tessel("run", program, "--output", "out")
+    calls = [call[:2] for call in spied(tessel, "run", program, *way, "--output", "out")]
+    for name in NAMES:
+        inode = (tmp_path / "out" / name).stat().st_ino
+        named = max(i for i, call in enumerate(calls) if call == ("name", inode))
+        assert [what for what, file in calls[:named] if file == inode and what != "name"][-1] == "sync"
+        assert ("sync", (tmp_path / "out").stat().st_ino) in calls[named:]
+
+
+@WAYS
+def test_an_output_is_never_more_readable_than_the_old_file(tessel, tmp_path, way):
+    program = tessel.write(EVERY_FORMAT)
+    tessel("run", program)
+    group = 4321 if os.geteuid() == 0 else os.getegid()
+    for name in NAMES:
+        os.chown(tmp_path / name, -1, group)
+        os.chmod(tmp_path / name, 0o640)
+    calls = spied(tessel, "run", program, *way)
+    for status in [(tmp_path / name).stat() for name in NAMES]:
+        assert (stat.S_IMODE(status.st_mode), status.st_gid) == (0o640, group)
+    written = [mode for what, inode, mode in calls if what == "write" and inode == (tmp_path / "m.npy").stat().st_ino]
+    assert written[-1] == 0o600
+
+
+def test_an_output_has_the_old_files_acl_and_not_the_directorys(tessel, tmp_path):
+    def acl(user):
+        entries = [(0x01, 6, -1), (0x02, 4, user), (0x04, 0, -1), (0x10, 4, -1), (0x20, 0, -1)]
+        return struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+
+    program = tessel.write(EVERY_FORMAT)
+    tessel("run", program, "--output", "out")
+    try:
+        os.setxattr(tmp_path / "out/m.npy", "system.posix_acl_access", acl(1234))
+        os.setxattr(tmp_path / "out", "system.posix_acl_default", acl(4321))
+    except OSError:
+        pytest.skip("this file system has no ACLs")
+    tessel("run", program, "--output", "out")
+    assert os.getxattr(tmp_path / "out/m.npy", "system.posix_acl_access") == acl(1234)
+    assert "system.posix_acl_access" not in os.listxattr(tmp_path / "out/m.h5")
+
+
+@WAYS
+def test_a_protected_file_is_refused(tessel, tmp_path, way):
+    np.save(tmp_path / "m.npy", np.zeros(2))
+    os.chmod(tmp_path / "m.npy", 0o444)
+    assert "write-protected" in tessel("run", tessel.write(EVERY_FORMAT), *way, status=1).stderr
+    assert np.load(tmp_path / "m.npy").tolist() == [0, 0]
+
+
+@WAYS
+def test_an_output_goes_through_the_users_links(tessel, tmp_path, way):
+    program = tessel.write(EVERY_FORMAT + 'var back: [0..4, 0..4] f64\nread back from "m.npy"\nprint sum(back)')
+    tessel("run", program, "--output", "project")
+    (tmp_path / "project/m.mtx").unlink()
+    for name in NAMES:
+        (tmp_path / f"to-{name}").symlink_to(f"project/{name}")
+        (tmp_path / name).symlink_to(f"to-{name}")
+    assert tessel("run", program, *way, "--set", "value=2").stdout == "32\n"
+    assert all((tmp_path / name).is_symlink() for name in NAMES) and sorted(os.listdir(tmp_path / "project")) == sorted(NAMES)
+    with h5py.File(tmp_path / "project/m.h5") as file:
+        assert file["m"][0, 0] == np.load(tmp_path / "project/m.npy")[0, 0] == 2
+
+
+def test_only_a_regular_file_is_replaced(tessel, tmp_path):
+    os.mkfifo(tmp_path / "pipe")
+    (tmp_path / "m.npy").symlink_to("pipe")
+    assert "not a regular file" in tessel("run", tessel.write(EVERY_FORMAT), status=1).stderr
+    assert (tmp_path / "pipe").is_fifo()
+
+
+@as_root
+def test_another_users_link_is_not_followed(tessel, tmp_path):
+    (tmp_path / "thesis").write_text("five years")
+    (tmp_path / "m.npy").symlink_to("thesis")
+    os.lchown(tmp_path / "m.npy", 4321, 4321)
+    assert "another user's link" in tessel("run", tessel.write(EVERY_FORMAT), status=1).stderr
+    assert (tmp_path / "thesis").read_text() == "five years"
+
+
+def test_runs_that_write_one_hdf5_file_at_once_keep_each_others_datasets(tessel, tmp_path):
+    program = tessel.write('param shot = 0\nvar gather: [0..1000] f64 = shot\nfor k in 0..20 { write gather to "shots.h5:s{shot}/k{k}" }')
+    tessel("run", program, "--output", "warm")
+    for run in [tessel.start("run", program, "--set", f"shot={shot}", "--output", "out") for shot in range(6)]:
+        run.wait()
+    with h5py.File(tmp_path / "out/shots.h5") as file:
+        assert all(file[f"s{shot}/k{k}"][-1] == shot for shot in range(6) for k in range(20))
+    assert os.listdir(tmp_path / "out") == ["shots.h5"]
+
+
+def test_an_hdf5_file_is_not_replaced_under_a_program_that_writes_it(tessel, tmp_path):
+    with h5py.File(tmp_path / "m.h5", "w", locking=True) as file:
+        file["before"] = 1
+        file.flush()
+        assert "open for writing" in tessel("run", tessel.write(EVERY_FORMAT), status=75).stderr
+        file["after"] = 2
+    with h5py.File(tmp_path / "m.h5") as file:
+        assert list(file) == ["after", "before"]
+
+
+@WAYS
+def test_what_was_written_is_read_back_by_any_spelling(tessel, tmp_path, way):
+    np.save(tmp_path / "m.npy", np.zeros(2))
+    program = tessel.write('var m: [0..2] f64 = 1\nwrite m to "m.npy"\nread m from "./m.npy"\nprint m')
+    assert tessel("run", program, *way, "--output", "out").stdout == "[1 1]\n"
