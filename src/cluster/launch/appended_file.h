@@ -11,6 +11,7 @@ class AppendedFile {
  public:
   /// With an empty path, all is dropped. Throws a UserError if the file cannot be opened.
   explicit AppendedFile(const std::filesystem::path& path);
+  explicit AppendedFile(FileDescriptor file) : file_(std::move(file)) {}
 
   /// Whether everything so far has been written.
   bool append(std::string_view text = "");

@@ -12,7 +12,7 @@ job::Job job_of(const Request& request, const job::Submitter& submitter, const s
   job::Job job = request.job;
   job.submitter = submitter;
   job.name = name;
-  job.inputs = node::InputList(request.job_directory).read();
+  job.inputs = node::InputList(request.job_folder).read();
   return job;
 }
 
@@ -38,7 +38,7 @@ protocol::JobTerms terms_of(const Request& request, const job::Job& job) {
 
 Client::Client(net::Loop& loop, const Request& request, Reception& reception,
                std::int64_t logged_lines, protocol::Watcher::Handlers handlers)
-    : directory_(request.job_directory),
+    : directory_(request.job_folder),
       job_(job_of(request, reception.submitter(), directory_.job_name())),
       host_(net::own_host(request.machines.interface)),
       lasting_ports_(request.machines.launcher == Launcher::simulated

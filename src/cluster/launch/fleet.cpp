@@ -1,37 +1,41 @@
 #include "cluster/launch/fleet.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <csignal>
 
 namespace tessel::launch {
 namespace {
 
-std::string last_words(const std::string& log) {
+std::string last_words(const OwnFolder& logs, const std::string& name) {
   constexpr std::size_t kMostBytes = 1500;
-  std::error_code ignored;
-  std::string text = std::filesystem::exists(log, ignored) ? read_file(log) : "";
+  std::string text;
+  try {
+    text = logs.read(name + ".log").value_or("");
+  } catch (const WorldError& error) {
+    return error.what();
+  }
   if (text.size() > kMostBytes) text.erase(0, text.find('\n', text.size() - kMostBytes) + 1);
   return text;
 }
 
 }  // namespace
 
-Fleet::Running::Running(const NodeCommand& started)
-    : name(started.name), log(started.command.log), process(started.command) {}
+Fleet::Running::Running(const NodeCommand& started, const FileDescriptor& log)
+    : name(started.name), process(started.command, log.get()) {}
 
-Fleet::Fleet(net::Loop& loop, std::filesystem::path logs, OnExit on_exit)
+Fleet::Fleet(net::Loop& loop, OwnFolder logs, OnExit on_exit)
     : logs_(std::move(logs)),
       on_exit_(std::move(on_exit)),
       child_ended_(loop.on_signal(SIGCHLD, [this] { reap(); })) {}
 
 void Fleet::start(std::vector<NodeCommand> commands) {
-  std::filesystem::create_directories(logs_);
   for (NodeCommand& each : commands) {
     each.command.life = Command::Life::detached;
-    each.command.log = logs_ / (each.name + ".log");
-    std::error_code ignored;
-    std::filesystem::rename(each.command.log, each.command.log + ".old", ignored);
-    running_.emplace_back(each);
+    const std::string name = each.name + ".log";
+    if (logs_.has(name)) logs_.rename(name, name + ".old");
+    running_.emplace_back(each, logs_.open(name, O_WRONLY | O_CREAT | O_APPEND));
   }
 }
 
@@ -48,7 +52,7 @@ void Fleet::reap() {
     const auto each = next++;
     const auto end = each->process.poll();
     if (!end) continue;
-    const std::string name = each->name, words = end->succeeded() ? "" : last_words(each->log);
+    const std::string name = each->name, words = end->succeeded() ? "" : last_words(logs_, name);
     running_.erase(each);
     on_exit_(name, *end, words);
   }

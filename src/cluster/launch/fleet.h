@@ -14,7 +14,7 @@ class Fleet {
   using OnExit =
       std::function<void(const std::string& name, ProcessEnd end, const std::string& last_words)>;
 
-  Fleet(net::Loop& loop, std::filesystem::path logs, OnExit on_exit);
+  Fleet(net::Loop& loop, OwnFolder logs, OnExit on_exit);
 
   void start(std::vector<NodeCommand> commands);
   bool empty() const { return running_.empty(); }
@@ -24,13 +24,13 @@ class Fleet {
 
  private:
   struct Running {
-    explicit Running(const NodeCommand& started);
-    std::string name, log;
+    Running(const NodeCommand& started, const FileDescriptor& log);
+    std::string name;
     Process process;
   };
   void reap();
 
-  std::filesystem::path logs_;
+  OwnFolder logs_;
   OnExit on_exit_;
   std::list<Running> running_;
   net::Wait child_ended_;

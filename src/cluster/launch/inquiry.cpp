@@ -16,8 +16,8 @@ using protocol::Peer;
 
 class Inquiry {
  public:
-  explicit Inquiry(const std::filesystem::path& job_directory)
-      : directory_(job_directory),
+  explicit Inquiry(const node::JobFolder& folder)
+      : directory_(folder),
         mesh_(loop_, directory_, "", {},
               {.on_message = [this](auto& from, auto message) { hear(from, std::move(message)); },
                .on_lost = [this](auto& peer) { settle(peer); }}) {}
@@ -110,10 +110,10 @@ class Inquiry {
 
 }  // namespace
 
-std::optional<protocol::Status> ask_status(const std::filesystem::path& job_directory) {
-  return Inquiry(job_directory).ask();
+std::optional<protocol::Status> ask_status(const node::JobFolder& folder) {
+  return Inquiry(folder).ask();
 }
 
-bool stop_job(const std::filesystem::path& job_directory) { return Inquiry(job_directory).stop(); }
+bool stop_job(const node::JobFolder& folder) { return Inquiry(folder).stop(); }
 
 }  // namespace tessel::launch

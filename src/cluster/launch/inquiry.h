@@ -1,9 +1,9 @@
 // Short visits to a running job, which need no port of their own.
 #pragma once
 
-#include <filesystem>
 #include <optional>
 
+#include "cluster/node/job_folder.h"
 #include "cluster/protocol/reports.h"
 
 namespace tessel::launch {
@@ -11,9 +11,9 @@ namespace tessel::launch {
 /// Asks the coordinator. Nothing if no node is alive; at once if every address refuses, and
 /// otherwise after 3 s. While nodes live but none coordinates, the job is `recovering`, or
 /// `waiting` if none of them has been given it.
-std::optional<protocol::Status> ask_status(const std::filesystem::path& job_directory);
+std::optional<protocol::Status> ask_status(const node::JobFolder& folder);
 
 /// Asks the job to save and stop, and waits until it has. False if no coordinator answered.
-bool stop_job(const std::filesystem::path& job_directory);
+bool stop_job(const node::JobFolder& folder);
 
 }  // namespace tessel::launch

@@ -25,7 +25,7 @@ class Keeper {
  public:
   Keeper(const Request& request, LedgerWriter& writer)
       : request_(request),
-        ledger_(request.job_directory),
+        ledger_(request.job_folder),
         writer_(writer),
         synced_lines_(writer.log_length().lines),
         fleet_(loop_, ledger_.node_logs(), std::bind_front(&Keeper::on_exit, this)) {}
@@ -72,7 +72,7 @@ class Keeper {
   void revive() {
     if (request_.machines.launcher == Launcher::slurm || !wants_revival_) return;
     background_.run([this]() -> net::Callback {
-      return [this, status = ask_status(ledger_.directory())] {
+      return [this, status = ask_status(ledger_.folder())] {
         if (status && status->state == JobState::running) wants_revival_ = false;
         if (ended_ || !wants_revival_ || !status || status->state != JobState::paused) return;
         std::vector<NodeCommand> commands = node_commands(request_);
@@ -142,7 +142,7 @@ class Keeper {
       return;
     }
     background_.run([this]() -> net::Callback {
-      return [this, alive = ask_status(ledger_.directory()).has_value()] {
+      return [this, alive = ask_status(ledger_.folder()).has_value()] {
         asking_ = false;
         if (!alive)
           end({ExitStatus::try_later, "every machine was lost; the same command resumes"});
@@ -204,9 +204,7 @@ void leave_terminal(const Ledger& ledger, std::initializer_list<int> kept) {
   ::setsid();
   ::prctl(PR_SET_NAME, "tessel-keeper");
   for (const int number : {SIGINT, SIGHUP, SIGPIPE, SIGUSR1}) std::signal(number, SIG_IGN);
-  std::filesystem::create_directories(ledger.node_logs());
-  const int log =
-      ::open((ledger.node_logs() / "keeper.log").c_str(), O_RDWR | O_CREAT | O_APPEND, 0600);
+  const int log = ledger.node_logs().open("keeper.log", O_RDWR | O_CREAT | O_APPEND).release();
   for (int fd = 0; fd <= STDERR_FILENO; ++fd) ::dup2(log, fd);
   for (int fd = STDERR_FILENO + 1; fd < std::max(kept); ++fd) {
     if (std::ranges::count(kept, fd) == 0) ::close(fd);
@@ -216,7 +214,7 @@ void leave_terminal(const Ledger& ledger, std::initializer_list<int> kept) {
 
 [[noreturn]] void keep(const Request& request, int lock, int starter) {
   try {
-    leave_terminal(Ledger(request.job_directory), {lock, starter});
+    leave_terminal(Ledger(request.job_folder), {lock, starter, request.job_folder->descriptor().get()});
     allow_many_descriptors();
     LedgerWriter writer(request);
     net::write_frame(starter, "");

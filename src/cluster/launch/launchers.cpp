@@ -10,7 +10,6 @@
 namespace tessel::launch {
 namespace {
 
-namespace fs = std::filesystem;
 using Words = std::vector<std::string>;
 
 std::string for_shell(const std::string& word) {
@@ -59,19 +58,19 @@ Words node_words(const Request& request, const std::string& name) {
 /// A script that joins the job from a host that may not share its directory. It travels on standard
 /// input, because other users can read a command line.
 std::string remote_script(const Request& request, const Words& options) {
-  const fs::path& directory = request.job_directory;
+  const OwnFolder keys = request.job_folder->make_folder("keys");
   std::string script = fmt::format(
-      "job={}\nif [ \"$(cat \"$job/keys/job.pem\" 2>/dev/null)\" != \"$(printf %s {})\" ]; then\n"
-      "job=$(mktemp -d) && mkdir -m 700 \"$job/keys\" \"$job/addresses\" || exit 1\n"
+      "job={}\nif [ ! -O \"$job\" ] ||\n"
+      "[ \"$(cat \"$job/keys/job.pem\" 2>/dev/null)\" != \"$(printf %s {})\" ]; then\n"
+      "job=$(mktemp -d) && mkdir -m 700 \"$job/keys\" \"$job/addresses\" || exit 75\n"
       "trap 'rm -rf \"$job\"' EXIT\n",
-      for_shell(directory), for_shell(read_file(directory / "keys" / "job.pem")));
-  std::vector<fs::path> files = {"addresses/client"};
-  for (const auto& key : fs::directory_iterator(directory / "keys")) {
-    files.push_back("keys" / key.path().filename());
-  }
-  for (const fs::path& file : files) {
-    script += fmt::format("printf %s {} > \"$job\"/{}\n", for_shell(read_file(directory / file)),
-                          for_shell(file));
+      for_shell(request.job_directory), for_shell(keys.read("job.pem").value_or("")));
+  for (const char* part : {"keys", "addresses"}) {
+    const OwnFolder folder = request.job_folder->make_folder(part);
+    for (const std::string& name : part == std::string("keys") ? folder.names() : Words{"client"}) {
+      script += fmt::format("printf %s {} > \"$job\"/{}/{}\n",
+                            for_shell(folder.read(name).value_or("")), part, for_shell(name));
+    }
   }
   return script + fmt::format("fi\n{} node --join \"$job\" {} < /dev/null\n",
                               for_shell(own_program()), shell_line(options));

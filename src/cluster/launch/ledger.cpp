@@ -1,10 +1,12 @@
 #include "cluster/launch/ledger.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/files/originals.h"
+#include "cluster/net/keys.h"
 
 namespace tessel::launch {
 namespace {
@@ -15,32 +17,43 @@ constexpr off_t kKeeperByte = 0, kViewerByte = 1;
 constexpr const char* kOrderFiles[] = {"order.leave", "order.stop", "order.accept-older",
                                        "order.revive"};
 
-std::optional<std::string> read_if_there(const fs::path& path) {
-  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC), path);
-  return file ? std::optional(file.read_to_end()) : std::nullopt;
+// What a job writes in its directory. An empty `lock` is never written to.
+constexpr const char* kJobsFiles[] = {
+    "program.tsl", "log",   "log.length", "events.jsonl", "state.json",  "summary.json",
+    "inputs",      "keys",  "addresses",  "nodes",        "witness",     "vote",
+    "ended",       "client.port", "output.port"};
+
+/// By its path, since opening a folder for a job already changes who may write to it.
+bool is_present(const fs::path& path) {
+  struct stat status;
+  if (::lstat(path.c_str(), &status) == 0) return true;
+  if (errno != ENOENT && errno != ENOTDIR) throw_errno("cannot examine " + path.string());
+  return false;
 }
 
 template <class Value>
-std::optional<Value> read_json(const fs::path& path) {
+std::optional<Value> read_json(const OwnFolder& folder, const char* name) {
   try {
-    return nlohmann::json::parse(read_if_there(path).value_or("")).get<Value>();
+    return nlohmann::json::parse(folder.read(name).value_or("")).get<Value>();
   } catch (const Json::exception&) {
     return std::nullopt;  // It is not synced, so a power cut may leave it empty.
   }
 }
 
-FileDescriptor lock(const fs::path& path, short type, off_t byte) {
-  FileDescriptor file = FileDescriptor::open(path, O_RDWR | O_CREAT, 0600);
+FileDescriptor lock(const OwnFolder& folder, short type, off_t byte) {
+  FileDescriptor file = folder.open("lock", O_RDWR | O_CREAT);
   const struct flock range = {.l_type = type, .l_start = byte, .l_len = 1};
   if (::fcntl(file.get(), F_OFD_SETLK, &range) == 0) return file;
-  if (errno != EAGAIN && errno != EACCES) throw_errno("cannot lock " + path.string());
+  if (errno != EAGAIN && errno != EACCES) throw_errno("cannot lock " + file.name());
   return {};
 }
 
-bool is_locked(const fs::path& path, off_t byte) {
-  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+bool is_locked(const OwnFolder& folder, off_t byte) {
+  const auto file = folder.open_if_present("lock", O_RDONLY);
   struct flock range = {.l_type = F_WRLCK, .l_start = byte, .l_len = 1};
-  return file && ::fcntl(file.get(), F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK;
+  if (file && ::fcntl(file->get(), F_OFD_GETLK, &range) < 0)
+    throw_errno("cannot test " + file->name());
+  return file && range.l_type != F_UNLCK;
 }
 
 }  // namespace
@@ -48,101 +61,117 @@ bool is_locked(const fs::path& path, off_t byte) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunState, state, ended, reason, iteration, saved, at_stake,
                                    first_event, events, host, pid, workers)
 
+Ledger Ledger::make(const fs::path& directory) {
+  // `rm DIR/*` leaves a job's folders, and a job that still ran may have added to them. But a log
+  // or a program cannot be made again.
+  const bool was_a_jobs = is_present(directory / "keys" / net::kCertificateFile);
+  const auto taken = std::ranges::find_if(kJobsFiles, [&](std::string_view name) {
+    return (!was_a_jobs || name == kLog || name == "program.tsl") && is_present(directory / name);
+  });
+  // A job writes job.json first, so this looks for it last.
+  if (taken != std::end(kJobsFiles) && !is_present(directory / "job.json")) {
+    throw UserError(fmt::format(
+        "{} has no job.json, so it is not a job's directory, and a job would overwrite the `{}` in "
+        "it. Choose another --job directory, such as {}",
+        directory.string(), *taken, (directory / "job").string()));
+  }
+  return Ledger(std::make_shared<const OwnFolder>(OwnFolder::make(directory)));
+}
+
+Ledger Ledger::find(const fs::path& directory) {
+  if (is_present(directory / "job.json") || is_present(directory / "addresses"))
+    return Ledger(node::open_job_folder(directory));
+  throw UserError(fmt::format("{} holds no job; give the directory that was named by --job",
+                              directory.string()));
+}
+
 std::optional<Json> Ledger::description() const {
-  const fs::path path = directory_ / "job.json";
-  const auto text = read_if_there(path);
-  if (!text || text->empty()) return std::nullopt;
+  const auto text = folder_->read("job.json");
+  if (!text) return std::nullopt;
   Json description = Json::parse(*text, nullptr, /*allow_exceptions=*/false);
   if (!description.contains("program_hash")) {
-    throw UserError(path.string() + " is damaged or not Tessel's; choose another --job directory");
+    throw UserError(folder_->path("job.json") +
+                    " is damaged or not Tessel's; choose another --job directory");
   }
   return description;
 }
 
 void Ledger::sync() const {
-  for (const auto& key : fs::directory_iterator(directory_ / "keys")) {
-    FileDescriptor::open(key.path(), O_RDONLY).sync();
-  }
-  FileDescriptor::open(directory_ / "job.json", O_RDONLY).sync();
-  sync_directory(directory_ / "keys");
-  sync_ancestors(directory_ / "keys");
+  const OwnFolder keys = folder_->make_folder("keys");
+  for (const std::string& name : keys.names()) keys.open(name, O_RDONLY).sync();
+  keys.sync();
+  folder_->sync();
+  sync_ancestors(folder_->path());
 }
 
 void Ledger::describe(const Json& description) const {
-  // A new one waits for `sync`, but replacing an old one must never leave an empty file.
-  const auto durability =
-      fs::exists(directory_ / "job.json") ? Durability::synced : Durability::cached;
-  write_file_atomically(directory_ / "job.json",
-                        description.dump(2, ' ', false, Json::error_handler_t::replace) + "\n",
-                        durability);
+  const std::string text = description.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+  if (folder_->read("job.json") != text) folder_->replace("job.json", text);
 }
 
 std::optional<RunState> Ledger::state() const {
-  return read_json<RunState>(directory_ / "state.json");
+  return read_json<RunState>(*folder_, "state.json");
 }
 
 void Ledger::set_state(const RunState& state) const {
-  write_file_atomically(directory_ / "state.json", to_line(nlohmann::json(state)),
-                        Durability::cached);
+  folder_->replace("state.json", to_line(nlohmann::json(state)), Durability::cached);
 }
 
 std::optional<job::Summary> Ledger::summary() const {
-  return read_json<job::Summary>(directory_ / "summary.json");
+  return read_json<job::Summary>(*folder_, "summary.json");
 }
 
 void Ledger::set_summary(const job::Summary& summary) const {
-  write_file_atomically(directory_ / "summary.json", to_line(nlohmann::json(summary)),
-                        Durability::cached);
+  folder_->replace("summary.json", to_line(nlohmann::json(summary)), Durability::cached);
 }
 
 void Ledger::remove_leftovers(const job::Summary& summary) const {
   if (summary.leftovers.empty()) return;
-  for (const char* name : {"summary.json", "state.json"})
-    FileDescriptor::open(directory_ / name, O_RDONLY).sync();
-  sync_directory(directory_);
+  const FileDescriptor record = folder_->open("summary.json", O_RDONLY);
+  record.sync();
+  folder_->open("state.json", O_RDONLY).sync();
+  folder_->sync();
   for (const std::string& prefix : summary.leftovers) files::remove_prefixed(prefix);
   // Removing a file's hidden name counts as a change to it, so the later date is synced first.
-  ::utimensat(AT_FDCWD, (directory_ / "summary.json").c_str(), nullptr, 0);
-  FileDescriptor::open(directory_ / "summary.json", O_RDONLY).sync();
+  ::futimens(record.get(), nullptr);
+  record.sync();
   for (const std::string& prefix : summary.leftovers) files::sync_removals(directory_of(prefix));
 }
 
 bool Ledger::changed_since_end(const fs::path& path) const {
   struct stat file, end;
   return ::stat(path.c_str(), &file) < 0 ||
-         ::stat((directory_ / "summary.json").c_str(), &end) < 0 ||
+         ::fstatat(folder_->descriptor().get(), "summary.json", &end, 0) < 0 ||
          std::tie(file.st_ctim.tv_sec, file.st_ctim.tv_nsec) >
              std::tie(end.st_mtim.tv_sec, end.st_mtim.tv_nsec);
 }
 
 void Ledger::clear() const {
   inputs().clear();
-  for (const fs::path& path : {log(), log_length(), events(), directory_ / "state.json",
-                               directory_ / "summary.json", directory_ / "job.json"}) {
-    fs::remove(path);
-  }
+  for (const char* name : {"state.json", "summary.json", kLogLength, kLog, kEvents})
+    folder_->remove(name);
 }
 
 FileDescriptor Ledger::lock_as_keeper() const {
-  return lock(directory_ / "lock", F_WRLCK, kKeeperByte);
+  return lock(*folder_, F_WRLCK, kKeeperByte);
 }
 
 FileDescriptor Ledger::lock_as_viewer() const {
-  return lock(directory_ / "lock", F_RDLCK, kViewerByte);
+  return lock(*folder_, F_RDLCK, kViewerByte);
 }
 
-bool Ledger::has_keeper() const { return is_locked(directory_ / "lock", kKeeperByte); }
-bool Ledger::has_viewers() const { return is_locked(directory_ / "lock", kViewerByte); }
+bool Ledger::has_keeper() const { return is_locked(*folder_, kKeeperByte); }
+bool Ledger::has_viewers() const { return is_locked(*folder_, kViewerByte); }
 
 // The order is in the name, so that it can be given when the disk is full.
 void Ledger::give(KeeperOrder order) const {
-  FileDescriptor::open(directory_ / kOrderFiles[static_cast<int>(order)], O_WRONLY | O_CREAT);
+  folder_->open(kOrderFiles[static_cast<int>(order)], O_WRONLY | O_CREAT);
 }
 
 std::optional<KeeperOrder> Ledger::take_order() const {
   std::optional<KeeperOrder> first;
   for (int order = std::ssize(kOrderFiles); order-- > 0;) {
-    if (::unlink((directory_ / kOrderFiles[order]).c_str()) == 0) first = KeeperOrder{order};
+    if (::unlinkat(folder_->descriptor().get(), kOrderFiles[order], 0) == 0) first = KeeperOrder{order};
   }
   return first;
 }

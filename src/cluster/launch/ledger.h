@@ -59,18 +59,25 @@ enum class KeeperOrder {
 
 class Ledger {
  public:
-  explicit Ledger(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  static constexpr char kLog[] = "log", kLogLength[] = "log.length", kEvents[] = "events.jsonl";
 
-  const std::filesystem::path& directory() const { return directory_; }
-  std::filesystem::path log() const { return directory_ / "log"; }
-  std::filesystem::path log_length() const { return directory_ / "log.length"; }
-  std::filesystem::path events() const { return directory_ / "events.jsonl"; }
-  std::filesystem::path node_logs() const { return directory_ / "nodes"; }
-  node::InputList inputs() const { return node::InputList(directory_); }
+  explicit Ledger(node::JobFolder folder) : folder_(std::move(folder)) {}
+  /// Makes the directory if need be. One that is not a job's, but has a file with the name of one
+  /// of a job's, is refused untouched.
+  static Ledger make(const std::filesystem::path& directory);
+  /// Throws a UserError, and touches nothing, unless it is a job's directory or a node's copy.
+  static Ledger find(const std::filesystem::path& directory);
 
+  const node::JobFolder& folder() const { return folder_; }
+  /// For messages.
+  std::filesystem::path directory() const { return folder_->path(); }
+  OwnFolder node_logs() const { return folder_->make_folder("nodes"); }
+  node::InputList inputs() const { return node::InputList(folder_); }
+
+  /// Nothing only if there is no job.json.
   std::optional<Json> description() const;
   void describe(const Json& description) const;
-  /// Makes the description and the keys survive a power cut. No checkpoint may be saved before.
+  /// Makes the directory and the keys survive a power cut. No checkpoint may be saved before.
   void sync() const;
   std::optional<RunState> state() const;
   void set_state(const RunState& state) const;
@@ -81,7 +88,7 @@ class Ledger {
   /// Whether the file was changed, or removed, after that.
   bool changed_since_end(const std::filesystem::path& path) const;
 
-  /// Forgets the job, and what its runs printed and did.
+  /// Forgets what the job's runs read, printed and did.
   void clear() const;
 
   /// A lock lasts while any process has its descriptor. It is empty if there is a keeper already.
@@ -94,7 +101,7 @@ class Ledger {
   std::optional<KeeperOrder> take_order() const;
 
  private:
-  std::filesystem::path directory_;
+  node::JobFolder folder_;
 };
 
 }  // namespace tessel::launch

@@ -1,9 +1,10 @@
 #include "cluster/launch/ledger_writer.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <fstream>
+#include <sstream>
 
 #include "base/address.h"
 
@@ -22,17 +23,18 @@ JobState last_state(const Outcome& outcome, bool saves) {
 
 LedgerWriter::LedgerWriter(const Request& request)
     : request_(request), public_events_(request.events) {
-  if (!request.job_directory.empty()) open_ledger();
+  if (request.job_folder) open_ledger();
 }
 
 void LedgerWriter::open_ledger() {
-  ledger_.emplace(request_.job_directory);
-  all_events_ = AppendedFile(ledger_->events());
+  ledger_.emplace(request_.job_folder);
+  const OwnFolder& folder = *request_.job_folder;
+  all_events_ = AppendedFile(folder.open(Ledger::kEvents, O_WRONLY | O_CREAT | O_APPEND));
   if (all_events_.file().size() > 0) all_events_.append("\n");  // Ends any line that was torn.
 
   // Lines past the synced length may be torn, and the job still has them.
-  log_ = AppendedFile(ledger_->log());
-  std::ifstream(ledger_->log_length()) >> written_.lines >> written_.bytes;
+  log_ = AppendedFile(folder.open(Ledger::kLog, O_WRONLY | O_CREAT | O_APPEND));
+  std::istringstream(folder.read(Ledger::kLogLength).value_or("")) >> written_.lines >> written_.bytes;
   if (log_.file().size() > written_.bytes) log_.file().resize(written_.bytes);
   written_.bytes = log_.file().size();
   received_ = written_;
@@ -136,7 +138,7 @@ bool LedgerWriter::sync_log(Length length) {
   try {
     ledger_->inputs().sync();  // The lines may depend on them.
     log_.file().sync();
-    write_file_atomically(ledger_->log_length(),
+    ledger_->folder()->replace(Ledger::kLogLength,
                           fmt::format("{} {}\n", length.lines, length.bytes));
     synced_lines_ = length.lines;
     return true;

@@ -76,8 +76,8 @@ class LocalRun {
         if (::getppid() != caller_.pid) stop();
       }));
     }
-    if (request.job_directory.empty()) return;
-    waits_.push_back(loop_.every(200ms, [this, ledger = Ledger(request.job_directory)] {
+    if (!request.job_folder) return;
+    waits_.push_back(loop_.every(200ms, [this, ledger = Ledger(request.job_folder)] {
       if (ledger.take_order() == KeeperOrder::stop) stop();
     }));
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <sstream>
 
 #include "cluster/node/job_directory.h"
 
@@ -40,26 +41,26 @@ net::PortRange ports_for_nodes(net::PortRange allowed) {
 std::vector<std::uint16_t> lasting_ports(const Request& request, const std::string& purpose) {
   const std::string host = net::own_host(request.machines.interface);
   const net::PortRange allowed = net::PortRange::parse(request.machines.ports);
-  const fs::path file = request.job_directory / (purpose + ".port");
+  const std::string file = purpose + ".port";
   std::uint16_t port = 0;
-  std::ifstream(file) >> port;
+  std::istringstream(request.job_folder->read(file).value_or("")) >> port;
   const bool is_allowed = allowed.first == 0 || (allowed.first <= port && port <= allowed.last);
   if (port != 0 && is_allowed) {
     std::vector<std::uint16_t> ports = ports_from(port, host, allowed);
     if (net::is_free({host, ports.front()})) return ports;
   }
   port = new_port(host, allowed);
-  write_file_atomically(file, std::to_string(port));
+  request.job_folder->replace(file, std::to_string(port));
   return ports_from(port, host, allowed);
 }
 
 Reception::Reception(const Request& request) {
   if (request.machines.launcher == Launcher::simulated) return;
-  const node::JobDirectory directory(request.job_directory);
+  const node::JobDirectory directory(request.job_folder);
   const std::string host = net::own_host(request.machines.interface);
   const std::vector<std::uint16_t> ports = lasting_ports(request, "output");
   receiver_.emplace(directory.security(), host, net::PortRange{ports.front(), ports.front()},
-                    files::Originals(directory.job_name()), node::InputList(request.job_directory));
+                    files::Originals(directory.job_name()), node::InputList(request.job_folder));
   for (std::uint16_t port : ports) submitter_.addresses.push_back(net::Address{host, port}.text());
   submitter_.sign = request.job.output_directory + "/.tessel-" + directory.job_name();
   std::error_code ignored;  // A program that writes nothing needs no directory to write in.

@@ -23,15 +23,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-void make_directory(const fs::path& directory) {
-  std::error_code error;
-  fs::create_directories(directory, error);
-  if (error) {
-    throw UserError(
-        fmt::format("cannot make the job's directory {}: {}", directory.string(), error.message()));
-  }
-}
-
 void check_attachment(Request& request, const Json& running) {
   settle(request, running);
   if (running.at("processes") == request.job.processes) return;
@@ -43,15 +34,21 @@ void check_attachment(Request& request, const Json& running) {
 /// New keys make a new job, which takes nothing on any machine's disk for its own.
 void forget(const Ledger& ledger) {
   ledger.clear();
-  for (const char* name : {"keys", "addresses", "witness", "vote", "ended"}) {
-    fs::remove_all(ledger.directory() / name);
-  }
+  for (const char* name : {"keys", "addresses", "witness", "vote", "ended"})
+    ledger.folder()->remove(name);
+  ledger.folder()->sync();
 }
 
-void make_keys(const Request& request) {
-  const fs::path keys = request.job_directory / "keys";
+/// Keys that no job has used yet may be put in a new directory, for machines that have them too.
+bool has_used_keys(const Ledger& ledger) {
+  const auto keys = ledger.folder()->find_folder("keys");
+  return keys && keys->has("version");
+}
+
+void make_keys(const Ledger& ledger) {
+  const OwnFolder keys = ledger.folder()->make_folder("keys");
   net::make_keys(keys);
-  write_file_atomically(keys / "version", version(), Durability::cached);
+  if (keys.read("version") != version()) keys.replace("version", version(), Durability::cached);
 }
 
 /// Whether a finished job has left no checkpoint to repeat its end from. The default scratch is
@@ -116,7 +113,7 @@ std::optional<Outcome> recall(Request& request, const Ledger& ledger) {
     return std::nullopt;
   }
   ledger.remove_leftovers(*summary);  // The keeper may have died before it could.
-  display.print(read_file(ledger.log()));
+  display.print(ledger.folder()->read(Ledger::kLog).value_or(""));
   display.say(fmt::format("the job finished earlier; remove {} to run it afresh",
                           ledger.directory().string()));
   return Outcome{.summary = *summary};
@@ -137,6 +134,7 @@ void complete_consent(protocol::Consent& consent, const RunState& last,
 /// A job without checkpoints has nothing to resume, so its directory may be used for any other.
 void prepare(Request& request, const Ledger& ledger) {
   std::optional<Json> earlier = ledger.description();
+  const bool is_described = earlier.has_value();
   const auto live = earlier ? live_status(ledger) : std::nullopt;
   if (live && live->state != JobState::waiting) {
     check_attachment(request, *earlier);
@@ -145,7 +143,7 @@ void prepare(Request& request, const Ledger& ledger) {
     settle(request, earlier);
   }
   // Nodes that are already waiting must keep their keys. Without checkpoints they have no records.
-  if (!earlier && ledger.description()) {
+  if (!earlier && (is_described || has_used_keys(ledger))) {
     if (live) {
       ledger.clear();
     } else {
@@ -155,13 +153,12 @@ void prepare(Request& request, const Ledger& ledger) {
   complete_consent(request.consent, ledger.state().value_or(RunState{}), live);
   ledger.take_order();
   // A checkpoint lists its own inputs, so a user may mend a bad one that nothing else has come of.
-  std::error_code no_log;
   if (const auto state = ledger.state();
-      state && state->state == JobState::failed && fs::is_empty(ledger.log(), no_log))
+      state && state->state == JobState::failed && ledger.folder()->read(Ledger::kLog) == "")
     ledger.inputs().clear();
-  if (request.machines.launcher != Launcher::none) make_keys(request);
   ledger.describe(describe(request));
-  write_file_atomically(ledger.directory() / "program.tsl", request.program_text,
+  if (request.machines.launcher != Launcher::none) make_keys(ledger);
+  ledger.folder()->replace("program.tsl", request.program_text,
                         Durability::cached);
 }
 
@@ -178,10 +175,22 @@ FileDescriptor lock_unless_running(const Ledger& ledger) {
   }
 }
 
+/// Whoever starts afresh after such a job may not know that the inputs are no longer what they
+/// were.
+void warn_of_replaced_inputs(const Request& request) {
+  const std::vector<std::string> originals = files::originals_left_in(request.job.input_directory);
+  if (originals.empty()) return;
+  Display(request).say(
+      fmt::format("a job that has not finished has replaced {} in the input directory, and this "
+                  "one takes them as they are now. The originals are hidden files, such as {}",
+                  counted(originals.size(), "file"), originals.front()));
+}
+
 Outcome run_in_directory(Request& request) {
   constexpr int kMostKeepers = 10;
-  make_directory(request.job_directory);
-  const Ledger ledger(request.job_directory);
+  const Ledger ledger = Ledger::make(request.job_directory);
+  request.job_folder = ledger.folder();
+  if (!ledger.description()) warn_of_replaced_inputs(request);
   std::optional<Viewer> viewer;
   for (int keepers = 0; keepers < kMostKeepers; ++keepers) {
     FileDescriptor lock = lock_unless_running(ledger), keeper;
@@ -204,12 +213,12 @@ Outcome run_in_directory(Request& request) {
     request.consent = {};  // It was for the job as the user found it, not for a later pause.
   }
   throw WorldError(fmt::format("the process that keeps the job's records keeps dying; see {}",
-                               (ledger.node_logs() / "keeper.log").string()));
+                               ledger.node_logs().path("keeper.log")));
 }
 
 /// For a job that can never be resumed.
 void remove_hidden_files(const Request& request) {
-  const files::Originals originals(node::JobDirectory(request.job_directory).job_name());
+  const files::Originals originals(node::JobDirectory(request.job_folder).job_name());
   for (const std::string& place : node::output_directories(request.job))
     files::remove_prefixed(originals.prefix_in(place));
 }
@@ -231,26 +240,14 @@ Outcome run_in_new_directory(Request& request) {
   return outcome;
 }
 
-/// Whoever starts afresh after such a job may not know that the inputs are no longer what they
-/// were.
-void warn_of_replaced_inputs(const Request& request) {
-  const std::vector<std::string> originals = files::originals_left_in(request.job.input_directory);
-  if (originals.empty()) return;
-  Display(request).say(
-      fmt::format("a job that has not finished has replaced {} in the input directory, and this "
-                  "one takes them as they are now. The originals are hidden files, such as {}",
-                  counted(originals.size(), "file"), originals.front()));
-}
-
 }  // namespace
 
 Outcome run(Request request) {
-  if (request.job_directory.empty() || !Ledger(request.job_directory).description())
-    warn_of_replaced_inputs(request);
   if (!request.job_directory.empty()) return run_in_directory(request);
   settle(request, std::nullopt);
-  return request.machines.launcher == Launcher::none ? run_locally(request)
-                                                     : run_in_new_directory(request);
+  if (request.machines.launcher != Launcher::none) return run_in_new_directory(request);
+  warn_of_replaced_inputs(request);
+  return run_locally(request);
 }
 
 }  // namespace tessel::launch

@@ -11,14 +11,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-bool has_had_nodes(const fs::path& directory) { return fs::exists(directory / "addresses"); }
-
-Ledger open_ledger(const fs::path& directory) {
-  Ledger ledger(directory);
-  if (ledger.description() || has_had_nodes(directory)) return ledger;
-  throw UserError(fmt::format("there is no job in {}; give the directory that was named by --job",
-                              directory.string()));
-}
+bool has_had_nodes(const Ledger& ledger) { return ledger.folder()->has("addresses"); }
 
 protocol::Status recorded_status(const Ledger& ledger) {
   const RunState run = ledger.state().value_or(RunState{});
@@ -61,18 +54,18 @@ Json machine_json(const protocol::Status::Machine& machine) {
 }  // namespace
 
 std::optional<protocol::Status> live_status(const Ledger& ledger) {
-  if (!has_had_nodes(ledger.directory())) return std::nullopt;
-  auto status = ask_status(ledger.directory());
+  if (!has_had_nodes(ledger)) return std::nullopt;
+  auto status = ask_status(ledger.folder());
   for (int tries = 0; status && status->state == JobState::ending && tries < 300; ++tries) {
     std::this_thread::sleep_for(std::chrono::milliseconds(50));
-    status = ask_status(ledger.directory());
+    status = ask_status(ledger.folder());
   }
   return status;
 }
 
 Json status_of(const fs::path& job_directory) {
-  const Ledger ledger = open_ledger(job_directory);
-  const auto live = has_had_nodes(job_directory) ? ask_status(job_directory) : std::nullopt;
+  const Ledger ledger = Ledger::find(job_directory);
+  const auto live = has_had_nodes(ledger) ? ask_status(ledger.folder()) : std::nullopt;
   const protocol::Status status = live ? *live : recorded_status(ledger);
   Json machines = Json::array();
   for (const auto& machine : status.machines) machines.push_back(machine_json(machine));
@@ -99,8 +92,8 @@ std::string status_text(const Json& status) {
 }
 
 std::string stop(const fs::path& job_directory) {
-  const Ledger ledger = open_ledger(job_directory);
-  const bool stopped = has_had_nodes(job_directory) && stop_job(job_directory);
+  const Ledger ledger = Ledger::find(job_directory);
+  const bool stopped = has_had_nodes(ledger) && stop_job(ledger.folder());
   if (!stopped && !ledger.has_keeper()) return "the job is not running";
   if (!stopped) ledger.give(KeeperOrder::stop);
   for (int tries = 0; ledger.has_keeper(); ++tries) {

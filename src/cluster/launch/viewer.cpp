@@ -19,10 +19,10 @@ std::atomic<int> warnings = 0, interrupts = 0;
 
 /// The whole lines that a file has beyond `offset`, which is moved past them. It is opened afresh,
 /// because only that makes NFS look for news.
-std::string new_lines(const std::filesystem::path& path, std::int64_t& offset) {
-  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC), path);
-  if (!file || ::lseek(file.get(), offset, SEEK_SET) < 0) return "";
-  std::string text = file.read_to_end();
+std::string new_lines(const Ledger& ledger, const char* name, std::int64_t& offset) {
+  const auto file = ledger.folder()->open_if_present(name, O_RDONLY);
+  if (!file || ::lseek(file->get(), offset, SEEK_SET) < 0) return "";
+  std::string text = file->read_to_end();
   text.resize(text.rfind('\n') + 1);
   offset += text.size();
   return text;
@@ -32,7 +32,7 @@ std::string new_lines(const std::filesystem::path& path, std::int64_t& offset) {
 
 Viewer::Viewer(const Request& request)
     : request_(request),
-      ledger_(request.job_directory),
+      ledger_(request.job_folder),
       lock_(ledger_.lock_as_viewer()),
       display_(request) {
   std::signal(SIGINT, [](int) { ++interrupts; });
@@ -73,11 +73,11 @@ void Viewer::look_for_full_disk() {
   const auto now = std::chrono::steady_clock::now();
   if (now < next_probe_) return;
   next_probe_ = now + kProbePeriod;
-  const std::string probe = ledger_.directory() / ("probe." + unique_suffix());
+  const std::string probe = "probe." + unique_suffix();
   std::string trouble;
   try {
-    write_file_atomically(probe, std::string(4096, ' '), Durability::cached);
-    ::unlink(probe.c_str());
+    ledger_.folder()->replace(probe, std::string(4096, ' '), Durability::cached);
+    ledger_.folder()->remove(probe);
   } catch (const WorldError& error) {
     trouble = error.what();
   }
@@ -88,10 +88,10 @@ void Viewer::look_for_full_disk() {
                   ledger_.directory().string(), trouble.substr(trouble.rfind(':'))));
 }
 
-void Viewer::read_log() { display_.print(new_lines(ledger_.log(), log_read_)); }
+void Viewer::read_log() { display_.print(new_lines(ledger_, Ledger::kLog, log_read_)); }
 
 void Viewer::read_events(bool catching_up) {
-  std::istringstream lines(outcome_ ? "" : new_lines(ledger_.events(), events_read_));
+  std::istringstream lines(outcome_ ? "" : new_lines(ledger_, Ledger::kEvents, events_read_));
   read_log();  // Afterwards, so that it has every line that came before the end.
   for (std::string line; !outcome_ && std::getline(lines, line);) {
     const Json event = Json::parse(line, nullptr, /*allow_exceptions=*/false);

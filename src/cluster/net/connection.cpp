@@ -156,12 +156,11 @@ void shake_hands(Link<SecureSocket>& link, SecureSocket::handshake_type role) {
 Security::Security(const Credentials& credentials)
     : context_(std::make_shared<asio::ssl::context>(asio::ssl::context::tlsv13)) {
   try {
-    context_->load_verify_file(credentials.authority);
-    context_->use_certificate_file(credentials.certificate, asio::ssl::context::pem);
-    context_->use_private_key_file(credentials.key, asio::ssl::context::pem);
+    context_->add_certificate_authority(asio::buffer(credentials.authority));
+    context_->use_certificate(asio::buffer(credentials.certificate), asio::ssl::context::pem);
+    context_->use_private_key(asio::buffer(credentials.key), asio::ssl::context::pem);
   } catch (const std::system_error& error) {
-    throw WorldError("cannot load the keys in " + credentials.key.parent_path().string() + ": " +
-                     error.code().message());
+    throw WorldError("cannot load the job's keys: " + error.code().message());
   }
   SSL_CTX* context = context_->native_handle();
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);

@@ -1,10 +1,10 @@
 #include "cluster/net/keys.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 
-#include <algorithm>
 #include <memory>
 #include <string>
 
@@ -14,11 +14,8 @@
 namespace tessel::net {
 namespace {
 
-namespace fs = std::filesystem;
 template <class Object, auto release>
 using Owned = std::unique_ptr<Object, decltype([](Object* object) { release(object); })>;
-
-constexpr const char* kKeyFiles[] = {"job.pem", "job.key"};
 
 void require(bool succeeded, const std::string& what) {
   if (succeeded) return;
@@ -40,58 +37,56 @@ void sign_itself(X509* certificate, EVP_PKEY* key) {
   require(X509_sign(certificate, key, EVP_sha256()) > 0, "sign a certificate");
 }
 
-void write_pem(const fs::path& path, auto write) {
+void write_pem(const OwnFolder& folder, const char* name, auto write) {
   const Owned<BIO, BIO_free> memory(BIO_new(BIO_s_mem()));
-  require(memory && write(memory.get()), "encode " + path.string());
+  require(memory && write(memory.get()), "encode " + folder.path(name));
   char* text = nullptr;
   const long size = BIO_get_mem_data(memory.get(), &text);
-  write_file_atomically(path, std::string_view(text, size), Durability::cached, 0600);
+  folder.replace(name, std::string_view(text, size), Durability::cached);
 }
 
-void make_private_directory(const fs::path& directory) {
-  std::error_code error;
-  fs::create_directories(directory, error);
-  if (!error) fs::permissions(directory, fs::perms::owner_all, error);
-  if (error) throw WorldError("cannot make " + directory.string() + ": " + error.message());
+bool allows(const FileDescriptor& file, mode_t what) {
+  struct stat status;
+  if (::fstat(file.get(), &status) < 0) throw_errno("cannot examine " + file.name());
+  return status.st_mode & what;
 }
 
 }  // namespace
 
-void make_keys(const fs::path& directory) {
+void make_keys(const OwnFolder& folder) {
   const auto is_there = [&](const char* name) {  // A power cut may have left it empty.
-    return fs::exists(directory / name) && !fs::is_empty(directory / name);
+    return !folder.read(name).value_or("").empty();
   };
-  if (std::ranges::all_of(kKeyFiles, is_there)) return;
-  make_private_directory(directory);
+  if (is_there(kCertificateFile) && is_there(kKeyFile)) return;
+  if (::fchmod(folder.descriptor().get(), S_IRWXU) < 0)
+    throw_errno("cannot make " + folder.path() + " private");
   const Owned<EVP_PKEY, EVP_PKEY_free> key(EVP_EC_gen("P-256"));
   const Owned<X509, X509_free> certificate(X509_new());
   require(key && certificate, "make a key");
   sign_itself(certificate.get(), key.get());
-  write_pem(directory / "job.pem",
+  write_pem(folder, kCertificateFile,
             [&](BIO* out) { return PEM_write_bio_X509(out, certificate.get()); });
-  write_pem(directory / "job.key", [&](BIO* out) {
+  write_pem(folder, kKeyFile, [&](BIO* out) {
     return PEM_write_bio_PrivateKey(out, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
   });
 }
 
-Credentials credentials_in(const fs::path& directory) {
-  const auto open_to_others = [](const fs::path& path) {
-    constexpr auto kOthers = fs::perms::group_all | fs::perms::others_all;
-    return (fs::status(path).permissions() & kOthers) != fs::perms::none;
-  };
-  for (const char* name : kKeyFiles) {
-    const fs::path file = directory / name;
-    std::error_code error;
-    if (!fs::exists(file, error)) {
+Credentials credentials_in(const OwnFolder& folder) {
+  constexpr mode_t kOthers = S_IRWXG | S_IRWXO;
+  const auto read = [&](const char* name, mode_t forbidden) {
+    const std::optional<FileDescriptor> file = folder.open_if_present(name, O_RDONLY);
+    if (!file) {
       throw UserError(
-          fmt::format("cannot read {}: is that one of your jobs' directories?", file.string()));
+          fmt::format("cannot read {}: is that one of your jobs' directories?", folder.path(name)));
     }
-    if (file.extension() == ".key" && open_to_others(directory) && open_to_others(file)) {
+    if (allows(folder.descriptor(), kOthers) && allows(*file, forbidden)) {
       throw UserError(fmt::format("other users can read the job's keys; run `chmod -R go= {}`",
-                                  directory.string()));
+                                  folder.path()));
     }
-  }
-  return {directory / "job.pem", directory / "job.pem", directory / "job.key"};
+    return file->read_to_end();
+  };
+  const std::string certificate = read(kCertificateFile, S_IWGRP | S_IWOTH);
+  return {certificate, certificate, read(kKeyFile, kOthers)};
 }
 
 }  // namespace tessel::net

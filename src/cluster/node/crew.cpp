@@ -61,7 +61,7 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
       .rdma = rdma ? rdma : "",
       .ports = setting_.options.ports,
       // The token is new with each node, so a job that starts afresh has new secrets too.
-      .secret = fmt::format("{} {} {} {}", job_key_, roster.seats.at(0).dock.token,
+      .secret = fmt::format("{} {} {} {}", setting_.job_key, roster.seats.at(0).dock.token,
                             roster.epoch.number, roster.epoch.tag),
       .saves = epoch_->job.saves,
       .accept_older = begin.accept_older,
@@ -69,7 +69,7 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
       .store = setting_.store,
       .archive = epoch_->job.archive};
   order.earlier_end_mark = setting_.earlier_end_mark;
-  order.keys = setting_.options.job_directory / "keys";
+  order.job_directory = setting_.options.job_directory;
   checkpoint::TileRun own = roster.tiles_of(epoch_->seat);
   for (const protocol::CopySource& source : begin.sources) {
     bool is_own = source.peer == roster.seats.at(epoch_->seat).peer;

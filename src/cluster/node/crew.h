@@ -21,6 +21,7 @@ class Crew final : public protocol::Crew {
     std::filesystem::path store;
     std::shared_ptr<Activity> activity;
     std::string earlier_end_mark;
+    std::string job_key;
   };
 
   Crew(net::Loop& loop, Zygote& zygote, Setting setting)
@@ -81,7 +82,6 @@ class Crew final : public protocol::Crew {
   Zygote& zygote_;
   Setting setting_;
   std::string draft_mark_ = setting_.job_name + unique_suffix();
-  std::string job_key_ = read_file(setting_.options.job_directory / "keys" / "job.key");
   protocol::Member* member_ = nullptr;
   std::optional<EpochState> epoch_;
   std::uint64_t operations_at_heartbeat_ = 0, operations_at_tick_ = 0;

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 
-#include <fstream>
 #include <iomanip>
 #include <sstream>
 
@@ -12,7 +11,7 @@ namespace tessel::node {
 
 job::Inputs InputList::read() const {
   job::Inputs inputs;
-  std::ifstream file(path_);
+  std::istringstream file(folder_->read("inputs").value_or(""));
   for (std::string line; std::getline(file, line);) {
     std::istringstream words(line);
     job::Input input;
@@ -28,17 +27,21 @@ job::Inputs InputList::read() const {
 
 void InputList::add(const job::Input& input) const {
   // The newline comes first, to end any line that was torn.
-  std::ofstream(path_, std::ios::app)
+  std::ostringstream line;
+  line
       << '\n'
       << int(input.kind) << ' ' << std::quoted(input.path) << ' ' << std::quoted(input.dataset)
       << ' ' << std::quoted(input.array) << ' ' << input.hash << ' ' << input.stamp << " ;";
+  try {
+    folder_->open("inputs", O_WRONLY | O_CREAT | O_APPEND).write(line.str());
+  } catch (const WorldError&) {
+  }
 }
 
 void InputList::sync() const {
-  if (const FileDescriptor file(open(path_.c_str(), O_RDONLY | O_CLOEXEC), path_); file)
-    file.sync();
+  if (const auto file = folder_->open_if_present("inputs", O_RDONLY)) file->sync();
 }
 
-void InputList::clear() const { std::filesystem::remove(path_); }
+void InputList::clear() const { folder_->remove("inputs"); }
 
 }  // namespace tessel::node

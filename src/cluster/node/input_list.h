@@ -1,8 +1,7 @@
 #pragma once
 
-#include <filesystem>
-
 #include "base/job/job.h"
+#include "cluster/node/job_folder.h"
 
 namespace tessel::node {
 
@@ -11,8 +10,7 @@ namespace tessel::node {
 /// end.
 class InputList {
  public:
-  explicit InputList(const std::filesystem::path& job_directory)
-      : path_(job_directory / "inputs") {}
+  explicit InputList(JobFolder folder) : folder_(std::move(folder)) {}
 
   /// Leaves out any line that was torn.
   job::Inputs read() const;
@@ -22,7 +20,7 @@ class InputList {
   void clear() const;
 
  private:
-  std::filesystem::path path_;
+  JobFolder folder_;
 };
 
 }  // namespace tessel::node

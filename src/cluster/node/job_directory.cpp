@@ -14,98 +14,113 @@
 namespace tessel::node {
 namespace {
 
-void try_to_write(const std::filesystem::path& path, const std::string& contents,
-                  Durability durability = Durability::cached) {
+constexpr char kAddresses[] = "addresses";
+
+/// For what is only a hint. The directory may be a copy that nobody else reads, or on a disk that
+/// is full or failing.
+void if_possible(auto deed) {
   try {
-    write_file_atomically(path, contents, durability);
+    deed();
   } catch (const WorldError&) {
-    // The directory may be a copy that nobody else reads, or on a disk that is full.
+  } catch (const Untrusted&) {
   }
 }
 
-std::string name_of(const net::Credentials& credentials) {
-  return fmt::format("{:016x}", hash_text(read_file(credentials.authority)));
+net::Credentials credentials_of(const OwnFolder& folder) {
+  if (const auto keys = folder.find_folder("keys")) return net::credentials_in(*keys);
+  throw UserError(
+      fmt::format("cannot read {}: is that one of your jobs' directories?", folder.path("keys")));
 }
 
 }  // namespace
 
-net::Security security_of(const std::filesystem::path& keys, const std::string& job_name) {
-  const net::Credentials credentials = net::credentials_in(keys);
-  net::Security security(credentials);
-  // All old keys are removed before a new one is made, so no new one can have been read.
-  if (name_of(credentials) != job_name) throw KeysReplaced();
-  return security;
+JobDirectory::JobDirectory(JobFolder folder)
+    : folder_(std::move(folder)),
+      credentials_(credentials_of(*folder_)),
+      job_name_(fmt::format("{:016x}", hash_text(credentials_.authority))),
+      end_mark_(folder_->read("ended").value_or("")) {}
+
+bool JobDirectory::is_lost() const {
+  bool is_lost = false;
+  if_possible([&] {
+    const auto file = open_own_file(folder_->path("keys/") + net::kCertificateFile, O_RDONLY);
+    is_lost = !file || file->read_to_end() != credentials_.authority;
+  });
+  return is_lost;
 }
 
-JobDirectory::JobDirectory(std::filesystem::path path)
-    : path_(std::filesystem::absolute(path)),
-      job_name_(name_of(net::credentials_in(keys()))),
-      end_mark_(read_or_nothing(path_ / "ended")) {}
-
 void JobDirectory::publish(const std::string& name, const std::string& address) const {
-  std::error_code ignored;
-  std::filesystem::create_directory(path_ / "addresses", ignored);
-  try_to_write(path_ / "addresses" / name, address);
+  if_possible([&] { folder_->make_folder(kAddresses).replace(name, address, Durability::cached); });
 }
 
 void JobDirectory::withdraw(const std::string& name, const std::string& address) const {
-  std::filesystem::path file = path_ / "addresses" / name;
-  if (read_or_nothing(file) == address) ::unlink(file.c_str());
+  if_possible([&] {
+    const auto all = folder_->find_folder(kAddresses);
+    if (all && all->read(name) == address) all->remove(name);
+  });
 }
 
 std::vector<std::string> JobDirectory::addresses(std::size_t limit) const {
-  // Every node looks, so none may read the whole of a large directory.
-  constexpr std::size_t kSeenForEachChosen = 32;
-  std::vector<std::filesystem::path> files;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(path_ / "addresses", error), end;
-       !error && entry != end && files.size() / kSeenForEachChosen <= limit;
-       entry.increment(error)) {
-    if (entry->path().filename() != kClientName) files.push_back(entry->path());
-  }
-  std::ranges::shuffle(files, std::mt19937(std::random_device()()));
-  files.resize(std::min(files.size(), limit));
-  files.insert(files.begin(), path_ / "addresses" / kClientName);
-
   std::vector<std::string> addresses;
-  for (const auto& file : files) addresses.push_back(read_or_nothing(file));
+  if_possible([&] {
+    const auto all = folder_->find_folder(kAddresses);
+    if (!all) return;
+    std::vector<std::string> names;
+    // Every node looks, so none may read the whole of a large directory.
+    constexpr std::size_t kSeenForEachChosen = 32;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(all->path(), error), end;
+         !error && entry != end && names.size() / kSeenForEachChosen <= limit;
+         entry.increment(error))
+      names.push_back(entry->path().filename());
+    std::erase(names, kClientName);
+    std::ranges::shuffle(names, std::mt19937(std::random_device()()));
+    names.resize(std::min(names.size(), limit));
+    names.insert(names.begin(), kClientName);
+    for (const std::string& name : names)
+      if_possible([&] { addresses.push_back(all->read(name).value_or("")); });
+  });
   std::erase(addresses, "");
   return addresses;
 }
 
 protocol::Witness JobDirectory::witnessed() const {
   protocol::Witness saved;
-  std::istringstream(read_or_nothing(path_ / "witness")) >> saved.iteration >> saved.epoch;
+  std::istringstream(folder_->read("witness").value_or("")) >> saved.iteration >> saved.epoch;
   return saved;
 }
 
 void JobDirectory::witness(const protocol::Witness& saved, Durability durability) {
   try {
-    if (!witness_) witness_ = FileDescriptor::open(path_ / "witness", O_WRONLY | O_CREAT);
+    if (!witness_) witness_ = folder_->open("witness", O_WRONLY | O_CREAT);
     std::string text = fmt::format("{:19} {:10}\n", saved.iteration, saved.epoch);
     witness_.write_at(0, std::as_bytes(std::span(text)));
     if (durability == Durability::cached) return;
     witness_.sync();
-    sync_directory(path_);
+    folder_->sync();
   } catch (const WorldError&) {
     // Too low a witness only checks less.
   }
 }
 
 protocol::Vote JobDirectory::vote() const {
-  return encoding::decode<protocol::Vote>(read_or_nothing(path_ / "vote"))
+  return encoding::decode<protocol::Vote>(folder_->read("vote").value_or(""))
       .value_or(protocol::Vote{});
 }
 
 void JobDirectory::keep_vote(const protocol::Vote& vote) const {
-  try_to_write(path_ / "vote", encoding::encode(vote), Durability::synced);
+  if_possible([&] { folder_->replace("vote", encoding::encode(vote)); });
 }
 
-bool JobDirectory::has_ended(const std::filesystem::path& path, const std::string& earlier) {
-  const std::string mark = read_or_nothing(path / "ended");
-  return !mark.empty() && mark != earlier;
+bool JobDirectory::has_ended(const std::string& earlier) const {
+  std::string mark;
+  if_possible([&] { mark = folder_->read("ended").value_or(""); });
+  return (!mark.empty() && mark != earlier) || is_lost();
 }
 
-void JobDirectory::mark_end() const { try_to_write(path_ / "ended", unique_suffix()); }
+void JobDirectory::mark_end() const {
+  if (is_lost()) return;  // It would end the job that has the directory now.
+  if_possible([&] { folder_->replace("ended", unique_suffix(), Durability::cached); });
+}
 
 }  // namespace tessel::node

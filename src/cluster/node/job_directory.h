@@ -11,7 +11,6 @@
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
 #include <optional>
 #include <string>
 #include <vector>
@@ -20,6 +19,7 @@
 #include "base/file.h"
 #include "cluster/net/connection.h"
 #include "cluster/net/keys.h"
+#include "cluster/node/job_folder.h"
 #include "cluster/protocol/messages.h"
 
 namespace tessel::node {
@@ -29,18 +29,19 @@ struct KeysReplaced : WorldError {
   KeysReplaced() : WorldError("the job's keys have been replaced by another job's") {}
 };
 
-/// Loads the keys of the job that has this name. Throws `KeysReplaced` if they are another's.
-net::Security security_of(const std::filesystem::path& keys, const std::string& job_name);
-
 class JobDirectory {
  public:
   static constexpr char kClientName[] = "client";
 
   /// Throws a UserError if it has no usable keys.
-  explicit JobDirectory(std::filesystem::path path);
+  explicit JobDirectory(JobFolder folder);
 
-  std::filesystem::path keys() const { return path_ / "keys"; }
-  net::Security security() const { return security_of(keys(), job_name_); }
+  const JobFolder& folder() const { return folder_; }
+  const net::Credentials& credentials() const { return credentials_; }
+  net::Security security() const { return net::Security(credentials_); }
+  /// Whether its path no longer leads to this job's keys: the user has removed the directory, or
+  /// given it to another job. That ends the job. False if it cannot be told just now.
+  bool is_lost() const;
   /// Differs from job to job, because their keys do.
   const std::string& job_name() const { return job_name_; }
 
@@ -58,13 +59,15 @@ class JobDirectory {
   void keep_vote(const protocol::Vote& vote) const;
 
   /// Whether the job has ended since this was made, or since the mark was `earlier`.
-  bool has_ended() const { return has_ended(path_, end_mark_); }
-  static bool has_ended(const std::filesystem::path& path, const std::string& earlier);
+  /// False if that cannot be told just now.
+  bool has_ended() const { return has_ended(end_mark_); }
+  bool has_ended(const std::string& earlier) const;
   const std::string& end_mark() const { return end_mark_; }
   void mark_end() const;
 
  private:
-  std::filesystem::path path_;
+  JobFolder folder_;
+  net::Credentials credentials_;
   std::string job_name_, end_mark_;
   FileDescriptor witness_;
 };

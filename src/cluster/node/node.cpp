@@ -40,12 +40,14 @@ std::string judge_scratch(const NodeOptions& options) {
       in_memory->string()));
 }
 
-std::vector<FileDescriptor> occupy_stores(const NodeOptions& options, const std::string& job_name) {
+std::vector<FileDescriptor> occupy_stores(const NodeOptions& options, const JobDirectory& directory) {
+  const std::string& job_name = directory.job_name();
   std::vector<FileDescriptor> locks;
   locks.push_back(
       checkpoint::Store::occupy(checkpoint::Store::directory_of(options.scratch, job_name)));
   for (const std::filesystem::path& store : other_stores(options, job_name))
     locks.push_back(checkpoint::Store::occupy(store));
+  if (directory.is_lost()) throw KeysReplaced();  // That may have taken a while.
   return locks;
 }
 
@@ -54,8 +56,8 @@ class Node {
  public:
   Node(const NodeOptions& options, Zygote& zygote)
       : options_(options),
-        directory_(options.job_directory),
-        locks_(occupy_stores(options, directory_.job_name())),
+        directory_(open_job_folder(options.job_directory)),
+        locks_(occupy_stores(options, directory_)),
         caveat_(judge_scratch(options)),
         store_(store_path()),
         host_(net::own_host(options.interface)),
@@ -69,7 +71,7 @@ class Node {
         disk_(loop_, store_, activity_),
         crew_(loop_, zygote,
               {options, directory_.job_name(), options.name, host_, store_.directory(), activity_,
-               directory_.end_mark()}),
+               directory_.end_mark(), directory_.credentials().key}),
         dock_(loop_, host_, options.ports, store_.directory(),
               [this](auto& copy, auto socket) { crew_.take_delivery(copy, std::move(socket)); }),
         machine_({mesh_, disk_, crew_}, profile(), store_.hard_state(), std::random_device()(),

@@ -3,8 +3,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <fstream>
-
 #include "base/file.h"
 #include "base/version.h"
 #include "cluster/checkpoint/verify.h"
@@ -38,8 +36,8 @@ std::string node_name(const NodeOptions& options) {
 }
 
 void require_same_build(const std::string& job_directory, const std::string& name) {
-  std::string wanted;
-  std::getline(std::ifstream(job_directory + "/keys/version"), wanted);
+  const auto keys = node::open_job_folder(job_directory)->find_folder("keys");
+  const std::string wanted = keys ? keys->read("version").value_or("") : "";
   if (wanted.empty() || wanted == version()) return;
   throw UserError(fmt::format("the job is run by Tessel {}, but {} has {}; install the same build",
                               wanted, name, version()));

@@ -1,5 +1,6 @@
 #include "tools/report/page.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <deque>
@@ -21,12 +22,18 @@ namespace {
 
 using nlohmann::json;
 
+/// One of the ledger's files, which may be too long to hold in memory.
+std::ifstream stream_of(const launch::Ledger& ledger, const char* name) {
+  const auto file = ledger.folder()->open_if_present(name, O_RDONLY);
+  return file ? std::ifstream(fmt::format("/proc/self/fd/{}", file->get())) : std::ifstream();
+}
+
 /// A long job saves millions of times, so of a run of saves only every so many is kept.
 json events_of(const launch::Ledger& ledger) {
   constexpr std::uintmax_t kBytesKept = 200'000;
-  std::error_code missing;
-  const std::uintmax_t step = 1 + std::filesystem::file_size(ledger.events(), missing) / kBytesKept;
-  std::ifstream file(ledger.events());
+  std::ifstream file = stream_of(ledger, launch::Ledger::kEvents);
+  const std::uintmax_t step = file.is_open() ? 1 + file.seekg(0, std::ios::end).tellg() / kBytesKept : 1;
+  file.seekg(0);
   json events = json::array();
   std::uintmax_t saves = 0;
   for (std::string line; std::getline(file, line);) {
@@ -39,9 +46,8 @@ json events_of(const launch::Ledger& ledger) {
   return events;
 }
 
-json last_lines(const std::filesystem::path& log) {
+json last_lines(std::ifstream file) {
   constexpr std::size_t kLines = 200;
-  std::ifstream file(log);
   std::deque<std::string> lines;
   std::int64_t count = 0;
   for (std::string line; std::getline(file, line); ++count) {
@@ -75,14 +81,14 @@ json facts_of(const launch::Ledger& ledger) {
                                 ledger.directory().string()));
   const job::Summary summary = ledger.summary().value_or(job::Summary{});
   const launch::RunState state = ledger.state().value_or(launch::RunState{});
-  std::ifstream log(ledger.log());
+  std::ifstream log = stream_of(ledger, launch::Ledger::kLog);
   return {{"job", *description},
           {"state", state.ended || ledger.has_keeper() ? launch::Json(state.state) : "interrupted"},
           {"reason", state.reason},
           {"iteration", std::max(state.iteration, summary.iterations)},
           {"events", events_of(ledger)},
           {"series", printed_series(log)},
-          {"printed", last_lines(ledger.log())},
+          {"printed", last_lines(stream_of(ledger, launch::Ledger::kLog))},
           {"outputs", outputs_of(summary, description->value("bindings", files::Bindings{}))},
           {"output_count", summary.outputs.size()},
           {"profile", by_source_line(summary)},
@@ -109,7 +115,7 @@ std::string page_of(const std::filesystem::path& job_directory) {
   const auto parts = report_page_files();
   std::string page(std::ranges::find(parts, "page.html", &EmbeddedFile::name)->text);
   for (const EmbeddedFile& part : parts) fill_in(page, part.name, part.text);
-  fill_in(page, "facts", for_a_script(facts_of(launch::Ledger(job_directory))));
+  fill_in(page, "facts", for_a_script(facts_of(launch::Ledger::find(job_directory))));
   return page;
 }
 

@@ -18,9 +18,11 @@ namespace {
 using namespace std::chrono_literals;
 
 struct Network : testing::Test {
+  OwnFolder folder(const char* name) { return OwnFolder::make(directory.path / name); }
+
   Security keys(const char* name) {
-    make_keys(directory.path / name);
-    return Security(credentials_in(directory.path / name));
+    make_keys(folder(name));
+    return Security(credentials_in(folder(name)));
   }
 
   /// The server sends every frame back.
@@ -67,16 +69,16 @@ TEST_F(Network, FramesOfAnySizeArriveWholeAndInOrder) {
 
 TEST_F(Network, AnotherJobsKeysAreRefusedByTheServer) {
   keys("theirs");
-  Credentials impostor = credentials_in(directory.path / "theirs");
-  impostor.authority = credentials_in(directory.path / "ours").authority;
+  Credentials impostor = credentials_in(folder("theirs"));
+  impostor.authority = credentials_in(folder("ours")).authority;
   EXPECT_THAT(exchange(Security(impostor), {"order"}), testing::IsEmpty());
   EXPECT_THAT(accepted, testing::IsEmpty());
 }
 
 TEST_F(Network, AServerOfAnotherJobIsToldNothing) {
   keys("theirs");
-  Credentials wary = credentials_in(directory.path / "ours");
-  wary.authority = credentials_in(directory.path / "theirs").authority;
+  Credentials wary = credentials_in(folder("ours"));
+  wary.authority = credentials_in(folder("theirs")).authority;
   EXPECT_THAT(exchange(Security(wary), {"secret"}), testing::IsEmpty());
   EXPECT_THAT(accepted, testing::IsEmpty());
 }
@@ -158,9 +160,9 @@ TEST_F(Network, BackgroundErrorsComeOutOfTheLoop) {
 TEST_F(Network, KeysThatOthersCanReadAreRefused) {
   namespace fs = std::filesystem;
   fs::permissions(directory.path / "ours", fs::perms::all);
-  EXPECT_NO_THROW(credentials_in(directory.path / "ours"));
+  EXPECT_NO_THROW(credentials_in(folder("ours")));
   fs::permissions(directory.path / "ours/job.key", fs::perms::all);
-  EXPECT_THROW(credentials_in(directory.path / "ours"), UserError);
+  EXPECT_THROW(credentials_in(folder("ours")), UserError);
 }
 
 TEST(Addresses, AnInterfaceIsFoundByNameAddressOrSubnet) {

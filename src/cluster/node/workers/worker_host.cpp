@@ -6,7 +6,6 @@
 
 #include "cluster/checkpoint/archive.h"
 #include "cluster/checkpoint/bulk.h"
-#include "cluster/node/job_directory.h"
 
 namespace tessel::node {
 namespace {
@@ -71,15 +70,24 @@ void WorkerHost::load_checkpoint() {
     print(line.number, line.text);
 }
 
-bool WorkerHost::has_ended() const {
-  return JobDirectory::has_ended(directory_of(order_.keys), order_.earlier_end_mark);
+const JobDirectory& WorkerHost::directory() const {
+  try {
+    if (!directory_) directory_.emplace(open_job_folder(order_.job_directory));
+  } catch (const UserError& error) {
+    throw WorldError(error.what());  // It was there when the node started.
+  }
+  if (directory_->job_name() != order_.job_name) throw KeysReplaced();
+  return *directory_;
 }
 
-InputList WorkerHost::input_list() const { return InputList(directory_of(order_.keys)); }
+bool WorkerHost::has_ended() const { return directory().has_ended(order_.earlier_end_mark); }
+
+InputList WorkerHost::input_list() const { return InputList(directory().folder()); }
 
 void WorkerHost::read_input(const job::Input& input) {
   input_list().add(input);
-  if (reports_inputs_) unreported_.emplace(input.name(), input);
+  const bool is_only_a_copy = !directory().folder()->has("job.json");
+  if (reports_inputs_ && is_only_a_copy) unreported_.emplace(input.name(), input);
 }
 
 /// Tells the submitter of the inputs that were read, just before a printed line that may depend on
@@ -187,7 +195,7 @@ void WorkerHost::print(std::int64_t number, const std::string& text) {
 }
 
 Sender WorkerHost::sender() const {
-  return {job_.submitter, [this] { return security_of(order_.keys, order_.job_name); }};
+  return {job_.submitter, [this] { return directory().security(); }};
 }
 
 void WorkerHost::wrote(const std::string& path, bool keep_original) {

@@ -4,6 +4,7 @@
 #include "cluster/checkpoint/stager.h"
 #include "cluster/node/delivery.h"
 #include "cluster/node/input_list.h"
+#include "cluster/node/job_directory.h"
 #include "cluster/node/workers/board.h"
 #include "cluster/node/workers/unlogged_lines.h"
 #include "cluster/node/workers/worker_messages.h"
@@ -46,6 +47,9 @@ class WorkerHost final : public job::Host {
 
   /// Sleeps until a post on the board makes `done` true. `progress` may be empty.
   void wait_until(const std::function<bool()>& done, const std::function<void()>& progress);
+  /// Opened when it is first needed, since most workers never need it. Throws `KeysReplaced` if it
+  /// is no longer this job's.
+  const JobDirectory& directory() const;
   Sender sender() const;
   InputList input_list() const;
   void report_inputs();
@@ -63,8 +67,8 @@ class WorkerHost final : public job::Host {
   std::optional<std::vector<job::SavedImage>> images_;
   std::int64_t staged_ = 0, next_line_ = 0;
   WriteNumber next_write_;
-  /// If the job's directory here is only a copy, which lacks this file.
-  bool reports_inputs_ = !std::filesystem::exists(directory_of(order_.keys) + "/job.json");
+  mutable std::optional<JobDirectory> directory_;
+  bool reports_inputs_ = true;  // Until the submitter fails to answer.
   job::Inputs unreported_;
   double bytes_at_pass_end_ = 0, bytes_elsewhere_ = 0;  // Of the last parcel of each kind.
   bool was_at_pass_end_ = false, saves_quickly_ = false;

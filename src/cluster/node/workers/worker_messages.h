@@ -21,7 +21,7 @@ struct WorkerOrder {
   net::PortRange ports;
   std::string secret;
 
-  std::string keys;              // Their directory.
+  std::string job_directory;
   std::string earlier_end_mark;  // As the node found it in the job's directory when it started.
 
   bool saves = false, accept_older = false;
@@ -29,7 +29,7 @@ struct WorkerOrder {
   std::string store, archive;                 // Directories. The archive's may be empty.
   std::vector<protocol::CopySource> sources;  // Other machines that have `from`.
   TESSEL_FIELDS(job, job_name, machine, draft_mark, rows, first_rank, workers, host, rdma, ports,
-                secret, keys, earlier_end_mark, saves, accept_older, from, store, archive, sources)
+                secret, job_directory, earlier_end_mark, saves, accept_older, from, store, archive, sources)
 };
 
 namespace says {
