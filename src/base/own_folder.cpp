@@ -115,7 +115,8 @@ FileDescriptor claim(const FileDescriptor& step, const std::string& path) {
   FileDescriptor folder = open_in(step.get(), ".", path, O_RDONLY | O_DIRECTORY);
   if (!folder || !(status.st_mode & kOthersWrite)) return folder;
   // What they may have left in it is refused when it is opened.
-  if ((status.st_mode & S_ISVTX) || fchmod(folder.get(), status.st_mode & ~kOthersWrite) < 0)
+  if (status.st_mode & S_ISVTX) return folder;  // They cannot touch what is ours.
+  if (fchmod(folder.get(), status.st_mode & ~kOthersWrite) < 0)
     throw Untrusted("others can write to " + path + ", so it is not used. Choose another place");
   return folder;
 }

@@ -20,7 +20,8 @@ struct Untrusted : UserError {
   using UserError::UserError;
 };
 
-/// A folder of this user's, reached through nobody else's link, to which nobody else can write.
+/// A folder of this user's, reached through nobody else's link, in which nobody else can change
+/// what is this user's.
 /// The folders above it may be shared: whoever renames one cannot change what this one is.
 ///
 /// Only "no such file" counts as absence. Any other failure throws a WorldError, and whatever is
@@ -28,7 +29,7 @@ struct Untrusted : UserError {
 class OwnFolder {
  public:
   /// Makes it if need be, with `mode` whatever the umask, and the folders above it as `mkdir -p`
-  /// does. If the user made it, others lose their permission to write to it.
+  /// does. If the user made it, others lose their permission to write to it, unless it is sticky.
   static OwnFolder make(const std::string& path, mode_t mode = S_IRWXU);
   static std::optional<OwnFolder> find(const std::string& path);
 

@@ -214,7 +214,8 @@ void leave_terminal(const Ledger& ledger, std::initializer_list<int> kept) {
 
 [[noreturn]] void keep(const Request& request, int lock, int starter) {
   try {
-    leave_terminal(Ledger(request.job_folder), {lock, starter, request.job_folder->descriptor().get()});
+    leave_terminal(Ledger(request.job_folder),
+                   {lock, starter, request.job_folder->descriptor().get()});
     allow_many_descriptors();
     LedgerWriter writer(request);
     net::write_frame(starter, "");

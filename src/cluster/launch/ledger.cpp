@@ -18,10 +18,10 @@ constexpr const char* kOrderFiles[] = {"order.leave", "order.stop", "order.accep
                                        "order.revive"};
 
 // What a job writes in its directory. An empty `lock` is never written to.
-constexpr const char* kJobsFiles[] = {
-    "program.tsl", "log",   "log.length", "events.jsonl", "state.json",  "summary.json",
-    "inputs",      "keys",  "addresses",  "nodes",        "witness",     "vote",
-    "ended",       "client.port", "output.port"};
+constexpr const char* kJobsFiles[] = {"program.tsl", "log",          "log.length", "events.jsonl",
+                                      "state.json",  "summary.json", "inputs",     "keys",
+                                      "addresses",   "nodes",        "witness",    "vote",
+                                      "ended",       "client.port",  "output.port"};
 
 /// By its path, since opening a folder for a job already changes who may write to it.
 bool is_present(const fs::path& path) {
@@ -152,13 +152,9 @@ void Ledger::clear() const {
     folder_->remove(name);
 }
 
-FileDescriptor Ledger::lock_as_keeper() const {
-  return lock(*folder_, F_WRLCK, kKeeperByte);
-}
+FileDescriptor Ledger::lock_as_keeper() const { return lock(*folder_, F_WRLCK, kKeeperByte); }
 
-FileDescriptor Ledger::lock_as_viewer() const {
-  return lock(*folder_, F_RDLCK, kViewerByte);
-}
+FileDescriptor Ledger::lock_as_viewer() const { return lock(*folder_, F_RDLCK, kViewerByte); }
 
 bool Ledger::has_keeper() const { return is_locked(*folder_, kKeeperByte); }
 bool Ledger::has_viewers() const { return is_locked(*folder_, kViewerByte); }
@@ -171,7 +167,11 @@ void Ledger::give(KeeperOrder order) const {
 std::optional<KeeperOrder> Ledger::take_order() const {
   std::optional<KeeperOrder> first;
   for (int order = std::ssize(kOrderFiles); order-- > 0;) {
-    if (::unlinkat(folder_->descriptor().get(), kOrderFiles[order], 0) == 0) first = KeeperOrder{order};
+    const int folder = folder_->descriptor().get();
+    struct stat status;
+    if (::fstatat(folder, kOrderFiles[order], &status, AT_SYMLINK_NOFOLLOW) == 0 &&
+        has_trusted_owner(status) && ::unlinkat(folder, kOrderFiles[order], 0) == 0)
+      first = KeeperOrder{order};
   }
   return first;
 }

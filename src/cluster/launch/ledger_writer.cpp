@@ -34,7 +34,8 @@ void LedgerWriter::open_ledger() {
 
   // Lines past the synced length may be torn, and the job still has them.
   log_ = AppendedFile(folder.open(Ledger::kLog, O_WRONLY | O_CREAT | O_APPEND));
-  std::istringstream(folder.read(Ledger::kLogLength).value_or("")) >> written_.lines >> written_.bytes;
+  std::istringstream(folder.read(Ledger::kLogLength).value_or("")) >> written_.lines >>
+      written_.bytes;
   if (log_.file().size() > written_.bytes) log_.file().resize(written_.bytes);
   written_.bytes = log_.file().size();
   received_ = written_;
@@ -139,7 +140,7 @@ bool LedgerWriter::sync_log(Length length) {
     ledger_->inputs().sync();  // The lines may depend on them.
     log_.file().sync();
     ledger_->folder()->replace(Ledger::kLogLength,
-                          fmt::format("{} {}\n", length.lines, length.bytes));
+                               fmt::format("{} {}\n", length.lines, length.bytes));
     synced_lines_ = length.lines;
     return true;
   } catch (const WorldError&) {

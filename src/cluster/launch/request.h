@@ -55,7 +55,7 @@ struct Request {
   int default_processes = 0;  // If it is not one for each machine.
 
   std::filesystem::path job_directory, events;  // Either may be empty.
-  node::JobFolder job_folder;  // That directory, once `run` has opened it.
+  node::JobFolder job_folder;                   // That directory, once `run` has opened it.
   std::optional<bool> checkpoints;
   std::chrono::seconds pause_limit{600};
   bool allow_resize = false;

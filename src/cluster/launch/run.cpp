@@ -158,8 +158,7 @@ void prepare(Request& request, const Ledger& ledger) {
     ledger.inputs().clear();
   ledger.describe(describe(request));
   if (request.machines.launcher != Launcher::none) make_keys(ledger);
-  ledger.folder()->replace("program.tsl", request.program_text,
-                        Durability::cached);
+  ledger.folder()->replace("program.tsl", request.program_text, Durability::cached);
 }
 
 /// Returns the keeper's lock, or nothing if there is a keeper at work.

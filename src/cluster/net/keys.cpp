@@ -80,8 +80,8 @@ Credentials credentials_in(const OwnFolder& folder) {
           fmt::format("cannot read {}: is that one of your jobs' directories?", folder.path(name)));
     }
     if (allows(folder.descriptor(), kOthers) && allows(*file, forbidden)) {
-      throw UserError(fmt::format("other users can read the job's keys; run `chmod -R go= {}`",
-                                  folder.path()));
+      throw UserError(
+          fmt::format("other users can read the job's keys; run `chmod -R go= {}`", folder.path()));
     }
     return file->read_to_end();
   };

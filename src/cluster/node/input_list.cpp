@@ -28,10 +28,9 @@ job::Inputs InputList::read() const {
 void InputList::add(const job::Input& input) const {
   // The newline comes first, to end any line that was torn.
   std::ostringstream line;
-  line
-      << '\n'
-      << int(input.kind) << ' ' << std::quoted(input.path) << ' ' << std::quoted(input.dataset)
-      << ' ' << std::quoted(input.array) << ' ' << input.hash << ' ' << input.stamp << " ;";
+  line << '\n'
+       << int(input.kind) << ' ' << std::quoted(input.path) << ' ' << std::quoted(input.dataset)
+       << ' ' << std::quoted(input.array) << ' ' << input.hash << ' ' << input.stamp << " ;";
   try {
     folder_->open("inputs", O_WRONLY | O_CREAT | O_APPEND).write(line.str());
   } catch (const WorldError&) {

@@ -40,7 +40,8 @@ std::string judge_scratch(const NodeOptions& options) {
       in_memory->string()));
 }
 
-std::vector<FileDescriptor> occupy_stores(const NodeOptions& options, const JobDirectory& directory) {
+std::vector<FileDescriptor> occupy_stores(const NodeOptions& options,
+                                          const JobDirectory& directory) {
   const std::string& job_name = directory.job_name();
   std::vector<FileDescriptor> locks;
   locks.push_back(

@@ -32,7 +32,8 @@ std::ifstream stream_of(const launch::Ledger& ledger, const char* name) {
 json events_of(const launch::Ledger& ledger) {
   constexpr std::uintmax_t kBytesKept = 200'000;
   std::ifstream file = stream_of(ledger, launch::Ledger::kEvents);
-  const std::uintmax_t step = file.is_open() ? 1 + file.seekg(0, std::ios::end).tellg() / kBytesKept : 1;
+  const std::uintmax_t step =
+      file.is_open() ? 1 + file.seekg(0, std::ios::end).tellg() / kBytesKept : 1;
   file.seekg(0);
   json events = json::array();
   std::uintmax_t saves = 0;

@@ -29,7 +29,8 @@ struct WorkerOrder {
   std::string store, archive;                 // Directories. The archive's may be empty.
   std::vector<protocol::CopySource> sources;  // Other machines that have `from`.
   TESSEL_FIELDS(job, job_name, machine, draft_mark, rows, first_rank, workers, host, rdma, ports,
-                secret, job_directory, earlier_end_mark, saves, accept_older, from, store, archive, sources)
+                secret, job_directory, earlier_end_mark, saves, accept_older, from, store, archive,
+                sources)
 };
 
 namespace says {
