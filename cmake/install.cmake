@@ -18,7 +18,7 @@ find_library(SLEEF_LIBRARY sleef)
 pkg_get_variable(UCX_DIRECTORY ucx libdir)
 install(CODE "
   set(program \"$<TARGET_FILE:tessel>\")
-  set(loaded_later \"${HDF5_RUNTIME};${SLEEF_LIBRARY}\")
+  set(loaded_later \"${HDF5_RUNTIME};${SLEEF_LIBRARY};${UCX_DIRECTORY}/libucp.so.0\")
   set(c_library \"${C_LIBRARY}\")
   set(ucx_directory \"${UCX_DIRECTORY}\")
   set(CMAKE_OBJDUMP \"${CMAKE_OBJDUMP}\")

@@ -18,6 +18,8 @@ At the end of a pass the main job needs only `m`. But the inner loop's last trip
 outer loop, and the pacer aims at the ends of passes, supposing that each is as long as the last. It gives that up if such saves turn out no smaller. One save in four then has a third of the bytes.
 
 ## The distance from a guess
+**This has since been removed,** because [it could not be restored on every processor](bugs/nan_makes_a_checkpoint_unreadable_elsewhere.md).
+
 Conjugate gradients keep `r = A^T(w e) - R m` but for rounding. Bits a value, in NumPy on `latency`, at every 50th of 8,000 iterations:
 
 | Stored as | First pass | 20th | 40th |

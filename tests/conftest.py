@@ -3,6 +3,7 @@
 TESSEL names the program to test, by default build/bin/tessel.
 """
 
+import ctypes
 import os
 import signal
 from pathlib import Path
@@ -25,7 +26,9 @@ def environment():
     os.environ.setdefault("TESSEL_CACHE", str(ROOT / "build" / "test-cache"))
     os.environ.setdefault("TESSEL_PIN", "0")
     # A shell starts background commands deaf to Ctrl-C, and their children would inherit that.
-    signal.signal(signal.SIGINT, signal.default_int_handler)
+    # `signal.signal` would work only in the main thread, which xdist does not always use.
+    if signal.getsignal(signal.SIGINT) == signal.SIG_IGN:
+        ctypes.CDLL(None).signal(signal.SIGINT, ctypes.c_void_p(signal.SIG_DFL.value))
     for name in [name for name in os.environ if name.startswith("SLURM_")]:
         del os.environ[name]
 

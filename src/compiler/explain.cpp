@@ -26,10 +26,8 @@ class Explainer {
 
   std::string run(const std::vector<Warning>& warnings) && {
     text_ += "Arrays\n";
-    for (const Procedure& procedure : program_.procedures)
-      if (!procedure.is_guess) describe_arrays(procedure.body);
+    for (const Procedure& procedure : program_.procedures) describe_arrays(procedure.body);
     for (ProcedureId id : program_.procedures.ids()) {
-      if (program_.procedures[id].is_guess) continue;
       text_ += id == kMain ? "\nSteps\n"
                            : fmt::format("\nSteps of `{}`\n", program_.procedures[id].name);
       describe(program_.procedures[id].body);
@@ -324,11 +322,6 @@ class Explainer {
           for (ArrayId array : s.live) live.push_back(name(array));
           tell(fmt::format("a checkpoint here holds the scalars{}{}",
                            live.empty() ? "" : ", and what changed of ", fmt::join(live, ", ")));
-          for (const Guess& guess : s.guesses)
-            tell(fmt::format("({} perhaps as its distance from what line {} would now give)",
-                             name(guess.array),
-                             line_of(program_.source.sources,
-                                     program_.procedures[guess.procedure].body.back().span)));
         },
         [](const auto&) {});
   }

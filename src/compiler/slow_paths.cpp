@@ -34,8 +34,7 @@ class Pricer {
       : program_(program), sizes_(program, settings) {}
 
   std::vector<Warning> run() && {
-    for (const Procedure& procedure : program_.procedures)
-      if (!procedure.is_guess) price(procedure.body);
+    for (const Procedure& procedure : program_.procedures) price(procedure.body);
     std::vector<Warning> warnings;
     for (const auto& [warning, price] : wastes_)
       if (price >= std::max(kLeastWaste, kLeastShare * total_)) warnings.push_back(warning);

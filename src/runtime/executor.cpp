@@ -15,8 +15,7 @@ namespace tessel::runtime {
 
 using kernel::kDeepestCalls;
 
-Executor::Executor(Worker& worker)
-    : worker_(worker), instances_(worker.instances), guesses_(worker, [this] { take_step(); }) {
+Executor::Executor(Worker& worker) : worker_(worker), instances_(worker.instances) {
   kept_.items.resize(worker.plan.steps.size());
 }
 
@@ -126,8 +125,7 @@ void Executor::execute(const plan::Iteration& iteration) {
   if (iteration.marks == outer_trip)
     progress.passes = {progress.iterations, progress.iterations - progress.passes.last_end};
   worker_.host.end_iteration(
-      progress.iterations,
-      [this, &iteration] { return take_snapshot(worker_, iteration, guesses_); },
+      progress.iterations, [this, &iteration] { return take_snapshot(worker_, iteration); },
       [this] { worker_.team.endpoint().progress(); });
 }
 

@@ -5,7 +5,6 @@
 
 #include "data/dense/indirect.h"
 #include "runtime/fourier_step.h"
-#include "runtime/guesses.h"
 #include "runtime/line_sweeper.h"
 #include "runtime/meter.h"
 #include "runtime/query_steps.h"
@@ -21,7 +20,6 @@ class Executor {
   explicit Executor(Worker& worker);
 
   void run(Meter& meter);
-  Guesses& guesses() { return guesses_; }
 
  private:
   /// What a step keeps from one time to the next. Each is made when first needed.
@@ -74,7 +72,6 @@ class Executor {
 
   Worker& worker_;
   Instances& instances_;
-  Guesses guesses_;
   plan::StepId current_;
   IdVector<plan::StepId, Kept> kept_;
   std::vector<SharedInstance> delayed_halos_;  // Until the next round has started.

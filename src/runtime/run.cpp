@@ -14,7 +14,7 @@ void run(const job::Job& job, transport::Endpoint& endpoint, job::Host& host) {
     Worker worker(job, endpoint, host);
     Executor executor(worker);
     if (const auto images = host.restore())
-      restore(worker, *images, executor.guesses());
+      restore(worker, *images);
     else
       start_files(worker, {}, {});
     host.running(worker.progress.iterations);

@@ -14,16 +14,4 @@ void add_tiles(job::Snapshot& snapshot, std::uint64_t first_key, dense::Array& a
 void restore_tiles(std::span<const job::SavedImage> images, std::uint64_t first_key,
                    dense::Array& array);
 
-// An array of doubles can be stored as its distances from a guess, in units of the last place. That
-// loses nothing however bad the guess is, and if it is good the distances are small integers. The
-// guess has the array's layout.
-
-/// An estimate, for this worker's tiles, against storing the array itself. It may be negative.
-double bytes_spared_by(const dense::Array& guess, const dense::Array& array);
-void add_distances(job::Snapshot& snapshot, std::uint64_t first_key, const dense::Array& array,
-                   std::shared_ptr<const dense::Array> guess);
-/// `guess` must have the bits that it had when the images were made.
-void restore_distances(std::span<const job::SavedImage> images, std::uint64_t first_key,
-                       const dense::Array& guess, dense::Array& array);
-
 }  // namespace tessel::runtime

@@ -48,7 +48,7 @@ struct SavedLayout {
 };
 
 struct SavedInstance {
-  enum class Values { none, in_tiles, in_distances, in_entries, in_file };
+  enum class Values { none, in_tiles, in_entries, in_file };
 
   std::uint64_t serial = 0;
   std::uint32_t declared_as = 0;
@@ -217,45 +217,9 @@ void restore_names(Worker& worker, const Control& control) {
     worker.stack.push_back({plan::StepId(caller.call), caller.slots, instances_of(caller.arrays)});
 }
 
-/// Whether the array has an alias. If so it is not saved by a guess, which could read through the
-/// alias the very array that it is to restore.
-bool has_other_names(Worker& worker, plan::ArrayId id) {
-  return std::ranges::count(worker.instances.names(), worker.instances.name(id)) > 1;
-}
-
-SavedInstance& entry_of(std::vector<SavedInstance>& instances, const Instance& instance) {
-  return *std::ranges::find(instances, instance.serial, &SavedInstance::serial);
-}
-
-void add_guessed(job::Snapshot& snapshot, Worker& worker, const plan::Iteration& iteration,
-                 Guesses& guesses, std::vector<SavedInstance>& instances) {
-  for (const plan::Guess& guess : iteration.guesses) {
-    const Instance& instance = worker.instances[guess.array];
-    SavedInstance::Values& values = entry_of(instances, instance).values;
-    if (values != SavedInstance::Values::in_tiles || has_other_names(worker, guess.array)) continue;
-    const SharedInstance guessed = guesses.try_guess(guess);
-    if (!guessed) continue;
-    add_distances(snapshot, first_key_of(instance), *instance.dense, {guessed, &*guessed->dense});
-    values = SavedInstance::Values::in_distances;
-  }
-}
-
-void restore_guessed(Worker& worker, Guesses& guesses, std::vector<SavedInstance> instances,
-                     std::span<const job::SavedImage> images) {
-  const plan::Step& step = worker.plan.steps[plan::StepId(worker.progress.next.value - 1)];
-  for (const plan::Guess& guess : std::get<plan::Iteration>(step.action).guesses) {
-    Instance& instance = worker.instances[guess.array];
-    if (entry_of(instances, instance).values != SavedInstance::Values::in_distances) continue;
-    const SharedInstance guessed = guesses.compute(guess);
-    dense::Array& array = worker.instances.for_writing(instance);
-    restore_distances(images, first_key_of(instance), *guessed->dense, array);
-    dense::replicate(worker.team, array);
-  }
-}
-
 }  // namespace
 
-job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration, Guesses& guesses) {
+job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
   const std::int64_t now = worker.progress.iterations;
   const std::string header = encoding::encode(Header{now, {worker.traps.first_noted()}});
   job::Snapshot snapshot{.passes = worker.progress.passes};
@@ -263,7 +227,6 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration, Gu
     snapshot.images.push_back({tile, {piece_of(kHeaderKey, now, header)}});
 
   std::vector<SavedInstance> instances = describe_instances(worker, iteration);
-  add_guessed(snapshot, worker, iteration, guesses, instances);
   if (worker.team.rank() == 0) {
     const dense::Registry& registry = worker.instances.registry();
     std::vector<job::Snapshot::Piece>& pieces = snapshot.images.front().pieces;
@@ -281,7 +244,7 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration, Gu
   return snapshot;
 }
 
-void restore(Worker& worker, std::span<const job::SavedImage> images, Guesses& guesses) {
+void restore(Worker& worker, std::span<const job::SavedImage> images) {
   TESSEL_CHECK(std::ssize(images) == worker.team.own_tiles().size(), "a tile's image is missing");
   const auto from_tile_0 = [&](Key key) {
     const auto image = std::ranges::find(images, TileId(0), &job::SavedImage::tile);
@@ -317,7 +280,6 @@ void restore(Worker& worker, std::span<const job::SavedImage> images, Guesses& g
       restore_entries(worker, instance, images);
     if (saved.values == SavedInstance::Values::in_file) read_input(worker, instance, saved.file);
   }
-  restore_guessed(worker, guesses, control.instances, images);
 }
 
 }  // namespace tessel::runtime

@@ -10,15 +10,15 @@
 
 #include <span>
 
-#include "runtime/guesses.h"
+#include "runtime/worker.h"
 
 namespace tessel::runtime {
 
-/// Sends nothing unless the iteration has guesses. A trap that this worker has noted and the others
+/// Sends nothing. A trap that this worker has noted and the others
 /// have not yet heard of is saved too, so a resumed job ends with the same error.
-job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration, Guesses& guesses);
+job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration);
 
 /// Collective, on workers that have run no step.
-void restore(Worker& worker, std::span<const job::SavedImage> images, Guesses& guesses);
+void restore(Worker& worker, std::span<const job::SavedImage> images);
 
 }  // namespace tessel::runtime

@@ -75,12 +75,6 @@ void Traps::read_flag() {
   if (any_anywhere_) report();
 }
 
-void Traps::forget() {
-  first_ = {};
-  any_here_ = 0;
-  suspected_ = false;
-}
-
 void Traps::settle() {
   poll();
   if (!suspected_) return;

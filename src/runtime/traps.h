@@ -57,8 +57,6 @@ class Traps {
   /// Ends the job with the first trap, when every worker knows that there is one.
   [[noreturn]] void report() { report(first_anywhere()); }
   [[noreturn]] void report(const Trap& first) const;
-  /// Drops a trap that has been thrown and caught. Never throws.
-  void forget();
   /// Never throws.
   Trap first_anywhere();
 

@@ -178,3 +178,21 @@ def test_workers_that_start_after_the_end_touch_no_output(tessel):
                 os.kill(worker["pid"], signal.SIGKILL)
     wait_until(lambda: not {machine["pid"] for machine in machines} & set(tessel.processes()), "the nodes to leave")
     assert set(out.glob(".*fence*")) <= fences and np.load(out / "u.npy")[0] == 129
+
+
+def test_a_checkpoint_with_nans_is_restored_by_other_kernels(tessel, tmp_path):
+    """The signs and payloads of NaNs differ between processors, so restoring must compute nothing."""
+    program = tessel.write("""
+        region G = [0..200, 0..203]
+        var b, x, r, w, g: [G] f64
+        [(i, j) in G] { b = 100 * random(2, (i, j)); w = if (7 * i + j) % 97 < 3 then 0 else 1 + random(3, (i, j)) }
+        g = w / w
+        r = b - (g * x * g + (g - w) + (w + x) + (x + g) * 0.5)
+        iterate k in 0..55 { x = if w == 0 then nan else x + 0.01 * r; r = 0.975 * r }
+        print nansum(x), nansum(r), sum(b), nansum(g), sum(w)""")
+    command = ["run", program, *MACHINES, "--scratch", "disks"]
+    printed = tessel(*command).stdout
+    older = tessel.write('#!/bin/sh\nexec g++ "$@" -march=x86-64\n', "older-g++")
+    older.chmod(0o755)
+    assert tessel(*command, env={"TESSEL_CXX": str(older), "TESSEL_CACHE": str(tmp_path / "cache")}).stdout == printed
+    assert events_in(tmp_path / "events", "resumed")[-1]["iteration"] > 0

@@ -140,3 +140,27 @@ def test_two_jobs_share_machines_scratch_and_ports(tessel, persistent, tmp_path)
     assert neighbour.wait().stdout == tessel(*other, "--set", "pause=0", "--output", "alone").stdout
     assert files_in(tmp_path / "beside") == files_in(tmp_path / "alone")
     assert not events_in(persistent.events, "failed")
+
+
+def test_strangers_cannot_use_up_a_nodes_descriptors(tessel, persistent):
+    run = tessel.start(*persistent.command("-n", 2, "--simulate-machines", 2, "--pause-limit", 20),
+                       prefix=["prlimit", "--nofile=256"])
+    persistent.wait_for_checkpoint(run)
+    nodes = [machine["pid"] for machine in tessel.status("job")["machines"]]
+    with ExitStack() as strangers:
+        for address in listeners(nodes) * 150:
+            with suppress(OSError):
+                strangers.enter_context(socket.create_connection(address, timeout=0.2)).send(b"\x16")
+        persistent.check(run.wait())
+    assert not events_in(persistent.events, "failed")
+
+
+@pytest.mark.parametrize("words, environment", [
+    (["--version"], {}),
+    (["run", "program.tsl", "-n", 2, "--simulate-machines", 2], {"TESSEL_RDMA": "posix", "UCX_POSIX_ERROR_HANDLING": "y"})])
+def test_no_settings_of_ucx_are_taken_from_the_working_directory(tessel, words, environment):
+    tessel.write("var a: [0..100] int = 1\nprint sum(a)")
+    thesis = tessel.write("five years of work", "thesis")
+    tessel.write(f"UCX_LOG_FILE={thesis}\n", "ucx.conf")
+    tessel(*words, env=environment)
+    assert thesis.read_text() == "five years of work"

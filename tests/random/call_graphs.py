@@ -138,7 +138,7 @@ class Maker:
         return [f"[i in {self.pick('G', '0..n div 2')}] history[({layer}) % 40, i] = shared[i] + mark"], scope
 
     def solve(self, scope):
-        """Passes of a solver, whose residual may be saved as its distance from a guess."""
+        """Passes of a solver, which updates its residual."""
         operator = "(3 * {0} - {0}@1 - {0}@-1)".format
         steps = ["solution += residual / 4", f"residual -= {operator('residual')} / 4", "tick()"]
         body = [f"[G] residual = 1000 - {operator('solution')}", f"iterate {self.fresh('k')} in 0..{self.pick(3, 9, 30)} {{",

@@ -91,14 +91,11 @@ class Host {
   /// Whether the job is ever saved. If not, inputs need not be hashed.
   virtual bool saves() const = 0;
 
-  /// Whether saves are lately over so soon that the job need never wait for one.
-  virtual bool saves_quickly() const { return false; }
-
   /// The worker is about to run its first step, with `iteration` iterations complete.
   virtual void running(std::int64_t iteration) = 0;
 
   /// Every worker calls this after each iteration, counted from 1. The host may take a snapshot,
-  /// which is collective, and blocks for as long as going on would pass the limit of unsaved
+  /// and blocks for as long as going on would pass the limit of unsaved
   /// iterations. While it blocks it calls `progress` now and then, so that this worker's messages
   /// still arrive.
   virtual void end_iteration(std::int64_t iteration, const std::function<Snapshot()>& snapshot,

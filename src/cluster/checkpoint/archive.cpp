@@ -1,6 +1,5 @@
 #include "cluster/checkpoint/archive.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -8,6 +7,7 @@
 #include <cstdio>
 
 #include "base/errors.h"
+#include "cluster/checkpoint/folders.h"
 
 namespace tessel::checkpoint {
 namespace {
@@ -41,11 +41,11 @@ std::filesystem::path Archive::directory_of(const CheckpointId& checkpoint) cons
 
 std::vector<CheckpointId> Archive::checkpoints() const {
   std::vector<CheckpointId> found;
-  for (const std::filesystem::path& path : paths_in(directory_)) {
+  for (const std::string& name : names_in(directory_)) {
     CheckpointId id;
-    std::sscanf(path.filename().c_str(), "iteration-%" SCNd64 ".epoch-%u-%x", &id.iteration,
-                &id.epoch.number, &id.epoch.tag);
-    if (directory_of(id) == path) found.push_back(id);
+    std::sscanf(name.c_str(), "iteration-%" SCNd64 ".epoch-%u-%x", &id.iteration, &id.epoch.number,
+                &id.epoch.tag);
+    if (directory_of(id).filename() == name) found.push_back(id);
   }
   return found;
 }
@@ -66,22 +66,19 @@ void Archive::add(const CheckpointId& checkpoint, const std::filesystem::path& f
   std::unique_ptr<CopyReader> reader = read_copy(file);
   std::optional<Manifest> manifest = reader->manifest(checkpoint);
   if (!manifest) throw WorldError(file.string() + " is damaged");
-  std::error_code ignored;
+  make_folder(directory_);
   if (manifest->tiles.begin == 0) {
     CheckpointId kept = latest();
     for (const CheckpointId& old : checkpoints()) {
-      if (old < checkpoint && old != kept) std::filesystem::remove_all(directory_of(old), ignored);
+      if (old < checkpoint && old != kept) remove_if_present(directory_of(old));
     }
   }
 
-  std::filesystem::path folder = directory_of(checkpoint), path = folder / file.filename();
-  std::filesystem::create_directories(folder, ignored);
-  std::string draft = path.string() + "." + unique_suffix();
-  write_compactly(*reader, *manifest, FileDescriptor::open(draft, O_WRONLY | O_CREAT, 0600),
-                  after_each_part);
-  if (std::rename(draft.c_str(), path.c_str()) != 0) throw_errno("cannot make " + path.string());
-  sync_directory(folder);
-  sync_ancestors(folder);
+  const OwnFolder folder = make_folder(directory_of(checkpoint));
+  const std::string name = file.filename(), draft = name + "." + unique_suffix();
+  write_compactly(*reader, *manifest, open_to_write(folder.path(draft)), after_each_part);
+  folder.rename(draft, name);
+  folder.sync();
 }
 
 }  // namespace tessel::checkpoint

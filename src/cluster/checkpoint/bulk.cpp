@@ -1,6 +1,7 @@
 #include "cluster/checkpoint/bulk.h"
 
 #include <fcntl.h>
+#include <openssl/crypto.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 
@@ -14,11 +15,36 @@ namespace {
 struct WriteHeader {
   std::int64_t iteration = 0;
   std::uint64_t offset = 0, count = 0, bytes = 0, checks = 0;
+  std::uint64_t hash_of_checks = 0, own_hash = 0;
 };
 
 struct FetchRequest {
-  std::uint64_t offset = 0, bytes = 0;
+  std::uint64_t offset = 0, bytes = 0, own_hash = 0;
 };
+
+struct FetchAnswer {
+  std::uint64_t is_found = 0, hash_of_bytes = 0, own_hash = 0;
+};
+
+/// Of all its fields but the last.
+template <class Header>
+std::uint64_t hash_of(const Header& header) {
+  static_assert(std::has_unique_object_representations_v<Header>);
+  return hash_bytes(
+      std::as_bytes(std::span(&header, 1)).first(sizeof header - sizeof header.own_hash));
+}
+
+enum Speaker { kCaller, kDock };
+
+Password password_of(Speaker speaker, std::string_view token) {
+  Password password{};
+  token.copy(password.data(), password.size(), std::min(token.size(), speaker * password.size()));
+  return password;
+}
+
+bool is_password_of(Speaker speaker, std::string_view token, const Password& said) {
+  return CRYPTO_memcmp(said.data(), password_of(speaker, token).data(), said.size()) == 0;
+}
 
 /// 0 is for ever.
 void set_timeout(const FileDescriptor& socket, int option, long seconds) {
@@ -43,20 +69,22 @@ void receive_all(const FileDescriptor& socket, std::span<std::byte> into) {
   }
 }
 
-template <class T>
-void send_value(const FileDescriptor& socket, const T& value, int flags = 0) {
-  send_all(socket, std::as_bytes(std::span(&value, 1)), flags);
-}
-
-template <class T>
-T receive_value(const FileDescriptor& socket) {
-  T value;
-  receive_all(socket, std::as_writable_bytes(std::span(&value, 1)));
-  return value;
-}
-
 void expect(bool condition) {
   if (!condition) throw WorldError("tiles were garbled on their way from another machine");
+}
+
+template <class Header>
+void send_header(const FileDescriptor& socket, Header header, int flags = 0) {
+  header.own_hash = hash_of(header);
+  send_all(socket, std::as_bytes(std::span(&header, 1)), flags);
+}
+
+template <class Header>
+Header receive_header(const FileDescriptor& socket) {
+  Header header;
+  receive_all(socket, std::as_writable_bytes(std::span(&header, 1)));
+  expect(header.own_hash == hash_of(header));
+  return header;
 }
 
 class RemoteReader final : public CopyReader {
@@ -66,9 +94,11 @@ class RemoteReader final : public CopyReader {
   bool read(std::uint64_t offset, std::span<std::byte> into) override {
     for (std::uint64_t done = 0; done < into.size(); done += Write::kMaxBytes) {
       auto stretch = into.subspan(done, std::min(Write::kMaxBytes, into.size() - done));
-      send_value(socket_, FetchRequest{offset + done, stretch.size()});
-      if (!receive_value<char>(socket_)) return false;
+      send_header(socket_, FetchRequest{offset + done, stretch.size()});
+      const auto answer = receive_header<FetchAnswer>(socket_);
+      if (!answer.is_found) return false;
       receive_all(socket_, stretch);
+      expect(hash_bytes(stretch) == answer.hash_of_bytes);  // Or a sound copy would seem damaged.
     }
     return true;
   }
@@ -78,6 +108,19 @@ class RemoteReader final : public CopyReader {
 };
 
 }  // namespace
+
+std::string make_token() {
+  std::string token;
+  while (token.size() < 2 * sizeof(Password)) token += unique_suffix();
+  return token;
+}
+
+bool welcome(const FileDescriptor& socket, const Hello& hello, const std::string& token) {
+  if (hello.own_hash != hash_of(hello) || !is_password_of(kCaller, token, hello.password))
+    return false;
+  const Password answer = password_of(kDock, token);  // A new socket has room for it.
+  return ::send(socket.get(), &answer, sizeof answer, MSG_NOSIGNAL | MSG_DONTWAIT) == sizeof answer;
+}
 
 FileDescriptor make_socket() {
   FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
@@ -95,9 +138,11 @@ void call(const FileDescriptor& socket, const DockAddress& dock, Purpose purpose
     if (errno != EINTR) throw_errno("cannot reach " + dock.address + " for tiles");
   }
   set_timeout(socket, SO_SNDTIMEO, 0);
-  Hello hello{.purpose = purpose, .copy = copy};
-  dock.token.copy(hello.token.data(), hello.token.size());
-  send_value(socket, hello);
+  send_header(socket, Hello{password_of(kCaller, dock.token), purpose, copy});
+  Password answer;
+  receive_all(socket, std::as_writable_bytes(std::span(answer)));
+  if (!is_password_of(kDock, dock.token, answer))
+    throw WorldError(dock.address + " is not the machine that was called for tiles");
 }
 
 Sender::Sender(const FileDescriptor& socket) : socket_(socket) {
@@ -109,10 +154,12 @@ Sender::Sender(const FileDescriptor& socket) : socket_(socket) {
 }
 
 void Sender::send(const Write& write) {
-  WriteHeader header{write.iteration, write.offset, write.count, write.bytes.size(),
-                     write.checks.size()};
-  send_value(socket_, header, MSG_MORE);
-  send_all(socket_, std::as_bytes(std::span(write.checks)), MSG_MORE);
+  const std::span checks = std::as_bytes(std::span(write.checks));
+  send_header(socket_,
+              WriteHeader{write.iteration, write.offset, write.count, write.bytes.size(),
+                          write.checks.size(), hash_bytes(checks)},
+              MSG_MORE);
+  send_all(socket_, checks, MSG_MORE);
   if (write.staged) {
     lend(write.bytes);
   } else {
@@ -138,12 +185,13 @@ void Sender::lend(std::span<const std::byte> bytes) {
 
 Write receive_write(const FileDescriptor& socket, ReceiveWindow& window) {
   constexpr std::uint64_t kMostChecks = 1 << 20, kLongestFile = std::uint64_t{1} << 46;
-  auto header = receive_value<WriteHeader>(socket);
+  auto header = receive_header<WriteHeader>(socket);
   expect(header.bytes > 0 && header.bytes <= Write::kMaxBytes && header.checks <= kMostChecks &&
          header.offset < kLongestFile && (header.offset | header.bytes) % kPageBytes == 0);
   Write write{header.iteration, header.offset, header.count};
   write.checks.resize(header.checks);
   receive_all(socket, std::as_writable_bytes(std::span(write.checks)));
+  expect(hash_bytes(std::as_bytes(std::span(write.checks))) == header.hash_of_checks);
   std::shared_ptr<std::byte[]> owner = window.take(header.bytes);
   const std::span bytes(owner.get(), header.bytes);
   receive_all(socket, bytes);
@@ -158,20 +206,21 @@ Write receive_write(const FileDescriptor& socket, ReceiveWindow& window) {
 
 std::unique_ptr<CopyReader> fetch_from(const DockAddress& dock, const CopyName& copy) {
   FileDescriptor socket = make_socket();
-  call(socket, dock, Purpose::fetch, copy);
   set_timeout(socket, SO_RCVTIMEO, 30);
+  call(socket, dock, Purpose::fetch, copy);
   return std::make_unique<RemoteReader>(std::move(socket));
 }
 
 void serve(const FileDescriptor& socket, CopyReader& copy) {
-  std::vector<std::byte> answer;
+  std::vector<std::byte> bytes;
   while (true) {
-    auto request = receive_value<FetchRequest>(socket);
+    auto request = receive_header<FetchRequest>(socket);
     expect(request.bytes <= Write::kMaxBytes);
-    answer.resize(1 + request.bytes);
-    bool found = copy.read(request.offset, std::span(answer).subspan(1));
-    answer[0] = std::byte{found};
-    send_all(socket, std::span(answer).first(found ? answer.size() : 1));
+    bytes.resize(request.bytes);
+    const bool is_found = copy.read(request.offset, bytes);
+    if (!is_found) bytes.clear();
+    send_header(socket, FetchAnswer{is_found, hash_bytes(bytes)}, bytes.empty() ? 0 : MSG_MORE);
+    send_all(socket, bytes);
   }
 }
 

@@ -1,10 +1,13 @@
 // Tiles travel between machines on plain sockets, because TLS would halve the speed of a save.
-// A connection opens with the token of the dock that it calls, which was learnt over TLS. Like the
-// workers' own messages, tiles are hidden from strangers but not from one who taps the network.
+// A dock's token, which was learnt over TLS, has two halves: the caller says the first, and the
+// dock answers with the second. So neither talks to a stranger, even one who has taken a dead
+// node's port. Like the workers' own messages, tiles are not hidden from one who taps the network.
+// Every header is under a checksum, as the tiles are.
 //
 //   caller:            Hello
+//   dock:              Password
 //   then, to deliver:  (WriteHeader, its checks, its bytes)...
-//   or, to fetch:      (FetchRequest, answered by one byte that says whether the bytes follow)...
+//   or, to fetch:      (FetchRequest, answered by a FetchAnswer and perhaps the bytes)...
 #pragma once
 
 #include <array>
@@ -17,11 +20,19 @@ namespace tessel::checkpoint::bulk {
 
 enum class Purpose : std::uint32_t { deliver, fetch };
 
+using Password = std::array<char, 32>;
+
 struct Hello {
-  std::array<char, 32> token{};
+  Password password{};
   Purpose purpose = Purpose::deliver;
   CopyName copy;
+  std::uint32_t unused = 0;
+  std::uint64_t own_hash = 0;
 };
+
+std::string make_token();
+/// If the caller knows the dock's token, answers him and returns true. It does not block.
+bool welcome(const FileDescriptor& socket, const Hello& hello, const std::string& token);
 
 /// A socket that blocks, and is not yet connected.
 FileDescriptor make_socket();

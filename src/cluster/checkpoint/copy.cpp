@@ -13,6 +13,7 @@
 
 #include "base/errors.h"
 #include "base/hash.h"
+#include "cluster/checkpoint/folders.h"
 #include "cluster/checkpoint/stripes.h"
 
 namespace tessel::checkpoint {
@@ -22,7 +23,7 @@ class FileReader final : public CopyReader {
  public:
   explicit FileReader(const std::filesystem::path& path) {
     for (const std::filesystem::path& file : files_of_copy(path))
-      files_.emplace_back(::open(file.c_str(), O_RDONLY | O_CLOEXEC), file);
+      files_.push_back(open_to_read(file).value_or(FileDescriptor()));
   }
 
   bool read(std::uint64_t offset, std::span<std::byte> into) override try {
@@ -76,8 +77,7 @@ std::string CopyName::file_name() const {
 
 std::vector<CopyName> copies_in(const std::filesystem::path& directory) {
   std::vector<CopyName> names;
-  for (const std::filesystem::path& path : paths_in(directory)) {
-    const std::string file = path.filename();
+  for (const std::string& file : names_in(directory)) {
     CopyName name;
     std::sscanf(file.c_str(), "epoch-%u-%x.tiles-%d-%d", &name.epoch.number, &name.epoch.tag,
                 &name.tiles.begin, &name.tiles.end);
@@ -150,11 +150,13 @@ void CopyWriter::open() {
   for (std::size_t disk = 0; File & file : files_) {
     const std::filesystem::path link = link_to_disk(files_[0].path, disk);
     if (disk++ > 0) {
-      ::mkdir(file.path.parent_path().c_str(), 0700);  // It may have been erased.
-      if (::symlink(file.path.c_str(), link.c_str()) != 0 && errno != EEXIST)
+      make_folder(file.path.parent_path());  // It may have been erased.
+      const OwnFolder first = make_folder(link.parent_path());
+      if (::symlinkat(file.path.c_str(), first.descriptor().get(), link.filename().c_str()) != 0 &&
+          errno != EEXIST)
         throw_errno("cannot make " + link.string());
     }
-    file.descriptor = FileDescriptor::open(file.path, O_WRONLY | O_CREAT, 0600);
+    file.descriptor = open_to_write(file.path);
     ::fcntl(file.descriptor.get(), F_SETFL, O_DIRECT);  // Not every file system has it.
   }
 }
@@ -180,9 +182,7 @@ void CopyWriter::sync() {
     struct stat status;
     if (::fstat(file.descriptor.get(), &status) != 0 || status.st_nlink == 0)
       throw WorldError(file.path.string() + " was removed while it was in use");
-    if (names_are_synced_) continue;
-    sync_directory(file.path.parent_path());
-    if (&file != &files_[0]) sync_directory(file.path.parent_path() / "..");
+    if (!names_are_synced_) sync_directory(file.path.parent_path());
   }
   names_are_synced_ = true;
 }

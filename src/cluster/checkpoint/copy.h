@@ -24,7 +24,7 @@ struct CopyName {
   auto operator<=>(const CopyName&) const = default;
 };
 
-/// In order. A directory that cannot be read has none.
+/// In order. Throws a WorldError if the directory is there, and cannot be listed.
 std::vector<CopyName> copies_in(const std::filesystem::path& directory);
 
 /// Reads a copy, here or on another machine.
@@ -43,7 +43,8 @@ class CopyReader {
   bool read_part(const Part& part, std::span<std::byte> into);
 };
 
-/// A file that is missing, or gives errors, reads as a copy without bytes.
+/// A file that is missing, or gives errors when it is read, is a copy without those bytes. Throws a
+/// WorldError if it is there, and cannot be opened just now.
 std::unique_ptr<CopyReader> read_copy(const std::filesystem::path& file);
 
 /// Whole pages for one stretch of a copy.

@@ -8,7 +8,7 @@
 //             the block's highest; and two bytes for each exponent that is too far below
 //   singles   the same for 128 floats, in 28 bits each with their signs
 //   narrow    for each eight words a width, and then that many bits of each: small integers, such
-//             as counts, or an array's distances from a guess
+//             as counts
 //   smooth    the first word, and then the third differences of the words, or of their halves, as
 //             narrow numbers: a field that varies slowly, or rising indices
 //   plain     as it is

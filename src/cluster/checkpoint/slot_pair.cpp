@@ -1,12 +1,11 @@
 #include "cluster/checkpoint/slot_pair.h"
 
-#include <fcntl.h>
-
 #include <cstring>
 
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/hash.h"
+#include "cluster/checkpoint/folders.h"
 #include "cluster/checkpoint/manifest.h"
 
 namespace tessel::checkpoint {
@@ -20,7 +19,8 @@ struct Header {
 
 SlotPair::SlotPair(std::filesystem::path stem) : stem_(std::move(stem)) {
   for (std::uint64_t slot : {0, 1}) {
-    std::string contents = read_or_nothing(path(slot));
+    const std::optional<FileDescriptor> file = open_to_read(path(slot));
+    const std::string contents = file ? file->read_to_end() : "";
     Header header;
     if (contents.size() < sizeof header) continue;
     std::memcpy(&header, contents.data(), sizeof header);
@@ -35,6 +35,11 @@ std::string SlotPair::path(std::uint64_t serial) const {
   return stem_.string() + (serial % 2 == 0 ? ".0" : ".1");
 }
 
+bool SlotPair::has_another_writer() const {
+  const SlotPair now(stem_);
+  return now.serial_ >= serial_ && now.value_ != value_ && now.value_ != attempted_;
+}
+
 void SlotPair::write(std::string value) {
   std::uint64_t serial = serial_ + 1;
   Header header{hash_text(value, serial), serial, value.size()};
@@ -42,9 +47,10 @@ void SlotPair::write(std::string value) {
   contents += value;
   contents.resize(whole_pages(contents.size()));
 
-  FileDescriptor file = FileDescriptor::open(path(serial), O_WRONLY | O_CREAT, 0600);
+  FileDescriptor file = open_to_write(path(serial));
   bool& name_is_synced = name_is_synced_[serial % 2];
   if (file.size() == 0) name_is_synced = false;
+  attempted_ = value;
   file.write(contents);
   file.sync();
   if (!name_is_synced) sync_directory(stem_.parent_path());

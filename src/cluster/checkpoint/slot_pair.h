@@ -15,12 +15,15 @@ namespace tessel::checkpoint {
 /// a full disk.
 class SlotPair {
  public:
-  /// Reads the files, if they are there.
+  /// Reads the files, if they are there. Throws a WorldError if one cannot be read, since it may
+  /// hold the later value.
   explicit SlotPair(std::filesystem::path stem);
 
   const std::optional<std::string>& value() const { return value_; }
   /// Returns once it is synced. Throws a WorldError.
   void write(std::string value);
+  /// Whether the files now hold a value, no older than this one's, that it did not write.
+  bool has_another_writer() const;
 
  private:
   std::string path(std::uint64_t serial) const;
@@ -28,6 +31,7 @@ class SlotPair {
   std::filesystem::path stem_;
   std::uint64_t serial_ = 0;
   std::optional<std::string> value_;
+  std::optional<std::string> attempted_;  // A write that failed may still be there.
   bool name_is_synced_[2] = {};
 };
 

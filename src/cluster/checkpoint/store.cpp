@@ -1,31 +1,16 @@
 #include "cluster/checkpoint/store.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <linux/magic.h>
 #include <sys/file.h>
-#include <sys/stat.h>
-#include <sys/vfs.h>
 
-#include <ranges>
 #include <thread>
 
 #include "base/encoding.h"
 #include "base/errors.h"
+#include "cluster/checkpoint/folders.h"
 #include "cluster/checkpoint/stripes.h"
 
 namespace tessel::checkpoint {
-namespace {
-
-void make_directory(const std::filesystem::path& directory) {
-  std::error_code ignored;
-  std::filesystem::create_directories(directory.parent_path(), ignored);
-  if (::mkdir(directory.c_str(), 0700) < 0 && errno != EEXIST)
-    throw_errno("cannot make " + directory.string());
-  sync_ancestors(directory);
-}
-
-}  // namespace
 
 Store::Store(std::filesystem::path directory)
     : directory_(std::move(directory)),
@@ -42,13 +27,13 @@ std::filesystem::path Store::directory_of(const std::filesystem::path& scratch,
   return scratch / ("job-" + job_name);
 }
 
-FileDescriptor Store::occupy(const std::filesystem::path& directory) {
+OwnFolder Store::occupy(const std::filesystem::path& directory) {
   try {
-    make_directory(directory);
-    FileDescriptor lock = FileDescriptor::open(directory, O_RDONLY);
+    OwnFolder lock = make_folder(directory);
     // A node that has just been killed or dismissed may take a moment to go.
     for (int attempt = 0; attempt < 1000; ++attempt) {
-      if (::flock(lock.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return lock;
+      if (::flock(lock.descriptor().get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK)
+        return lock;
       std::this_thread::sleep_for(std::chrono::milliseconds(10));
     }
   } catch (const WorldError& error) {
@@ -69,30 +54,30 @@ std::vector<Holding> Store::holdings() const {
 }
 
 void Store::write(const HardState& hard_state) {
-  make_directory(directory_);  // It may have been erased under a running node.
+  make_folder(directory_);  // It may have been erased under a running node.
+  // A lock may not reach other machines. But a node writes this at least twice before it holds a
+  // copy, and of two that share the store only one can find its own value there the second time.
+  if (hard_states_.has_another_writer()) {
+    throw WorldError(fmt::format("another machine writes to {} too; give each its own --scratch",
+                                 directory_.string()));
+  }
   hard_states_.write(encoding::encode(hard_state));
 }
 
 void Store::commit(const CheckpointId& checkpoint) { commits_.write(encoding::encode(checkpoint)); }
 
-void prune(const std::filesystem::path& directory, Epoch kept, Epoch current) {
+void prune(const std::filesystem::path& directory, Epoch kept, Epoch current) try {
   for (const CopyName& name : copies_in(directory)) {
     if (name.epoch >= current || name.epoch == kept) continue;
     const std::vector<std::filesystem::path> files = files_of_copy(directory / name.file_name());
     // Backwards, so that whatever a crash leaves can still be found.
-    for (const std::filesystem::path& file : files | std::views::reverse) {
-      std::error_code is_no_link;
-      const std::filesystem::path target = read_symlink(file, is_no_link);
-      if (!is_no_link) ::unlink(target.c_str());
-      ::unlink(file.c_str());
+    for (std::size_t disk = files.size(); disk-- > 0;) {
+      remove_if_present(files[disk]);
+      if (disk > 0) remove_if_present(link_to_disk(files[0], disk));
     }
   }
-}
-
-bool is_only_memory(const std::filesystem::path& directory) {
-  struct statfs system;
-  return ::statfs(directory.c_str(), &system) == 0 &&
-         (system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC);
+} catch (const WorldError&) {
+  // What is left only takes room, and the next epoch tries again.
 }
 
 }  // namespace tessel::checkpoint

@@ -7,7 +7,7 @@
 
 #include <filesystem>
 
-#include "base/file.h"
+#include "base/own_folder.h"
 #include "cluster/checkpoint/copy.h"
 #include "cluster/checkpoint/slot_pair.h"
 
@@ -23,7 +23,7 @@ class Store {
                                             const std::string& job_name);
   /// Makes the directory, and keeps other nodes out of it for as long as the result is open.
   /// Throws a UserError if that cannot be done.
-  [[nodiscard]] static FileDescriptor occupy(const std::filesystem::path& directory);
+  [[nodiscard]] static OwnFolder occupy(const std::filesystem::path& directory);
 
   const std::filesystem::path& directory() const { return directory_; }
   /// As it was found.
@@ -41,8 +41,5 @@ class Store {
 
 /// Removes the copies of epochs before `current`, but for those of `kept`. Any thread may call it.
 void prune(const std::filesystem::path& directory, Epoch kept, Epoch current);
-
-/// Whether a power cut would lose all that is in `directory`.
-bool is_only_memory(const std::filesystem::path& directory);
 
 }  // namespace tessel::checkpoint

@@ -31,12 +31,7 @@ inline std::filesystem::path link_to_disk(const std::filesystem::path& file, std
   return file.string() + "." + std::to_string(disk);
 }
 
-/// The copy's own file, and then its links.
-inline std::vector<std::filesystem::path> files_of_copy(const std::filesystem::path& file) {
-  std::vector files{file};
-  for (std::error_code ignored; is_symlink(link_to_disk(file, files.size()), ignored);)
-    files.push_back(link_to_disk(file, files.size()));
-  return files;
-}
+/// The copy's own file, and then those that its links lead to. Throws a WorldError.
+std::vector<std::filesystem::path> files_of_copy(const std::filesystem::path& file);
 
 }  // namespace tessel::checkpoint

@@ -1,6 +1,8 @@
 #include "cluster/checkpoint/verify.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <map>
@@ -17,11 +19,19 @@ struct Findings {
 };
 using AllFindings = std::map<CheckpointId, Findings>;
 
-void check_copy(CopyReader& reader, const CopyName& name, AllFindings& found) {
+void check_copy(CopyReader& reader, const CopyName& name, const CheckpointId& recorded,
+                AllFindings& found) {
   std::vector<std::byte> buffer(kMaxPartBytes);
   std::vector<Superblock> superblocks = reader.superblocks();
   // The later one first, because a running job overwrites it last.
   std::ranges::sort(superblocks, std::greater{}, &Superblock::checkpoint);
+  // A record that is behind its copy may name a checkpoint whose place two later ones have taken.
+  const bool is_overtaken = superblocks.size() == 2 && superblocks.back().checkpoint > recorded;
+  if (recorded.iteration > 0 && recorded.epoch == name.epoch && !is_overtaken &&
+      !std::ranges::count(superblocks, recorded, &Superblock::checkpoint)) {
+    for (int tile = name.tiles.begin; tile < name.tiles.end; ++tile)
+      found[recorded].damaged.insert(tile);
+  }
   for (const Superblock& superblock : superblocks) {
     std::optional<Manifest> manifest = reader.manifest(superblock);
     Findings& findings = found[superblock.checkpoint];
@@ -48,7 +58,8 @@ void verify_store(const std::filesystem::path& directory, nlohmann::json& result
     record = Store(directory).hard_state().record;
     found.clear();
     for (const CopyName& name : copies_in(directory)) {
-      check_copy(*read_copy(directory / name.file_name()), name, found);
+      check_copy(*read_copy(directory / name.file_name()), name,
+                 record ? record->checkpoint : CheckpointId(), found);
     }
     // If the record has moved on, what seems damaged may just have been overwritten.
     std::optional<Record> later = Store(directory).hard_state().record;
@@ -78,7 +89,12 @@ nlohmann::json verify(const std::filesystem::path& scratch) {
   }
   std::set<std::filesystem::path> stores;
   for (const auto& entry : entries) {
-    if (entry.path().filename().string().starts_with("job-")) stores.insert(entry.path());
+    struct stat status;
+    const bool is_anothers =
+        ::lstat(entry.path().c_str(), &status) == 0 && status.st_uid != ::geteuid();
+    if (entry.path().filename().string().starts_with("job-") && entry.is_directory() &&
+        !is_anothers)
+      stores.insert(entry.path());
   }
   nlohmann::json result{{"checkpoints", nlohmann::json::array()},
                         {"records", nlohmann::json::array()}};

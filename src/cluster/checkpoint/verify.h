@@ -5,7 +5,7 @@
 
 namespace tessel::checkpoint {
 
-/// What the stores under `scratch` really hold, with every checksum recomputed:
+/// What this user's stores under `scratch` really hold, with every checksum recomputed:
 ///
 ///   {"checkpoints": [{"job", "epoch", "iteration", "recorded", "tiles": [...], "damaged": [...]}],
 ///    "records": [{"job", "epoch", "iteration", "voters"}]}

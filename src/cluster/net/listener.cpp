@@ -1,15 +1,24 @@
 #include "cluster/net/listener.h"
 
+#include <sys/resource.h>
+
+#include <algorithm>
+
 #include "base/errors.h"
 #include "base/sockets.h"
 
 namespace tessel::net {
 namespace {
 
-constexpr std::size_t kMostUnproved = 400;
 constexpr std::chrono::seconds kTimeToProve{20};
 
 }  // namespace
+
+std::size_t most_strangers() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return std::clamp<rlim_t>(limit.rlim_cur / 16, 4, 400);
+}
 
 Listener::Listener(Loop& loop, Security security, const std::string& host, PortRange ports,
                    OnConnection on_connection)
@@ -23,7 +32,7 @@ Listener::Listener(Loop& loop, Security security, const std::string& host, PortR
 
 void Listener::accept() {
   FileDescriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  const bool crowded = socket ? unproved_.size() >= kMostUnproved : errno == EMFILE;
+  const bool crowded = socket ? unproved_.size() >= most_strangers() : errno == EMFILE;
   if (crowded && !unproved_.empty()) unproved_.pop_front();
   if (!socket) return;
   try {

@@ -6,6 +6,10 @@
 
 namespace tessel::net {
 
+/// How many callers who have not proved themselves one port may keep. At two descriptors each, and
+/// two ports to a process, strangers hold at most a quarter of those that it may have.
+std::size_t most_strangers();
+
 /// Accepts connections, and hands over only those whose peer has proved itself. Strangers get a
 /// bounded share of time and descriptors.
 class Listener {

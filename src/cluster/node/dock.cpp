@@ -1,13 +1,14 @@
 #include "cluster/node/dock.h"
 
 #include <fcntl.h>
-#include <openssl/crypto.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <thread>
 
 #include "base/errors.h"
 #include "base/sockets.h"
+#include "cluster/net/listener.h"
 
 namespace tessel::node {
 
@@ -17,16 +18,26 @@ Dock::Dock(net::Loop& loop, const std::string& host, net::PortRange ports,
       store_(std::move(store)),
       on_delivery_(std::move(on_delivery)),
       socket_(net::listen_on(host, ports)),
-      contact_{net::Address{host, net::port_of(socket_)}.text(), unique_suffix() + unique_suffix()},
-      wait_(loop.while_readable(socket_.get(), [this] { accept(); })) {}
+      contact_{net::Address{host, net::port_of(socket_)}.text(), checkpoint::bulk::make_token()},
+      wait_(loop.while_readable(socket_.get(), [this] { accept(); })) {
+  // The kernel holds a caller back until it speaks, so a colleague's Hello is there on accepting.
+  const int seconds = 30;
+  ::setsockopt(socket_.get(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &seconds, sizeof seconds);
+}
 
 void Dock::accept() {
-  constexpr std::size_t kMostUnproved = 512;
   FileDescriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+  const bool crowded = socket ? callers_.size() >= net::most_strangers() : errno == EMFILE;
+  if (crowded && !callers_.empty()) callers_.pop_front();
   if (!socket) return;
-  if (callers_.size() == kMostUnproved) callers_.pop_front();
   auto caller = callers_.insert(callers_.end(), {std::move(socket)});
-  caller->wait = loop_.while_readable(caller->socket.get(), [this, caller] { hear(caller); });
+  try {
+    caller->wait = loop_.while_readable(caller->socket.get(), [this, caller] { hear(caller); });
+  } catch (const WorldError&) {
+    callers_.erase(caller);  // Out of descriptors. A colleague's epoch is repeated.
+    return;
+  }
+  hear(caller);
 }
 
 void Dock::hear(std::list<Caller>::iterator caller) {
@@ -36,10 +47,8 @@ void Dock::hear(std::list<Caller>::iterator caller) {
   if (got > 0 && (caller->heard += got) < sizeof caller->hello) return;
 
   caller->wait.reset();
-  const auto& token = caller->hello.token;
-  if (got > 0 && CRYPTO_memcmp(token.data(), contact_.token.data(), token.size()) == 0) {
+  if (got > 0 && checkpoint::bulk::welcome(caller->socket, caller->hello, contact_.token))
     admit(caller->hello, std::move(caller->socket));
-  }
   callers_.erase(caller);
 }
 

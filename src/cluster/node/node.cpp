@@ -10,6 +10,7 @@
 
 #include "base/hash.h"
 #include "base/process.h"
+#include "cluster/checkpoint/medium.h"
 #include "cluster/node/crew.h"
 #include "cluster/node/disk.h"
 #include "cluster/node/dock.h"
@@ -29,21 +30,37 @@ std::int64_t now_ns() { return net::Clock::now().time_since_epoch() / 1ns; }
 std::string judge_scratch(const NodeOptions& options) {
   std::vector all = options.more_scratch;
   all.push_back(options.scratch);
-  const auto in_memory = std::ranges::find_if(all, checkpoint::is_only_memory);
-  if (in_memory == all.end()) return {};
-  if (options.allow_memory_scratch) {
-    return "some machines keep their checkpoints only in memory, so a power cut would lose them";
+  std::string caveat;
+  for (const std::filesystem::path& scratch : all) {
+    const checkpoint::Medium medium = checkpoint::medium_of(scratch);
+    if (medium == checkpoint::Medium::file_server && !options.simulated) {
+      throw UserError(fmt::format(
+          "the scratch directory {} is on a file server, so two copies there would be lost "
+          "together; give --scratch a directory on this machine's own disk. If it has none, use "
+          "--scratch /dev/shm --allow-memory-scratch, with --archive on the file server",
+          scratch.string()));
+    }
+    if (medium == checkpoint::Medium::memory && !options.allow_memory_scratch) {
+      throw UserError(fmt::format(
+          "the scratch directory {} is only memory, so a power cut would lose its checkpoints; "
+          "give --scratch a directory on a disk, or accept that with --allow-memory-scratch",
+          scratch.string()));
+    }
+    if (medium == checkpoint::Medium::memory)
+      caveat =
+          "some machines keep their checkpoints only in memory, so a power cut would lose them";
+    if (medium == checkpoint::Medium::unknown && caveat.empty()) {
+      caveat =
+          "some machines cannot see what lies under their scratch, as in a container; if it is "
+          "memory or a file server, one failure could lose their checkpoints";
+    }
   }
-  throw UserError(fmt::format(
-      "the scratch directory {} is only memory, so a power cut would lose its checkpoints; give "
-      "--scratch a directory on a disk, or accept that with --allow-memory-scratch",
-      in_memory->string()));
+  return caveat;
 }
 
-std::vector<FileDescriptor> occupy_stores(const NodeOptions& options,
-                                          const JobDirectory& directory) {
+std::vector<OwnFolder> occupy_stores(const NodeOptions& options, const JobDirectory& directory) {
   const std::string& job_name = directory.job_name();
-  std::vector<FileDescriptor> locks;
+  std::vector<OwnFolder> locks;
   locks.push_back(
       checkpoint::Store::occupy(checkpoint::Store::directory_of(options.scratch, job_name)));
   for (const std::filesystem::path& store : other_stores(options, job_name))
@@ -179,7 +196,7 @@ class Node {
 
   const NodeOptions& options_;
   JobDirectory directory_;
-  std::vector<FileDescriptor> locks_;
+  std::vector<OwnFolder> locks_;
   std::string caveat_;
   checkpoint::Store store_;
   std::string host_;

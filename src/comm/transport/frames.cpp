@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/errors.h"
+#include "base/hash.h"
 #include "comm/transport/message_reader.h"
 
 namespace tessel::transport {
@@ -13,10 +15,22 @@ namespace {
 constexpr std::size_t kMostFramesAtOnce = 32;
 constexpr std::uint64_t kLongestMessage = std::uint64_t{1} << 48;
 
+std::uint64_t hash_of(const FrameHeader& header) {
+  return hash_bytes(std::as_bytes(std::span(&header, 1)).first(offsetof(FrameHeader, own_hash)));
+}
+
+void expect_intact(bool condition, int source) {
+  if (condition) return;
+  throw WorldError("a message from worker " + std::to_string(source) +
+                   " arrived garbled: the network has changed it on its way");
+}
+
 }  // namespace
 
 void FrameWriter::push(Buffer message) {
-  queue_.push_back({{message.header()->envelope.tag, message.size()}, std::move(message)});
+  FrameHeader header{message.header()->envelope.tag, message.size(), hash_bytes(message.bytes())};
+  header.own_hash = hash_of(header);
+  queue_.push_back({header, std::move(message)});
 }
 
 int FrameWriter::write_to(int socket) {
@@ -66,11 +80,13 @@ void FrameReader::take(std::size_t filled, std::span<const std::byte> rest, int 
   while (true) {
     if (!message_) {
       if (!fills(std::as_writable_bytes(std::span(&header_, 1)))) return;
+      expect_intact(header_.own_hash == hash_of(header_), source);
       expect_framed(header_.bytes <= kLongestMessage, "a message");
       message_ = heap.allocate_private(header_.bytes);
       message_.header()->envelope = {header_.tag, source};
     }
     if (!fills(message_.bytes())) return;
+    expect_intact(header_.hash_of_message == hash_bytes(message_.bytes()), source);
     arrived.push_back(std::move(message_));
   }
 }

@@ -1,4 +1,6 @@
-// Messages on a stream of bytes: each is its tag, its length, and then its bytes.
+// Messages on a stream of bytes: each is a header, and then its bytes. Both are under checksums,
+// because TCP's misses exchanged words and one in 65,536 other errors, and Ethernet's ends at each
+// switch. Damage is a WorldError, so the epoch is repeated.
 #pragma once
 
 #include <cstdint>
@@ -13,6 +15,8 @@ namespace tessel::transport {
 struct FrameHeader {
   Tag tag;
   std::uint64_t bytes;
+  std::uint64_t hash_of_message;
+  std::uint64_t own_hash;  // Of the above, so that a damaged length is not waited for.
 };
 
 /// Messages that a socket has not yet taken whole.

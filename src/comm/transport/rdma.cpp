@@ -36,15 +36,16 @@ RdmaNetwork::RdmaNetwork(Heap& heap, Rank rank, const Options& options)
 RdmaNetwork::~RdmaNetwork() {
   for (const auto* transfers : {&sending_, &receiving_})
     for (const Transfer& transfer : *transfers)
-      if (transfer.request) ucp_request_free(transfer.request);
+      if (transfer.request) ucx().ucp_request_free(transfer.request);
 }
 
 std::string RdmaNetwork::address() const {
   ucp_address_t* address;
   std::size_t length;
-  expect_ok(ucp_worker_get_address(ucx_.worker(), &address, &length), "cannot get an address");
+  expect_ok(ucx().ucp_worker_get_address(ucx_.worker(), &address, &length),
+            "cannot get an address");
   std::string bytes(reinterpret_cast<const char*>(address), length);
-  ucp_worker_release_address(ucx_.worker(), address);
+  ucx().ucp_worker_release_address(ucx_.worker(), address);
   return bytes;
 }
 
@@ -52,15 +53,15 @@ void RdmaNetwork::send(Rank to, Buffer message) {
   const Connection& connection = connection_to(to);
   expect_contact(connection.status, to);
   const ucp_request_param_t defaults{};
-  void* request =
-      checked_request(ucp_tag_send_nbx(connection.endpoint, &message.header()->envelope,
-                                       kEnvelopeBytes + message.size(), fence_ | rank_, &defaults),
-                      to);
+  void* request = checked_request(
+      ucx().ucp_tag_send_nbx(connection.endpoint, &message.header()->envelope,
+                             kEnvelopeBytes + message.size(), fence_ | rank_, &defaults),
+      to);
   if (request) sending_.push_back({to, std::move(message), request});
 }
 
 bool RdmaNetwork::progress(std::vector<Buffer>& arrived) {
-  const bool moved = ucp_worker_progress(ucx_.worker()) != 0;
+  const bool moved = ucx().ucp_worker_progress(ucx_.worker()) != 0;
   for (Transfer& transfer : sending_) is_complete(transfer);
   std::erase_if(sending_, [](const Transfer& transfer) { return !transfer.request; });
   start_receives();
@@ -71,11 +72,11 @@ bool RdmaNetwork::progress(std::vector<Buffer>& arrived) {
 void RdmaNetwork::expect_alive(Rank rank) { expect_contact(connection_to(rank).status, rank); }
 
 int RdmaNetwork::arm() {
-  const ucs_status_t status = ucp_worker_arm(ucx_.worker());
+  const ucs_status_t status = ucx().ucp_worker_arm(ucx_.worker());
   if (status == UCS_ERR_BUSY) return -1;
   expect_ok(status, "cannot wait for the network");
   int descriptor;
-  expect_ok(ucp_worker_get_efd(ucx_.worker(), &descriptor), "cannot wait for the network");
+  expect_ok(ucx().ucp_worker_get_efd(ucx_.worker(), &descriptor), "cannot wait for the network");
   return descriptor;
 }
 
@@ -93,7 +94,7 @@ RdmaNetwork::Connection& RdmaNetwork::connection_to(Rank rank) {
   parameters.err_handler.cb = [](void* failed, ucp_ep_h, ucs_status_t status) {
     static_cast<Connection*>(failed)->status = status;
   };
-  const ucs_status_t status = ucp_ep_create(ucx_.worker(), &parameters, &connection.endpoint);
+  const ucs_status_t status = ucx().ucp_ep_create(ucx_.worker(), &parameters, &connection.endpoint);
   if (status != UCS_OK) connection.status = status;
   expect_contact(status, rank);
   return connection;
@@ -101,24 +102,25 @@ RdmaNetwork::Connection& RdmaNetwork::connection_to(Rank rank) {
 
 bool RdmaNetwork::is_complete(Transfer& transfer) {
   if (!transfer.request) return true;
-  const ucs_status_t status = ucp_request_check_status(transfer.request);
+  const ucs_status_t status = ucx().ucp_request_check_status(transfer.request);
   if (status == UCS_INPROGRESS) return false;
   expect_contact(status, transfer.peer);
-  ucp_request_free(std::exchange(transfer.request, nullptr));
+  ucx().ucp_request_free(std::exchange(transfer.request, nullptr));
   return true;
 }
 
 void RdmaNetwork::start_receives() {
   ucp_tag_recv_info_t seen;
   while (ucp_tag_message_h handle =
-             ucp_tag_probe_nb(ucx_.worker(), fence_, ~kRankMask, /*remove=*/1, &seen)) {
+             ucx().ucp_tag_probe_nb(ucx_.worker(), fence_, ~kRankMask, /*remove=*/1, &seen)) {
     const Rank from(seen.sender_tag & kRankMask);
     if (seen.length < kEnvelopeBytes) expect_contact(UCS_ERR_MESSAGE_TRUNCATED, from);
     Buffer message = heap_.allocate_private(seen.length - kEnvelopeBytes);
     const ucp_request_param_t defaults{};
-    void* request = checked_request(ucp_tag_msg_recv_nbx(ucx_.worker(), &message.header()->envelope,
-                                                         seen.length, handle, &defaults),
-                                    from);
+    void* request =
+        checked_request(ucx().ucp_tag_msg_recv_nbx(ucx_.worker(), &message.header()->envelope,
+                                                   seen.length, handle, &defaults),
+                        from);
     receiving_.push_back({from, std::move(message), request});
   }
 }

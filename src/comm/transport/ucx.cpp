@@ -1,25 +1,20 @@
 #include "comm/transport/ucx.h"
 
+#include <dlfcn.h>
+#include <fcntl.h>
 #include <fmt/format.h>
-#include <ucs/debug/debug.h>
-#include <ucs/debug/log_def.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
 #include <cstdlib>
-#include <mutex>
 #include <sstream>
 
 #include "base/errors.h"
+#include "base/file.h"
 
 namespace tessel::transport {
 namespace {
-
-/// Merely loading UCX installs handlers for these, in every `tessel` command.
-[[gnu::constructor]] void restore_signals() {
-  for (const int signal : {SIGHUP, SIGILL, SIGSEGV, SIGBUS, SIGFPE})
-    ucs_debug_disable_signal(signal);
-}
 
 thread_local char last_complaint[256];
 
@@ -47,33 +42,67 @@ void expect_permitted(const std::string& transports) {
   }
 }
 
+/// While this lives the working directory is the root, where no stranger can leave settings.
+class AtTheRoot {
+ public:
+  AtTheRoot() : before_(::open(".", O_PATH | O_CLOEXEC)) {
+    if (::chdir("/") != 0) throw_errno("cannot leave the working directory");
+  }
+  ~AtTheRoot() { std::ignore = ::fchdir(before_.get()); }
+
+ private:
+  FileDescriptor before_;
+};
+
+UcxLibrary load() {
+  const auto must = [](void* found) {
+    if (found) return found;
+    throw UserError(fmt::format("TESSEL_RDMA needs the UCX library: {}", dlerror()));
+  };
+  void* const handle = must(dlopen("libucp.so.0", RTLD_NOW | RTLD_GLOBAL));
+  UcxLibrary library;
+#define TESSEL_FIND(name) \
+  library.name = reinterpret_cast<decltype(library.name)>(must(dlsym(handle, #name)));
+  TESSEL_UCX_FUNCTIONS(TESSEL_FIND)
+#undef TESSEL_FIND
+  for (const int signal : {SIGHUP, SIGILL, SIGSEGV, SIGBUS, SIGFPE})
+    library.ucs_debug_disable_signal(signal);  // Loading has installed handlers for these.
+  if (!std::getenv("UCX_LOG_LEVEL")) library.ucs_log_push_handler(keep_complaint);
+  return library;
+}
+
 }  // namespace
+
+const UcxLibrary& ucx() {
+  static const UcxLibrary library = load();
+  return library;
+}
 
 Ucx::Ucx(const std::string& transports) {
   expect_permitted(transports);
-  static std::once_flag once;
-  if (!std::getenv("UCX_LOG_LEVEL")) std::call_once(once, ucs_log_push_handler, keep_complaint);
+  const AtTheRoot at_the_root;
   setenv("UCX_TLS", transports.c_str(), /*overwrite=*/1);
   ucp_params_t parameters{};
   parameters.field_mask = UCP_PARAM_FIELD_FEATURES;
   parameters.features = UCP_FEATURE_TAG | UCP_FEATURE_WAKEUP;
-  expect_ok(ucp_init(&parameters, nullptr, &context_), "cannot use the network");
+  expect_ok(ucx().ucp_init_version(UCP_API_MAJOR, UCP_API_MINOR, &parameters, nullptr, &context_),
+            "cannot use the network");
 
   ucp_worker_params_t worker_parameters{};
   worker_parameters.field_mask = UCP_WORKER_PARAM_FIELD_THREAD_MODE;
   worker_parameters.thread_mode = UCS_THREAD_MODE_SERIALIZED;
-  const ucs_status_t status = ucp_worker_create(context_, &worker_parameters, &worker_);
-  if (status != UCS_OK) ucp_cleanup(context_);
+  const ucs_status_t status = ucx().ucp_worker_create(context_, &worker_parameters, &worker_);
+  if (status != UCS_OK) ucx().ucp_cleanup(context_);
   expect_ok(status, "cannot listen for other machines");
 }
 
 Ucx::~Ucx() {
-  ucp_worker_destroy(worker_);
-  ucp_cleanup(context_);
+  ucx().ucp_worker_destroy(worker_);
+  ucx().ucp_cleanup(context_);
 }
 
 std::string describe(ucs_status_t status, std::string_view what) {
-  std::string message = fmt::format("{}: {}", what, ucs_status_string(status));
+  std::string message = fmt::format("{}: {}", what, ucx().ucs_status_string(status));
   if (last_complaint[0]) message += fmt::format(" (UCX said: {})", last_complaint);
   return message;
 }

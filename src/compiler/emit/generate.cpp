@@ -33,9 +33,6 @@ class PlanWriter {
     }
     for (const auto& [step, procedure] : calls_)
       action<plan::Call>(step).entry = entries[procedure];
-    for (const auto& [step, guess] : guesses_)
-      action<plan::Iteration>(step).guesses.push_back(
-          {guess.array, entries[guess.procedure], program_.procedures[guess.procedure].arrays});
     return std::move(writer_).finish();
   }
 
@@ -139,7 +136,6 @@ class PlanWriter {
   void write(const Iteration& iteration) {
     plan::Iteration step{iteration.marks, iteration.live};
     if (iteration.is_last) step.is_last = writer_.slot(*iteration.is_last);
-    for (const Guess& guess : iteration.guesses) guesses_.emplace_back(here(), guess);
     add(step);
   }
 
@@ -234,7 +230,6 @@ class PlanWriter {
   Span span_;
   std::map<Label, std::vector<StepId>> exits_;
   std::vector<std::pair<StepId, ProcedureId>> calls_;
-  std::vector<std::pair<StepId, Guess>> guesses_;
 };
 
 }  // namespace

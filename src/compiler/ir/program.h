@@ -278,15 +278,10 @@ struct Traversal {
 };
 
 // As in the plan.
-struct Guess {
-  ArrayId array;
-  ProcedureId procedure;
-};
 struct Iteration {
   using Marks = plan::Iteration::Marks;
   Marks marks = Marks::counted_trip;
   std::optional<VariableId> is_last;
-  std::vector<Guess> guesses;
   std::vector<ArrayId> live;
 };
 
@@ -325,13 +320,12 @@ struct Statement {
   }
 };
 
-/// Main, a recursive function or a guess. Values go in and out through variables of main.
+/// Main or a recursive function. Values go in and out through variables of main.
 struct Procedure {
   std::string name;
   std::vector<VariableId> variables;  // Those that live in the frame.
   std::vector<ArrayId> arrays, parameters;
   Block body;
-  bool is_guess = false;  // Then nothing calls it.
 };
 constexpr ProcedureId kMain{0};
 

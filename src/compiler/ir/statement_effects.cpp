@@ -71,7 +71,7 @@ void EffectAnalysis::add_call(Effects& effects, const Call& call) {
   if (call.result) effects.arrays.written.insert(*call.result);
   const auto& shared = program_.procedures[kMain].arrays;
   for (ProcedureId id : program_.procedures.ids()) {
-    if (id == kMain || program_.procedures[id].is_guess) continue;
+    if (id == kMain) continue;
     walk(program_.procedures[id].body, [&](const Statement& statement) {
       if (!blocks_of(statement).empty()) return;
       Touched<ArrayId> touched;

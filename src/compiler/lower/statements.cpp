@@ -157,12 +157,7 @@ void StatementLowering::bind(VariableId source, std::optional<Expr> value) {
 }
 
 void StatementLowering::lower(const tree::Block& block) {
-  const std::size_t outer_guesses = guesses_.size();
-  for (std::size_t i = 0; i < block.size(); ++i) {
-    lower(block[i]);
-    if (starts_a_residual(block, i)) lower_guess(std::span(block).first(i + 1));
-  }
-  guesses_.resize(outer_guesses);
+  for (const tree::Stmt& stmt : block) lower(stmt);
 }
 
 void StatementLowering::lower(const tree::Stmt& stmt) {
@@ -331,7 +326,7 @@ void StatementLowering::lower_trips(const tree::Stmt& stmt, const tree::Loop& lo
     if (labels.marks == Iteration::Marks::outer_trip)
       builder_.emit(Iteration{Iteration::Marks::outer_trip_start});
     scope(labels.next_trip, [&] { lower(loop.body); });
-    if (labels.marks) builder_.emit(Iteration{*labels.marks, is_last, guesses()});
+    if (labels.marks) builder_.emit(Iteration{*labels.marks, is_last});
   };
 
   const CountedLoop outer_counted = counted_loop_;

@@ -74,16 +74,6 @@ class StatementLowering {
   /// ran.
   std::optional<VariableId> lower_recurrence(const tree::Loop& loop, const Expr& range);
 
-  // guesses.cpp
-  bool starts_a_residual(const tree::Block& block, std::size_t at) const;
-  /// Lowers the last of these statements a second time, as a plan::Guess for its array.
-  void lower_guess(std::span<const tree::Stmt> statements);
-  /// The guesses that a checkpoint may use here. A recursive function has none, since it is lowered
-  /// once for all its callers.
-  std::vector<Guess> guesses() const {
-    return builder_.procedure == kMain ? guesses_ : std::vector<Guess>();
-  }
-
   // calls.cpp
   void lower(const tree::Call& call);
   void lower(const tree::Return& result);
@@ -103,7 +93,6 @@ class StatementLowering {
   std::map<std::pair<tree::FunctionId, CountedLoop>, Linkage> linkages_;
   std::map<ArrayId, tree::ArrayId> sources_;
   std::set<tree::ArrayId> changing_;
-  std::vector<Guess> guesses_;  // Those whose statements run on every path to here.
   std::set<Label> exited_;
   CountedLoop counted_loop_ = CountedLoop::none;
 };

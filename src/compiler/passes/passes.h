@@ -79,7 +79,7 @@ void start_halos_early(ir::Program& program);
 void mark_lifetimes(ir::Program& program);
 
 /// Says where a save can be smaller: at the end of an outer loop's trip rather than of an inner
-/// loop's last, and with a guess that needs only live arrays. Expects lifetimes to be marked.
+/// loop's last. Expects lifetimes to be marked.
 void plan_saves(ir::Program& program);
 
 }  // namespace tessel::passes

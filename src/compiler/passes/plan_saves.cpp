@@ -1,6 +1,5 @@
-// Lowering proposes two ways to make saves smaller: guesses, and saving at the end of an outer
-// loop's trip (see plan::Iteration). This pass drops the proposals that are not valid.
-#include <algorithm>
+// Lowering proposes to make saves smaller by saving at the end of an outer loop's trip (see
+// plan::Iteration). This pass drops the proposals that are not valid.
 #include <ranges>
 
 #include "compiler/ir/effects.h"
@@ -32,43 +31,11 @@ void check_last_trips(EffectAnalysis& effects, Block& block, bool outer_is_next)
   }
 }
 
-/// A restored job computes the guesses in order, each from arrays that it has by then.
-void check_guesses(const Program& program, EffectAnalysis& effects, Iteration& iteration) {
-  std::set<ArrayId> available(iteration.live.begin(), iteration.live.end());
-  std::vector<Guess> kept;
-  for (const Guess& guess : iteration.guesses | std::views::reverse) {
-    const Procedure& procedure = program.procedures[guess.procedure];
-    Effects all;
-    for (const Statement& statement : procedure.body) all.merge(effects.of(statement));
-    for (ArrayId own : procedure.arrays) {
-      all.arrays.read.erase(own);
-      all.arrays.written.erase(own);
-    }
-    if (!all.arrays.written.empty() || !available.contains(guess.array) ||
-        all.arrays.read.contains(guess.array) || !std::ranges::includes(available, all.arrays.read))
-      continue;
-    available.erase(guess.array);
-    kept.insert(kept.begin(), guess);
-  }
-  iteration.guesses = std::move(kept);
-}
-
 }  // namespace
 
 void plan_saves(Program& program) {
   EffectAnalysis effects(program);
   for (Procedure& procedure : program.procedures) check_last_trips(effects, procedure.body, false);
-  std::set<ProcedureId> used;
-  for_each_block(program, [&](Block& block) {
-    for (Statement& statement : block) {
-      auto* iteration = statement.as<Iteration>();
-      if (!iteration) continue;
-      check_guesses(program, effects, *iteration);
-      for (const Guess& guess : iteration->guesses) used.insert(guess.procedure);
-    }
-  });
-  for (ProcedureId id : program.procedures.ids())
-    if (program.procedures[id].is_guess && !used.contains(id)) program.procedures[id].body.clear();
 }
 
 }  // namespace tessel::passes

@@ -161,14 +161,6 @@ struct Return {
   std::optional<ArrayId> array;
 };
 
-/// Steps that compute nearly the values of `array` from other live arrays, and change nothing else.
-/// They end with a Return of their result. A save may store just the distance between the two.
-struct Guess {
-  ArrayId array;
-  StepId entry;
-  std::vector<ArrayId> own_arrays;
-};
-
 /// Ends a trip of a loop, and perhaps an iteration. If so the job may be saved here, and resumed at
 /// the next step. No reduction or product is under way.
 struct Iteration {
@@ -188,7 +180,6 @@ struct Iteration {
   /// If this is true, the loop is over, and the trip's iteration is left for the next `outer_trip`
   /// to end. Less is live there.
   std::optional<Slot> is_last;
-  std::vector<Guess> guesses;  // None reads the array of a later one.
 };
 
 /// Binds the name to a new array of zeros.

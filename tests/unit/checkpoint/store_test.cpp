@@ -49,6 +49,22 @@ TEST(Store, OneThatHasLostItsHardStateIsAnotherMachine) {
   EXPECT_EQ(Store(store.directory()).hard_state().store, 0);
 }
 
+TEST(Store, OfTwoThatShareADirectoryOnlyOneWritesTwice) {
+  TemporaryDirectory directory;
+  Store first(directory.path / "job-x"), second(first.directory());
+  first.write({.promised = {1, 7}, .store = 12});
+  EXPECT_THROW(second.write({.promised = {1, 7}, .store = 13}), WorldError);
+  first.write({.promised = {2, 7}, .store = 12});
+}
+
+TEST(Store, AHardStateThatCannotBeReadIsNotTakenForAnOlderOne) {
+  TemporaryDirectory directory;
+  Store store(directory.path / "job-x");
+  store.write({.promised = {1, 7}, .store = 12});
+  std::filesystem::create_directory(store.directory() / "pledge.0");
+  EXPECT_THROW(Store{store.directory()}, WorldError);
+}
+
 TEST(Configuration, HasExactlyItsVoters) {
   const std::vector<StoreId> voters{3, 4, 5, 7, 20, 21};
   const Configuration configuration({21, 4, 7, 3, 20, 5});

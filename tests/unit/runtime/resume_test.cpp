@@ -256,19 +256,12 @@ constexpr const char* kSolver = R"(
     let outcome = cg(apply, b, x, 0, 8)
     print "{sum(x * x):.17e} {sum(b)}")";
 
-TEST_F(Resume, AResidualIsStoredAsItsDistanceFromAGuess) {
+TEST_F(Resume, FromInsideASolver) {
   compile(kSolver);
-  std::size_t narrow = 0;
-  for (const auto& file : fs::recursive_directory_iterator(snapshot(2))) {
-    const std::string bytes = file.is_regular_file() ? read_file(file.path()) : "";
-    for (std::size_t at = 0; at + 8 <= bytes.size(); at += 8)
-      narrow += bytes.compare(at + 3, 5, std::string(5, '\0')) == 0;
-  }
-  EXPECT_GT(narrow, 7000);
   expect_same_end_from_every_snapshot(8);
 }
 
-TEST_F(Resume, AGuessThatFailsIsNotTheProgramsError) {
+TEST_F(Resume, AResidualOutlastsWhatItWasComputedFrom) {
   compile(R"(
     region Line = [0..7000]
     var A: [Line, Line] f64

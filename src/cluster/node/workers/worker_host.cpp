@@ -39,11 +39,17 @@ std::string WorkerHost::address_of(int rank) {
 std::vector<checkpoint::Origin> WorkerHost::origins() const {
   std::vector<checkpoint::Origin> origins;
   auto add_files = [&](const std::filesystem::path& directory) {
-    for (const checkpoint::CopyName& name : checkpoint::copies_in(directory)) {
-      if (name.epoch != order_.from.epoch) continue;
-      origins.push_back({name.tiles, [file = directory / name.file_name()] {
-                           return checkpoint::read_copy(file);
-                         }});
+    try {
+      for (const checkpoint::CopyName& name : checkpoint::copies_in(directory)) {
+        if (name.epoch != order_.from.epoch) continue;
+        origins.push_back({name.tiles, [file = directory / name.file_name()] {
+                             return checkpoint::read_copy(file);
+                           }});
+      }
+    } catch (const WorldError& error) {
+      // It may hold any tile, but that matters only if no other origin does.
+      origins.push_back(
+          {{0, job_.tiles}, [error]() -> std::unique_ptr<checkpoint::CopyReader> { throw error; }});
     }
   };
   add_files(order_.store);
@@ -156,9 +162,6 @@ void WorkerHost::stage(std::int64_t iteration, const std::function<job::Snapshot
   }
   checkpoint::Parcel parcel = stager_.stage(iteration, state);
   pace.into_pass = iteration - state.passes.last_end;
-  // One at the end of a pass is small, and says nothing about the rest.
-  if (!std::exchange(was_at_pass_end_, pace.into_pass == 0) && pace.save_s > 0)
-    saves_quickly_ = pace.save_s < protocol::kShortestInterval * pace.iteration_s;
   pace.pass_length = state.passes.last_length;
   (pace.into_pass == 0 ? bytes_at_pass_end_ : bytes_elsewhere_) = parcel.bytes;
   if (bytes_elsewhere_ > 0) pace.share_at_pass_end = bytes_at_pass_end_ / bytes_elsewhere_;

@@ -32,7 +32,6 @@ class WorkerHost final : public job::Host {
   void expect_outputs_wanted() override { sender().expect_submitter(); }
   std::string machine() const override { return order_.machine; }
   bool saves() const override { return order_.saves; }
-  bool saves_quickly() const override { return saves_quickly_; }
   void running(std::int64_t iteration) override;
   void end_iteration(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot,
                      const std::function<void()>& progress) override;
@@ -71,7 +70,6 @@ class WorkerHost final : public job::Host {
   bool reports_inputs_ = true;  // Until the submitter fails to answer.
   job::Inputs unreported_;
   double bytes_at_pass_end_ = 0, bytes_elsewhere_ = 0;  // Of the last parcel of each kind.
-  bool was_at_pass_end_ = false, saves_quickly_ = false;
   std::optional<Clock::time_point> last_snapshot_;
   Clock::time_point computing_since_;  // The last snapshot's end, moved on by each wait since.
 };

@@ -1,0 +1,12 @@
+# A damaged message changed the answer
+
+**Showed.** Two exchanged words of a message between workers, which TCP's sum misses, changed the result silently.
+
+**Cause.** A frame had only a tag and a length.
+
+**Fix.** `transport/frames` adds a hash of the message and one of the header. The header's is tested before its length is believed. A mismatch ends the epoch,
+which is repeated. RDMA is left to its own end-to-end CRC.
+
+**Cost.** 16 bytes a message between machines, and a hash of it at each end. Shared memory is unchanged.
+
+**Test.** `test_damage_on_the_wire_costs_only_a_retry[message]` in `tests/faults/test_damage.py`.

@@ -1,0 +1,50 @@
+#include "cluster/checkpoint/folders.h"
+
+#include <fcntl.h>
+
+namespace tessel::checkpoint {
+namespace {
+
+auto as_trouble(auto work) {
+  try {
+    return work();
+  } catch (const Untrusted& error) {
+    throw WorldError(error.what());
+  }
+}
+
+}  // namespace
+
+std::optional<OwnFolder> find_folder(const std::filesystem::path& directory) {
+  return as_trouble([&] { return OwnFolder::find(directory); });
+}
+
+OwnFolder make_folder(const std::filesystem::path& directory) {
+  OwnFolder folder = as_trouble([&] { return OwnFolder::make(directory); });
+  sync_ancestors(directory);
+  return folder;
+}
+
+std::vector<std::string> names_in(const std::filesystem::path& directory) {
+  const std::optional<OwnFolder> folder = find_folder(directory);
+  return folder ? folder->names() : std::vector<std::string>();
+}
+
+std::optional<FileDescriptor> open_to_read(const std::filesystem::path& file) {
+  const std::optional<OwnFolder> folder = find_folder(directory_of(file));
+  if (!folder) return std::nullopt;
+  return as_trouble([&] { return folder->open_if_present(file.filename(), O_RDONLY); });
+}
+
+FileDescriptor open_to_write(const std::filesystem::path& file) {
+  const std::optional<OwnFolder> folder = find_folder(directory_of(file));
+  if (!folder) throw WorldError(directory_of(file) + " was removed while it was in use");
+  return as_trouble([&] { return folder->open(file.filename(), O_WRONLY | O_CREAT); });
+}
+
+void remove_if_present(const std::filesystem::path& file_or_folder) {
+  if (const std::optional<OwnFolder> folder = find_folder(directory_of(file_or_folder)))
+    folder->remove(file_or_folder.filename());
+}
+
+}  // namespace tessel::checkpoint

@@ -1,0 +1,28 @@
+// Stores and archives lie in folders that other users can add to, so every file of theirs is
+// reached through an OwnFolder. That is opened anew each time, since a disk may be erased under a
+// running node. To a job, what another user has put in its way is trouble like any of that disk's,
+// so all of these throw only WorldErrors.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/own_folder.h"
+
+namespace tessel::checkpoint {
+
+std::optional<OwnFolder> find_folder(const std::filesystem::path& directory);
+/// Its name is synced.
+OwnFolder make_folder(const std::filesystem::path& directory);
+/// None if there is no such folder.
+std::vector<std::string> names_in(const std::filesystem::path& directory);
+
+/// Nothing if there is no such file.
+std::optional<FileDescriptor> open_to_read(const std::filesystem::path& file);
+/// Makes the file if need be, but not its folder.
+FileDescriptor open_to_write(const std::filesystem::path& file);
+void remove_if_present(const std::filesystem::path& file_or_folder);
+
+}  // namespace tessel::checkpoint
