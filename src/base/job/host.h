@@ -12,6 +12,7 @@
 #include "base/byte_sink.h"
 #include "base/ids.h"
 #include "base/job/job.h"
+#include "base/job/tenure.h"
 
 namespace tessel::job {
 
@@ -81,6 +82,9 @@ class Host {
   /// Returns once it is known that the submitter still wants outputs, or throws a WorldError. That
   /// covers the machines to which `has_ended` can tell nothing.
   virtual void expect_outputs_wanted() {}
+
+  /// That of this worker and its fellows. All zeros in a local run.
+  virtual Tenure tenure() const { return {}; }
 
   /// Only a resident job has one.
   virtual Caller* caller() { return nullptr; }

@@ -91,13 +91,14 @@ struct Record {
   /// Whoever follows this record needs a majority of each. As in Raft's joint consensus, the last
   /// is the new one, and those before it are dropped once a majority of each has the record.
   std::vector<Configuration> configurations;
+  std::uint32_t generation = 0;  // See base/job/tenure.h.
 
   RecordVersion version() const { return {epoch, checkpoint, revision}; }
   /// Keeps only the last configuration.
   void settle();
   /// Names `committed` instead, if that is a later checkpoint of its own epoch.
   void advance(const CheckpointId& committed);
-  TESSEL_FIELDS(epoch, revision, checkpoint, configurations)
+  TESSEL_FIELDS(epoch, revision, checkpoint, configurations, generation)
 };
 
 /// What a node must not forget when it restarts.

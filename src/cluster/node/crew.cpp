@@ -63,6 +63,7 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
       // The token is new with each node, so a job that starts afresh has new secrets too.
       .secret = fmt::format("{} {} {} {}", setting_.job_key, roster.seats.at(0).dock.token,
                             roster.epoch.number, roster.epoch.tag),
+      .tenure = {begin.generation, roster.epoch.number, roster.epoch.tag},
       .saves = epoch_->job.saves,
       .accept_older = begin.accept_older,
       .from = from,

@@ -253,6 +253,9 @@ std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates
       choice.record.checkpoint = record->checkpoint;
       choice.record.configurations = record->configurations;
     }
+    choice.record.generation = record && !start
+                                   ? record->generation
+                                   : std::max(now.generation, record ? record->generation : 0) + 1;
     Circumstances alone = now;
     alone.watched = false;
     choice.needs_client = start || !record_lacking(job, record, candidates, fit.all, alone).empty();

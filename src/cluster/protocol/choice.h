@@ -31,6 +31,7 @@ struct Circumstances {
   bool watched = false;
   Witness witnessed;
   Epoch accepted_by_client;
+  std::uint32_t generation = 0;  // The latest that a client has accepted.
   Consent consent;
   /// Machines that were just started have had time to show up.
   bool all_have_arrived = false;

@@ -115,6 +115,7 @@ void Coordinator::enrol(const Peer& peer, Join join) {
 
 void Coordinator::note_vote(const Vote& vote) {
   accepted_by_client_ = std::max(accepted_by_client_, vote.accepted);
+  generation_ = std::max(generation_, vote.generation);
   highest_promised_ = std::max(highest_promised_, vote.promised.number);
   if (leading() && vote.accepted == epoch_) leading()->leader.hear_client_accept();
   if (vote.promised <= epoch_) return;

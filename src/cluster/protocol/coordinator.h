@@ -213,6 +213,7 @@ class Coordinator {
   Epoch epoch_;  // Being prepared, or led.
   std::uint32_t highest_promised_;
   Epoch accepted_by_client_;
+  std::uint32_t generation_ = 0;
 
   std::map<Peer, Follower> followers_;
   std::set<Peer> contacts_, stoppers_;

@@ -55,10 +55,14 @@ void Leader::go_on_if_chosen() {
   if (!acceptance_ || !replicator_.is_chosen(proposed_)) return;
   const Report report = *std::exchange(acceptance_, std::nullopt);
   if (report.stage != Milestone::accepted) return release(report);
-  // Once begun, the epoch needs only its own machines. A job's first has no rival to shut out.
-  awaits_client_ = choice_.needs_client && choice_.resumes;
+  // Once begun, the epoch needs only its own machines.
+  awaits_client_ = choice_.needs_client;
   if (!awaits_client_) return begin();
-  clients_.broadcast(RequestVote{roster().epoch, true});
+  ask_client();
+}
+
+void Leader::ask_client() {
+  clients_.broadcast(RequestVote{roster().epoch, true, record().generation});
 }
 
 void Leader::hear_client_accept() {
@@ -76,7 +80,7 @@ void Leader::begin() {
   // A resumed epoch first saves what it has loaded, which puts every tile on two machines again.
   std::int64_t from = origin().iteration;
   gate_ = {from, from > 0 ? from : kShortestInterval};
-  order(Begin{gate_, std::move(choice_.sources), choice_.accept_older});
+  order(Begin{gate_, std::move(choice_.sources), choice_.accept_older, record().generation});
 }
 
 void Leader::introduce(std::vector<WorkerContact> workers) {
@@ -154,9 +158,8 @@ void Leader::stop() {
 
 void Leader::tick() {
   replicator_.tick();
-  go_on_if_chosen();  // A smaller configuration may need fewer spares.
-  if (awaits_client_)
-    clients_.broadcast(RequestVote{roster().epoch, true});  // It may be a new one.
+  go_on_if_chosen();                 // A smaller configuration may need fewer spares.
+  if (awaits_client_) ask_client();  // It may be a new one.
   ++since_archive_;
   if (++since_save_ >= job_.save_period_s * ticks::second || stopping_for_) hasten();
   if (!stopping_for_ || ++*stopping_for_ < ticks::last_save || committing_) return;

@@ -59,6 +59,7 @@ class Leader {
  private:
   void order(decltype(Order::what) what);
   void go_on_if_chosen();
+  void ask_client();
   void begin();
   void introduce(std::vector<WorkerContact> workers);
   void commit(std::int64_t iteration);

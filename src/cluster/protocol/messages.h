@@ -135,7 +135,8 @@ struct Begin {
   Gate gate;
   std::vector<CopySource> sources;
   bool accept_older = false;  // If this checkpoint is of no use, an older one will be tried.
-  TESSEL_FIELDS(gate, sources, accept_older)
+  std::uint32_t generation = 0;
+  TESSEL_FIELDS(gate, sources, accept_older, generation)
 };
 /// How to reach a seat's node and workers.
 struct Listing {
@@ -255,10 +256,11 @@ struct End {
 /// Where the machines cannot decide alone, the client is one more acceptor, and this is its hard
 /// state. It is also its answer to `RequestVote`.
 struct Vote {
-  Epoch promised;  // It accepts no earlier one.
-  Epoch accepted;  // It helps no machines that know nothing of this one.
+  Epoch promised;                // It accepts no earlier one.
+  Epoch accepted;                // It helps no machines that know nothing of this one.
+  std::uint32_t generation = 0;  // The latest that it has accepted. See base/job/tenure.h.
   bool operator==(const Vote&) const = default;
-  TESSEL_FIELDS(promised, accepted)
+  TESSEL_FIELDS(promised, accepted, generation)
 };
 struct Attach {
   Witness witnessed;
@@ -283,7 +285,8 @@ struct Logged {
 struct RequestVote {
   Epoch epoch;
   bool adopted = false;
-  TESSEL_FIELDS(epoch, adopted)
+  std::uint32_t generation = 0;  // Once it is adopted.
+  TESSEL_FIELDS(epoch, adopted, generation)
 };
 /// A client's answer to `End`.
 struct EndHeard {

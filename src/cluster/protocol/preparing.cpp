@@ -64,6 +64,7 @@ Circumstances Coordinator::circumstances() const {
           .watched = !clients_.empty(),
           .witnessed = clients_.witnessed(),
           .accepted_by_client = accepted_by_client_,
+          .generation = generation_,
           .consent = consent_,
           .all_have_arrived = occasion_ <= Occasion::restart || quiet >= ticks::recent,
           .absentees_are_overdue = std::min(quiet, now_ - consent_since_) >=

@@ -133,9 +133,11 @@ void Watcher::hear(Message message) {
 void Watcher::vote(const RequestVote& request) {
   const Vote before = vote_;
   vote_.promised = std::max(vote_.promised, request.epoch);
-  if (request.adopted && request.epoch == vote_.promised) vote_.accepted = request.epoch;
-  // No epoch comes before the first, so a job's start need not wait for a sync.
-  if (vote_ != before && request.epoch.number > 1) handlers_.on_vote(vote_);
+  if (request.adopted && request.epoch == vote_.promised) {
+    vote_.accepted = request.epoch;
+    vote_.generation = std::max(vote_.generation, request.generation);
+  }
+  if (vote_ != before) handlers_.on_vote(vote_);
   messenger_.send(followed_.coordinator, vote_);
 }
 

@@ -41,6 +41,8 @@ class Watcher {
   void accept_older();
   /// The job's directory says that the job has ended. Any news that is on its way comes first.
   void saw_end_mark();
+  /// Workers of an earlier one have been given up. None of a later one has started.
+  std::uint32_t generation() const { return vote_.generation; }
   /// To be kept in the job's directory.
   const Witness& witnessed() const { return witnessed_; }
 

@@ -29,6 +29,7 @@ class WorkerHost final : public job::Host {
   void refuse(const std::string& message) override;
   void lacks(const std::string& path) override;
   bool has_ended() const override;
+  job::Tenure tenure() const override { return order_.tenure; }
   void expect_outputs_wanted() override { sender().expect_submitter(); }
   std::string machine() const override { return order_.machine; }
   bool saves() const override { return order_.saves; }

@@ -6,6 +6,7 @@
 
 #include "base/address.h"
 #include "base/encoding.h"
+#include "base/job/tenure.h"
 #include "cluster/net/frames.h"
 #include "cluster/protocol/messages.h"
 
@@ -20,6 +21,7 @@ struct WorkerOrder {
   std::string host, rdma;
   net::PortRange ports;
   std::string secret;
+  job::Tenure tenure;
 
   std::string job_directory;
   std::string earlier_end_mark;  // As the node found it in the job's directory when it started.
@@ -29,8 +31,8 @@ struct WorkerOrder {
   std::string store, archive;                 // Directories. The archive's may be empty.
   std::vector<protocol::CopySource> sources;  // Other machines that have `from`.
   TESSEL_FIELDS(job, job_name, machine, draft_mark, rows, first_rank, workers, host, rdma, ports,
-                secret, job_directory, earlier_end_mark, saves, accept_older, from, store, archive,
-                sources)
+                secret, tenure, job_directory, earlier_end_mark, saves, accept_older, from, store,
+                archive, sources)
 };
 
 namespace says {
