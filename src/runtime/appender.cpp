@@ -16,7 +16,7 @@ constexpr std::int64_t kListedShare = 8, kAlwaysListed = 1 << 20;
 constexpr std::int64_t kFewShare = 32, kLeastSize = 1 << 16;
 
 sparse::Updates no_updates(Worker& worker, const dense::Box& swept, bool adds) {
-  return {adds ? sparse::Collisions::add : sparse::Collisions::last_wins, swept.size(),
+  return {adds, swept.size(),
           std::vector<sparse::UpdateList>(worker.team.own_tiles().size())};
 }
 
@@ -53,7 +53,7 @@ void Appender::add(int tile, const dense::Box& block, char* const* columns) {
   const bool is_one_run = swept_.offset_of(last) - swept_.offset_of(block.low) < block.size();
   const std::size_t length = is_one_run ? block.size() : block.extent(block.rank - 1);
   for (std::size_t first = 0; first < std::size_t(block.size()); first += length)
-    updates_.tiles[tile].add(swept_.offset_of(block.position_at(first)),
+    updates_.take(tile, swept_.offset_of(block.position_at(first)),
                              {reinterpret_cast<const std::int64_t*>(positions) + first, length},
                              values + first * bytes, bytes);
 }
@@ -61,7 +61,7 @@ void Appender::add(int tile, const dense::Box& block, char* const* columns) {
 void Appender::add_nonzeros(int tile, const dense::Box& block, const char* values) {
   const plan::Array& array = worker_.plan.arrays[action_.array];
   const std::size_t bytes = size_of(array.element);
-  sparse::UpdateList& list = updates_.tiles[tile];
+  const sparse::UpdateList& list = updates_.tiles[tile];
   const bool are_zeros =
       values[0] == 0 && std::memcmp(values, values + 1, block.size() * bytes - 1) == 0;
   if (are_zeros || list.positions.size() > most_listed_[tile]) return;
@@ -72,7 +72,7 @@ void Appender::add_nonzeros(int tile, const dense::Box& block, const char* value
     for (std::size_t i = 0; i < positions.size(); ++i)
       positions[i] =
           is_zero(reinterpret_cast<const std::byte*>(values) + i * bytes, bytes) ? -1 : first + i;
-    list.add(first, positions, std::exchange(values, values + positions.size() * bytes), bytes);
+    updates_.take(tile, first, positions, std::exchange(values, values + positions.size() * bytes), bytes);
   });
 }
 
@@ -105,7 +105,7 @@ void scatter_sparse(Worker& worker, const plan::Scatter& scatter) {
   for (std::size_t t = 0; !is_replica && t < positions.tiles().size(); ++t) {
     const dense::Tile& tile = positions.tiles()[t];
     for_each_row(tile.box, [&](const dense::Point& at) {
-      updates.tiles[t].add(swept.offset_of(at), row_of(tile.patch.at(at), tile.box),
+      updates.take(t, swept.offset_of(at), row_of(tile.patch.at(at), tile.box),
                            values.tiles()[t].patch.at(at), values.element_bytes());
     });
   }

@@ -140,8 +140,7 @@ std::string encode_layouts(const dense::Registry& registry) {
   return encoding::encode(layouts);
 }
 
-/// Stores that are waiting are saved as they are, since when they are sorted in decides how they
-/// round.
+/// Stores that are waiting are saved as they are, since sorting them in needs the whole team.
 void add_entries(job::Snapshot& snapshot, const Instance& instance) {
   constexpr std::uint64_t kWaiting = std::uint64_t{1} << 62;  // Sorting them in changes the bytes.
   const std::optional<sparse::Updates>& waiting = instance.sparse->waiting();

@@ -113,6 +113,10 @@ bool is_sum(const tree::Reduction& reduction) {
               [&](const Expr& term) { return is_first_field(term, reduction.right); });
 }
 
+const Type& total_type(const tree::Program& source, const tree::Reduction& sum) {
+  return source.variables[sum.state].type.fields[0];
+}
+
 bool is_exact(const tree::Program& source, const tree::Reduction& reduction) {
   std::set<std::uint32_t> joined;
   return std::ranges::all_of(

@@ -10,6 +10,10 @@ namespace tessel::ir {
 /// The field may be wider than the input and the result.
 bool is_sum(const tree::Reduction& reduction);
 
+/// The type in which such a sum keeps its total. Whatever adds up its terms in place of its steps
+/// must do so in this type, and round once.
+const Type& total_type(const tree::Program& source, const tree::Reduction& sum);
+
 /// Whether `combine` only joins integer fields, each with its own counterpart, by operations such
 /// as adding, whose results no order or grouping can change.
 bool is_exact(const tree::Program& source, const tree::Reduction& reduction);

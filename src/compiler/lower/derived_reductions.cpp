@@ -29,9 +29,15 @@ void retype(tree::Program& program, Expr& sum, const Type& type) {
   sum.type = type;
 }
 
-void unify_if_integer_sum(tree::Program& program, Expr& expr) {
-  if (is_integer_sum(program, expr) && expr.reduce[0].inputs[0].type != expr.type)
-    return retype(program, expr, Type(expr.type));
+void unify_if_sum(tree::Program& program, Expr& expr) {
+  if (expr.op == Op::reduce && is_sum(program.reductions[expr.reduce[0].reduction]) &&
+      expr.reduce[0].inputs[0].type != expr.type) {
+    const Type result = expr.type;
+    const Type total = total_type(program, program.reductions[expr.reduce[0].reduction]);
+    retype(program, expr, result.is_integer() ? result : total);
+    expr = converted(std::move(expr), result);
+    return;
+  }
   if (expr.op != Op::convert || expr.type.kind != Type::Kind::i32 ||
       !is_integer_sum(program, expr.operands[0]))
     return;
@@ -125,6 +131,10 @@ void add_mask(Builder& builder, tree::Reduction& steps, std::vector<Expr>& input
 
 }  // namespace
 
+Expr converted(Expr number, const Type& type) {
+  return number.type == type ? number : apply(Op::convert, type, {std::move(number)});
+}
+
 tree::ReductionId declare_sum(tree::Program& program, std::string name, Span span,
                               const Type& type) {
   tree::Reduction sum{.name = name, .span = span, .commutative = true, .result = type};
@@ -193,8 +203,8 @@ Expr with_mask_as_input(Builder& builder, Expr expr) {
   return expr;
 }
 
-void unify_integer_sums(tree::Program& program) {
-  const auto unify = [&](Expr& expr) { unify_if_integer_sum(program, expr); };
+void unify_sums(tree::Program& program) {
+  const auto unify = [&](Expr& expr) { unify_if_sum(program, expr); };
   rewrite(program.main, unify);
   for (tree::Function& function : program.functions) rewrite(function.body, unify);
 }

@@ -7,6 +7,9 @@
 
 namespace tessel::lower {
 
+/// The number in this type, which it may have already.
+Expr converted(Expr number, const Type& type);
+
 /// A plain sum, whose terms, state and result have one type.
 tree::ReductionId declare_sum(tree::Program& program, std::string name, Span span,
                               const Type& type);
@@ -19,7 +22,7 @@ std::size_t element_bytes(const Builder& builder, const tree::Reduce& reduce);
 ///
 /// That is `i32` if the result is at once narrowed to it: integers wrap, so the bits are the same,
 /// and a table of counts is half the size.
-void unify_integer_sums(tree::Program& program);
+void unify_sums(tree::Program& program);
 
 /// Where `accumulate` must take its elements one by one, moves what it computes from an element
 /// alone, such as a histogram's bin, into further inputs. The loop that computes those runs in

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "compiler/ir/effects.h"
+#include "compiler/ir/reduction_traits.h"
+#include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/factors.h"
 #include "compiler/lower/patterns.h"
 #include "compiler/lower/sparse_zeros.h"
@@ -75,16 +77,28 @@ std::optional<NestedJoin> nest_join(Builder& builder, const Expr& sum,
   }
   if (!best) return std::nullopt;
 
+  // The inner sum is a partial total, so it and all that it meets have the total's type.
+  tree::Program& source = builder.program.source;
+  Expr wide = sum;
+  tree::ReductionId& reduction = wide.reduce[0].reduction;
+  wide.type = total_type(source, source.reductions[reduction]);
+  if (wide.type != sum.type) {
+    reduction = declare_sum(source, source.reductions[reduction].name,
+                            source.reductions[reduction].span, wide.type);
+    wide.reduce[0].parameters.clear();
+  }
+  for (Expr& factor : rest.factors) factor = converted(std::move(factor), wide.type);
+
   const Space own = lower_space(builder, domain);
   auto over = [&](Indices indices, Expr term, std::vector<Expr> mask) {
-    Expr part = sum;
+    Expr part = wide;
     const Space space = part_of(builder, own, std::move(indices));
     part.reduce[0].domain = {space.indices, builder.read(space.region.variable), std::move(mask)};
     part.reduce[0].inputs = {std::move(term)};
     return part;
   };
-  const Expr term = rest.take_users({&best->second, 1}).product(builder, sum.type),
-             scale = rest.product(builder, sum.type);
+  const Expr term = rest.take_users({&best->second, 1}).product(builder, wide.type),
+             scale = rest.product(builder, wide.type);
   Indices others = domain.indices;
   std::erase(others, best->second);
   return {{over(others,

@@ -303,6 +303,14 @@ std::optional<OperatorMatch> match_term(const Builder& builder, const Expr& term
   return std::nullopt;
 }
 
+/// Whether converting an element that is not zero can give zero.
+bool may_vanish(const Expr& entry) {
+  const auto is_double = [](const Type& type) {
+    return type.kind == Type::Kind::f64 || type.kind == Type::Kind::c128;
+  };
+  return entry.op == Op::convert && is_double(entry.operands[0].type) && !is_double(entry.type);
+}
+
 /// A loop cannot afford a round for a test, so there A * w * x is taken as A * (w * x), and the
 /// operator stops the job if that overflows. It rarely could in f64.
 bool may_regroup(const Builder& builder, const OperatorMatch& match,
@@ -329,6 +337,8 @@ std::optional<Expr> lower_plain_product(Builder& builder, const Expr& expr, cons
   if (!match || !std::ranges::all_of(others, is_ordinary) ||
       (others.size() > 1 && !may_regroup(builder, *match, others)))
     return std::nullopt;
+  // And by all its entries, though a zero of a `sparse` array wins against an infinity.
+  if (may_vanish(entry) && !is_ordinary(entry)) return std::nullopt;
   // Multiplying a complex number by one would spread an infinity or a NaN to its other part.
   if (others.empty() && expr.type.is_complex()) return std::nullopt;
   const Expr vector =

@@ -52,7 +52,7 @@ bool ReducePattern::try_counting_gaps() {
   const auto is_hard = [&](const Expr& expr) { return contains(expr, hinders_counting); };
   counts_gaps_ = has_pattern() && std::ranges::none_of(reduce_.domain.mask, is_hard) &&
                  std::ranges::none_of(reduce_.keys, is_hard);
-  return counts_gaps_;
+  return has_gaps_ = counts_gaps_;
 }
 
 Expr ReducePattern::operands_are_sparse() const {
@@ -111,7 +111,7 @@ void ReducePattern::find_pattern() {
     pattern_ = background ? in_either(pattern_, background->pattern) : std::nullopt;
     if (background) key_of_gaps_.push_back(background->value);
   }
-  if (!has_pattern()) background_.clear();
+  has_gaps_ = has_pattern();
   if (!pattern_ && (is_sum_ || is_library_sum()))
     pattern_ = pattern_by_trial(builder_, reduce_.inputs[0], indices_);
 }

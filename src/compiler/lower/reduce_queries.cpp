@@ -48,7 +48,7 @@ class ReduceQuery : public ReducePattern {
   /// Whether it is a sum whose results are zero wherever no entry falls. `wanted` says that the
   /// statement's target is sparse; otherwise this must be a product of sparse matrices.
   bool suits_sparse_result(bool wanted) const {
-    if (!is_sum_ || needs_guard_ || reduce_.form > Form::keyed || !background_.empty())
+    if (!is_sum_ || needs_guard_ || reduce_.form > Form::keyed || has_gaps_)
       return false;
     if (reduce_.form == Form::keyed)
       return (wanted || (has_pattern() && outer_.space.indices.size() > 1)) && !outer_.is_guarded();
@@ -92,8 +92,7 @@ class ReduceQuery : public ReducePattern {
   Query query(bool sparse_result) {
     Query query{.space = space_, .condition = condition_};
     if (has_pattern()) query.pattern = pattern_;
-    const bool has_gaps = has_pattern() && !background_.empty();
-    const Expr listed = has_gaps && reduce_.form == Form::fold
+    const Expr listed = has_gaps_ && reduce_.form == Form::fold
                             ? fill_gaps(builder_, expr_, own_, background_, query.remark)
                             : expr_;
     query.work = [=, this](const Pattern& pattern) -> std::optional<EntryWork> {
@@ -112,8 +111,10 @@ class ReduceQuery : public ReducePattern {
     if (const auto nested = sparse_result || !has_pattern()
                                 ? std::nullopt
                                 : nest_join(builder_, expr_, outer_.space.indices)) {
-      query.shortcut = {[=, this] { store_value(lower_reduce(builder_, nested->sum, {results_})); },
-                        nested->hazards};
+      const auto emit = [=, this] {
+        store_value(converted(lower_reduce(builder_, nested->sum, {results_}), expr_.type));
+      };
+      query.shortcut = {emit, nested->hazards};
     } else if (!sparse_result && has_sparse_sums()) {
       Expr copy = expr_;
       query.condition = both(condition_, negation(sums_in(copy).are_sparse()));
@@ -132,7 +133,7 @@ class ReduceQuery : public ReducePattern {
       }
     };
     query.over_list = [=, this](const Listing& listing) {
-      if (has_gaps && kept_ == 0 && ignores_order())
+      if (has_gaps_ && kept_ == 0 && ignores_order())
         return store_with_one_gap(listing, size_of_only_gap(listing));
       store(over(listed, listing));
     };
@@ -190,7 +191,7 @@ class ReduceQuery : public ReducePattern {
 
   void store_with_sums_first() {
     Expr rest = *original_;
-    sums_in(rest).compute_first(background_.empty() ? pattern_ : std::nullopt);
+    sums_in(rest).compute_first(has_gaps_ ? std::nullopt : pattern_);
     store_value(lower_reduce(builder_, rest, {results_}));
   }
 

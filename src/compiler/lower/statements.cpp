@@ -12,7 +12,7 @@
 namespace tessel::lower {
 
 ir::Program lower(tree::Program program, const FileFormats& formats) {
-  unify_integer_sums(program);
+  unify_sums(program);
   spread_large_results(program);
   return StatementLowering(program, formats).run();
 }

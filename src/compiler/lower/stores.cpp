@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
 #include "compiler/ir/affine.h"
 #include "compiler/lower/patterns.h"
 #include "compiler/lower/sparse_zeros.h"
@@ -43,6 +44,8 @@ void emit_scatter(Builder& builder, const Expr& target, Expr value, const Site& 
   const Array array = builder.program.arrays[array_of(target)];
   const bool adds = how != Scattering::store && how != Scattering::store_in_zeros;
   const bool replaces = how == Scattering::store_in_zeros || how == Scattering::add_to_zeros;
+  TESSEL_CHECK(size_of(value.type) == size_of(array.info.element),
+               "a scatter's values do not have its array's type");
   Expr position = position_stored(builder, target);
   if (adds && array.info.keeps_zero_signs && builder.may_be_sparse.contains(array_of(target))) {
     position =

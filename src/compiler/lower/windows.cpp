@@ -96,7 +96,6 @@ std::optional<Expr> written_as_calls(Builder& builder, const Expr& expr, const S
 std::vector<std::vector<std::int64_t>> reach_of(const Builder& builder, const tree::Reduce& reduce,
                                                 const Space& space) {
   std::vector<std::vector<std::int64_t>> reach(space.indices.size());
-  if (!is_sum(builder.program.source.reductions[reduce.reduction])) return reach;
   walk(reduce.inputs[0], [&](const Expr& part) {
     if (part.op != Op::element || !builder.may_be_sparse.contains(array_of(part))) return;
     for (const Expr& subscript : part.operands) {
@@ -125,10 +124,13 @@ std::optional<Expr> written_out(const Builder& builder, const Expr& expr, const 
   const auto indices = window_of(builder, term, reduce.domain, site);
   if (term.type != expr.type || indices.empty()) return std::nullopt;
 
-  Expr total = zero(expr.type);
+  const tree::Program& source = builder.program.source;
+  const Type type = total_type(source, source.reductions[reduce.reduction]);
+  Expr total = zero(type);
   for (const auto& index : indices)
-    total = apply(Op::add, expr.type, {std::move(total), at(term, reduce.domain.indices, index)});
-  return total;
+    total = apply(Op::add, type,
+                  {std::move(total), converted(at(term, reduce.domain.indices, index), type)});
+  return converted(std::move(total), expr.type);
 }
 
 void write_out_sparse_windows(Builder& builder, Expr& expr, const Site& site) {
@@ -145,6 +147,7 @@ std::optional<Expr> window_by_key(Builder& builder, const Expr& expr, const Site
   const std::vector<VariableId>& outer = site.space.indices;
   const int own = reduce.domain.indices.size(), rank = outer.size();
   if (reduce.form != tree::Reduce::Form::fold || site.space.region.rank() != rank ||
+      !is_sum(builder.program.source.reductions[reduce.reduction]) ||
       own + rank > kernel::kMaxRank || has_reduction(reduce.inputs[0]) ||
       std::ranges::any_of(reduce.domain.mask, has_reduction) || written_out(builder, expr, site))
     return std::nullopt;

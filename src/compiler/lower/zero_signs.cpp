@@ -182,6 +182,8 @@ class Search {
           [](const auto&) { return kAll; });
       for_each_expression(stmt, [&](const Expr& expr) { visit(expr, shown); });
       if (const auto* call = std::get_if<Call>(&stmt.node)) visit(*call);
+      if (const auto* transform = std::get_if<Fourier>(&stmt.node))
+        add(arrays_[transform->source], all_if(arrays_[transform->array]));
       const auto* write = std::get_if<Write>(&stmt.node);
       if (write && !formats_.written_as_entries.contains(write->array.value))
         add(arrays_[write->array], kAll);

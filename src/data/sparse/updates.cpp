@@ -1,12 +1,15 @@
 #include "data/sparse/updates.h"
 
 #include <algorithm>
+#include <complex>
 #include <cstring>
 
 #include "base/copying.h"
 #include "base/radix_sort.h"
+#include "base/errors.h"
+#include "comm/collectives/setup.h"
 #include "comm/transport/message_reader.h"
-#include "data/sparse/queries/look_up.h"
+#include "data/sparse/key_ranges.h"
 
 namespace tessel::sparse {
 namespace {
@@ -27,61 +30,63 @@ void extend(LargeVector<Value>& vector, std::span<const Value> more) {
   if (!more.empty()) std::memcpy(vector.data() + size, more.data(), more.size_bytes());
 }
 
-template <class From, class To>
-Values converted(const Values& values) {
-  Values result(values.size() / sizeof(From) * sizeof(To));
-  std::copy_n(reinterpret_cast<const From*>(values.data()), values.size() / sizeof(From),
-              reinterpret_cast<To*>(result.data()));
-  return result;
+/// Orders the updates of one element. It is odd for a term of a sum, and all its terms have the same.
+using Stamp = std::int64_t;
+
+Stamp stamp_of(const UpdateList::Run& run) {
+  return run.sum == UpdateList::Run::kStores ? 2 * run.first_turn : 2 * run.sum + 1;
 }
 
-/// Puts a tile's old entries before its stores.
-void put_first(EntryList old, std::int64_t columns, UpdateList& list) {
-  if (old.empty()) return;
-  UpdateList all{LargeVector<std::int64_t>(old.size()), {}, {{-1, -1, old.size()}}};
-  auto position = all.positions.begin();
-  old.for_each([&](Key key, const std::byte*) { *position++ = key.row * columns + key.column; });
-  all.values = old.take_values();
-  for (const UpdateList::Run& run : list.runs)
-    all.runs.push_back({run.first_turn, run.end_turn, run.end + old.size()});
-  extend<std::int64_t>(all.positions, list.positions);
-  extend<std::byte>(all.values, list.values);
-  list = std::move(all);
+/// The entries as stores that come before all others.
+UpdateList as_stores(EntryList entries, std::int64_t columns) {
+  UpdateList list{LargeVector<std::int64_t>(entries.size()), {}, {{-1, -1, entries.size()}}};
+  auto position = list.positions.begin();
+  entries.for_each([&](Key at, const std::byte*) { *position++ = at.row * columns + at.column; });
+  list.values = entries.take_values();
+  return list;
 }
 
-/// All the tiles' stores in one list. With `turn_bytes`, each value follows its run's turn.
-UpdateList joined(std::vector<UpdateList> tiles, Collisions collisions, std::size_t bytes,
-                  std::size_t turn_bytes) {
+/// All the lists as one, in the program's order. With `stamp_bytes`, each value follows its stamp.
+UpdateList joined(std::vector<UpdateList> lists, std::size_t bytes, std::size_t stamp_bytes) {
   struct Part {
-    Turn turn;
+    Stamp stamp;
     const UpdateList* list;
     std::size_t begin, end;
   };
   std::vector<Part> parts;
   std::size_t count = 0;
-  for (const UpdateList& list : tiles) {
+  for (const UpdateList& list : lists) {
     for (std::size_t begin = 0; const UpdateList::Run& run : list.runs)
-      parts.push_back({run.first_turn, &list, std::exchange(begin, run.end), run.end});
+      parts.push_back({stamp_of(run), &list, std::exchange(begin, run.end), run.end});
     count += list.positions.size();
   }
-  const bool is_in_order =
-      collisions == Collisions::add || std::ranges::is_sorted(parts, {}, &Part::turn);
-  if (is_in_order && tiles.size() == 1 && turn_bytes == 0) return std::move(tiles.front());
-  if (!is_in_order) std::ranges::stable_sort(parts, {}, &Part::turn);
-  UpdateList all{{}, Values(count * (turn_bytes + bytes))};
+  const bool is_in_order = std::ranges::is_sorted(parts, {}, &Part::stamp);
+  if (is_in_order && lists.size() == 1 && stamp_bytes == 0) return std::move(lists.front());
+  if (!is_in_order) std::ranges::stable_sort(parts, {}, &Part::stamp);
+  UpdateList all{{}, Values(count * (stamp_bytes + bytes))};
   all.positions.reserve(count);
   std::byte* next = all.values.data();
-  for (const auto& [turn, list, begin, end] : parts) {
-    extend(all.positions, std::span(list->positions).subspan(begin, end - begin));
-    with_size(bytes,
-              [&, turn = turn, from = list->values.data(), begin = begin, end = end](auto size) {
-                for (std::size_t i = begin; i < end; ++i, next += turn_bytes + size) {
-                  if (turn_bytes > 0) std::memcpy(next, &turn, sizeof turn);
-                  std::memcpy(next + turn_bytes, from + i * size, size);
-                }
-              });
+  for (const Part& part : parts) {
+    extend(all.positions, std::span(part.list->positions).subspan(part.begin, part.end - part.begin));
+    with_size(bytes, [&, part, from = part.list->values.data()](auto size) {
+      for (std::size_t i = part.begin; i < part.end; ++i, next += stamp_bytes + size) {
+        if (stamp_bytes > 0) std::memcpy(next, &part.stamp, sizeof(Stamp));
+        std::memcpy(next + stamp_bytes, from + i * size, size);
+      }
+    });
   }
   return all;
+}
+
+/// This worker's old entries and updates, by position, and then in the program's order.
+UpdateList by_position(Sorted& old, Updates updates, std::size_t stamp_bytes) {
+  const std::size_t bytes = size_of(old.element);
+  for (EntryList& tile : old.tiles)
+    if (!tile.empty())
+      updates.tiles.push_back(as_stores(std::move(tile), old.shape.column_region().size()));
+  UpdateList list = joined(std::move(updates.tiles), bytes, stamp_bytes);
+  radix_sort(list.positions, list.values.data(), stamp_bytes + bytes);
+  return list;
 }
 
 /// The list becomes the entries, in its own memory. Equal positions are merged if there is a
@@ -109,47 +114,33 @@ EntryList as_entries(UpdateList list, std::int64_t columns, auto bytes, const Me
   return {bytes, std::move(runs), std::move(list.positions), std::move(list.values)};
 }
 
-/// Of two values that each follow `turn_bytes` of their turn, keeps the later.
-Merge keeping_last(std::size_t turn_bytes, std::size_t bytes) {
+/// Of two values that each follow `stamp_bytes` of their stamp, keeps the later.
+Merge keeping_last(std::size_t stamp_bytes, std::size_t bytes) {
   return [=](std::byte* earlier, const std::byte* later) {
-    Turn first = 0, second = 0;
-    std::memcpy(&first, earlier, turn_bytes);
-    std::memcpy(&second, later, turn_bytes);
-    if (second >= first) std::memcpy(earlier, later, turn_bytes + bytes);
+    Stamp first = 0, second = 0;
+    std::memcpy(&first, earlier, stamp_bytes);
+    std::memcpy(&second, later, stamp_bytes);
+    if (second >= first) std::memcpy(earlier, later, stamp_bytes + bytes);
   };
 }
 
-/// Takes updates of one kind.
-Sorted apply_alike(collectives::Team& team, Sorted old, Updates updates, Zeros zeros) {
+/// Where nothing adds, only an element's last store matters, so only a worker's last one travels.
+Sorted apply_stores(collectives::Team& team, Sorted old, Updates updates, Zeros zeros) {
   const Type element = old.element;
-  const std::int64_t columns = old.shape.column_region().size();
-  for (std::size_t t = 0; t < old.tiles.size(); ++t)
-    put_first(std::move(old.tiles[t]), columns, updates.tiles[t]);
-  // Between workers, values travel behind their turns. Sums travel in double precision.
-  const bool adds = updates.collisions == Collisions::add, is_alone = team.size() == 1;
-  const bool widens = adds && (element.kind == Type::Kind::f32 || element.kind == Type::Kind::c64);
-  const std::size_t bytes = size_of(element), turn_bytes = adds || is_alone ? 0 : sizeof(Turn);
-  UpdateList list = joined(std::move(updates.tiles), updates.collisions, bytes, turn_bytes);
-  Type record = turn_bytes > 0 ? Type::small(Type::boolean(), turn_bytes + bytes) : element;
-  if (widens) {
-    list.values = converted<float, double>(list.values);
-    record = {element.is_complex() ? Type::Kind::c128 : Type::Kind::f64};
-  }
-  const Merge merge = adds ? adding(record) : keeping_last(turn_bytes, bytes);
-  // A worker's own sums must wait for the others', or their order would depend on the workers.
-  radix_sort(list.positions, list.values.data(), size_of(record));
-  EntryList entries = with_size(size_of(record), [&](auto size) {
-    return as_entries(std::move(list), columns, size, adds && !is_alone ? nullptr : &merge);
+  const std::size_t bytes = size_of(element), stamp_bytes = team.size() == 1 ? 0 : sizeof(Stamp);
+  const Merge merge = keeping_last(stamp_bytes, bytes);
+  UpdateList list = by_position(old, std::move(updates), stamp_bytes);
+  EntryList entries = with_size(stamp_bytes + bytes, [&](auto size) {
+    return as_entries(std::move(list), old.shape.column_region().size(), size, &merge);
   });
-  const bool is_plain = record == element;
-  Sorted sorted = sort_entries(team, old.shape, record, std::move(entries), merge,
-                               is_plain ? zeros : Zeros::keep);
-  if (is_plain) return sorted;
+  if (stamp_bytes == 0)
+    return sort_entries(team, old.shape, element, std::move(entries), merge, zeros);
+  Sorted sorted = sort_entries(team, old.shape, Type::small(Type::boolean(), stamp_bytes + bytes),
+                               std::move(entries), merge, Zeros::keep);
   for (EntryList& tile : sorted.tiles) {
     Values values = tile.take_values();
-    if (widens) values = converted<double, float>(values);
-    for (std::size_t i = 0; turn_bytes > 0 && i < tile.size(); ++i)
-      std::memmove(&values[i * bytes], &values[i * (turn_bytes + bytes) + turn_bytes], bytes);
+    for (std::size_t i = 0; i < tile.size(); ++i)
+      std::memmove(&values[i * bytes], &values[i * (stamp_bytes + bytes) + stamp_bytes], bytes);
     values.resize(tile.size() * bytes);
     tile.swap_values(values, bytes);
   }
@@ -157,53 +148,89 @@ Sorted apply_alike(collectives::Team& team, Sorted old, Updates updates, Zeros z
   return without_zeros(team, std::move(sorted), zeros);
 }
 
-/// The updates of one kind. `values_of(list, begin, end, turn)` gives those of a run.
-Updates those_that(Collisions kind, const Updates& all, std::size_t bytes, auto values_of) {
-  Updates some{kind, all.turns, std::vector<UpdateList>(all.tiles.size())};
-  for (auto to = some.tiles.begin(); const UpdateList& list : all.tiles) {
-    for (std::size_t begin = 0; const auto& [turn, end_turn, end] : list.runs) {
-      if (all.collisions_at(turn) == kind)
-        to->add(turn, std::span(list.positions).subspan(begin, end - begin),
-                values_of(list, begin, end, turn), bytes);
-      begin = end;
+template <class Number>
+struct Update {
+  Stamp stamp;
+  Number value;
+};
+
+/// What an element is after all its updates, which are in order.
+template <class Number, class Total>
+Number outcome(std::span<const Update<Number>> updates, ZeroTest is_unstored) {
+  Number element{};
+  for (auto next = updates.begin(); next != updates.end();) {
+    const auto [stamp, value] = *next++;
+    if (stamp % 2 == 0) {
+      element = value;
+    } else if (next == updates.end() || next->stamp != stamp) {
+      element += value;
+    } else {
+      Total total = value;
+      while (next != updates.end() && next->stamp == stamp) total += Total(next++->value);
+      element -= Number() - Number(total);  // Terms that cancel leave a -0 as it is.
     }
-    ++to;
+    if (is_unstored && is_unstored(reinterpret_cast<const std::byte*>(&element), sizeof element))
+      element = Number();
   }
-  return some;
+  return element;
 }
 
-/// Gives a negative position to each sum that comes before some store to its element.
-void drop_overwritten_sums(collectives::Team& team, const Shape& shape, Updates& updates) {
-  std::vector<Turn> turns;  // Plus 1, for an element without a store reads as 0.
-  const auto turn_of_run = [&](const UpdateList&, std::size_t begin, std::size_t end, Turn turn) {
-    turns.assign(end - begin, turn + 1);
-    return reinterpret_cast<const char*>(turns.data());
-  };
-  const Sorted last_stores = apply_alike(
-      team, {shape, Type::integer(), 0, std::vector(updates.tiles.size(), EntryList(sizeof(Turn)))},
-      those_that(Collisions::last_wins, updates, sizeof(Turn), turn_of_run), Zeros::keep);
+/// Leaves one value, without a stamp, for each position of a sorted list.
+template <class Number, class Total = Number>
+void settle(UpdateList& list, ZeroTest is_unstored) {
+  constexpr std::size_t kRecord = sizeof(Stamp) + sizeof(Number);
+  std::vector<Update<Number>> updates;
+  std::size_t kept = 0;
+  for (std::size_t i = 0; i < list.positions.size(); ++kept) {
+    const std::int64_t position = list.positions[kept] = list.positions[i];
+    for (updates.clear(); i < list.positions.size() && list.positions[i] == position; ++i) {
+      auto& [stamp, value] = updates.emplace_back();
+      std::memcpy(&stamp, &list.values[i * kRecord], sizeof stamp);
+      std::memcpy(&value, &list.values[i * kRecord + sizeof stamp], sizeof value);
+    }
+    if (!std::ranges::is_sorted(updates, {}, &Update<Number>::stamp))
+      std::ranges::stable_sort(updates, {}, &Update<Number>::stamp);
+    const Number element = outcome<Number, Total>(updates, is_unstored);
+    std::memcpy(&list.values[kept * sizeof element], &element, sizeof element);
+  }
+  list.positions.resize(kept);
+  list.values.resize(kept * sizeof(Number));
+}
 
-  const auto for_each_sum = [&](auto visit) {
-    for (UpdateList& list : updates.tiles)
-      for (std::size_t i = 0; const auto& [turn, end_turn, end] : list.runs)
-        for (i = updates.collisions_at(turn) == Collisions::add ? i : end; i < end; ++i)
-          visit(list.positions[i], turn);
-  };
-  std::vector<Key> keys;
-  const std::int64_t columns = shape.column_region().size();
-  for_each_sum([&](std::int64_t at, Turn) { keys.push_back({at / columns, at % columns}); });
-  turns.resize(keys.size());
-  look_up(team, last_stores,
-          [&](const Want& want) { want(keys, reinterpret_cast<char*>(turns.data())); });
-  for_each_sum([last = turns.begin()](std::int64_t& position, Turn turn) mutable {
-    if (turn < *last++) position = -1;
-  });
+/// Integers are unsigned here, so that they wrap.
+auto settler_for(const Type& element) {
+  using Complex = std::complex<double>;
+  if (element.is_integer())
+    return size_of(element) == 8 ? settle<std::uint64_t> : settle<std::uint32_t>;
+  if (element.is_float()) return size_of(element) == 8 ? settle<double> : settle<float, double>;
+  TESSEL_CHECK(element.is_complex(), "only numbers are added to a sparse array");
+  return size_of(element) == 16 ? settle<Complex> : settle<std::complex<float>, Complex>;
+}
+
+/// All of an element's updates go to one worker as they are. Summing some of them first would make
+/// their order depend on the workers.
+Sorted apply_sums(collectives::Team& team, Sorted old, Updates updates, Zeros zeros) {
+  const std::int64_t columns = old.shape.column_region().size();
+  const std::size_t bytes = size_of(old.element), record = sizeof(Stamp) + bytes;
+  UpdateList list = by_position(old, std::move(updates), sizeof(Stamp));
+  if (const std::int64_t count = collectives::sum_of_all(team, std::ssize(list.positions));
+      team.size() > 1 && count > 0) {
+    list = as_stores(
+        split_by_key(team, as_entries(std::move(list), columns, record, nullptr), count), columns);
+    radix_sort(list.positions, list.values.data(), record);
+  }
+  settler_for(old.element)(list, zero_test(old.element, zeros));
+  return sort_entries(team, old.shape, old.element,
+                      as_entries(std::move(list), columns, bytes, nullptr), {}, zeros);
 }
 
 }  // namespace
 
-void UpdateList::add(Turn turn, std::span<const std::int64_t> more, const char* their_values,
-                     std::size_t bytes) {
+void Updates::take(int tile, Turn turn, std::span<const std::int64_t> more,
+                   const char* their_values, std::size_t bytes) {
+  LargeVector<std::int64_t>& positions = tiles[tile].positions;
+  Values& values = tiles[tile].values;
+  std::vector<UpdateList::Run>& runs = tiles[tile].runs;
   std::size_t count = positions.size();
   positions.resize(count + more.size());
   values.resize(positions.size() * bytes);
@@ -222,21 +249,17 @@ void UpdateList::add(Turn turn, std::span<const std::int64_t> more, const char* 
   values.resize(count * bytes);
   const Turn end = turn + std::ssize(more);
   if (!runs.empty() && runs.back().end_turn == turn)
-    runs.back() = {runs.back().first_turn, end, count};
+    runs.back() = {runs.back().first_turn, end, count, runs.back().sum};
   else if (count > (runs.empty() ? 0 : runs.back().end))
-    runs.push_back({turn, end, count});
-}
-
-Collisions Updates::collisions_at(Turn turn) const {
-  const bool is_other = (std::ranges::upper_bound(switches, turn) - switches.begin()) % 2;
-  return is_other == (collisions == Collisions::add) ? Collisions::last_wins : Collisions::add;
+    runs.push_back({turn, end, count, adds ? 0 : UpdateList::Run::kStores});
 }
 
 void Updates::append(Updates later) {
-  if (later.collisions != collisions_at(turns)) switches.push_back(turns);
+  adds |= later.adds;
   for (std::size_t t = 0; t < tiles.size(); ++t) {
-    for (const auto& [first, end_turn, end] : later.tiles[t].runs)
-      tiles[t].runs.push_back({turns + first, turns + end_turn, tiles[t].positions.size() + end});
+    for (const auto& [first, end_turn, end, sum] : later.tiles[t].runs)
+      tiles[t].runs.push_back({turns + first, turns + end_turn, tiles[t].positions.size() + end,
+                               sum == UpdateList::Run::kStores ? sum : turns + sum});
     extend<std::int64_t>(tiles[t].positions, later.tiles[t].positions);
     extend<std::byte>(tiles[t].values, later.tiles[t].values);
   }
@@ -245,17 +268,14 @@ void Updates::append(Updates later) {
 
 std::size_t Updates::image_bytes(int tile) const {
   const auto& [positions, values, runs] = tiles[tile];
-  return (4 + switches.size()) * sizeof(Turn) + std::span(runs).size_bytes() +
+  return 3 * sizeof(Turn) + std::span(runs).size_bytes() +
          std::span(positions).size_bytes() + values.size();
 }
 
 void Updates::write_image(int tile, const ByteSink& sink) const {
   const auto& [positions, values, runs] = tiles[tile];
-  const std::int64_t head[] = {std::int64_t(collisions), turns, std::ssize(switches)};
-  const std::size_t run_count = runs.size();
+  const std::int64_t head[] = {adds, turns, std::ssize(runs)};
   sink(std::as_bytes(std::span(head)));
-  sink(std::as_bytes(std::span(switches)));
-  sink(std::as_bytes(std::span(&run_count, 1)));
   sink(std::as_bytes(std::span(runs)));
   sink(std::as_bytes(std::span(positions)));
   sink(values);
@@ -263,28 +283,17 @@ void Updates::write_image(int tile, const ByteSink& sink) const {
 
 void Updates::add_tile_from(std::span<const std::byte> image, std::size_t element_bytes) {
   transport::MessageReader reader(image, "a list of stores");
-  collisions = reader.take<Collisions>();
+  adds = reader.take<std::int64_t>();
   turns = reader.take<Turn>();
-  switches.clear();  // Every tile has the same.
-  reader.append_to(switches, reader.take<std::size_t>(), sizeof(Turn));
   auto& [positions, values, runs] = tiles.emplace_back();
   reader.append_to(runs, reader.take<std::size_t>(), sizeof(UpdateList::Run));
   reader.append_to(positions, runs.empty() ? 0 : runs.back().end, sizeof(std::int64_t));
   reader.append_to(values, positions.size(), element_bytes);
 }
 
-/// An element ends as its last store, plus whatever is added after that.
 Sorted apply_updates(collectives::Team& team, Sorted old, Updates updates, Zeros zeros) {
-  if (updates.switches.empty()) return apply_alike(team, std::move(old), std::move(updates), zeros);
-  const std::size_t bytes = size_of(old.element);
-  drop_overwritten_sums(team, old.shape, updates);
-  for (const Collisions kind : {Collisions::last_wins, Collisions::add}) {
-    const auto own_values = [&](const UpdateList& list, std::size_t begin, std::size_t, Turn) {
-      return reinterpret_cast<const char*>(list.values.data()) + begin * bytes;
-    };
-    old = apply_alike(team, std::move(old), those_that(kind, updates, bytes, own_values), zeros);
-  }
-  return old;
+  const auto apply = updates.adds ? apply_sums : apply_stores;
+  return apply(team, std::move(old), std::move(updates), zeros);
 }
 
 }  // namespace tessel::sparse

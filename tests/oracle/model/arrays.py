@@ -61,13 +61,6 @@ class Array:
         for part in np.real, np.imag:
             if (touched & (part(sums) == 0) & (part(self.values) == 0) & np.signbit(part(self.values))).any():
                 raise Unspecified("the sign of a zero depends on grouping")
-        if 2 * np.count_nonzero(self.values) < self.values.size:
-            # It may be stored sparsely, and then an element is one more term of its updates' sum.
-            crowded = ((groups.count() > 1) & (self.values != 0)).reshape(-1)
-            chosen = Space.active & crowded[groups.keys]
-            keys = np.append(np.flatnonzero(crowded), groups.keys[chosen])
-            terms = np.append(self.values.reshape(-1)[crowded], np.broadcast_to(self.convert(value), chosen.shape)[chosen])
-            np.asarray(total(Keyed(keys, np.full(keys.shape, True), None, crowded.shape), terms))  # Refuses if it is Rounded.
         self._hold(np.where(touched, self.values + sums, self.values))
 
     def _hold(self, values):

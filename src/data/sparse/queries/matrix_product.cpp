@@ -77,7 +77,8 @@ struct LeftTile {
   const SparsityPattern::Slots &rows, &columns;
 };
 
-template <class Number>
+/// Each term is a Number, and the results are Totals.
+template <class Number, class Total = Number>
 void multiply(const LeftTile& left, const Factor& factor, EntryList& result) {
   const SparsityPattern::Slots& columns = factor.columns;
   const std::vector<Run> rows = runs_of(factor.right, left.columns.positions);
@@ -92,7 +93,7 @@ void multiply(const LeftTile& left, const Factor& factor, EntryList& result) {
   for (const std::uint32_t slot : left.columns.numbers) terms += rows[slot].size();
   if (result.empty() && !factor.wanted) result.reserve(std::min(terms, kMostReserved));
 
-  Accumulator<Number> sums(columns.positions.size());
+  Accumulator<Total> sums(columns.positions.size());
   const auto for_each_term = [&](const Run& run, auto visit) {
     for (std::size_t e = run.begin; e < run.end; ++e) {
       const Run row = rows[left.columns.numbers[e]];
@@ -102,7 +103,7 @@ void multiply(const LeftTile& left, const Factor& factor, EntryList& result) {
     }
   };
   std::vector<std::int64_t> found;
-  std::vector<Number> values;
+  std::vector<Total> values;
   for (auto keys = wanted.begin(); const Run& run : left.entries.runs()) {
     if (factor.wanted) {
       for (std::size_t f = keys->begin; f < keys->end; ++f)
@@ -118,7 +119,7 @@ void multiply(const LeftTile& left, const Factor& factor, EntryList& result) {
     }
     found.clear();
     values.clear();
-    sums.drain([&](std::uint32_t column, Number sum) {
+    sums.drain([&](std::uint32_t column, Total sum) {
       if (sum != 0) {
         found.push_back(columns.positions[column]);
         values.push_back(sum);
@@ -130,8 +131,19 @@ void multiply(const LeftTile& left, const Factor& factor, EntryList& result) {
 
 /// Integers wrap.
 auto multiplier_for(const Type& element) {
-  if (element.is_float()) return size_of(element) == 8 ? multiply<double> : multiply<float>;
+  if (element.is_float()) return size_of(element) == 8 ? multiply<double> : multiply<float, double>;
   return size_of(element) == 8 ? multiply<std::uint64_t> : multiply<std::uint32_t>;
+}
+
+Sorted rounded_to_floats(collectives::Team& team, Sorted totals) {
+  for (EntryList& tile : totals.tiles) {
+    LargeVector<std::byte> floats(tile.size() * sizeof(float));
+    std::copy_n(reinterpret_cast<const double*>(tile.value(0)), tile.size(),
+                reinterpret_cast<float*>(floats.data()));
+    tile.swap_values(floats, sizeof(float));
+  }
+  totals.element = {Type::Kind::f32};
+  return without_zeros(team, std::move(totals), Zeros::drop);
 }
 
 }  // namespace
@@ -151,10 +163,13 @@ Sorted multiply(collectives::Team& team, Array& left, Array& right, const Shape&
   factor.columns = number_in_order(std::exchange(reached, {}));
 
   // A row that is shared between tiles comes out once from each, and is added up in their order.
-  EntryList entries(size_of(left.element()));
+  const Type total = left.element().is_float() ? Type::real() : left.element();
+  EntryList entries(size_of(total));
   for (std::size_t t = 0; t < rows.size(); ++t)
     multiplier_for(left.element())({lefts.tiles[t], rows[t], columns[t]}, factor, entries);
-  return sort_entries(team, result, left.element(), std::move(entries), adding(left.element()));
+  Sorted totals = sort_entries(team, result, total, std::move(entries), adding(total));
+  if (total == left.element()) return totals;
+  return rounded_to_floats(team, std::move(totals));
 }
 
 }  // namespace tessel::sparse
