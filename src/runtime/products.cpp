@@ -43,7 +43,7 @@ BoundProduct::BoundProduct(Worker& worker, const plan::Product& planned,
                            std::shared_ptr<const sparse::Operator> matrix)
     : product(std::move(matrix), planned.transposed, arithmetic_of(worker, planned)) {
   if (planned.inspected)
-    non_finite.emplace(product, planned.transposed, *planned.inspected, planned.lanes);
+    non_finite.emplace(product, planned.transposed, *planned.inspected, planned.lanes, planned.is_regrouped);
   if (planned.fusion) fused = worker.kernels.product_kernel(planned.fusion->kernel);
 }
 
@@ -120,7 +120,7 @@ bool Products::check_vector(const plan::Product& planned, sparse::NonFinite& non
   };
   const sparse::NonFinite::Found found = non_finite.found();
   non_finite.skip();
-  if (planned.is_regrouped) stop_if(found.infinite || found.tiny, planned.leaves_range);
+  if (planned.is_regrouped) stop_if(found.left_range, planned.leaves_range);
   Instance& matrix = worker_.instances[planned.matrix];
   if (!matrix.is_sparse() || worker_.plan.arrays[matrix.declared_as].storage == Storage::sparse)
     return false;

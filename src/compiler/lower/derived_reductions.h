@@ -18,9 +18,10 @@ std::size_t state_bytes(const Builder& builder, const tree::Reduce& reduce);
 /// A guess: each input comes from an array, of 8 bytes an element or more.
 std::size_t element_bytes(const Builder& builder, const tree::Reduce& reduce);
 
-/// Gives each sum of integers one type for its terms, its state and its result.
+/// Gives each sum one type for its terms and its result. Where they differed, that is its total's,
+/// and the result is converted.
 ///
-/// That is `i32` if the result is at once narrowed to it: integers wrap, so the bits are the same,
+/// For integers it is `i32` if the result is at once narrowed to it: integers wrap, so the bits are the same,
 /// and a table of counts is half the size.
 void unify_sums(tree::Program& program);
 

@@ -67,6 +67,25 @@ class ProductLowering {
     return true;
   }
 
+  /// Takes the term as it is written, if its factors are the operator's element, the vector's and
+  /// a `scalar`. One that is not finite makes the vector so too, and then its NaNs spread alike.
+  bool take_scaled(const Expr& vector, const Expr& scalar) {
+    if (uses(vector, kept_) || !uses(vector, summed_.indices) || uses(scalar, summed_.indices) ||
+        uses(scalar, site_.space.indices) || names_array(scalar) ||
+        !is_safe_anywhere(builder_, scalar))
+      return false;
+    const Expr size = builtin(Builtin::abs, scalar.type, {scalar});
+    const Expr is_finite = builtin(Builtin::is_finite, Type::boolean(), {scalar});
+    vector_ = {apply(Op::multiply, vector.type,
+                     {vector, select(is_finite, as_real(integer(1)), size)})};
+    product_.info.inspected = expr_.type;
+    product_.inputs = expr_.reduce[0].inputs;
+    rewrite(product_.inputs[0], [&](Expr& part) {
+      if (same(part, vector)) part = vector_[0];
+    });
+    return true;
+  }
+
   /// Takes the inputs and the mask as they are written.
   bool take_apart() {
     const tree::Reduce& reduce = expr_.reduce[0];
@@ -312,7 +331,7 @@ bool may_vanish(const Expr& entry) {
 }
 
 /// A loop cannot afford a round for a test, so there A * w * x is taken as A * (w * x), and the
-/// operator stops the job if that overflows. It rarely could in f64.
+/// operator stops the job if that leaves the range. It rarely could in f64.
 bool may_regroup(const Builder& builder, const OperatorMatch& match,
                  const std::vector<Expr>& others) {
   return builder.loop_depth > 0 && others.size() == 2 && others[0].type == Type::real() &&
@@ -341,15 +360,18 @@ std::optional<Expr> lower_plain_product(Builder& builder, const Expr& expr, cons
   if (may_vanish(entry) && !is_ordinary(entry)) return std::nullopt;
   // Multiplying a complex number by one would spread an infinity or a NaN to its other part.
   if (others.empty() && expr.type.is_complex()) return std::nullopt;
+  ProductLowering product(builder, expr, site, summed, *match);
+  if (!product.suits()) return std::nullopt;
+  if (others.size() == 2 &&
+      (product.take_scaled(others[0], others[1]) || product.take_scaled(others[1], others[0])))
+    return product.emit();
   const Expr vector =
       others.empty() ? apply(Op::convert, expr.type, {integer(1)})
       : others.size() == 1
           ? others[0]
-          : marked_product(others[0], others[1], is_declared_sparse(builder, match->matrix),
-                           boolean(false));
-  ProductLowering product(builder, expr, site, summed, *match);
-  if (!product.suits() || !product.take_plain(entry, vector, others.size() > 1))
-    return std::nullopt;
+          : builtin(Builtin::multiply_first, expr.type,
+                    {others[0], others[1], is_declared_sparse(builder, match->matrix)});
+  if (!product.take_plain(entry, vector, others.size() > 1)) return std::nullopt;
   return product.emit();
 }
 

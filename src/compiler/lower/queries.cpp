@@ -30,6 +30,14 @@ void emit_list(Builder& builder, const Query& query, const Pattern& pattern) {
   query.over_list(listing);
 }
 
+VariableId emit_all_tests(Builder& builder, const Query& query, const Pattern& pattern,
+                          const Expr& condition) {
+  const VariableId serves = emit_test(builder, query.space, pattern, condition);
+  const auto test = [&] { builder.assign(serves, query.last_test()); };
+  if (query.last_test) builder.emit(If{serves, builder.collect(test), {}});
+  return serves;
+}
+
 void emit_choices(Builder& builder, const Query& query, std::span<const Pattern> choices) {
   if (choices.empty()) return query.otherwise();
   const Pattern& pattern = choices.front();
@@ -41,7 +49,7 @@ void emit_choices(Builder& builder, const Query& query, std::span<const Pattern>
   if (!traversal && !query.over_list) return others();
 
   const VariableId serves =
-      emit_test(builder, query.space, pattern,
+      emit_all_tests(builder, query, pattern,
                 traversal ? both(query.condition, traversal->condition()) : query.condition);
   auto sparse = [&] {
     if (traversal) {
@@ -101,7 +109,7 @@ void emit_query(Builder& builder, const Query& query) {
   if (!shortcut.emit) return emit_choices(builder, query, choices);
   Pattern tested = choices.front();
   tested.hazards.insert(tested.hazards.end(), shortcut.hazards.begin(), shortcut.hazards.end());
-  const VariableId serves = emit_test(builder, query.space, tested, query.condition);
+  const VariableId serves = emit_all_tests(builder, query, tested, query.condition);
   auto others = [&] {
     emit_choices(builder, query, std::span(choices).subspan(shortcut.hazards.empty()));
   };

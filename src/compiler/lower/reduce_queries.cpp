@@ -10,6 +10,7 @@
 #include "compiler/lower/queries.h"
 #include "compiler/lower/reduce_patterns.h"
 #include "compiler/lower/row_states.h"
+#include "compiler/lower/strays.h"
 
 namespace tessel::lower {
 namespace {
@@ -92,6 +93,12 @@ class ReduceQuery : public ReducePattern {
   Query query(bool sparse_result) {
     Query query{.space = space_, .condition = condition_};
     if (has_pattern()) query.pattern = pattern_;
+    // The keys of a window that has been turned round are inside by its mask.
+    if (skips_terms_ && original_->reduce[0].form == Form::keyed)
+      query.last_test = [this] {
+        return lower_stays_inside(builder_, space_, reduce_.domain.mask, reduce_.keys,
+                                  results_.region);
+      };
     const Expr listed = has_gaps_ && reduce_.form == Form::fold
                             ? fill_gaps(builder_, expr_, own_, background_, query.remark)
                             : expr_;

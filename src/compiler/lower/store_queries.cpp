@@ -5,6 +5,7 @@
 #include "compiler/lower/patterns.h"
 #include "compiler/lower/queries.h"
 #include "compiler/lower/sparse_zeros.h"
+#include "compiler/lower/strays.h"
 
 namespace tessel::lower {
 namespace {
@@ -144,6 +145,12 @@ class StoreQuery {
     if (query.pattern &&
         (!replaces_all() || std::ranges::any_of(leaves_of(*query.pattern), is_target)))
       start_target_sparse();
+    // With other subscripts, the pattern is the mask's, and so every store is made.
+    if (!covers_sparse_array_ && std::ranges::equal(target_.operands, space_.indices, is_variable))
+      query.last_test = [this] {
+        const Region whole = builder_.program.arrays[array_].region;
+        return lower_stays_inside(builder_, space_, domain_.mask, target_.operands, whole);
+      };
     query.work = [this](const Pattern&) -> std::optional<EntryWork> {
       if (!replaces_all()) return std::nullopt;
       return EntryWork{.inputs = {value_}, .target = target_};

@@ -12,6 +12,14 @@ namespace {
 
 using namespace ir;
 
+/// Both of a pair are computed with the first one's term.
+bool is_entry_times_element(const Product& product) {
+  const Expr& term = product.inputs[0];
+  if (term.op != Op::multiply || !is_variable(term.operands[1], product.element)) return false;
+  const Expr& entry = term.operands[0];
+  return is_variable(entry.op == Op::convert ? entry.operands[0] : entry, product.entry);
+}
+
 Feed* feed_of(Statement& statement) {
   auto* sweep = statement.as<Sweep>();
   return sweep ? std::get_if<Feed>(&sweep->tasks[0].work) : nullptr;
@@ -28,7 +36,7 @@ std::set<ProductId> candidates(const Program& program) {
   for (const auto& [id, count] : feeds) {
     const plan::Product& info = program.products[id].info;
     if (count == 1 && info.inspected == Type::real() && info.lanes == 1 && !info.is_regrouped &&
-        !info.fusion)
+        !info.fusion && is_entry_times_element(program.products[id]))
       found.insert(id);
   }
   for (const Product& product : program.products)

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <limits>
 
+#include "base/kernel/range_marks.h"
 #include "comm/collectives/setup.h"
 
 namespace tessel::sparse {
@@ -32,6 +33,20 @@ bool all_finite(std::span<const Real> reals) {
   return !(any & kSign);
 }
 
+/// Whether any has overflowed, or has underflowed though `largest` times it might not have.
+bool leaves_range(std::span<const double> marked, double largest) {
+  constexpr double kLeastNormal = std::numeric_limits<double>::min();
+  const volatile double subnormal = std::numeric_limits<double>::denorm_min();
+  const bool flushes = subnormal == 0;
+  const bool may_revive_zero = largest > (flushes ? 1 : 0x1p52);
+  return std::ranges::any_of(marked, [&](double x) {
+    if (std::abs(x) >= kLeastNormal) return false;
+    const auto bits = std::bit_cast<std::uint64_t>(x);
+    if (bits == kernel::kUnderflowMark) return may_revive_zero;
+    return bits == kernel::kOverflowMark || std::abs(x) * largest >= kLeastNormal;
+  });
+}
+
 template <kernel::Direction kDirection>
 void add_elements(const kernel::Context*, const kernel::ProductCall* call) {
   const auto steps = kernel::product_steps<char, double, double>(
@@ -42,9 +57,11 @@ void add_elements(const kernel::Context*, const kernel::ProductCall* call) {
 
 }  // namespace
 
-NonFinite::NonFinite(const Product& product, bool transposed, const Type& number, int lanes)
+NonFinite::NonFinite(const Product& product, bool transposed, const Type& number, int lanes,
+ bool has_marks)
     : product_(product),
       transposed_(transposed),
+      has_marks_(has_marks),
       lane_count_(lanes),
       parts_(number.is_complex() ? 2 : 1),
       real_bytes_(size_of(number) / parts_),
@@ -54,20 +71,18 @@ void NonFinite::forget() { std::ranges::fill(tiles_, Tile{}); }
 
 template <class Real>
 void NonFinite::inspect(Tile& own, std::int64_t block, std::span<const Real> reals) const {
-  const auto is_tiny = [](Real x) { return std::abs(x) < std::numeric_limits<Real>::min(); };
-  own.found.tiny |= product_.matrix()->counts().has_huge && std::ranges::any_of(reals, is_tiny);
   if (all_finite(reals)) return;
   own.found.any = true;
   std::vector<char>& flags = own.flags[block];
   flags.resize(reals.size() / parts_);
-  for (std::size_t i = 0; i < reals.size(); ++i) {
-    flags[i / parts_] |= !std::isfinite(reals[i]);
-    own.found.infinite |= std::isinf(reals[i]);
-  }
+  for (std::size_t i = 0; i < reals.size(); ++i) flags[i / parts_] |= !std::isfinite(reals[i]);
 }
 
 void NonFinite::inspect(int tile, std::int64_t block, const char* column) {
   const std::size_t count = product_.fed_side().owners[tile].sizes[block] * lane_count_ * parts_;
+  if (has_marks_)
+    tiles_[tile].found.left_range |= leaves_range({reinterpret_cast<const double*>(column), count},
+                                                  product_.matrix()->counts().largest);
   if (real_bytes_ == sizeof(float))
     inspect(tiles_[tile], block, std::span(reinterpret_cast<const float*>(column), count));
   else
@@ -77,7 +92,7 @@ void NonFinite::inspect(int tile, std::int64_t block, const char* column) {
 NonFinite::Found NonFinite::found() const {
   Found all;
   for (const auto& [own, flags] : tiles_)
-    all = {all.any || own.any, all.infinite || own.infinite, all.tiny || own.tiny};
+    all = {all.any || own.any, all.left_range || own.left_range};
   return all;
 }
 

@@ -14,16 +14,19 @@ namespace tessel::sparse {
 /// elements. How many they meet is a second product, which ignores the matrix's values.
 class NonFinite {
  public:
-  /// An element of the vector, or of the result, is `lanes` numbers of this type.
-  NonFinite(const Product& product, bool transposed, const Type& number, int lanes);
+  /// An element of the vector, or of the result, is `lanes` numbers of this type. A vector that
+  /// `has_marks` is of doubles, as kernel/range_marks.h says.
+  NonFinite(const Product& product, bool transposed, const Type& number, int lanes, bool has_marks);
 
   /// Starts on a new vector.
   void forget();
   /// Looks at a block of it. Different tiles may do so at once.
   void inspect(int tile, std::int64_t block, const char* column);
-  /// What this worker has seen. Tiny numbers are sought only if the matrix has huge ones.
+  /// What this worker has seen.
   struct Found {
-    bool any = false, infinite = false, tiny = false;
+    bool any = false;
+    /// An element has overflowed, or has underflowed where an entry might have made up for that.
+    bool left_range = false;
   };
   Found found() const;
 
@@ -48,7 +51,7 @@ class NonFinite {
   std::unique_ptr<Product> count_met(int lane, const ForEachTile& for_each_tile) const;
 
   const Product& product_;
-  bool transposed_;
+  bool transposed_, has_marks_;
   int lane_count_, parts_;  // A complex number has two.
   std::size_t real_bytes_;
   std::vector<Tile> tiles_;

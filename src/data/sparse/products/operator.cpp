@@ -13,16 +13,20 @@ namespace {
 
 using collectives::Team;
 
-bool has_huge_entries(const Sorted& matrix) {
-  const auto search = [&]<class Real>(Real huge) {
-    return std::ranges::any_of(matrix.tiles, [&](const EntryList& list) {
-      return std::ranges::any_of(
-          std::span(reinterpret_cast<const Real*>(list.value(0)), list.size()),
-          [&](Real value) { return std::abs(value) > huge; });
-    });
-  };
-  return matrix.element.is_float() &&
-         (size_of(matrix.element) == sizeof(float) ? search(0x1p52f) : search(0x1p52));
+template <class Real>
+double largest_of(const Sorted& matrix) {
+  Real largest = 0;
+  for (const EntryList& list : matrix.tiles)
+    for (const Real value : std::span(reinterpret_cast<const Real*>(list.value(0)), list.size()))
+      largest = std::max(largest, std::abs(value));
+  return largest;
+}
+
+/// On this worker.
+double largest_entry(const Sorted& matrix) {
+  if (!matrix.element.is_float()) return 0;
+  return size_of(matrix.element) == sizeof(float) ? largest_of<float>(matrix)
+                                                  : largest_of<double>(matrix);
 }
 
 std::vector<std::int64_t> positions_in(const dense::Box& block, const dense::Box& whole) {
@@ -71,7 +75,7 @@ std::string describe_layout(const dense::Layout& layout) {
 Operator::Operator(Team& team, Sorted matrix, dense::Registry& registry,
                    std::optional<Policy> forced)
     : element_bytes_(size_of(matrix.element)) {
-  const bool has_huge = has_huge_entries(matrix);
+  const double largest = largest_entry(matrix);
   NonzeroPlacement placement = place(team, matrix, registry, forced);
   policy_ = placement.policy;
   estimates_ = placement.estimates;
@@ -89,11 +93,11 @@ Operator::Operator(Team& team, Sorted matrix, dense::Registry& registry,
   }
   rows_ = SidePlan(team, placement.rows, std::move(rows), sizeof(double));
   columns_ = SidePlan(team, placement.columns, std::move(columns), sizeof(double));
-  count(team, has_huge);
+  count(team, largest);
 }
 
-void Operator::count(Team& team, bool has_huge) {
-  Counts own{.remote_slots = rows_.remote_slots + columns_.remote_slots, .has_huge = has_huge};
+void Operator::count(Team& team, double largest) {
+  Counts own{.remote_slots = rows_.remote_slots + columns_.remote_slots, .largest = largest};
   for (std::size_t i = 0; const Shard& shard : shards_) {
     own.formats = own.formats + shard.counts();
     own.fullest_tile = std::max(own.fullest_tile, shard.counts().nonzeros());
@@ -106,7 +110,7 @@ void Operator::count(Team& team, bool has_huge) {
     return Counts{a.formats + b.formats,     std::max(a.fullest_tile, b.fullest_tile),
                   a.displaced + b.displaced, a.in_cut_rows + b.in_cut_rows,
                   a.slots + b.slots,         a.remote_slots + b.remote_slots,
-                  a.has_huge || b.has_huge};
+                  std::max(a.largest, b.largest)};
   });
 }
 

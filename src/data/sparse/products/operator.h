@@ -16,10 +16,7 @@ class Operator {
   struct Counts {
     FormatCounts formats;
     std::int64_t fullest_tile = 0, displaced = 0, in_cut_rows = 0, slots = 0, remote_slots = 0;
-    /// Some entry is a float above 2^52. Below that, an underflow in a vector changes a term by
-    /// less
-    /// than the smallest normal number.
-    bool has_huge = false;
+    double largest = 0;  // Of the entries' magnitudes, if they are floats.
   };
 
   /// Collective.
@@ -42,7 +39,7 @@ class Operator {
   EntryList entries(collectives::Team& team) const;
 
  private:
-  void count(collectives::Team& team, bool has_huge);
+  void count(collectives::Team& team, double largest);
 
   std::size_t element_bytes_;
   Policy policy_;

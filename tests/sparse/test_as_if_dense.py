@@ -1,0 +1,262 @@
+"""A sparse array gives the dense answer and the dense errors, and totals are 64 bits wide on every path."""
+
+import numpy as np
+import pytest
+import scipy.sparse as sparse
+
+LAYOUTS = ["-n", 1], ["-n", 3], ["-n", 2, "--tiles", 5]
+
+
+def check(tessel, program, expected, storages=("", "sparse", "dense")):
+    for storage in storages:
+        for layout in LAYOUTS:
+            assert tessel("run", tessel.write(program.replace("STORAGE", storage)), *layout).stdout == expected, (storage, layout)
+
+
+@pytest.mark.parametrize("given, total, result", [("f32", "f64", "f64"), ("f64", "f64", "f32"), ("c64", "c128", "c128")])
+def test_a_sum_whose_result_has_another_type(tessel, given, total, result):
+    program = f"""
+reduction total(x: {given}) commutative {{
+  state {{ t: {total} }}
+  accumulate {{ t += x }}
+  combine(right) {{ t += right.t }}
+  finalize {{ return {result}(t) }}
+}}
+region R = [0..60]
+var A: STORAGE [R, R] {given}
+[i in R] A[i, i div 2] = 3
+var G, H: STORAGE [R, R] {result}
+[i in R, k in R] G = total[c in R](A[i, c] * A[k, c])
+[R, R] H = total[i in R, j in R per (j, j)](A)
+print abs(sum(G)), abs(sum(H))
+"""
+    check(tessel, program, "1080 180\n")
+
+
+HOW_MANY = """
+reduction how_many() commutative {
+  state { n: int }
+  accumulate { n += 1 }
+  combine(right) { n += right.n }
+}
+region Rows = [0..20]
+region Columns = [0..30]
+"""
+
+
+def test_a_reduction_without_inputs_counts_the_zeros(tessel):
+    program = """
+var A: STORAGE [Rows, Columns] int
+[i in 1..4] A[i, i * i] = i
+var counts: [0..3] int
+var entries, small: [Rows] int
+[0..3] counts = how_many[Rows, Columns per A % 3]()
+[i in Rows] entries = how_many[j in Columns where A[i, j] != 0]()
+[i in Rows] small = how_many[j in Columns where A[i, j] < 2]()
+print counts[0], counts[1], counts[2], sum(entries), sum(small)
+"""
+    check(tessel, HOW_MANY + program, "598 1 1 3 598\n")
+
+
+def test_a_reduction_without_inputs_runs_along_a_dimension(tessel):
+    program = "var before: [Columns] int\n[i in Columns] before = how_many[j in Columns where j < i]()\nprint sum(before)\n"
+    check(tessel, HOW_MANY + program, "435\n", [""])
+
+
+def test_each_statement_adds_its_own_total(tessel):
+    program = """
+var a: STORAGE [0..1000, 0..1000] f64
+var b: STORAGE [0..1000, 0..1000] f32
+[i in 0..100] { a[i, i] = 1; b[i, i] = 16777216 }
+var at: [0..2] int = 5
+var v: [0..2] f64
+v[0] = 1e20; v[1] = -1e20
+[e in 0..2] a[at[e], at[e]] += v[e]
+for k in 0..9 { b[5, 5] += 1 }
+[e in 0..2] b[at[e] + 1, 6] += 1
+print a[5, 5], b[5, 5], b[6, 6]
+"""
+    check(tessel, program, "1 16777216 16777218\n")
+
+
+def test_terms_that_cancel_leave_a_negative_zero(tessel):
+    program = """
+var a: [0..1000, 0..1000] f64
+[i in 0..100] a[i, i] = -0.0 * i
+var at: [0..2] int = 5
+[e in 0..2] a[at[e], at[e]] += 2 * e - 1
+print 1 / a[5, 5]
+"""
+    check(tessel, program, "-inf\n", [""])
+
+
+@pytest.mark.parametrize("element", ["f32", "f64", "c64"])
+def test_no_bit_depends_on_when_updates_are_sorted_in(tessel, element):
+    """A save may sort them in, as a read does."""
+    program = tessel.write(f"""
+param every: int
+var A: sparse [0..300, 0..300] {element}
+var seen = 0
+for k in 0..40 {{
+  [n in 0..500] A[random_int(k, n, 20), random_int(k + 50, n, 20)] += {element}(random(k, n))
+  if k % 7 == 0 {{ [n in 0..20] A[n, random_int(k, n, 20)] = 0.1 }}
+  if k % every == 0 {{ seen += count(A != 0) }}
+}}
+assert seen > 0
+var B: dense [0..20, 0..20] {element}
+[i in 0..20, j in 0..20] B = A[i, j]
+output B
+""")
+    results = set()
+    for every, workers in (1, 4), (3, 2), (100, 4), (100, 1):
+        tessel("run", program, f"--set=every={every}", "-n", workers, "--tiles", 4, "--output", f"out{every}-{workers}")
+        results.add(np.load(tessel.directory / f"out{every}-{workers}/B.npy").tobytes())
+    assert len(results) == 1
+
+
+def test_a_product_of_matrices_keeps_wide_totals(tessel):
+    column = np.ones(1002, np.float32)
+    column[0], column[-1] = 2**24, -(2**24)
+    for name, values in ("A", column), ("B", np.ones_like(column)):
+        sparse.save_npz(tessel.directory / name, sparse.csr_matrix((values, np.zeros(1002, int), np.arange(1003)), shape=(1002, 50)))
+    program = """
+region Rays = [0..1002]
+region Cells = [0..50]
+input A, B: STORAGE [Rays, Cells] f32
+var G: [Cells, Cells] f32
+[c in Cells, d in Cells] G = sum[i in Rays](A[i, c] * B[i, d])
+print G[0, 0]
+"""
+    check(tessel, program, "1000\n")
+
+
+def test_a_sum_over_a_chain_keeps_wide_totals(tessel):
+    program = """
+region R = [0..100]
+var A, B, C: STORAGE [R, R] f32
+A[0, 0] = 1; A[0, 1] = 1
+B[0, 0] = 16777216; B[0, 1] = 1; B[1, 0] = -16777216
+C[0, 0] = 1
+var y, z: [R] f32
+[i in R] y = sum[j in R, k in R](A[i, j] * B[j, k])
+[h in R] z = sum[i in R, j in R, k in R](C[h, i] * A[i, j] * B[j, k])
+print y[0], z[0]
+"""
+    check(tessel, program, "1 1\n")
+
+
+def test_a_short_window_keeps_a_wide_total(tessel):
+    program = """
+region Line = [0..30]
+var x, y: STORAGE [Line] f32 border 0
+x[3] = 16777216; x[4] = 1; x[5] = -16777216
+x[13] = 3e38; x[14] = 3e38; x[15] = -3e38
+[Line] y = sum[d in -1..2](x@d)
+print y[4], is_finite(y[14])
+"""
+    check(tessel, program, "1 true\n")
+
+
+def test_signs_of_zeros_show_through_a_transform(tessel):
+    program = """
+var spikes: STORAGE [0..8, 0..16] f64
+[r in 0..4] spikes[r, 3 * r] = 1
+let spectra = fft(-spikes)
+print "{abs(arg(spectra[6, 0])):.4f}"
+"""
+    check(tessel, program, "3.1416\n", ["", "dense"])
+
+
+def test_an_entry_that_narrows_to_zero_wins_against_infinity(tessel):
+    program = """
+region R = [0..20]
+var A: sparse [R, R] f64
+[i in R] A[i, i] = 1e-60
+var x, y: [R] f32
+x[0] = inf
+[i in R] y = sum[j in R](f32(A[i, j]) * x[j])
+print y[0]
+"""
+    check(tessel, program, "0\n", [""])
+
+
+def three_factors(entry, w, u, term="A[i, c] * w[i] * u[i]", mode=""):
+    return f"""{mode}
+region R = [0..200]
+var A: STORAGE [R, R] f64
+[i in R] A[i, i] = {entry}
+var s: f64 = {w}
+var w: [R] f64 = {w}
+var u: [R] f64 = {u}
+var y: [R] f64
+iterate k in 0..2 {{
+  [c in R] y = sum[i in R]({term})
+  u[0] = u[1]; s = w[1]
+}}
+print "{{y[5]:.6e}}"
+"""
+
+
+UNDERFLOWS = [(4e15, 2.7e-162, ""), (4e15, 5e-156, "flush subnormals"), (1000, 1e-155, "flush subnormals")]
+
+
+@pytest.mark.parametrize("entry, factor, mode", UNDERFLOWS)
+def test_an_underflow_that_an_entry_would_have_prevented_is_an_error(tessel, entry, factor, mode):
+    program = three_factors(entry, factor, factor, mode=mode).replace("STORAGE", "")
+    assert "underflowed" in tessel("run", tessel.write(program), "-n", 2, status=1).stderr
+
+
+@pytest.mark.parametrize("entry, factor, mode", [*UNDERFLOWS, (1e-200, 1e200, "")])
+def test_a_product_with_a_scalar_is_computed_as_written(tessel, entry, factor, mode):
+    for term in "s * A[i, c] * u[i]", "A[i, c] * u[i] * s":
+        check(tessel, three_factors(entry, factor, factor, term, mode), f"{entry * factor * factor:.6e}\n", [""])
+
+
+@pytest.mark.parametrize("term", ["A[i, c] * w[i] * u[i]", "s * A[i, c] * u[i]"])
+def test_plain_zeros_and_infinities_have_not_left_the_range(tessel, term):
+    check(tessel, three_factors(1e30, -0.5, 0, term), "0.000000e+00\n")
+    for w, u in (2, "inf"), ("inf", 2):
+        check(tessel, three_factors(3, w, u, term), "nan\n", ["", "dense"])
+        check(tessel, three_factors(3, w, u, term), "inf\n", ["sparse"])
+
+
+STRAYS = """
+region R = [0..300]
+var A, B: STORAGE [R, R] f64 border 0
+[i in R] A[i, i % 100] = 1
+var label: [R] int
+label[250] = 5
+var h: [0..5] f64
+STATEMENT
+print sum(h) + sum(B)
+"""
+
+
+@pytest.mark.parametrize("statement", [
+    "[0..5] h = sum[i in R, j in R per j div 50](A)",
+    "[0..5] h = sum[i in R, j in R per label[j]](A)",
+    "[0..5] h = sum[i in R, j in R where i < j per j - i - 1](A)",
+    "[i in R, j in R] h[(i + j) div 100] += A",
+    "[0..301, R] B = 2 * A",
+    "[i in 0..301, j in R where j > 200] B = 2 * A",
+])
+def test_a_key_or_store_outside_is_an_error_at_a_zero_too(tessel, statement):
+    for storage in "", "sparse", "dense":
+        program = STRAYS.replace("STORAGE", storage).replace("STATEMENT", statement)
+        assert "outside" in tessel("run", tessel.write(program), "-n", 2, status=1).stderr
+
+
+def test_keys_that_stay_inside_leave_a_vast_array_unvisited(tessel):
+    program = """
+region R = [0..1000000]
+var A: [R, R] f64
+[i in R] A[i, i] = 1
+var label: [R] int
+var a, b, c, d: [-4..100] f64
+[-4..100] a = sum[i in R, j in R per i div 100000 * 10 + j div 100000](A)
+[-4..100] b = sum[i in R, j in R where abs(i - j) < 5 per j - i](A)
+[-4..100] c = sum[i in R, j in R per label[j]](A)
+[-4..100] d = sum[i in R, j in R per i * j % 3](A)
+print sum(a), sum(b), sum(c), sum(d)
+"""
+    assert tessel("run", tessel.write(program), "-n", 2).stdout == "1000000 1000000 1000000 1000000\n"
