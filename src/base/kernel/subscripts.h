@@ -24,8 +24,8 @@ inline double multiply_first(double x, double y, bool x_is_sparse) {
   const double product = multiply_sparse(x, y, x_is_sparse, false);
   const bool overflows = is_inf(product) & is_finite(x) & is_finite(y);
   const uint64_t zero = (x != 0) & (y != 0) ? kUnderflowMark : 0;
-  const uint64_t bits = product == 0 ? zero : __builtin_bit_cast(uint64_t, product);
-  return __builtin_bit_cast(double, overflows ? kOverflowMark : bits);
+  const uint64_t bits = product == 0 ? zero : bit_cast<uint64_t>(product);
+  return bit_cast<double>(overflows ? kOverflowMark : bits);
 }
 
 /// An array that is declared `sparse` holds no negative zero.

@@ -36,14 +36,13 @@ bool all_finite(std::span<const Real> reals) {
 /// Whether any has overflowed, or has underflowed though `largest` times it might not have.
 bool leaves_range(std::span<const double> marked, double largest) {
   constexpr double kLeastNormal = std::numeric_limits<double>::min();
-  const volatile double subnormal = std::numeric_limits<double>::denorm_min();
-  const bool flushes = subnormal == 0;
-  const bool may_revive_zero = largest > (flushes ? 1 : 0x1p52);
+  const volatile double least = std::numeric_limits<double>::denorm_min();
+  const bool flushes = least == 0;
+  const double most_lost = flushes ? kLeastNormal : least;
   return std::ranges::any_of(marked, [&](double x) {
-    if (std::abs(x) >= kLeastNormal) return false;
     const auto bits = std::bit_cast<std::uint64_t>(x);
-    if (bits == kernel::kUnderflowMark) return may_revive_zero;
-    return bits == kernel::kOverflowMark || std::abs(x) * largest >= kLeastNormal;
+    if (std::abs(x) >= kLeastNormal || bits == 0) return false;
+    return bits == kernel::kOverflowMark || (std::abs(x) + most_lost) * largest > kLeastNormal;
   });
 }
 
