@@ -79,7 +79,7 @@ A first attempt, on 784ac3c, was cut short after 19,100 programs. Three had diff
 |---|---|---|
 | 609666 | **A wrong answer:** every eighth element of `a[i] = a[i][2] * a[i] - a[i]` | Below |
 | 608024 | The oracle let `i32(nx) * i32(nx)` wrap, which the manual makes an error | Such a statement is drawn again |
-| 609151 | A last bit. An array that is stored sparsely adds `(a + u) + v`, and a dense one `a + (u + v)`. The manual allows that | The model counts `a` among the sum's terms, if the array is mostly zeros |
+| 609151 | A last bit. An array that is stored sparsely adds `(a + u) + v`, and a dense one `a + (u + v)` | It was a bug: see [its journal](bugs/storage_changes_what_plus_equals_gives.md) |
 
 **GCC's second fault.** The wrong answer went away without `-fstack-reuse=none`, which we had added that day, so we blamed the flag and withdrew it. *That was a wrong guess, and left the bug in.*
 The vectoriser's output was right. GCC 11 and 12 then use `vpermilpd`, which cannot leave a pair of lanes, for the shuffle {1,1,2,4,4,5,7,7} of eight doubles; five lines of C show it.

@@ -16,8 +16,7 @@ constexpr std::int64_t kListedShare = 8, kAlwaysListed = 1 << 20;
 constexpr std::int64_t kFewShare = 32, kLeastSize = 1 << 16;
 
 sparse::Updates no_updates(Worker& worker, const dense::Box& swept, bool adds) {
-  return {adds, swept.size(),
-          std::vector<sparse::UpdateList>(worker.team.own_tiles().size())};
+  return {adds, swept.size(), std::vector<sparse::UpdateList>(worker.team.own_tiles().size())};
 }
 
 std::span<const std::int64_t> row_of(const char* positions, const dense::Box& box) {
@@ -54,8 +53,8 @@ void Appender::add(int tile, const dense::Box& block, char* const* columns) {
   const std::size_t length = is_one_run ? block.size() : block.extent(block.rank - 1);
   for (std::size_t first = 0; first < std::size_t(block.size()); first += length)
     updates_.take(tile, swept_.offset_of(block.position_at(first)),
-                             {reinterpret_cast<const std::int64_t*>(positions) + first, length},
-                             values + first * bytes, bytes);
+                  {reinterpret_cast<const std::int64_t*>(positions) + first, length},
+                  values + first * bytes, bytes);
 }
 
 void Appender::add_nonzeros(int tile, const dense::Box& block, const char* values) {
@@ -72,7 +71,8 @@ void Appender::add_nonzeros(int tile, const dense::Box& block, const char* value
     for (std::size_t i = 0; i < positions.size(); ++i)
       positions[i] =
           is_zero(reinterpret_cast<const std::byte*>(values) + i * bytes, bytes) ? -1 : first + i;
-    updates_.take(tile, first, positions, std::exchange(values, values + positions.size() * bytes), bytes);
+    updates_.take(tile, first, positions, std::exchange(values, values + positions.size() * bytes),
+                  bytes);
   });
 }
 
@@ -106,7 +106,7 @@ void scatter_sparse(Worker& worker, const plan::Scatter& scatter) {
     const dense::Tile& tile = positions.tiles()[t];
     for_each_row(tile.box, [&](const dense::Point& at) {
       updates.take(t, swept.offset_of(at), row_of(tile.patch.at(at), tile.box),
-                           values.tiles()[t].patch.at(at), values.element_bytes());
+                   values.tiles()[t].patch.at(at), values.element_bytes());
     });
   }
   worker.instances.update_sparse(worker.instances[scatter.target], std::move(updates));

@@ -43,7 +43,8 @@ BoundProduct::BoundProduct(Worker& worker, const plan::Product& planned,
                            std::shared_ptr<const sparse::Operator> matrix)
     : product(std::move(matrix), planned.transposed, arithmetic_of(worker, planned)) {
   if (planned.inspected)
-    non_finite.emplace(product, planned.transposed, *planned.inspected, planned.lanes, planned.is_regrouped);
+    non_finite.emplace(product, planned.transposed, *planned.inspected, planned.lanes,
+                       planned.is_regrouped);
   if (planned.fusion) fused = worker.kernels.product_kernel(planned.fusion->kernel);
 }
 

@@ -21,8 +21,8 @@ std::size_t element_bytes(const Builder& builder, const tree::Reduce& reduce);
 /// Gives each sum one type for its terms and its result. Where they differed, that is its total's,
 /// and the result is converted.
 ///
-/// For integers it is `i32` if the result is at once narrowed to it: integers wrap, so the bits are the same,
-/// and a table of counts is half the size.
+/// For integers it is `i32` if the result is at once narrowed to it: integers wrap, so the bits are
+/// the same, and a table of counts is half the size.
 void unify_sums(tree::Program& program);
 
 /// Where `accumulate` must take its elements one by one, moves what it computes from an element

@@ -76,8 +76,8 @@ class ProductLowering {
       return false;
     const Expr size = builtin(Builtin::abs, scalar.type, {scalar});
     const Expr is_finite = builtin(Builtin::is_finite, Type::boolean(), {scalar});
-    vector_ = {apply(Op::multiply, vector.type,
-                     {vector, select(is_finite, as_real(integer(1)), size)})};
+    vector_ = {
+        apply(Op::multiply, vector.type, {vector, select(is_finite, as_real(integer(1)), size)})};
     product_.info.inspected = expr_.type;
     product_.inputs = expr_.reduce[0].inputs;
     rewrite(product_.inputs[0], [&](Expr& part) {

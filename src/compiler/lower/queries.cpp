@@ -50,7 +50,7 @@ void emit_choices(Builder& builder, const Query& query, std::span<const Pattern>
 
   const VariableId serves =
       emit_all_tests(builder, query, pattern,
-                traversal ? both(query.condition, traversal->condition()) : query.condition);
+                     traversal ? both(query.condition, traversal->condition()) : query.condition);
   auto sparse = [&] {
     if (traversal) {
       traversal->emit(query.remark);

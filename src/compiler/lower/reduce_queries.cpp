@@ -49,8 +49,7 @@ class ReduceQuery : public ReducePattern {
   /// Whether it is a sum whose results are zero wherever no entry falls. `wanted` says that the
   /// statement's target is sparse; otherwise this must be a product of sparse matrices.
   bool suits_sparse_result(bool wanted) const {
-    if (!is_sum_ || needs_guard_ || reduce_.form > Form::keyed || has_gaps_)
-      return false;
+    if (!is_sum_ || needs_guard_ || reduce_.form > Form::keyed || has_gaps_) return false;
     if (reduce_.form == Form::keyed)
       return (wanted || (has_pattern() && outer_.space.indices.size() > 1)) && !outer_.is_guarded();
     if (!has_pattern() || kept_ != outer_.space.indices.size()) return false;

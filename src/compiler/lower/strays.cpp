@@ -121,7 +121,8 @@ Expr is_bounded_by(Builder& builder, const Space& space, const Expr& subscript, 
     return builtin(Builtin::range_contains, Type::boolean(), {range, end});
   };
   const Expr has_all_between = equal(of_integers(Builtin::range_stride, {range}), integer(1));
-  return both(intervals.are_valid, both(has_all_between, both(has(bounds->low), has(bounds->high))));
+  return both(intervals.are_valid,
+              both(has_all_between, both(has(bounds->low), has(bounds->high))));
 }
 
 /// Emits what sets `none` to false if the flag holds at any index of the space.

@@ -5,8 +5,8 @@
 #include <cstring>
 
 #include "base/copying.h"
-#include "base/radix_sort.h"
 #include "base/errors.h"
+#include "base/radix_sort.h"
 #include "comm/collectives/setup.h"
 #include "comm/transport/message_reader.h"
 #include "data/sparse/key_ranges.h"
@@ -30,7 +30,8 @@ void extend(LargeVector<Value>& vector, std::span<const Value> more) {
   if (!more.empty()) std::memcpy(vector.data() + size, more.data(), more.size_bytes());
 }
 
-/// Orders the updates of one element. It is odd for a term of a sum, and all its terms have the same.
+/// Orders the updates of one element. It is odd for a term of a sum, and all its terms have the
+/// same.
 using Stamp = std::int64_t;
 
 Stamp stamp_of(const UpdateList::Run& run) {
@@ -67,7 +68,8 @@ UpdateList joined(std::vector<UpdateList> lists, std::size_t bytes, std::size_t 
   all.positions.reserve(count);
   std::byte* next = all.values.data();
   for (const Part& part : parts) {
-    extend(all.positions, std::span(part.list->positions).subspan(part.begin, part.end - part.begin));
+    extend(all.positions,
+           std::span(part.list->positions).subspan(part.begin, part.end - part.begin));
     with_size(bytes, [&, part, from = part.list->values.data()](auto size) {
       for (std::size_t i = part.begin; i < part.end; ++i, next += stamp_bytes + size) {
         if (stamp_bytes > 0) std::memcpy(next, &part.stamp, sizeof(Stamp));
@@ -268,8 +270,8 @@ void Updates::append(Updates later) {
 
 std::size_t Updates::image_bytes(int tile) const {
   const auto& [positions, values, runs] = tiles[tile];
-  return 3 * sizeof(Turn) + std::span(runs).size_bytes() +
-         std::span(positions).size_bytes() + values.size();
+  return 3 * sizeof(Turn) + std::span(runs).size_bytes() + std::span(positions).size_bytes() +
+         values.size();
 }
 
 void Updates::write_image(int tile, const ByteSink& sink) const {

@@ -57,7 +57,7 @@ void add_elements(const kernel::Context*, const kernel::ProductCall* call) {
 }  // namespace
 
 NonFinite::NonFinite(const Product& product, bool transposed, const Type& number, int lanes,
- bool has_marks)
+                     bool has_marks)
     : product_(product),
       transposed_(transposed),
       has_marks_(has_marks),

@@ -107,9 +107,12 @@ void Operator::count(Team& team, double largest) {
     ++i;
   }
   counts_ = collectives::combine_all(team, own, [](const Counts& a, const Counts& b) {
-    return Counts{a.formats + b.formats,     std::max(a.fullest_tile, b.fullest_tile),
-                  a.displaced + b.displaced, a.in_cut_rows + b.in_cut_rows,
-                  a.slots + b.slots,         a.remote_slots + b.remote_slots,
+    return Counts{a.formats + b.formats,
+                  std::max(a.fullest_tile, b.fullest_tile),
+                  a.displaced + b.displaced,
+                  a.in_cut_rows + b.in_cut_rows,
+                  a.slots + b.slots,
+                  a.remote_slots + b.remote_slots,
                   std::max(a.largest, b.largest)};
   });
 }
