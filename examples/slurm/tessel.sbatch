@@ -16,18 +16,46 @@
 
 # A requeued job keeps its number. To resume by hand, set TESSEL_JOB to its directory.
 job=${TESSEL_JOB:-$PWD/tessel-$SLURM_JOB_ID}
-"${TESSEL:-tessel}" run "$@" --job "$job" --archive "$job/archive" &
-client=$!
+tessel=${TESSEL:-tessel}
 
-trap 'warned=1; kill -USR1 $client' USR1
-wait $client
-status=$?
-if [[ -n ${warned:-} ]]; then
-  wait $client # The signal ended the first wait.
+last_saved() {
+  local saved
+  saved=$("$tessel" status "$job" --json 2>/dev/null | grep -o '"saved":[0-9]*' | head -n 1)
+  saved=${saved#*:}
+  echo "${saved:-0}"
+}
+
+# A job that cannot save has nothing to gain from stopping, and may yet finish.
+warn() {
+  interrupted=1
+  grep -qs '"checkpoints": false' "$job/job.json" && return
+  warned=1
+  [[ -z ${client:-} ]] || kill -USR1 "$client" 2>/dev/null
+}
+trap warn USR1
+
+saved_before=$(last_saved)
+"$tessel" run "$@" --job "$job" --archive "$job/archive" &
+client=$!
+[[ -z ${warned:-} ]] || warn
+
+# Each signal ends one wait.
+interrupted=1
+while [[ -n $interrupted ]]; do
+  interrupted=
+  wait $client
   status=$?
-fi
+  ((status > 128)) || break
+done
+trap '' USR1
 
 if [[ -n ${warned:-} ]] && ((status == 75)); then
-  scontrol requeue "$SLURM_JOB_ID"
+  saved=$(last_saved)
+  if ((saved > 0 && saved != saved_before)); then
+    scontrol requeue "$SLURM_JOB_ID"
+  else
+    echo "tessel.sbatch: this allocation saved no new iteration, so another would not either." \
+      "Submit it again with a longer --time, and TESSEL_JOB=$job" >&2
+  fi
 fi
 exit $status

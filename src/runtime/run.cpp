@@ -8,19 +8,44 @@
 
 namespace tessel::runtime {
 
+namespace {
+
+/// The job did all this once before, so a file or a library that is missing now, or too little
+/// memory, is trouble of this machine and no mistake of the program's.
+template <class Step>
+auto blaming_the_machine(bool resumes, Step step) {
+  try {
+    return step();
+  } catch (const UserError& error) {
+    if (!resumes || dynamic_cast<const Trapped*>(&error)) throw;
+    throw WorldError(error.what());
+  }
+}
+
+}  // namespace
+
 void run(const job::Job& job, transport::Endpoint& endpoint, job::Host& host) {
   on_large_stack([&] {
     const auto start = Meter::Clock::now();
-    Worker worker(job, endpoint, host);
+    auto images = host.restore();
+    const bool resumes = images.has_value();
+    Worker worker = blaming_the_machine(resumes, [&] { return Worker(job, endpoint, host); });
     Executor executor(worker);
-    if (const auto images = host.restore())
-      restore(worker, *images);
+    if (resumes)
+      blaming_the_machine(resumes, [&] { restore(worker, *images, executor.guesses()); });
     else
       start_files(worker, {}, {});
+    images.reset();
     host.running(worker.progress.iterations);
 
     Meter meter(worker, start);
-    executor.run(meter);
+    const std::int64_t earlier_lines = worker.progress.lines;
+    try {
+      executor.run(meter);
+    } catch (const UserError&) {
+      if (worker.progress.lines > earlier_lines) host.fails_after(worker.progress.lines - 1);
+      throw;
+    }
     if (job.survey && endpoint.rank() == 0) print_survey(worker);
     const job::Summary summary = meter.summary();
     if (endpoint.rank() == 0) host.finished(summary);

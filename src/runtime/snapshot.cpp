@@ -77,7 +77,8 @@ struct Control {
   std::vector<SavedCall> stack;
   job::Inputs inputs;
   dense::WrittenFiles::State written;
-  TESSEL_FIELDS(progress, instances, names, stack, inputs, written)
+  std::uint64_t terms = 0;  // As in job::Job.
+  TESSEL_FIELDS(progress, instances, names, stack, inputs, written, terms)
 };
 
 job::Snapshot::Piece piece_of(Key key, std::uint64_t version, std::string bytes) {
@@ -123,6 +124,7 @@ std::string encode_control(Worker& worker, std::vector<SavedInstance> instances)
   control.progress.value.earlier_rounds += worker.team.rounds();
   for (const PendingCall& caller : worker.stack)
     control.stack.push_back({caller.call.value, caller.slots, serials_of(caller.arrays)});
+  control.terms = worker.job.terms;
   control.inputs = worker.inputs.all();
   control.written = worker.written.snapshot(worker.progress.iterations);
   return encoding::encode(control);
@@ -252,6 +254,13 @@ void restore(Worker& worker, std::span<const job::SavedImage> images) {
         image == images.end() ? std::span<const std::byte>() : find_piece(*image, key));
   };
   const auto control = decode<Control>(from_tile_0(kControlKey));
+  if (control.terms != worker.job.terms) {
+    const std::string refusal =
+        "the checkpoint on the job's machines is of another program, or of other parameters or "
+        "directories. Start afresh with another --job";
+    worker.host.refuse(refusal);
+    throw WorldError(refusal);
+  }
   worker.progress = control.progress.value;
   start_files(worker, control.inputs, control.written);
   const Bytes frame = from_tile_0(kFrameKey);

@@ -100,7 +100,7 @@ Trap Traps::first_anywhere() {
 }
 
 void Traps::report(const Trap& first) const {
-  throw UserError(render(plan_.sources, describe(plan_, first)));
+  throw Trapped(render(plan_.sources, describe(plan_, first)));
 }
 
 }  // namespace tessel::runtime

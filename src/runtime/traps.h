@@ -3,6 +3,7 @@
 #include <limits>
 #include <optional>
 
+#include "base/errors.h"
 #include "comm/collectives/team.h"
 #include "compiler/plan/plan.h"
 #include "data/dense/box.h"
@@ -21,6 +22,11 @@ struct Trap {
   explicit operator bool() const { return moment != kNever; }
   /// Becomes `other` if that comes first: by moment, then stage, then index.
   void keep_first(const Trap& other);
+};
+
+/// The error of a failed check.
+struct Trapped : UserError {
+  using UserError::UserError;
 };
 
 /// The note that says at which index of a sweep something failed. There is none for 0..1, which is

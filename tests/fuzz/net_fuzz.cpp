@@ -17,7 +17,7 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
           rest.copy(reader.space().data(), std::min(piece, reader.space().size()));
       rest.remove_prefix(count);
       if (const auto frame = reader.filled(count))
-        again += net::frame_header(frame->size()) + *frame;
+        net::append_frame(again, *frame);
     }
   } catch (const WorldError&) {
   }

@@ -108,6 +108,10 @@ class Host {
   /// Rank 0 reports each printed line. Numbers start at 0, and a replay repeats them.
   virtual void print(std::int64_t number, const std::string& line) = 0;
 
+  /// This worker is about to throw the program's error, which comes after the line of this number.
+  /// Rank 0 may be far behind, so the job must not end before that line is out.
+  virtual void fails_after(std::int64_t /*line*/) {}
+
   /// Rank 0 reports each output file as soon as it is whole, and whether a recovery may need the
   /// file that it replaces.
   virtual void wrote(const std::string& /*path*/, bool /*keep_original*/) {}

@@ -37,9 +37,13 @@ OwnFolder Store::occupy(const std::filesystem::path& directory) {
       std::this_thread::sleep_for(std::chrono::milliseconds(10));
     }
   } catch (const WorldError& error) {
+    const bool is_ailing = errno == EIO || errno == ENOSPC || errno == EDQUOT || errno == ESTALE;
+    if (is_ailing) throw;
     throw UserError(fmt::format("{}; choose another --scratch", error.what()));
   }
-  throw UserError(fmt::format("another node of this job uses {}; give each its own --scratch",
+  // It may be this machine's earlier node, frozen or cut off.
+  throw WorldError(fmt::format("another node of this job uses {}. Unless that is an earlier one of "
+                               "this machine, give each its own --scratch",
                               directory.string()));
 }
 

@@ -3,6 +3,7 @@
 #include "base/encoding.h"
 #include "base/files/originals.h"
 #include "cluster/checkpoint/archive.h"
+#include "cluster/launch/identity.h"
 #include "cluster/protocol/timing.h"
 
 namespace tessel::launch {
@@ -12,6 +13,7 @@ job::Job job_of(const Request& request, const job::Submitter& submitter, const s
   job::Job job = request.job;
   job.submitter = submitter;
   job.name = name;
+  job.terms = fixed_terms_hash(request);
   job.inputs = node::InputList(request.job_folder).read();
   return job;
 }
@@ -27,7 +29,8 @@ protocol::JobTerms terms_of(const Request& request, const job::Job& job) {
                            .save_period_s = request.save_period.count(),
                            .archive_period_s = request.archive_period.count(),
                            .iterations = request.expected_iterations,
-                           .payload = encoding::encode(job)};
+                           .payload = encoding::encode(job),
+                           .hash = terms_hash(request)};
   if (request.archive.empty() || !terms.saves) return terms;
   terms.archive = std::filesystem::absolute(request.archive) / ("job-" + job.name);
   terms.archived = checkpoint::Archive(terms.archive, job.tiles).latest();
@@ -82,16 +85,27 @@ protocol::Watcher::Handlers Client::with_bookkeeping(protocol::Watcher::Handlers
   handlers.on_vote = [this](const protocol::Vote& vote) { directory_.keep_vote(vote); };
   handlers.on_end = [this, &reception, saves,
                      then = handlers.on_end](const protocol::Outcome& outcome) {
-    // The fences go last: a worker makes its own first, and then looks for the mark or the
-    // reception.
-    directory_.mark_end();
-    reception.close();
-    node::remove_drafts(job_, job_.name);
-    files::remove_prefixed(files::Originals(job_.name).fence_prefix_in(job_.output_directory));
-    if (saves) files::sync_removals(job_.output_directory);
+    // Silence here, or a minority's pause, says nothing of machines that are seen to be at work.
+    const bool is_final = outcome.status != ExitStatus::try_later || outcome.stopped;
+    if (!is_final && directory_.has_pulse()) {
+      reception.leave_sign();
+      return then({ExitStatus::try_later,
+                   "the job is running, but this machine cannot reach those that run it. It goes "
+                   "on; the same command attaches to it from a machine that can"});
+    }
+    shut_out(reception, saves);
     then(outcome);
   };
   return handlers;
+}
+
+void Client::shut_out(Reception& reception, bool saves) {
+  // The fences go last: a worker makes its own first, and then looks for the mark or the reception.
+  directory_.mark_end();
+  reception.close();
+  node::remove_drafts(job_, job_.name);
+  files::remove_prefixed(files::Originals(job_.name).fence_prefix_in(job_.output_directory));
+  if (saves) files::sync_removals(job_.output_directory);
 }
 
 /// Nodes that have only a copy of the directory cannot leave their addresses in it, so some are

@@ -20,6 +20,9 @@ class Client {
   ~Client() { directory_.withdraw(node::JobDirectory::kClientName, mesh_.self()); }
 
   protocol::Watcher& watcher() { return watcher_; }
+  const node::JobDirectory& directory() const { return directory_; }
+  /// Sees to it that machines which have missed the job's end can do no harm, and leave.
+  void shut_out(Reception& reception, bool saves);
 
  private:
   protocol::Watcher::Handlers with_bookkeeping(protocol::Watcher::Handlers handlers,

@@ -47,14 +47,25 @@ void Fleet::signal(int number) {
   for (const Running& each : running_) ::kill(-each.process.pid(), number);
 }
 
+void Fleet::dismiss(const std::string& name) {
+  const auto found = std::ranges::find(running_, name, &Running::name);
+  if (found == running_.end()) return;
+  ::kill(-found->process.pid(), SIGKILL);
+  found->process.wait();
+  running_.erase(found);
+}
+
 void Fleet::reap() {
-  for (auto next = running_.begin(); next != running_.end();) {
-    const auto each = next++;
+  for (auto each = running_.begin(); each != running_.end();) {
     const auto end = each->process.poll();
-    if (!end) continue;
+    if (!end) {
+      ++each;
+      continue;
+    }
     const std::string name = each->name, words = end->succeeded() ? "" : last_words(logs_, name);
-    running_.erase(each);
+    each = running_.erase(each);
     on_exit_(name, *end, words);
+    if (running_.empty()) return;  // It may have let them go.
   }
 }
 

@@ -18,9 +18,14 @@ class Fleet {
 
   void start(std::vector<NodeCommand> commands);
   bool empty() const { return running_.empty(); }
+  int size() const { return std::ssize(running_); }
   bool has(const std::string& name) const;
   /// Signals each command's process group.
   void signal(int number);
+  /// Kills that command, if it runs. Its end is not reported.
+  void dismiss(const std::string& name);
+  /// Forgets them all, and lets them run on.
+  void let_go() { running_.clear(); }
 
  private:
   struct Running {

@@ -27,23 +27,44 @@ std::vector<std::string> changed_parameters(const Json& before, const Json& now)
   return changes;
 }
 
+struct Term {
+  const char *key, *name;
+};
+constexpr Term kFixedTerms[] = {{"version", "the version of Tessel"},
+                                {"input", "the directory of inputs (--input)"},
+                                {"output", "the directory of outputs (--output)"},
+                                {"bindings", "the list of bound files (--bind)"},
+                                {"tiles", "the number of tiles (--tiles)"},
+                                {"checkpoints", "whether it has checkpoints"}};
+constexpr Term kSettings[] = {{"processes", "the number of processes (-n)"},
+                              {"threads", "the number of threads (--threads)"},
+                              {"archive", "the archive (--archive)"},
+                              {"pieces", "whether outputs may stay in pieces (--pieces)"},
+                              {"ports", "the range of ports (--ports)"}};
+
+std::vector<std::string> changes_in(std::span<const Term> terms, const Json& before,
+                                    const Json& now) {
+  std::vector<std::string> found;
+  for (const auto& [key, name] : terms) {
+    if (const Json was = before.value(key, Json()); was != now.at(key))
+      found.push_back(fmt::format("{} was {} and is now {}", name, was.dump(), now[key].dump()));
+  }
+  return found;
+}
+
+std::uint64_t hash_of(std::span<const Term> terms, const Json& description, std::uint64_t hash) {
+  for (const Term& term : terms) hash = hash_text(description.at(term.key).dump(), hash);
+  return hash;
+}
+
 std::vector<std::string> changes(const Json& before, const Json& now) {
   const auto differs = [&](const char* key) { return before.value(key, Json()) != now.at(key); };
   std::vector<std::string> found = changed_parameters(before.at("parameters"), now["parameters"]);
-  const auto compare = [&](const char* key, const char* what) {
-    if (!differs(key)) return;
-    found.push_back(fmt::format("{} was {} and is now {}", what, before.value(key, Json()).dump(),
-                                now[key].dump()));
-  };
   if (differs("program_hash")) {
     found.push_back(fmt::format("the program {} has changed, or a file that it imports has",
                                 now["program"].get<std::string>()));
   }
-  compare("version", "the version of Tessel");
-  compare("input", "the directory of inputs (--input)");
-  compare("bindings", "the list of bound files (--bind)");
-  compare("tiles", "the number of tiles (--tiles)");
-  compare("checkpoints", "whether it has checkpoints");
+  std::ranges::move(changes_in(kFixedTerms, before, now), std::back_inserter(found));
   if (found.empty() && differs("plan_hash")) {
     found.push_back(
         "the program is compiled with other options, such as --no-fusion or --flush-subnormals");
@@ -51,13 +72,22 @@ std::vector<std::string> changes(const Json& before, const Json& now) {
   return found;
 }
 
-void require_same_job(const Request& request, const Json& earlier) {
+void require_same_job(const Request& request, Json earlier, Approach approach) {
   const std::string directory = request.job_directory;
-  if (const auto found = changes(earlier, describe(request)); !found.empty()) {
+  const Json now = describe(request);
+  if (approach == Approach::rerun) earlier["output"] = now["output"];
+  if (const auto found = changes(earlier, now); !found.empty()) {
     throw Refusal(fmt::format(
         "refusing to resume the job in {}, because it would not be the same job:\n  - {}\n"
         "Undo that to resume it, or choose another --job directory to start afresh.",
         directory, fmt::join(found, "\n  - ")));
+  }
+  if (const auto found = changes_in(kSettings, earlier, now);
+      approach == Approach::attach && !found.empty()) {
+    throw Refusal(fmt::format(
+        "the job is running, and cannot change while it does:\n  - {}\n"
+        "Undo that to attach to it, or first: tessel stop {}",
+        fmt::join(found, "\n  - "), directory));
   }
   const int before = earlier.at("processes");
   if (before != request.job.processes && !request.allow_resize) {
@@ -86,16 +116,42 @@ Json describe(const Request& request) {
                               {"checkpoints", request.saves()},
                               {"input", job.input_directory},
                               {"output", job.output_directory},
+                              {"archive", request.saves() ? request.archive : ""},
+                              {"pieces", job.pieces},
+                              {"ports", request.machines.ports},
                               {"bindings", job.bindings}}));
 }
 
-void settle(Request& request, const std::optional<Json>& earlier) {
+std::uint64_t fixed_terms_hash(const Request& request) {
+  constexpr Term kProgram[] = {{"program_hash"}, {"plan_hash"}, {"parameters"}};
+  const Json description = describe(request);
+  return hash_of(kFixedTerms, description, hash_of(kProgram, description, 0));
+}
+
+std::uint64_t terms_hash(const Request& request) {
+  return hash_of(kSettings, describe(request), fixed_terms_hash(request));
+}
+
+bool has_same_terms(Request request, const Json& running) {
+  try {
+    settle(request, running, Approach::attach);
+    return true;
+  } catch (const Refusal&) {
+    return false;
+  }
+}
+
+void settle(Request& request, const std::optional<Json>& earlier, Approach approach) {
   job::Job& job = request.job;
   const int machines = request.machines.count;
   if (job.processes == 0 && earlier) job.processes = earlier->at("processes");
   if (job.processes == 0) job.processes = std::max(machines, request.default_processes);
   if (job.tiles == 0) job.tiles = earlier ? earlier->at("tiles").get<int>() : job.processes;
-  if (earlier) require_same_job(request, *earlier);
+  if (earlier && approach == Approach::attach) {
+    if (request.archive.empty()) request.archive = earlier->value("archive", "");
+    if (request.machines.ports.empty()) request.machines.ports = earlier->value("ports", "");
+  }
+  if (earlier) require_same_job(request, *earlier, approach);
 
   if (job.tiles < job.processes) {
     throw UserError(fmt::format(

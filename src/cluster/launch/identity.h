@@ -1,4 +1,8 @@
-// What makes a job the same job, so that a checkpoint is never resumed by a different one.
+// A job's terms: what makes it the same job, so that a checkpoint is never resumed, nor a running
+// job shown, by a command for a different one. They are job.json, and are of two kinds.
+//
+//   fixed      the program, its parameters, tiles, directories and build. They never change.
+//   settings   processes, threads, archive, pieces and ports. A run keeps those that it began with.
 #pragma once
 
 #include "cluster/launch/events.h"
@@ -8,11 +12,24 @@ namespace tessel::launch {
 /// The contents of job.json.
 Json describe(const Request& request);
 
+/// Of the fixed terms. Every checkpoint holds it.
+std::uint64_t fixed_terms_hash(const Request& request);
+/// Of the settings too. A keeper follows no coordinator that has another.
+std::uint64_t terms_hash(const Request& request);
+
+/// What a command does with the job that it finds.
+enum class Approach { attach, resume, rerun };
+
 /// Fills in the processes and tiles that the user left open. Throws a UserError if the numbers
 /// cannot work.
 ///
 /// `earlier` describes the job that is to go on, if there is one. A Refusal names each difference
-/// from it that could change the answer. The workers check the inputs' hashes as they read them.
-void settle(Request& request, const std::optional<Json>& earlier);
+/// from it that could change the answer, or that would not be applied. Only a finished job can be
+/// rerun with another output directory. The workers check the inputs' hashes as they read them.
+void settle(Request& request, const std::optional<Json>& earlier = std::nullopt,
+            Approach approach = Approach::resume);
+
+/// Whether the command could attach to a run with these terms.
+bool has_same_terms(Request request, const Json& running);
 
 }  // namespace tessel::launch

@@ -23,8 +23,9 @@ using namespace std::chrono_literals;
 
 class Keeper {
  public:
-  Keeper(const Request& request, LedgerWriter& writer)
+  Keeper(const Request& request, const std::optional<Json>& earlier, LedgerWriter& writer)
       : request_(request),
+        earlier_(earlier),
         ledger_(request.job_folder),
         writer_(writer),
         synced_lines_(writer.log_length().lines),
@@ -52,14 +53,17 @@ class Keeper {
       if (!live->machines.empty()) notice("attached to the running job");
       ask_revival();
     } else if (machines.launcher == Launcher::user) {
+      ledger_.sync();  // The user may now copy the keys.
       notice(fmt::format("waiting for {} machines; on each, run: {}",
                          machines.count + machines.spares, join_command(request_)));
     } else {
-      fleet_.start(node_commands(request_));
+      start_nodes(node_commands(request_));
     }
     if (request_.saves()) ledger_.sync();  // While the nodes start. They get no job before it ends.
     timers_ = {loop_.every(100ms, [this] { obey(); }), loop_.every(1s, [this] { sync_log(); }),
-               loop_.every(500ms, [this] { leave_if_useless(); })};
+               loop_.every(500ms, [this] { leave_if_useless(); }),
+               loop_.every(200ms, [this] { end_if_removed(); }),
+               loop_.every(2s, [this] { revive(); })};
   }
 
   /// Running the command again resumes a job whose pause has lasted too long, so it should do as
@@ -70,21 +74,50 @@ class Keeper {
   }
 
   void revive() {
-    if (request_.machines.launcher == Launcher::slurm || !wants_revival_) return;
+    if (request_.machines.launcher == Launcher::slurm || !wants_revival_ || stopping_) return;
+    if (std::exchange(reviving_, true)) return;
     background_.run([this]() -> net::Callback {
-      return [this, status = ask_status(ledger_.folder())] {
+      return [this, status = ask()] {
+        reviving_ = false;
         if (status && status->state == JobState::running) wants_revival_ = false;
-        if (ended_ || !wants_revival_ || !status || status->state != JobState::paused) return;
-        std::vector<NodeCommand> commands = node_commands(request_);
-        std::erase_if(commands, [&](const NodeCommand& each) {
-          return fleet_.has(each.name) ||
-                 std::ranges::count(status->machines, each.name, &protocol::Status::Machine::name);
-        });
-        wants_revival_ = false;
-        fleet_.start(std::move(commands));
+        const bool lacks_machines = status ? status->state == JobState::paused
+                                           : !client_->watcher().has_coordinator();
+        if (ended_ || stopping_ || !wants_revival_ || !lacks_machines) return;
+        // Those that have just been started may be on their way.
+        const bool may_come = !status && !last_heard_ && net::Clock::now() - nodes_started_ < 20s;
+        if (!may_come) restart_all_but(status.value_or(protocol::Status{}).machines);
       };
     });
   }
+
+  /// A connection to a host that has lost power does not close, so a living `ssh` proves nothing.
+  void restart_all_but(const std::vector<protocol::Status::Machine>& present) {
+    std::vector<NodeCommand> commands = node_commands(request_);
+    std::erase_if(commands, [&](const NodeCommand& each) {
+      return std::ranges::count(present, each.name, &protocol::Status::Machine::name) ||
+             (request_.machines.launcher != Launcher::ssh && fleet_.has(each.name));
+    });
+    for (const NodeCommand& each : commands) fleet_.dismiss(each.name);
+    wants_revival_ = false;
+    start_nodes(std::move(commands));
+  }
+
+  void start_nodes(std::vector<NodeCommand> commands) {
+    nodes_started_ = net::Clock::now();
+    fleet_.start(std::move(commands));
+  }
+
+  /// A directory that cannot be read just now is no reason to give up.
+  std::optional<protocol::Status> ask() const {
+    try {
+      return ask_status(ledger_.folder());
+    } catch (const WorldError&) {
+    } catch (const UserError&) {
+    }
+    return protocol::Status{.state = JobState::recovering};
+  }
+
+  bool finds_no_node() const { return !ask() && !client_->directory().has_pulse(); }
 
   protocol::Watcher::Handlers handlers() {
     return {.on_event =
@@ -98,7 +131,8 @@ class Keeper {
             .on_lines = [this](const std::vector<std::string>& lines) { writer_.lines(lines); },
             .on_progress = std::bind_front(&Keeper::progress, this),
             .on_end = std::bind_front(&Keeper::end, this),
-            .on_lost_lines = [this](std::int64_t count) { writer_.lost_lines(count); }};
+            .on_lost_lines = [this](std::int64_t count) { writer_.lost_lines(count); },
+            .on_other_terms = [this] { refuse(); }};
   }
 
   void progress(std::int64_t iteration, std::int64_t saved) {
@@ -114,15 +148,31 @@ class Keeper {
       if (order == KeeperOrder::accept_older) client_->watcher().accept_older();
       ask_revival();
     } else if (order == KeeperOrder::leave) {
-      abandon({ExitStatus::try_later, "the job's machines are gone; another command resumes it"});
-    } else if (order && is_silent()) {
-      abandon({ExitStatus::try_later, "stopped; the same command resumes the job", true});
+      // The other command may only be out of reach of the machines.
+      if (client_->watcher().has_coordinator() || !fleet_.empty() || !finds_no_node()) return;
+      step_aside("no machine answers, and another command takes the job over");
     } else if (order) {
+      stopping_ = true;
       client_->watcher().stop();
     }
   }
 
-  bool is_silent() const { return !last_heard_ || net::Clock::now() - *last_heard_ > 5s; }
+  /// Nothing can stop or show such a job, and it could overwrite the outputs of the next.
+  void end_if_removed() {
+    if (!writer_.has_lost_directory()) return;
+    client_->watcher().stop();
+    client_->shut_out(*reception_, request_.saves());
+    end({ExitStatus::try_later, "the job's directory has been removed, so the job is ended"});
+  }
+
+  void refuse() {
+    if (ended_) return;
+    if (earlier_) ledger_.describe(*earlier_);
+    step_aside(fmt::format(
+        "the job's machines answer again. They are running it with another -n, --threads, "
+        "--archive, --pieces or --ports. Undo that to attach to it, or first: tessel stop {}",
+        ledger_.directory().string()));
+  }
 
   void sync_log() {
     const LedgerWriter::Length length = writer_.log_length();
@@ -142,10 +192,10 @@ class Keeper {
       return;
     }
     background_.run([this]() -> net::Callback {
-      return [this, alive = ask_status(ledger_.folder()).has_value()] {
+      return [this, is_alone = finds_no_node()] {
         asking_ = false;
-        if (!alive)
-          end({ExitStatus::try_later, "every machine was lost; the same command resumes"});
+        if (is_alone && fleet_.empty() && !client_->watcher().has_coordinator())
+          step_aside("no machine answers; the same command resumes the job");
       };
     });
   }
@@ -156,13 +206,24 @@ class Keeper {
       return;  // The job itself tells of later losses.
     const std::string what = fmt::format("{} did not start: it {}{}{}", name, how.describe(),
                                          last_words.empty() ? "" : ", saying\n", last_words);
-    if (how.status == static_cast<int>(ExitStatus::mistake)) {
-      abandon({ExitStatus::mistake, what});
-    } else if (fleet_.empty()) {
-      abandon({ExitStatus::try_later, what});
+    // One `srun` starts them all.
+    const int needed = request_.machines.launcher == Launcher::slurm ? 1 : request_.machines.count;
+    if (how.status == static_cast<int>(ExitStatus::mistake) && !mistake_) mistake_ = what;
+    if (mistake_ && fleet_.size() < needed) {
+      abandon({ExitStatus::mistake, *mistake_});
+    } else if (fleet_.empty() && !client_->watcher().has_coordinator()) {
+      earlier_ ? step_aside(what) : abandon({ExitStatus::try_later, what});
     } else {
       notice(what);
     }
+  }
+
+  /// Leaves the job as it is, since it may be running.
+  void step_aside(const std::string& why) {
+    if (ended_) return;
+    reception_->leave_sign();
+    fleet_.let_go();
+    end({ExitStatus::try_later, why});
   }
 
   void abandon(const Outcome& outcome) {
@@ -173,23 +234,30 @@ class Keeper {
   /// The nodes leave by themselves, unless they are frozen or cut off.
   void end(const Outcome& outcome) {
     if (std::exchange(ended_, true)) return;
-    reception_.reset();
+    if (reception_) reception_->close();
     writer_.end(outcome);
+    // Nodes that never got the job cannot hear that it has been stopped.
+    if (outcome.stopped && !last_heard_) fleet_.signal(SIGTERM);
     const auto give_up = [this] {
       fleet_.signal(request_.machines.launcher == Launcher::simulated ? SIGKILL : SIGTERM);
       timers_ = {loop_.after(1s, [this] { loop_.stop(); })};
     };
     timers_ = {loop_.after(3s, give_up)};
-    if (fleet_.empty()) loop_.stop();
+    if (!fleet_.empty()) return;
+    if (!writer_.has_lost_directory()) return loop_.stop();
+    give_up();  // The order to stop needs a moment to get out.
   }
 
   const Request& request_;
+  const std::optional<Json>& earlier_;
   Ledger ledger_;
   LedgerWriter& writer_;
   std::int64_t synced_lines_;
   std::optional<net::Clock::time_point> last_heard_;
+  std::optional<std::string> mistake_;  // The first for which a node did not start.
   bool wants_revival_ = false;  // Until the job is seen to run, or its machines are started.
-  bool attached_ = false, ended_ = false, syncing_ = false, asking_ = false;
+  bool attached_ = false, ended_ = false, syncing_ = false, asking_ = false, reviving_ = false, stopping_ = false;
+  net::Clock::time_point nodes_started_;
 
   net::Loop loop_;
   Fleet fleet_;
@@ -212,14 +280,14 @@ void leave_terminal(const Ledger& ledger, std::initializer_list<int> kept) {
   ::closefrom(std::max(kept) + 1);
 }
 
-[[noreturn]] void keep(const Request& request, int lock, int starter) {
+[[noreturn]] void keep(const Request& request, const std::optional<Json>& earlier, int lock, int starter) {
   try {
     leave_terminal(Ledger(request.job_folder),
                    {lock, starter, request.job_folder->descriptor().get()});
     allow_many_descriptors();
     LedgerWriter writer(request);
     net::write_frame(starter, "");
-    Keeper keeper(request, writer);
+    Keeper keeper(request, earlier, writer);
     keeper.run();
     ::_exit(0);
   } catch (const std::exception& error) {
@@ -231,12 +299,12 @@ void leave_terminal(const Ledger& ledger, std::initializer_list<int> kept) {
 
 }  // namespace
 
-FileDescriptor start_keeper(const Request& request, FileDescriptor lock) {
+FileDescriptor start_keeper(const Request& request, const std::optional<Json>& earlier, FileDescriptor lock) {
   auto [ours, its] = net::socket_pair();
   std::fflush(nullptr);
   const pid_t pid = ::fork();
   if (pid < 0) throw_errno("cannot start a process");
-  if (pid == 0) keep(request, lock.get(), its.get());
+  if (pid == 0) keep(request, earlier, lock.get(), its.get());
   its.close();
   const std::string trouble = net::read_frame(ours.get()).value_or("it was killed");
   if (!trouble.empty()) throw WorldError("cannot keep the job's records: " + trouble);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/file.h"
-#include "cluster/launch/request.h"
+#include "cluster/launch/events.h"
 
 namespace tessel::launch {
 
@@ -11,6 +11,10 @@ namespace tessel::launch {
 ///
 /// The keeper takes over `lock`. Returns, once it has written state.json, a socket that is closed
 /// when it has gone.
-FileDescriptor start_keeper(const Request& request, FileDescriptor lock);
+///
+/// `earlier` is the description that the request has replaced. It is put back if the job turns out
+/// to be running by that.
+FileDescriptor start_keeper(const Request& request, const std::optional<Json>& earlier,
+                            FileDescriptor lock);
 
 }  // namespace tessel::launch

@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <sstream>
+
 #include "base/files/originals.h"
 #include "cluster/net/keys.h"
 
@@ -13,7 +15,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr off_t kKeeperByte = 0, kViewerByte = 1;
+constexpr off_t kKeeperByte = 0, kViewerByte = 1, kDoorByte = 2;
 constexpr const char* kOrderFiles[] = {"order.leave", "order.stop", "order.accept-older",
                                        "order.revive"};
 
@@ -21,7 +23,7 @@ constexpr const char* kOrderFiles[] = {"order.leave", "order.stop", "order.accep
 constexpr const char* kJobsFiles[] = {"program.tsl", "log",          "log.length", "events.jsonl",
                                       "state.json",  "summary.json", "inputs",     "keys",
                                       "addresses",   "nodes",        "witness",    "vote",
-                                      "ended",       "client.port",  "output.port"};
+                                      "ended",       "client.port",  "output.port", "printed", "pulse"};
 
 /// By its path, since opening a folder for a job already changes who may write to it.
 bool is_present(const fs::path& path) {
@@ -59,7 +61,17 @@ bool is_locked(const OwnFolder& folder, off_t byte) {
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunState, state, ended, reason, iteration, saved, at_stake,
-                                   first_event, events, host, pid, workers)
+                                   first_event, events, life, host, pid, workers)
+
+bool is_named(const OwnFolder& folder, const char* name, const FileDescriptor& file) {
+  struct stat named, open;
+  if (::fstatat(folder.descriptor().get(), name, &named, AT_SYMLINK_NOFOLLOW) < 0) {
+    if (errno == ENOENT) return false;
+    throw_errno("cannot examine " + folder.path(name));
+  }
+  if (::fstat(file.get(), &open) < 0) throw_errno("cannot examine " + file.name());
+  return named.st_dev == open.st_dev && named.st_ino == open.st_ino;
+}
 
 Ledger Ledger::make(const fs::path& directory) {
   // `rm DIR/*` leaves a job's folders, and a job that still ran may have added to them. But a log
@@ -121,8 +133,22 @@ std::optional<job::Summary> Ledger::summary() const {
   return read_json<job::Summary>(*folder_, "summary.json");
 }
 
+std::optional<Json> Ledger::finished_as() const {
+  const Json record = Json::parse(folder_->read("summary.json").value_or(""), nullptr,
+                                  /*allow_exceptions=*/false);
+  return record.contains("job") ? std::optional(record["job"]) : std::nullopt;
+}
+
 void Ledger::set_summary(const job::Summary& summary) const {
-  folder_->replace("summary.json", to_line(nlohmann::json(summary)), Durability::cached);
+  Json record = nlohmann::json(summary);
+  record["job"] = description().value_or(Json::object());
+  folder_->replace("summary.json", to_line(record), Durability::cached);
+}
+
+void Ledger::remove_summary() const {
+  if (!folder_->has("summary.json")) return;
+  folder_->remove("summary.json");
+  folder_->sync();
 }
 
 void Ledger::remove_leftovers(const job::Summary& summary) const {
@@ -146,11 +172,22 @@ bool Ledger::changed_since_end(const fs::path& path) const {
              std::tie(end.st_mtim.tv_sec, end.st_mtim.tv_nsec);
 }
 
+bool Ledger::has_whole_log() const {
+  std::int64_t lines = 0, bytes = 0;
+  std::istringstream(folder_->read(kLogLength).value_or("")) >> lines >> bytes;
+  return bytes == 0 || std::ranges::any_of(std::array{kPrinted, kLog}, [&](const char* name) {
+           const auto file = folder_->open_if_present(name, O_RDONLY);
+           return file && file->size() >= bytes;
+         });
+}
+
 void Ledger::clear() const {
   inputs().clear();
-  for (const char* name : {"state.json", "summary.json", kLogLength, kLog, kEvents})
+  for (const char* name : {"state.json", "summary.json", kLogLength, kPrinted, kLog, kEvents})
     folder_->remove(name);
 }
+
+FileDescriptor Ledger::lock_door() const { return lock(*folder_, F_WRLCK, kDoorByte); }
 
 FileDescriptor Ledger::lock_as_keeper() const { return lock(*folder_, F_WRLCK, kKeeperByte); }
 
@@ -164,16 +201,24 @@ void Ledger::give(KeeperOrder order) const {
   folder_->open(kOrderFiles[static_cast<int>(order)], O_WRONLY | O_CREAT);
 }
 
+bool Ledger::is_waiting(KeeperOrder order) const {
+  struct stat status;
+  return ::fstatat(folder_->descriptor().get(), kOrderFiles[static_cast<int>(order)], &status,
+                   AT_SYMLINK_NOFOLLOW) == 0 &&
+         has_trusted_owner(status);
+}
+
+void Ledger::withdraw(KeeperOrder order) const {
+  ::unlinkat(folder_->descriptor().get(), kOrderFiles[static_cast<int>(order)], 0);
+}
+
 std::optional<KeeperOrder> Ledger::take_order() const {
-  std::optional<KeeperOrder> first;
-  for (int order = std::ssize(kOrderFiles); order-- > 0;) {
-    const int folder = folder_->descriptor().get();
-    struct stat status;
-    if (::fstatat(folder, kOrderFiles[order], &status, AT_SYMLINK_NOFOLLOW) == 0 &&
-        has_trusted_owner(status) && ::unlinkat(folder, kOrderFiles[order], 0) == 0)
-      first = KeeperOrder{order};
+  for (int number = 0; number < std::ssize(kOrderFiles); ++number) {
+    if (!is_waiting(KeeperOrder{number})) continue;
+    withdraw(KeeperOrder{number});
+    return KeeperOrder{number};
   }
-  return first;
+  return std::nullopt;
 }
 
 }  // namespace tessel::launch

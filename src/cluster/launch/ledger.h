@@ -3,11 +3,11 @@
 //   job.json       what the job is, so that a changed one is refused
 //   keys/version   the build of Tessel that every node must be
 //   program.tsl    a copy of the program, for the report
-//   log            every printed line, once
+//   printed, log   every printed line, once; see log_file.h
 //   log.length     how many of its lines, and bytes, are synced
 //   events.jsonl   the events of all runs
 //   state.json     how far the latest run has come
-//   summary.json   the figures of a finished job
+//   summary.json   a finished job's figures and description, until a later run starts its workers
 //   *.port         see reception.h
 //   nodes/         what the nodes and their launchers wrote to standard error
 //   lock           see below
@@ -45,21 +45,25 @@ struct RunState {
   std::int64_t at_stake = -1;    // The iteration that the last pause named, until the job goes on.
   std::int64_t first_event = 0;  // Where this run starts in events.jsonl.
   std::string events;            // The other file that the keeper writes them to.
+  std::string life;              // New whenever the directory is given to another job.
   std::string host;
   int pid = 0;
   std::vector<int> workers;  // Their process ids, in a local run.
 };
 
 enum class KeeperOrder {
-  leave,  // No node is left, and another keeper wants to start them.
+  leave,  // Another command finds no node. If the keeper finds none either, it makes way.
   stop,
   accept_older,  // As `revive`, but if they do not come, give up the checkpoint that they hold.
   revive,        // Start again any machine that a paused job has lost.
 };
 
+/// Whether `name` in the folder still leads to this open file.
+bool is_named(const OwnFolder& folder, const char* name, const FileDescriptor& file);
+
 class Ledger {
  public:
-  static constexpr char kLog[] = "log", kLogLength[] = "log.length", kEvents[] = "events.jsonl";
+  static constexpr char kPrinted[] = "printed", kLog[] = "log", kLogLength[] = "log.length", kEvents[] = "events.jsonl";
 
   explicit Ledger(node::JobFolder folder) : folder_(std::move(folder)) {}
   /// Makes the directory if need be. One that is not a job's, but has a file with the name of one
@@ -82,15 +86,24 @@ class Ledger {
   std::optional<RunState> state() const;
   void set_state(const RunState& state) const;
   std::optional<job::Summary> summary() const;
+  /// The description of the run that finished. Nothing unless there is a summary.
+  std::optional<Json> finished_as() const;
   void set_summary(const job::Summary& summary) const;
+  void remove_summary() const;
   /// Removes the files that only a recovery needs, once no power cut can undo the job's end.
   void remove_leftovers(const job::Summary& summary) const;
   /// Whether the file was changed, or removed, after that.
   bool changed_since_end(const std::filesystem::path& path) const;
 
+  /// Whether all the lines that were synced are still there.
+  bool has_whole_log() const;
+
   /// Forgets what the job's runs read, printed and did.
   void clear() const;
 
+  /// Commands come in one at a time. Each holds this until it has a keeper that has written its
+  /// state, so none sees a job that is half made. Empty if another has it.
+  FileDescriptor lock_door() const;
   /// A lock lasts while any process has its descriptor. It is empty if there is a keeper already.
   FileDescriptor lock_as_keeper() const;
   FileDescriptor lock_as_viewer() const;
@@ -98,6 +111,9 @@ class Ledger {
   bool has_viewers() const;
 
   void give(KeeperOrder order) const;
+  bool is_waiting(KeeperOrder order) const;
+  void withdraw(KeeperOrder order) const;
+  /// The first in the list, if there are several.
   std::optional<KeeperOrder> take_order() const;
 
  private:

@@ -33,12 +33,13 @@ void LedgerWriter::open_ledger() {
   if (all_events_.file().size() > 0) all_events_.append("\n");  // Ends any line that was torn.
 
   // Lines past the synced length may be torn, and the job still has them.
-  log_ = AppendedFile(folder.open(Ledger::kLog, O_WRONLY | O_CREAT | O_APPEND));
   std::istringstream(folder.read(Ledger::kLogLength).value_or("")) >> written_.lines >>
       written_.bytes;
-  if (log_.file().size() > written_.bytes) log_.file().resize(written_.bytes);
-  written_.bytes = log_.file().size();
+  log_.emplace(request_.job_folder, written_.bytes, request_.machines.launcher != Launcher::none);
+  const bool is_short = std::exchange(written_.bytes, log_->written_bytes()) > log_->written_bytes();
   received_ = written_;
+  lock_ = folder.open("lock", O_RDONLY);
+  was_finished_ = ledger_->finished_as().has_value();
 
   const RunState earlier = ledger_->state().value_or(RunState{});
   state_ = {.iteration = earlier.saved,
@@ -46,9 +47,21 @@ void LedgerWriter::open_ledger() {
             .at_stake = earlier.at_stake,
             .first_event = all_events_.file().size(),
             .events = request_.events,
+            .life = earlier.life.empty() ? unique_suffix() : earlier.life,
             .host = net::host_name(),
             .pid = ::getpid()};
   ledger_->set_state(state_);
+  if (is_short) event(notice_event("some printed lines are missing here: the log was cut short"));
+}
+
+bool LedgerWriter::has_lost_directory() const {
+  try {
+    const node::JobFolder& folder = request_.job_folder;
+    return folder &&
+           !(folder->is_at_its_path() && is_named(*folder, "lock", lock_) && folder->has("job.json"));
+  } catch (const WorldError&) {
+    return false;
+  }
 }
 
 void LedgerWriter::event(const Json& event) {
@@ -71,7 +84,7 @@ void LedgerWriter::lines(const std::vector<std::string>& lines) {
   for (const std::string& line : lines) text.append(line).push_back('\n');
   received_.lines += lines.size();
   received_.bytes += text.size();
-  if (log_.append(text)) written_ = received_;
+  if (!log_ || log_->append(text)) written_ = received_;
 }
 
 void LedgerWriter::lost_lines(std::int64_t count) {
@@ -99,6 +112,7 @@ void LedgerWriter::workers(std::vector<int> pids) {
 
 std::vector<Json> LedgerWriter::end(const Outcome& outcome) {
   std::vector<Json> events;
+  if (log_ && !has_lost_directory()) log_->mend();
   // Nobody will print these lines again, so a power cut must not take them.
   lines({});
   if (request_.saves() && received_.lines > 0 &&
@@ -109,13 +123,14 @@ std::vector<Json> LedgerWriter::end(const Outcome& outcome) {
                 "directory and run the same command again"});
   }
   if (outcome.status == ExitStatus::done) {
-    if (ledger_) record_summary(outcome.summary);
+    if (ledger_ && !has_lost_directory()) record_summary(outcome.summary);
     state_.iteration = outcome.summary.iterations;
     events.push_back(
         finished_event(outcome.summary, std::chrono::steady_clock::now() - request_.start));
   }
   events.push_back(ended_event(outcome));
-  state_.state = last_state(outcome, request_.saves());
+  events.back()["log_bytes"] = received_.bytes;
+  state_.state = was_finished_ ? JobState::finished : last_state(outcome, request_.saves());
   state_.ended = true;
   state_.reason = outcome.message;
   state_.workers.clear();
@@ -138,12 +153,15 @@ bool LedgerWriter::sync_log(Length length) {
   if (length.lines <= synced_lines_) return true;
   try {
     ledger_->inputs().sync();  // The lines may depend on them.
-    log_.file().sync();
+    log_->sync(length.bytes);
+    if (has_lost_directory()) return false;
     ledger_->folder()->replace(Ledger::kLogLength,
                                fmt::format("{} {}\n", length.lines, length.bytes));
     synced_lines_ = length.lines;
     return true;
   } catch (const WorldError&) {
+    return false;
+  } catch (const Untrusted&) {
     return false;
   }
 }
@@ -152,8 +170,14 @@ bool LedgerWriter::write_state() {
   state_written_ = std::chrono::steady_clock::now();
   public_events_.append();
   all_events_.append();
+  if (has_lost_directory()) return false;
+  if (log_) log_->mend();
   lines({});
   try {
+    if (was_finished_ && state_.state == JobState::running) {
+      ledger_->remove_summary();
+      was_finished_ = false;
+    }
     if (ledger_) ledger_->set_state(state_);
     return true;
   } catch (const WorldError&) {

@@ -4,6 +4,7 @@
 
 #include "cluster/launch/appended_file.h"
 #include "cluster/launch/ledger.h"
+#include "cluster/launch/log_file.h"
 
 namespace tessel::launch {
 
@@ -31,6 +32,10 @@ class LedgerWriter {
   /// Makes that much survive a power cut, or says that it could not. Any thread may call this.
   bool sync_log(Length length);
 
+  /// Whether the user has removed the job's directory or its files. Nothing more is written then,
+  /// since they may be another job's by now. False if it cannot be told.
+  bool has_lost_directory() const;
+
   const RunState& state() const { return state_; }
 
  private:
@@ -40,7 +45,10 @@ class LedgerWriter {
 
   const Request& request_;
   std::optional<Ledger> ledger_;
-  AppendedFile public_events_, all_events_{""}, log_{""};
+  AppendedFile public_events_, all_events_{""};
+  std::optional<LogFile> log_;
+  FileDescriptor lock_;       // Only to know it again.
+  bool was_finished_ = false;  // By an earlier run, and this one has not started its workers.
   Length received_, written_;
   std::mutex syncing_;
   std::int64_t synced_lines_ = 0;

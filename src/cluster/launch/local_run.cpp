@@ -31,7 +31,21 @@ class LocalHost final : public job::Host {
   job::Caller* caller() override { return caller_; }
 
   void print(std::int64_t number, const std::string& line) override {
-    caller_ ? caller_->print(line) : node::tell(channel_, says::Line{number, line});
+    if (caller_) caller_->print(line);
+    node::tell(channel_, says::Line{number, caller_ ? "" : line});
+  }
+
+  void fails_after(std::int64_t line) override { line_before_error_ = line; }
+
+  /// For a rank other than 0, which may still need this one's messages to get as far.
+  [[noreturn]] void report(const UserError& error, transport::Endpoint& endpoint) const {
+    const auto due = std::chrono::steady_clock::now() + node::kTimeForRankZero;
+    for (bool has_told = false;; std::this_thread::sleep_for(2ms)) {
+      endpoint.progress();
+      if (std::chrono::steady_clock::now() < due || std::exchange(has_told, true)) continue;
+      node::tell(channel_,
+                 says::Failed{protocol::Fault::Kind::mistake, error.what(), line_before_error_});
+    }
   }
 
   void end_iteration(std::int64_t iteration, const std::function<job::Snapshot()>&,
@@ -49,6 +63,7 @@ class LocalHost final : public job::Host {
 
  private:
   int rank_, channel_;
+  std::int64_t line_before_error_ = -1;
   job::Caller* caller_;
   std::chrono::steady_clock::time_point next_report_;
 };
@@ -79,6 +94,8 @@ class LocalRun {
     if (!request.job_folder) return;
     waits_.push_back(loop_.every(200ms, [this, ledger = Ledger(request.job_folder)] {
       if (ledger.take_order() == KeeperOrder::stop) stop();
+      if (writer_.has_lost_directory())
+        end({ExitStatus::try_later, "the job's directory has been removed, so the job is ended"});
     }));
   }
 
@@ -109,8 +126,8 @@ class LocalRun {
     LocalHost host(start.index, start.channel.get(), caller.get());
     try {
       runtime::run(job_, endpoint, host);
-    } catch (const UserError&) {
-      if (start.index != 0) std::this_thread::sleep_for(node::kTimeForRankZero);
+    } catch (const UserError& error) {
+      if (start.index != 0) host.report(error, endpoint);
       throw;
     }
   }
@@ -125,8 +142,12 @@ class LocalRun {
     match(
         message,
         [&](const says::Line& line) {
-          writer_.lines({line.text});
-          display_.print(line.text + "\n");
+          if (!caller_.pid) {
+            writer_.lines({line.text});
+            display_.print(line.text + "\n");
+          }
+          last_line_ = line.number;
+          if (mistake_) fail(*std::exchange(mistake_, {}));
         },
         [&](const says::Reached& reached) {
           writer_.progress(reached.iteration, 0);
@@ -141,6 +162,10 @@ class LocalRun {
 
   void fail(const says::Failed& failed) {
     using Kind = protocol::Fault::Kind;
+    if (failed.after_line > last_line_) {
+      if (!mistake_) mistake_ = failed;
+      return;
+    }
     if (failed.kind == Kind::mistake) return end({ExitStatus::mistake, failed.text});
     failure_ = failed.text;
     if (failed.kind == Kind::bug) {
@@ -175,12 +200,17 @@ class LocalRun {
   std::vector<net::Wait> waits_;
   std::optional<Outcome> outcome_;
   std::string failure_;
+  std::int64_t last_line_ = -1;
+  std::optional<says::Failed> mistake_;  // It waits for the lines that come before it.
 };
 
 }  // namespace
 
-Outcome run_locally(const Request& request) {
+Outcome run_locally(const Request& request, FileDescriptor door) {
+  // A job that has a log needs no terminal.
+  if (request.job_folder) std::signal(SIGHUP, SIG_IGN);
   LedgerWriter writer(request);
+  door.close();
   Display display(request);
   const Outcome outcome = LocalRun(request, writer, display).run();
   for (const Json& event : writer.end(outcome)) display.event(event);

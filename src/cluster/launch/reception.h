@@ -22,6 +22,8 @@ class Reception {
 
   /// From now on no machine finds the submitter, or its sign among the outputs.
   void close();
+  /// For a job that may go on without this keeper.
+  void leave_sign() { submitter_.sign.clear(); }
 
   const job::Submitter& submitter() const { return submitter_; }
 

@@ -1,9 +1,11 @@
 #include "cluster/launch/run.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <set>
+#include <sstream>
 #include <thread>
 
 #include "base/files/fingerprint.h"
@@ -13,6 +15,7 @@
 #include "cluster/launch/identity.h"
 #include "cluster/launch/keeper.h"
 #include "cluster/launch/local_run.h"
+#include "cluster/launch/log_file.h"
 #include "cluster/launch/status.h"
 #include "cluster/launch/viewer.h"
 #include "cluster/node/delivery.h"
@@ -22,19 +25,13 @@ namespace tessel::launch {
 namespace {
 
 namespace fs = std::filesystem;
+using namespace std::chrono_literals;
 
-void check_attachment(Request& request, const Json& running) {
-  settle(request, running);
-  if (running.at("processes") == request.job.processes) return;
-  throw Refusal(
-      fmt::format("the job is running on {} processes; to resize it, first: tessel stop {}",
-                  running.at("processes").dump(), request.job_directory.string()));
-}
-
-/// New keys make a new job, which takes nothing on any machine's disk for its own.
-void forget(const Ledger& ledger) {
-  ledger.clear();
-  for (const char* name : {"keys", "addresses", "witness", "vote", "ended"})
+/// New keys make a new job, which takes nothing on any machine's disk for its own. Nodes that have
+/// the old ones leave.
+void forget_machines(const Ledger& ledger) {
+  // The witness first, since it would hold a new job to the old one's saves.
+  for (const char* name : {"witness", "vote", "outcome", "ended", "pulse", "addresses", "keys"})
     ledger.folder()->remove(name);
   ledger.folder()->sync();
 }
@@ -45,10 +42,12 @@ bool has_used_keys(const Ledger& ledger) {
   return keys && keys->has("version");
 }
 
-void make_keys(const Ledger& ledger) {
+void make_keys(const Request& request, const Ledger& ledger) {
   const OwnFolder keys = ledger.folder()->make_folder("keys");
   net::make_keys(keys);
-  if (keys.read("version") != version()) keys.replace("version", version(), Durability::cached);
+  for (const auto& [name, text] : {std::pair<std::string, std::string>{"version", version()},
+                                   {"ports", request.machines.ports}})
+    if (keys.read(name).value_or("") != text) keys.replace(name, text, Durability::cached);
 }
 
 /// Whether a finished job has left no checkpoint to repeat its end from. The default scratch is
@@ -87,36 +86,30 @@ void require_unchanged(const job::Input& input, bool is_replaced, const Ledger& 
       is_replaced ? " (the job itself wrote to it)" : ""));
 }
 
-/// Shows a spent job's log if its results stand, for a user who was detached when it finished.
-/// Otherwise the job runs again, and finds that it must do so from the start.
-std::optional<Outcome> recall(Request& request, const Ledger& ledger) {
-  const std::optional<Json> earlier = ledger.description();
-  const auto state = ledger.state();
-  const auto summary = ledger.summary();
-  if (!earlier || !earlier->value("checkpoints", false) || !state ||
-      state->state != JobState::finished || !summary)
-    return std::nullopt;
-  settle(request, earlier);
+/// What the command of a finished job does.
+enum class Rerun { show_log, repeat_end, from_the_start };
+
+Rerun judge_rerun(const Request& request, const Ledger& ledger, const Json& finished) {
+  const job::Summary summary = ledger.summary().value_or(job::Summary{});
   const job::Inputs inputs = ledger.inputs().read();
-  const std::set<std::string> replaced = replaced_inputs(inputs, *summary);
-  const bool stands = is_spent(request, *summary) && outputs_stand(request, *summary, *earlier) &&
+  const std::set<std::string> replaced = replaced_inputs(inputs, summary);
+  const bool stands = outputs_stand(request, summary, finished) && ledger.has_whole_log() &&
                       std::ranges::none_of(replaced, [&](const std::string& name) {
                         return ledger.changed_since_end(inputs.at(name).path);
                       });
   for (const auto& [name, input] : inputs)
     if (!stands || !replaced.contains(name))
       require_unchanged(input, replaced.contains(name), ledger);
-  if (!is_spent(request, *summary)) return std::nullopt;
-  Display display(request);
-  if (!stands) {
-    display.say("the job finished earlier, but its files have changed, so it runs from the start");
-    return std::nullopt;
-  }
-  ledger.remove_leftovers(*summary);  // The keeper may have died before it could.
-  display.print(ledger.folder()->read(Ledger::kLog).value_or(""));
-  display.say(fmt::format("the job finished earlier; remove {} to run it afresh",
-                          ledger.directory().string()));
-  return Outcome{.summary = *summary};
+  if (!stands) return Rerun::from_the_start;
+  return is_spent(request, summary) ? Rerun::show_log : Rerun::repeat_end;
+}
+
+/// Every line of a finished job. The user's copy is mended on the way.
+std::string finished_log(const Ledger& ledger) {
+  std::int64_t lines = 0, bytes = 0;
+  std::istringstream(ledger.folder()->read(Ledger::kLogLength).value_or("")) >> lines >> bytes;
+  LogFile(ledger.folder(), bytes, /*will_sync=*/false).mend();
+  return ledger.folder()->read(Ledger::kPrinted).value_or("");
 }
 
 /// `--accept-older` answers the pause that the user has seen, if there is one.
@@ -127,51 +120,55 @@ void complete_consent(protocol::Consent& consent, const RunState& last,
   } else if (consent.given && last.at_stake >= 0) {
     consent.named = last.at_stake;
   }
-  // Whatever is left of a finished job will do, since running it again cannot lose anything.
-  consent.given |= last.state == JobState::finished;
 }
 
-/// A job without checkpoints has nothing to resume, so its directory may be used for any other.
-void prepare(Request& request, const Ledger& ledger) {
-  std::optional<Json> earlier = ledger.description();
-  const bool is_described = earlier.has_value();
-  const auto live = earlier ? live_status(ledger) : std::nullopt;
-  if (live && live->state != JobState::waiting) {
-    check_attachment(request, *earlier);
-  } else {
-    if (earlier && !earlier->value("checkpoints", false)) earlier.reset();
-    settle(request, earlier);
-  }
-  // Nodes that are already waiting must keep their keys. Without checkpoints they have no records.
-  if (!earlier && (is_described || has_used_keys(ledger))) {
-    if (live) {
-      ledger.clear();
-    } else {
-      forget(ledger);
+bool has_pulse(const Ledger& ledger) {
+  return ledger.folder()->has("pulse") && node::JobDirectory(ledger.folder()).has_pulse();
+}
+
+/// Waits for another process to get out of the way, which takes seconds unless it is frozen.
+void wait_for(const char* whom, const Ledger& ledger, const std::function<bool()>& is_done) {
+  for (int tries = 0; !is_done(); ++tries) {
+    if (tries == 6000) {
+      const RunState state = ledger.state().value_or(RunState{});
+      throw Refusal(fmt::format(
+          "{} has not answered for a minute; is it suspended? The job was last kept by process {} "
+          "on {}", whom, state.pid, state.host));
     }
+    std::this_thread::sleep_for(10ms);
   }
-  complete_consent(request.consent, ledger.state().value_or(RunState{}), live);
-  ledger.take_order();
-  // A checkpoint lists its own inputs, so a user may mend a bad one that nothing else has come of.
-  if (const auto state = ledger.state();
-      state && state->state == JobState::failed && ledger.folder()->read(Ledger::kLog) == "")
-    ledger.inputs().clear();
-  ledger.describe(describe(request));
-  if (request.machines.launcher != Launcher::none) make_keys(ledger);
-  ledger.folder()->replace("program.tsl", request.program_text, Durability::cached);
 }
 
 /// Returns the keeper's lock, or nothing if there is a keeper at work.
-FileDescriptor lock_unless_running(const Ledger& ledger) {
-  for (bool asked_to_leave = false;; std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
-    if (FileDescriptor lock = ledger.lock_as_keeper()) return lock;
-    const auto state = ledger.state();
-    if (!state || state->ended || asked_to_leave) continue;
-    if (state->state == JobState::starting || !state->workers.empty() || live_status(ledger))
-      return {};
-    ledger.give(KeeperOrder::leave);
-    asked_to_leave = true;
+FileDescriptor lock_unless_running(const Request& request, const Ledger& ledger) {
+  FileDescriptor lock;
+  RunState state;
+  const auto is_settled = [&] {
+    lock = ledger.lock_as_keeper();
+    if (!lock) state = ledger.state().value_or(RunState{.ended = true});
+    return lock || !state.ended;
+  };
+  wait_for("the job's keeper", ledger, is_settled);
+  if (lock || state.state == JobState::starting || !state.workers.empty() || live_status(ledger))
+    return lock;
+
+  // No node answers here. A command that could resume the job offers to, and the keeper decides.
+  if (const auto earlier = ledger.description(); earlier && earlier->value("checkpoints", false)) {
+    Request trial = request;
+    settle(trial, earlier);
   }
+  // The keeper takes one order at a time, so it has decided when it takes the second.
+  ledger.give(KeeperOrder::leave);
+  ledger.give(KeeperOrder::revive);
+  try {
+    wait_for("the job's keeper", ledger,
+             [&] { return is_settled() && (lock || !ledger.is_waiting(KeeperOrder::revive)); });
+  } catch (const Refusal&) {
+    ledger.withdraw(KeeperOrder::leave);
+    throw;
+  }
+  if (!lock) wait_for("the job's keeper", ledger, is_settled);
+  return lock;
 }
 
 /// Whoever starts afresh after such a job may not know that the inputs are no longer what they
@@ -185,34 +182,146 @@ void warn_of_replaced_inputs(const Request& request) {
                   counted(originals.size(), "file"), originals.front()));
 }
 
-Outcome run_in_directory(Request& request) {
-  constexpr int kMostKeepers = 10;
-  const Ledger ledger = Ledger::make(request.job_directory);
-  request.job_folder = ledger.folder();
-  if (!ledger.description()) warn_of_replaced_inputs(request);
-  std::optional<Viewer> viewer;
-  for (int keepers = 0; keepers < kMostKeepers; ++keepers) {
-    FileDescriptor lock = lock_unless_running(ledger), keeper;
-    if (lock && viewer && request.machines.launcher == Launcher::none) {
-      return {ExitStatus::try_later,
-              "the command that ran the job was killed, and the job with it"};
+/// One command's visit to a job's directory. Nothing is changed until it is sure not to be refused.
+class Visit {
+ public:
+  explicit Visit(Request& request) : request_(request), ledger_(request.job_folder) {}
+
+  Outcome run() {
+    constexpr int kMostKeepers = 10;
+    if (!ledger_.description()) warn_of_replaced_inputs(request_);
+    for (int keepers = 0; keepers < kMostKeepers; ++keepers) {
+      if (const auto outcome = follow_one_keeper()) return *outcome;
+      request_.consent = {};  // It was for the job as the user found it, not for a later pause.
     }
-    if (const auto outcome = lock && !viewer ? recall(request, ledger) : std::nullopt)
-      return *outcome;
-    if (lock) {
-      prepare(request, ledger);
-    } else {
-      check_attachment(request, ledger.description().value());
-    }
-    if (lock && request.machines.launcher == Launcher::none) return run_locally(request);
-    if (!lock) ledger.give(request.consent.given ? KeeperOrder::accept_older : KeeperOrder::revive);
-    if (!viewer) viewer.emplace(request);
-    if (lock) keeper = start_keeper(request, std::move(lock));
-    if (const auto outcome = viewer->follow(keeper.get())) return *outcome;
-    request.consent = {};  // It was for the job as the user found it, not for a later pause.
+    throw WorldError(fmt::format("the process that keeps the job's records keeps dying; see {}",
+                                 ledger_.node_logs().path("keeper.log")));
   }
-  throw WorldError(fmt::format("the process that keeps the job's records keeps dying; see {}",
-                               ledger.node_logs().path("keeper.log")));
+
+ private:
+  /// Nothing if the keeper went without ending the run.
+  std::optional<Outcome> follow_one_keeper() {
+    const Outcome kGone{ExitStatus::try_later,
+                        "the job's directory has been removed, or given to another job"};
+    if (viewer_ && !viewer_->is_same_job()) return kGone;
+    wait_for("another command for this job", ledger_,
+             [&] { return bool(door_ = ledger_.lock_door()); });
+    if (viewer_ && !viewer_->is_same_job()) return kGone;
+    lock_ = lock_unless_running(request_, ledger_);
+    const std::optional<Json> earlier = ledger_.description();
+    if (!lock_ && !earlier) return kGone;
+    if (!lock_) {
+      settle(request_, earlier, Approach::attach);
+      ledger_.give(request_.consent.given ? KeeperOrder::accept_older : KeeperOrder::revive);
+    } else if (const auto outcome = prepare(earlier)) {
+      return outcome;
+    } else if (request_.machines.launcher == Launcher::none) {
+      return run_locally(request_, std::move(door_));
+    }
+    if (!viewer_) viewer_.emplace(request_);
+    FileDescriptor keeper;
+    if (lock_) keeper = start_keeper(request_, was_resumed_ ? earlier : std::nullopt, std::move(lock_));
+    viewer_->open();
+    door_.close();
+    return viewer_->follow(keeper.get());
+  }
+
+  /// Makes the directory ready for a new keeper, unless the command ends here.
+  std::optional<Outcome> prepare(const std::optional<Json>& earlier) {
+    const auto live = earlier ? live_status(ledger_) : std::nullopt;
+    const bool saves = earlier && earlier->value("checkpoints", false);
+    // Watching for a pulse takes seconds, and a job that is resumed as it was comes to no harm.
+    const bool is_running =
+        live ? live->state != JobState::waiting
+             : earlier && !(saves && has_same_terms(request_, *earlier)) && has_pulse(ledger_);
+    const auto finished = earlier ? ledger_.finished_as() : std::nullopt;
+    was_resumed_ = is_running || saves;
+    if (is_running) {
+      settle(request_, earlier, Approach::attach);
+    } else if (viewer_ && !saves) {
+      // It may have written files, and only the user can say that it may be run twice.
+      viewer_->read_log();
+      if (finished) return Outcome{.summary = ledger_.summary().value_or(job::Summary{})};
+      return Outcome{ExitStatus::try_later,
+                     "the process that kept the job was killed, and no machine answers. Nothing "
+                     "was saved, so the same command starts from the beginning"};
+    } else if (saves && finished) {
+      settle(request_, earlier, Approach::rerun);
+      const Rerun rerun = judge_rerun(request_, ledger_, *finished);
+      if (rerun == Rerun::show_log) return show_log();
+      if (rerun == Rerun::from_the_start) start_again();
+    } else if (saves) {
+      settle(request_, earlier);
+    } else {
+      // A job without checkpoints has nothing to resume, so its directory may be used for any
+      // other. Nodes that are already waiting must keep their keys, and they have no records.
+      settle(request_);
+      if (earlier || has_used_keys(ledger_)) {
+        ledger_.clear();
+        if (!live) forget_machines(ledger_);
+      }
+    }
+    const RunState last = ledger_.state().value_or(RunState{});
+    complete_consent(request_.consent, last, live);
+    // Whatever is left of a finished job will do, since running it again cannot lose anything.
+    request_.consent.given |= saves && finished;
+    while (ledger_.take_order()) continue;
+    // A checkpoint lists its own inputs, so a user may mend a bad one that nothing else has come of.
+    if (last.state == JobState::failed && ledger_.folder()->read(Ledger::kPrinted) == "")
+      ledger_.inputs().clear();
+    ledger_.describe(describe(request_));
+    if (request_.machines.launcher != Launcher::none) make_keys(request_, ledger_);
+    ledger_.folder()->replace("program.tsl", request_.program_text, Durability::cached);
+    return std::nullopt;
+  }
+
+  /// For a user who was detached when the job finished.
+  Outcome show_log() {
+    const job::Summary summary = ledger_.summary().value_or(job::Summary{});
+    ledger_.remove_leftovers(summary);  // The keeper may have died before it could.
+    const std::string log = finished_log(ledger_);
+    lock_.close();
+    door_.close();
+    if (viewer_) {
+      viewer_->read_log();
+    } else {
+      Display display(request_);
+      display.print(log);
+      display.say(fmt::format("the job finished earlier; remove {} to run it afresh",
+                              ledger_.directory().string()));
+    }
+    return {.summary = summary};
+  }
+
+  /// No checkpoint may be resumed, wherever it lies. The job stays finished until its workers start.
+  void start_again() {
+    Display(request_).say(
+        "the job finished earlier, but its files have changed, so it runs from the start");
+    forget_machines(ledger_);
+    if (!ledger_.has_whole_log()) ledger_.folder()->remove(Ledger::kLogLength);
+    if (auto state = ledger_.state()) {
+      state->saved = 0;
+      ledger_.set_state(*state);
+    }
+    was_resumed_ = false;
+  }
+
+  Request& request_;
+  Ledger ledger_;
+  FileDescriptor door_, lock_;
+  std::optional<Viewer> viewer_;  // Once it has followed a keeper.
+  bool was_resumed_ = false;      // Nodes of an earlier run may still be at work.
+};
+
+Outcome run_in_directory(Request& request) {
+  request.job_folder = Ledger::make(request.job_directory).folder();
+  return Visit(request).run();
+}
+
+/// Whether all that was printed has reached its reader or its disk.
+bool is_output_out() {
+  return std::fflush(stdout) == 0 && !std::ferror(stdout) &&
+         (::fdatasync(STDOUT_FILENO) == 0 || errno == EINVAL || errno == EROFS);
 }
 
 /// For a job that can never be resumed.
@@ -228,13 +337,32 @@ Outcome run_in_new_directory(Request& request) {
                              ? fs::path(request.job.output_directory)
                              : fs::current_path();
   request.job_directory = place / ("tessel-job-" + unique_suffix().substr(0, 8));
-  Outcome outcome = run_in_directory(request);
-  if (outcome.status == ExitStatus::try_later || outcome.status == ExitStatus::bug) {
-    outcome.message += fmt::format("\nTo resume, add: --job {}", request.job_directory.string());
-  } else {
+  const std::string directory = request.job_directory;
+  Outcome outcome;
+  try {
+    outcome = run_in_directory(request);
+  } catch (const WorldError& error) {
+    if (!request.job_folder) throw;
+    outcome = {ExitStatus::try_later, error.what()};
+  }
+  const bool is_done = outcome.status == ExitStatus::done;
+  if (!is_output_out()) {
+    if (is_done) outcome = {ExitStatus::try_later, "the job has finished"};
+    outcome.message += fmt::format(
+        "\nNot all of the standard output could be written; is its disk full? The lines are in "
+        "{}/log", directory);
+  }
+  const bool is_useless =
+      outcome.status == ExitStatus::done ||
+      (outcome.status == ExitStatus::mistake && is_output_out() &&
+       Ledger(request.job_folder).state().value_or(RunState{.saved = 1}).saved == 0);
+  if (is_useless) {
     std::error_code ignored;
-    if (outcome.status == ExitStatus::mistake) remove_hidden_files(request);
-    fs::remove_all(request.job_directory, ignored);
+    if (!is_done) remove_hidden_files(request);
+    fs::remove_all(directory, ignored);
+  } else if (!is_done || request.saves()) {
+    if (outcome.message.ends_with('\n')) outcome.message.pop_back();
+    outcome.message += fmt::format("\nTo resume, add: --job {}", directory);
   }
   return outcome;
 }
@@ -243,7 +371,7 @@ Outcome run_in_new_directory(Request& request) {
 
 Outcome run(Request request) {
   if (!request.job_directory.empty()) return run_in_directory(request);
-  settle(request, std::nullopt);
+  settle(request);
   if (request.machines.launcher != Launcher::none) return run_in_new_directory(request);
   warn_of_replaced_inputs(request);
   return run_locally(request);

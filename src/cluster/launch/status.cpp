@@ -4,7 +4,9 @@
 
 #include <thread>
 
+#include "base/files/originals.h"
 #include "cluster/launch/inquiry.h"
+#include "cluster/node/job_directory.h"
 
 namespace tessel::launch {
 namespace {
@@ -51,6 +53,21 @@ Json machine_json(const protocol::Status::Machine& machine) {
           {"gauges", machine.health ? health_json(*machine.health) : Json::object()}};
 }
 
+/// Machines that do not answer may be frozen or cut off, and not dead.
+std::string stop_unheard(const Ledger& ledger) {
+  const RunState run = ledger.state().value_or(RunState{});
+  const auto description = ledger.description();
+  if (!has_had_nodes(ledger) || !description || (run.ended && run.state == JobState::finished) ||
+      (run.ended && run.state == JobState::stopped))
+    return "the job is not running";
+  const node::JobDirectory directory(ledger.folder());
+  directory.mark_end();
+  const std::string output = description->value("output", "");
+  files::remove_prefixed(files::Originals(directory.job_name()).fence_prefix_in(output));
+  return "no machine answers, so the job is not running or is out of reach. Machines may still "
+         "run; they can no longer write its outputs, and leave when they next see its directory";
+}
+
 }  // namespace
 
 std::optional<protocol::Status> live_status(const Ledger& ledger) {
@@ -94,7 +111,7 @@ std::string status_text(const Json& status) {
 std::string stop(const fs::path& job_directory) {
   const Ledger ledger = Ledger::find(job_directory);
   const bool stopped = has_had_nodes(ledger) && stop_job(ledger.folder());
-  if (!stopped && !ledger.has_keeper()) return "the job is not running";
+  if (!stopped && !ledger.has_keeper()) return stop_unheard(ledger);
   if (!stopped) ledger.give(KeeperOrder::stop);
   for (int tries = 0; ledger.has_keeper(); ++tries) {
     if (tries == 3000) throw WorldError("the job has not stopped yet; see `tessel status`");

@@ -17,12 +17,15 @@ namespace {
 constexpr int kPollMs = 100;
 std::atomic<int> warnings = 0, interrupts = 0;
 
-/// The whole lines that a file has beyond `offset`, which is moved past them. It is opened afresh,
-/// because only that makes NFS look for news.
-std::string new_lines(const Ledger& ledger, const char* name, std::int64_t& offset) {
-  const auto file = ledger.folder()->open_if_present(name, O_RDONLY);
-  if (!file || ::lseek(file->get(), offset, SEEK_SET) < 0) return "";
-  std::string text = file->read_to_end();
+/// The whole lines that a file has beyond `offset`, which is moved past them.
+std::string new_lines(const Ledger& ledger, const char* name, const FileDescriptor& file,
+                      std::int64_t& offset) {
+  // Only opening a file makes NFS look for news.
+  FileDescriptor(::openat(ledger.folder()->descriptor().get(), name,
+                          O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC))
+      .close();
+  if (!file || ::lseek(file.get(), offset, SEEK_SET) < 0) return "";
+  std::string text = file.read_to_end();
   text.resize(text.rfind('\n') + 1);
   offset += text.size();
   return text;
@@ -44,28 +47,55 @@ Viewer::~Viewer() {
   for (const int number : {SIGINT, SIGUSR1}) std::signal(number, SIG_IGN);
 }
 
+void Viewer::open() {
+  first_ = ledger_.state().value_or(RunState{});
+  log_file_ = ledger_.folder()->open(Ledger::kPrinted, O_RDONLY);
+  events_file_ = ledger_.folder()->open(Ledger::kEvents, O_RDONLY | O_CREAT);
+  events_ = AppendedFile(first_.events == request_.events ? "" : request_.events);
+  events_read_ = first_.first_event;
+}
+
+bool Viewer::is_same_job() const {
+  const auto state = ledger_.state();
+  return ledger_.folder()->is_at_its_path() && ledger_.description() && state &&
+         state->life == first_.life;
+}
+
+/// By the keeper whose files are open.
+bool Viewer::is_kept(const std::optional<RunState>& now) const {
+  return (!now || (now->pid == first_.pid && now->host == first_.host)) && ledger_.has_keeper();
+}
+
 std::optional<Outcome> Viewer::follow(int keeper) {
-  const RunState first = ledger_.state().value_or(RunState{});
-  events_ = AppendedFile(first.events == request_.events ? "" : request_.events);
-  events_read_ = first.first_event;
   if (keeper < 0) {
     display_.say("attached to the running job");
     read_events(/*catching_up=*/true);
   }
+  std::optional<RunState> state;
   for (bool kept = true; kept;) {
     pass_on_signals();
     const bool gone = net::readable(keeper, kPollMs);
-    kept = keeper < 0 ? ledger_.has_keeper() && !outcome_ : !gone;
+    try {
+      state = ledger_.state();
+      kept = keeper < 0 ? is_kept(state) && !outcome_ : !gone;
+    } catch (const WorldError&) {
+      kept = !gone && !outcome_;  // The next look may succeed.
+    }
     read_events(/*catching_up=*/false);
-    const auto state = ledger_.state();
     if (state && !state->ended) display_.progress(state->iteration, state->saved);
     if (kept) look_for_full_disk();
   }
   if (keeper >= 0) ::wait(nullptr);
-  if (outcome_ && outcome_->status == ExitStatus::done) {
-    outcome_->summary = ledger_.summary().value_or(job::Summary{});
+  if (outcome_) {
+    if (outcome_->status == ExitStatus::done && request_.job.profile && is_same_job())
+      outcome_->summary = ledger_.summary().value_or(job::Summary{});
+    return outcome_;
   }
-  return outcome_;
+  // If only the last event is missing, a job that was stopped must not be started again.
+  state = ledger_.state();
+  if (state && state->ended && state->pid == first_.pid && !state->reason.empty())
+    return Outcome{ExitStatus::try_later, state->reason};
+  return std::nullopt;
 }
 
 /// The keeper tells all through files, so it cannot tell that it cannot write them.
@@ -88,26 +118,41 @@ void Viewer::look_for_full_disk() {
                   ledger_.directory().string(), trouble.substr(trouble.rfind(':'))));
 }
 
-void Viewer::read_log() { display_.print(new_lines(ledger_, Ledger::kLog, log_read_)); }
+void Viewer::read_log() {
+  display_.print(new_lines(ledger_, Ledger::kPrinted, log_file_, log_read_));
+}
 
+/// Of what happened before it attached, it shows the notices, and a pause that still holds.
 void Viewer::read_events(bool catching_up) {
-  std::istringstream lines(outcome_ ? "" : new_lines(ledger_, Ledger::kEvents, events_read_));
+  std::istringstream lines(
+      outcome_ ? "" : new_lines(ledger_, Ledger::kEvents, events_file_, events_read_));
   read_log();  // Afterwards, so that it has every line that came before the end.
+  const auto show = [&](const Json& event) {
+    if (is_public(event)) events_.append(to_line(event));
+    display_.event(event);
+  };
+  std::optional<Json> pause;
   for (std::string line; !outcome_ && std::getline(lines, line);) {
     const Json event = Json::parse(line, nullptr, /*allow_exceptions=*/false);
     if (!event.contains("event")) continue;  // Torn by a power cut.
     const std::string name = event["event"];
     if (name == "ended") outcome_ = outcome_of(event);
-    if (catching_up && name != "started" && name != "finished") continue;
-    if (is_public(event)) events_.append(line + "\n");
-    display_.event(event);
+    if (outcome_ && outcome_->status == ExitStatus::done && event["log_bytes"] != log_read_) {
+      outcome_ = {ExitStatus::try_later,
+                  fmt::format("the job has finished, but not all its lines are in {}",
+                              log_file_.name())};
+    }
+    if (name == "started" || name == "resumed" || name == "saved") pause.reset();
+    if (catching_up && name == "paused") pause = event;
+    if (!catching_up || name == "started" || name == "finished" || name == "notice") show(event);
   }
+  if (pause && !outcome_) show(*pause);
 }
 
 void Viewer::pass_on_signals() {
   const int signals = interrupts + warnings;
   if (std::exchange(signals_seen_, signals) == signals) return;
-  ledger_.give(KeeperOrder::stop);
+  if (is_same_job()) ledger_.give(KeeperOrder::stop);
   if (interrupts > 1) {
     throw WorldError("detached while the job is stopping; `tessel status` tells how far it is");
   }

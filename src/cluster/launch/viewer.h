@@ -13,13 +13,20 @@ class Viewer {
   explicit Viewer(const Request& request);
   ~Viewer();
 
-  /// Until the keeper has gone. Returns nothing if it went without ending the run; this may then be
-  /// called again for the next. `keeper` is the socket of `start_keeper`, or -1.
+  /// Opens the files of the present keeper, and stays with them whatever becomes of their names.
+  /// Call it while holding the directory's door.
+  void open();
+  /// Until that keeper has gone. Returns nothing if it went without ending the run; both may then
+  /// be called again for the next. `keeper` is the socket of `start_keeper`, or -1.
   std::optional<Outcome> follow(int keeper);
+  /// Whether the directory still holds the job that has been shown so far.
+  bool is_same_job() const;
+  /// Shows the lines that have not been shown yet.
+  void read_log();
 
  private:
   void look_for_full_disk();
-  void read_log();
+  bool is_kept(const std::optional<RunState>& now) const;
   void read_events(bool catching_up);
   void pass_on_signals();
 
@@ -28,6 +35,8 @@ class Viewer {
   FileDescriptor lock_;
   Display display_;
   AppendedFile events_{""};  // Unless the keeper writes to the same file.
+  RunState first_;  // As it was when the files were opened.
+  FileDescriptor log_file_, events_file_;
   std::int64_t log_read_ = 0, events_read_ = 0;
   int signals_seen_ = 0;
   std::optional<Outcome> outcome_;

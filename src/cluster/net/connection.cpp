@@ -46,7 +46,7 @@ class Link : public std::enable_shared_from_this<Link<Stream>> {
 
   void send(const std::string& frame) {
     if (dropped_ || broken_) return;
-    waiting_.append(frame_header(frame.size())).append(frame);
+    append_frame(waiting_, frame);
     write();
   }
 

@@ -12,6 +12,7 @@ namespace tessel::net {
 namespace {
 
 constexpr std::size_t kMostDescriptors = 250;  // The kernel passes no more at once.
+constexpr std::size_t kUnfinishedPart = std::size_t{1} << 31 | kMaxPartBytes;
 
 struct Message {
   explicit Message(std::span<char> bytes) : part{bytes.data(), bytes.size()} {}
@@ -54,27 +55,36 @@ void detach(Message& message, std::vector<FileDescriptor>& descriptors) {
 
 }  // namespace
 
-std::string frame_header(std::size_t bytes) {
-  TESSEL_CHECK(bytes <= kMaxFrameBytes, "a frame is too long to send");
-  return {char(bytes), char(bytes >> 8), char(bytes >> 16), char(bytes >> 24)};
+void append_frame(std::string& stream, std::string_view frame) {
+  for (bool goes_on = true; goes_on;) {
+    goes_on = frame.size() > kMaxPartBytes;
+    const std::size_t bytes = std::min(frame.size(), kMaxPartBytes);
+    const std::size_t header = goes_on ? kUnfinishedPart : bytes;
+    stream.append({char(header), char(header >> 8), char(header >> 16), char(header >> 24)});
+    stream.append(frame.substr(0, bytes));
+    frame.remove_prefix(bytes);
+  }
 }
 
 std::span<char> FrameReader::space() {
-  return (frame_.empty() ? std::span<char>(header_) : std::span<char>(frame_)).subspan(have_);
+  return (is_in_part_ ? std::span<char>(frame_) : std::span<char>(header_)).last(missing_);
 }
 
 std::optional<std::string> FrameReader::filled(std::size_t count) {
-  have_ += count;
-  if (!space().empty()) return std::nullopt;
-  have_ = 0;
-  if (!frame_.empty()) return std::exchange(frame_, {});
-
-  std::size_t length = 0;
-  for (int i = 3; i >= 0; --i) length = length << 8 | static_cast<unsigned char>(header_[i]);
-  if (length > kMaxFrameBytes) throw WorldError("the other end sent a frame that is too long");
-  if (length == 0) return std::string();
-  frame_.resize(length);
-  return std::nullopt;
+  if ((missing_ -= count) > 0) return std::nullopt;
+  if (!std::exchange(is_in_part_, true)) {
+    std::size_t header = 0;
+    for (int i = 3; i >= 0; --i) header = header << 8 | static_cast<unsigned char>(header_[i]);
+    is_last_part_ = header != kUnfinishedPart;
+    missing_ = is_last_part_ ? header : kMaxPartBytes;
+    if (missing_ > kMaxPartBytes) throw WorldError("the other end sent a frame that is too long");
+    frame_.resize(frame_.size() + missing_);
+    if (missing_ > 0) return std::nullopt;
+  }
+  is_in_part_ = false;
+  missing_ = header_.size();
+  if (!is_last_part_) return std::nullopt;
+  return std::exchange(frame_, {});
 }
 
 std::pair<FileDescriptor, FileDescriptor> socket_pair() {
@@ -86,7 +96,8 @@ std::pair<FileDescriptor, FileDescriptor> socket_pair() {
 }
 
 void write_frame(int socket, std::string_view frame, std::span<const int> descriptors) {
-  std::string bytes = frame_header(frame.size()).append(frame);
+  std::string bytes;
+  append_frame(bytes, frame);
   for (std::span<char> rest = bytes; !rest.empty();) {
     Message message(rest);
     if (!descriptors.empty()) attach(message, std::exchange(descriptors, {}));

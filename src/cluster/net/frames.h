@@ -1,4 +1,5 @@
-// A frame is a length of four bytes, least first, and then that many bytes.
+// A frame is a length of four bytes, least first, and then that many bytes. A long one travels in
+// parts of that form; all but the last have kMaxPartBytes, and the top bit of their length set.
 #pragma once
 
 #include <array>
@@ -13,11 +14,11 @@
 
 namespace tessel::net {
 
-/// A longer frame ends the connection, so send bulk data in parts.
-inline constexpr std::size_t kMaxFrameBytes = 64 << 20;
+/// So a length makes the reader set aside no more than this, before the bytes come.
+inline constexpr std::size_t kMaxPartBytes = 64 << 20;
 
-/// The four bytes that go before a frame of this length.
-std::string frame_header(std::size_t bytes);
+/// Adds the frame, as it travels, to `stream`.
+void append_frame(std::string& stream, std::string_view frame);
 
 /// Cuts a stream of bytes into frames. Bytes are read straight into the frame that they belong to.
 class FrameReader {
@@ -25,13 +26,14 @@ class FrameReader {
   /// Where the next bytes belong. It is never empty.
   std::span<char> space();
   /// `count` bytes were put at the start of `space`. Returns the frame if it is now whole.
-  /// Throws a WorldError if its length is over `kMaxFrameBytes`.
+  /// Throws a WorldError if a part is longer than `kMaxPartBytes`.
   std::optional<std::string> filled(std::size_t count);
 
  private:
   std::array<char, 4> header_{};
-  std::string frame_;  // Empty while the header is being read.
-  std::size_t have_ = 0;
+  std::string frame_;
+  std::size_t missing_ = header_.size();  // Of the header, or of the part at the frame's end.
+  bool is_in_part_ = false, is_last_part_ = false;
 };
 
 // The rest is for a process that has no loop, and may block.

@@ -40,7 +40,7 @@ void Crew::start(const checkpoint::CheckpointId& from, const protocol::Begin& be
     const protocol::DockAddress& partner = roster.seats.at(roster.partner_of(epoch_->seat)).dock;
     if (epoch_->copier) epoch_->copier->serve(epoch_->board, partner);
   } catch (const WorldError& error) {
-    epoch_->start_failure =
+    epoch_->coming_failure =
         loop_.after({}, [this, text = std::string(error.what())] { fail(Kind::trouble, text); });
   }
 }
@@ -120,7 +120,10 @@ void Crew::hear(int index, WorkerMessage message) {
         flush_lines();
         member_->finished(std::move(finished.summary));
       },
-      [&](says::Failed& failed) { fail(failed.kind, std::move(failed.text)); },
+      [&](says::Failed& failed) {
+        if (failed.after_line < 0) return fail(failed.kind, std::move(failed.text));
+        if (!epoch_->mistake) epoch_->mistake = std::move(failed);
+      },
       [](says::Reached&) {});
 }
 
@@ -151,6 +154,12 @@ void Crew::introduce(const protocol::Listing& listing) {
 
 void Crew::forget_lines(std::int64_t logged) {
   if (epoch_->board) epoch_->board->post_logged_lines(logged);
+}
+
+void Crew::note_lines_out(std::int64_t count) {
+  if (!epoch_ || !epoch_->mistake || epoch_->mistake->after_line >= count) return;
+  epoch_->coming_failure =
+      loop_.after({}, [this] { fail(Kind::mistake, epoch_->mistake->text); });
 }
 
 void Crew::disband(const protocol::JobTerms& job) {

@@ -44,6 +44,7 @@ class Crew final : public protocol::Crew {
   void release(const protocol::Gate& gate) override;
   std::int64_t hold() override;
   void forget_lines(std::int64_t logged) override;
+  void note_lines_out(std::int64_t count) override;
   void close() override { epoch_.reset(); }
   std::int64_t iteration() override;
   bool was_idle() override;
@@ -64,7 +65,8 @@ class Crew final : public protocol::Crew {
     std::vector<protocol::WorkerContact> listening;
     int running = 0;
     protocol::PrintedLines lines;
-    net::Wait start_failure;
+    std::optional<says::Failed> mistake;  // It waits for the lines that come before it.
+    net::Wait coming_failure;
   };
 
   WorkerOrder order_for(const checkpoint::CheckpointId& from, const protocol::Begin& begin) const;

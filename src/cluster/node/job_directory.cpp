@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <random>
 #include <sstream>
+#include <thread>
 
 #include "base/encoding.h"
 #include "base/errors.h"
@@ -116,6 +117,33 @@ bool JobDirectory::has_ended(const std::string& earlier) const {
   std::string mark;
   if_possible([&] { mark = folder_->read("ended").value_or(""); });
   return (!mark.empty() && mark != earlier) || is_lost();
+}
+
+void JobDirectory::beat() const {
+  if_possible([&] { folder_->open("pulse", O_WRONLY | O_CREAT).write(unique_suffix()); });
+}
+
+void JobDirectory::stop_beating() const {
+  if_possible([&] { folder_->remove("pulse"); });
+}
+
+bool JobDirectory::has_pulse() const {
+  using namespace std::chrono_literals;
+  const auto look = [&] {
+    std::optional<std::string> beat = "";
+    if_possible([&] { beat = folder_->read("pulse"); });
+    return beat;
+  };
+  // One beat may be the last of an epoch that has just ended.
+  std::optional<std::string> last = look();
+  for (int beats = 0, quiet = 0; last && quiet < 25; ++quiet) {
+    std::this_thread::sleep_for(100ms);
+    const std::optional<std::string> now = look();
+    if (std::exchange(last, now) == now || !now) continue;
+    if (++beats == 2) return true;
+    quiet = 0;
+  }
+  return false;
 }
 
 void JobDirectory::mark_end() const {

@@ -5,6 +5,7 @@
 //   witness          the latest iteration and epoch of which a client heard that they were saved
 //   vote             the epochs that a client has promised and accepted
 //   inputs           see input_list.h
+//   pulse            changes each second while an epoch is at work
 //   ended            changes whenever the job ends, so that nodes which missed the end leave too
 //
 // A node needs only a copy of keys/ and addresses/, taken once the Client has been made.
@@ -64,6 +65,13 @@ class JobDirectory {
   bool has_ended(const std::string& earlier) const;
   const std::string& end_mark() const { return end_mark_; }
   void mark_end() const;
+
+  /// The coordinator calls the first each second while an epoch is at work, and then the second.
+  void beat() const;
+  void stop_beating() const;
+  /// Whether it is seen to do that, which proves that the job runs although it may be out of reach.
+  /// The opposite proves nothing. It watches for a few seconds if need be.
+  bool has_pulse() const;
 
  private:
   JobFolder folder_;

@@ -69,6 +69,14 @@ std::vector<OwnFolder> occupy_stores(const NodeOptions& options, const JobDirect
   return locks;
 }
 
+/// A thread that waits for a hung disk must not keep a node that has left for ever.
+void exit_soon(ExitStatus status) {
+  std::thread([status] {
+    std::this_thread::sleep_for(30s);
+    ::_exit(static_cast<int>(status));
+  }).detach();
+}
+
 /// Joins the protocol to real sockets, disks and workers.
 class Node {
  public:
@@ -107,6 +115,7 @@ class Node {
     tick();
     loop_.run();
     crew_.close();
+    if (beats_) directory_.stop_beating();
     directory_.withdraw(address_name(), mesh_.self());
     const auto& outcome = machine_.ended();
     const auto& job = machine_.member().job();
@@ -115,6 +124,7 @@ class Node {
       std::error_code ignored;
       std::filesystem::remove_all(store_.directory(), ignored);
     }
+    exit_soon(*status_);
     return *status_;
   }
 
@@ -166,7 +176,10 @@ class Node {
     machine_.tick();
     leave_if_ended();
     if (++ticks_ % protocol::ticks::second != 0 || std::exchange(reading_mark_, true)) return;
-    mark_reader_.run([this]() -> net::Callback {
+    const bool leads = machine_.leads(), led = std::exchange(beats_, leads);
+    mark_reader_.run([this, leads, led]() -> net::Callback {
+      if (leads && !directory_.is_lost()) directory_.beat();
+      if (led && !leads) directory_.stop_beating();
       return [this, ended = directory_.has_ended()] {
         reading_mark_ = false;
         if (ended) leave(ExitStatus::done);
@@ -210,7 +223,7 @@ class Node {
   protocol::Machine machine_;
 
   net::BackgroundThread mark_reader_;
-  bool reading_mark_ = false;
+  bool reading_mark_ = false, beats_ = false;
   std::int64_t ticks_ = 0;
   std::optional<ExitStatus> status_;
   std::vector<net::Wait> waits_;

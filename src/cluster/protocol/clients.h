@@ -38,6 +38,7 @@ class Clients {
   /// save, it was found on some disk, and is not saved yet.
   void rewind(std::int64_t iteration) { saved_.iteration = std::min(saved_.iteration, iteration); }
   std::int64_t logged_lines() const { return logged_; }
+  std::int64_t printed_lines() const { return first_line_ + std::ssize(lines_); }
 
  private:
   void forget_lines(std::int64_t logged);

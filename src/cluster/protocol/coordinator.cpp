@@ -42,9 +42,9 @@ const Leader* Coordinator::leader() const {
 Claim Coordinator::claim() const {
   const bool working = leader() || (is_over() && occasion_ == Occasion::recovery);
   if (working)
-    return {.working = true, .saved = furthest_saved_, .term = epoch_.number, .coordinator = self_};
+    return {.working = true, .saved = furthest_saved_, .term = epoch_.number, .coordinator = self_, .terms = job_.hash};
   const auto* phase = std::get_if<Preparing>(&phase_);
-  return {.ready = phase && phase->ready, .term = term_, .coordinator = self_};
+  return {.ready = phase && phase->ready, .term = term_, .coordinator = self_, .terms = job_.hash};
 }
 
 std::optional<Outcome> Coordinator::ended() const {
@@ -198,6 +198,7 @@ Heartbeat Coordinator::make_heartbeat() const {
           .iteration = iteration_,
           .saved = clients_.saved(),
           .logged_lines = clients_.logged_lines(),
+          .printed_lines = clients_.printed_lines(),
           .probe = phase && phase->stalled_for >= ticks::before_probes,
           .computing = phase && phase->leader.computing(),
           .followers = int(followers_.size())};

@@ -49,6 +49,7 @@ class Coordinator {
   Coordinator(Messenger& messenger, Takeover takeover);
 
   Claim claim() const;
+  bool leads() const { return leader() != nullptr; }
   Status status() const;
   /// Nothing until its followers have been told that the job is over.
   std::optional<Outcome> ended() const;

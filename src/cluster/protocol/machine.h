@@ -30,6 +30,8 @@ class Machine {
   Member& member() { return member_; }
   /// Once this is set, the node should flush its messages and exit.
   const std::optional<Outcome>& ended() const { return ended_; }
+  /// It coordinates, and an epoch is at work.
+  bool leads() const { return coordinator_ && coordinator_->leads(); }
   bool coordinates() const { return coordinator_ != nullptr; }
   /// Null unless this node coordinates.
   const Coordinator* coordinator() const { return coordinator_.get(); }

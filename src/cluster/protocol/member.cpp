@@ -40,6 +40,7 @@ void Member::leave() {
 HeartbeatReply Member::answer(const Heartbeat& heartbeat) {
   if (phase_ != Phase::seated) return {};
   world_.crew.forget_lines(heartbeat.logged_lines);
+  world_.crew.note_lines_out(heartbeat.printed_lines);
   if (heartbeat.probe) probe();
   return {roster_.epoch, world_.crew.iteration(), world_.crew.was_idle(),
           world_.crew.awaited_ranks(), world_.crew.health()};

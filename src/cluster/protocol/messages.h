@@ -22,8 +22,9 @@ struct Claim {
   std::int64_t saved = 0;  // If it works: after an even split, the side that got further wins.
   std::uint32_t term = 0;  // Grows with the epochs, so a successor outranks those of the past.
   Peer coordinator;
+  std::uint64_t terms = 0;  // The hash of its JobTerms.
   auto operator<=>(const Claim&) const = default;
-  TESSEL_FIELDS(working, ready, saved, term, coordinator)
+  TESSEL_FIELDS(working, ready, saved, term, coordinator, terms)
 };
 
 /// Asks who coordinates. A coordinator answers with `Invitation`, and anyone else with `Redirect`.
@@ -59,12 +60,12 @@ struct Join {
 
 struct Heartbeat {
   Claim claim;
-  std::int64_t iteration = 0, saved = 0, logged_lines = 0;
+  std::int64_t iteration = 0, saved = 0, logged_lines = 0, printed_lines = 0;
   bool probe = false;  // All workers are waiting, so test the links between machines.
   bool computing = false;
   int followers = 0;            // So that a successor knows how many to wait for.
   std::vector<Peer> newcomers;  // For the heirs: whom to call besides those in the roster.
-  TESSEL_FIELDS(claim, iteration, saved, logged_lines, probe, computing, followers, newcomers)
+  TESSEL_FIELDS(claim, iteration, saved, logged_lines, printed_lines, probe, computing, followers, newcomers)
 };
 /// A node's answer to a heartbeat.
 struct HeartbeatReply {

@@ -72,6 +72,9 @@ void Watcher::appoint(const Peer& seeker) {
 }
 
 void Watcher::answer(const Peer& from, const Invitation& invitation) {
+  if (invitation.claim.terms != job_.hash && !followed_.coordinator.empty())
+    return messenger_.send(from, Redirect{followed_.coordinator});
+  if (invitation.claim.terms != job_.hash) return handlers_.on_other_terms();
   if (from == followed_.coordinator && attaching_) return;
   const bool is_worse =
       invitation.claim < followed_ || (from == deposed_ && !invitation.claim.working);

@@ -25,6 +25,8 @@ class Watcher {
     std::function<void(std::int64_t count)> on_lost_lines;
     /// To be synced in the job's directory before this returns.
     std::function<void(const Vote&)> on_vote;
+    /// The job is running with other terms than this client's, which does not attach.
+    std::function<void()> on_other_terms;
   };
 
   /// `memory` is what the job's directory says.
@@ -37,6 +39,7 @@ class Watcher {
   /// The log now holds so many lines in all, synced, so later checkpoints may leave them out.
   void logged(std::int64_t lines) { logged_lines_ = lines; }
   void stop();
+  bool has_coordinator() const { return !followed_.coordinator.empty(); }
   /// The user agrees to give up what the present pause names. Without one, this does nothing.
   void accept_older();
   /// The job's directory says that the job has ended. Any news that is on its way comes first.

@@ -56,6 +56,8 @@ class Crew {
   /// Closes the gate until the next `release`. Returns an iteration that no worker can then pass.
   virtual std::int64_t hold() = 0;
   virtual void forget_lines(std::int64_t logged) = 0;
+  /// So many printed lines have reached the coordinator.
+  virtual void note_lines_out(std::int64_t /*count*/) {}
   /// Kills the workers.
   virtual void close() = 0;
 

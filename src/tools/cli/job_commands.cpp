@@ -35,9 +35,14 @@ std::string node_name(const NodeOptions& options) {
   return slurm_name ? slurm_name : net::host_name();
 }
 
-void require_same_build(const std::string& job_directory, const std::string& name) {
-  const auto keys = node::open_job_folder(job_directory)->find_folder("keys");
-  const std::string wanted = keys ? keys->read("version").value_or("") : "";
+/// What the job asks of all its nodes. It lies with the keys, so that a copy has it too.
+std::string rule_of(const OwnFolder& job, const char* name) {
+  const auto keys = job.find_folder("keys");
+  return keys ? keys->read(name).value_or("") : "";
+}
+
+void require_same_build(const OwnFolder& job, const std::string& name) {
+  const std::string wanted = rule_of(job, "version");
   if (wanted.empty() || wanted == version()) return;
   throw UserError(fmt::format("the job is run by Tessel {}, but {} has {}; install the same build",
                               wanted, name, version()));
@@ -47,7 +52,9 @@ void require_same_build(const std::string& job_directory, const std::string& nam
 
 ExitStatus run_node(const NodeOptions& options) {
   const std::string name = node_name(options);
-  require_same_build(options.job_directory, name);
+  const node::JobFolder job = node::open_job_folder(options.job_directory);
+  require_same_build(*job, name);
+  const std::string ports = options.ports.empty() ? rule_of(*job, "ports") : options.ports;
   std::vector<std::filesystem::path> scratch;
   for (std::string path : options.scratch) {
     if (const auto mark = path.rfind("%n"); mark != std::string::npos) path.replace(mark, 2, name);
@@ -61,7 +68,7 @@ ExitStatus run_node(const NodeOptions& options) {
                     .name = name,
                     .domain = options.domain.empty() ? launch::slurm_switches() : options.domain,
                     .interface = options.interface,
-                    .ports = launch::ports_for_nodes(net::PortRange::parse(options.ports)),
+                    .ports = launch::ports_for_nodes(net::PortRange::parse(ports)),
                     .slots = options.slots,
                     .simulated = options.simulated,
                     .allow_memory_scratch = options.allow_memory_scratch,

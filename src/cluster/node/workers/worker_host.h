@@ -37,6 +37,8 @@ class WorkerHost final : public job::Host {
   void end_iteration(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot,
                      const std::function<void()>& progress) override;
   void print(std::int64_t number, const std::string& line) override;
+  void fails_after(std::int64_t line) override { line_before_error_ = line; }
+  std::int64_t line_before_error() const { return line_before_error_; }
   void wrote(const std::string& path, bool keep_original) override;
   bool shares_output_directory() const override { return shares_directory(job_.submitter); }
   bool fetch_output(const std::string& path) override;
@@ -65,7 +67,7 @@ class WorkerHost final : public job::Host {
   checkpoint::Stager stager_;
   UnloggedLines unlogged_lines_;
   std::optional<std::vector<job::SavedImage>> images_;
-  std::int64_t staged_ = 0, next_line_ = 0;
+  std::int64_t staged_ = 0, next_line_ = 0, line_before_error_ = -1;
   WriteNumber next_write_;
   mutable std::optional<JobDirectory> directory_;
   bool reports_inputs_ = true;  // Until the submitter fails to answer.

@@ -66,7 +66,8 @@ struct Finished {
 struct Failed {
   protocol::Fault::Kind kind{};
   std::string text;
-  TESSEL_FIELDS(kind, text)
+  std::int64_t after_line = -1;  // The job goes on until this printed line is out.
+  TESSEL_FIELDS(kind, text, after_line)
 };
 
 }  // namespace says
@@ -79,8 +80,8 @@ inline void tell(int channel, const WorkerMessage& message) {
   net::write_frame(channel, encoding::encode(message));
 }
 
-/// Other ranks wait so long before they report the program's error. Rank 0 may be a little behind,
-/// with lines still to print before it meets the same one.
+/// Other ranks wait so long before they report the program's error. Rank 0 may be about to, and
+/// then the message is always the same. No printed line depends on it.
 inline constexpr std::chrono::milliseconds kTimeForRankZero{1500};
 
 }  // namespace tessel::node

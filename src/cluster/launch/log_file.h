@@ -1,0 +1,41 @@
+#pragma once
+
+#include <mutex>
+
+#include "cluster/launch/ledger.h"
+
+namespace tessel::launch {
+
+/// The printed lines in a job's directory. They are kept twice: `printed` is what viewers and later
+/// runs go by, and `log` is the user's, who may rotate, edit or remove it. Either is mended from
+/// the other.
+class LogFile {
+ public:
+  /// Keeps the first `synced_bytes`, as far as they are there. The rest may be torn. Only if
+  /// `will_sync` may `sync` be called.
+  LogFile(node::JobFolder folder, std::int64_t synced_bytes, bool will_sync);
+
+  /// Whether everything so far has been written. What a full disk refuses is written later.
+  bool append(std::string_view text);
+  std::int64_t written_bytes() const { return written_; }
+  /// Has the next `append` make `log` anew if the user has changed it. An edited one is kept under
+  /// another name.
+  void mend();
+  /// Makes so many bytes survive a power cut, or throws. It may run beside the other methods.
+  void sync(std::int64_t bytes);
+
+ private:
+  void open_copy();
+
+  node::JobFolder folder_;
+  FileDescriptor printed_, copy_;
+  std::int64_t written_ = 0, copied_ = 0;
+  bool will_sync_;
+
+  std::mutex mutex_;
+  std::string tail_;  // All from `tail_start_` on: what is not yet written, or not yet synced.
+  std::int64_t tail_start_ = 0;
+  bool has_sync_failed_ = false;
+};
+
+}  // namespace tessel::launch
