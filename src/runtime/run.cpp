@@ -32,7 +32,7 @@ void run(const job::Job& job, transport::Endpoint& endpoint, job::Host& host) {
     Worker worker = blaming_the_machine(resumes, [&] { return Worker(job, endpoint, host); });
     Executor executor(worker);
     if (resumes)
-      blaming_the_machine(resumes, [&] { restore(worker, *images, executor.guesses()); });
+      blaming_the_machine(resumes, [&] { restore(worker, *images); });
     else
       start_files(worker, {}, {});
     images.reset();

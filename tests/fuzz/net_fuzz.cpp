@@ -16,8 +16,7 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
       const std::size_t count =
           rest.copy(reader.space().data(), std::min(piece, reader.space().size()));
       rest.remove_prefix(count);
-      if (const auto frame = reader.filled(count))
-        net::append_frame(again, *frame);
+      if (const auto frame = reader.filled(count)) net::append_frame(again, *frame);
     }
   } catch (const WorldError&) {
   }

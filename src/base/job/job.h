@@ -67,8 +67,8 @@ struct Job {
   /// arrays are stored.
   bool survey = false;
   Submitter submitter;
-  std::string name;  // No other job has it. Empty for a run on one machine.
-  Inputs inputs;     // What the submitter knows that earlier runs of the job have read.
+  std::string name;         // No other job has it. Empty for a run on one machine.
+  Inputs inputs;            // What the submitter knows that earlier runs of the job have read.
   std::uint64_t terms = 0;  // A hash of all that makes it this job, which its checkpoints hold.
   TESSEL_FIELDS(executable, parameters, input_directory, output_directory, bindings, processes,
                 tiles, threads, profile, pieces, survey, submitter, name, inputs, terms)

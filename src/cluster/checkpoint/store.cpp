@@ -42,9 +42,10 @@ OwnFolder Store::occupy(const std::filesystem::path& directory) {
     throw UserError(fmt::format("{}; choose another --scratch", error.what()));
   }
   // It may be this machine's earlier node, frozen or cut off.
-  throw WorldError(fmt::format("another node of this job uses {}. Unless that is an earlier one of "
-                               "this machine, give each its own --scratch",
-                              directory.string()));
+  throw WorldError(
+      fmt::format("another node of this job uses {}. Unless that is an earlier one of "
+                  "this machine, give each its own --scratch",
+                  directory.string()));
 }
 
 std::vector<Holding> Store::holdings() const {

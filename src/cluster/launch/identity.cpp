@@ -84,10 +84,10 @@ void require_same_job(const Request& request, Json earlier, Approach approach) {
   }
   if (const auto found = changes_in(kSettings, earlier, now);
       approach == Approach::attach && !found.empty()) {
-    throw Refusal(fmt::format(
-        "the job is running, and cannot change while it does:\n  - {}\n"
-        "Undo that to attach to it, or first: tessel stop {}",
-        fmt::join(found, "\n  - "), directory));
+    throw Refusal(
+        fmt::format("the job is running, and cannot change while it does:\n  - {}\n"
+                    "Undo that to attach to it, or first: tessel stop {}",
+                    fmt::join(found, "\n  - "), directory));
   }
   const int before = earlier.at("processes");
   if (before != request.job.processes && !request.allow_resize) {

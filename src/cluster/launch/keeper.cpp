@@ -80,8 +80,8 @@ class Keeper {
       return [this, status = ask()] {
         reviving_ = false;
         if (status && status->state == JobState::running) wants_revival_ = false;
-        const bool lacks_machines = status ? status->state == JobState::paused
-                                           : !client_->watcher().has_coordinator();
+        const bool lacks_machines =
+            status ? status->state == JobState::paused : !client_->watcher().has_coordinator();
         if (ended_ || stopping_ || !wants_revival_ || !lacks_machines) return;
         // Those that have just been started may be on their way.
         const bool may_come = !status && !last_heard_ && net::Clock::now() - nodes_started_ < 20s;
@@ -256,7 +256,8 @@ class Keeper {
   std::optional<net::Clock::time_point> last_heard_;
   std::optional<std::string> mistake_;  // The first for which a node did not start.
   bool wants_revival_ = false;  // Until the job is seen to run, or its machines are started.
-  bool attached_ = false, ended_ = false, syncing_ = false, asking_ = false, reviving_ = false, stopping_ = false;
+  bool attached_ = false, ended_ = false, syncing_ = false, asking_ = false, reviving_ = false,
+       stopping_ = false;
   net::Clock::time_point nodes_started_;
 
   net::Loop loop_;
@@ -280,7 +281,8 @@ void leave_terminal(const Ledger& ledger, std::initializer_list<int> kept) {
   ::closefrom(std::max(kept) + 1);
 }
 
-[[noreturn]] void keep(const Request& request, const std::optional<Json>& earlier, int lock, int starter) {
+[[noreturn]] void keep(const Request& request, const std::optional<Json>& earlier, int lock,
+                       int starter) {
   try {
     leave_terminal(Ledger(request.job_folder),
                    {lock, starter, request.job_folder->descriptor().get()});
@@ -299,7 +301,8 @@ void leave_terminal(const Ledger& ledger, std::initializer_list<int> kept) {
 
 }  // namespace
 
-FileDescriptor start_keeper(const Request& request, const std::optional<Json>& earlier, FileDescriptor lock) {
+FileDescriptor start_keeper(const Request& request, const std::optional<Json>& earlier,
+                            FileDescriptor lock) {
   auto [ours, its] = net::socket_pair();
   std::fflush(nullptr);
   const pid_t pid = ::fork();

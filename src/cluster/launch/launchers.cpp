@@ -84,9 +84,10 @@ NodeCommand ssh_command(const Request& request, std::size_t index) {
                     domain = entry.substr(std::min(host.size() + 1, entry.size()));
   std::string name = host.substr(host.find('@') + 1);
   if (std::ranges::count(machines.hosts, host, host_of) > 1) name += fmt::format("-{}", index);
-  const std::string line = fmt::format("exec {} -T -o BatchMode=yes -o ConnectTimeout=20 -o ServerAliveInterval=30 "
+  const std::string line = fmt::format(
+      "exec {} -T -o BatchMode=yes -o ConnectTimeout=20 -o ServerAliveInterval=30 "
       "-o ServerAliveCountMax=120 -- {} sh",
-                                       machines.ssh_command, for_shell(host));
+      machines.ssh_command, for_shell(host));
   return {name,
           {.words = {"sh", "-c", line},
            .input = remote_script(request, node_options(request, name, domain))}};

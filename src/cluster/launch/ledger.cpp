@@ -20,10 +20,10 @@ constexpr const char* kOrderFiles[] = {"order.leave", "order.stop", "order.accep
                                        "order.revive"};
 
 // What a job writes in its directory. An empty `lock` is never written to.
-constexpr const char* kJobsFiles[] = {"program.tsl", "log",          "log.length", "events.jsonl",
-                                      "state.json",  "summary.json", "inputs",     "keys",
-                                      "addresses",   "nodes",        "witness",    "vote",
-                                      "ended",       "client.port",  "output.port", "printed", "pulse"};
+constexpr const char* kJobsFiles[] = {
+    "program.tsl", "log",         "log.length",  "events.jsonl", "state.json", "summary.json",
+    "inputs",      "keys",        "addresses",   "nodes",        "witness",    "vote",
+    "ended",       "client.port", "output.port", "printed",      "pulse"};
 
 /// By its path, since opening a folder for a job already changes who may write to it.
 bool is_present(const fs::path& path) {

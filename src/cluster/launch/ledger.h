@@ -63,7 +63,8 @@ bool is_named(const OwnFolder& folder, const char* name, const FileDescriptor& f
 
 class Ledger {
  public:
-  static constexpr char kPrinted[] = "printed", kLog[] = "log", kLogLength[] = "log.length", kEvents[] = "events.jsonl";
+  static constexpr char kPrinted[] = "printed", kLog[] = "log", kLogLength[] = "log.length",
+                        kEvents[] = "events.jsonl";
 
   explicit Ledger(node::JobFolder folder) : folder_(std::move(folder)) {}
   /// Makes the directory if need be. One that is not a job's, but has a file with the name of one

@@ -36,7 +36,8 @@ void LedgerWriter::open_ledger() {
   std::istringstream(folder.read(Ledger::kLogLength).value_or("")) >> written_.lines >>
       written_.bytes;
   log_.emplace(request_.job_folder, written_.bytes, request_.machines.launcher != Launcher::none);
-  const bool is_short = std::exchange(written_.bytes, log_->written_bytes()) > log_->written_bytes();
+  const bool is_short =
+      std::exchange(written_.bytes, log_->written_bytes()) > log_->written_bytes();
   received_ = written_;
   lock_ = folder.open("lock", O_RDONLY);
   was_finished_ = ledger_->finished_as().has_value();
@@ -57,8 +58,8 @@ void LedgerWriter::open_ledger() {
 bool LedgerWriter::has_lost_directory() const {
   try {
     const node::JobFolder& folder = request_.job_folder;
-    return folder &&
-           !(folder->is_at_its_path() && is_named(*folder, "lock", lock_) && folder->has("job.json"));
+    return folder && !(folder->is_at_its_path() && is_named(*folder, "lock", lock_) &&
+                       folder->has("job.json"));
   } catch (const WorldError&) {
     return false;
   }

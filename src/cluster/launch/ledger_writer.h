@@ -47,7 +47,7 @@ class LedgerWriter {
   std::optional<Ledger> ledger_;
   AppendedFile public_events_, all_events_{""};
   std::optional<LogFile> log_;
-  FileDescriptor lock_;       // Only to know it again.
+  FileDescriptor lock_;        // Only to know it again.
   bool was_finished_ = false;  // By an earlier run, and this one has not started its workers.
   Length received_, written_;
   std::mutex syncing_;

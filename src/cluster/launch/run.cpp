@@ -133,7 +133,8 @@ void wait_for(const char* whom, const Ledger& ledger, const std::function<bool()
       const RunState state = ledger.state().value_or(RunState{});
       throw Refusal(fmt::format(
           "{} has not answered for a minute; is it suspended? The job was last kept by process {} "
-          "on {}", whom, state.pid, state.host));
+          "on {}",
+          whom, state.pid, state.host));
     }
     std::this_thread::sleep_for(10ms);
   }
@@ -220,7 +221,8 @@ class Visit {
     }
     if (!viewer_) viewer_.emplace(request_);
     FileDescriptor keeper;
-    if (lock_) keeper = start_keeper(request_, was_resumed_ ? earlier : std::nullopt, std::move(lock_));
+    if (lock_)
+      keeper = start_keeper(request_, was_resumed_ ? earlier : std::nullopt, std::move(lock_));
     viewer_->open();
     door_.close();
     return viewer_->follow(keeper.get());
@@ -266,7 +268,8 @@ class Visit {
     // Whatever is left of a finished job will do, since running it again cannot lose anything.
     request_.consent.given |= saves && finished;
     while (ledger_.take_order()) continue;
-    // A checkpoint lists its own inputs, so a user may mend a bad one that nothing else has come of.
+    // A checkpoint lists its own inputs, so a user may mend a bad one that nothing else has come
+    // of.
     if (last.state == JobState::failed && ledger_.folder()->read(Ledger::kPrinted) == "")
       ledger_.inputs().clear();
     ledger_.describe(describe(request_));
@@ -293,7 +296,8 @@ class Visit {
     return {.summary = summary};
   }
 
-  /// No checkpoint may be resumed, wherever it lies. The job stays finished until its workers start.
+  /// No checkpoint may be resumed, wherever it lies. The job stays finished until its workers
+  /// start.
   void start_again() {
     Display(request_).say(
         "the job finished earlier, but its files have changed, so it runs from the start");
@@ -350,7 +354,8 @@ Outcome run_in_new_directory(Request& request) {
     if (is_done) outcome = {ExitStatus::try_later, "the job has finished"};
     outcome.message += fmt::format(
         "\nNot all of the standard output could be written; is its disk full? The lines are in "
-        "{}/log", directory);
+        "{}/log",
+        directory);
   }
   const bool is_useless =
       outcome.status == ExitStatus::done ||

@@ -138,9 +138,9 @@ void Viewer::read_events(bool catching_up) {
     const std::string name = event["event"];
     if (name == "ended") outcome_ = outcome_of(event);
     if (outcome_ && outcome_->status == ExitStatus::done && event["log_bytes"] != log_read_) {
-      outcome_ = {ExitStatus::try_later,
-                  fmt::format("the job has finished, but not all its lines are in {}",
-                              log_file_.name())};
+      outcome_ = {
+          ExitStatus::try_later,
+          fmt::format("the job has finished, but not all its lines are in {}", log_file_.name())};
     }
     if (name == "started" || name == "resumed" || name == "saved") pause.reset();
     if (catching_up && name == "paused") pause = event;

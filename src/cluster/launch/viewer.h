@@ -35,7 +35,7 @@ class Viewer {
   FileDescriptor lock_;
   Display display_;
   AppendedFile events_{""};  // Unless the keeper writes to the same file.
-  RunState first_;  // As it was when the files were opened.
+  RunState first_;           // As it was when the files were opened.
   FileDescriptor log_file_, events_file_;
   std::int64_t log_read_ = 0, events_read_ = 0;
   int signals_seen_ = 0;

@@ -158,8 +158,7 @@ void Crew::forget_lines(std::int64_t logged) {
 
 void Crew::note_lines_out(std::int64_t count) {
   if (!epoch_ || !epoch_->mistake || epoch_->mistake->after_line >= count) return;
-  epoch_->coming_failure =
-      loop_.after({}, [this] { fail(Kind::mistake, epoch_->mistake->text); });
+  epoch_->coming_failure = loop_.after({}, [this] { fail(Kind::mistake, epoch_->mistake->text); });
 }
 
 void Crew::disband(const protocol::JobTerms& job) {

@@ -42,7 +42,11 @@ const Leader* Coordinator::leader() const {
 Claim Coordinator::claim() const {
   const bool working = leader() || (is_over() && occasion_ == Occasion::recovery);
   if (working)
-    return {.working = true, .saved = furthest_saved_, .term = epoch_.number, .coordinator = self_, .terms = job_.hash};
+    return {.working = true,
+            .saved = furthest_saved_,
+            .term = epoch_.number,
+            .coordinator = self_,
+            .terms = job_.hash};
   const auto* phase = std::get_if<Preparing>(&phase_);
   return {.ready = phase && phase->ready, .term = term_, .coordinator = self_, .terms = job_.hash};
 }

@@ -65,7 +65,8 @@ struct Heartbeat {
   bool computing = false;
   int followers = 0;            // So that a successor knows how many to wait for.
   std::vector<Peer> newcomers;  // For the heirs: whom to call besides those in the roster.
-  TESSEL_FIELDS(claim, iteration, saved, logged_lines, printed_lines, probe, computing, followers, newcomers)
+  TESSEL_FIELDS(claim, iteration, saved, logged_lines, printed_lines, probe, computing, followers,
+                newcomers)
 };
 /// A node's answer to a heartbeat.
 struct HeartbeatReply {

@@ -1,5 +1,6 @@
 // The commands for a job that has been started, and for its machines.
 #include <fmt/format.h>
+#include <grp.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -48,6 +49,14 @@ void require_same_build(const OwnFolder& job, const std::string& name) {
                               wanted, name, version()));
 }
 
+/// The administrator may ask after any user's job, but believes its directory only as that user.
+void become_owner_if_root(const std::string& directory) {
+  struct stat status;
+  if (::geteuid() != 0 || ::stat(directory.c_str(), &status) < 0 || status.st_uid == 0) return;
+  if (::setgroups(0, nullptr) < 0 || ::setgid(status.st_gid) < 0 || ::setuid(status.st_uid) < 0)
+    throw_errno("cannot act as the owner of " + directory);
+}
+
 }  // namespace
 
 ExitStatus run_node(const NodeOptions& options) {
@@ -77,12 +86,14 @@ ExitStatus run_node(const NodeOptions& options) {
 }
 
 ExitStatus show_status(const DirectoryOptions& options) {
+  become_owner_if_root(options.directory);
   const launch::Json status = launch::status_of(options.directory);
   fmt::print("{}", options.json ? launch::to_line(status) : launch::status_text(status));
   return ExitStatus::done;
 }
 
 ExitStatus stop_job(const DirectoryOptions& options) {
+  become_owner_if_root(options.directory);
   complain(ExitStatus::done, launch::stop(options.directory));
   return ExitStatus::done;
 }

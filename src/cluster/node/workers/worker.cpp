@@ -66,7 +66,7 @@ void run_worker(WorkerStart start) {
   } catch (const UserError& error) {
     if (rank != 0) linger(endpoint, vitals, kTimeForRankZero);
     host.tell(says::Failed{protocol::Fault::Kind::mistake, error.what(),
- rank == 0 ? -1 : host.line_before_error()});
+                           rank == 0 ? -1 : host.line_before_error()});
   } catch (const WorldError& error) {
     if (const auto* lost = dynamic_cast<const transport::LostContact*>(&error)) {
       vitals.note_waiting(lost_rank = lost->rank);
