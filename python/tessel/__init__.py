@@ -8,9 +8,10 @@
 
 In IPython or Jupyter, `%load_ext tessel` gives the `%%tessel` cell magic. See docs/python.md.
 """
+from .command import executable
 from .errors import Error, InternalError, Mistake, TryLater
 from .resident import Job, operator
-from .running import Result, check, executable, explain, run
+from .running import Result, check, explain, run
 
 __all__ = ["Error", "InternalError", "Job", "Mistake", "Result", "TryLater", "check", "executable", "explain", "operator", "run"]
 

@@ -5,7 +5,8 @@ import re
 class Error(Exception):
     """`diagnostic` is the command's whole message, and `printed` what the program printed first.
 
-    If the message points into a program, `file`, `line` and `column` give the first place.
+    If the message points into a program, `file`, `line` and `column` give the first place. From `run` without a
+    `job`, `outputs` and `files` are what the program had written, as in a Result.
     """
 
     def __init__(self, diagnostic, printed=""):

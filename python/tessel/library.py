@@ -3,13 +3,14 @@ import ast
 import ctypes
 import functools
 import math
+import shutil
 from ctypes import POINTER, c_char_p, c_int, c_int64, c_void_p
-from pathlib import Path
 
 import numpy as np
 
+from .command import companion, executable
 from .errors import Error
-from .running import executable
+from .values import as_array
 
 WAITING, PRINTED = -1, -2
 TYPES = [np.dtype(name) for name in ("f8", "f4", "i8", "i4", "c16", "c8", "?")]
@@ -34,7 +35,10 @@ class Result(ctypes.Structure):
 
 @functools.lru_cache
 def load():
-    path = Path(executable()).resolve().parent / "../lib/libtessel.so"
+    command = shutil.which(executable())
+    path = command and companion(command, 2, "lib", "libtessel.so")
+    if not path:
+        raise Error(f"cannot load Tessel's library: no lib/libtessel.so was installed with {executable()}")
     try:
         library = ctypes.CDLL(str(path))
     except OSError as error:
@@ -52,9 +56,7 @@ def load():
 
 def to_array(value):
     """The structure keeps the elements alive."""
-    if np.ma.is_masked(value):  # As NetCDF gives them.
-        value = value.astype(np.result_type(value, np.float32)).filled(np.nan)
-    array = np.asarray(value)
+    array = as_array(value)
     if array.dtype.hasobject:
         raise TypeError(f"expected numbers, but found {type(value).__name__} with Python objects")
     if not array.flags.forc:

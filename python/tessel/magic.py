@@ -1,21 +1,10 @@
 """The %%tessel cell magic."""
-import re
 import sys
 
 from IPython.core.magic import Magics, cell_magic, magics_class
 from IPython.core.magic_arguments import argument, magic_arguments, parse_argstring
 
 from . import running
-
-
-def declared(keyword, program):
-    """The names that a program's `input` or `param` statements declare."""
-    text = re.sub(r'"(?:\\.|[^"\\])*"|//.*', "", program)
-    brackets = re.compile(r"\([^()]*\)|\[[^\[\]]*\]")
-    while brackets.search(text):
-        text = brackets.sub(" ", text)
-    statements = re.findall(rf"(?:^|[;\n])[ \t]*{keyword}\s+((?:,\s*|[^;\n])*)", text)
-    return [name for statement in statements for name in re.findall(r"(?:^|,)\s*(\w+)", statement)]
 
 
 @magics_class
@@ -40,8 +29,8 @@ class TesselMagics(Magics):
             print(running.explain(program), end="")
             return
         variables = self.shell.user_ns
-        inputs, params = ({name: variables[name] for name in declared(keyword, program) if name in variables}
-                          for keyword in ("input", "param"))
+        names = running.names(program)
+        inputs, params = ({name: variables[name] for name in names[kind] if name in variables} for kind in ("inputs", "parameters"))
         result = running.run(program, inputs, params, echo=True, **options)
         if options["profile"]:
             sys.stdout.write(result.messages)

@@ -1,7 +1,9 @@
 """A job whose workers, arrays and operator plans stay alive between calls."""
+import ast
 import collections
 import ctypes
 import functools
+import itertools
 import json
 import os
 import sys
@@ -14,7 +16,8 @@ import numpy as np
 
 from . import library
 from .errors import Error, error_for
-from .running import _flags, _program_path, _spelling
+from .running import _flags, _program_path
+from .values import as_array, copy_into, fields_of, holds, spelling
 
 PRODUCTS = """
 region Rows = [0..?]
@@ -33,6 +36,16 @@ fn adjoint(y: [Rows] {T}) -> [Columns] {T} {{
 """
 
 
+class _Handle:
+    """A `tessel_job*`, which lasts as long as any copy of its Job."""
+
+    def __init__(self, functions):
+        self._as_parameter_ = ctypes.c_void_p(functions.tessel_new())
+        if not self._as_parameter_:
+            raise Error("there is no memory or descriptor to spare for a job")
+        weakref.finalize(self, functions.tessel_free, self._as_parameter_)
+
+
 class Job:
     """Compiles a program, runs its top level, and then serves calls to its functions: `job.solve(b)`.
 
@@ -42,18 +55,15 @@ class Job:
 
     def __init__(self, program, inputs=None, params=None, *, processes=None, sparse=(), echo=True, **options):
         self._library, self._lock = library.load(), threading.RLock()
-        self._handle = self._library.tessel_new()
-        if not self._handle:
-            raise Error("there is no memory or descriptor to spare for a job")
-        weakref.finalize(self, self._library.tessel_free, self._handle)
+        self._handle = _Handle(self._library)
         self._sparse = {sparse} if isinstance(sparse, str) else set(sparse)
         self._echo, self.outputs, self.printed, self.messages = echo, {}, "", ""
         words = _flags({"processes": processes, **options})
         for name, value in (params or {}).items():
-            words += ["--set", f"{name}={_spelling(value)}"]
+            words += ["--set", f"{name}={spelling(value)}"]
         inputs = dict(inputs or {})
         for name in [name for name, value in inputs.items() if isinstance(value, (str, os.PathLike))]:
-            words += ["--bind", f"{name}={os.path.abspath(inputs.pop(name))}"]
+            words += ["--bind", f"input:{name}={os.path.abspath(inputs.pop(name))}"]
         words = (ctypes.c_char_p * (len(words) + 1))(*(os.fsencode(str(word)) for word in words))
         with tempfile.TemporaryDirectory(prefix="tessel-") as folder:
             self._request(self._library.tessel_begin_start, _program_path(program, Path(folder)), inputs, words)
@@ -68,9 +78,7 @@ class Job:
             raise TypeError(f"{name}({', '.join(parameters)}) was given too many arguments, or one twice")
         given = {**dict(zip(parameters, arguments)), **named}
         changed = {key: given[key] for key in given if parameters.get(key, {}).get("inout") and parameters[key]["array"]}
-        for key, array in changed.items():
-            if not isinstance(array, np.ndarray) or not array.flags.writeable:
-                raise TypeError(f"`{key}` is inout, so it needs a NumPy array that can be written to")
+        _require_room(changed, parameters)
         for key in given:
             if not parameters.get(key, {"array": True})["array"]:
                 given[key] = _one_element(given[key])
@@ -79,9 +87,7 @@ class Job:
             results = self._results(name)
         for key, array in changed.items():
             changes = results.pop(key)
-            if not np.can_cast(changes.dtype, array.dtype, "same_kind"):
-                raise TypeError(f"`{key}` is inout, but its {array.dtype} cannot hold the {changes.dtype} that {name} leaves in it")
-            np.copyto(array, changes.reshape(array.shape))
+            copy_into(array, changes.toarray() if hasattr(changes, "toarray") else changes)
         result = results.pop("return", None)
         self.outputs.update(results)
         return _value_of(result) if function["result"] == "value" else result
@@ -185,18 +191,32 @@ def operator(matrix, **options):
     return result
 
 
+def _require_room(arrays, parameters):
+    """Whatever the call leaves in its `inout` arrays must fit, since it cannot be undone."""
+    for key, array in arrays.items():
+        if not isinstance(array, np.ndarray) or not array.flags.writeable:
+            raise TypeError(f"`{key}` is inout, so it needs a NumPy array that can be written to")
+        # A function that cannot be called has none, and the job says why.
+        element = np.dtype(ast.literal_eval(parameters[key]["element"] or "None") or array.dtype)
+        if not holds(array.dtype, element):
+            raise TypeError(f"`{key}` is inout, but its {array.dtype} cannot hold the {element} that the call leaves in it")
+    for one, other in itertools.combinations(arrays, 2):
+        if np.shares_memory(arrays[one], arrays[other]):
+            raise TypeError(f"`{one}` and `{other}` are inout, so they cannot share memory")
+
+
 def _rounded(vector, dtype):
     """SciPy's solvers work in 64 bits whatever the operator's type."""
-    return np.asarray(vector).astype(dtype, casting="same_kind", copy=False)
+    return as_array(vector).astype(dtype, casting="same_kind", copy=False)
 
 
 def _one_element(value):
     """A value travels as an array of one element. A dictionary or a named tuple is a record."""
-    fields = value._asdict() if hasattr(value, "_asdict") else value
-    if isinstance(value, tuple) and fields is value and len({(type(field), np.shape(field)) for field in value}) > 1:
+    fields = fields_of(value)
+    if isinstance(value, tuple) and fields is None and len({(type(field), np.shape(field)) for field in value}) > 1:
         fields = {f"f{i}": field for i, field in enumerate(value)}
-    if not isinstance(fields, dict):
-        return np.asarray(value)[np.newaxis]
+    if fields is None:
+        return as_array(value)[np.newaxis]
     parts = {name: _one_element(field) for name, field in fields.items()}
     record = np.empty(1, [(name, part.dtype, part.shape[1:]) for name, part in parts.items()])
     for name, part in parts.items():

@@ -1,43 +1,31 @@
 """Saves the inputs, runs the `tessel` command and loads the outputs."""
+import contextlib
 import filecmp
 import json
 import os
 import shutil
-import signal
-import subprocess
-import sys
 import tempfile
+import warnings
 from pathlib import Path
 
 import numpy as np
 
-from .errors import Error, Mistake, error_for
+from .command import call
+from .errors import Error, Mistake
+from .values import as_array, spelling
 
 
 class Result(dict):
-    """The outputs by name. `printed` is the program's text, `figures` its `finished` event (times,
-    rounds and bytes), and `messages` what Tessel itself said, such as a profile."""
+    """The outputs by name. `files` has the paths of whatever else the program wrote, `printed` is its text,
+    `figures` its `finished` event (times, rounds and bytes), and `messages` what Tessel itself said."""
 
-    def __init__(self, outputs, printed, messages, figures):
+    def __init__(self, outputs, files, printed, messages, figures):
         super().__init__(outputs)
-        self.printed, self.messages, self.figures = printed, messages, figures
+        self.files, self.printed, self.messages, self.figures = files, printed, messages, figures
 
     def __missing__(self, name):
-        raise KeyError(f"the program has no output `{name}`; it has {', '.join(self) or 'none'}")
-
-
-def executable():
-    """The `tessel` command: $TESSEL, the one that came with this package, or the one on PATH."""
-    if "TESSEL" in os.environ:
-        return os.environ["TESSEL"]
-    here = Path(__file__).resolve().parent
-    for built_or_installed in (here / "../../build/bin/tessel", here / "../../../../bin/tessel"):
-        if built_or_installed.is_file():
-            return str(built_or_installed.resolve())
-    found = shutil.which("tessel")
-    if not found:
-        raise Error("cannot find the `tessel` command: put it on PATH, or set TESSEL to its path")
-    return found
+        others = f". It also wrote the `files` {', '.join(self.files)}" if self.files else ""
+        raise KeyError(f"the program has no output `{name}`; it has {', '.join(self) or 'none'}{others}")
 
 
 def run(program, inputs=None, params=None, *, processes=None, sparse=(), echo=False, workspace=None, **options):
@@ -59,35 +47,64 @@ def run(program, inputs=None, params=None, *, processes=None, sparse=(), echo=Fa
     for name, value in options.items():
         if getattr(value, "ndim", 0):
             raise TypeError(f"an array is passed as inputs={{{name!r}: ...}}")
+    if options.get("pieces") and not options.get("job"):
+        raise TypeError("an output in pieces stays in its files, so it needs job=DIRECTORY")
     with tempfile.TemporaryDirectory(prefix="tessel-", dir=workspace) as temporary:
-        scratch = Path(temporary)
-        folder = Path(options.get("job") or scratch).resolve()
-        (folder / "inputs").mkdir(parents=True, exist_ok=True)
-        output = folder / "outputs"
-        bindings = {name: _save(value, folder / "inputs" / name) for name, value in (inputs or {}).items()}
-        bindings.update({name: output / f"{name}.npz" for name in ([sparse] if isinstance(sparse, str) else sparse)})
+        scratch = Path(temporary).resolve()
+        job = options.get("job") and _own_folder(options["job"])
+        given = _own_folder((job or scratch) / "python")
+        output = (job or scratch / "written") / "outputs"
+        bindings = {f"input:{name}": _save(value, given / name) for name, value in (inputs or {}).items()}
+        bindings.update({f"output:{name}": output / f"{name}.npz" for name in ([sparse] if isinstance(sparse, str) else sparse)})
         events = Path(options.pop("events", scratch / "events.jsonl"))
 
-        arguments = ["run", _program_path(program, folder), "--output", output, "--events", events]
+        arguments = ["run", _program_path(program, given), "--output", output, "--events", events]
         arguments += ["-n", processes] if processes else []
         for name, value in (params or {}).items():
-            arguments += ["--set", f"{name}={_spelling(value)}"]
+            arguments += ["--set", f"{name}={spelling(value)}"]
         for name, path in bindings.items():
             arguments += ["--bind", f"{name}={path}"]
-        printed, messages = _call(arguments + _flags(options), echo)
-        return Result(_load_all(output), printed, messages, _finished(events))
+        earlier = _stamps(output)
+        try:
+            printed, messages = call(arguments + _flags(options), echo)
+        except BaseException as error:
+            if not job:
+                _stop_jobs_in(output)
+                error.outputs, error.files = _rescue(output, workspace)
+            raise
+        if not job:
+            outputs, files = _rescue(output, workspace)
+        elif options.get("interpret"):  # That keeps no records.
+            outputs, files = _load([path for path, stamp in _stamps(output).items() if earlier.get(path) != stamp], output)
+        else:
+            outputs, files = _load(map(Path, json.loads((job / "summary.json").read_text())["outputs"]), output)
+        return Result(outputs, files, printed, messages, _finished(events))
 
 
 def check(program, laws=False):
     """Raises a Mistake unless the program is sound. `laws` also tries its reductions' laws."""
     with tempfile.TemporaryDirectory(prefix="tessel-") as folder:
-        _call(["check", _program_path(program, Path(folder))] + _flags({"laws": laws}))
+        call(["check", _program_path(program, Path(folder))] + _flags({"laws": laws}))
 
 
 def explain(program):
     """What Tessel fuses, stores and communicates, by source line."""
     with tempfile.TemporaryDirectory(prefix="tessel-") as folder:
-        return _call(["explain", _program_path(program, Path(folder))])[0]
+        return call(["explain", _program_path(program, Path(folder))])[0]
+
+
+def names(program):
+    """The program's "inputs" and "parameters", also those of the files that it imports."""
+    with tempfile.TemporaryDirectory(prefix="tessel-") as folder:
+        return json.loads(call(["check", _program_path(program, Path(folder)), "--names"])[0])
+
+
+def _own_folder(path):
+    path = Path(path).absolute()
+    path.mkdir(0o700, parents=True, exist_ok=True)
+    if any(status.st_uid != os.geteuid() for status in (path.lstat(), path.stat())):
+        raise Mistake(f"{path} belongs to another user; choose another job directory")
+    return path
 
 
 def _program_path(program, folder):
@@ -95,17 +112,6 @@ def _program_path(program, folder):
         return program
     (folder / "program.tsl").write_text(program, encoding="utf-8")
     return folder / "program.tsl"
-
-
-def _spelling(value):
-    if isinstance(value, (np.generic, np.ndarray)):
-        value = value.tolist()
-    if isinstance(value, (tuple, list)):
-        items = ", ".join(map(_spelling, value))
-        return f"({items})" if isinstance(value, tuple) else f"[{items}]"
-    if isinstance(value, complex):
-        return f"{value.real}{value.imag:+}i"
-    return str(value).lower() if isinstance(value, bool) else str(value)
 
 
 def _flags(options):
@@ -125,48 +131,58 @@ def _save(value, stem):
         import scipy.sparse
 
         scipy.sparse.save_npz(draft, value.tocsr(), compressed=False)
-    elif np.ma.is_masked(value):  # As NetCDF gives them.
-        np.save(draft, value.astype(np.result_type(value, np.float32)).filled(np.nan), allow_pickle=False)
     else:
-        np.save(draft, np.asarray(value), allow_pickle=False)
+        np.save(draft, as_array(value), allow_pickle=False)
     if path.exists() and not filecmp.cmp(path, draft, shallow=False):
         draft.unlink()
         raise Mistake(f"the input `{stem.name}` differs from the job's {path}; choose another job directory")
     return draft.replace(path)
 
 
-def _load_all(folder):
-    outputs = {path.stem: np.load(path) for path in sorted(folder.glob("*.npy"))}
-    for path in sorted(folder.glob("*.npz")):
-        import scipy.sparse
+def _stamps(folder):
+    """Of the files under it, but for Tessel's own."""
+    is_own = lambda path: any(part.startswith((".tessel-", "tessel-job-")) for part in path.relative_to(folder).parts)
+    return {path: (path.stat().st_ino, path.stat().st_ctime_ns) for path in folder.rglob("*") if not is_own(path) and path.is_file()}
 
-        outputs[path.stem] = scipy.sparse.load_npz(path).tocsr()
-    return outputs
+
+def _load(paths, output):
+    """The arrays in NumPy's and SciPy's files under `output`, and the paths of the other files, by name."""
+    outputs, files = {}, {}
+    for path in sorted(paths):
+        name = os.path.relpath(path, output)
+        stem, ending = os.path.splitext(name)
+        if ending not in (".npy", ".npz") or stem in outputs or name.startswith("../"):
+            files[name] = path
+        elif ending == ".npy":
+            outputs[stem] = np.load(path)
+        else:
+            import scipy.sparse
+
+            outputs[stem] = scipy.sparse.load_npz(path).tocsr()
+    return outputs, files
+
+
+def _rescue(output, workspace):
+    """As `_load`, from a directory that is about to be removed. So the other files move to a new one."""
+    outputs, files = _load(_stamps(output.parent), output)
+    if not files:
+        return outputs, files
+    kept = Path(tempfile.mkdtemp(prefix="tessel-files-", dir=workspace or ".")).resolve()
+    for name, path in files.items():
+        files[name] = kept / (name[3:] if name.startswith("../") else name)
+        files[name].parent.mkdir(parents=True, exist_ok=True)
+        shutil.move(path, files[name])
+    warnings.warn(f"the program wrote {', '.join(files)}, which is kept in {kept}", stacklevel=3)
+    return outputs, files
+
+
+def _stop_jobs_in(output):
+    """A job on several machines outlives a command that leaves early, and only its directory can stop it."""
+    for job in output.glob("tessel-job-*"):
+        with contextlib.suppress(Error):
+            call(["stop", job])
 
 
 def _finished(path):
     events = [json.loads(line) for line in path.read_text().splitlines()] if path.exists() else []
     return next((event for event in reversed(events) if event["event"] == "finished"), {})
-
-
-def _call(arguments, echo=False):
-    """Returns the command's standard output and standard error."""
-    lines = []
-    with tempfile.TemporaryFile("w+", encoding="utf-8", errors="replace") as messages:
-        with subprocess.Popen([executable(), *map(str, arguments)], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
-                              stderr=messages, encoding="utf-8", errors="replace") as process:
-            try:
-                for line in process.stdout:
-                    lines.append(line)
-                    if echo:
-                        sys.stdout.write(line)
-                process.wait()
-            except BaseException:  # A notebook's interrupt may reach only Python, so pass it on.
-                process.send_signal(signal.SIGINT)
-                process.communicate()
-                raise
-        messages.seek(0)
-        said = messages.read()
-    if process.returncode != 0:
-        raise error_for(process.returncode, said, "".join(lines))
-    return "".join(lines), said

@@ -9,6 +9,10 @@
 
 namespace tessel {
 
+/// As dlopen, but the arithmetic of this thread stays as it was. A library that was linked with
+/// -ffast-math flushes subnormal numbers from the moment that it is loaded.
+void* load_extern_library(const std::string& path);
+
 /// Plain bytes, which start as zeros.
 class RunningExterns {
  public:

@@ -28,7 +28,7 @@ std::optional<std::string> CallerSteps::name_of_input(const plan::File& file) co
 }
 
 std::optional<std::string> CallerSteps::name_of_output(const plan::File& file) const {
-  const bool is_unbound = !file.name.empty() && !worker_.job.bindings.contains(file.name);
+  const bool is_unbound = !file.name.empty() && !files::bound_output(worker_.job.bindings, file.name);
   return is_unbound ? file.name : name_in_path(file);
 }
 
@@ -41,6 +41,13 @@ void CallerSteps::read(const std::string& name, Instance& instance,
   if (name == job::kNextRequest) return take_request(instance);
   const bool skips = !refusal_.empty() || (request_ && request_->wants_shapes);
   if (name == job::kArgumentsWereRead) return fill(instance, {!skips});
+  if (name == job::kArgumentsFit) return fill(instance, {refusal_.empty()});
+  if (name.starts_with(job::kTooSmall)) {
+    if (refusal_.empty())
+      refusal_ = "the argument `" + name.substr(job::kTooSmall.size()) +
+                 "` has far fewer elements than its parameter's region has indices";
+    return fill(instance, {0});
+  }
   const bool is_new = instance.version() == 0;
   instance.needs_zeros |= is_new;  // The compiler counted on its being read.
   if (skips && refusal_.empty()) results_.add(name, declared, false, /*entries=*/0);

@@ -20,7 +20,7 @@ files::Location output_location(const Worker& worker, const plan::File& file) {
   const job::Job& job = worker.job;
   if (file.name.empty()) return files::locate(worker.frame.format(file.path), job.output_directory);
   files::Location location = files::place_output(file.name, job.output_directory, job.bindings);
-  if (job.pieces && !job.bindings.contains(file.name))
+  if (job.pieces && !files::bound_output(job.bindings, file.name))
     location.path = std::filesystem::path(location.path).replace_extension(".h5");
   return location;
 }

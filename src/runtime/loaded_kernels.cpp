@@ -61,7 +61,7 @@ void LoadedKernels::list_libraries() {
 }
 
 void LoadedKernels::load_extern(const plan::Plan& plan, const plan::Extern& function) {
-  void* const library = dlopen(function.library.c_str(), RTLD_NOW | RTLD_LOCAL);
+  void* const library = load_extern_library(function.library);
   if (library) extern_libraries_.emplace_back(library, dlclose);
   void* const address = library ? dlsym(library, function.symbol.c_str()) : nullptr;
   if (!address)

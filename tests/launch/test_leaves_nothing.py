@@ -20,3 +20,10 @@ def test_a_detached_process_fails_the_run_and_is_ended():
 
 def test_the_status_of_a_tidy_command_is_kept():
     assert [guarded(f"exit {status}").returncode for status in (0, 3)] == [0, 3]
+
+
+def test_the_fixtures_work_outside_the_main_thread(tessel):
+    """xdist may run a whole session in another thread."""
+    words = ["-p", "no:cacheprovider", "--basetemp", "inner", f"{ROOT}/tests/launch/test_command_line.py", "-k", "without_a_command"]
+    script = f"import concurrent.futures as f, pytest; exit(f.ThreadPoolExecutor().submit(pytest.main, {words}).result())"
+    tessel.start_other(sys.executable, "-c", script).wait()

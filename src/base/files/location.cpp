@@ -54,6 +54,12 @@ std::vector<std::string> files_named(const fs::path& stem) {
   return found;
 }
 
+std::optional<std::string> first_bound(const Bindings& bound, std::initializer_list<std::string> keys) {
+  for (const std::string& key : keys)
+    if (bound.contains(key)) return bound.at(key);
+  return std::nullopt;
+}
+
 }  // namespace
 
 Location locate(const std::string& text, const std::string& directory) {
@@ -73,12 +79,20 @@ Location for_array(Location location, const std::string& name) {
   return location;
 }
 
+std::optional<std::string> bound_input(const Bindings& bound, const std::string& name) {
+  return first_bound(bound, {"input:" + name, name});
+}
+
+std::optional<std::string> bound_output(const Bindings& bound, const std::string& name) {
+  return first_bound(bound, {"output:" + name, name});
+}
+
 Location find_input(const std::string& name, const std::string& directory, const Bindings& bound,
                     const std::function<bool(const std::string& path)>& ignored) {
-  if (bound.contains(name)) {
-    Location location = for_array(locate(bound.at(name)), name);
+  if (const auto path = bound_input(bound, name)) {
+    Location location = for_array(locate(*path), name);
     location.is_own_file |=
-        std::ranges::count(bound, bound.at(name), &Bindings::value_type::second) == 1;
+        std::ranges::count(bound, *path, &Bindings::value_type::second) == 1;
     return location;
   }
   const fs::path stem = fs::path(directory) / name;
@@ -99,7 +113,7 @@ Location find_input(const std::string& name, const std::string& directory, const
 
 Location place_output(const std::string& name, const std::string& directory,
                       const Bindings& bound) {
-  if (bound.contains(name)) return for_array(locate(bound.at(name)), name);
+  if (const auto path = bound_output(bound, name)) return for_array(locate(*path), name);
   return {.path = (fs::path(directory) / (name + ".npy")).string(), .name = name};
 }
 

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "base/fields.h"
@@ -23,8 +24,12 @@ struct Location {
   TESSEL_FIELDS(path, dataset, name, is_own_file)
 };
 
-/// Paths by the name of an input or output. Each may end in `:dataset`.
+/// Paths by the name of an input or output. Each may end in `:dataset`. The key `input:m` is for the
+/// input alone, where an output has the same name, and `output:m` for that.
 using Bindings = std::map<std::string, std::string>;
+
+std::optional<std::string> bound_input(const Bindings& bound, const std::string& name);
+std::optional<std::string> bound_output(const Bindings& bound, const std::string& name);
 
 /// Splits `path` or `path:dataset`. A relative path is taken from `directory`.
 Location locate(const std::string& text, const std::string& directory = "");

@@ -17,6 +17,10 @@ constexpr std::string_view kCallerPrefix = "caller:";
 constexpr std::string_view kNextRequest = "#next";
 /// Reading this gives 1 if every argument of the request has been read, and 0 if any was not.
 constexpr std::string_view kArgumentsWereRead = "#read";
+/// Reading this gives 1 unless an argument has been refused so far.
+constexpr std::string_view kArgumentsFit = "#fit";
+/// Reading this, with an argument's name after it, refuses that argument as too small.
+constexpr std::string_view kTooSmall = "#small:";
 
 /// The process that calls a resident job. Every worker has its memory; only rank 0 talks to it.
 class Caller {

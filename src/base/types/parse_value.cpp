@@ -23,10 +23,7 @@ class Reader : public Scanner {
 
   bool read(const Type& type, std::byte* out) {
     if (type.is_scalar()) return with_scalar(type, [&]<class T>(T) { return read_as<T>(out); });
-    if (type.kind == Kind::tuple)
-      return read_list(type.fields.size(), [&](std::size_t i) {
-        return read(type.fields[i], out + offset_of(type, i));
-      });
+    if (type.kind == Kind::tuple) return read_tuple(type, out);
     return read_list(type.length, [&](std::size_t i) {
       return type.kind == Kind::region ? read_as<kernel::Range>(out + i * sizeof(kernel::Range))
                                        : read(type.fields[0], out + i * size_of(type.fields[0]));
@@ -40,6 +37,29 @@ class Reader : public Scanner {
     if (!read(value)) return false;
     std::memcpy(out, &value, sizeof value);
     return true;
+  }
+
+  /// A record's field is found by its name if one is given, as in `(z = 5, x = 100)`.
+  bool read_tuple(const Type& type, std::byte* out) {
+    std::vector<bool> is_set(type.fields.size());
+    return read_list(type.fields.size(), [&](std::size_t field) {
+      const std::string_view name = take_field_name();
+      if (!name.empty() && !type.field_names.empty())
+        field = std::ranges::find(type.field_names, name) - type.field_names.begin();
+      if (field == is_set.size() || is_set[field]) return false;
+      is_set[field] = true;
+      return read(type.fields[field], out + offset_of(type, field));
+    });
+  }
+
+  std::string_view take_field_name() {
+    skip_spaces();
+    const auto is_letter = [](unsigned char c) { return std::isalnum(c) || c == '_'; };
+    const std::string_view name(rest.begin(), std::ranges::find_if_not(rest, is_letter));
+    Scanner after{rest.substr(name.size())};
+    if (name.empty() || !after.take("=")) return {};
+    rest = after.rest;
+    return name;
   }
 
   template <class ReadItem>
@@ -100,6 +120,8 @@ std::string expectation(const Type& type) {
   if (type.is_float()) return "a number such as 0.5 or 1e-6";
   if (type.is_complex()) return "a number such as 1.5-2i";
   if (type.kind == Kind::region) return "a range for each dimension, as in [0..8, 0..6 by 2]";
+  if (!type.field_names.empty())
+    return fmt::format("its {} values in brackets, with commas between them: ({})", type.fields.size(), fmt::join(type.field_names, ", "));
   return fmt::format("{} values in brackets, with commas between them",
                      type.kind == Kind::small ? std::size_t(type.length) : type.fields.size());
 }

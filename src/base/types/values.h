@@ -27,8 +27,8 @@ T from_bytes(const std::byte* bytes) {
 /// Reads the launch parameter `name`, or throws a UserError that says what it should look like.
 ///
 /// An integer may be written `1e6` or `40.0` if it is whole, and a complex number `1+2i`. Tuples,
-/// records and small arrays are lists in round or square brackets, so JSON's will do. A string is
-/// taken as it is.
+/// records and small arrays are lists in round or square brackets, so JSON's will do; a record's
+/// fields may be named, as in `(z = 5, x = 100)`. A string is taken as it is.
 Bytes parse_value(std::string_view name, const Type& type, std::string_view text);
 
 /// Shows the size_of(type) bytes at `value`. `spec` is what follows the colon in `{x:8.3f}`, in the

@@ -1,5 +1,7 @@
 #include "front/check/externs.h"
 
+#include <filesystem>
+
 #include <algorithm>
 
 #include "front/check/calls.h"
@@ -73,6 +75,16 @@ ArrayId check_row_target(Context& context, const syntax::Assign& assign, const R
   return array.id;
 }
 
+/// A relative path means the submitter's file, whatever directory a node runs in. A bare name is
+/// left to the loader's search.
+std::string whole_path(const std::string& library) {
+  if (library.find('/') == std::string::npos) return library;
+  std::filesystem::path whole;
+  for (const auto& part : std::filesystem::absolute(library))
+    if (part != ".") whole /= part;
+  return whole;
+}
+
 }  // namespace
 
 void misplace_row(const std::string& function, Span span) {
@@ -132,7 +144,7 @@ void require_c_signature(const syntax::Function& function) {
 Expr call_extern(Context& context, const syntax::Function& function, const CallBinding& binding,
                  Span span) {
   require_c_signature(function);
-  tree::Extern declared{function.library->text,
+  tree::Extern declared{whole_path(function.library->text),
                         function.name.text,
                         {},
                         result_of(context, function, binding),

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/running_externs.h"
 #include "base/types/values.h"
 
 namespace tessel::interpret {
@@ -25,7 +26,7 @@ ffi_type* describe(const Type& type) {
 }  // namespace
 
 ExternAddress find_extern(const Sources& sources, const tree::Extern& function) {
-  void* library = dlopen(function.library.c_str(), RTLD_NOW | RTLD_LOCAL);
+  void* library = load_extern_library(function.library);
   if (void* address = library ? dlsym(library, function.symbol.c_str()) : nullptr)
     return reinterpret_cast<ExternAddress>(address);
   const char* reason = dlerror();
@@ -55,7 +56,11 @@ Bytes call_extern(const tree::Extern& function, ExternAddress address, std::span
                    function.result ? describe(*function.result) : &ffi_type_void, types.data());
   TESSEL_CHECK(status == FFI_OK, "libffi refused a signature");
   Bytes result(sizeof(ffi_arg));  // libffi widens a narrow result to a whole register.
+  RunningExterns& running = RunningExterns::own();
+  running.name_externs({function.symbol});
+  *running.running_in(0) = 1;
   ffi_call(&call, address, result.data(), values.data());
+  *running.running_in(0) = 0;
 
   std::vector<Bytes> parts;
   for (std::size_t i = 0; i < arguments.size(); ++i)

@@ -146,6 +146,7 @@ void add_options(CLI::App& command, RunOptions& run) {
 void add_options(CLI::App& command, CheckOptions& check) {
   add_program(command, check.program);
   command.add_flag("--laws", check.laws, "Try each reduction's laws on random inputs");
+  command.add_flag("--names", check.names)->group("");  // For the Python package.
   command.footer("Example:\n  tessel check solver.tsl --laws");
 }
 

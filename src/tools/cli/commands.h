@@ -34,7 +34,7 @@ ExitStatus serve_program(ServeOptions options);
 
 struct CheckOptions {
   ProgramOptions program;
-  bool laws = false;
+  bool laws = false, names = false;
 };
 ExitStatus check_program(const CheckOptions& options);
 

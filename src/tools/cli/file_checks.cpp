@@ -62,13 +62,21 @@ bool will_list_entries(const tree::File& file, const files::Bindings& bindings) 
 
 }  // namespace
 
+std::set<std::string> input_names(const tree::Program& program) {
+  return names_of<tree::Read>(program);
+}
+
 void require_bound_names(const tree::Program& program, const files::Bindings& bindings) {
-  std::set<std::string> names = names_of<tree::Read>(program);
-  names.merge(names_of<tree::Write>(program));
-  for (const auto& [name, path] : bindings) {
+  for (const auto& [key, path] : bindings) {
+    const bool is_input = key.starts_with("input:"), is_output = key.starts_with("output:");
+    const std::string name = is_input || is_output ? key.substr(key.find(':') + 1) : key;
+    std::set<std::string> names;
+    if (!is_output) names.merge(names_of<tree::Read>(program));
+    if (!is_input) names.merge(names_of<tree::Write>(program));
     if (names.contains(name)) continue;
     throw UserError(
-        fmt::format("--bind {}={}: the program has no input or output `{}`; it has {}", name, path,
+        fmt::format("--bind {}={}: the program has no {} `{}`; it has {}", key, path,
+                    is_input ? "input" : is_output ? "output" : "input or output",
                     name, names.empty() ? "none" : fmt::format("{}", fmt::join(names, ", "))));
   }
 }

@@ -1,11 +1,16 @@
 // What can be learnt about a program's files before a long job starts. Mistakes are UserErrors.
 #pragma once
 
+#include <set>
+
 #include "base/files/location.h"
 #include "compiler/lower/lower.h"
 #include "front/tree/program.h"
 
 namespace tessel::cli {
+
+/// Of the inputs that are found by their names.
+std::set<std::string> input_names(const tree::Program& program);
 
 /// A misspelt binding would quietly leave the real input or output at its usual path.
 void require_bound_names(const tree::Program& program, const files::Bindings& bindings);

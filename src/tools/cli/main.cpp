@@ -1,3 +1,16 @@
+#include <cstdlib>
+#include <fstream>
+#include <string>
+
 #include "tools/cli/command_line.h"
 
-int main(int count, char** words) { return static_cast<int>(tessel::cli::run(count, words)); }
+int main(int count, char** words) {
+  // A caller that ignores SIGCHLD, as servers do, can learn the exit status only from a file.
+  const char* const asked = std::getenv("TESSEL_STATUS_FILE");
+  const std::string status_file = asked ? asked : "";
+  ::unsetenv("TESSEL_STATUS_FILE");
+
+  const int status = static_cast<int>(tessel::cli::run(count, words));
+  if (!status_file.empty()) std::ofstream(status_file) << status;
+  return status;
+}

@@ -1,16 +1,28 @@
 // The commands that look at a program without running it.
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+
 #include "cluster/launch/run.h"
 #include "compiler/compiler.h"
 #include "front/interpret/laws.h"
+#include "tools/cli/file_checks.h"
 #include "tools/cli/program.h"
+#include "tools/cli/watching_externs.h"
 
 namespace tessel::cli {
 namespace {
 
 void show(const std::string& text) {
   fmt::print("{}{}", text, text.empty() || text.ends_with('\n') ? "" : "\n");
+}
+
+/// What the program can be given.
+nlohmann::json names_in(const tree::Program& program) {
+  std::vector<std::string> parameters;
+  for (const tree::Parameter& each : program.parameters)
+    parameters.push_back(program.variables[each.variable].name);
+  return {{"parameters", parameters}, {"inputs", input_names(program)}};
 }
 
 /// Storage is chosen from the inputs, so this runs the program's beginning.
@@ -28,8 +40,12 @@ ExitStatus survey(const ExplainOptions& options, const compiler::Compiled& compi
 
 ExitStatus check_program(const CheckOptions& options) {
   const LoadedProgram program = load(options.program, LoadFor::look);
-  if (options.laws) show(interpret::check_laws(program.tree, {.parameters = program.parameters}));
-  return ExitStatus::done;
+  if (options.names) show(names_in(program.tree).dump());
+  if (!options.laws) return ExitStatus::done;
+  return watching_externs(program.tree, [&] {
+  show(interpret::check_laws(program.tree, {.parameters = program.parameters}));
+    return ExitStatus::done;
+  });
 }
 
 ExitStatus explain_program(const ExplainOptions& options) {

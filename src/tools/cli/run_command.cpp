@@ -16,6 +16,7 @@
 #include "tools/cli/file_checks.h"
 #include "tools/cli/forecast.h"
 #include "tools/cli/program.h"
+#include "tools/cli/watching_externs.h"
 #include "tools/report/profile.h"
 
 namespace tessel::cli {
@@ -122,10 +123,11 @@ ExitStatus run_program(RunOptions options) {
   require_directory("--output", options.request.job.output_directory);
   complete_request(options, program);
   require_writable_outputs(program.tree, options.request.job.output_directory, program.bindings);
-  const launch::Outcome ending = options.interpret
-                                     ? interpret_program(options.request, program.tree)
-                                     : compile_and_run(options, program);
-  return conclude(ending, options.request.job);
+  const job::Job& job = options.request.job;
+  if (!options.interpret) return conclude(compile_and_run(options, program), job);
+  return watching_externs(program.tree, [&] {
+    return conclude(interpret_program(options.request, program.tree), job);
+  });
 }
 
 ExitStatus conclude(const launch::Outcome& ending, const job::Job& job) {

@@ -46,6 +46,27 @@ void require_inputs(const resident::Interface& interface, const std::set<std::st
   }
 }
 
+/// An input that is declared `from` a path comes from the caller instead, if he has given it.
+void take_given_inputs(const resident::Interface& interface, const std::set<std::string>& given,
+                       tree::Program& program) {
+  std::map<tree::ArrayId, std::string> names;
+  tree::for_each_statement(program.main, [&](const tree::Stmt& statement) {
+    const auto* read = std::get_if<tree::Read>(&statement.node);
+    if (!read) return;
+    const std::string& name = program.arrays[read->array].name;
+    const auto entry = std::ranges::find(interface.entries, name, &resident::Entry::name);
+    if (given.contains(name) && entry->span.begin == statement.span.begin) names[read->array] = name;
+  });
+  std::set<tree::ArrayId> was_read;
+  tree::for_each_statement(program.main, [&](tree::Stmt& statement) {
+    if (auto* read = std::get_if<tree::Read>(&statement.node);
+        read && names.contains(read->array) && was_read.insert(read->array).second)
+      read->file = {names[read->array]};
+    if (auto* measure = std::get_if<tree::Measure>(&statement.node); measure && names.contains(measure->array))
+      measure->file = {names[measure->array]};
+  });
+}
+
 /// The inputs can be looked at. Of the arguments, only a matrix is expected to come as entries.
 void expect_formats(const tree::Program& program, const std::set<std::string>& given,
                     lower::FileFormats& formats) {
@@ -79,6 +100,7 @@ ExitStatus serve_program(ServeOptions options) {
   program.tree = std::move(driver.program);
   const std::set<std::string> given = files::argument_names(kWireArguments);
   require_inputs(driver.interface, given);
+  take_given_inputs(driver.interface, given, program.tree);
   compiler::Options compiling = compiler_options(options.program, program);
   expect_formats(program.tree, given, compiling.formats);
 

@@ -12,6 +12,8 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -97,13 +99,31 @@ const char* tessel_message(const tessel_job* job) { return job->message ? job->m
 const char* tessel_interface(const tessel_job* job) { return job->interface ? job->interface : ""; }
 int tessel_is_running(const tessel_job* job) { return job->phase == kBusy || job->phase == kReady; }
 
-/// The command that came with this library, or else the one on PATH.
+/// As lstat, which would need glibc 2.33.
+static int examine(const char* path, struct stat* status) {
+  return syscall(SYS_newfstatat, AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);
+}
+
+/// Whether only the library's owner, this user or the administrator can have put it there.
+static int is_trusted(const char* path, uid_t owner) {
+  struct stat status;
+  return examine(path, &status) == 0 &&
+         (status.st_uid == owner || status.st_uid == geteuid() || status.st_uid == 0);
+}
+
+/// The command that came with this library, or else the one on PATH. A copy of the library may lie
+/// beside a stranger's `bin`.
 static const char* find_command(char path[PATH_MAX]) {
   Dl_info library;
   char real[PATH_MAX];
-  if (!dladdr(kNumberTypes, &library) || !realpath(library.dli_fname, real)) return "tessel";
-  snprintf(path, PATH_MAX, "%.*s/../bin/tessel", (int)(strrchr(real, '/') - real), real);
-  return access(path, X_OK) == 0 ? path : "tessel";
+  struct stat own;
+  if (!dladdr(kNumberTypes, &library) || !realpath(library.dli_fname, real) || examine(real, &own) < 0)
+    return "tessel";
+  const int folder = strrchr(real, '/') - real;
+  snprintf(path, PATH_MAX, "%.*s/../bin", folder, real);
+  if (!is_trusted(path, own.st_uid)) return "tessel";
+  snprintf(path, PATH_MAX, "%.*s/../bin/tessel", folder, real);
+  return is_trusted(path, own.st_uid) && access(path, X_OK) == 0 ? path : "tessel";
 }
 
 /// The server leads a group of its own, so a Ctrl-C that is meant for the caller leaves it alone.

@@ -59,19 +59,22 @@ std::vector<std::int64_t> Connection::numbers_for(const std::string& name,
   if (wants_shapes && !entry->regions.empty())
     throw UserError(fmt::format("`{}` is generic, so its arguments have no fixed shapes", name));
 
+  const auto shape_of = [&](const std::string& argument) {
+    return files::describe(files::in_memory(arguments().get(), argument)).shape;
+  };
   std::set<std::string> given = files::argument_names(arguments().get());
   std::vector<std::int64_t> numbers{entry - interface_.entries.begin() + 1};
   for (const Parameter& parameter : entry->parameters) {
-    numbers.push_back(given.erase(parameter.name));
-    if (!numbers.back() && !parameter.default_value && !wants_shapes)
+    const bool is_given = given.erase(parameter.name);
+    numbers.push_back(is_given ? files::volume(shape_of(parameter.name)) : -1);
+    if (!is_given && !parameter.default_value && !wants_shapes)
       throw UserError(fmt::format("`{}` needs the argument `{}`", name, parameter.name));
   }
   if (!given.empty())
     throw UserError(fmt::format("`{}` has no parameter `{}`; it has {}", name, *given.begin(),
                                 list_of(entry->parameters)));
   for (const GenericRegion& region : entry->regions) {
-    const files::Shape shape =
-        files::describe(files::in_memory(arguments().get(), region.parameter)).shape;
+    const files::Shape shape = shape_of(region.parameter);
     numbers.push_back(region.dimension < std::ssize(shape) ? shape[region.dimension] : 0);
   }
   numbers.resize(interface_.request_length());

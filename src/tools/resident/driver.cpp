@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/errors.h"
+#include "base/files/npy.h"
 #include "base/job/caller.h"
 #include "front/tree/walk.h"
 
@@ -23,56 +26,113 @@ std::string quoted(const std::string& text) {
   return result + "\"";
 }
 
-/// A value arrives as an array of one element. It may narrow, as in any call.
-std::string take_value(const Parameter& parameter, const std::string& is_given) {
-  const std::string wide = parameter.type == "f32"   ? "f64"
-                           : parameter.type == "c64" ? "c128"
-                                                     : parameter.type;
-  const std::string given = fmt::format("caller_gave_{}", parameter.name);
-  return fmt::format(
-      "    var {0}: [0..1] {1}\n    if {2} {{ read {0} from {3} }}\n    {4} {5}: {6} = {7}\n",
-      given, wide, is_given, caller_path(parameter.name), parameter.is_inout ? "var" : "let",
-      parameter.name, parameter.type,
-      parameter.default_value
-          ? fmt::format("if {} then {}[0] else ({})", is_given, given, *parameter.default_value)
-          : given + "[0]");
+/// The driver's own name for what was given, so that a default which names a top-level array or
+/// value finds that, and not the parameter itself.
+std::string given_name(const Entry& entry, const Parameter& parameter) {
+  return fmt::format("caller_gave_{}_to_{}", parameter.name, entry.name);
 }
 
-std::string take_array(const Parameter& parameter, const std::string& is_given) {
-  const std::string read =
-      fmt::format("read {} from {}", parameter.name, caller_path(parameter.name));
-  return fmt::format("    var {}: {}\n    {}\n", parameter.name, parameter.type,
-                     parameter.default_value
-                         ? fmt::format("if {} {{ {} }} else {{ {} = {} }}", is_given, read,
-                                       parameter.name, *parameter.default_value)
-                         : read);
-}
+/// Writes the statements that take one function's arguments and call it.
+class CallWriter {
+ public:
+  explicit CallWriter(const Entry& entry) : entry_(entry) {}
 
-std::string serve_function(const Entry& entry) {
-  std::string text, afterwards;
-  for (std::size_t i = 0; i < entry.regions.size(); ++i)
-    text += fmt::format("    region {} = [0..caller_request[{}]]\n", entry.regions[i].name,
-                        1 + entry.parameters.size() + i);
-  std::vector<std::string> arguments;
-  for (const bool arrays : {false, true}) {  // An array's region may use any value.
-    for (int i = 1; const Parameter& parameter : entry.parameters) {
-      const std::string is_given = fmt::format("caller_request[{}] == 1", i++);
-      if (parameter.is_array != arrays) continue;
-      text += arrays ? take_array(parameter, is_given) : take_value(parameter, is_given);
+  std::string write() && {
+    for (std::size_t i = 0; i < entry_.regions.size(); ++i)
+      add("region {} = [0..caller_request[{}]]", entry_.regions[i].name, 1 + entry_.parameters.size() + i);
+    std::vector<std::string> arguments;
+    for (const Parameter& parameter : entry_.parameters) {
+      declare(parameter.name);
       arguments.push_back(fmt::format("{0} = {0}", parameter.name));
-      if (parameter.is_inout)
-        afterwards +=
-            fmt::format("      write {} to {}\n", parameter.name, caller_path(parameter.name));
     }
+    go_on_if(job::kArgumentsWereRead);
+    const std::string call = fmt::format("{}({})", entry_.name, fmt::join(arguments, ", "));
+    if (entry_.result == Entry::Result::none)
+      add("{}", call);
+    else
+      add("write {} to {}", call, caller_path("return"));
+    for (const Parameter& parameter : entry_.parameters)
+      if (parameter.is_inout) add("write {} to {}", parameter.name, caller_path(parameter.name));
+    for (; open_blocks_ > 0; --open_blocks_) add("}}");
+    return std::move(text_);
   }
-  std::string call = fmt::format("{}({})", entry.name, fmt::join(arguments, ", "));
-  if (entry.result != Entry::Result::none)
-    call = fmt::format("write {} to {}", call, caller_path("return"));
-  return text + fmt::format(
-                    "    var caller_has_read: [0..1] int\n    read caller_has_read from {}\n"
-                    "    if caller_has_read[0] == 1 {{\n      {}\n{}    }}\n",
-                    caller_path(job::kArgumentsWereRead), call, afterwards);
-}
+
+ private:
+  template <class... Values>
+  void add(fmt::format_string<Values...> form, Values&&... values) {
+    text_ += "    " + fmt::format(form, std::forward<Values>(values)...) + "\n";
+  }
+
+  /// All that follows runs only if reading this path gives 1.
+  void go_on_if(std::string_view path) {
+    add("var caller_may_{0}: [0..1] int; read caller_may_{0} from {1}", ++open_blocks_, caller_path(path));
+    add("if caller_may_{}[0] == 1 {{", open_blocks_);
+  }
+
+  /// Parameters come in their order, but after those that their types and defaults use. Any other
+  /// name is left alone.
+  void declare(const std::string& name) {
+    if (!declared_.insert(name).second) return;
+    const auto fixed = std::ranges::find(entry_.fixed, name, &FixedParameter::name);
+    if (fixed != entry_.fixed.end()) return add("{}", fixed->declaration);
+    const auto parameter = std::ranges::find(entry_.parameters, name, &Parameter::name);
+    if (parameter == entry_.parameters.end()) return;
+
+    bool uses_arguments = false;
+    for (const std::string& used : parameter->type_uses) {
+      declare(used);
+      uses_arguments |= std::ranges::count(entry_.parameters, used, &Parameter::name);
+    }
+    for (const std::string& used : parameter->default_uses) {
+      if (std::ranges::count(entry_.fixed, used, &FixedParameter::name)) declare(used);
+      uses_arguments |= std::ranges::count(entry_.parameters, used, &Parameter::name);
+    }
+    // Nothing is computed from an argument that was refused, since that might fail.
+    if (uses_arguments) go_on_if(job::kArgumentsFit);
+    const std::string count = fmt::format("caller_request[{}]", 1 + (parameter - entry_.parameters.begin()));
+    if (!parameter->is_array) return take_value(*parameter, count);
+    if (uses_arguments) require_enough(*parameter, count);
+    take_array(*parameter, count);
+  }
+
+  /// A value arrives as an array of one element. It may narrow, as in any call.
+  void take_value(const Parameter& parameter, const std::string& count) {
+    const std::string given = given_name(entry_, parameter);
+    add("var {}: [0..1] {}", given,
+        parameter.type == "f32"   ? "f64"
+        : parameter.type == "c64" ? "c128"
+                                  : parameter.type);
+    add("if {} >= 0 {{ read {} from {} }}", count, given, caller_path(parameter.name));
+    add("{} {}: {} = {}", parameter.is_inout ? "var" : "let", parameter.name, parameter.type,
+        parameter.default_value
+            ? fmt::format("if {} >= 0 then {}[0] else ({})", count, given, *parameter.default_value)
+            : given + "[0]");
+  }
+
+  /// Reading an array compares the shapes, but a large one is not even made for too few numbers.
+  void require_enough(const Parameter& parameter, const std::string& count) {
+    constexpr int kHarmless = 1 << 20;
+    add("if {0} >= 0 and size({1}) > max({0}, {2}) {{ var caller_refuses: [0..1] int; read caller_refuses from {3} }}",
+        count, parameter.region, kHarmless, caller_path(std::string(job::kTooSmall) + parameter.name));
+    go_on_if(job::kArgumentsFit);
+  }
+
+  void take_array(const Parameter& parameter, const std::string& count) {
+    const bool hides = parameter.default_uses.contains(parameter.name);
+    const std::string array = hides ? given_name(entry_, parameter) : parameter.name;
+    add("var {}: {}", array, parameter.type);
+    if (parameter.default_value)
+      add("if {0} >= 0 {{ read {1} from {2} }} else {{ {1} = {3} }}", count, array, caller_path(parameter.name), *parameter.default_value);
+    else
+      add("read {} from {}", array, caller_path(parameter.name));
+    if (hides) add("var {}: {} = {}", parameter.name, parameter.type, array);
+  }
+
+  const Entry& entry_;
+  std::string text_;
+  std::set<std::string> declared_;
+  int open_blocks_ = 0;
+};
 
 std::string text_of(const std::string& path, const Interface& interface) {
   std::string text = fmt::format(
@@ -86,7 +146,7 @@ std::string text_of(const std::string& path, const Interface& interface) {
         fmt::format("  if caller_request[0] == {} {{\n{}  }}\n", number,
                     entry.kind == Entry::Kind::input
                         ? fmt::format("    read {} from {}\n", entry.name, caller_path(entry.name))
-                        : serve_function(entry));
+                        : CallWriter(entry).write());
   }
   return text + "}\n";
 }
@@ -101,6 +161,23 @@ bool gives_array(const tree::Program& program, const Entry& entry) {
     });
   }
   return found;
+}
+
+/// The driver writes each entry's `inout` parameters back, in the order in which it lists them.
+void describe_inouts(const tree::Program& program, Interface& interface) {
+  std::vector<Parameter*> inouts;
+  for (Entry& entry : interface.entries)
+    for (Parameter& parameter : entry.parameters)
+      if (parameter.is_inout && entry.obstacle.empty()) inouts.push_back(&parameter);
+  auto next = inouts.begin();
+  tree::for_each_statement(program.main, [&](const tree::Stmt& statement) {
+    const auto* write = std::get_if<tree::Write>(&statement.node);
+    if (!write || next == inouts.end() || write->file.path.empty() ||
+        write->file.path[0].literal != std::string(job::kCallerPrefix) + (*next)->name)
+      return;
+    std::vector<std::int64_t> small_extents;
+    (*next++)->element = files::npy_description(unfold(program.arrays[write->array].element, small_extents));
+  });
 }
 
 }  // namespace
@@ -127,6 +204,7 @@ Driver make_driver(const std::string& path, const check::Settings& settings,
   for (Entry& entry : driver.interface.entries)
     if (entry.result == Entry::Result::array && !gives_array(driver.program, entry))
       entry.result = Entry::Result::value;
+  describe_inouts(driver.program, driver.interface);
   return driver;
 }
 

@@ -26,6 +26,17 @@ std::optional<GenericRegion> find_region(const syntax::Function& function,
   return std::nullopt;
 }
 
+void add_names(const syntax::Expr& expr, std::set<std::string>& names) {
+  if (expr.kind == syntax::Expr::Kind::name) names.insert(expr.text);
+  for (const syntax::Expr& operand : expr.operands) add_names(operand, names);
+}
+
+void add_names(const syntax::TypeExpr& type, std::set<std::string>& names) {
+  if (type.extent) add_names(*type.extent, names);
+  if (type.border) add_names(*type.border, names);
+  for (const syntax::TypeExpr& part : type.parts) add_names(part, names);
+}
+
 Entry entry_of(const syntax::Function& function, const std::string& source) {
   const auto text = [&](Span span) { return source.substr(span.begin, span.end - span.begin); };
   Entry entry{.name = function.name.text, .span = function.name.span};
@@ -33,15 +44,24 @@ Entry entry_of(const syntax::Function& function, const std::string& source) {
   for (const syntax::Parameter& parameter : function.parameters) {
     const syntax::TypeExpr& type = parameter.type;
     if (type.kind == TypeKind::function || type.kind == TypeKind::region || type.is_string()) {
-      if (!parameter.default_value)
+      if (!parameter.default_value) {
         entry.obstacle =
             fmt::format("its parameter `{}` is not a number or an array", parameter.name.text);
+        continue;
+      }
+      entry.fixed.push_back(
+          {parameter.name.text,
+           fmt::format("{} {} = {}", type.kind == TypeKind::region ? "region" : "let",
+                       parameter.name.text, text(parameter.default_value->span))});
       continue;
     }
-    entry.parameters.push_back({parameter.name.text, text(type.span), std::nullopt,
-                                type.kind == TypeKind::array, parameter.inout});
-    if (parameter.default_value)
-      entry.parameters.back().default_value = text(parameter.default_value->span);
+    Parameter& added = entry.parameters.emplace_back(Parameter{.name = parameter.name.text, .type = text(type.span),
+                                .is_array = type.kind == TypeKind::array, .is_inout = parameter.inout});
+    add_names(type, added.type_uses);
+    if (added.is_array) added.region = text(type.extent->span);
+    if (!parameter.default_value) continue;
+    added.default_value = text(parameter.default_value->span);
+    add_names(*parameter.default_value, added.default_uses);
   }
   for (const syntax::Name& generic : function.generics) {
     if (const auto region = find_region(function, generic.text))
@@ -75,6 +95,7 @@ std::string Interface::to_json() const {
       parameters.push_back({{"name", each.name},
                             {"array", each.is_array},
                             {"inout", each.is_inout},
+                            {"element", each.element},
                             {"optional", each.default_value.has_value()}});
     all["functions"][entry.name] = {{"parameters", parameters},
                                     {"result", kResults[int(entry.result)]}};
@@ -95,6 +116,7 @@ Interface interface_of(const std::string& path) {
     if (input && input->kind == syntax::Declare::Kind::input)
       interface.entries.push_back({.kind = Entry::Kind::input,
                                    .name = input->pattern.text,
+                                   .span = statement.span,
                                    .parameters = {{input->pattern.text}}});
   }
   return interface;

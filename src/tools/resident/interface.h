@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -10,9 +11,18 @@
 namespace tessel::resident {
 
 struct Parameter {
-  std::string name, type;  // As the program spells them, as is the next.
+  std::string name, type;  // As the program spells them, as are the next two.
   std::optional<std::string> default_value;
+  std::string region;  // Of an array.
   bool is_array = false, is_inout = false;
+  /// The other parameters that its type and its default name.
+  std::set<std::string> type_uses, default_uses;
+  std::string element;  // Of an `inout` array, as NumPy describes it.
+};
+
+/// A `string`, `fn` or `region` parameter. No caller can give one, so it has its default.
+struct FixedParameter {
+  std::string name, declaration;  // The latter is a statement that gives the name its value.
 };
 
 /// A generic region, which is one-dimensional and as long as this dimension of an argument.
@@ -29,13 +39,14 @@ struct Entry {
   std::string name;
   Span span;
   std::vector<Parameter> parameters;  // An input has one: itself.
+  std::vector<FixedParameter> fixed;
   std::vector<GenericRegion> regions;
   Result result = Result::none;
   std::string obstacle;  // Why it cannot be called from outside, if it cannot.
 };
 
 /// A request's numbers are: the place of its entry among these, counted from 1, or 0 to end the
-/// job; then whether each parameter was given; then the length of each generic region.
+/// job; then for each parameter how many numbers were given, or -1 if it was left out; then the length of each generic region.
 struct Interface {
   std::vector<Entry> entries;
 

@@ -1,0 +1,178 @@
+"""A caller gets exactly this call's results, a refused call changes nothing, and nothing written is thrown away."""
+
+import collections
+import copy
+import gc
+import math
+import os
+import shutil
+import signal
+import sys
+
+import numpy as np
+import pytest
+
+from support import ROOT, TESSEL, wait_until
+
+sys.path.insert(0, str(ROOT / "python"))
+import tessel as package  # noqa: E402
+
+PACKAGE = {"PYTHONPATH": str(ROOT / "python"), "TESSEL": str(TESSEL)}
+STRANGER = 65534
+
+
+@pytest.fixture(autouse=True)
+def own_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def test_an_output_leaves_the_input_of_its_name_alone():
+    program = "input m: [0..?] f64\nm += 1\noutput m"
+    np.save("start.npy", np.zeros(4))
+    assert package.run(program, {"m": "start.npy"})["m"].tolist() == [1] * 4
+    assert package.run(program, {"m": np.ones(2)})["m"].tolist() == [2] * 2
+    with package.Job(program, {"m": "start.npy"}) as job:
+        assert job.outputs["m"].tolist() == [1] * 4
+    assert not np.load("start.npy").any()
+
+
+def test_every_written_file_is_returned_or_kept():
+    program = 'var m: [0..3, 0..4] f64 = 7\nwrite m to "m.h5"\nwrite m to "steps/0.npy"\nwrite m to "../m.sgy"\n'
+    with pytest.warns(UserWarning, match="kept in"):
+        result = package.run(program)
+    assert result["steps/0"].sum() == 84
+    assert sorted(result.files) == ["../m.sgy", "m.h5"] and all(path.exists() for path in result.files.values())
+    with pytest.warns(UserWarning), pytest.raises(package.Mistake) as failure:
+        package.run(program + "assert false")
+    assert failure.value.outputs["steps/0"].sum() == 84 and failure.value.files["m.h5"].exists()
+
+
+@pytest.mark.parametrize("interpret", [False, True])
+def test_an_earlier_calls_outputs_are_not_returned(interpret):
+    program = "param scale = 1.0\nvar B: [0..2, 0..2] f64 = scale\noutput B\n"
+    package.run(program + "output old = 1", job="job", sparse=["B"], interpret=interpret)
+    result = package.run(program, params={"scale": 5}, job="job", interpret=interpret)
+    assert list(result) == ["B"] and result["B"].sum() == 20
+
+
+def test_a_job_remembers_its_inputs_and_can_be_repeated():
+    program = "input x: [0..?] f64\nprint sum(x)\nvar m = x\niterate k in 0..20 { m += 1 }\noutput m"
+    for _ in range(2):
+        package.run(program, {"x": np.ones(3)}, job="alone")
+    options = dict(inputs={"x": "x.npy"}, processes=2, simulate_machines=2, job="job")
+    np.save("x.npy", np.ones(3))
+    package.run(program, **options)
+    np.save("x.npy", np.full(3, 5.0))
+    with pytest.raises(package.TryLater, match="has changed"):
+        package.run(program, **options)
+
+
+def test_a_failure_is_raised_where_sigchld_is_ignored(tessel):
+    script = ("import signal, tessel; signal.signal(signal.SIGCHLD, signal.SIG_IGN)\n"
+              "print(tessel.run('output m = 2')['m']); tessel.run('output m = 1\\nassert false')")
+    done = tessel.start_other(sys.executable, "-c", script, env=PACKAGE).wait(status=1)
+    assert "2" in done.stdout and "Mistake" in done.stderr
+
+
+def test_a_record_parameter_is_matched_by_names():
+    program = "record Point { x: f64, z: f64 }\nparam source: Point\nprint source.x, source.z"
+    for source in collections.namedtuple("Point", "z x")(x=100, z=5), {"z": 5, "x": 100}, (100, 5):
+        assert package.run(program, params={"source": source}, interpret=True).printed == "100 5\n"
+    with pytest.raises(package.Mistake):
+        package.run(program, params={"source": {"y": 5, "x": 100}}, interpret=True)
+
+
+def test_masks_are_kept_in_lists_and_values():
+    rows = [np.ma.masked_greater([1.0, 9.97e36], 1e30), np.ma.masked_greater([2.0, 3.0], 1e30)]
+    assert package.run("input d: [0..?, 0..?, 0..?] f64\noutput m = nanmean(d)", {"d": [rows]})["m"] == 2
+    with package.Job("fn twice(x: f64) -> f64 = 2 * x\n") as job:
+        assert math.isnan(job.twice(rows[0][1]))
+
+
+def test_the_magic_finds_imported_and_continued_parameters(tessel):
+    settings = tessel.write("param damping = 1.0\n", "settings.tsl")
+    cells = ["%load_ext tessel", "damping, steps = 5.0, 7",
+             f'%%tessel --interpret\nimport "{settings}"\nparam dt = 0.5 *\n  0.01, steps = 1\nprint "got", damping, steps']
+    done = tessel.start_other(sys.executable, "-m", "IPython", "--quick", "-c", f"for cell in {cells!r}: get_ipython().run_cell(cell)",
+                              env=PACKAGE | {"IPYTHONDIR": str(tessel.directory)}).wait()
+    assert "got 5 7" in done.stdout
+
+
+def test_a_job_that_its_command_has_left_is_stopped_before_its_directory_goes(tessel):
+    """A terminal's Ctrl-C reaches the command twice, and at the second it leaves at once."""
+    tessel.write('var u: [0..100] f64\niterate k in 0..1000000000 { u += 1; if k == 100 { print "going" } }\nprint sum(u)')
+    script = 'import tessel; tessel.run("program.tsl", processes=2, simulate_machines=2, echo=True, workspace=".")'
+    python = tessel.start_other(sys.executable, "-uc", script, env=PACKAGE)
+    wait_until(lambda: "going" in python.stdout, "the job")
+    os.kill(int(open(f"/proc/{python.pid}/task/{python.pid}/children").read()), signal.SIGKILL)
+    python.wait(status=1)
+    wait_until(lambda: not tessel.processes(), "the job to stop")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="giving files away needs root")
+@pytest.mark.parametrize("planted, script", [
+    ("build/bin", "import tessel; tessel.check('print 1\\n')"),
+    ("bin", "import ctypes; c = ctypes.CDLL('alice/libtessel.so'); c.tessel_new.restype = ctypes.c_void_p\n"
+            "assert c.tessel_start(ctypes.c_void_p(c.tessel_new()), b'program.tsl', None) == 0")])
+def test_a_strangers_command_beside_a_copy_is_not_run(tessel, tmp_path, planted, script):
+    shutil.copytree(ROOT / "python/tessel", "alice/tessel")
+    shutil.copy(TESSEL.parents[1] / "lib/libtessel.so", "alice")
+    tessel.write("fn one() = 1\n")
+    os.makedirs(planted)
+    tessel.write("#!/bin/sh\ntouch marker\n", f"{planted}/tessel").chmod(0o755)
+    os.chown(planted, STRANGER, STRANGER)
+    tessel.start_other("env", "-u", "TESSEL", sys.executable, "-c", script,
+                       env={"PYTHONPATH": "alice", "PATH": f"{TESSEL.parent}:{os.environ['PATH']}"}).wait()
+    assert not os.path.exists("marker")
+
+
+def test_inout_arrays_are_checked_before_the_call():
+    with package.Job("""record Pick { ray: int, time: f64 }
+                        var calls = 0
+                        fn tally(inout hits: [0..4] int) { hits += 3000000000; calls += 1 }
+                        fn kick(inout vx: [0..4] f64, inout vz: [0..4] f64) { vx += 1; vz += 10; calls += 1 }
+                        fn delay(inout picks: [0..2] Pick) { [0..2] picks.time += 0.5 }
+                        fn calls_made() = calls""") as job:
+        both = np.zeros(8)
+        for name, *arguments in [("tally", np.zeros(4, "i4")), ("tally", np.zeros(4)), ("kick", np.zeros(4, int), both[:4]),
+                                 ("kick", np.zeros(4, "f4"), both[:4]), ("kick", both[:4], both[3:7])]:
+            with pytest.raises(TypeError, match="inout"):
+                job.call(name, *arguments)
+        assert job.calls_made() == 0
+        job.kick(both[::2], both[1::2])
+        assert both.sum() == 44
+        picks = np.array([(1.0, 7), (2.0, 8)], [("time", "f8"), ("ray", "i8")])
+        job.delay(picks)
+        assert picks.tolist() == [(1.5, 7), (2.5, 8)]
+
+
+def test_defaults_mean_what_they_do_in_a_call():
+    with package.Job("""let weights: [0..4] f64 = 3
+                        let scale = 2.0
+                        region Part = [0..9]
+                        fn misfit(r: [0..4] f64, weights: [0..4] f64 = weights, scale: f64 = scale) = scale * sum(weights * r * r)
+                        fn cells(Part: region = [0..3], n: int = size(Part)) = n""", processes=2) as job:
+        assert job.misfit(np.ones(4)) == 24 and job.misfit(np.ones(4), np.ones(4), 1) == 4
+        assert job.cells() == 3
+
+
+def test_a_given_input_takes_the_place_of_its_file():
+    np.save("times.npy", np.ones(4))
+    program = 'input t: [0..?] f64 from "times.npy"\nfn total() = sum(t)'
+    with package.Job(program, {"t": np.full(3, 5.0)}) as given, package.Job(program) as plain:
+        assert (given.total(), plain.total()) == (15, 4)
+
+
+def test_no_misfit_argument_ends_the_job():
+    with package.Job("fn spacing(cells: int, width: int = 1000 div cells) = width\nfn total(n: int, x: [0..n] f64) = sum(x)") as job:
+        for name, *arguments in [("spacing", 0.5), ("total", 10**13, np.ones(3)), ("total", 1e300, np.ones(3))]:
+            with pytest.raises(package.Mistake):
+                job.call(name, *arguments)
+        assert (job.spacing(10), job.total(3, np.ones(3))) == (100, 3)
+
+
+def test_a_copy_of_a_job_outlives_the_original():
+    job = copy.copy(package.Job("fn one() = 1\n"))
+    gc.collect()
+    with job:
+        assert job.one() == 1

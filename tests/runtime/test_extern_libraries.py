@@ -1,0 +1,37 @@
+"""An `extern` library is the one that the submitter meant, and loading it changes nothing else."""
+
+import subprocess
+
+import numpy as np
+import pytest
+
+
+def build(tessel, name, source, *flags):
+    (tessel.directory / name).parent.mkdir(exist_ok=True)
+    subprocess.run(["cc", "-shared", "-fPIC", *flags, "-o", tessel.directory / name, tessel.write(source, "library.c")], check=True)
+
+
+@pytest.mark.parametrize("how", [[], ["--interpret"]])
+def test_a_library_linked_with_fast_math_flushes_nothing(tessel, tmp_path, how):
+    build(tessel, "fast.so", "double same(double x) { return x; }", "-Ofast")
+    np.save(tmp_path / "faint.npy", np.array([1e-40], "f4"))
+    program = tessel.write('extern fn same(x: f64) -> f64 from "./fast.so"\ninput faint: [0..1] f32\n'
+                           "print same(1), count(faint > 0), count(f64(faint) * 1e-275 > 0)")
+    assert tessel("run", program, *how).stdout == "1 1 1\n"
+
+
+@pytest.mark.parametrize("stop", ["exit(0)", "_Exit(0)", "exit(1)", "abort()"])
+def test_the_interpreter_names_a_function_that_stops(tessel, stop):
+    build(tessel, "tracer.so", f"#include <stdlib.h>\ndouble trace(long r) {{ if (r == 3) {stop}; return 1; }}")
+    program = tessel.write('extern fn trace(r: int) -> f64 from "./tracer.so"\nprint sum[r in 0..8](trace(r))')
+    assert "`trace`" in tessel("run", program, "--interpret", status=70).stderr
+
+
+def test_a_relative_path_starts_from_the_submitters_directory(tessel, tmp_path):
+    build(tessel, "scale.so", "double scale(double x) { return 2 * x; }")
+    build(tessel, "home/scale.so", "double scale(double x) { return 3 * x; }")
+    program = tessel.write('extern fn scale(x: f64) -> f64 from "./scale.so"\nprint sum[i in 0..10](scale(1.0))')
+    ssh = tessel.write(f"#!/bin/sh\ncd {tmp_path}/home && exec sh\n", "ssh")
+    ssh.chmod(0o755)
+    assert tessel("run", program, "-n", 2, "--hosts", "a,b", "--ssh", ssh, "--simulated", "--interface", "lo", "--scratch", "scratch",
+                  "--allow-memory-scratch", "--job", "job").stdout == "20\n"
