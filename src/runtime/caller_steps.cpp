@@ -28,7 +28,8 @@ std::optional<std::string> CallerSteps::name_of_input(const plan::File& file) co
 }
 
 std::optional<std::string> CallerSteps::name_of_output(const plan::File& file) const {
-  const bool is_unbound = !file.name.empty() && !files::bound_output(worker_.job.bindings, file.name);
+  const bool is_unbound =
+      !file.name.empty() && !files::bound_output(worker_.job.bindings, file.name);
   return is_unbound ? file.name : name_in_path(file);
 }
 

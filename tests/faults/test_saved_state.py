@@ -196,3 +196,18 @@ def test_a_checkpoint_with_nans_is_restored_by_other_kernels(tessel, tmp_path):
     older.chmod(0o755)
     assert tessel(*command, env={"TESSEL_CXX": str(older), "TESSEL_CACHE": str(tmp_path / "cache")}).stdout == printed
     assert events_in(tmp_path / "events", "resumed")[-1]["iteration"] > 0
+
+
+@pytest.mark.parametrize("text", [
+    'var a: [0..10] f64\nwrite a to "shot.npy"\nfor k in 0..120 { read a from "shot.npy"; write a to "copy.npy" }',
+    """fn relax(inout u: [0..10] f64) -> [0..10] f64 { iterate k in 0..10 { u += 1; if max(u) > 0 { return 2 * u } }; return u }
+       fn cycle(inout u: [0..10] f64, depth: int) { let v = relax(u); assert max(v) == 2 * max(u); if depth > 1 { cycle(u, depth - 1) } }
+       var u: [0..10] f64
+       cycle(u, 120)""",
+    "var y: [0..100, 0..121] f64 = 1\niterate t in 1..121 { [r in 0..100] y[r, t] = 1 + 0.9 * y[r, t - 1] }\nprint sum(y)",
+], ids=["only files", "left by return", "a recurrence"])
+def test_every_trip_is_an_iteration_and_can_be_resumed_from(tessel, tmp_path, text):
+    command = ["run", tessel.write(text), *MACHINES, "--scratch", "disks"]
+    assert tessel(*command).stdout == tessel(*command).stdout
+    assert {event["iterations"] for event in events_in(tmp_path / "events", "finished")} == {120}
+    assert events_in(tmp_path / "events", "saved")

@@ -54,7 +54,8 @@ std::vector<std::string> files_named(const fs::path& stem) {
   return found;
 }
 
-std::optional<std::string> first_bound(const Bindings& bound, std::initializer_list<std::string> keys) {
+std::optional<std::string> first_bound(const Bindings& bound,
+                                       std::initializer_list<std::string> keys) {
   for (const std::string& key : keys)
     if (bound.contains(key)) return bound.at(key);
   return std::nullopt;
@@ -91,8 +92,7 @@ Location find_input(const std::string& name, const std::string& directory, const
                     const std::function<bool(const std::string& path)>& ignored) {
   if (const auto path = bound_input(bound, name)) {
     Location location = for_array(locate(*path), name);
-    location.is_own_file |=
-        std::ranges::count(bound, *path, &Bindings::value_type::second) == 1;
+    location.is_own_file |= std::ranges::count(bound, *path, &Bindings::value_type::second) == 1;
     return location;
   }
   const fs::path stem = fs::path(directory) / name;

@@ -24,8 +24,8 @@ struct Location {
   TESSEL_FIELDS(path, dataset, name, is_own_file)
 };
 
-/// Paths by the name of an input or output. Each may end in `:dataset`. The key `input:m` is for the
-/// input alone, where an output has the same name, and `output:m` for that.
+/// Paths by the name of an input or output. Each may end in `:dataset`. The key `input:m` is for
+/// the input alone, where an output has the same name, and `output:m` for that.
 using Bindings = std::map<std::string, std::string>;
 
 std::optional<std::string> bound_input(const Bindings& bound, const std::string& name);

@@ -121,7 +121,8 @@ std::string expectation(const Type& type) {
   if (type.is_complex()) return "a number such as 1.5-2i";
   if (type.kind == Kind::region) return "a range for each dimension, as in [0..8, 0..6 by 2]";
   if (!type.field_names.empty())
-    return fmt::format("its {} values in brackets, with commas between them: ({})", type.fields.size(), fmt::join(type.field_names, ", "));
+    return fmt::format("its {} values in brackets, with commas between them: ({})",
+                       type.fields.size(), fmt::join(type.field_names, ", "));
   return fmt::format("{} values in brackets, with commas between them",
                      type.kind == Kind::small ? std::size_t(type.length) : type.fields.size());
 }

@@ -1,6 +1,8 @@
 // Calls of functions that are not pure. They are inlined, so that their sweeps and rounds can join
 // their callers', unless they recurse.
 
+#include <ranges>
+
 #include "compiler/lower/sparse_zeros.h"
 #include "compiler/lower/statements.h"
 
@@ -157,6 +159,10 @@ void StatementLowering::lower(const tree::Return& result) {
   if (result.value && (linkage || current_->result))
     builder_.assign(linkage ? linkage->results[0] : VariableId(current_->result->id),
                     value(*result.value));
+
+  // It ends a trip of each loop that it leaves, as `break` does of one.
+  for (const LoopLabels& loop : current_->loops | std::views::reverse)
+    if (loop.marks) builder_.emit(Iteration{*loop.marks});
 
   std::optional<ArrayId> returned;
   if (result.array && (linkage || current_->result_array)) {

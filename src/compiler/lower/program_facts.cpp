@@ -1,6 +1,7 @@
 #include "compiler/lower/program_facts.h"
 
 #include <algorithm>
+#include <type_traits>
 
 #include "base/overloaded.h"
 #include "compiler/ir/expressions.h"
@@ -13,6 +14,12 @@ bool reads_array(const tree::Stmt& stmt) {
   tree::for_each_expression(stmt, [&](const tree::Expr& expr) { found |= ir::names_array(expr); });
   return found;
 }
+
+template <class Node>
+constexpr bool kWorksOnArrays =
+    std::is_same_v<Node, tree::Parallel> || std::is_same_v<Node, tree::Assemble> ||
+    std::is_same_v<Node, tree::Fourier> || std::is_same_v<Node, tree::Read> ||
+    std::is_same_v<Node, tree::Write>;
 
 bool is_scalar(const tree::Stmt& stmt, bool in_loop) {
   auto all = [](const tree::Block& block, bool inside) {
@@ -95,7 +102,8 @@ bool ProgramFacts::holds_iterate(const tree::Stmt& stmt) const {
 
 bool ProgramFacts::has_parallel_work(const tree::Stmt& stmt) const {
   return any_reached(stmt, [](const tree::Stmt& inner) {
-    return std::holds_alternative<tree::Parallel>(inner.node) || reads_array(inner);
+    return reads_array(inner) ||
+           std::visit([]<class Node>(const Node&) { return kWorksOnArrays<Node>; }, inner.node);
   });
 }
 

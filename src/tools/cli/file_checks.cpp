@@ -76,7 +76,9 @@ void require_bound_names(const tree::Program& program, const files::Bindings& bi
     if (names.contains(name)) continue;
     throw UserError(
         fmt::format("--bind {}={}: the program has no {} `{}`; it has {}", key, path,
-                    is_input ? "input" : is_output ? "output" : "input or output",
+                    is_input    ? "input"
+                    : is_output ? "output"
+                                : "input or output",
                     name, names.empty() ? "none" : fmt::format("{}", fmt::join(names, ", "))));
   }
 }

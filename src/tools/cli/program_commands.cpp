@@ -43,7 +43,7 @@ ExitStatus check_program(const CheckOptions& options) {
   if (options.names) show(names_in(program.tree).dump());
   if (!options.laws) return ExitStatus::done;
   return watching_externs(program.tree, [&] {
-  show(interpret::check_laws(program.tree, {.parameters = program.parameters}));
+    show(interpret::check_laws(program.tree, {.parameters = program.parameters}));
     return ExitStatus::done;
   });
 }

@@ -55,14 +55,16 @@ void take_given_inputs(const resident::Interface& interface, const std::set<std:
     if (!read) return;
     const std::string& name = program.arrays[read->array].name;
     const auto entry = std::ranges::find(interface.entries, name, &resident::Entry::name);
-    if (given.contains(name) && entry->span.begin == statement.span.begin) names[read->array] = name;
+    if (given.contains(name) && entry->span.begin == statement.span.begin)
+      names[read->array] = name;
   });
   std::set<tree::ArrayId> was_read;
   tree::for_each_statement(program.main, [&](tree::Stmt& statement) {
     if (auto* read = std::get_if<tree::Read>(&statement.node);
         read && names.contains(read->array) && was_read.insert(read->array).second)
       read->file = {names[read->array]};
-    if (auto* measure = std::get_if<tree::Measure>(&statement.node); measure && names.contains(measure->array))
+    if (auto* measure = std::get_if<tree::Measure>(&statement.node);
+        measure && names.contains(measure->array))
       measure->file = {names[measure->array]};
   });
 }

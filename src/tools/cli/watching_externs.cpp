@@ -13,13 +13,15 @@
 
 namespace tessel::cli {
 
-ExitStatus watching_externs(const tree::Program& program, const std::function<ExitStatus()>& interpret) {
+ExitStatus watching_externs(const tree::Program& program,
+                            const std::function<ExitStatus()>& interpret) {
   if (program.externs.size() == 0) return interpret();
   struct Shared {
     RunningExterns externs;
     bool has_returned;
   };
-  void* const memory = ::mmap(nullptr, sizeof(Shared), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  void* const memory =
+      ::mmap(nullptr, sizeof(Shared), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) throw_errno("cannot get memory");
   Shared& shared = *static_cast<Shared*>(memory);
 

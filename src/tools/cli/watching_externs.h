@@ -11,6 +11,7 @@ namespace tessel::cli {
 
 /// If the program has such functions, `interpret` runs in a child, which goes on to end as the
 /// command would. The parent returns that child's status. There must be no other thread.
-ExitStatus watching_externs(const tree::Program& program, const std::function<ExitStatus()>& interpret);
+ExitStatus watching_externs(const tree::Program& program,
+                            const std::function<ExitStatus()>& interpret);
 
 }  // namespace tessel::cli

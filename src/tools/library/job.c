@@ -117,7 +117,8 @@ static const char* find_command(char path[PATH_MAX]) {
   Dl_info library;
   char real[PATH_MAX];
   struct stat own;
-  if (!dladdr(kNumberTypes, &library) || !realpath(library.dli_fname, real) || examine(real, &own) < 0)
+  if (!dladdr(kNumberTypes, &library) || !realpath(library.dli_fname, real) ||
+      examine(real, &own) < 0)
     return "tessel";
   const int folder = strrchr(real, '/') - real;
   snprintf(path, PATH_MAX, "%.*s/../bin", folder, real);

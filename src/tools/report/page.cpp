@@ -66,7 +66,8 @@ json outputs_of(const job::Summary& summary, const files::Bindings& bindings) {
        std::span(summary.outputs).last(std::min(kMostFiles, summary.outputs.size()))) {
     std::vector<files::Location> arrays;  // An HDF5 file may hold several.
     for (const auto& [name, text] : bindings)
-      if (auto bound = files::place_output(name.substr(name.find(':') + 1), "", bindings); bound.path == path)
+      if (auto bound = files::place_output(name.substr(name.find(':') + 1), "", bindings);
+          bound.path == path)
         arrays.push_back(bound);
     if (arrays.empty()) arrays.push_back({path});
     for (const files::Location& array : arrays)

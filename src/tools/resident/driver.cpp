@@ -39,7 +39,8 @@ class CallWriter {
 
   std::string write() && {
     for (std::size_t i = 0; i < entry_.regions.size(); ++i)
-      add("region {} = [0..caller_request[{}]]", entry_.regions[i].name, 1 + entry_.parameters.size() + i);
+      add("region {} = [0..caller_request[{}]]", entry_.regions[i].name,
+          1 + entry_.parameters.size() + i);
     std::vector<std::string> arguments;
     for (const Parameter& parameter : entry_.parameters) {
       declare(parameter.name);
@@ -65,7 +66,8 @@ class CallWriter {
 
   /// All that follows runs only if reading this path gives 1.
   void go_on_if(std::string_view path) {
-    add("var caller_may_{0}: [0..1] int; read caller_may_{0} from {1}", ++open_blocks_, caller_path(path));
+    add("var caller_may_{0}: [0..1] int; read caller_may_{0} from {1}", ++open_blocks_,
+        caller_path(path));
     add("if caller_may_{}[0] == 1 {{", open_blocks_);
   }
 
@@ -89,7 +91,8 @@ class CallWriter {
     }
     // Nothing is computed from an argument that was refused, since that might fail.
     if (uses_arguments) go_on_if(job::kArgumentsFit);
-    const std::string count = fmt::format("caller_request[{}]", 1 + (parameter - entry_.parameters.begin()));
+    const std::string count =
+        fmt::format("caller_request[{}]", 1 + (parameter - entry_.parameters.begin()));
     if (!parameter->is_array) return take_value(*parameter, count);
     if (uses_arguments) require_enough(*parameter, count);
     take_array(*parameter, count);
@@ -112,8 +115,10 @@ class CallWriter {
   /// Reading an array compares the shapes, but a large one is not even made for too few numbers.
   void require_enough(const Parameter& parameter, const std::string& count) {
     constexpr int kHarmless = 1 << 20;
-    add("if {0} >= 0 and size({1}) > max({0}, {2}) {{ var caller_refuses: [0..1] int; read caller_refuses from {3} }}",
-        count, parameter.region, kHarmless, caller_path(std::string(job::kTooSmall) + parameter.name));
+    add("if {0} >= 0 and size({1}) > max({0}, {2}) {{ var caller_refuses: [0..1] int; read "
+        "caller_refuses from {3} }}",
+        count, parameter.region, kHarmless,
+        caller_path(std::string(job::kTooSmall) + parameter.name));
     go_on_if(job::kArgumentsFit);
   }
 
@@ -122,7 +127,8 @@ class CallWriter {
     const std::string array = hides ? given_name(entry_, parameter) : parameter.name;
     add("var {}: {}", array, parameter.type);
     if (parameter.default_value)
-      add("if {0} >= 0 {{ read {1} from {2} }} else {{ {1} = {3} }}", count, array, caller_path(parameter.name), *parameter.default_value);
+      add("if {0} >= 0 {{ read {1} from {2} }} else {{ {1} = {3} }}", count, array,
+          caller_path(parameter.name), *parameter.default_value);
     else
       add("read {} from {}", array, caller_path(parameter.name));
     if (hides) add("var {}: {} = {}", parameter.name, parameter.type, array);
@@ -176,7 +182,8 @@ void describe_inouts(const tree::Program& program, Interface& interface) {
         write->file.path[0].literal != std::string(job::kCallerPrefix) + (*next)->name)
       return;
     std::vector<std::int64_t> small_extents;
-    (*next++)->element = files::npy_description(unfold(program.arrays[write->array].element, small_extents));
+    (*next++)->element =
+        files::npy_description(unfold(program.arrays[write->array].element, small_extents));
   });
 }
 

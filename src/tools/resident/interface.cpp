@@ -55,8 +55,11 @@ Entry entry_of(const syntax::Function& function, const std::string& source) {
                        parameter.name.text, text(parameter.default_value->span))});
       continue;
     }
-    Parameter& added = entry.parameters.emplace_back(Parameter{.name = parameter.name.text, .type = text(type.span),
-                                .is_array = type.kind == TypeKind::array, .is_inout = parameter.inout});
+    Parameter& added =
+        entry.parameters.emplace_back(Parameter{.name = parameter.name.text,
+                                                .type = text(type.span),
+                                                .is_array = type.kind == TypeKind::array,
+                                                .is_inout = parameter.inout});
     add_names(type, added.type_uses);
     if (added.is_array) added.region = text(type.extent->span);
     if (!parameter.default_value) continue;

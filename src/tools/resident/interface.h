@@ -46,7 +46,8 @@ struct Entry {
 };
 
 /// A request's numbers are: the place of its entry among these, counted from 1, or 0 to end the
-/// job; then for each parameter how many numbers were given, or -1 if it was left out; then the length of each generic region.
+/// job; then for each parameter how many numbers were given, or -1 if it was left out; then the
+/// length of each generic region.
 struct Interface {
   std::vector<Entry> entries;
 
