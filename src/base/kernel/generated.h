@@ -241,11 +241,17 @@ inline T blend(int64_t mask, T chosen, T otherwise) {
 // Run-time checks, such as of subscripts. A kernel is a template on one of the next three. It runs
 // speculatively, with branch-free checks that vectorise, and again with `Checked` if any failed.
 
+/// The calls of recursive functions that are under way.
+struct Recursion {
+  int depth = 0;
+  int64_t outermost_frame = 0;  // Its address.
+};
+
 /// Makes checks, and records the first that fails. Its branches keep a loop from vectorising.
 struct Checked {
   const Context* context;
   int64_t position[kMaxRank] = {};
-  int depth = 0;
+  Recursion recursion = {};
 
   void move_to(int dimension, int64_t to) { position[dimension] = to; }
   bool failed() const { return context->trap->check != 0; }
@@ -260,7 +266,7 @@ struct Checked {
 struct Speculative {
   const Context* context;
   int64_t failures = 0;
-  int depth = 0;
+  Recursion recursion = {};
 
   void move_to(int, int64_t) {}
   bool failed() const { return failures != 0; }
@@ -299,8 +305,14 @@ inline Division<T> division(const Speculative&, T x, T y) {
 /// Counts a call of a recursive function for as long as it lasts.
 template <class Checker>
 struct Nested {
-  Nested(Checker& checker, int64_t check) : depth(++checker.depth) {
-    checker.require(depth <= kDeepestCalls, check, 0, 0, 0);
+  Nested(Checker& checker, int64_t too_deep, int64_t too_large) : depth(++checker.recursion.depth) {
+    const auto frame = int64_t(__builtin_frame_address(0));
+    if (depth == 1) checker.recursion.outermost_frame = frame;
+    const int64_t bytes = checker.recursion.outermost_frame - frame;
+    checker.require(depth <= kDeepestCalls, too_deep, 0, 0, 0);
+    // There must be room for this call's own variables, and for those of the next.
+    const bool fits = bytes * (depth + 1) <= kMostBytesOfCalls * (depth - 1);
+    checker.require(fits || depth == 1, too_large, 0, 0, 0);
   }
   ~Nested() { --depth; }
   int& depth;

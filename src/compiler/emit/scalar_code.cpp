@@ -219,8 +219,10 @@ std::string Writer::call(tree::FunctionId id, const std::string& values,
                                 : block(function.body, "{}") + "return {};\n";
     if (is_recursive(program.source, id)) {
       const auto message = fmt::format("calls are nested more than {} deep", kernel::kDeepestCalls);
-      body = fmt::format("const tk::Nested nested(k, {});\nif (k.failed()) return {{}};\n{}",
-                         add_check({message, false, function.span}), body);
+      const auto too_deep = add_check({message, false, function.span});
+      const auto too_large = add_check({tree::too_large_calls_message(), false, function.span});
+      body = fmt::format("const tk::Nested nested(k, {}, {});\nif (k.failed()) return {{}};\n{}",
+                         too_deep, too_large, body);
     }
     define(fmt::format("// {}\n{} {{\n{}}}\n", function.name, head, body));
   }

@@ -48,7 +48,8 @@ ArraySet Liveness::before(const Statement& statement, ArraySet live) {
     return either;
   }
   if (const auto* loop = statement.as<Repeat>()) {
-    for (ArraySet head;;) {
+    // The set only grows. Starting afresh would double the walks for each loop around this one.
+    for (ArraySet& head = at_head_[&statement];;) {
       ArraySet next = before(loop->body, head);
       if (next == head) return head;
       head = std::move(next);

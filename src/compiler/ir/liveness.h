@@ -26,7 +26,7 @@ class Liveness {
   EffectAnalysis effects_;
   ArraySet at_return_;
   std::map<Label, ArraySet> at_exit_;
-  std::map<const Statement*, ArraySet> after_;
+  std::map<const Statement*, ArraySet> after_, at_head_;
 };
 
 /// The array of which the task overwrites every element, if there is one.

@@ -127,7 +127,9 @@ class Search {
       case Op::reduce: {
         const Reduce& use = expr.reduce[0];
         add(reductions_[use.reduction], shown);
-        for_each_child(expr, [&](const Expr& child) { visit(child, kNone); });
+        visit(use.domain.region, kNone);
+        for (const auto* others : {&use.domain.mask, &use.keys, &use.key_region, &use.at})
+          for (const Expr& child : *others) visit(child, kNone);
         pass(use.parameters, program_.reductions[use.reduction].parameters);
         return pass(use.inputs, program_.reductions[use.reduction].inputs);
       }

@@ -151,7 +151,7 @@ class Settler {
       for (Block* inner : blocks_of(statement)) settle(*inner, done);
       if (statement.as<Repeat>()) hoist(statement, settled);
       if (blocks_of(statement).empty()) precede(statement, done, settled);
-      settled.push_back(std::move(statement));
+      settled.push_back(statement);  // A copy: the effects of a recursive call are read from here.
     }
     block = std::move(settled);
   }

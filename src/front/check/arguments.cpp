@@ -4,6 +4,7 @@
 #include "front/check/binding.h"
 #include "front/check/expressions.h"
 #include "front/check/names.h"
+#include "front/check/places.h"
 #include "front/check/regions.h"
 
 namespace tessel::check {
@@ -11,20 +12,6 @@ namespace {
 
 using Kind = syntax::TypeExpr::Kind;
 using Parameters = std::span<const syntax::Parameter>;
-
-ArrayExpr check_argument(Context& context, const syntax::Parameter& parameter,
-                         const Syntax& written) {
-  if (parameter.type.kind == Kind::array) return check_whole(context, written);
-  if (parameter.type.kind == Kind::region)
-    return {check_region(context, written), {}, written.span};
-  if (parameter.type.kind != Kind::function)
-    return {check_value(context, written), {}, written.span};
-  if (written.kind != Syntax::Kind::name)
-    throw Mistake("wrong-kind", written.span, "`{}` must be the name of a function",
-                  parameter.name.text)
-        .help("declare one with `fn`, and pass its name without arguments");
-  return {look_up(context, name_of(written), NameKind::callable).entity, {}, written.span};
-}
 
 std::vector<std::string> names_of(Parameters parameters) {
   std::vector<std::string> names;
@@ -49,6 +36,24 @@ Signature signature_of(ReductionName reduction) {
   add_pointers(signature, reduction.syntax->parameters);
   add_pointers(signature, reduction.syntax->inputs);
   return signature;
+}
+
+ArrayExpr check_argument(Context& context, const syntax::Parameter& parameter,
+                         const Syntax& written, const std::optional<Region>& over) {
+  if (parameter.type.kind == Kind::array) {
+    ArrayExpr whole = check_whole(context, written, over);
+    whole.is_place = name_of_place(context, written);
+    return whole;
+  }
+  if (parameter.type.kind == Kind::region)
+    return {check_region(context, written), {}, written.span};
+  if (parameter.type.kind != Kind::function)
+    return {check_value(context, written), {}, written.span, name_of_place(context, written) != nullptr};
+  if (written.kind != Syntax::Kind::name)
+    throw Mistake("wrong-kind", written.span, "`{}` must be the name of a function",
+                  parameter.name.text)
+        .help("declare one with `fn`, and pass its name without arguments");
+  return {look_up(context, name_of(written), NameKind::callable).entity, {}, written.span};
 }
 
 Arguments check_arguments(Context& context, const syntax::Name& callee, Parameters parameters,

@@ -199,7 +199,10 @@ ArrayView as_array(const Context& context, const Entity& entity, Span span) {
 
 ArrayExpr check_whole(Context& context, const Syntax& written, const std::optional<Region>& over) {
   Pushed domain(context.domains);
-  if (over) close_domain(context, *domain, *over, written.span);
+  if (over) {
+    close_domain(context, *domain, *over, written.span);
+    domain->has_adopted = true;
+  }
   Entity entity = check_entity(context, written);
   return {std::move(entity), *domain, written.span};
 }
@@ -215,11 +218,20 @@ Type element_type(const Context& context, const ArrayExpr& whole) {
   return element_type(context, as_array(context, whole.entity, whole.span));
 }
 
+void require_over(Context& context, const ArrayExpr& whole, const Region& region,
+                  const std::string& what, Span span) {
+  const auto own = region_of(context, whole);
+  if (!own) return;
+  if (own->rank() != region.rank())
+    throw Mistake("rank-mismatch", whole.span, "{} must have {}, but this has {}", what,
+                  counted(region.rank(), "dimension"), own->rank());
+  require_fixed(context, region, whole.span);
+  require_names_in_order(context, *own, region, whole.span);
+  require_same_region(context, own->box, region.box, what, span);
+}
+
 void fill_array(Context& context, ArrayId array, ArrayExpr whole) {
   const Region region = context.arrays[array].region;
-  if (const auto own = region_of(context, whole); own && own->rank() != region.rank())
-    throw Mistake("rank-mismatch", whole.span, "{} has {}, but must have {}",
-                  quote(context, whole.span), counted(own->rank(), "dimension"), region.rank());
   Pushed domain(context.domains);
   close_domain(context, *domain, region, whole.span);
   if (whole.domain.region && std::holds_alternative<Expr>(whole.entity))
@@ -239,6 +251,7 @@ ArrayId to_array(Context& context, ArrayExpr whole) {
   const ArrayId array =
       declare_array(context, {"", whole.span}, element_type(context, whole), *region);
   fill_array(context, array, std::move(whole));
+  context.arrays[array].access = ArrayFacts::Access::constant;
   return array;
 }
 

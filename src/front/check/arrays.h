@@ -41,6 +41,7 @@ struct ArrayExpr {
   Entity entity;
   Domain domain;  // Has the region of the first array that a value read without subscripts, if any.
   Span span;
+  bool is_place = false;  // Of an argument: it is written as something that can be stored to.
 };
 /// If the region that it must have is known, pass that as `over`.
 ArrayExpr check_whole(Context& context, const Syntax& written,
@@ -48,10 +49,15 @@ ArrayExpr check_whole(Context& context, const Syntax& written,
 std::optional<Region> region_of(const Context& context, const ArrayExpr& whole);
 Type element_type(const Context& context, const ArrayExpr& whole);
 
+/// Makes sure that `whole`, which is `what`, is over `region`, unless it is one value. This is the
+/// rule for a declaration's first value, an argument and a result.
+void require_over(Context& context, const ArrayExpr& whole, const Region& region,
+                  const std::string& what, Span span);
+
 /// Stores `whole` in `array`, at every index of the array.
 void fill_array(Context& context, ArrayId array, ArrayExpr whole);
 
-/// The array that `whole` names, or else a new one that holds it.
+/// The array that `whole` names, or else a new, constant one that holds it.
 ArrayId to_array(Context& context, ArrayExpr whole);
 
 /// Stops the program with "`what` is over ..., but must be over ..." if the two differ.

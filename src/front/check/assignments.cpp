@@ -8,6 +8,7 @@
 #include "front/check/externs.h"
 #include "front/check/facts.h"
 #include "front/check/statements.h"
+#include "front/check/places.h"
 #include "front/check/stores.h"
 
 namespace tessel::check {
@@ -15,54 +16,10 @@ namespace {
 
 using Kind = Syntax::Kind;
 
-const Syntax& name_in(const Syntax& target) {
-  const bool is_part =
-      target.kind == Kind::field || target.kind == Kind::subscript || target.op == Operator::shift;
-  if (target.kind == Kind::call && target.operands.size() > 1 &&
-      target.operands[0].is_name("reshape"))
-    return name_in(target.operands[1]);
-  return is_part ? name_in(target.operands[0]) : target;
-}
-
-void require_variable(const Context& context, const Expr& root, const Syntax& name) {
-  const auto origin = root.op == Op::variable
-                          ? std::optional(context.variables[VariableId(root.id)].origin)
-                          : std::nullopt;
-  if (origin == Origin::variable) return;
-  const char* help = origin == Origin::constant ? "declare it with `var`"
-                                                : "copy it into a `var`, and change that";
-  Mistake mistake =
-      Mistake("not-assignable", name.span, "`{}` cannot be changed", name.text).help(help);
-  if (origin)
-    throw std::move(mistake).see(context.program.variables[VariableId(root.id)].span,
-                                 "it is declared here");
-  throw mistake;
-}
-
-/// A variable, or an element of an array, under any number of fields and subscripts.
-Expr check_target(Context& context, const Syntax& written) {
-  const Syntax& name = name_in(written);
-  if (name.kind != Kind::name)
-    throw Mistake("not-assignable", written.span, "{} is not something that can be assigned to",
-                  quote(context, written.span))
-        .help("to compare, write `==`");
-  Expr target = check_value(context, written);
-  const Expr& root = root_of(target);
-  if (written.kind == Kind::subscript && root.op != Op::element && root.op != Op::variable &&
-      root.type.is_composite())
-    throw Mistake("not-assignable", written.span, "a slice cannot be assigned to")
-        .help("put its region before the statement: `[j in 0..4] a[i, j] = row[j]`");
-  if (root.op == Op::element)
-    require_writable(context, ArrayId(root.id), name.span);
-  else
-    require_variable(context, root, name);
-  return target;
-}
-
 /// The targets of a tuple assignment, in the order written. `_` has none.
 void collect_targets(Context& context, const Syntax& written, std::vector<Expr>& targets) {
   if (written.kind != Kind::tuple && !written.is_name("_"))
-    targets.push_back(check_target(context, written));
+    targets.push_back(check_place(context, written));
   if (written.kind == Kind::tuple)
     for (const Syntax& part : written.operands) collect_targets(context, part, targets);
 }
@@ -86,6 +43,15 @@ Expr hold_where_needed(Context& context, const Syntax& written, const std::vecto
       value.operands[i] = hold(context, std::move(value.operands[i]));
   }
   return value;
+}
+
+/// So are all subscripts.
+void hold_subscripts_where_needed(Context& context, std::vector<Expr>& targets) {
+  Changes earlier;
+  for (Expr& target : targets) {
+    hold_subscripts(context, target, [&](const Expr& one) { return earlier.affect(one); });
+    earlier.add(target);
+  }
 }
 
 void assign_parts(Context& context, const Syntax& written, std::span<Expr>& targets,
@@ -123,16 +89,6 @@ void assign(Context& context, Span written, Expr target, std::optional<Operator>
   store_to(context, once, std::move(target), std::move(value), update);
 }
 
-void require_writable(const Context& context, ArrayId array, Span span) {
-  const auto access = context.arrays[array].access;
-  if (access == ArrayFacts::Access::writable) return;
-  throw Mistake("not-assignable", span, "{} cannot be changed", quote(context, span))
-      .see(context.program.arrays[array].span, "it is declared here")
-      .help(access == ArrayFacts::Access::parameter
-                ? "to change the caller's array, write `inout` before the parameter"
-                : "declare it with `var`");
-}
-
 void check_assign(Context& context, const syntax::Assign& statement, Span span) {
   if (assigns_rows(context, statement)) return check_rows(context, statement, span);
   // Without a prefix, the statement runs over the target's region if the target is a whole array.
@@ -144,6 +100,7 @@ void check_assign(Context& context, const syntax::Assign& statement, Span span) 
   Expr value = check_value(context, statement.value);
   if (statement.target.kind == Kind::tuple)
     value = hold_where_needed(context, statement.target, targets, std::move(value));
+  hold_subscripts_where_needed(context, targets);
   std::span<Expr> rest = targets;
   assign_parts(context, statement.target, rest, statement.op, std::move(value), span);
 }

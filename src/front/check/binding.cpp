@@ -12,6 +12,7 @@
 #include "front/check/names.h"
 #include "front/check/regions.h"
 #include "front/check/types.h"
+#include "front/check/places.h"
 #include "front/tree/walk.h"
 
 namespace tessel::check {
@@ -29,8 +30,7 @@ Entity bind_value(Context& context, const syntax::Parameter& parameter,
     throw Mistake("bad-signature", parameter.name.span,
                   "only a value or an array, without a default, can be `inout`");
   if (!argument && parameter.default_value)
-    argument = ArrayExpr{
-        check_entity(context, *parameter.default_value), {}, parameter.default_value->span};
+    argument = check_argument(context, parameter, *parameter.default_value);
   if (parameter.type.kind == Kind::region)
     return as_region(context, std::move(argument->entity), argument->span);
   if (parameter.type.kind == Kind::function) return std::move(argument->entity);
@@ -53,7 +53,7 @@ Entity bind_value(Context& context, const syntax::Parameter& parameter,
 void require_in_place(const Context& context, const syntax::Parameter& parameter,
                       const ArrayExpr& argument, bool fits) {
   const ArrayView* view = std::get_if<ArrayView>(&argument.entity);
-  if (fits && context.arrays[view->id].access == ArrayFacts::Access::writable) return;
+  if (fits && argument.is_place && is_writable(context, view->id)) return;
   throw Mistake("bad-inout", argument.span,
                 "`{}` is `inout`, so it needs a `var` array of exactly its type",
                 parameter.name.text)
@@ -61,27 +61,27 @@ void require_in_place(const Context& context, const syntax::Parameter& parameter
       .help("copy this into such an array first");
 }
 
+BorderRule converted_border(Context& context, ArrayId array, const Type& element) {
+  BorderRule border = context.arrays[array].border;
+  if (border.is_computed()) return {};
+  if (border.value && converts_implicitly(border.value->type, element))
+    border.value = convert(context, std::move(*border.value), element);
+  return border;
+}
+
 ArrayView bind_array(Context& context, const Signature& signature,
                      const syntax::Parameter& parameter, std::optional<ArrayExpr> argument) {
   const Type element = check_type(context, parameter.type.parts[0]);
   const Region region = check_extent(context, *parameter.type.extent);
-  const Expr box = box_of(region, parameter.type.extent->span);
-  const BorderRule border = check_border(context, parameter.type, element);
+  box_of(region, parameter.type.extent->span);
+  BorderRule border = check_border(context, parameter.type, element);
   if (!argument && parameter.default_value)
-    argument = check_whole(context, *parameter.default_value, region);
+    argument = check_argument(context, parameter, *parameter.default_value, region);
   if (!argument) return {new_array(context, parameter.name, element, region, border)};
 
-  if (const auto own = region_of(context, *argument)) {
-    if (own->rank() != region.rank())
-      throw Mistake("rank-mismatch", argument->span, "`{}` must have {}, but this has {}",
-                    parameter.name.text, counted(region.rank(), "dimension"), own->rank());
-    require_fixed(context, region, argument->span);
-    require_names_in_order(context, *own, region, argument->span);
-    require_same_region(
-        context, own->box, box,
-        fmt::format("the argument `{}` of `{}`", parameter.name.text, signature.name.text),
-        argument->span);
-  }
+  require_over(context, *argument, region,
+               fmt::format("the argument `{}` of `{}`", parameter.name.text, signature.name.text),
+               argument->span);
   const ArrayView* view = std::get_if<ArrayView>(&argument->entity);
   const std::string wanted = border_key(context, border);
   const bool fits =
@@ -90,11 +90,83 @@ ArrayView bind_array(Context& context, const Signature& signature,
        (!border.is_computed() && wanted == border_key(context, context.arrays[view->id].border)));
   if (parameter.inout) require_in_place(context, parameter, *argument, fits);
   if (fits) return *view;
-  const ArrayId copy =
-      declare_array(context, {"", argument->span}, element, region, border, parameter.type.storage);
+  // An array that is only converted keeps its border, and the word `sparse`.
+  Storage storage = parameter.type.storage;
+  if (view && !view->shape) {
+    if (!parameter.type.border) border = converted_border(context, view->id, element);
+    if (context.program.arrays[view->id].storage == Storage::sparse) storage = Storage::sparse;
+  }
+  const ArrayId copy = declare_array(context, {"", argument->span}, element, region, border, storage);
   fill_array(context, copy, std::move(*argument));
   return {copy};
 }
+
+bool mentions(const Syntax& written, const std::string& name) {
+  return written.is_name(name) || std::ranges::any_of(written.operands, [&](const Syntax& part) {
+           return mentions(part, name);
+         });
+}
+
+bool mentions(const syntax::TypeExpr& type, const std::string& name) {
+  return (type.extent && mentions(*type.extent, name)) ||
+         (type.border && mentions(*type.border, name)) ||
+         std::ranges::any_of(type.parts, [&](const auto& part) { return mentions(part, name); });
+}
+
+/// Binds each parameter after those that its type and its default name.
+class Binder {
+ public:
+  Binder(Context& context, const Signature& signature, Arguments arguments, CallBinding& binding,
+         std::int64_t trial)
+      : context_(context),
+        signature_(signature),
+        arguments_(std::move(arguments)),
+        binding_(binding),
+        trial_(trial),
+        progress_(arguments_.size()) {}
+
+  void bind(std::size_t i) {
+    const syntax::Parameter& parameter = *signature_.parameters[i];
+    if (progress_[i] == Progress::done) return;
+    if (std::exchange(progress_[i], Progress::begun) == Progress::begun)
+      throw Mistake("bad-signature", parameter.name.span, "`{}` is defined in terms of itself",
+                    parameter.name.text)
+          .help("let a generic stand for the array's region, as in `fn f<R>(x: [R] f64)`");
+    const auto depth = deeper(context_, parameter.name.span);
+    Scope scope = binding_.generics;
+    for (std::size_t j = 0; j < arguments_.size(); ++j) {
+      if (!needs(i, j)) continue;
+      bind(j);
+      const syntax::Name& name = signature_.parameters[j]->name;
+      scope[name.text] = {binding_.arguments[j], name.span};
+    }
+    Temporarily names(context_.names, {signature_.module, {std::move(scope)}});
+    binding_.arguments[i] = is_array(i) ? bind_array(context_, signature_, parameter, arguments_[i])
+                                        : bind_value(context_, parameter, arguments_[i], trial_);
+    progress_[i] = Progress::done;
+  }
+
+ private:
+  enum class Progress { none, begun, done };
+
+  bool is_array(std::size_t i) const { return signature_.parameters[i]->type.kind == Kind::array; }
+
+  /// A parameter sees those before it. An array also sees all values, and its type all the rest.
+  bool needs(std::size_t i, std::size_t j) const {
+    const syntax::Parameter& parameter = *signature_.parameters[i];
+    const std::string& name = signature_.parameters[j]->name.text;
+    if (i != j && (j < i || is_array(i)) && mentions(parameter.type, name)) return true;
+    return (j < i || (is_array(i) && !is_array(j))) && !arguments_[i] && parameter.default_value &&
+           mentions(*parameter.default_value, name);
+  }
+
+  Context& context_;
+  const Signature& signature_;
+  const Arguments arguments_;
+  CallBinding& binding_;
+  std::int64_t trial_;
+  std::vector<Progress> progress_;
+};
 
 /// In `axpy(inout y, a, y)` the second `y` keeps the values that it had at the call.
 void copy_if_also_changed(Context& context, const Signature& signature, CallBinding& binding,
@@ -153,16 +225,10 @@ CallBinding bind_arguments(Context& context, const Signature& signature, Argumen
   deduce_generics(context, signature, arguments, binding, use, trial != 0);
   Temporarily names(context.names, {signature.module, {binding.generics}});
   Temporarily domains(context.domains, {});
-  // Arrays come last, since their regions may use any other parameter.
-  for (const bool arrays : {false, true}) {
-    for (std::size_t i = 0; i < arguments.size(); ++i) {
-      const syntax::Parameter& parameter = *signature.parameters[i];
-      if ((parameter.type.kind == Kind::array) != arrays) continue;
-      binding.arguments[i] =
-          arrays ? bind_array(context, signature, parameter, std::move(arguments[i]))
-                 : bind_value(context, parameter, std::move(arguments[i]), trial);
-      declare(context, parameter.name, binding.arguments[i]);
-    }
+  Binder binder(context, signature, std::move(arguments), binding, trial);
+  for (std::size_t i = 0; i < binding.arguments.size(); ++i) {
+    binder.bind(i);
+    declare(context, signature.parameters[i]->name, binding.arguments[i]);
   }
   copy_if_also_changed(context, signature, binding, use);
   for (const Entity& argument : binding.arguments) binding.key += key_of(context, argument) + ";";

@@ -20,6 +20,10 @@ Signature signature_of(ReductionName reduction);
 /// One for each parameter; empty if it takes its default.
 using Arguments = std::vector<std::optional<ArrayExpr>>;
 
+/// One argument, or a default. An array's is checked `over` its region, if that is known.
+ArrayExpr check_argument(Context& context, const syntax::Parameter& parameter,
+                         const Syntax& written, const std::optional<Region>& over = std::nullopt);
+
 /// Checks a call's arguments, by position or by name. `noun` is what messages call them.
 Arguments check_arguments(Context& context, const syntax::Name& callee,
                           std::span<const syntax::Parameter> parameters,

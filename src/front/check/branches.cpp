@@ -1,6 +1,7 @@
 // Expressions that evaluate only one of their operands. If that operand needs statements first (a
-// call with arrays or effects), the expression becomes an If, so that they run only when it is
-// taken.
+// call with arrays or effects), they go into an If, so that they run only when it is taken.
+#include <map>
+
 #include "front/check/arrays.h"
 #include "front/check/conversions.h"
 #include "front/check/domains.h"
@@ -17,33 +18,90 @@ struct Branch {
   Expr value;
 };
 
-Branch check_branch(Context& context, const Syntax& written) {
+/// The branch is taken where `guard` holds.
+Branch check_branch(Context& context, const Syntax& written, const Expr& guard) {
+  std::optional<Temporarily<std::vector<Expr>>> guarded;
+  if (!context.domains.empty() && find_free_index(context, guard)) {
+    std::vector<Expr>& guards = context.domains.back().guards;
+    guarded.emplace(guards, list(guards.empty() ? guard : both(guards[0], guard)));
+  }
   Branch branch;
   branch.statements = collect(context, [&] { branch.value = check_value(context, written); });
   return branch;
 }
 
-/// Whether the innermost domain can hold the result of a choice between these.
-bool fits_domain(const Context& context, const Branch& first, const Branch& second,
-                 const Savepoint& before) {
-  const Domain& domain = context.domains.back();
-  if (!domain.region) return false;
-  auto made_in_branch = [&](const Expr& expr) {
-    return (expr.op == Op::region_of && expr.id >= before.arrays) ||
-           (expr.op == Op::variable && expr.id >= before.variables);
-  };
-  return !find_free_index(context, first.value, domain.indices) &&
-         !find_free_index(context, second.value, domain.indices) &&
-         !find_expr(domain.region->box, made_in_branch) &&
-         (domain.mask.empty() || !find_free_index(context, domain.mask[0], domain.indices));
+/// Whether `expr` names an array or a region that ends with the branch that made it.
+bool needs_branch(const Expr& expr, const Savepoint& before) {
+  return find_expr(expr, [&](const Expr& part) {
+    if (part.op == Op::element || part.op == Op::region_of) return part.id >= before.arrays;
+    return part.op == Op::variable && part.id >= before.variables &&
+           part.type.kind == Type::Kind::region;
+  });
 }
 
-/// Emits the choice as a statement, and returns a read of what it stored.
+/// Whether the innermost domain took its region from an array that a branch made.
+bool region_needs_branch(const Context& context, const Savepoint& before) {
+  if (context.domains.empty() || !context.domains.back().region) return false;
+  return find_expr(context.domains.back().region->box, [&](const Expr& expr) {
+    return (expr.op == Op::region_of && expr.id >= before.arrays) ||
+           (expr.op == Op::variable && expr.id >= before.variables);
+  });
+}
+
+/// Copies the values that the branch's statements give, and its formula reads, to outer variables.
+void keep_results(Context& context, Branch& branch) {
+  std::map<VariableId, std::optional<Expr>> kept;
+  for (const tree::Stmt& statement : branch.statements) {
+    if (const auto* call = std::get_if<tree::Call>(&statement.node); call && call->result)
+      kept[*call->result];
+    if (const auto* declare = std::get_if<tree::Declare>(&statement.node)) kept[declare->variable];
+  }
+  const auto visit = [&](auto& self, Expr& expr) -> void {
+    for_each_child(expr, [&](Expr& child) { self(self, child); });
+    const auto found = expr.op == Op::variable ? kept.find(VariableId(expr.id)) : kept.end();
+    if (found == kept.end()) return;
+    if (!found->second) {
+      const VariableId copy = new_variable(context, {"", expr.span}, expr.type, Origin::variable);
+      emit(context, tree::Declare{copy}, expr.span);
+      found->second = read_variable(context, copy);
+      branch.statements.push_back({tree::Assign{*found->second, expr}, expr.span});
+    }
+    expr = *found->second;
+  };
+  visit(visit, branch.value);
+}
+
+/// Only the statements are made conditional. The formulas stay in the expression around them.
+Expr choose_in_place(Context& context, Expr condition, Branch first, Branch second, Span span) {
+  condition = define(context, {"", span}, std::move(condition));
+  for (Branch* branch : {&first, &second}) keep_results(context, *branch);
+  emit(context, tree::If{condition, std::move(first.statements), std::move(second.statements)}, span);
+  return select(std::move(condition), std::move(first.value), std::move(second.value));
+}
+
+/// The indices at which the choice is made, if an array over them can hold its result.
+std::optional<Domain> domain_of_choice(const Context& context, const Branch& first,
+                                       const Branch& second) {
+  if (context.domains.empty() || !context.domains.back().region) return std::nullopt;
+  Domain domain = context.domains.back();
+  for (const Expr& guard : domain.guards) add_mask(domain, guard);
+  const bool fits = !find_free_index(context, first.value, domain.indices) &&
+                    !find_free_index(context, second.value, domain.indices) &&
+                    (domain.mask.empty() || !find_free_index(context, domain.mask[0], domain.indices));
+  return fits ? std::optional(std::move(domain)) : std::nullopt;
+}
+
+/// Emits an If, and returns what gives the choice after it. A formula that cannot leave its branch is
+/// stored there.
 Expr choose_by_statement(Context& context, Expr condition, Branch first, Branch second,
                          const Savepoint& before, Span span) {
   const bool uniform =
       !find_free_index(context, first.value) && !find_free_index(context, second.value);
-  if ((!uniform && !fits_domain(context, first, second, before)) ||
+  const bool has_region = !region_needs_branch(context, before);
+  if (!uniform && has_region && !needs_branch(first.value, before) && !needs_branch(second.value, before))
+    return choose_in_place(context, std::move(condition), std::move(first), std::move(second), span);
+  const auto domain = has_region ? domain_of_choice(context, first, second) : std::nullopt;
+  if ((!uniform && !domain) ||
       first.value.type.kind == Type::Kind::string)
     throw Mistake("conditional-call", span,
                   "a call on whole arrays cannot be made conditional here")
@@ -55,16 +113,15 @@ Expr choose_by_statement(Context& context, Expr condition, Branch first, Branch 
     emit(context, tree::Declare{variable}, span);
     result = read_variable(context, variable);
   } else {
-    const Domain& domain = context.domains.back();
-    const ArrayId array = declare_array(context, {"", span}, first.value.type, *domain.region);
-    result = element_at(context, array, domain, span);
+    const ArrayId array = declare_array(context, {"", span}, first.value.type, *domain->region);
+    result = element_at(context, array, *domain, span);
   }
   for (Branch* branch : {&first, &second}) {
     Temporarily out(context.out, &branch->statements);
     if (uniform)
       emit(context, tree::Assign{result, std::move(branch->value)}, span);
     else
-      store(context, context.domains.back(), result, std::move(branch->value), span);
+      store(context, *domain, result, std::move(branch->value), span);
   }
   emit(context,
        tree::If{std::move(condition), std::move(first.statements), std::move(second.statements)},
@@ -87,7 +144,7 @@ Expr check_logical(Context& context, const Syntax& operation) {
   const bool is_and = operation.op == Operator::logical_and;
   Expr left = coerce(context, check_value(context, operation.operands[0]), Type::boolean(), what);
   const Savepoint before(context);
-  Branch right = check_branch(context, operation.operands[1]), decided{{}, boolean(!is_and)};
+  Branch right = check_branch(context, operation.operands[1], is_and ? left : negation(left)), decided{{}, boolean(!is_and)};
   right.value = coerce(context, std::move(right.value), Type::boolean(), what);
   if (!needs_statement(context, left, right, decided))
     return compare(is_and ? Op::logical_and : Op::logical_or, std::move(left),
@@ -101,8 +158,8 @@ Expr check_conditional(Context& context, const Syntax& conditional) {
   Expr condition = coerce(context, check_value(context, conditional.operands[0]), Type::boolean(),
                           "a condition");
   const Savepoint before(context);
-  Branch first = check_branch(context, conditional.operands[1]),
-         second = check_branch(context, conditional.operands[2]);
+  Branch first = check_branch(context, conditional.operands[1], condition),
+         second = check_branch(context, conditional.operands[2], negation(condition));
   const auto type = common_type(first.value, second.value);
   if (!type)
     throw Mistake("branch-types", second.value.span,

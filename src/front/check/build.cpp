@@ -134,6 +134,12 @@ Expr volume(const Expr& region) {
   return total;
 }
 
+bool reads_alike(const Expr& one, const Expr& other) {
+  return one.op == other.op && one.op != Op::reduce && one.id == other.id &&
+         one.builtin == other.builtin && one.message == other.message && one.value == other.value &&
+         std::ranges::equal(one.operands, other.operands, reads_alike);
+}
+
 bool is_cheap(const Expr& expr) {
   switch (expr.op) {
     case Op::literal:

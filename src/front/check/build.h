@@ -57,6 +57,9 @@ Expr axes(const Expr& region, int first, int count);
 /// The number of indices in a region.
 Expr volume(const Expr& region);
 
+/// Whether the two are the same formula, without reductions.
+bool reads_alike(const Expr& one, const Expr& other);
+
 /// Whether it costs nothing to evaluate `expr` twice.
 bool is_cheap(const Expr& expr);
 

@@ -36,10 +36,7 @@ Expr convert_explicitly(Context& context, const Type& type, const Syntax& call) 
   if (!type.is_scalar() || !value.type.is_scalar() ||
       (value.type.is_complex() && !type.is_complex()))
     return coerce(context, std::move(value), type, "this");
-  value = convert(context, std::move(value), type);
-  // The user asked for this precision, so the number must no longer adapt.
-  return is_adaptable(value) && !type.is_integer() ? make(Op::convert, type, list(std::move(value)))
-                                                   : value;
+  return convert(context, std::move(value), type);
 }
 
 Expr construct(Context& context, RecordName record, const Syntax& call) {
@@ -91,8 +88,10 @@ struct Outcome {
 Outcome emit_call(Context& context, FunctionName function, const CallBinding& binding,
                   const Instantiation& instance, const std::optional<Type>& type, Span span) {
   tree::Call call{tree::FunctionId(instance.id), values_of(binding), arrays_of(binding)};
-  if (instance.result && instance.result->rank > 0)
+  if (instance.result && instance.result->rank > 0) {
     call.result_array = receive_result(context, function, binding, *instance.result, span);
+    context.arrays[*call.result_array].access = ArrayFacts::Access::constant;
+  }
   if (type) call.result = new_variable(context, {"", span}, *type, Origin::constant);
   emit(context, call, span);
   return {type ? std::optional(read_variable(context, *call.result)) : std::nullopt,
@@ -147,9 +146,11 @@ std::optional<Entity> call_function(Context& context, FunctionName function, con
     outside_domains.emplace(context.domains, std::deque<Domain>());
   }
   const std::vector<Expr> inouts = inout_targets(context, written, binding);
+  const std::size_t emitted = context.out->size();
   Outcome outcome = written.library ? Outcome{call_extern(context, written, binding, call.span)}
                                     : call_declared(context, function, binding, inouts, call.span);
   if (!inouts.empty()) {
+    require_left_alone(context, written, inouts, std::span(*context.out).subspan(emitted));
     const bool has_result = outcome.value->type != outcome_type(inouts, {});
     outcome.value = assign_inouts(context, inouts, *outcome.value, has_result, call.span);
   }

@@ -65,7 +65,7 @@ Constant count_of(Context& context, const Expr& range) {
 }
 
 Constant evaluate(const Context& context, const Expr& value, Constant VariableFacts::*known) {
-  if (!value.type.is_integer()) return std::nullopt;
+  if (!value.type.is_integer() || value.source == Expr::Source::passed) return std::nullopt;
   if (value.op == Op::literal) return integer_literal(value);
   if (value.op == Op::variable) return context.variables[VariableId(value.id)].*known;
   return of_operation(value, [&](const Expr& part) { return evaluate(context, part, known); });

@@ -88,6 +88,8 @@ struct Domain {
   std::optional<Region> region;
   std::vector<VariableId> indices;
   std::vector<Expr> mask;
+  /// The conditions, of `if`, `and` and `or`, under which the present operand is evaluated.
+  std::vector<Expr> guards;
   /// Where an array without subscripts is read: `indices`, except in a reduction along an index.
   std::vector<VariableId> position;
   /// In `sum[j](a)` or `sum[j in R](a)`: the statement's `j`. Empty unless every index hides one.
@@ -135,8 +137,10 @@ struct Routine {
   std::optional<Result> result;  // Unknown until the first `return`, if it was not declared.
   std::optional<Region> result_region;
   ArrayId first_array;        // Earlier arrays are not its own.
-  int masks = 0;              // How many `if`s and loops around differ from element to element.
+  int masks = 0;              // How many masks, and `if`s and loops that differ by element, are around.
   LoopFacts* loop = nullptr;  // The innermost.
+  /// While the result's type is being inferred: a stand-in for the value of each `return` so far.
+  std::optional<std::vector<Expr>> returned;
 };
 
 struct Names {

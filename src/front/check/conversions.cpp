@@ -54,8 +54,13 @@ Expr sample_part(const Expr& value, std::size_t field) {
   return {Op::variable, value.type.fields[field]};
 }
 
+bool is_choice_of_literals(const Expr& value) {
+  if (value.op != Op::select) return is_wide_literal(value);
+  return is_choice_of_literals(value.operands[1]) && is_choice_of_literals(value.operands[2]);
+}
+
 Expr convert_scalar(Expr value, const Type& to) {
-  if (!is_adaptable(value)) return make(Op::convert, to, list(std::move(value)));
+  if (!is_choice_of_literals(value)) return make(Op::convert, to, list(std::move(value)));
   if (value.op == Op::select) {
     for (int branch : {1, 2})
       value.operands[branch] = convert_scalar(std::move(value.operands[branch]), to);
@@ -66,7 +71,7 @@ Expr convert_scalar(Expr value, const Type& to) {
     const From from = from_bytes<From>(value.value.data());
     return with_scalar(to, [&]<class To>(To) { return to_bytes(kernel::convert<To>(from)); });
   });
-  return {.type = to, .span = value.span, .value = std::move(converted)};
+  return {.type = to, .span = value.span, .value = std::move(converted), .source = value.source};
 }
 
 std::string cure_for_mismatch(const Type& from, const Type& to) {
@@ -126,8 +131,17 @@ Expr map_elements(Context& context, const std::vector<Expr>& operands, std::int6
 bool is_adaptable(const Expr& value) {
   if (value.op == Op::select)
     return is_adaptable(value.operands[1]) && is_adaptable(value.operands[2]);
-  return value.op == Op::literal && is_wide(value.type);
+  return is_wide_literal(value) && value.source == Expr::Source::written;
 }
+
+Expr with_source(Expr value, Expr::Source source) {
+  value.source = std::max(value.source, source);
+  if (value.op == Op::select || value.op == Op::make_tuple)
+    for (Expr& part : value.operands) part = with_source(std::move(part), source);
+  return value;
+}
+
+bool is_wide_literal(const Expr& value) { return value.op == Op::literal && is_wide(value.type); }
 
 std::optional<Type> common_type(const Expr& left, const Expr& right) {
   if (left.type == right.type) return left.type;
@@ -180,7 +194,7 @@ Expr coerce(Context& context, Expr value, const Type& to, std::string_view what)
     throw Mistake("type-mismatch", value.span, "{} must be {}", what, a_value_of(to))
         .label("this is " + a_value_of(value.type))
         .help(cure_for_mismatch(value.type, to));
-  if (to.kind == Kind::i32 && !fits_i32(value))
+  if (to.kind == Kind::i32 && is_adaptable(value) && !fits_i32(value))
     throw Mistake("type-mismatch", value.span, "this number does not fit in an `i32`")
         .help("use `int`");
   return convert(context, std::move(value), to);
@@ -212,6 +226,7 @@ Expr share(Context& context, std::vector<Expr> operands,
     type = result.type;
     emit(context, tree::Return{std::move(result)}, span);
   });
+  closure.adopt(body);
   return closure.call("each_part", std::move(type), std::move(body), span);
 }
 

@@ -10,6 +10,13 @@ namespace tessel::check {
 /// A number as it is written takes the precision of what it meets, so `0.5 * x` is as wide as `x`.
 bool is_adaptable(const Expr& value);
 
+/// The same value, and each of its fields and branches, as having come at least that far from
+/// where it was written.
+Expr with_source(Expr value, Expr::Source source);
+
+/// A literal of 64 bits, on which the checker can do arithmetic.
+bool is_wide_literal(const Expr& value);
+
 /// The type that both become when they meet, if there is one.
 std::optional<Type> common_type(const Expr& left, const Expr& right);
 

@@ -26,7 +26,8 @@ bool is_rematerialisable(const Context& context, const Expr& value) {
 void name_array(Context& context, const syntax::Name& name, ArrayId array, Kind kind) {
   context.program.arrays[array].name = name.text;
   context.program.arrays[array].span = name.span;
-  if (kind == Kind::let) context.arrays[array].access = ArrayFacts::Access::constant;
+  context.arrays[array].access =
+      kind == Kind::let ? ArrayFacts::Access::constant : ArrayFacts::Access::writable;
   declare(context, name, ArrayView{array});
 }
 
@@ -92,26 +93,35 @@ void declare_region(Context& context, const syntax::Name& name, Region region) {
   declare(context, name, name_region(context, name, std::move(region)));
 }
 
-void declare_typed_array(Context& context, const syntax::Declare& written) {
+// Names that share a type and a value share one check of them, before any of the names is visible.
+
+void declare_typed_arrays(Context& context, const syntax::Declare& written) {
   const syntax::TypeExpr& type = *written.type;
-  const syntax::Name name = only_name(written.pattern);
   Temporarily domains(context.domains, {});
-  const ArrayId array = declare_array(context, name, type, check_extent(context, *type.extent));
-  if (written.value)
-    fill_array(context, array, check_whole(context, *written.value, context.arrays[array].region));
-  name_array(context, name, array, written.kind);
+  const Region region = check_extent(context, *type.extent);
+  box_of(region, type.extent->span);
+  const Type element = check_type(context, type.parts[0]);
+  const BorderRule border = check_border(context, type, element);
+  std::vector<std::pair<syntax::Name, ArrayId>> arrays;
+  for (const Syntax* pattern : written.patterns()) {
+    const syntax::Name name = only_name(*pattern);
+    arrays.emplace_back(name, declare_array(context, name, element, region, border, type.storage));
+  }
+  if (written.value) {
+    const Region own = context.arrays[arrays[0].second].region;
+    const ArrayExpr whole = check_whole(context, *written.value, own);
+    if (std::holds_alternative<ArrayView>(whole.entity))
+      require_over(context, whole, own, fmt::format("the value of `{}`", arrays[0].first.text),
+                   whole.span);
+    for (const auto& [name, array] : arrays) fill_array(context, array, whole);
+  }
+  for (const auto& [name, array] : arrays) name_array(context, name, array, written.kind);
 }
 
-void declare_typed_value(Context& context, const syntax::Declare& written, Placement placement) {
-  const Type type = check_type(context, *written.type);
-  if (written.value) {
-    Expr value = coerce(context, check_value(context, *written.value), type,
-                        quote(context, written.pattern.span));
-    return bind_pattern(context, written.pattern, std::move(value), written.kind, placement);
-  }
-  const syntax::Name name = only_name(written.pattern);
+void declare_zeros(Context& context, const syntax::Name& name, const Type& type, Kind kind,
+                   Placement placement) {
   if (type.kind == Type::Kind::string)
-    return name_value(context, name, zero_of(type), written.kind, placement);
+    return name_value(context, name, zero_of(type), kind, placement);
   if (placement == Placement::under_prefix) {
     const Domain& domain = context.domains.back();
     const ArrayId array = declare_array(context, name, type, *domain.region);
@@ -122,10 +132,25 @@ void declare_typed_value(Context& context, const syntax::Declare& written, Place
   declare(context, name, read_variable(context, variable));
 }
 
+void declare_typed_values(Context& context, const syntax::Declare& written, Placement placement) {
+  const Type type = check_type(context, *written.type);
+  std::optional<Expr> value;
+  if (written.value)
+    value = coerce(context, check_value(context, *written.value), type,
+                   quote(context, written.pattern.span));
+  for (const Syntax* pattern : written.patterns()) {
+    if (value)
+      bind_pattern(context, *pattern, *value, written.kind, placement);
+    else
+      declare_zeros(context, only_name(*pattern), type, written.kind, placement);
+  }
+}
+
 void declare_inferred(Context& context, const syntax::Declare& written, Placement placement) {
   std::optional<Pushed<Domain>> domain;
   if (placement == Placement::anywhere) domain.emplace(context.domains);
   const Syntax& source = *written.value;
+  const ArrayId first_new(context.arrays.size());
   Entity entity = check_entity(context, source);
   if (Region* region = std::get_if<Region>(&entity)) {
     if (written.kind == Kind::var)
@@ -134,8 +159,8 @@ void declare_inferred(Context& context, const syntax::Declare& written, Placemen
     return declare_region(context, only_name(written.pattern), std::move(*region));
   }
   const ArrayView* view = std::get_if<ArrayView>(&entity);
-  // A function's result has no other name, so it need not be copied.
-  if (view && !view->shape && source.kind == Syntax::Kind::call &&
+  // An array that was made just now has no other name, so it need not be copied.
+  if (view && !view->shape && view->id >= first_new && placement == Placement::anywhere &&
       written.pattern.kind == Syntax::Kind::name)
     return name_array(context, name_of(written.pattern), view->id, written.kind);
   Expr value = value_of(context, std::move(entity), source.span);
@@ -144,13 +169,8 @@ void declare_inferred(Context& context, const syntax::Declare& written, Placemen
   bind_pattern(context, written.pattern, std::move(value), written.kind, placement);
 }
 
-void declare_parameter(Context& context, const syntax::Declare& written) {
-  const syntax::Name name = name_of(written.pattern);
-  std::optional<Expr> value;
-  if (written.value) value = check_value(context, *written.value);
-  const Type type = written.type ? check_type(context, *written.type) : value->type;
-  if (value)
-    value = coerce(context, std::move(*value), type, fmt::format("the default of `{}`", name.text));
+void declare_parameter(Context& context, const syntax::Name& name, const Type& type,
+                       std::optional<Expr> value) {
   for (const tree::Parameter& other : context.program.parameters)
     if (const tree::Variable& earlier = context.program.variables[other.variable];
         earlier.name == name.text)
@@ -161,6 +181,17 @@ void declare_parameter(Context& context, const syntax::Declare& written) {
   context.program.parameters.push_back({variable, !value});
   emit(context, tree::Declare{variable, std::move(value)}, name.span);
   declare(context, name, read_variable(context, variable));
+}
+
+void declare_parameters(Context& context, const syntax::Declare& written) {
+  std::optional<Expr> value;
+  if (written.value) value = check_value(context, *written.value);
+  const Type type = written.type ? check_type(context, *written.type) : value->type;
+  if (value)
+    value = coerce(context, std::move(*value), type,
+                   fmt::format("the default of `{}`", written.pattern.text));
+  for (const Syntax* name : written.patterns())
+    declare_parameter(context, name_of(*name), type, value);
 }
 
 /// A direction is written out at each use, so that the compiler sees the width of a shift.
@@ -212,15 +243,15 @@ void check_declare(Context& context, const syntax::Declare& declare, Span span) 
                     at_top_level(context) && (kind == Kind::region || kind == Kind::input));
   const Placement placement =
       context.domains.empty() ? Placement::anywhere : Placement::under_prefix;
-  if (kind == Kind::param) return declare_parameter(context, declare);
+  if (kind == Kind::param) return declare_parameters(context, declare);
   if (kind == Kind::input) return check_input(context, declare, span);
   if (kind == Kind::direction) return declare_direction(context, declare);
   if (kind == Kind::region)
     return declare_region(context, name_of(declare.pattern), check_extent(context, *declare.value));
   if (!declare.type) return declare_inferred(context, declare, placement);
   if (declare.type->kind == syntax::TypeExpr::Kind::array)
-    return declare_typed_array(context, declare);
-  declare_typed_value(context, declare, placement);
+    return declare_typed_arrays(context, declare);
+  declare_typed_values(context, declare, placement);
 }
 
 }  // namespace tessel::check

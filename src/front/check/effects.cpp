@@ -107,7 +107,81 @@ void check_call(const Context& context, const tree::Call& call, const Footprint&
   }
 }
 
+class ChangeFinder {
+ public:
+  explicit ChangeFinder(const Context& context) : context_(context) {}
+
+  Changes find(std::span<const tree::Stmt> statements) && {
+    visit(statements);
+    for (ArrayId array : own_.arrays) found_.arrays.erase(array);
+    for (VariableId variable : own_.variables) found_.variables.erase(variable);
+    return std::move(found_);
+  }
+
+ private:
+  void visit(std::span<const tree::Stmt> statements) {
+    for (const tree::Stmt& outermost : statements)
+      for_each_statement(outermost, [&](const tree::Stmt& statement) {
+        match(
+            statement.node, [&](const tree::Assign& assign) { found_.add(assign.target); },
+            [&](const tree::Parallel& store) { found_.arrays.insert(store.array); },
+            [&](const tree::Read& read) { found_.arrays.insert(read.array); },
+            [&](const tree::Declare& declare) { own_.variables.insert(declare.variable); },
+            [&](const tree::DeclareArray& declare) { own_.arrays.insert(declare.array); },
+            [&](const tree::Call& call) { visit(call); },
+            [](const auto&) {});  // Assemble and Fourier fill arrays that were declared for them.
+      });
+  }
+
+  void visit(const tree::Call& call) {
+    const tree::Function& function = context_.program.functions[call.function];
+    if (call.result_array) own_.arrays.insert(*call.result_array);
+    for (std::size_t i = 0; i < call.arrays.size(); ++i)
+      if (context_.arrays[function.array_parameters[i]].access == ArrayFacts::Access::writable)
+        found_.arrays.insert(call.arrays[i]);
+    if (!seen_.insert(call.function).second) return;
+    if (is_unfinished(call.function)) {
+      found_.may_be_more = true;
+      return;
+    }
+    own_.arrays.insert(function.array_parameters.begin(), function.array_parameters.end());
+    own_.variables.insert(function.parameters.begin(), function.parameters.end());
+    visit(function.body);
+  }
+
+  bool is_unfinished(tree::FunctionId function) const {
+    return std::ranges::any_of(context_.functions, [&](const auto& entry) {
+      return entry.second.id == function.value && !entry.second.finished;
+    });
+  }
+
+  const Context& context_;
+  Changes found_, own_;
+  std::set<tree::FunctionId> seen_;
+};
+
 }  // namespace
+
+bool Changes::affect(const Expr& expr) const {
+  return find_expr(expr, [&](const Expr& part) {
+    if (part.op == Op::element) return may_be_more || arrays.contains(ArrayId(part.id));
+    if (part.op == Op::variable) return may_be_more || variables.contains(VariableId(part.id));
+    // Functions and the steps of reductions can read the program's variables.
+    return (part.op == Op::call || part.op == Op::reduce) && (may_be_more || !variables.empty());
+  });
+}
+
+void Changes::add(const Expr& target) {
+  const Expr& root = root_of(target);
+  if (root.op == Op::element)
+    arrays.emplace(root.id);
+  else
+    variables.emplace(root.id);
+}
+
+Changes changes_of(const Context& context, std::span<const tree::Stmt> statements) {
+  return ChangeFinder(context).find(statements);
+}
 
 std::optional<Effect> find_effect(const Context& context, const tree::Block& block,
                                   VariableId first_own, bool per_element) {

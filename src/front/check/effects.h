@@ -22,6 +22,20 @@ inline bool is_distributed(const Expr& expr) {
 
 void add_arrays_read(const Expr& expr, std::set<ArrayId>& arrays);
 
+/// The arrays and variables that some code may change, itself or through its calls.
+struct Changes {
+  /// Whether `expr` may have another value after that code than before it.
+  bool affect(const Expr& expr) const;
+  /// Notes a store to a variable, an element, or a part of either.
+  void add(const Expr& target);
+
+  std::set<ArrayId> arrays;
+  std::set<VariableId> variables;
+  bool may_be_more = false;  // It calls a function that is still being checked.
+};
+/// Leaves out what the statements declare themselves.
+Changes changes_of(const Context& context, std::span<const tree::Stmt> statements);
+
 /// The variable or element under any number of fields and subscripts.
 const Expr& root_of(const Expr& target);
 

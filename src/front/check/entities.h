@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <variant>
 
@@ -75,7 +76,11 @@ using Scope = std::map<std::string, Symbol, std::less<>>;
 struct Module {
   syntax::Block syntax;
   Scope scope;
-  std::vector<Module*> imports;  // Direct or not. Earlier ones hide later ones.
+  /// Direct or not. Earlier ones hide later ones: the user's files come before the library, and
+  /// each before those that it imports.
+  std::vector<Module*> imports;
+  std::set<const Module*> direct_imports;
+  bool is_library = false;
 };
 
 }  // namespace tessel::check

@@ -231,6 +231,12 @@ Entity dispatch(Context& context, const Syntax& written) {
   }
 }
 
+/// What a name or a call stands for has its type, however plainly its value was written.
+bool keeps_its_type(const Context& context, const Syntax& written) {
+  return written.kind == Kind::name ? !is_builtin(context, written.text)
+                                    : written.kind == Kind::call;
+}
+
 }  // namespace
 
 Entity check_entity(Context& context, const Syntax& written) {
@@ -238,6 +244,7 @@ Entity check_entity(Context& context, const Syntax& written) {
   Entity entity = dispatch(context, written);
   Expr* value = std::get_if<Expr>(&entity);
   if (!value) return entity;
+  if (keeps_its_type(context, written)) *value = with_source(std::move(*value), Expr::Source::named);
   if (value->op != Op::within && value->op != Op::nonzero) value->span = written.span;
   // Numbers are folded as they are checked, so this flushes every intermediate result too.
   if (value->op == Op::literal && context.program.subnormals == Subnormals::flushed)

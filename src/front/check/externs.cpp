@@ -13,6 +13,7 @@
 #include "front/check/regions.h"
 #include "front/check/statements.h"
 #include "front/check/stores.h"
+#include "front/check/places.h"
 #include "front/check/types.h"
 
 namespace tessel::check {
@@ -57,9 +58,7 @@ ArrayId check_row_target(Context& context, const syntax::Assign& assign, const R
   if (context.domains.empty() || target.kind != Syntax::Kind::subscript)
     misplace_row(name, target.span);
   const std::vector<VariableId> indices = context.domains.back().indices;
-  const Syntax& written = target.operands[0];
-  const ArrayView array = as_array(context, check_entity(context, written), written.span);
-  require_writable(context, array.id, written.span);
+  const ArrayView array = check_array_place(context, target.operands[0]);
   const std::vector<Expr> subscripts = check_subscripts(context, target.operands[1]);
   require_subscript_count(context, array, subscripts.size(), target);
   if (array.shape || subscripts.size() != indices.size() + row.rank())

@@ -6,6 +6,7 @@
 #include "front/check/names.h"
 #include "front/check/regions.h"
 #include "front/check/statements.h"
+#include "front/check/places.h"
 #include "front/tree/walk.h"
 
 namespace tessel::check {
@@ -110,20 +111,16 @@ void check_input(Context& context, const syntax::Declare& input, Span span) {
 }
 
 void check_output(Context& context, const syntax::Output& output, Span span) {
-  Temporarily domains(context.domains, {});
   emit(context, tree::Write{array_to_write(context, output.value), {output.name.text}}, span);
 }
 
 void check_transfer(Context& context, const syntax::Transfer& transfer, Span span) {
-  Temporarily domains(context.domains, {});
   if (transfer.write)
     return emit(context,
                 tree::Write{array_to_write(context, transfer.array),
                             {"", check_path(context, transfer.path)}},
                 span);
-  const ArrayView view =
-      as_array(context, check_entity(context, transfer.array), transfer.array.span);
-  require_writable(context, view.id, transfer.array.span);
+  const ArrayView view = check_array_place(context, transfer.array);
   if (view.shape)
     throw Mistake("bad-file-type", transfer.array.span,
                   "a file cannot be read into a reshaped array")

@@ -7,7 +7,6 @@
 #include "front/check/effects.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
-#include "front/check/implicit_index.h"
 #include "front/check/inout.h"
 #include "front/check/names.h"
 #include "front/check/per_element.h"
@@ -27,6 +26,7 @@ ArrayId receive_array(Context& context, tree::Function& function, const syntax::
   array.span = name.span;
   function.array_parameters.push_back(
       new_opaque_array(context, std::move(array), context.arrays[argument].border));
+  context.arrays[function.array_parameters.back()].access = ArrayFacts::Access::parameter;
   return function.array_parameters.back();
 }
 
@@ -50,7 +50,7 @@ Entity receive(Context& context, tree::Function& function, const syntax::Paramet
   if (const ArrayView* view = std::get_if<ArrayView>(&argument)) {
     const ArrayId array = receive_array(context, function, parameter.name, view->id);
     context.arrays[array].is_argument = true;
-    if (!parameter.inout) context.arrays[array].access = ArrayFacts::Access::parameter;
+    if (parameter.inout) context.arrays[array].access = ArrayFacts::Access::writable;
     return ArrayView{array};
   }
   if (const Region* passed = std::get_if<Region>(&argument)) {
@@ -178,22 +178,31 @@ void check_instance(Context& context, FunctionName function, const CallBinding& 
   context.program.functions[id] = std::move(checked);
 }
 
+/// A result whose type is not written has that in which the values of all `return`s meet.
+void infer_result(Routine& routine, const Expr& value) {
+  if (!routine.returned) return;
+  std::vector<Expr>& met = *routine.returned;
+  if (auto both = meet(met.empty() ? value : met.back(), value)) met.push_back(std::move(*both));
+  routine.result->type = met.back().type;
+}
+
 void return_array(Context& context, ArrayExpr whole, Span span) {
   Routine& routine = context.routine;
   const Region region = routine.result_region ? *routine.result_region : *region_of(context, whole);
   if (!routine.result)
     routine.result = {element_type(context, whole), region.rank(), factors_of(region)};
+  infer_result(routine, {Op::variable, element_type(context, whole)});
   const Result& result = *routine.result;
-  const ArrayView* view = std::get_if<ArrayView>(&whole.entity);
-  if (const int rank = region_of(context, whole)->rank(); rank != result.rank)
+  if (region.rank() != result.rank)
     throw Mistake("rank-mismatch", whole.span, "the result must have {}, but this has {}",
-                  counted(result.rank, "dimension"), rank);
-  require_names_in_order(context, *region_of(context, whole), region, whole.span);
-  if (view)
-    require_same_region(context, region_of(context, *view).box, region.box,
-                        fmt::format("the result of `{}`", routine.name), span);
+                  counted(result.rank, "dimension"), region.rank());
+  const ArrayView* view = std::get_if<ArrayView>(&whole.entity);
+  if (view) require_over(context, whole, region, fmt::format("the result of `{}`", routine.name), span);
+  // A local array is handed over without a copy if nothing could tell.
   const bool as_it_is = view && !view->shape && view->id >= routine.first_array &&
                         element_type(context, *view) == *result.type &&
+                        context.arrays[view->id].border.kind == Border::none &&
+                        context.program.arrays[view->id].storage != Storage::sparse &&
                         result.border.kind == Border::none && result.storage == Storage::automatic;
   const ArrayId array = as_it_is ? view->id
                                  : declare_array(context, {"", span}, *result.type, region,
@@ -211,6 +220,7 @@ void return_value(Context& context, Entity entity, Span span) {
   if (value.type.kind == Type::Kind::string)
     throw Mistake("not-a-value", span, "text cannot be a result");
   if (!routine.result) routine.result = {value.type};
+  infer_result(routine, value);
   emit(context,
        tree::Return{coerce(context, std::move(value), *routine.result->type,
                            fmt::format("the result of `{}`", routine.name))},
@@ -275,7 +285,15 @@ void check_return(Context& context, const syntax::Return& statement, Span span) 
 
 tree::Block check_body(Context& context, const syntax::Block& body, Span name) {
   const std::size_t failures = context.failures;
+  const Savepoint before(context);
+  if (!context.routine.result) context.routine.returned.emplace();
   tree::Block block = check_block(context, body);
+  const auto met = std::exchange(context.routine.returned, {}).value_or(std::vector<Expr>());
+  if (context.failures == failures &&
+      std::ranges::any_of(met, [&](const Expr& one) { return one.type != met.back().type; })) {
+    before.roll_back(context);  // The earlier `return`s gave another type.
+    block = check_block(context, body);
+  }
   const bool sound = context.failures == failures;
   if (!context.routine.result && !sound) throw Mistake();
   if (!context.routine.result) context.routine.result = Result{};

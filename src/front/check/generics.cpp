@@ -15,7 +15,7 @@ class Deduction {
   Deduction(Context& context, const Signature& signature, CallBinding& binding)
       : context_(context), signature_(signature), binding_(binding) {}
 
-  /// An array decides a type outright. Values decide it as they would in a sum.
+  /// An `inout` array decides a type outright. Other arguments meet as they would in a sum.
   void from_type(const syntax::TypeExpr& pattern, const Expr& sample, bool outright) {
     const Type& type = sample.type;
     if (pattern.kind == Kind::name && is_open(pattern.name))
@@ -141,11 +141,13 @@ void deduce_generics(Context& context, const Signature& signature, const Argumen
     if (type.kind == Kind::array) {
       const auto region = region_of(context, argument);
       // A number fills the array, if earlier arguments have said over what region.
-      if (!region && std::holds_alternative<Expr>(argument.entity) &&
-          deduction.knows_region(*type.extent))
+      if (const Expr* filling = std::get_if<Expr>(&argument.entity);
+          filling && !region && deduction.knows_region(*type.extent)) {
+        deduction.from_type(type.parts[0], *filling, false);
         continue;
+      }
       if (!region) as_array(context, argument.entity, argument.span);
-      deduction.from_type(type.parts[0], {Op::variable, element_type(context, argument)}, true);
+      deduction.from_type(type.parts[0], {Op::variable, element_type(context, argument)}, signature.parameters[i]->inout);
       deduction.from_region(i, *type.extent, *region, argument.span);
     } else if (const Expr* value = std::get_if<Expr>(&argument.entity)) {
       if (type.kind == Kind::small && value->type.kind != Type::Kind::small)

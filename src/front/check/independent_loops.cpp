@@ -6,6 +6,7 @@
 #include "front/check/arrays.h"
 #include "front/check/domains.h"
 #include "front/check/facts.h"
+#include "front/check/effects.h"
 #include "front/check/per_element.h"
 
 namespace tessel::check {
@@ -51,7 +52,7 @@ class OneIndex {
         },
         [&](const tree::DeclareArray& declare) {
           declared.insert(declare.array);
-          return declare.border == Border::none;
+          return declare.border == Border::none && covers_evidently(declare.array);
         },
         [](const tree::Loop& loop) { return !loop.iterate; },
         [](const tree::Declare&) { return true; }, [](const tree::If&) { return true; },
@@ -152,6 +153,9 @@ void outline_last_loop_if_it_pays(Context& context, Span span) {
   const Domain& domain = context.domains.back();
   tree::Block loop{context.out->back()};
   if (!looks_up_own_rows(context, domain, loop)) return;
+  // The stores would test the mask on their own changing copies. Such a mask is about to be saved,
+  // and the loop checked again.
+  if (!domain.mask.empty() && changes_of(context, loop).affect(domain.mask[0])) return;
   context.out->pop_back();
   Expr in_loop;
   tree::Block code = collect(context, [&] {

@@ -6,6 +6,7 @@
 #include "front/check/expressions.h"
 #include "front/check/names.h"
 #include "front/check/statements.h"
+#include "front/check/effects.h"
 #include "front/check/types.h"
 
 namespace tessel::check {
@@ -14,26 +15,22 @@ namespace {
 bool is_plain_let(const syntax::Stmt& statement) {
   const auto* declare = std::get_if<syntax::Declare>(&statement.node);
   return declare && declare->kind == syntax::Declare::Kind::let &&
-         (!declare->type || declare->type->kind != syntax::TypeExpr::Kind::array);
+         declare->sharers.empty() && (!declare->type || declare->type->kind != syntax::TypeExpr::Kind::array);
 }
 
-/// A value that was passed or named has its type, even if it was written as a plain number.
-Expr fixed(Expr value) {
+Expr bounded(Expr value) {
   constexpr std::size_t kMostNodes =
       2000;  // Also bounds its height, which later stages recurse on.
   if (node_count(value) > kMostNodes)
     throw Mistake("too-complex", value.span,
                   "this formula is too long to write out for each element")
         .help("store some of its parts in arrays first");
-  const Type type = value.type;
-  return is_adaptable(value) && !integer_literal(value)
-             ? make(Op::convert, type, list(std::move(value)))
-             : value;
+  return value;
 }
 
 void name_parts(Context& context, const Syntax& pattern, Expr value) {
   if (pattern.kind == Syntax::Kind::name)
-    return declare(context, name_of(pattern), fixed(std::move(value)));
+    return declare(context, name_of(pattern), bounded(std::move(value)));
   std::vector<Expr> fields = take_apart(context, pattern, std::move(value));
   for (std::size_t i = 0; i < fields.size(); ++i)
     name_parts(context, pattern.operands[i], std::move(fields[i]));
@@ -54,7 +51,7 @@ std::optional<Expr> substitute(Context& context, const syntax::Function& functio
     if (const auto symbol = context.names.scopes.back().find(parameter.name.text);
         symbol != context.names.scopes.back().end())
       if (Expr* value = std::get_if<Expr>(&symbol->second.entity))
-        *value = fixed(std::move(*value));
+        *value = with_source(bounded(std::move(*value)), Expr::Source::passed);
   Pushed scope(context.names.scopes);
   for (const syntax::Stmt& statement : lets) {
     const auto& let = std::get<syntax::Declare>(statement.node);
@@ -62,20 +59,30 @@ std::optional<Expr> substitute(Context& context, const syntax::Function& functio
     if (let.type) value = coerce(context, std::move(value), check_type(context, *let.type), "this");
     name_parts(context, let.pattern, std::move(value));
   }
-  return fixed(coerce(context, check_value(context, *last->value), *result.type, "the result"));
+  Expr value = coerce(context, check_value(context, *last->value), *result.type, "the result");
+  return with_source(bounded(std::move(value)), Expr::Source::passed);
 }
 
 }  // namespace
 
 std::optional<Expr> inline_call(Context& context, const syntax::Function& function,
                                 const CallBinding& binding, const Result& result) {
+  std::optional<Expr> formula;
+  tree::Block before;
   try {
-    return substitute(context, function, binding, result);
+    before = collect(context, [&] { formula = substitute(context, function, binding, result); });
   } catch (const Mistake& mistake) {
-    // A reduction whose region depends on an argument can still be a loop for each element.
-    if (mistake.diagnostic.code == "region-uses-index") return std::nullopt;
+    // These come from knowing the arguments, so the function can still be called for each element.
+    for (const char* code : {"region-uses-index", "out-of-range", "bad-step"})
+      if (mistake.diagnostic.code == code) return std::nullopt;
     throw;
   }
+  // The formula is evaluated after all of its calls, wherever they stood among the `let`s.
+  const Changes changes = changes_of(context, before);
+  if (!formula || !changes.arrays.empty() || !changes.variables.empty() || changes.may_be_more)
+    return std::nullopt;
+  append(context, std::move(before));
+  return formula;
 }
 
 }  // namespace tessel::check

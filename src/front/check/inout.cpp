@@ -6,34 +6,11 @@
 #include "front/check/effects.h"
 #include "front/check/facts.h"
 #include "front/check/statements.h"
+#include "front/check/places.h"
 #include "front/check/stores.h"
 
 namespace tessel::check {
 namespace {
-
-void hold_subscripts(Context& context, Expr& target) {
-  const bool is_part = target.op == Op::field || target.op == Op::small_element;
-  if (is_part) hold_subscripts(context, target.operands[0]);
-  for (Expr& subscript : std::span(target.operands).subspan(is_part))
-    subscript = hold(context, std::move(subscript));
-}
-
-std::vector<const Expr*> path_to(const Expr& target) {
-  if (&root_of(target) == &target) return {&target};
-  std::vector<const Expr*> path = path_to(target.operands[0]);
-  path.push_back(&target);
-  return path;
-}
-
-/// Whether one is evidently the other, or a part of it. `swap(v[i], v[j])` is left to the user.
-bool overlap(const Expr& one, const Expr& other) {
-  const auto first = path_to(one), second = path_to(other);
-  for (std::size_t i = 0; i < std::min(first.size(), second.size()); ++i)
-    if (first[i]->op != second[i]->op || first[i]->id != second[i]->id ||
-        first[i]->op == Op::small_element || first[i]->op == Op::element)
-      return false;
-  return true;
-}
 
 bool names(const Context& context, tree::FunctionId function, const Expr& root,
            std::set<tree::FunctionId>& seen) {
@@ -64,9 +41,8 @@ void require_changeable(const Context& context, const syntax::Parameter& paramet
   const Expr& root = root_of(value);
   const bool is_variable =
       root.op == Op::variable && context.variables[VariableId(root.id)].origin == Origin::variable;
-  const bool is_element = root.op == Op::element &&
-                          context.arrays[ArrayId(root.id)].access == ArrayFacts::Access::writable;
-  if ((is_variable || is_element) && value.type == type) return;
+  const bool is_element = root.op == Op::element && is_writable(context, ArrayId(root.id));
+  if (argument.is_place && (is_variable || is_element) && value.type == type) return;
   throw Mistake("bad-inout", argument.span,
                 "`{}` is `inout`, so it needs a `var` of exactly its type, or a part of one",
                 parameter.name.text)
@@ -96,18 +72,19 @@ void return_inouts(tree::Function& function, const std::vector<Expr>& inouts) {
 
 std::vector<Expr> inout_targets(Context& context, const syntax::Function& function,
                                 CallBinding& binding) {
-  std::vector<Expr> targets;
+  std::vector<Expr> as_written, targets;
   for (std::size_t i = 0; i < function.parameters.size(); ++i) {
     if (!is_inout_value(function.parameters[i])) continue;
     Expr& target = std::get<Expr>(binding.arguments[i]);
-    if (std::ranges::any_of(targets, [&](const Expr& earlier) { return overlap(earlier, target); }))
+    if (std::ranges::any_of(as_written, [&](const Expr& earlier) { return overlap(context, earlier, target); }))
       throw Mistake("bad-inout", target.span, "`{}` would change {} twice", function.name.text,
                     quote(context, target.span));
     if (root_of(target).op == Op::element && !context.domains.empty() &&
         may_collide(context, context.domains.back(), root_of(target)))
       throw Mistake("colliding-update", target.span, "several indices may change this element")
           .help("use `+=`, or a reduction with `per`");
-    hold_subscripts(context, target);
+    as_written.push_back(target);
+    hold_subscripts(context, target, [](const Expr&) { return true; });
     targets.push_back(target);
   }
   return targets;
@@ -125,6 +102,17 @@ void require_one_name(const Context& context, tree::FunctionId function,
                     context.program.functions[function].name, quote(context, target.span))
           .help("pass a copy");
   }
+}
+
+void require_left_alone(const Context& context, const syntax::Function& function,
+                        const std::vector<Expr>& targets, std::span<const tree::Stmt> call) {
+  const Changes changes = changes_of(context, call);
+  for (const Expr& target : targets)
+    if (const Expr& root = root_of(target);
+        root.op == Op::element && changes.arrays.contains(ArrayId(root.id)))
+      throw Mistake("bad-inout", target.span, "`{}` changes {}, and also the array that holds it",
+                    function.name.text, quote(context, target.span))
+          .help("pass a copy");
 }
 
 std::optional<Expr> assign_inouts(Context& context, const std::vector<Expr>& targets, Expr outcome,

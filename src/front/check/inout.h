@@ -30,6 +30,10 @@ std::vector<Expr> inout_targets(Context& context, const syntax::Function& functi
 void require_one_name(const Context& context, tree::FunctionId function,
                       const std::vector<Expr>& targets);
 
+/// Throws if the `call` may change an array that a target is in: copying back would undo that.
+void require_left_alone(const Context& context, const syntax::Function& function,
+                        const std::vector<Expr>& targets, std::span<const tree::Stmt> call);
+
 /// Assigns the targets from what a call gave, and returns the function's own result if it has one.
 std::optional<Expr> assign_inouts(Context& context, const std::vector<Expr>& targets, Expr outcome,
                                   bool has_result, Span span);

@@ -37,8 +37,12 @@ SourceFile imported_source(const Context& context, const syntax::Name& name) {
   const fs::path path =
       fs::path(context.program.sources[name.span.file].name).parent_path() / name.text;
   try {
-    if (std::error_code error; fs::is_regular_file(path, error))
-      return {path.lexically_normal(), read_file(path)};
+    if (std::error_code error; fs::is_regular_file(path, error)) {
+      // `link/..` is not the folder that holds the link, so a path cannot always be shortened.
+      const fs::path shorter = path.lexically_normal();
+      const bool is_same = fs::equivalent(path.parent_path() / ".", shorter.parent_path() / ".", error);
+      return {is_same ? shorter : path, read_file(path)};
+    }
   } catch (const WorldError&) {  // Reported below, with the place of the import.
   }
   throw Mistake("bad-import", name.span, "the file {} cannot be read", path.string())
@@ -60,6 +64,7 @@ class Loader {
       throw Mistake("bad-import", import, "this file imports itself, directly or through others")
           .help("move what they share into a file of its own");
     if (!is_new) return module;
+    module.is_library = source.library;
     const bool needs_preludes =
         !source.library || !std::ranges::count(kPreludes, fs::path(source.name).stem().string());
     module.syntax =
@@ -72,6 +77,7 @@ class Loader {
         context_.program.subnormals = Subnormals::flushed;
     }
     if (needs_preludes) add_preludes(module);
+    put_users_files_first(module.imports);
     order.push_back(&module);
     return module;
   }
@@ -84,10 +90,18 @@ class Loader {
       Module& other = load(
           import.is_path ? imported_source(context_, import.name) : library_source(import.name),
           import.name.span);
-      module.imports.push_back(&other);
+      module.direct_imports.insert(&other);
+      if (!std::ranges::count(module.imports, &other)) module.imports.push_back(&other);
       for (Module* indirect : other.imports)
         if (!std::ranges::count(module.imports, indirect)) module.imports.push_back(indirect);
     });
+  }
+
+  void put_users_files_first(std::vector<Module*>& imports) const {
+    const auto library = std::ranges::stable_partition(
+        imports, [](const Module* module) { return !module->is_library; });
+    std::ranges::sort(imports.begin(), library.begin(), std::greater(),
+                      [&](Module* module) { return std::ranges::find(order, module); });
   }
 
   /// Imports the preludes last, so that anything else that is imported hides their names.

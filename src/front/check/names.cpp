@@ -1,5 +1,6 @@
 #include "front/check/names.h"
 
+#include <algorithm>
 #include <cmath>
 #include <numbers>
 
@@ -44,10 +45,35 @@ bool suits(const Entity& entity, NameKind wanted) {
       [&](const auto&) { return wanted != NameKind::type; });
 }
 
-const syntax::Declare* declaration_at_top(const Module& module, std::string_view name) {
+const Symbol* find_in(const Scope& scope, std::string_view name, NameKind wanted) {
+  const auto found = scope.find(name);
+  return found != scope.end() && suits(found->second.entity, wanted) ? &found->second : nullptr;
+}
+
+/// Throws if `found` comes from an imported file of the user's, and might as well from another.
+/// A file hides the names of those that are imported only through it.
+void require_one_import(const Context& context, const syntax::Name& name, NameKind wanted,
+                        const Symbol& found) {
+  const Module& importer = *context.names.module;
+  const Module* source = nullptr;
+  for (const Module* module : importer.imports) {
+    const Symbol* symbol = module->is_library ? nullptr : find_in(module->scope, name.text, wanted);
+    if (symbol == &found) source = module;
+    if (!source || !symbol || symbol == &found) continue;
+    if (std::ranges::count(source->imports, module) && !importer.direct_imports.contains(module))
+      continue;
+    throw Mistake("ambiguous-name", name.span, "two imported files declare `{}`", name.text)
+        .see(found.span, "one declaration")
+        .see(symbol->span, "the other")
+        .help("rename one of them");
+  }
+}
+
+const Syntax* declaration_at_top(const Module& module, std::string_view name) {
   for (const syntax::Stmt& statement : module.syntax)
     if (const auto* declare = std::get_if<syntax::Declare>(&statement.node))
-      if (declare->pattern.text == name) return declare;
+      for (const Syntax* pattern : declare->patterns())
+        if (pattern->text == name) return pattern;
   return nullptr;
 }
 
@@ -128,15 +154,19 @@ void declare_broken(Context& context, const Syntax& pattern) {
 
 const Symbol* find_symbol(const Context& context, std::string_view name, NameKind wanted) {
   for (const Scope* scope : visible_scopes(context))
-    if (const auto found = scope->find(name);
-        found != scope->end() && suits(found->second.entity, wanted))
-      return &found->second;
+    if (const Symbol* found = find_in(*scope, name, wanted)) return found;
   return nullptr;
+}
+
+bool is_builtin(const Context& context, std::string_view name, NameKind wanted) {
+  const Symbol* builtin = find_in(builtin_scope(), name, wanted);
+  return builtin && builtin == find_symbol(context, name, wanted);
 }
 
 const Symbol& look_up(const Context& context, const syntax::Name& name, NameKind wanted) {
   if (const Symbol* symbol = find_symbol(context, name.text, wanted)) {
     if (std::holds_alternative<Broken>(symbol->entity)) throw Mistake();
+    require_one_import(context, name, wanted, *symbol);
     return *symbol;
   }
   const char* const noun = wanted == NameKind::type ? "type" : "function";
@@ -147,9 +177,9 @@ const Symbol& look_up(const Context& context, const syntax::Name& name, NameKind
         .help(wanted == NameKind::callable
                   ? "subscripts go in square brackets, and a product needs `*`"
                   : "");
-  if (const syntax::Declare* later = declaration_at_top(*context.names.module, name.text))
+  if (const Syntax* later = declaration_at_top(*context.names.module, name.text))
     throw Mistake("used-too-early", name.span, "`{}` is used before it is declared", name.text)
-        .see(later->pattern.span, "it is declared here")
+        .see(later->span, "it is declared here")
         .help(context.routine.kind == Routine::Kind::main
                   ? "move the declaration up"
                   : fmt::format("declare it before the first use of `{}`", context.routine.name));

@@ -49,9 +49,9 @@ Expr fold(Op op, const Expr& left, const Expr& right) {
 
 Expr checked_divisor(Expr divisor, Span span) {
   if (!divisor.type.is_integer()) return divisor;
-  if (integer_literal(divisor) == 0)
+  if (integer_literal(divisor).value_or(0) != 0) return divisor;
+  if (divisor.op == Op::literal && divisor.source != Expr::Source::passed)
     throw Mistake("division-by-zero", span, "this divides by zero");
-  if (divisor.op == Op::literal) return divisor;
   const Type type = divisor.type;
   Expr check = make(Op::nonzero, type, list(std::move(divisor)));
   check.message = "division by zero";
@@ -98,7 +98,7 @@ Expr arithmetic(Op op, Expr left, Expr right, Span span) {
   const Type type = left.type;
   if (op == Op::divide) right = checked_divisor(std::move(right), span);
   if (type == Type::integer()) return on_integers(op, std::move(left), std::move(right));
-  if (left.op == Op::literal && right.op == Op::literal && is_adaptable(left))
+  if (is_wide_literal(left) && is_wide_literal(right))
     return type.is_complex() ? fold<kernel::c128>(op, left, right) : fold<double>(op, left, right);
   return make(op, type, list(std::move(left), std::move(right)));
 }
@@ -113,11 +113,11 @@ Expr checked_exponent(const Context& context, const Expr& base, Expr exponent, S
 
 Expr power(Context& context, Expr base, Expr exponent, Span span) {
   const auto whole = integer_literal(exponent);
-  const bool is_negative =
-      exponent.op == Op::negate || written_constant(context, exponent).value_or(0) < 0;
+  const bool has_minus = exponent.op == Op::negate && exponent.source == Expr::Source::written;
+  const bool is_negative = has_minus || written_constant(context, exponent).value_or(0) < 0;
   if (is_negative && base.type.is_integer() && exponent.type.is_integer())
     base = convert(context, std::move(base), Type::real());
-  if (whole && integer_literal(base) && is_adaptable(base))
+  if (whole >= 0 && integer_literal(base) && is_wide_literal(base))
     return integer(kernel::power(*integer_literal(base), *whole));
   if (whole && real_literal(base)) return real(kernel::power(*real_literal(base), *whole));
   if (whole == 2 && is_cheap(base)) return arithmetic(Op::multiply, base, base, span);
@@ -131,7 +131,7 @@ Expr power(Context& context, Expr base, Expr exponent, Span span) {
 
 Expr shift(Context& context, Operator op, Expr value, Expr count) {
   const auto x = integer_literal(value), y = integer_literal(count);
-  if (x && y && is_adaptable(value))
+  if (x && y && is_wide_literal(value))
     return integer(op == Operator::shift_left ? kernel::shift_left(*x, *y)
                                               : kernel::shift_right(*x, *y));
   const Type type = value.type;
@@ -180,11 +180,21 @@ Expr on_scalars(Context& context, Operator op, Expr left, Expr right, Span span)
   if (type->is_integer())
     if (auto failure = catch_overflow(context, op, left, right, *type, span))
       return std::move(*failure);
+  if (*type == Type::integer()) left = convert(context, std::move(left), *type);
   if (op == Operator::power) return power(context, std::move(left), std::move(right), span);
   if (op == Operator::shift_left || op == Operator::shift_right)
     return shift(context, op, std::move(left), std::move(right));
   return on_like_scalars(op, convert(context, std::move(left), *type),
                          convert(context, std::move(right), *type), span);
+}
+
+/// The checker does sums of literals, and drops `+ 0` and `* 1`. What is left is still a result,
+/// which adapts only if both operands did.
+Expr on_any_scalars(Context& context, Operator op, Expr left, Expr right, Span span) {
+  const bool adapts = is_adaptable(left) && is_adaptable(right);
+  const auto source = std::max({left.source, right.source, Expr::Source::named});
+  Expr result = on_scalars(context, op, std::move(left), std::move(right), span);
+  return adapts ? result : with_source(std::move(result), source);
 }
 
 Expr tuples_equal(Context& context, Expr left, Expr right, Span span) {
@@ -224,17 +234,19 @@ Expr apply_unary(Context& context, Operator op, Expr operand, Span span) {
   const Type type = operand.type;
   if (!type.is_number())
     throw Mistake("operand-types", span, "`-` cannot take {}", a_value_of(type));
-  if (operand.op != Op::literal || !is_adaptable(operand))
+  // `-p` is written with a minus, whatever `p` is.
+  if (!is_wide_literal(operand) || operand.source == Expr::Source::passed)
     return make(Op::negate, type, list(std::move(operand)));
-  if (type.is_integer()) return integer(kernel::negate(*integer_literal(operand)));
-  if (type.is_float()) return real(-*real_literal(operand));
-  return {.type = type,
-          .value = to_bytes(kernel::negate(from_bytes<kernel::c128>(operand.value.data())))};
+  const std::byte* bytes = operand.value.data();
+  operand.value = type.is_integer() ? to_bytes(kernel::negate(from_bytes<std::int64_t>(bytes)))
+                  : type.is_float() ? to_bytes(-from_bytes<double>(bytes))
+                                    : to_bytes(kernel::negate(from_bytes<kernel::c128>(bytes)));
+  return operand;
 }
 
 Expr apply_binary(Context& context, Operator op, Expr left, Expr right, Span span) {
   const bool composite = left.type.is_composite() || right.type.is_composite();
-  return with_span((composite ? on_composites : on_scalars)(context, op, std::move(left),
+  return with_span((composite ? on_composites : on_any_scalars)(context, op, std::move(left),
                                                             std::move(right), span),
                    span);
 }

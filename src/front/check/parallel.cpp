@@ -1,6 +1,8 @@
 // Statements under a prefix. Each is a sweep of its own, but the region and the mask are fixed
 // before the first.
 
+#include <functional>
+
 #include "front/check/domains.h"
 #include "front/check/effects.h"
 #include "front/check/facts.h"
@@ -16,19 +18,25 @@ bool is_one_store(const syntax::Block& block) {
   return assign && assign->target.kind != Syntax::Kind::tuple;
 }
 
-/// Whether `mask` might have another value by the time that `block`'s last store evaluates it.
-bool may_change(const Context& context, const Expr& mask, const tree::Block& block) {
-  if (is_stable(context, mask)) return false;
-  std::set<ArrayId> read;
-  add_arrays_read(mask, read);
-  bool changes = find_expr(mask, [](const Expr& expr) { return expr.op == Op::reduce; });
-  for_each_statement(block, [&](const tree::Stmt& statement) {
-    const auto* store = std::get_if<tree::Parallel>(&statement.node);
-    changes |= store && &statement != &block.back() && read.contains(store->array);
-    changes |= std::holds_alternative<tree::Call>(statement.node) ||
-               std::holds_alternative<tree::Read>(statement.node);
-  });
-  return changes;
+/// Whether `expr` might have another value by the time that `block`'s last statement evaluates it.
+/// A store reads all before it writes any, so the last one changes nothing in time.
+bool may_change(const Context& context, const Expr& expr, std::span<const tree::Stmt> block) {
+  if (!block.empty() && std::holds_alternative<tree::Parallel>(block.back().node))
+    block = block.first(block.size() - 1);
+  return !is_stable(context, expr) && changes_of(context, block).affect(expr);
+}
+
+/// Emits what `check` does. But if that `is_unsafe`, `fix` is called first and it is checked again.
+void check_hopefully(Context& context, const std::function<void()>& check,
+                     const std::function<bool(const tree::Block&)>& is_unsafe,
+                     const std::function<void()>& fix) {
+  const Savepoint before(context);
+  const std::size_t failures = context.failures;
+  tree::Block block = collect(context, check);
+  if (context.failures != failures || !is_unsafe(block)) return append(context, std::move(block));
+  before.roll_back(context);
+  fix();
+  check();
 }
 
 void check_under(Context& context, const Expr& condition, const syntax::Block& block) {
@@ -47,28 +55,39 @@ void check_prefixed(Context& context, const syntax::Prefixed& prefixed) {
   Pushed scope(context.names.scopes);
   Pushed domain(context.domains);
   check_domain(context, prefixed.domain);
-  if (is_one_store(prefixed.body)) return append(context, check_block(context, prefixed.body));
+  Temporarily masks(context.routine.masks, context.routine.masks + !domain->mask.empty());
+  const bool is_block = !is_one_store(prefixed.body);
+  if (is_block) domain->region = settle(context, *domain->region, span);
 
-  domain->region = settle(context, *domain->region, span);
-  const Savepoint before(context);
-  const std::size_t failures = context.failures;
-  tree::Block block = check_block(context, prefixed.body);
-  if (context.failures == failures && !domain->mask.empty() &&
-      may_change(context, domain->mask[0], block)) {
-    before.roll_back(context);
-    Expr mask = std::move(domain->mask[0]);
-    domain->mask.clear();
-    domain->mask = {store_hidden(context, *domain, {"", span}, std::move(mask))};
-    block = check_block(context, prefixed.body);
-  }
-  append(context, std::move(block));
+  const auto is_unsafe = [&](const tree::Block& block) {
+    if (may_change(context, domain->region->box, block)) return true;
+    if (domain->mask.empty()) return false;
+    // A reduction in the mask is not worth repeating for each statement.
+    const auto reduces = [](const Expr& expr) { return expr.op == Op::reduce; };
+    return may_change(context, domain->mask[0], block) ||
+           (is_block && find_expr(domain->mask[0], reduces));
+  };
+  const auto fix = [&] {
+    domain->region = settle(context, *domain->region, span);
+    for (Expr& mask : std::exchange(domain->mask, {}))
+      domain->mask = {store_hidden(context, *domain, {"", span}, std::move(mask))};
+  };
+  check_hopefully(
+      context, [&] { append(context, check_block(context, prefixed.body)); }, is_unsafe, fix);
 }
 
 void check_masked_if(Context& context, const syntax::If& branch, Expr condition) {
-  if (!is_one_store(branch.then) || !branch.otherwise.empty())
-    condition = hold(context, std::move(condition));
-  check_under(context, condition, branch.then);
-  check_under(context, negation(condition), branch.otherwise);
+  const auto check = [&] {
+    check_under(context, condition, branch.then);
+    check_under(context, negation(condition), branch.otherwise);
+  };
+  const auto fix = [&] { condition = hold(context, std::move(condition)); };
+  if (is_one_store(branch.then) && branch.otherwise.empty())
+    return check_hopefully(
+        context, check,
+        [&](const tree::Block& block) { return may_change(context, condition, block); }, fix);
+  fix();
+  check();
 }
 
 }  // namespace tessel::check

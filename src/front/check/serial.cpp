@@ -45,15 +45,18 @@ void continue_instead_of_return(tree::Block& block) {
 }  // namespace
 
 bool is_serial(const Context& context, const Domain& domain, const CallBinding& binding) {
-  if (context.routine.kind == Routine::Kind::per_element && domain.names_indices) return true;
-  if (context.routine.kind == Routine::Kind::main ||
-      !(context.routine.kind == Routine::Kind::step || has_few_indices(context, domain)))
+  const Routine::Kind kind = context.routine.kind;
+  const bool reads_tables = kind == Routine::Kind::per_element && domain.names_indices;
+  if (kind == Routine::Kind::main ||
+      !(reads_tables || kind == Routine::Kind::step || has_few_indices(context, domain)))
     return false;
   std::vector<Expr> all = values_of(binding);
   all.push_back(domain.region->box);
   all.insert(all.end(), domain.mask.begin(), domain.mask.end());
-  return std::ranges::none_of(all,
-                              [](const Expr& expr) { return find_expr(expr, is_distributed); });
+  auto needs_all = [&](const Expr& expr) {
+    return reads_tables ? expr.op == Op::reduce : is_distributed(expr);
+  };
+  return std::ranges::none_of(all, [&](const Expr& expr) { return find_expr(expr, needs_all); });
 }
 
 std::optional<Expr> fold_serially(Context& context, ReductionName reduction, const Domain& domain,

@@ -20,12 +20,6 @@ constexpr std::int64_t kLongestWrittenOut = 4, kLongestWindow = 128;
 
 bool is_range(const Expr& subscript) { return subscript.type.kind == Type::Kind::region; }
 
-bool reads_alike(const Expr& one, const Expr& other) {
-  return one.op == other.op && one.op != Op::reduce && one.id == other.id &&
-         one.builtin == other.builtin && one.message == other.message && one.value == other.value &&
-         std::ranges::equal(one.operands, other.operands, reads_alike);
-}
-
 using Terms = std::vector<std::pair<Expr, std::int64_t>>;
 
 void add_terms(Terms& terms, const Expr& value, std::int64_t factor) {

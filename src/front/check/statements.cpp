@@ -10,6 +10,7 @@
 #include "front/check/functions.h"
 #include "front/check/inout.h"
 #include "front/check/names.h"
+#include "front/check/effects.h"
 #include "front/check/reduction_uses.h"
 
 namespace tessel::check {
@@ -28,15 +29,10 @@ void check_if(Context& context, const syntax::If& branch, Span span) {
 }
 
 void check_print(Context& context, const syntax::Print& print, Span span) {
-  // What a mask leaves of an array has no shape to be shown in.
-  const bool is_masked = std::ranges::any_of(
-      context.domains, [](const Domain& domain) { return !domain.mask.empty(); });
-  const auto arrays = is_masked ? ArraysInText::refused : ArraysInText::shown;
-  Temporarily domains(context.domains, is_masked ? std::deque<Domain>() : context.domains);
   tree::Text text;
   for (const Syntax& value : print.values) {
     if (&value != &print.values[0]) text.push_back({" "});
-    for (tree::TextPiece& piece : check_text(context, value, arrays))
+    for (tree::TextPiece& piece : check_text(context, value, ArraysInText::shown))
       text.push_back(std::move(piece));
   }
   emit(context, tree::Print{std::move(text)}, span);
@@ -65,29 +61,70 @@ void check_assert(Context& context, const syntax::Assert& assertion, Span span) 
   append(context, std::move(failure));
 }
 
-bool can_differ_by_element(const Context& context, const syntax::Stmt& statement) {
-  if (const auto* evaluate = std::get_if<syntax::Evaluate>(&statement.node))
-    return changes_values(context, evaluate->call);
-  return std::holds_alternative<syntax::Break>(statement.node) ||
-         std::holds_alternative<syntax::Continue>(statement.node) ||
-         std::holds_alternative<syntax::Declare>(statement.node) ||
-         std::holds_alternative<syntax::Assign>(statement.node) ||
-         std::holds_alternative<syntax::If>(statement.node) ||
-         std::holds_alternative<syntax::Loop>(statement.node) ||
-         std::holds_alternative<syntax::Assert>(statement.node);
+/// How a statement obeys a prefix.
+enum class Obeys {
+  at_each_index,  // So it also obeys a mask.
+  once,           // It happens for all indices or for none, so it cannot stand under a mask.
+  never,          // It takes arrays whole.
+};
+
+/// There is no default here, so a new kind of statement has to say.
+Obeys how_it_obeys(const Context& context, const syntax::Stmt& statement) {
+  using namespace syntax;
+  using enum Obeys;
+  return match(
+      statement.node, [](const Declare&) { return at_each_index; },
+      [](const Assign&) { return at_each_index; }, [](const If&) { return at_each_index; },
+      [](const Loop&) { return at_each_index; }, [](const Assert&) { return at_each_index; },
+      // These two are refused later if their loop is outside the prefix that masks them.
+      [](const Break&) { return at_each_index; }, [](const Continue&) { return at_each_index; },
+      [&](const Evaluate& node) { return changes_values(context, node.call) ? at_each_index : once; },
+      [](const Prefixed&) { return once; }, [](const Return&) { return once; },
+      [](const Print&) { return once; }, [](const Output&) { return never; },
+      [](const Transfer&) { return never; },
+      // These are refused anywhere but at the top level.
+      [](const Function&) { return once; }, [](const Reduction&) { return once; },
+      [](const Record&) { return once; }, [](const Import&) { return once; },
+      [](const FlushSubnormals&) { return once; });
+}
+
+void require_obedience(const Context& context, const syntax::Stmt& statement) {
+  const Obeys obeys = how_it_obeys(context, statement);
+  if (obeys != Obeys::at_each_index && context.routine.masks > 0)
+    throw Mistake("not-uniform", statement.span,
+                  "this cannot happen for some elements and not for others")
+        .note("it is under a mask, or inside an `if` or a loop that differs from element to element")
+        .help("test `any[Grid](...)` outside the prefix, or put work that branches for each element in a `fn` of scalars");
+  if (obeys == Obeys::never && !context.domains.empty())
+    throw Mistake("misplaced", statement.span, "a file holds a whole array, so it takes no prefix")
+        .help("move this out of the prefix; for a part, go through an array over that part");
+}
+
+/// A call is made once, on whole arrays. Under a prefix it may change only those that the prefix
+/// covers exactly.
+void check_evaluate(Context& context, const syntax::Evaluate& evaluate, Span span) {
+  const std::size_t emitted = context.out->size();
+  check_call_statement(context, evaluate.call);
+  if (context.domains.empty()) return;
+  const ValueNumbers prefix = value_numbers(context, context.domains.back().region->box);
+  for (const tree::Stmt& made : std::span(*context.out).subspan(emitted)) {
+    if (!std::holds_alternative<tree::Call>(made.node)) continue;
+    for (ArrayId array : changes_of(context, {&made, 1}).arrays)
+      if (context.arrays[array].numbers != prefix)
+        throw Mistake("misplaced", span, "this call would change all of `{}`, whatever the prefix",
+                      context.program.arrays[array].name)
+            .help("move it out of the prefix, or pass the region to the function");
+  }
 }
 
 void dispatch(Context& context, const syntax::Stmt& statement) {
   const Span span = statement.span;
   const auto depth = deeper(context, span);
-  if (context.routine.masks > 0 && !can_differ_by_element(context, statement))
-    throw Mistake("not-uniform", span, "this cannot happen for some elements and not for others")
-        .note("it is inside an `if` or a loop that differs from element to element")
-        .help("put work that branches for each element in a `fn` of scalars");
+  require_obedience(context, statement);
   match(
       statement.node, [&](const syntax::Declare& node) { check_declare(context, node, span); },
       [&](const syntax::Assign& node) { check_assign(context, node, span); },
-      [&](const syntax::Evaluate& node) { check_call_statement(context, node.call); },
+      [&](const syntax::Evaluate& node) { check_evaluate(context, node, span); },
       [&](const syntax::Prefixed& node) { check_prefixed(context, node); },
       [&](const syntax::If& node) { check_if(context, node, span); },
       [&](const syntax::Loop& node) { check_loop(context, node, span); },
@@ -129,7 +166,7 @@ void check_statement(Context& context, const syntax::Stmt& statement) {
   } catch (Mistake& mistake) {
     report(context, std::move(mistake), statement.span);
     if (const auto* declare = std::get_if<syntax::Declare>(&statement.node))
-      declare_broken(context, declare->pattern);
+      for (const Syntax* pattern : declare->patterns()) declare_broken(context, *pattern);
   }
 }
 

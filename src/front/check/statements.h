@@ -28,7 +28,6 @@ void check_assign(Context& context, const syntax::Assign& assign, Span span);
 /// `target` has been checked, and was `written` there. `op` is as in syntax::Assign.
 void assign(Context& context, Span written, Expr target, std::optional<Operator> op, Expr value,
             Span span);
-void require_writable(const Context& context, ArrayId array, Span span);
 
 // parallel.cpp
 void check_prefixed(Context& context, const syntax::Prefixed& prefixed);

@@ -56,6 +56,21 @@ bool separates(const Context& context, const Expr& subscript, VariableId index) 
   return false;
 }
 
+Expr copy_to_fields(Context& context, const Expr& number, const Type& type, std::string_view what) {
+  spend(context, node_count(number), number.span);
+  if (!type.is_composite()) return coerce(context, number, type, what);
+  std::vector<Expr> parts;
+  for (const Type& part : type.fields) parts.push_back(copy_to_fields(context, number, part, what));
+  return make(type.kind == Type::Kind::small ? Op::fill_small : Op::make_tuple, type, std::move(parts));
+}
+
+/// A number that goes to every field of `type`, converted to theirs. One serves a small array.
+Expr for_every_field(Context& context, const Expr& number, const Type& type, std::string_view what) {
+  const Type* element = &type;
+  while (element->kind == Type::Kind::small) element = &element->fields[0];
+  return copy_to_fields(context, number, element->is_composite() ? type : *element, what);
+}
+
 /// `h[key] += v` is `h += sum[... per key](v)`, so that colliding updates all count.
 void scatter(Context& context, const Domain& domain, Expr target, Expr value,
              const Update& update) {
@@ -68,7 +83,9 @@ void scatter(Context& context, const Domain& domain, Expr target, Expr value,
   const ArrayId array(target.id);
   Domain all;
   close_domain(context, all, context.arrays[array].region, span);
-  if (value.type.is_number() == target.type.is_number())
+  if (value.type.is_number())
+    value = for_every_field(context, value, target.type, what);
+  else if (!target.type.is_number())
     value = coerce(context, std::move(value), target.type, what);
   Expr total =
       fold_with_library(context, adds ? "sum" : "product", domain, list(std::move(value)), span);

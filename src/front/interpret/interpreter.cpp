@@ -33,6 +33,10 @@ Interpreter::Activation::Activation(Interpreter& interpreter, Span caller)
     interpreter.fail(caller,
                      fmt::format("calls are nested more than {} deep", kernel::kDeepestCalls),
                      "make sure that the recursion ends, or write it as a loop");
+  const auto here = reinterpret_cast<std::intptr_t>(__builtin_frame_address(0));
+  if (interpreter.frames_.size() <= 1) interpreter.outermost_call_ = here;
+  if (interpreter.outermost_call_ - here > kernel::kMostBytesOfCalls)
+    interpreter.fail(caller, tree::too_large_calls_message());
   interpreter.frames_.push_back({.caller = caller});
 }
 

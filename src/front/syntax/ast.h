@@ -103,6 +103,13 @@ struct Declare {
   Expr pattern;
   std::optional<TypeExpr> type;
   std::optional<Expr> value;  // For an input, its path.
+  std::vector<Expr> sharers;  // In `var a, b, c: T = value`, the patterns after the first.
+
+  std::vector<const Expr*> patterns() const {
+    std::vector<const Expr*> all{&pattern};
+    for (const Expr& sharer : sharers) all.push_back(&sharer);
+    return all;
+  }
 };
 
 struct Assign {

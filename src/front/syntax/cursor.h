@@ -19,8 +19,8 @@ struct SyntaxError {
 
 class Cursor {
  public:
-  Cursor(std::string_view text, Span within, int depth = 0)
-      : text_(text), tokens_(tokenize(text, within)), depth_(depth) {}
+  Cursor(std::string_view text, Span within, Comments comments = Comments::allowed, int depth = 0)
+      : text_(text), tokens_(tokenize(text, within, comments)), depth_(depth) {}
 
   const Token& peek(std::size_t ahead = 0) const;
   const Token& next();
@@ -37,7 +37,7 @@ class Cursor {
   /// From the start of `first` to the end of the last token taken.
   Span since(Span first) const;
   /// A cursor for the inside of a string's hole.
-  Cursor part(Span within) const { return Cursor(text_, within, depth_); }
+  Cursor part(Span within) const { return Cursor(text_, within, Comments::none, depth_); }
 
   std::size_t position() const { return position_; }
   /// Moves past the statement that began at `start` and failed here.

@@ -27,10 +27,15 @@ void parse_variable_group(Cursor& in, Kind kind, Block& block) {
   if (!declare.type && patterns.size() > 1)
     fail("syntax", "several names cannot share one value", in.since(patterns[0].span),
          "to take a tuple apart, put the names in parentheses: `let (a, b) = pair`");
-  for (Expr& pattern : patterns) {
-    const Span span = in.since(pattern.span);
+  for (const Expr& pattern : patterns)
     if (pattern.kind != Expr::Kind::name && kind != Kind::let && kind != Kind::var)
       fail("syntax", "expected a name, but found a tuple", pattern.span);
+  if (kind != Kind::input) {  // Each input has a file, or a dataset, of its own.
+    declare.sharers.assign(patterns.begin() + 1, patterns.end());
+    patterns.resize(1);
+  }
+  for (Expr& pattern : patterns) {
+    const Span span = in.since(pattern.span);
     declare.pattern = std::move(pattern);
     block.push_back({declare, span});
   }

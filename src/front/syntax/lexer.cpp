@@ -31,7 +31,7 @@ bool ends_operand(const Token& token) {
 }
 
 /// Whether the tokens of a comment could follow Python's `//`: operands and operators in turn,
-/// with no word that is neither called nor among the `names` that the program has used.
+/// with no word that is neither called nor among the `names` that the file uses.
 bool reads_as_divisor(std::span<const Token> tokens, const std::set<std::string_view>& names) {
   bool after_operand = false;
   for (std::size_t i = 0; tokens[i].kind != Kind::end; ++i) {
@@ -47,24 +47,31 @@ bool reads_as_divisor(std::span<const Token> tokens, const std::set<std::string_
   return after_operand;
 }
 
+/// Whether the last of the tokens is a number that is a whole value, as in `n = 100` or `k = -1`.
+bool ends_in_constant(std::span<const Token> tokens) {
+  if (!is_digit(tokens.back().text[0])) return false;
+  tokens = tokens.first(tokens.size() - 1);
+  if (!tokens.empty() && tokens.back().text == "-") tokens = tokens.first(tokens.size() - 1);
+  return !tokens.empty() && tokens.back().text == "=";
+}
+
 class Lexer {
  public:
-  Lexer(std::string_view text, Span within)
-      : text_(text.substr(0, within.end)), file_(within.file), at_(within.begin) {
+  /// `names` are all those that the file uses.
+  Lexer(std::string_view text, Span within, Comments comments, std::set<std::string_view> names = {})
+      : text_(text.substr(0, within.end)), file_(within.file), at_(within.begin), comments_(comments), names_(std::move(names)) {
     if (text_.substr(at_).starts_with(kByteOrderMark)) at_ += kByteOrderMark.size();
   }
 
   std::vector<Token> run() {
     std::vector<Token> tokens;
     do {
-      if (const auto slashes = tokens.empty() ? std::nullopt : division(tokens.back()))
+      if (const auto slashes = division(tokens))
         tokens.push_back(*slashes);
       const bool starts_line = skip_space();
       const std::uint32_t begin = at_;
       const Kind kind = scan(!tokens.empty() && tokens.back().text == ".");
       tokens.push_back({kind, text_.substr(begin, at_ - begin), {file_, begin, at_}, starts_line});
-      if (kind == Kind::name) names_.insert(tokens.back().text);
-      prints_ = tokens.back().text == "print" || (prints_ && !starts_line);
     } while (tokens.back().kind != Kind::end);
     return tokens;
   }
@@ -79,18 +86,22 @@ class Lexer {
   }
 
   /// The `//` of `n // 2`, if one comes next. As a comment it would silently leave `n` whole.
-  std::optional<Token> division(const Token& last) const {
-    const std::uint32_t begin = at_ + (peek() == ' ');
-    if (!ends_operand(last) || text_.substr(begin, 2) != "//") return {};
+  std::optional<Token> division(std::span<const Token> before) const {
+    const std::uint32_t begin = comments_ == Comments::none
+                                    ? std::min(text_.find_first_not_of(" \t", at_), text_.size())
+                                    : at_ + (peek() == ' ');
+    if (text_.substr(begin, 2) != "//") return {};
+    const Token slashes{Kind::floor_division, text_.substr(begin, 2), {file_, begin, begin + 2}};
+    if (comments_ == Comments::none) return slashes;
+    if (before.empty() || !ends_operand(before.back())) return {};
     const std::string_view rest = text_.substr(begin + 2);
     const std::string_view line = rest.substr(0, rest.find('\n'));
     const std::uint32_t length = std::min(line.size(), line.find("//"));
-    const std::vector<Token> comment = tokenize(line, {file_, 0, length});
-    // Bare numbers may be what is printed, or another value for a constant.
-    const bool is_remark = (prints_ || is_digit(last.text[0])) &&
-                           !std::ranges::count(comment, Kind::name, &Token::kind);
+    const std::vector<Token> comment = Lexer(line, {file_, 0, length}, comments_).run();
+    // Bare numbers may be another value for a constant.
+    const bool is_remark = ends_in_constant(before) && !std::ranges::count(comment, Kind::name, &Token::kind);
     if (is_remark || !reads_as_divisor(comment, names_)) return {};
-    return Token{Kind::floor_division, text_.substr(begin, 2), {file_, begin, begin + 2}};
+    return slashes;
   }
 
   /// Returns whether a line ended.
@@ -166,14 +177,17 @@ class Lexer {
   std::string_view text_;
   FileId file_;
   std::uint32_t at_;
+  Comments comments_;
   std::set<std::string_view> names_;
-  bool prints_ = false;  // Whether this line has had a `print`.
 };
 
 }  // namespace
 
-std::vector<Token> tokenize(std::string_view text, Span within) {
-  return Lexer(text, within).run();
+std::vector<Token> tokenize(std::string_view text, Span within, Comments comments) {
+  std::set<std::string_view> names;
+  for (const Token& token : Lexer(text, within, comments).run())
+    if (token.kind == Kind::name) names.insert(token.text);
+  return Lexer(text, within, comments, std::move(names)).run();
 }
 
 std::size_t end_of_hole(std::string_view text, std::size_t open) {

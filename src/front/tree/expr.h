@@ -79,6 +79,12 @@ struct Expr {
   Bytes value;
   std::vector<Reduce> reduce;       // One for Op::reduce, else none.
   Builtin builtin = Builtin::none;  // Unless this is an Op::builtin.
+
+  /// For the checker alone, which often puts a formula in the place of its name. Only a number as
+  /// it is `written` adapts to what it meets, and one that was `passed` to a function is not a
+  /// constant there.
+  enum class Source : std::uint8_t { written, named, passed };
+  Source source = Source::written;
 };
 
 /// An Op::element of a table's type is not one element. It passes the whole array, by reference,

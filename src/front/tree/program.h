@@ -182,7 +182,7 @@ struct Function {
 
   /// What holds in every call, for each of `array_parameters`.
   struct Known {
-    Border border;  // If none, it is not known: a function's result may keep a local array's.
+    Border border;
     std::size_t same_region_as;  // The first of them with this one's region.
   };
   std::vector<Known> known;

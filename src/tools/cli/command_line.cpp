@@ -38,13 +38,24 @@ constexpr char kExplainExamples[] = R"(Examples:
 
 const CLI::Range positive(1, 100'000'000, "POSITIVE"), natural(0, 100'000'000, "NATURAL");
 
+/// CLI11 would read `010`, as `seq -w` writes ten, in octal.
+std::string without_leading_zeros(std::string number) {
+  const std::size_t first = std::min(number.find_first_not_of(" \t+-"), number.size());
+  while (number[first] == '0' && std::isdigit(static_cast<unsigned char>(number[first + 1])))
+    number.erase(first, 1);
+  return number;
+}
+
 /// Gives each option's value a name in the help, in place of its C++ type.
 template <class Value>
 CLI::Option* option(CLI::App& command, const char* name, const char* value_name, Value& value,
                     const char* help) {
-  return command.add_option(name, value, help)
+  CLI::Option* added = command.add_option(name, value, help)
       ->option_text(value_name)
       ->multi_option_policy(CLI::MultiOptionPolicy::TakeLast);
+  if constexpr (std::is_integral_v<Value> || requires { requires std::is_integral_v<std::remove_cvref_t<decltype(value.value())>>; })
+    added->transform(without_leading_zeros);
+  return added;
 }
 
 void repeated(CLI::App& command, const char* name, const char* value_name,

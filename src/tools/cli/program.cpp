@@ -31,7 +31,12 @@ Assignments read_parameter_file(const std::string& path) {
   if (path.empty()) return {};
   nlohmann::json object;
   try {
-    object = nlohmann::json::parse(read_file(path));
+    object = nlohmann::json::parse(read_file(path), [&](int depth, auto, const auto&) {
+      constexpr int kDeepest = 100;  // Far more than any value has. Printing one recurses.
+      if (depth > kDeepest)
+        throw UserError(fmt::format("{} has brackets more than {} deep", path, kDeepest));
+      return true;
+    });
   } catch (const WorldError& error) {
     throw UserError(error.what());
   } catch (const nlohmann::json::exception& error) {
