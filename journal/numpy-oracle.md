@@ -68,7 +68,7 @@ None was a wrong value. The second came from asking only `can_fail` before compu
 question. Its price is that a masked statement which gives such a function to a sparse reduction now visits every index, as one that can fail already did. Moving the
 statement's mask into the reduction's would mend both. The third was found by a generator that puts failing operations under the masks that make them safe, which the oracle might copy.
 
-**Left as they are.** The interpreter computes a reduction only when a result is wanted, so it misses three errors that compiled programs report: `a[key] += v` outside an empty
+**Left as they are** (the first has [since been fixed](bugs/interpreter_misses_three_errors.md))**.** The interpreter computes a reduction only when a result is wanted, so it misses three errors that compiled programs report: `a[key] += v` outside an empty
 `a`, a failure in a line of a scan that the statement's mask leaves out, and one in a reduction whose statement is empty along an index that the reduction does not use. And `+=`
 on one element of a sparse `f32` array in a loop is rounded once, where a dense array rounds on each trip: 16777216 plus nine ones is 16777224, not 16777216.
 

@@ -87,3 +87,13 @@ def test_misuse_gets_advice(tessel, words, advice):
 
 def test_help_is_also_a_command(tessel):
     assert tessel("help", "run").stdout == tessel("run", "--help").stdout
+
+
+def test_a_count_with_leading_zeros_is_decimal(tessel):
+    result = tessel("run", tessel.write("print 1"), "-n", "010", "--tiles", "009", status=1)
+    assert "10 processes cannot share 9 tiles" in result.stderr
+
+
+def test_a_parameter_file_that_nests_too_deeply_is_refused(tessel):
+    tessel.write('{"size": 2, "other": ' + "[" * 200_000 + "]" * 200_000 + "}", "params.json")
+    assert "deep" in tessel("run", tessel.write(PROGRAM), "--params", "params.json", status=1).stderr

@@ -65,6 +65,8 @@ class ReduceLowering {
     id_ = add_use(written, expr_.span);
     site_.guard =
         reduce_.form == Form::fold && !kept_.empty() ? outer_.guard : uniform_guard(outer_);
+    if (reduce_.form != Form::keyed && (reduce_.form != Form::fold || !kept_.empty()))
+      site_.guard = both(site_.guard, has_results_);
     site_ = masked(builder_, site_, written.domain);
     for (const Expr& input : written.inputs) inputs_.push_back(lower_value(builder_, input, site_));
   }
@@ -117,6 +119,10 @@ class ReduceLowering {
           (guarded && uses(outer_.guard, {&index, 1}))) {
         indices.push_back(index);
         dimensions.emplace_back(outer_.space.region, d);
+      } else if (const Axis unused = outer_.space.region.axes[d];
+                 builder_.known_count(unused).value_or(0) == 0 &&
+                 !std::ranges::count(own.region.axes, unused)) {
+        has_results_ = both(has_results_, apply(Op::less, Type::boolean(), {integer(0), builder_.count_of(outer_.space.region, d)}));
       }
       ++d;
     }
@@ -333,6 +339,9 @@ class ReduceLowering {
   const WholeRuns how_;
   Site site_;
   std::vector<int> kept_, reduced_;  // Dimensions of the site, each in the order written.
+  /// Whether the statement has indices along the dimensions that the reduction does not use. If
+  /// not, no result is wanted, and none may fail.
+  Expr has_results_ = boolean(true);
   ReductionId id_;
   std::vector<Expr> inputs_;
 };

@@ -89,6 +89,13 @@ class Interpreter {
 
   // reductions.cpp
   void for_each_index(const tree::Domain& domain, const std::function<void(const Index&)>& visit);
+  /// Makes the passes of the statement's scans and reductions by key. Those take all of their
+  /// elements, and can fail, even if the statement wants few of their results or none.
+  void reduce_ahead(const tree::Parallel& stmt);
+  void reduce_ahead(const tree::Expr& expr, const tree::Domain& domain);
+  bool may_be(bool wanted, const tree::Expr& condition, const tree::Domain& domain);
+  Reducer reducer_of(const tree::Expr& expr);
+  const States& states_of(const Reducer& reducer, const tree::Reduce& use);
   Bytes reduce(const tree::Expr& expr);
   States fold(const Reducer& reducer, const tree::Reduce& use);
   Index key_of(const tree::Reduce& use);

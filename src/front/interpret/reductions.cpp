@@ -28,6 +28,12 @@ bool uses(const std::vector<Expr>& exprs, tree::VariableId variable) {
   });
 }
 
+/// Whether it has a scan or a reduction by key, which is over all of its statement's region.
+bool fills_statement(const Expr& expr) {
+  return expr.op == tree::Op::reduce ? expr.reduce[0].form != Form::fold
+                                     : std::ranges::any_of(expr.operands, fills_statement);
+}
+
 }  // namespace
 
 void Interpreter::for_each_index(const tree::Domain& domain,
@@ -47,10 +53,12 @@ void Interpreter::for_each_index(const tree::Domain& domain,
   indices.resize(indices.size() - domain.indices.size());
 }
 
-Bytes Interpreter::reduce(const Expr& expr) {
+Reducer Interpreter::reducer_of(const Expr& expr) {
   const tree::Reduce& use = expr.reduce[0];
-  const Reducer reducer{program_.reductions[use.reduction], evaluate_all(use.parameters),
-                        expr.span};
+  return {program_.reductions[use.reduction], evaluate_all(use.parameters), expr.span};
+}
+
+const Interpreter::States& Interpreter::states_of(const Reducer& reducer, const tree::Reduce& use) {
   const std::vector<tree::VariableId> enclosing = frame().indices;
   std::erase_if(frame().indices, [&](tree::VariableId id) { return !pass_uses(use, id); });
   Index outer;
@@ -59,8 +67,51 @@ Bytes Interpreter::reduce(const Expr& expr) {
   const auto pass = std::pair(&use, outer);
   if (!frame().reduced.contains(pass)) frame().reduced[pass] = fold(reducer, use);
   frame().indices = enclosing;
-  const States& states = frame().reduced[pass];
+  return frame().reduced[pass];
+}
 
+/// Whether a condition could be `wanted`, as far as its parts that are one value say.
+bool Interpreter::may_be(bool wanted, const Expr& condition, const tree::Domain& domain) {
+  const auto varies = [&](tree::VariableId index) { return uses({condition}, index); };
+  if (std::ranges::none_of(domain.indices, varies)) return holds(condition) == wanted;
+  if (condition.op == tree::Op::logical_not) return may_be(!wanted, condition.operands[0], domain);
+  if (condition.op != (wanted ? tree::Op::logical_and : tree::Op::logical_or)) return true;
+  return may_be(wanted, condition.operands[0], domain);
+}
+
+void Interpreter::reduce_ahead(const Expr& expr, const tree::Domain& domain) {
+  if (!fills_statement(expr)) return;
+  if (expr.op == tree::Op::reduce) {
+    const tree::Reduce& use = expr.reduce[0];
+    if (use.form == Form::keyed) states_of(reducer_of(expr), use);
+    if (use.form == Form::scan || use.form == Form::exclusive_scan)
+      for_each_index({domain.indices, domain.region},
+                     [&](const Index&) { states_of(reducer_of(expr), use); });
+    return;
+  }
+  const bool chooses = expr.op == tree::Op::select || expr.op == tree::Op::logical_and ||
+                       expr.op == tree::Op::logical_or;
+  for (std::size_t i = 0; i < expr.operands.size(); ++i) {
+    const bool needs_true = i == 1 && expr.op != tree::Op::logical_or;
+    if (fills_statement(expr.operands[i]) &&
+        (!chooses || i == 0 || may_be(needs_true, expr.operands[0], domain)))
+      reduce_ahead(expr.operands[i], domain);
+  }
+}
+
+void Interpreter::reduce_ahead(const tree::Parallel& stmt) {
+  const tree::Domain& domain = stmt.domain;
+  for (const Expr& mask : domain.mask) reduce_ahead(mask, domain);
+  if (!fills_statement(stmt.value) && std::ranges::none_of(stmt.subscripts, fills_statement)) return;
+  if (!domain.mask.empty() && !may_be(true, domain.mask[0], domain)) return;
+  reduce_ahead(stmt.value, domain);
+  for (const Expr& subscript : stmt.subscripts) reduce_ahead(subscript, domain);
+}
+
+Bytes Interpreter::reduce(const Expr& expr) {
+  const tree::Reduce& use = expr.reduce[0];
+  const Reducer reducer = reducer_of(expr);
+  const States& states = states_of(reducer, use);
   const Index at = integers(use.at);
   auto found = states.find(at);
   if (use.form == Form::scan || use.form == Form::exclusive_scan) {

@@ -77,6 +77,7 @@ Flow Interpreter::run(const tree::Parallel& stmt, Span span) {
   Array& target = *array(stmt.array);
   std::vector<std::int64_t> positions;
   Bytes values;
+  reduce_ahead(stmt);
   for_each_index(stmt.domain, [&](const Index&) {
     Bytes value = evaluate(stmt.value);
     const Index index = integers(stmt.subscripts);

@@ -1,0 +1,12 @@
+# An `inout` element with two names lost a store
+
+**Showed.** `both(x[0], x[0])`, and `f(x[0])` where `f` also changes `x`, lost one of the stores.
+
+**Cause.** Overlap was not looked for in elements, nor between values and arrays.
+
+**Fix.** Equal subscripts overlap, and an `inout` element of an array that the call changes is refused. Subscripts that are equal only at run time, as
+in `swap(v[i], v[j])`, are still copied back from left to right.
+
+**Cost.** Those calls are refused as `bad-inout`.
+
+**Test.** `tests/diagnostics/places.tsl`.

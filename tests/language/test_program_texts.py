@@ -1,0 +1,23 @@
+"""Programs that one file cannot hold: those that are generated, or spread over folders."""
+
+import pytest
+
+LOOPS = "".join(f"for k{n} in 0..1 {{ " for n in range(48)) + "b += a" + " }" * 48 + "\nprint sum(b)"
+REDUCTIONS = "print " + "".join(f"sum[k{n} in 0..1](" for n in range(48)) + "a[k47]" + ")" * 48
+
+
+@pytest.mark.parametrize("text", [LOOPS, REDUCTIONS], ids=["loops", "reductions"])
+def test_deep_nesting_compiles(tessel, text):
+    """If each level doubled the work, these would take years."""
+    tessel("explain", tessel.write("var a, b: [0..9] f64 = 1\n" + text))
+
+
+def test_imports_start_from_the_real_folder_behind_a_link(tessel):
+    for folder in ("project/run", "project/lib", "home/lib"):
+        (tessel.directory / folder).mkdir(parents=True)
+    tessel.write('import "../lib/model.tsl"\nprint speed', "project/run/main.tsl")
+    tessel.write('import "constants.tsl"', "project/lib/model.tsl")
+    tessel.write("let speed = 6000", "project/lib/constants.tsl")
+    tessel.write("let speed = 1500", "home/lib/constants.tsl")
+    (tessel.directory / "home/run").symlink_to("../project/run")
+    assert tessel("run", "home/run/main.tsl").stdout == "6000\n"
