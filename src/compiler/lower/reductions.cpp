@@ -122,7 +122,9 @@ class ReduceLowering {
       } else if (const Axis unused = outer_.space.region.axes[d];
                  builder_.known_count(unused).value_or(0) == 0 &&
                  !std::ranges::count(own.region.axes, unused)) {
-        has_results_ = both(has_results_, apply(Op::less, Type::boolean(), {integer(0), builder_.count_of(outer_.space.region, d)}));
+        has_results_ =
+            both(has_results_, apply(Op::less, Type::boolean(),
+                                     {integer(0), builder_.count_of(outer_.space.region, d)}));
       }
       ++d;
     }

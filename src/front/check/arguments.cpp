@@ -48,7 +48,10 @@ ArrayExpr check_argument(Context& context, const syntax::Parameter& parameter,
   if (parameter.type.kind == Kind::region)
     return {check_region(context, written), {}, written.span};
   if (parameter.type.kind != Kind::function)
-    return {check_value(context, written), {}, written.span, name_of_place(context, written) != nullptr};
+    return {check_value(context, written),
+            {},
+            written.span,
+            name_of_place(context, written) != nullptr};
   if (written.kind != Syntax::Kind::name)
     throw Mistake("wrong-kind", written.span, "`{}` must be the name of a function",
                   parameter.name.text)

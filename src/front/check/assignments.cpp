@@ -7,8 +7,8 @@
 #include "front/check/expressions.h"
 #include "front/check/externs.h"
 #include "front/check/facts.h"
-#include "front/check/statements.h"
 #include "front/check/places.h"
+#include "front/check/statements.h"
 #include "front/check/stores.h"
 
 namespace tessel::check {

@@ -10,9 +10,9 @@
 #include "front/check/implicit_index.h"
 #include "front/check/inout.h"
 #include "front/check/names.h"
+#include "front/check/places.h"
 #include "front/check/regions.h"
 #include "front/check/types.h"
-#include "front/check/places.h"
 #include "front/tree/walk.h"
 
 namespace tessel::check {
@@ -96,7 +96,8 @@ ArrayView bind_array(Context& context, const Signature& signature,
     if (!parameter.type.border) border = converted_border(context, view->id, element);
     if (context.program.arrays[view->id].storage == Storage::sparse) storage = Storage::sparse;
   }
-  const ArrayId copy = declare_array(context, {"", argument->span}, element, region, border, storage);
+  const ArrayId copy =
+      declare_array(context, {"", argument->span}, element, region, border, storage);
   fill_array(context, copy, std::move(*argument));
   return {copy};
 }

@@ -75,7 +75,8 @@ void keep_results(Context& context, Branch& branch) {
 Expr choose_in_place(Context& context, Expr condition, Branch first, Branch second, Span span) {
   condition = define(context, {"", span}, std::move(condition));
   for (Branch* branch : {&first, &second}) keep_results(context, *branch);
-  emit(context, tree::If{condition, std::move(first.statements), std::move(second.statements)}, span);
+  emit(context, tree::If{condition, std::move(first.statements), std::move(second.statements)},
+       span);
   return select(std::move(condition), std::move(first.value), std::move(second.value));
 }
 
@@ -85,24 +86,26 @@ std::optional<Domain> domain_of_choice(const Context& context, const Branch& fir
   if (context.domains.empty() || !context.domains.back().region) return std::nullopt;
   Domain domain = context.domains.back();
   for (const Expr& guard : domain.guards) add_mask(domain, guard);
-  const bool fits = !find_free_index(context, first.value, domain.indices) &&
-                    !find_free_index(context, second.value, domain.indices) &&
-                    (domain.mask.empty() || !find_free_index(context, domain.mask[0], domain.indices));
+  const bool fits =
+      !find_free_index(context, first.value, domain.indices) &&
+      !find_free_index(context, second.value, domain.indices) &&
+      (domain.mask.empty() || !find_free_index(context, domain.mask[0], domain.indices));
   return fits ? std::optional(std::move(domain)) : std::nullopt;
 }
 
-/// Emits an If, and returns what gives the choice after it. A formula that cannot leave its branch is
-/// stored there.
+/// Emits an If, and returns what gives the choice after it. A formula that cannot leave its branch
+/// is stored there.
 Expr choose_by_statement(Context& context, Expr condition, Branch first, Branch second,
                          const Savepoint& before, Span span) {
   const bool uniform =
       !find_free_index(context, first.value) && !find_free_index(context, second.value);
   const bool has_region = !region_needs_branch(context, before);
-  if (!uniform && has_region && !needs_branch(first.value, before) && !needs_branch(second.value, before))
-    return choose_in_place(context, std::move(condition), std::move(first), std::move(second), span);
+  if (!uniform && has_region && !needs_branch(first.value, before) &&
+      !needs_branch(second.value, before))
+    return choose_in_place(context, std::move(condition), std::move(first), std::move(second),
+                           span);
   const auto domain = has_region ? domain_of_choice(context, first, second) : std::nullopt;
-  if ((!uniform && !domain) ||
-      first.value.type.kind == Type::Kind::string)
+  if ((!uniform && !domain) || first.value.type.kind == Type::Kind::string)
     throw Mistake("conditional-call", span,
                   "a call on whole arrays cannot be made conditional here")
         .help("use an `if` statement, or make the call first and name its result with `let`");
@@ -144,7 +147,8 @@ Expr check_logical(Context& context, const Syntax& operation) {
   const bool is_and = operation.op == Operator::logical_and;
   Expr left = coerce(context, check_value(context, operation.operands[0]), Type::boolean(), what);
   const Savepoint before(context);
-  Branch right = check_branch(context, operation.operands[1], is_and ? left : negation(left)), decided{{}, boolean(!is_and)};
+  Branch right = check_branch(context, operation.operands[1], is_and ? left : negation(left)),
+         decided{{}, boolean(!is_and)};
   right.value = coerce(context, std::move(right.value), Type::boolean(), what);
   if (!needs_statement(context, left, right, decided))
     return compare(is_and ? Op::logical_and : Op::logical_or, std::move(left),

@@ -136,8 +136,8 @@ struct Routine {
   std::string name;
   std::optional<Result> result;  // Unknown until the first `return`, if it was not declared.
   std::optional<Region> result_region;
-  ArrayId first_array;        // Earlier arrays are not its own.
-  int masks = 0;              // How many masks, and `if`s and loops that differ by element, are around.
+  ArrayId first_array;  // Earlier arrays are not its own.
+  int masks = 0;        // How many masks, and `if`s and loops that differ by element, are around.
   LoopFacts* loop = nullptr;  // The innermost.
   /// While the result's type is being inferred: a stand-in for the value of each `return` so far.
   std::optional<std::vector<Expr>> returned;

@@ -244,7 +244,8 @@ Entity check_entity(Context& context, const Syntax& written) {
   Entity entity = dispatch(context, written);
   Expr* value = std::get_if<Expr>(&entity);
   if (!value) return entity;
-  if (keeps_its_type(context, written)) *value = with_source(std::move(*value), Expr::Source::named);
+  if (keeps_its_type(context, written))
+    *value = with_source(std::move(*value), Expr::Source::named);
   if (value->op != Op::within && value->op != Op::nonzero) value->span = written.span;
   // Numbers are folded as they are checked, so this flushes every intermediate result too.
   if (value->op == Op::literal && context.program.subnormals == Subnormals::flushed)

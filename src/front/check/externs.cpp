@@ -10,10 +10,10 @@
 #include "front/check/facts.h"
 #include "front/check/inout.h"
 #include "front/check/per_element.h"
+#include "front/check/places.h"
 #include "front/check/regions.h"
 #include "front/check/statements.h"
 #include "front/check/stores.h"
-#include "front/check/places.h"
 #include "front/check/types.h"
 
 namespace tessel::check {

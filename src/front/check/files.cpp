@@ -4,9 +4,9 @@
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/names.h"
+#include "front/check/places.h"
 #include "front/check/regions.h"
 #include "front/check/statements.h"
-#include "front/check/places.h"
 #include "front/tree/walk.h"
 
 namespace tessel::check {

@@ -197,7 +197,8 @@ void return_array(Context& context, ArrayExpr whole, Span span) {
     throw Mistake("rank-mismatch", whole.span, "the result must have {}, but this has {}",
                   counted(result.rank, "dimension"), region.rank());
   const ArrayView* view = std::get_if<ArrayView>(&whole.entity);
-  if (view) require_over(context, whole, region, fmt::format("the result of `{}`", routine.name), span);
+  if (view)
+    require_over(context, whole, region, fmt::format("the result of `{}`", routine.name), span);
   // A local array is handed over without a copy if nothing could tell.
   const bool as_it_is = view && !view->shape && view->id >= routine.first_array &&
                         element_type(context, *view) == *result.type &&

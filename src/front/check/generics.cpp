@@ -147,7 +147,8 @@ void deduce_generics(Context& context, const Signature& signature, const Argumen
         continue;
       }
       if (!region) as_array(context, argument.entity, argument.span);
-      deduction.from_type(type.parts[0], {Op::variable, element_type(context, argument)}, signature.parameters[i]->inout);
+      deduction.from_type(type.parts[0], {Op::variable, element_type(context, argument)},
+                          signature.parameters[i]->inout);
       deduction.from_region(i, *type.extent, *region, argument.span);
     } else if (const Expr* value = std::get_if<Expr>(&argument.entity)) {
       if (type.kind == Kind::small && value->type.kind != Type::Kind::small)

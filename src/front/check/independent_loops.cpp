@@ -5,8 +5,8 @@
 #include "base/overloaded.h"
 #include "front/check/arrays.h"
 #include "front/check/domains.h"
-#include "front/check/facts.h"
 #include "front/check/effects.h"
+#include "front/check/facts.h"
 #include "front/check/per_element.h"
 
 namespace tessel::check {

@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "front/check/conversions.h"
+#include "front/check/effects.h"
 #include "front/check/expressions.h"
 #include "front/check/names.h"
 #include "front/check/statements.h"
-#include "front/check/effects.h"
 #include "front/check/types.h"
 
 namespace tessel::check {
@@ -14,8 +14,8 @@ namespace {
 
 bool is_plain_let(const syntax::Stmt& statement) {
   const auto* declare = std::get_if<syntax::Declare>(&statement.node);
-  return declare && declare->kind == syntax::Declare::Kind::let &&
-         declare->sharers.empty() && (!declare->type || declare->type->kind != syntax::TypeExpr::Kind::array);
+  return declare && declare->kind == syntax::Declare::Kind::let && declare->sharers.empty() &&
+         (!declare->type || declare->type->kind != syntax::TypeExpr::Kind::array);
 }
 
 Expr bounded(Expr value) {

@@ -6,8 +6,8 @@ namespace tessel::check {
 
 /// A function that reads arrays for each element needs them as tables, which must be small. If the
 /// compiler sees the reads instead, it fetches only what they need. So one whose body is only
-/// `let`s and a `return` of a value, and that changes nothing, can be inlined. Gives nothing for any
-/// other function.
+/// `let`s and a `return` of a value, and that changes nothing, can be inlined. Gives nothing for
+/// any other function.
 std::optional<Expr> inline_call(Context& context, const syntax::Function& function,
                                 const CallBinding& binding, const Result& result);
 

@@ -5,8 +5,8 @@
 #include "front/check/calls.h"
 #include "front/check/effects.h"
 #include "front/check/facts.h"
-#include "front/check/statements.h"
 #include "front/check/places.h"
+#include "front/check/statements.h"
 #include "front/check/stores.h"
 
 namespace tessel::check {
@@ -76,7 +76,8 @@ std::vector<Expr> inout_targets(Context& context, const syntax::Function& functi
   for (std::size_t i = 0; i < function.parameters.size(); ++i) {
     if (!is_inout_value(function.parameters[i])) continue;
     Expr& target = std::get<Expr>(binding.arguments[i]);
-    if (std::ranges::any_of(as_written, [&](const Expr& earlier) { return overlap(context, earlier, target); }))
+    if (std::ranges::any_of(as_written,
+                            [&](const Expr& earlier) { return overlap(context, earlier, target); }))
       throw Mistake("bad-inout", target.span, "`{}` would change {} twice", function.name.text,
                     quote(context, target.span));
     if (root_of(target).op == Op::element && !context.domains.empty() &&

@@ -40,7 +40,8 @@ SourceFile imported_source(const Context& context, const syntax::Name& name) {
     if (std::error_code error; fs::is_regular_file(path, error)) {
       // `link/..` is not the folder that holds the link, so a path cannot always be shortened.
       const fs::path shorter = path.lexically_normal();
-      const bool is_same = fs::equivalent(path.parent_path() / ".", shorter.parent_path() / ".", error);
+      const bool is_same =
+          fs::equivalent(path.parent_path() / ".", shorter.parent_path() / ".", error);
       return {is_same ? shorter : path, read_file(path)};
     }
   } catch (const WorldError&) {  // Reported below, with the place of the import.

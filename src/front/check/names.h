@@ -20,7 +20,8 @@ void declare_broken(Context& context, const Syntax& pattern);
 const Symbol* find_symbol(const Context& context, std::string_view name, NameKind wanted);
 
 /// Whether the name still stands for what is built in, as `pi` and `reshape` do unless hidden.
-bool is_builtin(const Context& context, std::string_view name, NameKind wanted = NameKind::anything);
+bool is_builtin(const Context& context, std::string_view name,
+                NameKind wanted = NameKind::anything);
 
 /// Throws if there is no such name, or if two imports have it.
 const Symbol& look_up(const Context& context, const syntax::Name& name, NameKind wanted);

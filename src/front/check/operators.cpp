@@ -247,7 +247,7 @@ Expr apply_unary(Context& context, Operator op, Expr operand, Span span) {
 Expr apply_binary(Context& context, Operator op, Expr left, Expr right, Span span) {
   const bool composite = left.type.is_composite() || right.type.is_composite();
   return with_span((composite ? on_composites : on_any_scalars)(context, op, std::move(left),
-                                                            std::move(right), span),
+                                                                std::move(right), span),
                    span);
 }
 

@@ -5,12 +5,12 @@
 #include "base/overloaded.h"
 #include "front/check/calls.h"
 #include "front/check/conversions.h"
+#include "front/check/effects.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/functions.h"
 #include "front/check/inout.h"
 #include "front/check/names.h"
-#include "front/check/effects.h"
 #include "front/check/reduction_uses.h"
 
 namespace tessel::check {
@@ -78,7 +78,9 @@ Obeys how_it_obeys(const Context& context, const syntax::Stmt& statement) {
       [](const Loop&) { return at_each_index; }, [](const Assert&) { return at_each_index; },
       // These two are refused later if their loop is outside the prefix that masks them.
       [](const Break&) { return at_each_index; }, [](const Continue&) { return at_each_index; },
-      [&](const Evaluate& node) { return changes_values(context, node.call) ? at_each_index : once; },
+      [&](const Evaluate& node) {
+        return changes_values(context, node.call) ? at_each_index : once;
+      },
       [](const Prefixed&) { return once; }, [](const Return&) { return once; },
       [](const Print&) { return once; }, [](const Output&) { return never; },
       [](const Transfer&) { return never; },
@@ -93,8 +95,11 @@ void require_obedience(const Context& context, const syntax::Stmt& statement) {
   if (obeys != Obeys::at_each_index && context.routine.masks > 0)
     throw Mistake("not-uniform", statement.span,
                   "this cannot happen for some elements and not for others")
-        .note("it is under a mask, or inside an `if` or a loop that differs from element to element")
-        .help("test `any[Grid](...)` outside the prefix, or put work that branches for each element in a `fn` of scalars");
+        .note(
+            "it is under a mask, or inside an `if` or a loop that differs from element to element")
+        .help(
+            "test `any[Grid](...)` outside the prefix, or put work that branches for each element "
+            "in a `fn` of scalars");
   if (obeys == Obeys::never && !context.domains.empty())
     throw Mistake("misplaced", statement.span, "a file holds a whole array, so it takes no prefix")
         .help("move this out of the prefix; for a part, go through an array over that part");

@@ -61,11 +61,13 @@ Expr copy_to_fields(Context& context, const Expr& number, const Type& type, std:
   if (!type.is_composite()) return coerce(context, number, type, what);
   std::vector<Expr> parts;
   for (const Type& part : type.fields) parts.push_back(copy_to_fields(context, number, part, what));
-  return make(type.kind == Type::Kind::small ? Op::fill_small : Op::make_tuple, type, std::move(parts));
+  return make(type.kind == Type::Kind::small ? Op::fill_small : Op::make_tuple, type,
+              std::move(parts));
 }
 
 /// A number that goes to every field of `type`, converted to theirs. One serves a small array.
-Expr for_every_field(Context& context, const Expr& number, const Type& type, std::string_view what) {
+Expr for_every_field(Context& context, const Expr& number, const Type& type,
+                     std::string_view what) {
   const Type* element = &type;
   while (element->kind == Type::Kind::small) element = &element->fields[0];
   return copy_to_fields(context, number, element->is_composite() ? type : *element, what);

@@ -139,7 +139,7 @@ class Interpreter {
   Printer print_;
   std::map<tree::VariableId, Bytes> parameters_;  // Those set at launch.
   std::vector<ExternAddress> externs_;
-  std::deque<Frame> frames_;  // The first is main's.
+  std::deque<Frame> frames_;          // The first is main's.
   std::intptr_t outermost_call_ = 0;  // Where it lies on the machine's stack.
   Outcome outcome_;
   /// Those that run over 0..1, as in a statement on a single element. Errors do not mention them.

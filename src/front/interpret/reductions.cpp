@@ -102,7 +102,8 @@ void Interpreter::reduce_ahead(const Expr& expr, const tree::Domain& domain) {
 void Interpreter::reduce_ahead(const tree::Parallel& stmt) {
   const tree::Domain& domain = stmt.domain;
   for (const Expr& mask : domain.mask) reduce_ahead(mask, domain);
-  if (!fills_statement(stmt.value) && std::ranges::none_of(stmt.subscripts, fills_statement)) return;
+  if (!fills_statement(stmt.value) && std::ranges::none_of(stmt.subscripts, fills_statement))
+    return;
   if (!domain.mask.empty() && !may_be(true, domain.mask[0], domain)) return;
   reduce_ahead(stmt.value, domain);
   for (const Expr& subscript : stmt.subscripts) reduce_ahead(subscript, domain);

@@ -58,16 +58,20 @@ bool ends_in_constant(std::span<const Token> tokens) {
 class Lexer {
  public:
   /// `names` are all those that the file uses.
-  Lexer(std::string_view text, Span within, Comments comments, std::set<std::string_view> names = {})
-      : text_(text.substr(0, within.end)), file_(within.file), at_(within.begin), comments_(comments), names_(std::move(names)) {
+  Lexer(std::string_view text, Span within, Comments comments,
+        std::set<std::string_view> names = {})
+      : text_(text.substr(0, within.end)),
+        file_(within.file),
+        at_(within.begin),
+        comments_(comments),
+        names_(std::move(names)) {
     if (text_.substr(at_).starts_with(kByteOrderMark)) at_ += kByteOrderMark.size();
   }
 
   std::vector<Token> run() {
     std::vector<Token> tokens;
     do {
-      if (const auto slashes = division(tokens))
-        tokens.push_back(*slashes);
+      if (const auto slashes = division(tokens)) tokens.push_back(*slashes);
       const bool starts_line = skip_space();
       const std::uint32_t begin = at_;
       const Kind kind = scan(!tokens.empty() && tokens.back().text == ".");
@@ -99,7 +103,8 @@ class Lexer {
     const std::uint32_t length = std::min(line.size(), line.find("//"));
     const std::vector<Token> comment = Lexer(line, {file_, 0, length}, comments_).run();
     // Bare numbers may be another value for a constant.
-    const bool is_remark = ends_in_constant(before) && !std::ranges::count(comment, Kind::name, &Token::kind);
+    const bool is_remark =
+        ends_in_constant(before) && !std::ranges::count(comment, Kind::name, &Token::kind);
     if (is_remark || !reads_as_divisor(comment, names_)) return {};
     return slashes;
   }

@@ -31,7 +31,8 @@ struct Token {
 enum class Comments { allowed, none };  // A `{hole}` in text has none.
 
 /// The tokens in the part `within` of a file's `text`, and then one of kind `end`.
-std::vector<Token> tokenize(std::string_view text, Span within, Comments comments = Comments::allowed);
+std::vector<Token> tokenize(std::string_view text, Span within,
+                            Comments comments = Comments::allowed);
 
 /// Where the `{...}` hole that opens at `open` in a string's `text` closes, or npos.
 std::size_t end_of_hole(std::string_view text, std::size_t open);

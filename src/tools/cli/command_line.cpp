@@ -51,9 +51,11 @@ template <class Value>
 CLI::Option* option(CLI::App& command, const char* name, const char* value_name, Value& value,
                     const char* help) {
   CLI::Option* added = command.add_option(name, value, help)
-      ->option_text(value_name)
-      ->multi_option_policy(CLI::MultiOptionPolicy::TakeLast);
-  if constexpr (std::is_integral_v<Value> || requires { requires std::is_integral_v<std::remove_cvref_t<decltype(value.value())>>; })
+                           ->option_text(value_name)
+                           ->multi_option_policy(CLI::MultiOptionPolicy::TakeLast);
+  if constexpr (std::is_integral_v<Value> || requires {
+                  requires std::is_integral_v<std::remove_cvref_t<decltype(value.value())>>;
+                })
     added->transform(without_leading_zeros);
   return added;
 }
