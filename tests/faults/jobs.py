@@ -4,12 +4,20 @@ import json
 import os
 import shutil
 import signal
+import subprocess
 from collections import Counter
 from contextlib import contextmanager, suppress
 
 from support import events_in, files_in, wait_until
 
 MOST_LOST = 50
+
+
+def library(tessel, name, source):
+    """Compiles C for LD_PRELOAD. HERE in it stands for the test's directory."""
+    path, source = tessel.directory / name, source.replace("HERE", str(tessel.directory))
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", path], input=source, text=True, check=True)
+    return str(path)
 
 
 class Job:

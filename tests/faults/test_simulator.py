@@ -49,6 +49,42 @@ PLANTED = {
         "counted > 0",
         "resumed from",  # Either of the two ways in which one epoch undoes another's save.
     ),
+    "beginning from nothing without proof": (
+        "choice.cpp",
+        "if (!record && proven_start(job, now) == CheckpointId{}) return {};",
+        "if (!record) return {};",
+        "resumed from",
+    ),
+    "taking the archive for the last save": (
+        "choice.cpp",
+        "const std::optional<CheckpointId> proven = proven_start(job, now);",
+        "const auto proven = job.archived.empty() ? proven_start(job, now) : job.archived.back();",
+        "resumed from",
+    ),
+    "a successor that does without the client": (
+        "choice.cpp",
+        "if (record.awaits_client && !now.watched) {",
+        "if (false) {",
+        "resumed from",
+    ),
+    "announcing before the client has synced": (
+        "watcher.cpp",
+        "diary_.once_synced([this, event =",
+        "std::invoke([this, event =",
+        "announced before the client had synced",
+    ),
+    "voting before the client has synced": (
+        "watcher.cpp",
+        "diary_.once_synced(\n      [this, asker =",
+        "std::invoke([this, asker =",
+        "before it had synced that",
+    ),
+    "answering the end before it is recorded": (
+        "watcher.cpp",
+        "if (handlers_.record_end(ending_->outcome)) answer_end",
+        "answer_end",
+        "before the end was recorded",
+    ),
 }
 
 
@@ -62,7 +98,7 @@ def test_no_schedule_breaks_a_promise(first):
     assert done.returncode == 0, f"{done.stdout}{done.stderr}Replay one with: {SIMULATOR} SEED"
 
 
-@pytest.mark.parametrize("seed", [1235, 20619, 86366, 174005, 200099, 401354, 412112, 512333, 516153, 872577, 874919, 965267])
+@pytest.mark.parametrize("seed", [1235, 20619, 86366, 174005, 200099, 401354, 412112, 512333, 516153, 872577, 874919, 965267, 1241779, 1703770, 3512861])
 def test_a_seed_that_once_broke_one(seed):
     assert simulate(SIMULATOR, seed, 1).returncode == 0
 

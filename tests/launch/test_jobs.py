@@ -288,7 +288,7 @@ def test_nodes_that_wait_for_a_stopped_job_do_not_make_it_a_running_one(tessel, 
     assert events_in(persistent.events, "resumed")[-1]["processes"] == 3
 
 
-def test_lines_that_went_to_a_lost_log_are_said_to_be_missing(tessel, persistent, tmp_path):
+def test_lines_that_went_to_a_lost_log_are_made_good(tessel, persistent, tmp_path):
     run = persistent.start(*TWO)
     wait_until((tmp_path / "job" / "log.length").exists, "lines to be logged")
     saved = events_in(persistent.events, "saved")[-1]["iteration"]
@@ -296,9 +296,7 @@ def test_lines_that_went_to_a_lost_log_are_said_to_be_missing(tessel, persistent
     INTERRUPTIONS["stop"](tessel, run)
     for name in "log", "log.length":
         (tmp_path / "job" / name).unlink()
-    result = tessel(*persistent.command(*TWO))
-    missing = persistent.printed.count("\n") - result.stdout.count("\n")
-    assert persistent.printed.endswith(result.stdout) and f"lines 1 to {missing} are missing" in result.stderr
+    assert tessel(*persistent.command(*TWO)).stdout == persistent.printed
 
 
 def test_a_full_disk_under_the_jobs_directory_is_named(tessel, persistent, tmp_path):

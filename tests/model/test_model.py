@@ -1,4 +1,4 @@
-"""Spin finds nothing wrong in any state of the two models, and does find each bug that is planted in them.
+"""Spin finds nothing wrong in any state of the three models, and does find each bug that is planted in them.
 
 To see how a run goes wrong, go to its directory and type: spin OPTIONS -t -T MODEL.pml
 """
@@ -47,6 +47,11 @@ PLANTED_IN_LINES = {
     "IGNORES_VOTES": "N=6 HOLDERS=4",
     "LISTS_NEWCOMERS_AT_ONCE": "N=6 HOLDERS=3",
 }
+PLANTED_IN_GENERATIONS = [
+    "FIRST_EPOCH_NEEDS_NO_CLIENT", "SUCCESSOR_NEEDS_NO_CLIENT", "VOTES_BEFORE_THE_SYNC", "ANNOUNCES_BEFORE_THE_SYNC OLD",
+    "WITNESS_IS_TAKEN_FOR_A_CEILING", "CEILING_OUTLIVES_AN_EPOCH", "HEEDS_AN_OLD_END", "REUSES_A_GENERATION",
+    "CLEARS_BEFORE_THE_SYNC", "PRUNES_FOR_AN_UNREAD_ORIGIN",
+]
 
 
 def search(directory, settings, model="epochs.pml"):
@@ -67,6 +72,18 @@ def test_no_state_breaks_a_promise(tmp_path, world):
 @pytest.mark.parametrize("bug", PLANTED)
 def test_a_planted_bug_is_caught(tmp_path, bug):
     said = search(tmp_path, f"{WORLDS[PLANTED[bug]]} BUG={bug}")
+    assert re.search("pan:1: assertion violated", said), said
+
+
+@pytest.mark.parametrize("disks", ["", "OLD"])
+def test_no_generation_goes_back_unasked(tmp_path, disks):
+    said = search(tmp_path, disks, "generations.pml")
+    assert "errors: 0" in said and not re.search("not completed|MEMLIM|too small", said), said
+
+
+@pytest.mark.parametrize("bug", PLANTED_IN_GENERATIONS)
+def test_a_bug_in_the_clients_memory_is_caught(tmp_path, bug):
+    said = search(tmp_path, f"BUG={bug}", "generations.pml")
     assert re.search("pan:1: assertion violated", said), said
 
 

@@ -23,7 +23,7 @@ class Split(Weather):
     """The machines are cut in halves, and the client changes sides, with or without a power cut."""
 
     def _vote(self):
-        path = self.world.directory / "job" / "vote"
+        path = self.world.directory / "job" / "witness"
         return path.read_bytes() if path.exists() else b""
 
     def storm(self):

@@ -50,19 +50,26 @@ std::vector<CheckpointId> Archive::checkpoints() const {
   return found;
 }
 
-CheckpointId Archive::latest() const {
-  CheckpointId latest;
+std::vector<CheckpointId> Archive::whole() const {
+  std::vector<CheckpointId> found;
   for (const CheckpointId& checkpoint : checkpoints()) {
-    if (checkpoint.iteration <= latest.iteration) continue;
     std::vector<TileRun> runs;
     for (const CopyName& name : copies_in(directory_of(checkpoint))) runs.push_back(name.tiles);
-    if (!first_gap(std::move(runs), tiles_)) latest = checkpoint;
+    if (!first_gap(std::move(runs), tiles_)) found.push_back(checkpoint);
   }
+  std::ranges::sort(found);
+  return found;
+}
+
+CheckpointId Archive::latest() const {
+  CheckpointId latest;
+  for (const CheckpointId& one : whole())
+    latest = std::ranges::max(one, latest, {}, &CheckpointId::iteration);
   return latest;
 }
 
 void Archive::add(const CheckpointId& checkpoint, const std::filesystem::path& file,
-                  const std::function<void()>& after_each_part) const {
+                  const std::function<void()>& after_each_part, const CheckpointId& proven) const {
   std::unique_ptr<CopyReader> reader = read_copy(file);
   std::optional<Manifest> manifest = reader->manifest(checkpoint);
   if (!manifest) throw WorldError(file.string() + " is damaged");
@@ -70,7 +77,7 @@ void Archive::add(const CheckpointId& checkpoint, const std::filesystem::path& f
   if (manifest->tiles.begin == 0) {
     CheckpointId kept = latest();
     for (const CheckpointId& old : checkpoints()) {
-      if (old < checkpoint && old != kept) remove_if_present(directory_of(old));
+      if (old < checkpoint && old != kept && old != proven) remove_if_present(directory_of(old));
     }
   }
 

@@ -17,13 +17,15 @@ class Archive {
 
   std::filesystem::path directory_of(const CheckpointId& checkpoint) const;
 
-  /// The latest checkpoint of which all tiles are there, or iteration 0.
+  /// The checkpoints of which all tiles are there, in order. Only reading them proves them intact.
+  std::vector<CheckpointId> whole() const;
+  /// The furthest of those, or iteration 0.
   CheckpointId latest() const;
 
   /// Adds the tiles of `checkpoint` that are in the copy at `file`, checking each part. Whoever
-  /// adds tile 0 first removes all checkpoints but the latest. Throws a WorldError.
+  /// adds tile 0 first removes all checkpoints but the latest and `proven`. Throws a WorldError.
   void add(const CheckpointId& checkpoint, const std::filesystem::path& file,
-           const std::function<void()>& after_each_part) const;
+           const std::function<void()>& after_each_part, const CheckpointId& proven = {}) const;
 
  private:
   std::vector<CheckpointId> checkpoints() const;

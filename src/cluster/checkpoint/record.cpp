@@ -47,6 +47,7 @@ std::vector<StoreId> Configuration::voters() const {
 void Record::settle() {
   if (!configurations.empty())
     configurations.erase(configurations.begin(), configurations.end() - 1);
+  awaits_client = false;
   ++revision;
 }
 

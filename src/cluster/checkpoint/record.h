@@ -92,13 +92,19 @@ struct Record {
   /// is the new one, and those before it are dropped once a majority of each has the record.
   std::vector<Configuration> configurations;
   std::uint32_t generation = 0;  // See base/job/tenure.h.
+  /// A client must accept this epoch, and may not have. Until then no successor can do without one.
+  bool awaits_client = false;
+  /// The first epoch that began from the same checkpoint as this one. Only reading a checkpoint
+  /// proves it, so all earlier epochs' copies stay until it is saved again.
+  Epoch first_attempt;
 
   RecordVersion version() const { return {epoch, checkpoint, revision}; }
-  /// Keeps only the last configuration.
+  /// The epoch has begun. Keeps only the last configuration.
   void settle();
   /// Names `committed` instead, if that is a later checkpoint of its own epoch.
   void advance(const CheckpointId& committed);
-  TESSEL_FIELDS(epoch, revision, checkpoint, configurations, generation)
+  TESSEL_FIELDS(epoch, revision, checkpoint, configurations, generation, awaits_client,
+                first_attempt)
 };
 
 /// What a node must not forget when it restarts.

@@ -71,9 +71,9 @@ void Store::write(const HardState& hard_state) {
 
 void Store::commit(const CheckpointId& checkpoint) { commits_.write(encoding::encode(checkpoint)); }
 
-void prune(const std::filesystem::path& directory, Epoch kept, Epoch current) try {
+void prune(const std::filesystem::path& directory, Epoch first, Epoch end) try {
   for (const CopyName& name : copies_in(directory)) {
-    if (name.epoch >= current || name.epoch == kept) continue;
+    if (name.epoch < first || name.epoch >= end) continue;
     const std::vector<std::filesystem::path> files = files_of_copy(directory / name.file_name());
     // Backwards, so that whatever a crash leaves can still be found.
     for (std::size_t disk = files.size(); disk-- > 0;) {

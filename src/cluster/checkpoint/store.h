@@ -39,7 +39,7 @@ class Store {
   HardState hard_state_;
 };
 
-/// Removes the copies of epochs before `current`, but for those of `kept`. Any thread may call it.
-void prune(const std::filesystem::path& directory, Epoch kept, Epoch current);
+/// Removes the copies of the epochs first <= e < end. Any thread may call it.
+void prune(const std::filesystem::path& directory, Epoch first, Epoch end);
 
 }  // namespace tessel::checkpoint

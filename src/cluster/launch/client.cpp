@@ -2,7 +2,6 @@
 
 #include "base/encoding.h"
 #include "base/files/originals.h"
-#include "cluster/checkpoint/archive.h"
 #include "cluster/launch/identity.h"
 #include "cluster/protocol/timing.h"
 
@@ -33,7 +32,6 @@ protocol::JobTerms terms_of(const Request& request, const job::Job& job) {
                            .hash = terms_hash(request)};
   if (request.archive.empty() || !terms.saves) return terms;
   terms.archive = std::filesystem::absolute(request.archive) / ("job-" + job.name);
-  terms.archived = checkpoint::Archive(terms.archive, job.tiles).latest();
   return terms;
 }
 
@@ -47,15 +45,14 @@ Client::Client(net::Loop& loop, const Request& request, Reception& reception,
       lasting_ports_(request.machines.launcher == Launcher::simulated
                          ? std::vector<std::uint16_t>()
                          : lasting_ports(request, "client")),
+      desk_(loop, directory_, terms_of(request, job_)),
       mesh_(loop, directory_, host_,
             lasting_ports_.empty() ? net::PortRange::parse(request.machines.ports)
                                    : net::PortRange{lasting_ports_[0], lasting_ports_[0]},
             {.on_message = [this](auto& from, auto message) { hear(from, std::move(message)); },
              .on_lost = [this](auto& peer) { watcher_.lost(peer); }},
             lasting_ports_.empty() ? unique_suffix() : job_.name),
-      watcher_(mesh_, terms_of(request, job_),
-               {request.saves() ? directory_.witnessed() : protocol::Witness{}, logged_lines,
-                request.consent, directory_.vote()},
+      watcher_(mesh_, desk_, terms_of(request, job_), desk_.memory(), logged_lines, request.consent,
                with_bookkeeping(std::move(handlers), reception, request.saves())),
       timer_(loop.every(protocol::kTickLength, [this] { tick(); })) {
   for (std::size_t i = 1; i < lasting_ports_.size(); ++i) {
@@ -66,28 +63,12 @@ Client::Client(net::Loop& loop, const Request& request, Reception& reception,
   watcher_.tick();
 }
 
-/// A sync at every save would let a slow disk hold the client back. So only the first of a run of
-/// saves is synced, and the last, when something interrupts them.
-void Client::remember_saves(protocol::Event::Kind kind) {
-  using enum protocol::Event::Kind;
-  const bool interrupts = is_saving_ && (kind == failed || kind == paused);
-  if (kind != saved && kind != resumed && !interrupts) return;
-  const bool is_routine = std::exchange(is_saving_, kind == saved) && kind == saved;
-  directory_.witness(watcher_.witnessed(), is_routine ? Durability::cached : Durability::synced);
-}
-
 protocol::Watcher::Handlers Client::with_bookkeeping(protocol::Watcher::Handlers handlers,
                                                      Reception& reception, bool saves) {
-  handlers.on_event = [this, then = handlers.on_event](const protocol::Event& event) {
-    remember_saves(event.kind);
-    then(event);
-  };
-  handlers.on_vote = [this](const protocol::Vote& vote) { directory_.keep_vote(vote); };
   handlers.on_end = [this, &reception, saves,
                      then = handlers.on_end](const protocol::Outcome& outcome) {
     // Silence here, or a minority's pause, says nothing of machines that are seen to be at work.
-    const bool is_final = outcome.status != ExitStatus::try_later || outcome.stopped;
-    if (!is_final && directory_.has_pulse()) {
+    if (!outcome.is_final() && directory_.has_pulse()) {
       reception.leave_sign();
       return then({ExitStatus::try_later,
                    "the job is running, but this machine cannot reach those that run it. It goes "
@@ -122,7 +103,10 @@ void Client::hear(const protocol::Peer& from, protocol::Message message) {
 
 void Client::tick() {
   watcher_.tick();
-  if (++ticks_ % protocol::ticks::second == 0 && directory_.has_ended()) watcher_.saw_end_mark();
+  if (++ticks_ % protocol::ticks::second != 0) return;
+  if (auto word = watcher_.wants_last_word() ? directory_.new_last_word() : std::nullopt)
+    watcher_.saw_last_word(std::move(*word));
+  if (directory_.has_ended()) watcher_.saw_end_mark();
 }
 
 }  // namespace tessel::launch

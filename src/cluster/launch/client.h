@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cluster/launch/desk.h"
 #include "cluster/launch/reception.h"
 #include "cluster/node/mesh.h"
 #include "cluster/protocol/watcher.h"
@@ -27,7 +28,6 @@ class Client {
  private:
   protocol::Watcher::Handlers with_bookkeeping(protocol::Watcher::Handlers handlers,
                                                Reception& reception, bool saves);
-  void remember_saves(protocol::Event::Kind kind);
   void hear(const protocol::Peer& from, protocol::Message message);
   void tick();
 
@@ -40,7 +40,7 @@ class Client {
   std::vector<std::uint16_t> lasting_ports_;
   std::set<protocol::Peer> noted_;
   std::int64_t ticks_ = 0;
-  bool is_saving_ = false;  // Nothing has interrupted the job since a save.
+  Desk desk_;
   node::Mesh mesh_;
   protocol::Watcher watcher_;
   net::Wait timer_;

@@ -25,6 +25,11 @@ class Inquiry {
   /// Asks a few addresses at a time, until one is the coordinator of a running job or all have
   /// answered. Once some coordinator has answered, the rest get only a moment more.
   std::optional<protocol::Status> ask() {
+    asked_.clear();
+    awaited_.clear();
+    status_.reset();
+    coordinator_.clear();
+    node_answered_ = has_job_ = false;
     unasked_ = directory_.addresses(std::numeric_limits<std::size_t>::max());
     if (unasked_.empty()) return std::nullopt;
     deadline_ = loop_.after(3s, [this] { loop_.stop(); });
@@ -37,17 +42,22 @@ class Inquiry {
   }
 
   bool stop() {
-    for (int attempt = 0; coordinator_.empty(); ++attempt) {
-      if (attempt == 10 || !ask()) return false;
-      if (coordinator_.empty()) std::this_thread::sleep_for(1s);
-      asked_.clear();
-      node_answered_ = false;
+    constexpr int kMostInVain = 15;  // That outlasts an election.
+    for (int in_vain = 0; in_vain < kMostInVain && ask();) {
+      if (coordinator_.empty()) {
+        if (stopped_ && !has_job_) break;
+        ++in_vain;
+        std::this_thread::sleep_for(stopped_ ? 300ms : 1000ms);
+        continue;
+      }
+      in_vain = 0;
+      stopping_ = true;
+      deadline_ = loop_.after(3s, [this] { loop_.stop(); });
+      mesh_.send(coordinator_, protocol::Stop{});
+      loop_.run();
+      stopping_ = false;
     }
-    stopping_ = true;
-    deadline_.reset();
-    mesh_.send(coordinator_, protocol::Stop{});
-    loop_.run();
-    return stopped_;
+    return stopped_ || directory_.has_ended() || directory_.new_dismissal();
   }
 
  private:
@@ -80,7 +90,7 @@ class Inquiry {
         },
         [&](protocol::End&) {
           stopped_ = true;
-          loop_.stop();
+          if (stopping_) loop_.stop();
         },
         [](auto&) {});
     if (!stopping_) settle(from);
@@ -88,9 +98,8 @@ class Inquiry {
 
   void settle(const Peer& peer) {
     if (stopping_) {
-      if (peer != coordinator_) return;
-      stopped_ |= directory_.has_ended();
-      return loop_.stop();
+      if (peer == coordinator_) loop_.stop();
+      return;
     }
     awaited_.erase(peer);
     ask_more(kBatch);

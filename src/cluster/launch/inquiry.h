@@ -13,7 +13,8 @@ namespace tessel::launch {
 /// `waiting` if none of them has been given it.
 std::optional<protocol::Status> ask_status(const node::JobFolder& folder);
 
-/// Asks the job to save and stop, and waits until it has. False if no coordinator answered.
+/// Asks the job to save and stop, and waits until it has. The wish is repeated to each coordinator
+/// until no node is left. False if none has confirmed it.
 bool stop_job(const node::JobFolder& folder);
 
 }  // namespace tessel::launch

@@ -132,6 +132,8 @@ class Keeper {
             .on_progress = std::bind_front(&Keeper::progress, this),
             .on_end = std::bind_front(&Keeper::end, this),
             .on_lost_lines = [this](std::int64_t count) { writer_.lost_lines(count); },
+            .record_end =
+                [this](const Outcome& outcome) { return !ended_ && writer_.record_end(outcome); },
             .on_other_terms = [this] { refuse(); }};
   }
 

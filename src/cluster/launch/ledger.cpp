@@ -21,9 +21,9 @@ constexpr const char* kOrderFiles[] = {"order.leave", "order.stop", "order.accep
 
 // What a job writes in its directory. An empty `lock` is never written to.
 constexpr const char* kJobsFiles[] = {
-    "program.tsl", "log",         "log.length",  "events.jsonl", "state.json", "summary.json",
-    "inputs",      "keys",        "addresses",   "nodes",        "witness",    "vote",
-    "ended",       "client.port", "output.port", "printed",      "pulse"};
+    "program.tsl", "log",   "log.length",  "events.jsonl", "state.json", "summary.json",
+    "inputs",      "keys",  "addresses",   "nodes",        "witness",    "dismissal",
+    "last_word",   "ended", "client.port", "output.port",  "printed",    "pulse"};
 
 /// By its path, since opening a folder for a job already changes who may write to it.
 bool is_present(const fs::path& path) {
@@ -151,12 +151,17 @@ void Ledger::remove_summary() const {
   folder_->sync();
 }
 
+void Ledger::sync_end() const {
+  for (const char* name : {"summary.json", "state.json"}) {
+    if (const auto file = folder_->open_if_present(name, O_RDONLY)) file->sync();
+  }
+  folder_->sync();
+}
+
 void Ledger::remove_leftovers(const job::Summary& summary) const {
   if (summary.leftovers.empty()) return;
   const FileDescriptor record = folder_->open("summary.json", O_RDONLY);
-  record.sync();
-  folder_->open("state.json", O_RDONLY).sync();
-  folder_->sync();
+  sync_end();
   for (const std::string& prefix : summary.leftovers) files::remove_prefixed(prefix);
   // Removing a file's hidden name counts as a change to it, so the later date is synced first.
   ::futimens(record.get(), nullptr);

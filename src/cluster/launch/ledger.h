@@ -91,6 +91,8 @@ class Ledger {
   std::optional<Json> finished_as() const;
   void set_summary(const job::Summary& summary) const;
   void remove_summary() const;
+  /// Makes the state, and the summary if there is one, survive a power cut.
+  void sync_end() const;
   /// Removes the files that only a recovery needs, once no power cut can undo the job's end.
   void remove_leftovers(const job::Summary& summary) const;
   /// Whether the file was changed, or removed, after that.

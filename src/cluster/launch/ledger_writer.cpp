@@ -13,7 +13,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kStatePeriod{200};
 
-JobState last_state(const Outcome& outcome, bool saves) {
+JobState state_after(const Outcome& outcome, bool saves) {
   if (outcome.status == ExitStatus::done) return JobState::finished;
   if (outcome.stopped) return JobState::stopped;
   return outcome.status == ExitStatus::try_later && saves ? JobState::paused : JobState::failed;
@@ -111,6 +111,31 @@ void LedgerWriter::workers(std::vector<int> pids) {
   write_state();
 }
 
+RunState LedgerWriter::last_state(const Outcome& outcome) const {
+  RunState last = state_;
+  if (outcome.status == ExitStatus::done) last.iteration = outcome.summary.iterations;
+  last.state = was_finished_ ? JobState::finished : state_after(outcome, request_.saves());
+  last.ended = true;
+  last.reason = outcome.message;
+  last.workers.clear();
+  return last;
+}
+
+bool LedgerWriter::record_end(const Outcome& outcome) try {
+  if (has_lost_directory()) return false;
+  log_->mend();
+  lines({});
+  if (written_.lines < received_.lines) return false;
+  if (!request_.saves()) return true;
+  if (!sync_log(written_)) return false;
+  if (outcome.status == ExitStatus::done) record_summary(outcome.summary);
+  ledger_->set_state(last_state(outcome));
+  ledger_->sync_end();
+  return is_end_recorded_ = true;
+} catch (const WorldError&) {
+  return false;
+}
+
 std::vector<Json> LedgerWriter::end(const Outcome& outcome) {
   std::vector<Json> events;
   if (log_ && !has_lost_directory()) log_->mend();
@@ -124,17 +149,13 @@ std::vector<Json> LedgerWriter::end(const Outcome& outcome) {
                 "directory and run the same command again"});
   }
   if (outcome.status == ExitStatus::done) {
-    if (ledger_ && !has_lost_directory()) record_summary(outcome.summary);
-    state_.iteration = outcome.summary.iterations;
+    if (ledger_ && !is_end_recorded_ && !has_lost_directory()) record_summary(outcome.summary);
     events.push_back(
         finished_event(outcome.summary, std::chrono::steady_clock::now() - request_.start));
   }
   events.push_back(ended_event(outcome));
   events.back()["log_bytes"] = received_.bytes;
-  state_.state = was_finished_ ? JobState::finished : last_state(outcome, request_.saves());
-  state_.ended = true;
-  state_.reason = outcome.message;
-  state_.workers.clear();
+  state_ = last_state(outcome);
   if (write_state() && ledger_) ledger_->remove_leftovers(outcome.summary);
   for (const Json& last : events) event(last);
   return events;
@@ -174,6 +195,7 @@ bool LedgerWriter::write_state() {
   if (has_lost_directory()) return false;
   if (log_) log_->mend();
   lines({});
+  if (is_end_recorded_) return true;
   try {
     if (was_finished_ && state_.state == JobState::running) {
       ledger_->remove_summary();

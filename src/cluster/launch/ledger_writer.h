@@ -21,6 +21,8 @@ class LedgerWriter {
   void lost_lines(std::int64_t count);
   void progress(std::int64_t iteration, std::int64_t saved);
   void workers(std::vector<int> pids);
+  /// Makes the log and the end survive a power cut, or says that it could not.
+  bool record_end(const Outcome& outcome);
   /// Returns the last events, which it has written.
   std::vector<Json> end(const Outcome& outcome);
 
@@ -41,6 +43,7 @@ class LedgerWriter {
  private:
   void open_ledger();
   void record_summary(const job::Summary& summary);
+  RunState last_state(const Outcome& outcome) const;
   bool write_state();
 
   const Request& request_;
@@ -52,6 +55,7 @@ class LedgerWriter {
   Length received_, written_;
   std::mutex syncing_;
   std::int64_t synced_lines_ = 0;
+  bool is_end_recorded_ = false;
   RunState state_;
   std::chrono::steady_clock::time_point state_written_;
 };

@@ -31,7 +31,8 @@ using namespace std::chrono_literals;
 /// the old ones leave.
 void forget_machines(const Ledger& ledger) {
   // The witness first, since it would hold a new job to the old one's saves.
-  for (const char* name : {"witness", "vote", "outcome", "ended", "pulse", "addresses", "keys"})
+  for (const char* name :
+       {"witness", "dismissal", "last_word", "ended", "pulse", "addresses", "keys"})
     ledger.folder()->remove(name);
   ledger.folder()->sync();
 }

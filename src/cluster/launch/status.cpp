@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/files/originals.h"
+#include "cluster/launch/desk.h"
 #include "cluster/launch/inquiry.h"
 #include "cluster/node/job_directory.h"
 
@@ -30,6 +31,15 @@ protocol::Status recorded_status(const Ledger& ledger) {
     status.reason = "no machine answers";
   }
   return status;
+}
+
+/// Nodes that have no coordinator, or one that has just started, know less than was announced.
+void add_what_is_witnessed(protocol::Status& status, const Ledger& ledger, bool is_live) {
+  protocol::Witness saved = recall_memory(node::JobDirectory(ledger.folder())).witnessed;
+  if (saved.generation == 0) return;  // No client has been here: the directory may be a copy.
+  if (is_live) saved.include({status.saved, 0, status.generation});
+  status.saved = saved.iteration;
+  status.iteration = std::max(status.iteration, status.saved);
 }
 
 Json health_json(const protocol::Health& health) {
@@ -83,7 +93,8 @@ std::optional<protocol::Status> live_status(const Ledger& ledger) {
 Json status_of(const fs::path& job_directory) {
   const Ledger ledger = Ledger::find(job_directory);
   const auto live = has_had_nodes(ledger) ? ask_status(ledger.folder()) : std::nullopt;
-  const protocol::Status status = live ? *live : recorded_status(ledger);
+  protocol::Status status = live ? *live : recorded_status(ledger);
+  if (has_had_nodes(ledger)) add_what_is_witnessed(status, ledger, live.has_value());
   Json machines = Json::array();
   for (const auto& machine : status.machines) machines.push_back(machine_json(machine));
   return {{"state", status.state}, {"reason", status.reason}, {"iteration", status.iteration},

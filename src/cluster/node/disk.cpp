@@ -1,6 +1,7 @@
 #include "cluster/node/disk.h"
 
 #include "base/errors.h"
+#include "base/own_folder.h"
 
 namespace tessel::node {
 
@@ -31,16 +32,30 @@ void Disk::write_commit(const checkpoint::CheckpointId& checkpoint, OnWritten th
 }
 
 void Disk::archive(const protocol::JobTerms& job, const checkpoint::CheckpointId& checkpoint,
-                   checkpoint::TileRun tiles, OnWritten then) {
-  checkpoint::Archive archive(job.archive, job.tiles);
-  auto file = store_.directory() / checkpoint::CopyName{checkpoint.epoch, tiles}.file_name();
-  auto note_progress = [this] { Activity::Scope step(*activity_); };
-  run([=](Written&) { archive.add(checkpoint, file, note_progress); }, std::move(then));
+                   checkpoint::TileRun tiles, const checkpoint::CheckpointId& kept,
+                   std::function<void()> on_progress, OnWritten then) {
+  const auto file = store_.directory() / checkpoint::CopyName{checkpoint.epoch, tiles}.file_name();
+  archivers_.run([=, path = job.archive, all_tiles = job.tiles](const net::Errands::Post& post) {
+    Written written;
+    try {
+      // Only the submitter makes it, and its name is this job's alone.
+      if (!OwnFolder::find(path)) {
+        throw WorldError("some machine does not see " + path +
+                         "; give --archive a directory that all of them share with the submitter");
+      }
+      checkpoint::Archive(path, all_tiles)
+          .add(
+              checkpoint, file, [&] { post(on_progress); }, kept);
+    } catch (const std::exception& error) {
+      written.error = error.what();
+    }
+    post([then, written] { then(written); });
+  });
 }
 
-void Disk::prune(checkpoint::Epoch kept, checkpoint::Epoch current) {
+void Disk::prune(checkpoint::Epoch first, checkpoint::Epoch end) {
   sweeper_.run([=, this]() -> net::Callback {
-    checkpoint::prune(store_.directory(), kept, current);
+    checkpoint::prune(store_.directory(), first, end);
     return nullptr;
   });
 }

@@ -3,6 +3,7 @@
 #include "cluster/checkpoint/archive.h"
 #include "cluster/checkpoint/store.h"
 #include "cluster/net/background.h"
+#include "cluster/net/errands.h"
 #include "cluster/node/activity.h"
 #include "cluster/protocol/world.h"
 
@@ -12,13 +13,18 @@ namespace tessel::node {
 class Disk final : public protocol::Disk {
  public:
   Disk(net::Loop& loop, checkpoint::Store& store, std::shared_ptr<Activity> activity)
-      : store_(store), activity_(std::move(activity)), writer_(loop), sweeper_(loop) {}
+      : store_(store),
+        activity_(std::move(activity)),
+        writer_(loop),
+        sweeper_(loop),
+        archivers_(loop) {}
 
   void write_hard_state(const checkpoint::HardState& hard_state, OnWritten then) override;
   void write_commit(const checkpoint::CheckpointId& checkpoint, OnWritten then) override;
   void archive(const protocol::JobTerms& job, const checkpoint::CheckpointId& checkpoint,
-               checkpoint::TileRun tiles, OnWritten then) override;
-  void prune(checkpoint::Epoch kept, checkpoint::Epoch current) override;
+               checkpoint::TileRun tiles, const checkpoint::CheckpointId& kept,
+               std::function<void()> on_progress, OnWritten then) override;
+  void prune(checkpoint::Epoch first, checkpoint::Epoch end) override;
 
  private:
   void run(std::function<void(Written&)> write, OnWritten then);
@@ -27,6 +33,7 @@ class Disk final : public protocol::Disk {
   std::shared_ptr<Activity> activity_;
   net::BackgroundThread writer_;
   net::BackgroundThread sweeper_;  // Removing a large file is slow, and no save should wait for it.
+  net::Errands archivers_;
 };
 
 }  // namespace tessel::node

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <random>
-#include <sstream>
 #include <thread>
 
 #include "base/encoding.h"
@@ -33,13 +32,35 @@ net::Credentials credentials_of(const OwnFolder& folder) {
       fmt::format("cannot read {}: is that one of your jobs' directories?", folder.path("keys")));
 }
 
+/// What a coordinator leaves in the directory, which a later job may be given.
+template <class Contents>
+struct Note {
+  std::string job_name, nonce;
+  Contents contents;
+  TESSEL_FIELDS(job_name, nonce, contents)
+};
+
+template <class Contents>
+std::string encode_note(const std::string& job_name, Contents contents) {
+  return encoding::encode(Note<Contents>{job_name, unique_suffix(), std::move(contents)});
+}
+
+template <class Contents>
+std::optional<Contents> decode_note(const std::string& job_name, std::string_view bytes) {
+  auto note = encoding::decode<Note<Contents>>(bytes);
+  if (!note || note->job_name != job_name) return std::nullopt;
+  return std::move(note->contents);
+}
+
 }  // namespace
 
 JobDirectory::JobDirectory(JobFolder folder)
     : folder_(std::move(folder)),
       credentials_(credentials_of(*folder_)),
       job_name_(fmt::format("{:016x}", hash_text(credentials_.authority))),
-      end_mark_(folder_->read("ended").value_or("")) {}
+      end_mark_(folder_->read("ended").value_or("")),
+      dismissal_(folder_->read("dismissal").value_or("")),
+      last_word_hash_(hash_text(folder_->read("last_word").value_or(""))) {}
 
 bool JobDirectory::is_lost() const {
   bool is_lost = false;
@@ -85,34 +106,6 @@ std::vector<std::string> JobDirectory::addresses(std::size_t limit) const {
   return addresses;
 }
 
-protocol::Witness JobDirectory::witnessed() const {
-  protocol::Witness saved;
-  std::istringstream(folder_->read("witness").value_or("")) >> saved.iteration >> saved.epoch;
-  return saved;
-}
-
-void JobDirectory::witness(const protocol::Witness& saved, Durability durability) {
-  try {
-    if (!witness_) witness_ = folder_->open("witness", O_WRONLY | O_CREAT);
-    std::string text = fmt::format("{:19} {:10}\n", saved.iteration, saved.epoch);
-    witness_.write_at(0, std::as_bytes(std::span(text)));
-    if (durability == Durability::cached) return;
-    witness_.sync();
-    folder_->sync();
-  } catch (const WorldError&) {
-    // Too low a witness only checks less.
-  }
-}
-
-protocol::Vote JobDirectory::vote() const {
-  return encoding::decode<protocol::Vote>(folder_->read("vote").value_or(""))
-      .value_or(protocol::Vote{});
-}
-
-void JobDirectory::keep_vote(const protocol::Vote& vote) const {
-  if_possible([&] { folder_->replace("vote", encoding::encode(vote)); });
-}
-
 bool JobDirectory::has_ended(const std::string& earlier) const {
   std::string mark;
   if_possible([&] { mark = folder_->read("ended").value_or(""); });
@@ -149,6 +142,37 @@ bool JobDirectory::has_pulse() const {
 void JobDirectory::mark_end() const {
   if (is_lost()) return;  // It would end the job that has the directory now.
   if_possible([&] { folder_->replace("ended", unique_suffix(), Durability::cached); });
+}
+
+void JobDirectory::leave(const protocol::LastWord& word) const {
+  if (is_lost()) return;
+  if_possible([&] { folder_->replace("last_word", encode_note(job_name_, word)); });
+}
+
+void JobDirectory::leave_dismissal(protocol::Outcome outcome) const {
+  if (is_lost()) return;
+  outcome.summary = {};
+  // What no client has recorded, the next one learns from here.
+  const Durability durability = outcome.heard ? Durability::cached : Durability::synced;
+  if_possible([&] { folder_->replace("dismissal", encode_note(job_name_, outcome), durability); });
+}
+
+std::optional<protocol::LastWord> JobDirectory::new_last_word() const {
+  std::string bytes;
+  if_possible([&] { bytes = folder_->read("last_word").value_or(""); });
+  if (hash_text(bytes) == last_word_hash_) return std::nullopt;
+  return decode_note<protocol::LastWord>(job_name_, bytes);
+}
+
+std::optional<protocol::Outcome> JobDirectory::new_dismissal() const {
+  std::string bytes;
+  if_possible([&] { bytes = folder_->read("dismissal").value_or(""); });
+  if (bytes == dismissal_) return std::nullopt;
+  return decode_note<protocol::Outcome>(job_name_, bytes);
+}
+
+std::optional<protocol::Outcome> JobDirectory::earlier_dismissal() const {
+  return decode_note<protocol::Outcome>(job_name_, dismissal_);
 }
 
 }  // namespace tessel::node

@@ -2,11 +2,12 @@
 //
 //   keys/            from net::make_keys, before any node starts
 //   addresses/NAME   where each node and the client listen, and where a later client may
-//   witness          the latest iteration and epoch of which a client heard that they were saved
-//   vote             the epochs that a client has promised and accepted
+//   witness          the client's memory; see launch/desk.h
 //   inputs           see input_list.h
 //   pulse            changes each second while an epoch is at work
-//   ended            changes whenever the job ends, so that nodes which missed the end leave too
+//   ended            changes whenever a client has seen the job end, so that all nodes leave
+//   dismissal        how a coordinator ended it, for nodes that missed that. It may be an old one
+//   last_word        the same with the last lines, for a client that was out of touch
 //
 // A node needs only a copy of keys/ and addresses/, taken once the Client has been made.
 #pragma once
@@ -52,19 +53,21 @@ class JobDirectory {
   /// The client's address, and up to `limit` others drawn at random.
   std::vector<std::string> addresses(std::size_t limit) const;
 
-  protocol::Witness witnessed() const;
-  /// After a power cut it is at least the last one that was synced.
-  void witness(const protocol::Witness& saved, Durability durability);
-  protocol::Vote vote() const;
-  /// Synced, if the disk takes it at all.
-  void keep_vote(const protocol::Vote& vote) const;
-
   /// Whether the job has ended since this was made, or since the mark was `earlier`.
   /// False if that cannot be told just now.
   bool has_ended() const { return has_ended(end_mark_); }
   bool has_ended(const std::string& earlier) const;
   const std::string& end_mark() const { return end_mark_; }
   void mark_end() const;
+
+  /// These two do nothing if the directory cannot be written.
+  void leave(const protocol::LastWord& word) const;
+  void leave_dismissal(protocol::Outcome outcome) const;
+  /// Those that have been left since this was made, if they can be read just now.
+  std::optional<protocol::LastWord> new_last_word() const;
+  std::optional<protocol::Outcome> new_dismissal() const;
+  /// How an earlier run ended, if a coordinator had said so when this was made.
+  std::optional<protocol::Outcome> earlier_dismissal() const;
 
   /// The coordinator calls the first each second while an epoch is at work, and then the second.
   void beat() const;
@@ -77,7 +80,8 @@ class JobDirectory {
   JobFolder folder_;
   net::Credentials credentials_;
   std::string job_name_, end_mark_;
-  FileDescriptor witness_;
+  std::string dismissal_;  // As it was found.
+  std::uint64_t last_word_hash_;
 };
 
 }  // namespace tessel::node

@@ -155,8 +155,10 @@ class Node {
   void hear(const protocol::Peer& from, protocol::Message message) {
     if (status_) return;
     // Whoever runs the job again must not take a node of the last run for a live one.
-    if (std::holds_alternative<protocol::StatusRequest>(message) && directory_.has_ended())
-      return leave(ExitStatus::done);
+    if (std::holds_alternative<protocol::StatusRequest>(message)) {
+      heed(directory_.has_ended(), directory_.new_dismissal());
+      if (status_) return;
+    }
     if (const auto* ping = std::get_if<protocol::Ping>(&message);
         ping && ping->answer && ping->sent_ns)
       return crew_.note_round_trip(std::chrono::nanoseconds(now_ns() - ping->sent_ns));
@@ -180,19 +182,30 @@ class Node {
     mark_reader_.run([this, leads, led]() -> net::Callback {
       if (leads && !directory_.is_lost()) directory_.beat();
       if (led && !leads) directory_.stop_beating();
-      return [this, ended = directory_.has_ended()] {
+      return [this, ended = directory_.has_ended(), dismissal = directory_.new_dismissal()] {
         reading_mark_ = false;
-        if (ended) leave(ExitStatus::done);
+        heed(ended, dismissal);
       };
     });
   }
 
+  /// What the job's directory says of the end. Only a client's word needs no judging.
+  void heed(bool has_ended, const std::optional<protocol::Outcome>& dismissal) {
+    if (dismissal) machine_.saw_dismissal(*dismissal);
+    leave_if_ended();
+    if (has_ended) leave(ExitStatus::done);
+  }
+
   void leave_if_ended() {
+    if (status_) return;
+    const protocol::Coordinator* coordinator = machine_.coordinator();
+    const bool has_last_word = coordinator && coordinator->has_last_word();
+    if (!std::exchange(has_left_word_, has_last_word) && has_last_word)
+      directory_.leave(coordinator->last_word());
     const std::optional<protocol::Outcome>& outcome = machine_.ended();
-    if (!outcome || status_) return;
-    // A coordinator that gave up in a pause may have been the minority of a job that runs on.
-    bool final = outcome->status != ExitStatus::try_later || outcome->stopped;
-    if (final && machine_.coordinates() && !directory_.has_ended()) directory_.mark_end();
+    if (!outcome) return;
+    if (coordinator && coordinator->ended() && outcome->is_final())
+      directory_.leave_dismissal(*outcome);
     if (!outcome->message.empty()) fmt::print(stderr, "{}\n", outcome->message);
     leave(outcome->status);
   }
@@ -223,7 +236,7 @@ class Node {
   protocol::Machine machine_;
 
   net::BackgroundThread mark_reader_;
-  bool reading_mark_ = false, beats_ = false;
+  bool reading_mark_ = false, beats_ = false, has_left_word_ = false;
   std::int64_t ticks_ = 0;
   std::optional<ExitStatus> status_;
   std::vector<net::Wait> waits_;

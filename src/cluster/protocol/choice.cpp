@@ -15,6 +15,7 @@ using checkpoint::Configuration;
 
 /// The latest record, passing over those of a side that fell behind during an even split. It is
 /// behind too if the other side has saved the same iteration again, and removed the older copies.
+/// Those of a generation that was given up count for nothing.
 std::optional<Record> latest_record(Candidates candidates, const Circumstances& now) {
   auto worth = [&](const Record& record) {
     const auto& [epoch, iteration] = record.checkpoint;
@@ -25,7 +26,8 @@ std::optional<Record> latest_record(Candidates candidates, const Circumstances& 
   const Record* latest = nullptr;
   for (const Candidate& candidate : candidates) {
     const auto& record = candidate.promise->record;
-    if (record && (!latest || worth(*record) > worth(*latest))) latest = &*record;
+    if (!record || record->generation < now.witnessed.generation) continue;
+    if (!latest || worth(*record) > worth(*latest)) latest = &*record;
   }
   return latest ? std::optional(*latest) : std::nullopt;
 }
@@ -59,6 +61,11 @@ std::string quorum_lacking(const Record& record, Candidates fit, Circumstances n
   // A client that has accepted a later epoch, or seen one save, does not side with this one.
   now.watched &=
       record.epoch >= now.accepted_by_client && record.epoch.number >= now.witnessed.epoch;
+  if (record.awaits_client && !now.watched) {
+    return now.accepted_by_client > record.epoch
+               ? "the job has gone on without these machines; bring back the others"
+               : "the job was starting when its client was lost; attach with the same `tessel run`";
+  }
   for (const Configuration& configuration : record.configurations) {
     if (std::string lack = quorum_lacking(configuration, fit, now); !lack.empty()) return lack;
   }
@@ -89,7 +96,7 @@ std::string tiles_lacking(const JobTerms& job, const CheckpointId& checkpoint,
         "with a good one",
         checkpoint.iteration);
   }
-  if (checkpoint == job.archived) return {};
+  if (job.has_archived(checkpoint)) return {};
   std::vector<TileRun> runs;
   for (const CopySource& source : sources_of(checkpoint, candidates)) runs.push_back(source.tiles);
   std::optional<int> gap = checkpoint::first_gap(std::move(runs), job.tiles);
@@ -97,6 +104,22 @@ std::string tiles_lacking(const JobTerms& job, const CheckpointId& checkpoint,
   return fmt::format(
       "both copies of tile {} of iteration {} are out of reach; bring back one of its holders",
       *gap, checkpoint.iteration);
+}
+
+/// The checkpoint that is known to be the job's last, if it needs no machine's disk: the job's
+/// start, or one in the archive. The client's ceiling is the proof, unless its disk is an old one.
+std::optional<CheckpointId> proven_start(const JobTerms& job, const Circumstances& now) {
+  if (!now.watched || !now.ceiling || now.ceiling->iteration < now.witnessed.iteration)
+    return std::nullopt;
+  std::optional<CheckpointId> start;
+  if (now.ceiling->iteration == 0) start.emplace();
+  for (const CheckpointId& archived : job.archived) {
+    if (archived.epoch > now.ceiling->epoch && archived.iteration > now.ceiling->iteration)
+      return std::nullopt;
+    if (archived.iteration == now.ceiling->iteration && !now.damaged.contains(archived))
+      start = archived;
+  }
+  return start;
 }
 
 std::string record_lacking(const JobTerms& job, const std::optional<Record>& record,
@@ -108,7 +131,11 @@ std::string record_lacking(const JobTerms& job, const std::optional<Record>& rec
         "others",
         now.witnessed.iteration);
   }
-  if (!record) return now.watched ? "" : "no client has said whether the job has run before";
+  if (!record && !now.watched) return "no client has said whether the job has run before";
+  if (!record && proven_start(job, now) == CheckpointId{}) return {};
+  if (!record) {
+    return "the job has begun on other machines, which may have saved it; bring them back";
+  }
   const auto is_halted = [&](const Candidate& one) { return one.promise->halted >= record->epoch; };
   if (!now.watched && std::ranges::any_of(candidates, is_halted))
     return "the job was ending when its coordinator was lost; attach with the same `tessel run`";
@@ -117,15 +144,11 @@ std::string record_lacking(const JobTerms& job, const std::optional<Record>& rec
   return tiles_lacking(job, checkpoint, candidates, now);
 }
 
-CheckpointId usable_archive(const JobTerms& job, const Circumstances& now) {
-  return now.damaged.contains(job.archived) ? CheckpointId{} : job.archived;
-}
-
 /// The latest checkpoint that is whole within reach, whether or not it was ever called saved.
 CheckpointId best_within_reach(const JobTerms& job, Candidates candidates,
                                const Circumstances& now) {
-  CheckpointId best = usable_archive(job, now);
-  std::set<CheckpointId> held;
+  CheckpointId best;
+  std::set<CheckpointId> held(job.archived.begin(), job.archived.end());
   for (const Candidate& candidate : candidates) {
     for (const Holding& holding : candidate.promise->holdings) held.insert(holding.checkpoint);
   }
@@ -143,9 +166,10 @@ bool nobody_is_missing(const JobTerms& job, Candidates candidates) {
   return std::ssize(kernels) >= job.machines + job.spares;
 }
 
-/// Where to start without the votes of the record's machines, if that is allowed: from the archive
-/// if that loses nothing, and from the best there is if the user has agreed. `latest` is the last
-/// iteration that is known to have been saved. Neither is done while a holder may only be late.
+/// Where to start without the votes of the record's machines, if that is allowed: from the last
+/// checkpoint if that is proven, and from the best there is if the user has agreed. `latest` is the
+/// last iteration that is known to have been saved. Neither is done while a holder may only be
+/// late.
 std::optional<CheckpointId> fallback(const JobTerms& job, std::int64_t latest,
                                      Candidates candidates, const Circumstances& now) {
   const bool complete = nobody_is_missing(job, candidates);
@@ -153,11 +177,22 @@ std::optional<CheckpointId> fallback(const JobTerms& job, std::int64_t latest,
     return std::nullopt;
   if ((now.consent.given && complete) || now.consent.named >= latest)
     return best_within_reach(job, candidates, now);
-  const CheckpointId archived = usable_archive(job, now);
-  const bool moved = std::ranges::none_of(
-      candidates, [](auto& one) { return one.promise->current && one.promise->record; });
-  if (moved && archived.iteration > 0 && archived.iteration >= latest) return archived;
-  return std::nullopt;
+  const std::optional<CheckpointId> proven = proven_start(job, now);
+  return proven && proven->iteration >= latest ? proven : std::nullopt;
+}
+
+/// Where the record's own voters go on from. If all have been restarted, their disks may be old,
+/// and the archive may show that the job has saved more since.
+CheckpointId origin_of(const JobTerms& job, const Record& record, Candidates candidates,
+                       const Circumstances& now) {
+  CheckpointId origin = record.checkpoint;
+  const auto is_current = [](auto& one) { return one.promise->current && one.promise->record; };
+  if (std::ranges::any_of(candidates, is_current)) return origin;
+  for (const CheckpointId& one : job.archived) {
+    if (one.epoch >= record.epoch && one.iteration > origin.iteration && !now.damaged.contains(one))
+      origin = one;
+  }
+  return origin;
 }
 
 /// The candidates that may take part. Two nodes on one kernel, or with copies of one store, are one
@@ -233,14 +268,14 @@ std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates
   const Fit fit = fit_ones(job, candidates, record);
   const std::string excuse = fit.excuse.empty() ? "" : fit.excuse + ", so ";
 
-  Choice choice{.record = {.epoch = now.epoch}, .accept_older = now.consent.given};
+  Choice choice{.record = {.epoch = now.epoch, .first_attempt = now.epoch},
+                .accept_older = now.consent.given};
   if (job.saves) {
     const std::string lack = record_lacking(job, record, candidates, fit.all, now);
     const std::int64_t recorded = record ? record->checkpoint.iteration : 0;
     const std::int64_t latest = std::max(recorded, now.witnessed.iteration);
     std::optional<CheckpointId> start;
-    if (!lack.empty() || job.archived.iteration > recorded)
-      start = fallback(job, latest, candidates, now);
+    if (!lack.empty()) start = fallback(job, latest, candidates, now);
     if (start) {
       choice.record.checkpoint = *start;
     } else if (!lack.empty()) {
@@ -250,15 +285,19 @@ std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates
                       .way_out = way_out(latest, best_within_reach(job, candidates, now)),
                       .final = excuse.empty() && nobody_is_missing(job, candidates)};
     } else if (record) {
-      choice.record.checkpoint = record->checkpoint;
+      choice.record.checkpoint = origin_of(job, *record, candidates, now);
+      if (choice.record.checkpoint == record->checkpoint &&
+          record->checkpoint.epoch != record->epoch)
+        choice.record.first_attempt = record->first_attempt;
       choice.record.configurations = record->configurations;
     }
-    choice.record.generation = record && !start
-                                   ? record->generation
-                                   : std::max(now.generation, record ? record->generation : 0) + 1;
+    choice.record.generation =
+        record && !start ? record->generation
+                         : std::max(now.witnessed.generation, record ? record->generation : 0) + 1;
     Circumstances alone = now;
     alone.watched = false;
-    choice.needs_client = start || !record_lacking(job, record, candidates, fit.all, alone).empty();
+    choice.record.awaits_client =
+        start || !record_lacking(job, record, candidates, fit.all, alone).empty();
     choice.resumes = record || start;
     choice.sources = sources_of(choice.record.checkpoint, candidates);
   }

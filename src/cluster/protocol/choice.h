@@ -4,7 +4,10 @@
 // replicator.h). A new epoch needs promises from a majority of the machines of the latest record
 // that they know. So no earlier epoch can announce anything more, and a later one that announced
 // anything is known to one of them. Half of them are enough beside a client, which then votes in
-// both phases as they do (`Vote` in messages.h).
+// both phases as they do (`Vote` in memory.h).
+//
+// An epoch that begins without a record's voters founds a new generation, and the client must
+// accept it. It needs the client's proof that nothing later was saved, or else the user's consent.
 #pragma once
 
 #include <set>
@@ -31,7 +34,7 @@ struct Circumstances {
   bool watched = false;
   Witness witnessed;
   Epoch accepted_by_client;
-  std::uint32_t generation = 0;  // The latest that a client has accepted.
+  std::optional<CheckpointId> ceiling;  // As in `Memory`.
   Consent consent;
   /// Machines that were just started have had time to show up.
   bool all_have_arrived = false;
@@ -51,9 +54,8 @@ struct Choice {
   Record record;
   std::vector<CopySource> sources;
   bool accept_older = false;
-  bool resumes = false;       // It is not the job's first epoch.
-  bool needs_client = false;  // The machines could not begin it on their own.
-  std::string caveat;         // Something that the user should be told.
+  bool resumes = false;  // It is not the job's first epoch.
+  std::string caveat;    // Something that the user should be told.
 };
 
 /// A sentence that says what is lacking and what to do.

@@ -8,19 +8,19 @@ namespace tessel::protocol {
 
 void Clients::attach(const Peer& client, const Attach& attach) {
   silences_[client] = 0;
-  expects_one_ = false;
   messenger_.send(client, Attached{attach.serial});
   for (Event& event : std::exchange(untold_, {})) {
-    bool overtaken =
-        event.kind == Event::Kind::resumed && event.iteration < attach.witnessed.iteration;
+    const Witness& known = attach.memory.witnessed;
+    const bool overtaken =
+        event.kind == Event::Kind::resumed &&
+        (event.iteration < known.iteration || event.saved.generation < known.generation);
     if (!overtaken) messenger_.send(client, std::move(event));
   }
   messenger_.send(client, Event{.kind = Event::Kind::saved, .iteration = saved(), .saved = saved_});
-  saved_.include(attach.witnessed);
   forget_lines(attach.logged_lines);
   if (first_line_ > attach.logged_lines)
     messenger_.send(client, PrintedLines{first_line_});  // Shows the gap.
-  send_lines(client, 0);
+  send_lines(client, attach.logged_lines);
 }
 
 void Clients::hear(const Peer& client, const Logged& logged) {
@@ -30,8 +30,7 @@ void Clients::hear(const Peer& client, const Logged& logged) {
 
 void Clients::tick() {
   for (auto& [client, silence] : silences_) ++silence;
-  expects_one_ |=
-      std::erase_if(silences_, [](auto& one) { return one.second >= ticks::silence; }) > 0;
+  std::erase_if(silences_, [](auto& one) { return one.second >= ticks::silence; });
 }
 
 void Clients::tell(Event event) {
@@ -52,12 +51,21 @@ void Clients::tell_saved(const Witness& saved) {
 void Clients::print(PrintedLines lines) {
   std::int64_t next = first_line_ + std::ssize(lines_);
   // Rank 0 leaves out only lines that it has heard are in the log.
-  if (lines.first > next) forget_lines(next = lines.first);
-  std::size_t before = lines_.size();
-  for (std::size_t i = next - lines.first; i < lines.lines.size(); ++i) {
-    lines_.push_back(std::move(lines.lines[i]));
+  if (lines.first > next) {
+    lines_.clear();
+    bytes_ = 0;
+    first_line_ = next = lines.first;
+    logged_ = std::max(logged_, next);
+    broadcast(PrintedLines{first_line_});  // Shows the gap to a client with an old log.
   }
-  for (const auto& [client, silence] : silences_) send_lines(client, before);
+  for (std::size_t i = next - lines.first; i < lines.lines.size(); ++i)
+    bytes_ += kept_bytes(lines_.emplace_back(std::move(lines.lines[i])));
+  for (const auto& [client, silence] : silences_) send_lines(client, next);
+}
+
+PrintedLines Clients::unlogged_lines() const {
+  const std::int64_t skipped = std::clamp<std::int64_t>(logged_ - first_line_, 0, lines_.size());
+  return {first_line_ + skipped, {lines_.begin() + skipped, lines_.end()}};
 }
 
 void Clients::broadcast(const Message& message) {
@@ -66,13 +74,15 @@ void Clients::broadcast(const Message& message) {
 
 void Clients::forget_lines(std::int64_t logged) {
   logged_ = std::max(logged_, logged);
-  lines_.erase(lines_.begin(),
-               lines_.begin() + std::min(logged_ - first_line_, std::ssize(lines_)));
-  first_line_ = logged_;
+  for (; bytes_ > kKeptLogBytes && first_line_ < logged_; ++first_line_) {
+    bytes_ -= kept_bytes(lines_.front());
+    lines_.pop_front();
+  }
 }
 
-void Clients::send_lines(const Peer& client, std::size_t from) {
+void Clients::send_lines(const Peer& client, std::int64_t first) {
   constexpr std::size_t kBatchBytes = 1 << 20;
+  std::size_t from = std::max<std::int64_t>(first - first_line_, 0);
   while (from < lines_.size()) {
     PrintedLines batch{first_line_ + static_cast<std::int64_t>(from)};
     for (std::size_t bytes = 0; from < lines_.size() && bytes < kBatchBytes; ++from) {

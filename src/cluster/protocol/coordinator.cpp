@@ -15,17 +15,20 @@ Coordinator::Coordinator(Messenger& messenger, Takeover takeover)
       phase_(Preparing{}),
       term_(takeover.term),
       epoch_{0, takeover.tag},
-      highest_promised_(std::max(takeover.hard_state.promised.number, job_.archived.epoch.number)),
+      highest_promised_(takeover.hard_state.promised.number),
       contacts_(std::move(takeover.contacts)),
       clients_(messenger),
       arrivals_{takeover.expected},
       iteration_(takeover.iteration),
-      furthest_saved_(takeover.saved) {
+      furthest_saved_(takeover.saved.iteration),
+      archiving_(takeover.archiving) {
   const std::optional<Record>& record = takeover.hard_state.record;
   occasion_ = takeover.predecessor             ? Occasion::succession
               : record && record->revision > 0 ? Occasion::restart
                                                : Occasion::first_start;
-  clients_.tell_saved({takeover.saved});
+  if (record) adopted_ = record->epoch;
+  clients_.note(takeover.saved);
+  note_archive(job_.archived);
   if (takeover.predecessor && takeover.predecessor->failure) {
     last_loss_ = now_;
     clients_.tell({Event::Kind::failed, iteration_, *takeover.predecessor->failure});
@@ -42,13 +45,18 @@ const Leader* Coordinator::leader() const {
 Claim Coordinator::claim() const {
   const bool working = leader() || (is_over() && occasion_ == Occasion::recovery);
   if (working)
-    return {.working = true,
+    return {.generation = clients_.generation(),
+            .working = true,
             .saved = furthest_saved_,
             .term = epoch_.number,
             .coordinator = self_,
             .terms = job_.hash};
   const auto* phase = std::get_if<Preparing>(&phase_);
-  return {.ready = phase && phase->ready, .term = term_, .coordinator = self_, .terms = job_.hash};
+  return {.generation = clients_.generation(),
+          .ready = phase && phase->ready,
+          .term = term_,
+          .coordinator = self_,
+          .terms = job_.hash};
 }
 
 std::optional<Outcome> Coordinator::ended() const {
@@ -68,13 +76,15 @@ void Coordinator::receive(const Peer& from, Message message) {
           messenger_.send(from, Invitation{claim()});
         }
       },
-      [&](Vote& vote) {
-        note_vote(vote);
-        if (preparing() && vote.promised == epoch_) try_to_lead(*preparing(), true);
+      [&](Memory& memory) {
+        note(memory);
+        if (leading() && memory.vote.accepted == epoch_) leading()->leader.hear_client_accept();
+        if (preparing() && memory.vote.promised == epoch_) try_to_lead(*preparing(), true);
       },
-      [&](EndHeard&) {
+      [&](EndHeard& heard) {
         if (!ending()) return;
-        ending()->outcome.heard = true;
+        ending()->outcome.heard = heard.is_recorded;
+        stoppers_.insert(from);
         dismiss();
       },
       [&](Stop&) {
@@ -117,34 +127,65 @@ void Coordinator::enrol(const Peer& peer, Join join) {
   }
 }
 
-void Coordinator::note_vote(const Vote& vote) {
-  accepted_by_client_ = std::max(accepted_by_client_, vote.accepted);
-  generation_ = std::max(generation_, vote.generation);
-  highest_promised_ = std::max(highest_promised_, vote.promised.number);
-  if (leading() && vote.accepted == epoch_) leading()->leader.hear_client_accept();
-  if (vote.promised <= epoch_) return;
-  if (preparing()) return prepare();
-  // A client that missed the end may have let others go on, so the job has not finished after all.
-  const Outcome* outcome = ending()    ? &ending()->outcome
-                           : halting() ? &halting()->outcome
-                                       : nullptr;
-  if (outcome ? outcome->status == ExitStatus::done : leader()->awaits_client()) prepare_anew();
+void Coordinator::note(const Memory& memory) {
+  const bool overtaken = is_overtaken(memory);
+  if (memory.witnessed.generation > clients_.generation()) {
+    furthest_saved_ = memory.witnessed.iteration;
+    iteration_ = std::min(iteration_,
+                          std::max(furthest_saved_, leader() ? leader()->origin().iteration : 0));
+  }
+  clients_.note(memory.witnessed);
+  ceiling_ = memory.ceiling;
+  accepted_by_client_ = std::max(accepted_by_client_, memory.vote.accepted);
+  highest_promised_ =
+      std::max({highest_promised_, memory.vote.promised.number, memory.witnessed.epoch});
+  if (overtaken) preparing() ? prepare() : prepare_anew();
+}
+
+/// Whether a client knows something that undoes the epoch in hand, or its end.
+bool Coordinator::is_overtaken(const Memory& memory) const {
+  const bool has_promised_another = memory.vote.promised > epoch_;
+  const Witness& witnessed = memory.witnessed;
+  return std::visit(
+      Overloaded{[&](const Preparing&) { return has_promised_another; },
+                 [&](const Leading& phase) {
+                   const bool knows_later_save = witnessed.generation == clients_.generation() &&
+                                                 witnessed.iteration > clients_.saved();
+                   return witnessed.generation > phase.leader.record().generation ||
+                          (phase.leader.awaits_client() &&
+                           (has_promised_another || knows_later_save));
+                 },
+                 // A client that missed the end may have let others go on.
+                 [&](const auto& phase) {
+                   return witnessed.generation > phase.outcome.saved.generation ||
+                          (has_promised_another && phase.outcome.status == ExitStatus::done);
+                 }},
+      phase_);
+}
+
+void Coordinator::note_archive(std::vector<CheckpointId> archived) {
+  job_.archived = std::move(archived);
+  for (const CheckpointId& one : job_.archived)
+    highest_promised_ = std::max(highest_promised_, one.epoch.number);
 }
 
 void Coordinator::attach(const Peer& client, const Attach& attach) {
   contacts_.insert(client);
-  note_vote(attach.vote);
+  if (attach.archived) note_archive(*attach.archived);
+  note(attach.memory);
   clients_.attach(client, attach);
   messenger_.send(client, make_heartbeat());
   if (ending()) return messenger_.send(client, End{ending()->outcome});
   if (pause_) messenger_.send(client, pause_->event);
   if (leader() && leader()->computing()) return;
-  if (attach.consent.named != consent_.named) consent_since_ = now_;
-  consent_ = attach.consent;
+  if (attach.consent.named > consent_.named) consent_since_ = now_;
+  consent_ = {attach.consent.given,
+              attach.consent.named ? std::max(consent_.named, attach.consent.named) : std::nullopt};
   if (occasion_ == Occasion::first_start && clients_.saved() > 0) occasion_ = Occasion::restart;
   if (!preparing()) return;
-  highest_promised_ = std::max(highest_promised_, attach.witnessed.epoch);
-  if (attach.witnessed.epoch < epoch_.number) {
+  const auto is_earlier = [&](const CheckpointId& one) { return one.epoch.number < epoch_.number; };
+  if (attach.memory.witnessed.epoch < epoch_.number &&
+      std::ranges::all_of(job_.archived, is_earlier)) {
     try_to_lead(*preparing());
   } else {
     prepare();
@@ -165,8 +206,7 @@ void Coordinator::hear(const Peer& peer, Follower& follower, Message message) {
 }
 
 void Coordinator::lost(const Peer& peer) {
-  // A client that has heard the end may exit before its answer is out.
-  if (clients_.detach(peer) && ending()) return dismiss();
+  clients_.detach(peer);
   drop(peer, "was lost");
 }
 
@@ -184,6 +224,7 @@ void Coordinator::drop(const Peer& peer, const std::string& why) {
 
 void Coordinator::tick() {
   ++now_;
+  ++archiving_.age;
   clients_.tick();
   std::vector<Peer> silent;
   for (auto& [peer, follower] : followers_) {
@@ -205,7 +246,8 @@ Heartbeat Coordinator::make_heartbeat() const {
           .printed_lines = clients_.printed_lines(),
           .probe = phase && phase->stalled_for >= ticks::before_probes,
           .computing = phase && phase->leader.computing(),
-          .followers = int(followers_.size())};
+          .followers = int(followers_.size()),
+          .archiving = archiving_};
 }
 
 void Coordinator::heartbeat() {
@@ -233,7 +275,9 @@ void Coordinator::invite_contacts() {
 }
 
 Status Coordinator::status() const {
-  Status status{.iteration = std::max(iteration_, clients_.saved()), .saved = clients_.saved()};
+  Status status{.iteration = std::max(iteration_, clients_.saved()),
+                .saved = clients_.saved(),
+                .generation = clients_.generation()};
   if (pause_) {
     status.reason = pause_->event.text;
     status.at_stake = pause_->event.at_stake;
@@ -243,6 +287,10 @@ Status Coordinator::status() const {
                  : leader() && leader()->computing() ? JobState::running
                  : occasion_ <= Occasion::restart    ? JobState::starting
                                                      : JobState::recovering;
+  if (has_last_word() && clients_.empty()) {
+    status.state = JobState::paused;
+    status.reason = "the job has ended, and waits for the same `tessel run` to record that";
+  }
   for (const auto& [peer, follower] : followers_) {
     const NodeProfile& profile = follower.profile;
     if (follower.joining && !pause_) {

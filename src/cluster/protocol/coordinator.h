@@ -6,7 +6,8 @@
 //              and the tiles are there. If that takes too long, or the user stops it, it ends.
 //   Leading    runs the epoch. If a holder fails or is slow, or for newcomers, it prepares again.
 //   Halting    makes sure that no machine will begin another epoch.
-//   Ending     tells the client how the job ended, and dismisses the nodes.
+//   Ending     tells the client how the job ended, and dismisses the nodes once it has recorded
+//   that.
 //
 // Starting a job is the same as recovering it. A pause is a preparation that lacks something.
 #pragma once
@@ -39,7 +40,10 @@ struct Takeover {
   std::set<Peer> contacts;
   int expected = 0;  // How many nodes should soon follow it, itself included.
   std::optional<Predecessor> predecessor;
-  std::int64_t iteration = 0, saved = 0;  // As far as the node has heard.
+  // As far as the node has heard.
+  std::int64_t iteration = 0;
+  Witness saved;
+  Archiving archiving;
 };
 
 /// Watches the nodes that follow it, gathers their promises for an epoch, and does so again after
@@ -53,6 +57,9 @@ class Coordinator {
   Status status() const;
   /// Nothing until its followers have been told that the job is over.
   std::optional<Outcome> ended() const;
+  /// Whether the job has ended for good, and no client has recorded that in good time.
+  bool has_last_word() const;
+  LastWord last_word() const;
 
   /// Set when its own machine holds the job back. Its node should then have it give way.
   const std::optional<Benched>& resignation() const { return resignation_; }
@@ -81,8 +88,9 @@ class Coordinator {
     std::optional<std::int64_t> last_save;  // When it fell due. It waits for the next.
   };
   struct Leading {
-    Leading(Messenger& messenger, Clients& clients, const JobTerms& job, Choice choice, Ticks now)
-        : leader(messenger, clients, job, std::move(choice)), since(now) {}
+    Leading(Messenger& messenger, Clients& clients, const JobTerms& job, Archiving& archiving,
+            Choice choice, Ticks now)
+        : leader(messenger, clients, job, archiving, std::move(choice)), since(now) {}
     Leader leader;
     Ticks since, stalled_for = 0;
     std::optional<Ticks> start_took;      // Until the first iteration was complete.
@@ -95,6 +103,7 @@ class Coordinator {
     Outcome outcome;
     std::set<Peer> unanswered, holders;  // The latter are those that have not halted.
     std::vector<std::pair<checkpoint::Configuration, int>> votes_lacking;
+    std::optional<std::int64_t> ceiling;  // For the outcome, once enough have halted.
     Ticks waited = 0;
   };
   struct Ending {
@@ -144,7 +153,9 @@ class Coordinator {
 
   // coordinator.cpp: followers and clients, in any phase.
   void enrol(const Peer& peer, Join join);
-  void note_vote(const Vote& vote);
+  void note(const Memory& memory);
+  bool is_overtaken(const Memory& memory) const;
+  void note_archive(std::vector<CheckpointId> archived);
   void attach(const Peer& client, const Attach& attach);
   void hear(const Peer& peer, Follower& follower, Message message);
   void drop(const Peer& peer, const std::string& why);
@@ -189,6 +200,7 @@ class Coordinator {
   void hear(Halting& phase, const Peer& peer, const Message& message);
   void tick(Halting& phase);
   void announce(Outcome outcome);
+  bool needs_these_disks(const Outcome& outcome) const;
   void tick(Ending& phase);
   void dismiss();
 
@@ -205,7 +217,7 @@ class Coordinator {
                        double rate);
 
   Messenger& messenger_;
-  const JobTerms job_;
+  JobTerms job_;  // Only `archived` changes.
   const Peer self_;
   std::variant<Preparing, Leading, Halting, Ending> phase_;
   Ticks now_ = 0;
@@ -213,8 +225,9 @@ class Coordinator {
   std::uint32_t term_;
   Epoch epoch_;  // Being prepared, or led.
   std::uint32_t highest_promised_;
+  Epoch adopted_;  // The last that it has led, or else that of its own machine's record.
   Epoch accepted_by_client_;
-  std::uint32_t generation_ = 0;
+  std::optional<CheckpointId> ceiling_;  // As in the last client's `Memory`.
 
   std::map<Peer, Follower> followers_;
   std::set<Peer> contacts_, stoppers_;
@@ -224,6 +237,7 @@ class Coordinator {
 
   // What outlasts an epoch.
   std::int64_t iteration_ = 0, furthest_saved_ = 0;
+  Archiving archiving_;
   CrashLoopDetector crash_loops_;
   Stragglers stragglers_;
   std::optional<Ticks> last_loss_;  // Of a machine.

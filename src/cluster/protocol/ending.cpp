@@ -4,7 +4,10 @@
 // user has been told that the job is over, that would write the outputs again. So the coordinator
 // first halts the holders and a majority of the voters, and only then tells the client. A halted
 // machine takes part in a later epoch only if a client agrees, which one that has heard the end
-// does not.
+// does not. So the client then knows the last that can have been saved: the outcome's ceiling.
+//
+// An end that no client has recorded is a pause: only these machines have the last lines, and the
+// checkpoint to repeat them from.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -15,8 +18,8 @@
 namespace tessel::protocol {
 
 void Coordinator::stop() {
-  if (ending()) return dismiss();
-  if (halting()) return;
+  if (ending() && clients_.empty()) return dismiss();
+  if (is_over()) return;
   if (Leading* phase = leading()) {
     phase->stopping = true;
     phase->leader.stop();
@@ -24,17 +27,15 @@ void Coordinator::stop() {
   }
   std::string message = "the job was stopped with nothing saved";
   if (const std::int64_t saved = clients_.saved(); saved > 0) {
-    // Only a running epoch can write to the archive.
-    const bool needs_these_disks = !job_.archive.empty() && saved > job_.archived.iteration &&
-                                   !(leader() && leader()->archived());
     message = fmt::format(
-        "the job was stopped with iteration {} saved; the same command resumes it{}", saved,
-        needs_these_disks ? ", but the archive may lack it, so keep these machines" : "");
+        "the job was stopped with iteration {} saved; the same command resumes it", saved);
   }
   finish({.status = ExitStatus::try_later, .message = std::move(message), .stopped = true});
 }
 
 void Coordinator::finish(Outcome outcome) {
+  outcome.saved = clients_.witnessed();
+  outcome.epoch = adopted_;
   const bool may_be_resumed = leader() && job_.saves;
   for (const auto& [peer, follower] : followers_)
     messenger_.send(peer, Halt{may_be_resumed ? epoch_ : Epoch{}});
@@ -47,6 +48,8 @@ void Coordinator::finish(Outcome outcome) {
   }
   for (const checkpoint::Configuration& voters : leader()->record().configurations)
     phase.votes_lacking.emplace_back(voters, voters.size() / 2 + 1);
+  if (const Record& record = leader()->record(); record.revision > 0)
+    phase.ceiling = record.checkpoint.iteration;
   phase_ = std::move(phase);
 }
 
@@ -56,7 +59,9 @@ void Coordinator::hear(Halting& phase, const Peer& peer, const Message& message)
   for (auto& [voters, count] : phase.votes_lacking)
     count -= voters.contains(followers_.at(peer).profile.store);
   std::erase_if(phase.votes_lacking, [](const auto& lack) { return lack.second == 0; });
-  if (phase.holders.empty() && phase.votes_lacking.empty()) announce(std::move(phase.outcome));
+  if (!phase.holders.empty() || !phase.votes_lacking.empty()) return;
+  phase.outcome.ceiling = phase.ceiling;
+  announce(std::move(phase.outcome));
 }
 
 /// If too few have halted, the job has not finished. Any other end stands, since nothing is
@@ -68,15 +73,35 @@ void Coordinator::tick(Halting& phase) {
   prepare_anew();
 }
 
+/// Whether other machines could not go on from the archive without the user's consent.
+bool Coordinator::needs_these_disks(const Outcome& outcome) const {
+  if (job_.archive.empty() || clients_.saved() == 0) return false;
+  const std::int64_t last = outcome.ceiling.value_or(ceiling_ ? ceiling_->iteration : 0);
+  return last < clients_.saved() || !job_.archived_at(last);
+}
+
 void Coordinator::announce(Outcome outcome) {
+  if (outcome.stopped && needs_these_disks(outcome))
+    outcome.message += ", but the archive may lack it, so keep these machines";
   clients_.broadcast(End{outcome});
   phase_ = Ending{std::move(outcome)};
   if (ending()->outcome.stopped && clients_.empty()) dismiss();
 }
 
-/// Waits for a client to come and hear how the job ended.
 void Coordinator::tick(Ending& phase) {
-  if (++phase.lingered >= (clients_.expects_one() ? ticks::long_linger : ticks::linger)) dismiss();
+  const Ticks limit =
+      phase.outcome.status == ExitStatus::try_later ? 0 : job_.pause_limit_s * ticks::second;
+  if (++phase.lingered >= std::max<Ticks>(limit, ticks::linger)) dismiss();
+}
+
+bool Coordinator::has_last_word() const {
+  const auto* phase = std::get_if<Ending>(&phase_);
+  if (!phase || phase->outcome.heard) return false;
+  return phase->outcome.is_final() && (phase->dismissed || phase->lingered >= ticks::second);
+}
+
+LastWord Coordinator::last_word() const {
+  return {std::get<Ending>(phase_).outcome, clients_.unlogged_lines()};
 }
 
 void Coordinator::dismiss() {

@@ -5,10 +5,12 @@
 
 namespace tessel::protocol {
 
-Leader::Leader(Messenger& messenger, Clients& clients, const JobTerms& job, Choice choice)
+Leader::Leader(Messenger& messenger, Clients& clients, const JobTerms& job, Archiving& archiving,
+               Choice choice)
     : messenger_(messenger),
       clients_(clients),
       job_(job),
+      archiving_(archiving),
       choice_(std::move(choice)),
       replicator_(messenger, job, choice_),
       proposed_(choice_.record.version()) {
@@ -56,13 +58,13 @@ void Leader::go_on_if_chosen() {
   const Report report = *std::exchange(acceptance_, std::nullopt);
   if (report.stage != Milestone::accepted) return release(report);
   // Once begun, the epoch needs only its own machines.
-  awaits_client_ = choice_.needs_client;
+  awaits_client_ = choice_.record.awaits_client;
   if (!awaits_client_) return begin();
   ask_client();
 }
 
 void Leader::ask_client() {
-  clients_.broadcast(RequestVote{roster().epoch, true, record().generation});
+  clients_.broadcast(RequestVote{roster().epoch, true, record().generation, origin().iteration});
 }
 
 void Leader::hear_client_accept() {
@@ -101,10 +103,12 @@ void Leader::introduce(std::vector<WorkerContact> workers) {
 
 void Leader::commit(std::int64_t iteration) {
   last_commit_ = stopping_for_.has_value();
-  bool due = last_commit_ || since_archive_ >= job_.archive_period_s * ticks::second;
-  if (due) since_archive_ = 0;
+  // If failures come faster than the archive is written, each epoch must still get further.
+  const bool is_due =
+      archiving_.age >= job_.archive_period_s * ticks::second && iteration > origin().iteration;
+  is_archiving_ = !job_.archive.empty() && (last_commit_ || is_due);
   committing_ = iteration;
-  order(Commit{iteration, due && !job_.archive.empty()});
+  order(Commit{iteration, is_archiving_, archiving_.proven});
   replicator_.commit(iteration);
   proposed_ = replicator_.record().version();
 }
@@ -113,13 +117,9 @@ void Leader::release(const Report& recorded) {
   committing_.reset();
   replicator_.note_saved();
   saved_ = recorded.iteration;
-  clients_.tell_saved({*saved_, roster().epoch.number});
-  if (!recorded.archive_error.empty()) {
-    clients_.tell({Event::Kind::notice, *saved_,
-                   "the checkpoint was not copied to the archive: " + recorded.archive_error});
-  }
+  clients_.tell_saved({*saved_, roster().epoch.number, record().generation});
+  if (is_archiving_) note_archived(recorded.archive_error);
   stopped_ = last_commit_;
-  archived_ = last_commit_ && recorded.archive_error.empty();
   if (stopped_) return;
   // After a hastened save, workers may be further ahead than an interval.
   const std::int64_t reachable = gate_.saved + kMaxUnsavedIterations;
@@ -129,6 +129,17 @@ void Leader::release(const Report& recorded) {
   hastened_ = false;
   order(Release{gate_});
   if (running_) announce_computing();
+}
+
+void Leader::note_archived(const std::string& error) {
+  if (error.empty()) {
+    archiving_ = {.proven = {roster().epoch, *saved_}};
+    return;
+  }
+  archiving_.age =
+      std::max<std::int64_t>(job_.archive_period_s * ticks::second - ticks::archive_retry, 0);
+  clients_.tell(
+      {Event::Kind::notice, *saved_, "the checkpoint was not copied to the archive: " + error});
 }
 
 void Leader::hasten() {
@@ -160,7 +171,6 @@ void Leader::tick() {
   replicator_.tick();
   go_on_if_chosen();                 // A smaller configuration may need fewer spares.
   if (awaits_client_) ask_client();  // It may be a new one.
-  ++since_archive_;
   if (++since_save_ >= job_.save_period_s * ticks::second || stopping_for_) hasten();
   if (!stopping_for_ || ++*stopping_for_ < ticks::last_save || committing_) return;
   if (saved_ && !job_.archive.empty() && !last_commit_) return commit(*saved_);

@@ -22,7 +22,8 @@ namespace tessel::protocol {
 /// Any failure of a holder ends the epoch, and the leader with it.
 class Leader {
  public:
-  Leader(Messenger& messenger, Clients& clients, const JobTerms& job, Choice choice);
+  Leader(Messenger& messenger, Clients& clients, const JobTerms& job, Archiving& archiving,
+         Choice choice);
 
   void hear(const Peer& child, Report report);
   void hear_client_accept();
@@ -50,8 +51,6 @@ class Leader {
   /// The machines have adopted the epoch, and it begins once the client accepts it too.
   bool awaits_client() const { return awaits_client_; }
   const Pace& pace() const { return pace_; }
-  /// Its last save is in the archive too.
-  bool archived() const { return archived_; }
   bool stopped() const { return stopped_; }
   /// The latest iteration that this epoch has saved, if any.
   std::optional<std::int64_t> saved() const { return saved_; }
@@ -64,11 +63,13 @@ class Leader {
   void introduce(std::vector<WorkerContact> workers);
   void commit(std::int64_t iteration);
   void release(const Report& recorded);
+  void note_archived(const std::string& error);
   void retime(const Report& held);
 
   Messenger& messenger_;
   Clients& clients_;
   const JobTerms& job_;
+  Archiving& archiving_;
   Choice choice_;
   std::map<Peer, int> seat_of_;
   ReportMerger reports_;
@@ -82,9 +83,9 @@ class Leader {
   Pacer pacer_;
   Gate gate_;
   bool hastened_ = false;  // The save that `gate_` names.
-  std::int64_t since_save_ = 0, since_archive_ = 0;
+  std::int64_t since_save_ = 0;
   std::optional<int> stopping_for_;
-  bool last_commit_ = false, archived_ = false;
+  bool last_commit_ = false, is_archiving_ = false;
 };
 
 }  // namespace tessel::protocol

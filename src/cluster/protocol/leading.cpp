@@ -13,11 +13,19 @@ void Coordinator::lead(Choice choice) {
   const std::int64_t from = choice.record.checkpoint.iteration;
   iteration_ = std::min(iteration_, from);
   if (!choice.caveat.empty()) clients_.tell({Event::Kind::notice, 0, choice.caveat});
-  if (consent_.given) clients_.rewind(from);
+  // If that one proves to be damaged, the consent covers it too.
+  if (consent_.named) consent_.named = std::max(*consent_.named, from);
   furthest_saved_ = consent_.given ? from : std::max(furthest_saved_, from);
+  if (job_.has_archived(choice.record.checkpoint)) archiving_.proven = choice.record.checkpoint;
+  if (archiving_.proven.iteration == 0 && !job_.archived.empty())
+    archiving_.proven = std::ranges::max(job_.archived);
+  // Nobody knows how long an earlier run had gone without archiving.
+  if (occasion_ <= Occasion::restart && from > 0 && !job_.archived_at(from))
+    archiving_.age = job_.archive_period_s * ticks::second;
+  adopted_ = epoch_;
   arrivals_.expected = 0;
   term_ = epoch_.number + 2;  // Above any that a node of this epoch can stand with.
-  phase_.emplace<Leading>(messenger_, clients_, job_, std::move(choice), now_);
+  phase_.emplace<Leading>(messenger_, clients_, job_, archiving_, std::move(choice), now_);
   heartbeat();
 }
 
@@ -77,6 +85,12 @@ void Coordinator::note_progress(Leading& phase) {
       }
     }
     crash_loops_ = {};
+  }
+  if (const CheckpointId& last = archiving_.proven;
+      last.epoch == epoch_ && !job_.has_archived(last)) {
+    // The archive has made room by removing all but the one before.
+    if (job_.archived.size() > 1) job_.archived = {std::ranges::max(job_.archived)};
+    job_.archived.push_back(last);
   }
   if (phase.leader.stopped()) return stop();
   if (phase.leader.computing()) admit_newcomers(phase);

@@ -212,8 +212,10 @@ void Machine::coordinate(JobTerms job, std::uint32_t term) {
                     .expected = job.machines + job.spares,
                     .predecessor = predecessor_,
                     .iteration = last_heartbeat_.iteration,
-                    .saved = std::max(last_heartbeat_.saved, member_.saved())};
-  takeover.iteration = std::max(takeover.iteration, takeover.saved);
+                    .saved = {last_heartbeat_.saved, 0, last_heartbeat_.claim.generation},
+                    .archiving = last_heartbeat_.archiving};
+  takeover.saved.include(member_.saved());
+  takeover.iteration = std::max(takeover.iteration, takeover.saved.iteration);
   takeover.job = std::move(job);
   for (const auto& [number, seat] : member_.roster().seats) takeover.contacts.insert(seat.peer);
   if (!takeover.contacts.empty()) {
@@ -225,6 +227,14 @@ void Machine::coordinate(JobTerms job, std::uint32_t term) {
   takeover.contacts.merge(seekers_);
   coordinator_ = std::make_unique<Coordinator>(world_.messenger, std::move(takeover));
   follow(coordinator_->claim());
+}
+
+void Machine::saw_dismissal(const Outcome& outcome) {
+  const bool concerns_it = member_.job() && outcome.epoch >= member_.roster().epoch &&
+                           outcome.saved.generation >= member_.saved().generation;
+  if (ended_ || !concerns_it) return;
+  member_.leave();
+  ended_ = outcome;
 }
 
 void Machine::stop_job() {

@@ -26,6 +26,8 @@ class Machine {
   void tick();
   /// Asks for the job to be saved and stopped.
   void stop_job();
+  /// The job's directory says that a coordinator has dismissed its nodes. That may be an old one.
+  void saw_dismissal(const Outcome& outcome);
 
   Member& member() { return member_; }
   /// Once this is set, the node should flush its messages and exit.

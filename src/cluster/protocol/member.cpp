@@ -1,11 +1,28 @@
 #include "cluster/protocol/member.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "cluster/protocol/orders.h"
 #include "cluster/protocol/timing.h"
 
 namespace tessel::protocol {
+
+namespace {
+
+std::string archive_hangs(const JobTerms& job) {
+  return fmt::format("{} has not answered for {} s", job.archive, ticks::archive / ticks::second);
+}
+
+}  // namespace
+
+Witness Member::saved() const {
+  Witness saved = saved_;
+  if (const auto& record = hard_state_.record; record && !record->awaits_client)
+    saved.include({.generation = record->generation});
+  return saved;
+}
 
 void Member::prepare(const Peer& coordinator, const Prepare& request) {
   if (request.epoch <= hard_state_.promised) return;
@@ -34,6 +51,7 @@ void Member::leave() {
   phase_ = Phase::outside;
   ++visit_;
   doubt_.reset();
+  archiving_.reset();
   pings_.clear();
 }
 
@@ -42,7 +60,7 @@ HeartbeatReply Member::answer(const Heartbeat& heartbeat) {
   world_.crew.forget_lines(heartbeat.logged_lines);
   world_.crew.note_lines_out(heartbeat.printed_lines);
   if (heartbeat.probe) probe();
-  return {roster_.epoch, world_.crew.iteration(), world_.crew.was_idle(),
+  return {roster_.epoch, world_.crew.iteration(), world_.crew.was_idle() && !archiving_,
           world_.crew.awaited_ranks(), world_.crew.health()};
 }
 
@@ -69,7 +87,7 @@ void Member::take(const Adopt& adopt) {
   reports_ = ReportMerger(1 + roster_.children_of(seat_).size());
   awaited_copies_.clear();
   early_copies_.clear();
-  pruned_to_.reset();
+  pruned_from_.reset();
   last_probed_ = seat_;
   world_.crew.open(roster_, seat_, *job_);
   has_begun_ |= roster_.is_spare(seat_);  // A spare is never sent `Begin`.
@@ -80,7 +98,7 @@ void Member::take(const Adopt& adopt) {
 void Member::take(const Accept& accept) {
   if (!job_->saves) return;
   write_record(accept.record);
-  prune(accept.kept);
+  prune(accept.has_saved ? Epoch{} : accept.record.first_attempt);
 }
 
 void Member::write_record(const Record& record) {
@@ -94,8 +112,8 @@ void Member::write_record(const Record& record) {
   world_.disk.write_hard_state(hard_state_, once_written(then));
 }
 
-void Member::prune(Epoch kept) {
-  if (std::exchange(pruned_to_, kept) != kept) world_.disk.prune(kept, roster_.epoch);
+void Member::prune(Epoch first) {
+  if (std::exchange(pruned_from_, first) != first) world_.disk.prune(first, roster_.epoch);
 }
 
 void Member::take(const Begin& begin) {
@@ -106,7 +124,7 @@ void Member::take(const Begin& begin) {
     from = hard_state_.record->checkpoint;
     hard_state_.record->settle();
     world_.disk.write_hard_state(hard_state_, once_written([](Disk::Written) {}));
-    prune(from.epoch);
+    prune(hard_state_.record->first_attempt);
     gate_.saved = begin.gate.saved;
     expect_copies(begin.gate.next_save);
   }
@@ -158,26 +176,35 @@ void Member::take(const Commit& commit) {
   world_.disk.write_commit(hard_state_.record->checkpoint,
                            once_written([this, commit](Disk::Written) {
                              if (commit.archive && !roster_.tiles_of(seat_).empty())
-                               return archive();
+                               return archive(commit);
                              report(Milestone::recorded, {.iteration = commit.iteration});
                            }));
 }
 
 /// The job waits for this, so that the copy is not overwritten meanwhile, but goes on if it fails.
-void Member::archive() {
-  const CheckpointId checkpoint = hard_state_.record->checkpoint;
-  auto then = [this, checkpoint, visit = visit_](Disk::Written written) {
-    if (visit != visit_) return;
-    report(Milestone::recorded,
-           {.iteration = checkpoint.iteration, .archive_error = written.error});
-  };
-  world_.disk.archive(*job_, checkpoint, roster_.tiles_of(seat_), then);
+void Member::archive(const Commit& commit) {
+  const CheckpointId checkpoint = *(archiving_ = hard_state_.record->checkpoint);
+  if (archive_silence_ >= ticks::archive) return end_archiving(archive_hangs(*job_));
+  ++archive_calls_;
+  world_.disk.archive(
+      *job_, checkpoint, roster_.tiles_of(seat_), commit.kept, [this] { archive_silence_ = 0; },
+      [this, checkpoint](Disk::Written written) {
+        --archive_calls_;
+        archive_silence_ = 0;
+        if (archiving_ == checkpoint) end_archiving(std::move(written.error));
+      });
+}
+
+void Member::end_archiving(std::string error) {
+  const std::int64_t iteration = std::exchange(archiving_, std::nullopt)->iteration;
+  report(Milestone::recorded, {.iteration = iteration, .archive_error = std::move(error)});
 }
 
 void Member::take(const Release& release) {
-  gate_.saved = saved_ = release.gate.saved;
+  gate_.saved = release.gate.saved;
+  if (job_->saves) saved_ = {gate_.saved, 0, hard_state_.record->generation};
   world_.crew.release(release.gate);
-  prune(roster_.epoch);
+  prune({});
   expect_copies(release.gate.next_save);
 }
 
@@ -289,6 +316,8 @@ void Member::lost(const Peer& peer) {
 }
 
 void Member::tick() {
+  if (archive_calls_ > 0 && archive_silence_ < ticks::archive) ++archive_silence_;
+  if (archiving_ && archive_silence_ >= ticks::archive) end_archiving(archive_hangs(*job_));
   for (auto& [peer, age] : pings_) {
     if (++age >= ticks::probe) return send_fault(Fault::Kind::unreachable, {}, peer);
   }

@@ -24,7 +24,7 @@ class Member {
   const Roster& roster() const { return roster_; }
   int seat() const { return seat_; }
   /// The last iteration that it has heard is saved. That from which an epoch begins may not be.
-  std::int64_t saved() const { return saved_; }
+  Witness saved() const;
   bool has_begun() const { return has_begun_; }
 
   // From the coordinator that the node follows.
@@ -70,8 +70,9 @@ class Member {
   void introduce(const Listing& listing, int child);
 
   void write_record(const Record& record);
-  void archive();
-  void prune(Epoch kept);
+  void archive(const Commit& commit);
+  void end_archiving(std::string error);
+  void prune(Epoch first);
   void expect_copies(std::int64_t iteration);
   void report(Milestone stage, Report details = {});
   void pass_up(int seat, Report report);
@@ -101,11 +102,14 @@ class Member {
   std::map<int, std::set<int>> askers_;  // Of each listing that has not come.
   ReportMerger reports_;
   Gate gate_;
-  std::int64_t saved_ = 0;
+  Witness saved_;
   std::vector<TileRun> awaited_copies_;  // Of `gate_.next_save`.
   std::vector<std::pair<TileRun, std::int64_t>> early_copies_;
   Pace pace_;
-  std::optional<Epoch> pruned_to_;
+  std::optional<Epoch> pruned_from_;
+  std::optional<CheckpointId> archiving_;  // The copy that the job waits for.
+  int archive_calls_ = 0;                  // That have not come back, in any epoch.
+  int archive_silence_ = 0;                // Since one of them got on.
 
   struct Doubt {
     std::string text;

@@ -7,6 +7,7 @@
 #include <optional>
 #include <variant>
 
+#include "cluster/protocol/memory.h"
 #include "cluster/protocol/pacing.h"
 #include "cluster/protocol/reports.h"
 #include "cluster/protocol/roster.h"
@@ -17,14 +18,15 @@ namespace tessel::protocol {
 
 /// Of two coordinators that meet, the one with the lesser claim gives way.
 struct Claim {
-  bool working = false;    // It has begun an epoch, so it had a majority.
-  bool ready = false;      // It could begin one beside a client, so clients should go to it.
+  std::uint32_t generation = 0;  // The latest that it knows to have begun.
+  bool working = false;          // It has begun an epoch, so it had a majority.
+  bool ready = false;            // It could begin one beside a client, so clients should go to it.
   std::int64_t saved = 0;  // If it works: after an even split, the side that got further wins.
   std::uint32_t term = 0;  // Grows with the epochs, so a successor outranks those of the past.
   Peer coordinator;
   std::uint64_t terms = 0;  // The hash of its JobTerms.
   auto operator<=>(const Claim&) const = default;
-  TESSEL_FIELDS(working, ready, saved, term, coordinator, terms)
+  TESSEL_FIELDS(generation, working, ready, saved, term, coordinator, terms)
 };
 
 /// Asks who coordinates. A coordinator answers with `Invitation`, and anyone else with `Redirect`.
@@ -58,6 +60,13 @@ struct Join {
 
 // Heartbeats.
 
+/// What outlasts an epoch, and its coordinator, of the copying to the archive.
+struct Archiving {
+  std::int64_t age = 0;  // Ticks since it was last done.
+  CheckpointId proven;   // The last that the job has put there, or begun from.
+  TESSEL_FIELDS(age, proven)
+};
+
 struct Heartbeat {
   Claim claim;
   std::int64_t iteration = 0, saved = 0, logged_lines = 0, printed_lines = 0;
@@ -65,8 +74,9 @@ struct Heartbeat {
   bool computing = false;
   int followers = 0;            // So that a successor knows how many to wait for.
   std::vector<Peer> newcomers;  // For the heirs: whom to call besides those in the roster.
+  Archiving archiving;
   TESSEL_FIELDS(claim, iteration, saved, logged_lines, printed_lines, probe, computing, followers,
-                newcomers)
+                newcomers, archiving)
 };
 /// A node's answer to a heartbeat.
 struct HeartbeatReply {
@@ -129,8 +139,8 @@ struct Adopt {
 /// spare hears of saves; holders get it only when the configuration changes.
 struct Accept {
   Record record;
-  Epoch kept;  // Of the earliest copies that may still be needed.
-  TESSEL_FIELDS(record, kept)
+  bool has_saved = false;  // So no copy of an earlier epoch is needed.
+  TESSEL_FIELDS(record, has_saved)
 };
 /// Start workers from the record's checkpoint. They save it again before they compute.
 struct Begin {
@@ -156,7 +166,8 @@ struct Introduce {
 struct Commit {
   std::int64_t iteration = 0;
   bool archive = false;  // And copy it to the shared directory.
-  TESSEL_FIELDS(iteration, archive)
+  CheckpointId kept;     // Which must not lose this one for it.
+  TESSEL_FIELDS(iteration, archive, kept)
 };
 /// Every holder has recorded it, and so has a majority, so it is saved.
 struct Release {
@@ -233,6 +244,11 @@ struct PrintedLines {
   std::vector<std::string> lines;
   TESSEL_FIELDS(first, lines)
 };
+/// The log lies on one disk, which may come back old. So the machines keep this much of its end.
+inline constexpr std::size_t kKeptLogBytes = 4 << 20;
+/// What a line counts for in that.
+inline std::size_t kept_bytes(const std::string& line) { return line.size() + 16; }
+
 struct Finished {
   Epoch epoch;
   job::Summary summary;
@@ -252,25 +268,23 @@ struct End {
   bool dismissal = false;  // For nodes and for `tessel stop`. A client needs the lines first.
   TESSEL_FIELDS(outcome, dismissal)
 };
+/// Not a message. A coordinator leaves it in the job's directory if no client has heard the end.
+struct LastWord {
+  Outcome outcome;
+  PrintedLines lines;
+  TESSEL_FIELDS(outcome, lines)
+};
 
 // Clients.
 
-/// Where the machines cannot decide alone, the client is one more acceptor, and this is its hard
-/// state. It is also its answer to `RequestVote`.
-struct Vote {
-  Epoch promised;                // It accepts no earlier one.
-  Epoch accepted;                // It helps no machines that know nothing of this one.
-  std::uint32_t generation = 0;  // The latest that it has accepted. See base/job/tenure.h.
-  bool operator==(const Vote&) const = default;
-  TESSEL_FIELDS(promised, accepted, generation)
-};
+/// It is sent again when the consent or the archive changes.
 struct Attach {
-  Witness witnessed;
+  Memory memory;  // It may not be synced yet, so this is no vote.
   std::int64_t logged_lines = 0;
   Consent consent;
-  Vote vote;
+  std::optional<std::vector<CheckpointId>> archived;  // If the client has been able to look.
   std::uint64_t serial = 0;
-  TESSEL_FIELDS(witnessed, logged_lines, consent, vote, serial)
+  TESSEL_FIELDS(memory, logged_lines, consent, archived, serial)
 };
 /// From here on the client misses no line. It may have missed some while it followed another.
 struct Attached {
@@ -288,12 +302,15 @@ struct RequestVote {
   Epoch epoch;
   bool adopted = false;
   std::uint32_t generation = 0;  // Once it is adopted.
-  TESSEL_FIELDS(epoch, adopted, generation)
+  std::int64_t origin = 0;       // Likewise: the iteration from which it begins.
+  TESSEL_FIELDS(epoch, adopted, generation, origin)
 };
 /// A client's answer to `End`.
 struct EndHeard {
-  TESSEL_NO_FIELDS
+  bool is_recorded = false;  // With all the lines, and synced. If not, it has given up trying.
+  TESSEL_FIELDS(is_recorded)
 };
+/// Whoever sends it repeats it to each new coordinator, until one says that the job is over.
 struct Stop {
   TESSEL_NO_FIELDS
 };
@@ -305,7 +322,7 @@ struct StatusRequest {
 using Message = std::variant<FindCoordinator, Redirect, SubmitJob, Invitation, Join, Heartbeat,
                              HeartbeatReply, Ping, Prepare, Promise, Order, Locate, Report, Fault,
                              PrintedLines, Finished, Halt, Halted, End, Attach, Attached, Logged,
-                             RequestVote, Vote, Event, EndHeard, Stop, StatusRequest, Status>;
+                             RequestVote, Memory, Event, EndHeard, Stop, StatusRequest, Status>;
 
 std::string encode(const Message& message);
 /// Nothing if the bytes are not a message.

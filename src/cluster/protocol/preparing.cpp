@@ -33,6 +33,8 @@ void Coordinator::hear(Preparing& phase, const Peer& peer, Message message) {
   if (!answers || phase.unanswered.erase(peer) == 0) return;
   if (promise) {
     followers_.at(peer).profile.store = promise->store;
+    if (promise->record && !promise->record->awaits_client)
+      clients_.note({.generation = promise->record->generation});
     phase.promises[peer] = std::move(*promise);
   }
   if (phase.unanswered.empty()) try_to_lead(phase);
@@ -64,7 +66,7 @@ Circumstances Coordinator::circumstances() const {
           .watched = !clients_.empty(),
           .witnessed = clients_.witnessed(),
           .accepted_by_client = accepted_by_client_,
-          .generation = generation_,
+          .ceiling = ceiling_,
           .consent = consent_,
           .all_have_arrived = occasion_ <= Occasion::restart || quiet >= ticks::recent,
           .absentees_are_overdue = std::min(quiet, now_ - consent_since_) >=
@@ -90,7 +92,7 @@ void Coordinator::try_to_lead(Preparing& phase, bool client_agrees) {
                 (!std::exchange(now.watched, true) &&
                  std::holds_alternative<Choice>(choose(job_, candidates, now)));
   if (auto* choice = std::get_if<Choice>(&result)) {
-    if (!choice->needs_client || client_agrees) return lead(std::move(*choice));
+    if (!choice->record.awaits_client || client_agrees) return lead(std::move(*choice));
     phase.shortage = {};
     return clients_.broadcast(RequestVote{epoch_});
   }

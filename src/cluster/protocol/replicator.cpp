@@ -10,10 +10,7 @@ namespace tessel::protocol {
 using checkpoint::Configuration;
 
 Replicator::Replicator(Messenger& messenger, const JobTerms& job, const Choice& choice)
-    : messenger_(messenger),
-      roster_(choice.roster),
-      record_(choice.record),
-      kept_(record_.checkpoint.epoch) {
+    : messenger_(messenger), roster_(choice.roster), record_(choice.record) {
   const auto holders = std::span(choice.voters).first(roster_.holders);
   for (const Voter& holder : holders) holders_.push_back(holder.store);
   for (const Configuration& voters : record_.configurations) {
@@ -93,7 +90,7 @@ void Replicator::reconfigure() {
   } else {
     return;
   }
-  pass_down(messenger_, roster_, kRootSeat, {record_.epoch, Accept{record_, kept_}});
+  pass_down(messenger_, roster_, kRootSeat, {record_.epoch, Accept{record_, has_saved_}});
   update_spares();
 }
 
@@ -105,7 +102,7 @@ void Replicator::update_spares() {
 void Replicator::update(const Peer& peer, Spare& spare) {
   if (spare.lost || spare.accepted != spare.sent || spare.sent == record_.version()) return;
   spare.sent = record_.version();
-  messenger_.send(peer, Order{record_.epoch, Accept{record_, kept_}});
+  messenger_.send(peer, Order{record_.epoch, Accept{record_, has_saved_}});
 }
 
 }  // namespace tessel::protocol

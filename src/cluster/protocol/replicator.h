@@ -25,7 +25,7 @@ class Replicator {
   /// The holders are being told to record this checkpoint.
   void commit(std::int64_t iteration);
   /// That is chosen too, so the copies of earlier epochs are of no more use.
-  void note_saved() { kept_ = record_.epoch; }
+  void note_saved() { has_saved_ = true; }
 
   void hear_holders(const RecordVersion& accepted) { holders_accepted_ = accepted; }
   void hear_spare(const Peer& spare, const RecordVersion& accepted);
@@ -50,7 +50,7 @@ class Replicator {
   Messenger& messenger_;
   const Roster& roster_;
   Record record_;
-  Epoch kept_;
+  bool has_saved_ = false;
   std::vector<StoreId> holders_;
   std::vector<int> current_holders_in_;  // Each of the configurations that are being adopted.
   std::map<Peer, Spare> spares_;

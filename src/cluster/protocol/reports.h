@@ -10,6 +10,7 @@
 #include "base/errors.h"
 #include "base/fields.h"
 #include "base/job/job.h"
+#include "cluster/checkpoint/record.h"
 #include "cluster/protocol/health.h"
 
 namespace tessel::protocol {
@@ -17,13 +18,17 @@ namespace tessel::protocol {
 /// The latest of what clients have been told is saved.
 struct Witness {
   std::int64_t iteration = 0;
-  std::uint32_t epoch = 0;  // A resumed epoch saves the same iteration again.
+  std::uint32_t epoch = 0;       // A resumed epoch saves the same iteration again.
+  std::uint32_t generation = 0;  // What an earlier one saved has been given up.
 
   void include(const Witness& other) {
+    if (other.generation > generation) *this = other;
+    if (other.generation < generation) return;
     iteration = std::max(iteration, other.iteration);
     epoch = std::max(epoch, other.epoch);
   }
-  TESSEL_FIELDS(iteration, epoch)
+  bool operator==(const Witness&) const = default;
+  TESSEL_FIELDS(iteration, epoch, generation)
 };
 
 /// What `--accept-older` allows. It lasts until the job computes again.
@@ -62,8 +67,15 @@ struct Outcome {
   std::string message;   // A whole explanation, unless it is done.
   bool stopped = false;  // On request. The status is then `try_later`.
   job::Summary summary;  // If it is done.
-  bool heard = false;    // For nodes: a client knows of it.
-  TESSEL_FIELDS(status, message, stopped, summary, heard)
+  bool heard = false;    // For nodes: a client has recorded it.
+  Witness saved;
+  checkpoint::Epoch epoch;  // The last that its coordinator knew to be adopted.
+  /// If enough machines have halted: no later iteration is saved, or can be without a client.
+  std::optional<std::int64_t> ceiling;
+
+  /// A coordinator that gave up in a pause may have been the minority of a job that runs on.
+  bool is_final() const { return status != ExitStatus::try_later || stopped; }
+  TESSEL_FIELDS(status, message, stopped, summary, heard, saved, epoch, ceiling)
 };
 
 enum class JobState : std::uint8_t {
@@ -98,7 +110,8 @@ struct Status {
   std::vector<Machine> machines;
   std::optional<std::int64_t> at_stake;  // As in `Event`.
   std::vector<std::string> joining;      // Machines that the job cannot count on yet.
-  TESSEL_FIELDS(state, reason, iteration, saved, machines, at_stake, joining)
+  std::uint32_t generation = 0;          // That `saved` belongs to.
+  TESSEL_FIELDS(state, reason, iteration, saved, machines, at_stake, joining, generation)
 };
 
 }  // namespace tessel::protocol

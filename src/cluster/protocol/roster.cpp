@@ -28,6 +28,15 @@ std::vector<int> seats_needed(const Roster& roster, int top) {
 
 }  // namespace
 
+bool JobTerms::has_archived(const CheckpointId& checkpoint) const {
+  return std::ranges::count(archived, checkpoint) > 0;
+}
+
+std::optional<CheckpointId> JobTerms::archived_at(std::int64_t iteration) const {
+  const auto found = std::ranges::find(archived, iteration, &CheckpointId::iteration);
+  return found == archived.end() ? std::nullopt : std::optional(*found);
+}
+
 void Roster::add(const NodeProfile& machine, int workers) {
   seats.emplace(size(), Seat{machine.peer, machine.name, machine.dock});
   if (rows.empty() || rows.back().workers != workers) rows.push_back({0, workers});

@@ -33,11 +33,15 @@ struct JobTerms {
   std::int64_t pause_limit_s = 600;
   std::string archive;  // A shared directory, or empty.
   std::int64_t save_period_s = 60, archive_period_s = 600;
-  CheckpointId archived;        // The latest that was there when the job was submitted.
-  int fan_out = 32;             // Of the tree that carries an epoch's orders and reports.
-  std::int64_t iterations = 0;  // At most, or 0 if that cannot be told beforehand.
+  std::vector<CheckpointId> archived;  // Those that seemed whole there, when last heard of.
+  int fan_out = 32;                    // Of the tree that carries an epoch's orders and reports.
+  std::int64_t iterations = 0;         // At most, or 0 if that cannot be told beforehand.
   std::string payload;
   std::uint64_t hash = 0;  // Of all that a client must share with its coordinator.
+
+  bool has_archived(const CheckpointId& checkpoint) const;
+  /// The archived checkpoint of this iteration, if there is one.
+  std::optional<CheckpointId> archived_at(std::int64_t iteration) const;
   TESSEL_FIELDS(processes, tiles, threads, machines, spares, saves, pause_limit_s, archive,
                 save_period_s, archive_period_s, archived, fan_out, iterations, payload, hash)
 };

@@ -38,9 +38,10 @@ inline constexpr int relapse = 80;  // If one shows so soon after a swap, the sw
 inline constexpr int bench = 600;   // Before one that was swapped out may replace another.
 inline constexpr int longest_before_reseating = 3000;  // For newcomers that keep coming and going.
 inline constexpr int last_save = 50;                   // For one more save before stopping.
-inline constexpr int linger = 100;  // For a client to come and hear how the job ended.
-inline constexpr int long_linger =
-    1200;  // The same, if one went silent and may be frozen or cut off.
+inline constexpr int linger = 100;        // For a client to hear of an end that a rerun would mend.
+inline constexpr int confirmation = 150;  // For some coordinator to be found, and told to stop.
+inline constexpr int archive = 1200;  // An archive that takes nothing for so long is done without.
+inline constexpr int archive_retry = 600;  // At most, before one that failed is tried again.
 
 /// For a new job's spares, which vote only if they come, and for the holders of a checkpoint that
 /// is about to be given up. If the others took long, so may they.

@@ -15,18 +15,23 @@ constexpr char kNobodyAnswers[] =
 
 }  // namespace
 
-Watcher::Watcher(Messenger& messenger, JobTerms job, Attach memory, Handlers handlers)
+Watcher::Watcher(Messenger& messenger, Desk& desk, JobTerms job, const Memory& memory,
+                 std::int64_t logged_lines, Consent consent, Handlers handlers)
     : messenger_(messenger),
       job_(std::move(job)),
       handlers_(std::move(handlers)),
-      witnessed_(memory.witnessed),
-      next_line_(memory.logged_lines),
-      logged_lines_(memory.logged_lines),
-      consent_(memory.consent),
-      vote_(memory.vote) {}
+      desk_(desk),
+      diary_(desk, memory),
+      next_line_(logged_lines),
+      logged_lines_(logged_lines),
+      consent_(consent),
+      look_{.is_wanted = !job_.archive.empty()} {}
 
 void Watcher::receive(const Peer& from, Message message) {
-  if (ended_) return;
+  if (ending_) {
+    if (const auto* end = std::get_if<End>(&message); end && end->dismissal) lost(from);
+    return;
+  }
   match(
       message, [&](const FindCoordinator& seek) { introduce(from, seek); },
       [&](const StatusRequest&) {
@@ -34,6 +39,7 @@ void Watcher::receive(const Peer& from, Message message) {
       },
       [&](const Invitation& invitation) { answer(from, invitation); },
       [&](const Redirect& hint) {
+        has_met_job_ |= hint.has_job && !hint.from_client;
         if (from == followed_.coordinator) lose_coordinator();
         if (!followed_.coordinator.empty() || hint.coordinator.empty()) return;
         if (hinted_.insert(hint.coordinator).second)
@@ -48,6 +54,7 @@ void Watcher::receive(const Peer& from, Message message) {
 
 void Watcher::introduce(const Peer& seeker, const FindCoordinator& seek) {
   if (followed_.coordinator.empty()) {
+    if (look_.is_under_way && !look_.is_known && look_.age < ticks::recent) return;
     // Nodes that have the job elect one of themselves, so give them time.
     if (seek.wants_job && (!has_followed_ || alone_for_ >= ticks::silence)) appoint(seeker);
     return;
@@ -82,7 +89,7 @@ void Watcher::answer(const Peer& from, const Invitation& invitation) {
     return messenger_.send(from, Redirect{followed_.coordinator});
   }
   followed_ = invitation.claim;
-  has_followed_ = true;
+  has_followed_ = has_met_job_ = true;
   silence_ = 0;
   alone_for_ = 0;
   attach();
@@ -90,15 +97,46 @@ void Watcher::answer(const Peer& from, const Invitation& invitation) {
 
 void Watcher::attach() {
   attaching_ = true;
-  messenger_.send(followed_.coordinator,
-                  Attach{witnessed_, logged_lines_, consent_, vote_, ++attachments_});
+  messenger_.send(
+      followed_.coordinator,
+      Attach{diary_.latest(), logged_lines_,
+             look_.is_wanted || look_.is_under_way ? Consent{} : consent_,
+             look_.is_known ? std::optional(job_.archived) : std::nullopt, ++attachments_});
   if (stopping_for_) messenger_.send(followed_.coordinator, Stop{});
 }
 
 void Watcher::accept_older() {
-  if (!at_stake_ || ended_) return;
+  if (!at_stake_ || ending_) return;
   consent_ = {true, at_stake_};
+  look_.is_wanted = !job_.archive.empty();
   if (!followed_.coordinator.empty()) attach();
+}
+
+void Watcher::look_at_archive() {
+  ++look_.age;
+  const auto explain = [this](const std::string& trouble) {
+    if (!consent_.given) return warn("the archive cannot be read: " + trouble);
+    warn(
+        fmt::format("nothing is given up while the archive cannot be read: {}. To give up the "
+                    "archive too, stop the job and run it without --archive",
+                    trouble));
+  };
+  if (look_.is_under_way && look_.age >= ticks::before_unsure_pause)
+    explain(job_.archive + " does not answer");
+  if (!look_.is_wanted || look_.is_under_way || look_.age < 0) return;
+  look_ = {.is_known = look_.is_known, .is_under_way = true};
+  desk_.list_archive([this, explain](std::vector<CheckpointId> archived, std::string error) {
+    look_.is_under_way = false;
+    if (ending_) return;
+    if (!error.empty()) {
+      look_.is_wanted = true;
+      look_.age = -ticks::retry;
+      return explain(error);
+    }
+    const bool is_news = !std::exchange(look_.is_known, true) || archived != job_.archived;
+    job_.archived = std::move(archived);
+    if ((is_news || consent_.given) && has_followed_ && !followed_.coordinator.empty()) attach();
+  });
 }
 
 void Watcher::hear(Message message) {
@@ -107,66 +145,85 @@ void Watcher::hear(Message message) {
   if (attaching_) return;
   silence_ = 0;
   match(
-      message,
-      [&](const Heartbeat& heartbeat) {
-        followed_ = heartbeat.claim;
-        has_worked_ |= heartbeat.claim.working;
-        if (heartbeat.computing) {
-          consent_ = {};
-          at_stake_.reset();
-        }
-        if (pause_reason_ == kNobodyAnswers && heartbeat.claim.working) {
-          pause_reason_.clear();
-          handlers_.on_event({Event::Kind::notice, 0, "the job's machines answer again"});
-        }
-        messenger_.send(followed_.coordinator, Logged{logged_lines_});
-        if (heartbeat.claim.working) handlers_.on_progress(heartbeat.iteration, heartbeat.saved);
-      },
+      message, [&](const Heartbeat& heartbeat) { hear(heartbeat); },
       [&](const Event& event) { pass_on(event); },
       [&](PrintedLines& lines) { pass_on(std::move(lines)); },
       [&](const RequestVote& request) { vote(request); },
       [&](const End& what) {
-        if (what.dismissal) return;
-        messenger_.send(followed_.coordinator, EndHeard{});
-        end(what.outcome);
+        if (!what.dismissal && what.outcome.saved.generation >= generation()) end(what.outcome);
       },
       [](const auto&) {});
 }
 
-void Watcher::vote(const RequestVote& request) {
-  const Vote before = vote_;
-  vote_.promised = std::max(vote_.promised, request.epoch);
-  if (request.adopted && request.epoch == vote_.promised) {
-    vote_.accepted = request.epoch;
-    vote_.generation = std::max(vote_.generation, request.generation);
+void Watcher::hear(const Heartbeat& heartbeat) {
+  followed_ = heartbeat.claim;
+  has_worked_ |= heartbeat.claim.working;
+  if (heartbeat.computing) {
+    consent_ = {};
+    at_stake_.reset();
+    diary_.latest().note_running(heartbeat.claim.term);
   }
-  if (vote_ != before) handlers_.on_vote(vote_);
-  messenger_.send(followed_.coordinator, vote_);
+  if (pause_reason_ == kNobodyAnswers && heartbeat.claim.working) {
+    pause_reason_.clear();
+    tell({Event::Kind::notice, 0, "the job's machines answer again"});
+  }
+  messenger_.send(followed_.coordinator, Logged{logged_lines_});
+  if (heartbeat.claim.working)
+    handlers_.on_progress(heartbeat.iteration, diary_.synced().witnessed.iteration);
+}
+
+void Watcher::vote(const RequestVote& request) {
+  Memory& memory = diary_.latest();
+  memory.vote.promised = std::max(memory.vote.promised, request.epoch);
+  if (request.adopted && request.epoch == memory.vote.promised &&
+      request.generation >= generation() && request.epoch != memory.vote.accepted) {
+    memory.vote.accepted = request.epoch;
+    memory.ceiling.reset();
+    // An origin beyond the last save was found on some disk, and is not saved yet.
+    memory.witnessed.include(
+        {std::min(memory.witnessed.iteration, request.origin), 0, request.generation});
+  }
+  diary_.once_synced(
+      [this, asker = followed_.coordinator, memory] { messenger_.send(asker, memory); });
+}
+
+void Watcher::witness(const Witness& saved) {
+  Memory& memory = diary_.latest();
+  const std::int64_t before = memory.witnessed.iteration;
+  memory.witnessed.include(saved);
+  memory.note_running(memory.witnessed.epoch);
+  if (memory.witnessed.iteration > before) tell({Event::Kind::saved, memory.witnessed.iteration});
+}
+
+void Watcher::tell(Event event) {
+  diary_.once_synced([this, event = std::move(event)] {
+    if (!ending_ || ending_->stage != Ending::Stage::over) handlers_.on_event(event);
+  });
+}
+
+/// For the client's own troubles, which rest on nothing.
+void Watcher::warn(const std::string& text) {
+  if (notices_.insert(text).second) handlers_.on_event({Event::Kind::notice, 0, text});
 }
 
 /// Drops what a new coordinator, or one that was attached to again, repeats.
 void Watcher::pass_on(Event event) {
-  witnessed_.epoch = std::max(witnessed_.epoch, event.saved.epoch);
-  if (event.saved.iteration > witnessed_.iteration)
-    pass_on(Event{Event::Kind::saved, event.saved.iteration});
+  witness(event.saved);
   switch (event.kind) {
     case Event::Kind::started:
       tell_failures();
       at_stake_.reset();
-      if (std::exchange(consent_, {}).given) {
-        witnessed_.iteration = std::min(witnessed_.iteration, event.iteration);
-      }
+      consent_ = {};
       pause_reason_.clear();
       if (!std::exchange(awaits_start_, false)) return;
       break;
     case Event::Kind::saved:
-      if (event.iteration <= witnessed_.iteration) return;
-      witnessed_.iteration = event.iteration;
-      break;
+      return;
     case Event::Kind::paused:
       tell_failures();
       at_stake_ = event.at_stake;
       if (std::exchange(pause_reason_, event.text) == event.text) return;
+      look_.is_wanted = !job_.archive.empty();
       break;
     case Event::Kind::notice:
       if (!notices_.insert(event.text).second) return;
@@ -183,22 +240,24 @@ void Watcher::pass_on(Event event) {
       last_failure_.clear();
       break;
   }
-  handlers_.on_event(event);
+  tell(std::move(event));
 }
 
 void Watcher::tell_failures() {
   for (Event& failure : std::exchange(failures_, {})) {
-    failure.iteration = std::max(failure.iteration, witnessed_.iteration);
+    failure.iteration = std::max(failure.iteration, diary_.latest().witnessed.iteration);
     pause_reason_.clear();  // So that a pause which outlasts the failure is told again.
-    handlers_.on_event(failure);
+    tell(std::move(failure));
   }
 }
 
 void Watcher::pass_on(PrintedLines lines) {
   std::int64_t end = lines.first + std::ssize(lines.lines);
   if (end <= next_line_) return;
-  if (lines.first > next_line_ && handlers_.on_lost_lines)
-    handlers_.on_lost_lines(lines.first - next_line_);
+  if (const std::int64_t missing = lines.first - next_line_; missing > 0) {
+    diary_.latest().missing_lines += missing;
+    if (handlers_.on_lost_lines) handlers_.on_lost_lines(missing);
+  }
   std::int64_t repeated = std::max<std::int64_t>(next_line_ - lines.first, 0);
   lines.lines.erase(lines.lines.begin(), lines.lines.begin() + repeated);
   next_line_ = end;
@@ -206,7 +265,9 @@ void Watcher::pass_on(PrintedLines lines) {
 }
 
 void Watcher::lost(const Peer& peer) {
-  if (!ended_ && peer == followed_.coordinator) lose_coordinator();
+  if (peer != followed_.coordinator) return;
+  lose_coordinator();
+  if (ending_ && ending_->stage == Ending::Stage::answered) leave();
 }
 
 void Watcher::lose_coordinator() {
@@ -215,18 +276,37 @@ void Watcher::lose_coordinator() {
 }
 
 void Watcher::stop() {
-  if (stopping_for_ || ended_) return;
+  if (stopping_for_) return;
   stopping_for_ = 0;
-  if (!followed_.coordinator.empty()) messenger_.send(followed_.coordinator, Stop{});
+  if (!ending_ && !followed_.coordinator.empty()) messenger_.send(followed_.coordinator, Stop{});
 }
 
 void Watcher::saw_end_mark() {
-  if (ended_ || !followed_.coordinator.empty() || alone_for_ < ticks::recent) return;
+  if (ending_ || !followed_.coordinator.empty() || alone_for_ < ticks::recent) return;
   end({ExitStatus::try_later, "the job ended while this command was out of touch with it"});
 }
 
+bool Watcher::wants_last_word() const {
+  return !ending_ &&
+         (followed_.coordinator.empty() ? alone_for_ >= ticks::heartbeat : !followed_.working);
+}
+
+void Watcher::saw_last_word(LastWord word) {
+  if (!wants_last_word() || diary_.latest().is_past(word.outcome)) return;
+  lose_coordinator();
+  pass_on(std::move(word.lines));
+  end(std::move(word.outcome));
+}
+
 void Watcher::tick() {
-  if (ended_) return;
+  if (ending_ && ending_->stage == Ending::Stage::over) return;
+  diary_.tick();
+  if (!diary_.trouble().empty()) {
+    warn(diary_.trouble() +
+         ". Until that is mended no save is announced, and the job cannot begin or end");
+  }
+  if (ending_) return tick_ending();
+  look_at_archive();
   if (followed_.coordinator.empty()) return tick_alone();
   if (++silence_ >= ticks::silence) lose_coordinator();
 }
@@ -237,10 +317,19 @@ void Watcher::tick_alone() {
     for (const Peer& peer : messenger_.look_up()) messenger_.send(peer, FindCoordinator{});
   }
   if (stopping_for_ && ++*stopping_for_ >= ticks::recent) {
-    return end({ExitStatus::try_later, "the job was stopped while nobody coordinated it", true});
+    if (!has_met_job_)
+      return end({ExitStatus::try_later,
+                  "stopped before any machine had answered; the same command resumes the job",
+                  true});
+    if (alone_for_ >= ticks::confirmation) {
+      return end({ExitStatus::try_later,
+                  "no machine has confirmed the stop, so any that are out of reach may still run; "
+                  "the same command resumes the job",
+                  true});
+    }
   }
   if (!job_.saves && has_worked_ && alone_for_ >= ticks::recent) {
-    handlers_.on_event({Event::Kind::failed, 0, "the coordinator was lost"});
+    tell({Event::Kind::failed, 0, "the coordinator was lost"});
     return end({ExitStatus::try_later,
                 "the coordinator was lost. Checkpoints are off, so the job must be run again from "
                 "the start"});
@@ -255,10 +344,63 @@ void Watcher::tick_alone() {
   }
 }
 
-void Watcher::end(const Outcome& outcome) {
-  ended_ = true;
+void Watcher::end(Outcome outcome) {
+  Memory& memory = diary_.latest();
+  witness(outcome.saved);
+  memory.note_end(outcome);
   tell_failures();
-  handlers_.on_end(outcome);
+  ending_ = Ending{std::move(outcome)};
+  if (ending_->outcome.status == ExitStatus::done && memory.missing_lines > 0) {
+    ending_->is_whole = false;
+    ending_->outcome = {
+        ExitStatus::try_later,
+        fmt::format("the job has finished and its outputs are complete, but its log lacks {} lines "
+                    "that only an earlier copy of its directory had. To get them, run it afresh "
+                    "with another --job",
+                    memory.missing_lines)};
+  }
+  diary_.once_synced([this] {
+    if (ending_->stage != Ending::Stage::remembering) return;
+    ending_->stage = Ending::Stage::recording;
+    record_end();
+  });
+}
+
+void Watcher::record_end() {
+  if (handlers_.record_end(ending_->outcome)) answer_end(ending_->is_whole);
+}
+
+void Watcher::tick_ending() {
+  using enum Ending::Stage;
+  Ending& ending = *ending_;
+  ++ending.waited;
+  if (ending.stage == answered && ending.waited >= ticks::recent) return leave();
+  if (ending.waited % ticks::second != 0) return;
+  if (ending.stage == recording) record_end();
+  const bool fails =
+      ending.stage == recording || (ending.stage == remembering && !diary_.trouble().empty());
+  const bool is_worth_waiting = ending.outcome.status != ExitStatus::try_later && !stopping_for_ &&
+                                ending.waited <= job_.pause_limit_s * ticks::second;
+  if (!fails || is_worth_waiting) return;
+  if (ending.outcome.status == ExitStatus::done) {
+    ending.outcome = {ExitStatus::try_later,
+                      "the job has finished, but its log cannot be written; free some space in its "
+                      "directory and run the same command again"};
+  }
+  answer_end(false);
+}
+
+/// It stays until the nodes are dismissed, or else its answer might never get out.
+void Watcher::answer_end(bool is_recorded) {
+  ending_->stage = Ending::Stage::answered;
+  ending_->waited = 0;
+  if (followed_.coordinator.empty()) return leave();
+  messenger_.send(followed_.coordinator, EndHeard{is_recorded});
+}
+
+void Watcher::leave() {
+  ending_->stage = Ending::Stage::over;
+  handlers_.on_end(ending_->outcome);
 }
 
 }  // namespace tessel::protocol

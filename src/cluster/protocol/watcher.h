@@ -4,16 +4,17 @@
 #include <map>
 #include <set>
 
-#include "cluster/protocol/world.h"
+#include "cluster/protocol/diary.h"
 
 namespace tessel::protocol {
 
 /// A client's side of the protocol. It hands the job to a node if nobody coordinates, follows one
-/// coordinator at a time, and passes on each printed line once.
+/// coordinator at a time, and passes on each printed line once. Events and votes wait in its
+/// `Diary` until what they rest on is synced.
 class Watcher {
  public:
   struct Handlers {
-    /// `saved` iterations only rise.
+    /// `saved` iterations only rise, unless the user has given one up.
     std::function<void(const Event&)> on_event;
     /// The next lines, each once and in order. Call `logged` when they are safe.
     std::function<void(const std::vector<std::string>&)> on_lines;
@@ -23,14 +24,16 @@ class Watcher {
     std::function<void(const Outcome&)> on_end;
     /// So many lines come before the next, but were given to a client whose log is lost.
     std::function<void(std::int64_t count)> on_lost_lines;
-    /// To be synced in the job's directory before this returns.
-    std::function<void(const Vote&)> on_vote;
+    /// Syncs the log and the outcome, before the nodes may clear their disks. If it says that it
+    /// could not, it is called again each second.
+    std::function<bool(const Outcome&)> record_end;
     /// The job is running with other terms than this client's, which does not attach.
     std::function<void()> on_other_terms;
   };
 
-  /// `memory` is what the job's directory says.
-  Watcher(Messenger& messenger, JobTerms job, Attach memory, Handlers handlers);
+  /// `memory` and `logged_lines` are what the job's directory says.
+  Watcher(Messenger& messenger, Desk& desk, JobTerms job, const Memory& memory,
+          std::int64_t logged_lines, Consent consent, Handlers handlers);
 
   void receive(const Peer& from, Message message);
   void lost(const Peer& peer);
@@ -38,22 +41,30 @@ class Watcher {
   void tick();
   /// The log now holds so many lines in all, synced, so later checkpoints may leave them out.
   void logged(std::int64_t lines) { logged_lines_ = lines; }
+  /// It is repeated to each coordinator, until one confirms it or none can be found.
   void stop();
   bool has_coordinator() const { return !followed_.coordinator.empty(); }
   /// The user agrees to give up what the present pause names. Without one, this does nothing.
   void accept_older();
   /// The job's directory says that the job has ended. Any news that is on its way comes first.
   void saw_end_mark();
-  /// Workers of an earlier one have been given up. None of a later one has started.
-  std::uint32_t generation() const { return vote_.generation; }
-  /// To be kept in the job's directory.
-  const Witness& witnessed() const { return witnessed_; }
+  /// Whether it is out of touch with any running job, so that `saw_last_word` would be heeded.
+  bool wants_last_word() const;
+  /// That has appeared in the job's directory since this client started.
+  void saw_last_word(LastWord word);
+  /// Workers of an earlier one have been given up.
+  std::uint32_t generation() const { return diary_.latest().witnessed.generation; }
 
  private:
   void introduce(const Peer& seeker, const FindCoordinator& seek);
   void appoint(const Peer& seeker);
   void answer(const Peer& from, const Invitation& invitation);
   void attach();
+  void look_at_archive();
+  void hear(const Heartbeat& heartbeat);
+  void witness(const Witness& saved);
+  void tell(Event event);
+  void warn(const std::string& text);
   void hear(Message message);
   void vote(const RequestVote& request);
   void pass_on(Event event);
@@ -61,15 +72,25 @@ class Watcher {
   void tell_failures();
   void lose_coordinator();
   void tick_alone();
-  void end(const Outcome& outcome);
+  void end(Outcome outcome);
+  void record_end();
+  void tick_ending();
+  void answer_end(bool is_recorded);
+  void leave();
 
   Messenger& messenger_;
   JobTerms job_;
   Handlers handlers_;
-  Witness witnessed_;
+  Desk& desk_;
+  Diary diary_;
   std::int64_t next_line_, logged_lines_;
   Consent consent_;
-  Vote vote_;
+
+  // Consent takes the best checkpoint that is left, so it waits for a fresh look at the archive.
+  struct Look {
+    bool is_known = false, is_wanted = false, is_under_way = false;
+    int age = 0;  // Of the one under way, or since the last failed.
+  } look_;
 
   // Whom it follows. Times are in ticks.
   Claim followed_;
@@ -79,6 +100,7 @@ class Watcher {
   std::int64_t alone_for_ = 0;
   std::set<Peer> hinted_;  // Who has been asked in this tick.
   bool has_followed_ = false, has_worked_ = false;
+  bool has_met_job_ = false;  // Some node has had it, so it may be running.
 
   // A first coordinator may reach the client but not the other nodes. They then keep asking.
   std::map<Peer, int> vain_seeks_;  // How often each has.
@@ -93,7 +115,15 @@ class Watcher {
   bool awaits_start_ = false;
 
   std::optional<int> stopping_for_;
-  bool ended_ = false;
+
+  struct Ending {
+    enum class Stage { remembering, recording, answered, over };
+    Outcome outcome;
+    bool is_whole = true;  // The log has all the lines.
+    Stage stage = Stage::remembering;
+    std::int64_t waited = 0;
+  };
+  std::optional<Ending> ending_;  // From then on it helps no epoch.
 };
 
 }  // namespace tessel::protocol

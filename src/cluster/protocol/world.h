@@ -30,15 +30,29 @@ class Disk {
   };
   using OnWritten = std::function<void(Written)>;
 
-  /// These three call back once what they wrote is synced.
+  /// These two call back once what they wrote is synced.
   virtual void write_hard_state(const checkpoint::HardState& hard_state, OnWritten then) = 0;
   /// Makes the record name `checkpoint`.
   virtual void write_commit(const CheckpointId& checkpoint, OnWritten then) = 0;
-  /// Copies these tiles to the job's shared directory.
+  /// Copies these tiles to the job's shared directory, and leaves `kept` there. It may never call
+  /// back, and holds up no other operation. `on_progress` is called as long as it gets on.
   virtual void archive(const JobTerms& job, const CheckpointId& checkpoint, TileRun tiles,
+                       const CheckpointId& kept, std::function<void()> on_progress,
                        OnWritten then) = 0;
-  /// Sooner or later removes the copies of epochs before `current`, but for those of `kept`.
-  virtual void prune(Epoch kept, Epoch current) = 0;
+  /// Sooner or later removes the copies of the epochs first <= e < end.
+  virtual void prune(Epoch first, Epoch end) = 0;
+};
+
+/// What a client uses of the submitter's disks. Failures are given as by `Disk`.
+class Desk {
+ public:
+  virtual ~Desk() = default;
+
+  /// Calls back once it is synced. One call at a time.
+  virtual void remember(const Memory& memory, std::function<void(std::string error)> then) = 0;
+  /// Gives the checkpoints that seem whole in the archive. It may never call back.
+  virtual void list_archive(
+      std::function<void(std::vector<CheckpointId>, std::string error)> then) = 0;
 };
 
 /// A machine's workers, and the copying of their tiles. What they do comes back through the

@@ -29,12 +29,6 @@ std::string describe(const Message& message) {
   return kind;
 }
 
-protocol::JobTerms terms_to_submit(const Cluster& cluster) {
-  protocol::JobTerms job = cluster.shape.job;
-  job.archived = cluster.workshop.archive.latest(job.tiles);
-  return job;
-}
-
 }  // namespace
 
 Node::Node(Cluster& cluster, int host, Drive& drive, const std::string& domain)
@@ -60,23 +54,24 @@ void Node::tick() { machine.ended() ? kill(false) : machine.tick(); }
 
 Client::Client(Cluster& cluster, protocol::Consent consent)
     : Process(cluster.clock, cluster.network, Cluster::kClientHost),
-      watcher(*this, terms_to_submit(cluster),
-              {cluster.witnessed, std::ssize(cluster.log), consent, cluster.vote},
-              {.on_event = [this](const protocol::Event& event) { hear(event); },
-               .on_lines =
-                   [&log = cluster.log](const std::vector<std::string>& lines) {
-                     log.insert(log.end(), lines.begin(), lines.end());
-                   },
-               .on_progress = [](std::int64_t, std::int64_t) {},
-               .on_end = [this](const protocol::Outcome& outcome) { end(outcome); },
-               .on_vote = [&kept = cluster.vote](const protocol::Vote& vote) { kept = vote; }}),
+      watcher(
+          *this, *this, cluster.shape.job, cluster.memory, std::ssize(cluster.log), consent,
+          {.on_event = [this](const protocol::Event& event) { hear(event); },
+           .on_lines =
+               [&log = cluster.log](const std::vector<std::string>& lines) {
+                 log.insert(log.end(), lines.begin(), lines.end());
+               },
+           .on_progress = [](std::int64_t, std::int64_t) {},
+           .on_end = [this](const protocol::Outcome& outcome) { end(outcome); },
+           .record_end = [this](const protocol::Outcome& outcome) { return record_end(outcome); }}),
       cluster_(cluster),
       synced_lines_(cluster.log.size()) {
   after(0ms, [this] { start_ticking(); });
 }
 
 void Client::tick() {
-  if (clock_.one_in(10)) watcher.logged(synced_lines_ = cluster_.log.size());
+  if (clock_.one_in(10) && !cluster_.is_directory_full)
+    watcher.logged(synced_lines_ = cluster_.log.size());
   watcher.tick();
 }
 
@@ -91,8 +86,30 @@ void Client::hear(const protocol::Event& event) {
   cluster_.note(fmt::format("EVENT {} {} {}", names[int(event.kind)], event.iteration, event.text));
   ++cluster_.events[event.kind];
   cluster_.last[event.kind] = event;
-  cluster_.witnessed = watcher.witnessed();
-  cluster_.referee.told(event);
+  cluster_.referee.told(event, cluster_.memory);
+}
+
+void Client::remember(const protocol::Memory& memory, std::function<void(std::string)> then) {
+  // The write lasts a little before the client hears so, and a crash may come between.
+  const Time lasts = clock_.about(3 * cluster_.shape.disk_latency);
+  const bool fails = cluster_.is_directory_full;
+  if (!fails) after(lasts, [this, memory] { cluster_.memory = memory; });
+  after(lasts + clock_.up_to(cluster_.shape.disk_latency),
+        [=] { then(fails ? "the job's directory is full" : ""); });
+}
+
+void Client::list_archive(std::function<void(std::vector<CheckpointId>, std::string)> then) {
+  const Archive& archive = cluster_.workshop.archive;
+  if (archive.hangs) return;
+  after(clock_.about(cluster_.shape.disk_latency),
+        [=, this, &archive] { then(archive.whole(cluster_.shape.job.tiles), ""); });
+}
+
+bool Client::record_end(const protocol::Outcome& outcome) {
+  if (cluster_.is_directory_full) return false;
+  synced_lines_ = cluster_.log.size();
+  cluster_.recorded = outcome;
+  return true;
 }
 
 void Client::end(const protocol::Outcome& outcome) {
@@ -185,6 +202,9 @@ void Cluster::observe(const Process& from, const Peer& to, const Message& messag
   if (trace_ && !routine) note(fmt::format("    {} to {}: {}", from.peer(), to, describe(message)));
 
   if (std::holds_alternative<Finished>(message) && on_finished) std::exchange(on_finished, {})();
+  if (const auto* vote = std::get_if<Memory>(&message)) referee.voted(vote->vote, memory);
+  if (const auto* end = std::get_if<End>(&message); end && end->dismissal)
+    referee.dismissed(end->outcome, recorded);
   const auto* order = std::get_if<Order>(&message);
   if (!order) return;
   if (const auto* release = std::get_if<Release>(&order->what)) {
@@ -199,7 +219,6 @@ void Cluster::observe(const Process& from, const Peer& to, const Message& messag
       const checkpoint::HardState& state = node.machine.member().hard_state();
       seats.push_back({.store = state.store,
                        .recorded = state.record ? state.record->checkpoint.iteration : 0,
-                       .has_taken_part = node.machine.member().job().has_value(),
                        .has_old_disk = node.disk.is_old()});
     }
     referee.epoch_proposed(*adopt, seats);

@@ -27,19 +27,23 @@ class Node final : public Process {
   void tick() override;
 };
 
-class Client final : public Process {
+/// Its disk takes time to sync, and a power cut takes what it has not.
+class Client final : public Process, public protocol::Desk {
  public:
   Client(Cluster& cluster, protocol::Consent consent);
 
   void receive(const Peer& from, Message message) override { watcher.receive(from, message); }
   void lost(const Peer& peer) override { watcher.lost(peer); }
   void kill(bool power_cut) override;
+  void remember(const protocol::Memory& memory, std::function<void(std::string)> then) override;
+  void list_archive(std::function<void(std::vector<CheckpointId>, std::string)> then) override;
 
   protocol::Watcher watcher;
 
  private:
   void tick() override;
   void hear(const protocol::Event& event);
+  bool record_end(const protocol::Outcome& outcome);
   void end(const protocol::Outcome& outcome);
 
   Cluster& cluster_;
@@ -94,8 +98,9 @@ class Cluster {
 
   // The job's directory.
   std::vector<std::string> log;
-  protocol::Witness witnessed;
-  protocol::Vote vote;
+  protocol::Memory memory;  // As it is synced.
+  bool is_directory_full = false;
+  std::optional<protocol::Outcome> recorded;  // Synced, with the log.
   std::optional<protocol::Outcome> outcome;
   std::map<protocol::Event::Kind, int> events;
   std::map<protocol::Event::Kind, protocol::Event> last;  // Of each kind.

@@ -63,7 +63,7 @@ void FakeCrew::load(const CheckpointId& from, const std::vector<protocol::CopySo
       }
     }
     for (const auto& [tiles, image] : workshop_.archive.shares_of(from)) {
-      if (!found && tiles.contains(tile)) take(image, tiles);
+      if (!found && tiles.contains(tile) && image.intact) take(image, tiles);
     }
     if (!found) return member_->failed(out_of_reach ? Kind::trouble : Kind::unreadable, "no tile");
   }

@@ -10,11 +10,14 @@ checkpoint::HardState DiskContents::read_hard_state() const {
   return whole;
 }
 
-void Archive::add(TileRun tiles, const Image& image, int all_tiles) {
+void Archive::add(TileRun tiles, const Image& image, int all_tiles, const CheckpointId& kept) {
   if (tiles.begin == 0) {
-    const CheckpointId kept = latest(all_tiles);
-    std::erase_if(checkpoints_,
-                  [&](auto& old) { return old.first < image.checkpoint && old.first != kept; });
+    CheckpointId latest;
+    for (const CheckpointId& one : whole(all_tiles))
+      latest = std::ranges::max(latest, one, {}, &CheckpointId::iteration);
+    std::erase_if(checkpoints_, [&](auto& old) {
+      return old.first < image.checkpoint && old.first != latest && old.first != kept;
+    });
   }
   checkpoints_[image.checkpoint][tiles] = image;
 }
@@ -23,15 +26,18 @@ Archive::Shares Archive::shares_of(const CheckpointId& checkpoint) const {
   return checkpoints_.contains(checkpoint) ? checkpoints_.at(checkpoint) : Shares();
 }
 
-CheckpointId Archive::latest(int all_tiles) const {
-  CheckpointId latest;
+std::vector<CheckpointId> Archive::whole(int all_tiles) const {
+  std::vector<CheckpointId> found;
   for (const auto& [checkpoint, shares] : checkpoints_) {
     std::vector<TileRun> runs;
     for (const auto& [tiles, image] : shares) runs.push_back(tiles);
-    if (checkpoint.iteration > latest.iteration && !checkpoint::first_gap(runs, all_tiles))
-      latest = checkpoint;
+    if (!checkpoint::first_gap(runs, all_tiles)) found.push_back(checkpoint);
   }
-  return latest;
+  return found;
+}
+
+void Archive::damage(const CheckpointId& checkpoint) {
+  checkpoints_.at(checkpoint).begin()->second.intact = false;
 }
 
 FakeDisk::FakeDisk(Clock& clock, Process& process, Drive& drive, Archive& archive, Referee& referee)
@@ -86,17 +92,19 @@ void FakeDisk::write_commit(const CheckpointId& checkpoint, OnWritten then) {
 }
 
 void FakeDisk::archive(const protocol::JobTerms& job, const CheckpointId& checkpoint, TileRun tiles,
-                       OnWritten then) {
-  const auto copy = [=, this, all_tiles = job.tiles] {
-    if (const Image* image = read_image(checkpoint, tiles)) archive_.add(tiles, *image, all_tiles);
-  };
-  in_order(copy, std::move(then));
+                       const CheckpointId& kept, std::function<void()>, OnWritten then) {
+  if (archive_.hangs) return;
+  process_.after(clock_.about(3 * drive_.latency), [=, this, all_tiles = job.tiles] {
+    const Image* image = read_image(checkpoint, tiles);
+    if (image) archive_.add(tiles, *image, all_tiles, kept);
+    then({image ? "" : "the copy is damaged"});
+  });
 }
 
-void FakeDisk::prune(Epoch kept, Epoch current) {
+void FakeDisk::prune(Epoch first, Epoch end) {
   process_.after(clock_.about(drive_.latency), [=, this] {
     std::erase_if(drive_.contents.copies, [&](const auto& copy) {
-      return copy.first.epoch < current && copy.first.epoch != kept;
+      return first <= copy.first.epoch && copy.first.epoch < end;
     });
   });
 }

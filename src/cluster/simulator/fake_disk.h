@@ -31,10 +31,13 @@ class Archive {
  public:
   using Shares = std::map<TileRun, Image>;
 
-  void add(TileRun tiles, const Image& image, int all_tiles);
+  void add(TileRun tiles, const Image& image, int all_tiles, const CheckpointId& kept);
   Shares shares_of(const CheckpointId& checkpoint) const;
-  /// The latest that is whole, or the job's start.
-  CheckpointId latest(int all_tiles) const;
+  std::vector<CheckpointId> whole(int all_tiles) const;
+  /// Leaves its files in place, but unreadable.
+  void damage(const CheckpointId& checkpoint);
+
+  bool hangs = false;
 
  private:
   std::map<CheckpointId, Shares> checkpoints_;
@@ -56,8 +59,9 @@ class FakeDisk final : public protocol::Disk {
 
   void write_hard_state(const checkpoint::HardState& hard_state, OnWritten then) override;
   void write_commit(const CheckpointId& checkpoint, OnWritten then) override;
-  void archive(const protocol::JobTerms&, const CheckpointId&, TileRun, OnWritten then) override;
-  void prune(Epoch kept, Epoch current) override;
+  void archive(const protocol::JobTerms&, const CheckpointId&, TileRun, const CheckpointId& kept,
+               std::function<void()> on_progress, OnWritten then) override;
+  void prune(Epoch first, Epoch end) override;
 
   /// Overwrites the older of the copy's two images, and says whether that could be done.
   void write_image(TileRun tiles, Image image, std::function<void(bool)> then);

@@ -51,20 +51,13 @@ void Referee::epoch_proposed(const protocol::Adopt& adopt, std::span<const Parti
     epoch.holders.insert(holder.store);
   epoch.configurations = {adopt.record.configurations.back()};
   epoch.origin = adopt.record.checkpoint.iteration;
-  epoch.owes_at_most = excuse_of(adopt, seats);
+  epoch.owes_at_most = excuse_of(seats);
 }
 
-/// The cases are those of "What is assumed" in docs/guarantees.md.
-std::optional<std::int64_t> Referee::excuse_of(const protocol::Adopt& adopt,
-                                               std::span<const Participant> seats) const {
-  const checkpoint::Record& record = adopt.record;
+/// Consent, or disks that were rolled back: see "What is assumed" in docs/guarantees.md.
+std::optional<std::int64_t> Referee::excuse_of(std::span<const Participant> seats) const {
   if (may_go_back_) return 0;
-
-  const bool starts_anew =
-      record.configurations.size() == 1 &&
-      (record.checkpoint.iteration == 0 || record.checkpoint == adopt.job.archived) &&
-      std::ranges::none_of(seats, &Participant::has_taken_part);
-  if (!starts_anew && std::ranges::none_of(seats, &Participant::has_old_disk)) return std::nullopt;
+  if (std::ranges::none_of(seats, &Participant::has_old_disk)) return std::nullopt;
   return std::ranges::max(seats, {}, &Participant::recorded).recorded;
 }
 
@@ -152,7 +145,18 @@ void Referee::computed(Epoch epoch, std::int64_t iteration) const {
   require(iteration <= saved + kMostLost, "iteration {} ran with only {} saved", iteration, saved);
 }
 
-void Referee::told(const protocol::Event& event) {
+void Referee::voted(const protocol::Vote& vote, const protocol::Memory& synced) const {
+  require(vote.promised <= synced.vote.promised && vote.accepted <= synced.vote.accepted,
+          "a client voted for epoch {} before it had synced that", vote.promised.number);
+}
+
+void Referee::dismissed(const protocol::Outcome& outcome,
+                        const std::optional<protocol::Outcome>& recorded) const {
+  require(!outcome.heard || (recorded && recorded->status == outcome.status),
+          "the nodes were free to clear their disks before the end was recorded");
+}
+
+void Referee::told(const protocol::Event& event, const protocol::Memory& synced) {
   using Kind = protocol::Event::Kind;
   if (event.kind == Kind::saved) {
     require(event.iteration <= latest_saved_ ||
@@ -162,6 +166,8 @@ void Referee::told(const protocol::Event& event) {
                                              is_recorded(entry.first);
                                     }),
             "a client was told that iteration {} was saved, and it was not", event.iteration);
+    require(event.iteration <= synced.witnessed.iteration || may_go_back_,
+            "iteration {} was announced before the client had synced it", event.iteration);
     told_saved_ = std::max(told_saved_, event.iteration);
   } else if (event.kind == Kind::resumed) {
     if (std::exchange(may_go_back_, false)) told_saved_ = std::min(told_saved_, event.iteration);

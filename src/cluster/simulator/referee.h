@@ -42,9 +42,8 @@ class Referee {
   /// The truth about a machine that has a seat.
   struct Participant {
     checkpoint::StoreId store = 0;
-    std::int64_t recorded = 0;    // The iteration that its record names.
-    bool has_taken_part = false;  // In an epoch, since its node started.
-    bool has_old_disk = false;    // It was rolled back, and has synced no record since.
+    std::int64_t recorded = 0;  // The iteration that its record names.
+    bool has_old_disk = false;  // It was rolled back, and has synced no record since.
   };
 
   // What the hosts do.
@@ -60,7 +59,11 @@ class Referee {
   void slowed(int host) { slowed_.insert("node" + std::to_string(host)); }
 
   // What the user sees.
-  void told(const protocol::Event& event);
+  void told(const protocol::Event& event, const protocol::Memory& synced);
+  void voted(const protocol::Vote& vote, const protocol::Memory& synced) const;
+  /// `recorded` is the end that the job's directory has synced, if any.
+  void dismissed(const protocol::Outcome& outcome,
+                 const std::optional<protocol::Outcome>& recorded) const;
   void finished(const std::string& answer, const std::vector<std::string>& log) const;
 
   /// From then on no epoch may begin, until the user runs the command again.
@@ -85,8 +88,7 @@ class Referee {
     /// client has heard of them. The excuse does not cover its own saves, or any later ones.
     std::optional<std::int64_t> owes_at_most;
   };
-  std::optional<std::int64_t> excuse_of(const protocol::Adopt& adopt,
-                                        std::span<const Participant> seats) const;
+  std::optional<std::int64_t> excuse_of(std::span<const Participant> seats) const;
   std::int64_t owed(Epoch earlier, Epoch later) const;
   /// Whether all holders, and a majority of the voters, have its record or a later one.
   bool is_recorded(const CheckpointId& checkpoint) const;

@@ -22,7 +22,9 @@ enum class Kind {
   moved,
   racks,
   dusk,
-  torn
+  torn,
+  orphaned,
+  crammed
 };
 
 bool loses_domains(Kind kind) { return kind == Kind::shaken || kind == Kind::racks; }
@@ -45,7 +47,7 @@ Shape draw_shape(Clock& clock, Kind kind) {
     job.spares = (job.machines + 1) / 2 + clock.below(6);
     job.processes += job.machines;
   }
-  if (kind == Kind::moved || clock.one_in(4)) {
+  if (kind == Kind::moved || clock.one_in(kind == Kind::orphaned ? 2 : 4)) {
     job.archive = "archive";
     job.archive_period_s = clock.below(4);
   }
@@ -113,7 +115,9 @@ class Schedule {
     if (kind_ == Kind::dusk) play_faults_at_the_end();
     if (kind_ == Kind::late) play_late_restart();
     if (kind_ == Kind::moved) play_move();
-    if (kind_ == Kind::reckless && !finished()) play_giving_up();
+    if (kind_ == Kind::orphaned) play_replacement();
+    if (kind_ == Kind::crammed) play_full_directory();
+    if ((kind_ == Kind::reckless || kind_ == Kind::orphaned) && !finished()) play_giving_up();
     if (!finished()) throw Violation("the job did not finish");
     cluster_.referee.finished(cluster_.outcome->summary.outputs.at(0), cluster_.log);
     // The nodes may not share the job's directory, so nothing sends away those that missed the end.
@@ -214,6 +218,35 @@ class Schedule {
     play_calm();
   }
 
+  /// As often as not the client goes during the start, and the machines may go on without it.
+  void play_replacement() {
+    if (clock_.one_in(2)) await_a_save();
+    while (cluster_.referee.latest_epoch() == Epoch{}) run_for(1ms);
+    run_for(clock_.up_to(clock_.one_in(2) ? 10 * shape_.network_latency : 1s));
+    if (clock_.one_in(4)) cluster_.client->watcher.stop();
+    if (finished()) return;
+    clock_.after(clock_.up_to(clock_.one_in(2) ? 1ms : 1s),
+                 [this, client = cluster_.client] { client->kill(clock_.one_in(2)); });
+    run_for(1s + clock_.up_to(clock_.one_in(2) ? 3s : 40s));
+    if (finished()) return;
+    cluster_.kill_nodes(true);
+    for (Cluster::Host& host : cluster_.hosts) host.drive.contents = {};
+    play_calm();
+  }
+
+  void play_full_directory() {
+    for (int spells = 1 + clock_.below(3); spells > 0 && !finished(); --spells) {
+      run_for(clock_.up_to(60 * shape_.iteration_time));
+      cluster_.is_directory_full = true;
+      run_for(clock_.up_to(clock_.one_in(2) ? 1s : 20s));
+      if (!finished() && clock_.one_in(2)) faults_.any_fault(false);
+      run_for(clock_.up_to(1s));
+      cluster_.is_directory_full = false;
+    }
+    run_for(14s);
+    play_calm();
+  }
+
   void play_giving_up() {
     if (cluster_.events[EventKind::paused] == 0) throw Violation("the job hangs without a word");
     cluster_.note("the user adds --accept-older");
@@ -305,8 +338,9 @@ std::optional<std::string> run_schedule(std::uint64_t seed, Totals& totals, std:
   const Kind kind = seed % 8 < 2 ? Kind::lasting : seed % 8 < 7 ? Kind::stormy : Kind::reckless;
   const auto violation = Schedule(seed, kind, trace).run(totals);
   const std::map<std::uint64_t, Kind> seconds{
-      {3, Kind::divided}, {13, Kind::muted}, {5, Kind::slow},  {15, Kind::shaken}, {7, Kind::late},
-      {17, Kind::moved},  {9, Kind::racks},  {19, Kind::dusk}, {11, Kind::torn}};
+      {3, Kind::divided}, {13, Kind::muted},   {5, Kind::slow},   {15, Kind::shaken},
+      {7, Kind::late},    {17, Kind::moved},   {9, Kind::racks},  {19, Kind::dusk},
+      {11, Kind::torn},   {1, Kind::orphaned}, {2, Kind::crammed}};
   if (violation || !seconds.contains(seed % 20)) return violation;
   return Schedule(seed, seconds.at(seed % 20), trace).run(totals);
 }

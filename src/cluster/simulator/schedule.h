@@ -6,7 +6,7 @@
 //   reckless   the same, but disks are lost faster than copies are made; the job may pause, and
 //              must then finish after `--accept-older`
 //
-// Four seeds in ten then play a second schedule, of a kind that those reach too seldom or
+// Every other seed or so then play a second schedule, of a kind that those reach too seldom or
 // never:
 //
 //   divided    the network splits so that either side could go on, if it did not need a majority
@@ -17,6 +17,8 @@
 //   dusk       machines are lost just as the job ends; no epoch may begin once the user knows
 //   late       all restarts with `--accept-older`, some machines late; nothing may be lost
 //   moved      the job is stopped and all disks are erased; it must go on from its archive
+//   orphaned   the client is lost, and later all machines are replaced; nothing may be lost unasked
+//   crammed    the job's directory is full now and then, also at the end and in a power cut
 //
 // In each, a `Referee` checks the promises at every step.
 #pragma once

@@ -53,7 +53,7 @@ TEST_F(Consent, APauseThatOutlastsItsCoordinatorIsToldAgain) {
 
 TEST_F(Consent, LeftInTheCommandItNeverGivesUpHoldersThatAreLate) {
   for (Time late : {4s, 6s, 20s, 200s}) {
-    const std::int64_t saved = cluster.witnessed.iteration;
+    const std::int64_t saved = cluster.memory.witnessed.iteration;
     restart_without_the_pair({.given = true});
     EXPECT_FALSE(await(Kind::resumed, late));
     bring_back_the_pair();
@@ -63,7 +63,7 @@ TEST_F(Consent, LeftInTheCommandItNeverGivesUpHoldersThatAreLate) {
 }
 
 TEST_F(Consent, EvenANamedCheckpointIsKeptIfItsHoldersAreJustBehindTheOthers) {
-  const std::int64_t saved = cluster.witnessed.iteration;
+  const std::int64_t saved = cluster.memory.witnessed.iteration;
   restart_without_the_pair({true, saved + 50});
   EXPECT_FALSE(await(Kind::resumed, 10s));
   bring_back_the_pair();
@@ -76,7 +76,7 @@ TEST_F(Consent, ItIsAdvisedOnlyOnceAPauseHasLasted) {
   EXPECT_FALSE(await(Kind::paused, 20s) || is_advised());
   ASSERT_TRUE(await(Kind::paused));
   EXPECT_TRUE(is_advised());
-  EXPECT_GE(cluster.last[Kind::paused].at_stake, cluster.witnessed.iteration);
+  EXPECT_GE(cluster.last[Kind::paused].at_stake, cluster.memory.witnessed.iteration);
 }
 
 TEST_F(Consent, ItEndsAPauseButOnlyOne) {

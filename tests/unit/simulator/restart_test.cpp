@@ -20,10 +20,10 @@ std::optional<std::int64_t> iteration_of_the_failure(Time soon) {
   Cluster cluster(clock, shape, &trace);
   cluster.start_client();
   for (int i = 0; i < 3; ++i) cluster.start_node(cluster.add_host());
-  while (cluster.witnessed.iteration < 100) clock.step();
+  while (cluster.memory.witnessed.iteration < 100) clock.step();
   cluster.kill_nodes(true);
   cluster.client->kill(true);
-  cluster.witnessed = {};
+  cluster.memory.witnessed = {};
 
   cluster.start_client();
   for (int host = 0; host < 3; ++host) cluster.start_node(host);
@@ -59,7 +59,7 @@ TEST(Restart, AMachineThatComesTenSecondsLateIsNoPause) {
   Cluster cluster(clock, shape, nullptr);
   cluster.start_client();
   for (int i = 0; i < 2; ++i) cluster.start_node(cluster.add_host());
-  while (cluster.witnessed.iteration < 100) clock.step();
+  while (cluster.memory.witnessed.iteration < 100) clock.step();
   cluster.kill_nodes(false);
   cluster.client->kill(false);
 

@@ -8,9 +8,9 @@ constexpr Resource kResources[] = {Resource::processor, Resource::disk, Resource
 
 /// Iterations saved in the next ten seconds.
 std::int64_t speed_of(Rehearsal& job) {
-  const std::int64_t before = job.cluster.witnessed.iteration;
+  const std::int64_t before = job.cluster.memory.witnessed.iteration;
   job.run_for(10s);
-  return job.cluster.witnessed.iteration - before;
+  return job.cluster.memory.witnessed.iteration - before;
 }
 
 bool works(const Rehearsal& job, int host) {

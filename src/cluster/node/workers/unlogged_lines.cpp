@@ -21,21 +21,25 @@ T decode(std::span<const std::byte> bytes) {
 }  // namespace
 
 void UnloggedLines::note_line(const says::Line& line) {
-  if (batches_.empty() || !batches_.back().encoded.empty()) {
+  if (batches_.empty() || batches_.back().bytes >= kSealedBytes) {
     batches_.push_back({kFirstKey + batches_made_++});
   }
   batches_.back().lines.push_back(line);
   batches_.back().end = line.number + 1;
+  batches_.back().bytes += protocol::kept_bytes(line.text);
+  bytes_ += protocol::kept_bytes(line.text);
 }
 
 void UnloggedLines::add_to(job::Snapshot::Image& image, std::int64_t logged_lines) {
   ++version_;
-  while (!batches_.empty() && batches_.front().end <= logged_lines) batches_.pop_front();
+  while (bytes_ > protocol::kKeptLogBytes && batches_.front().end <= logged_lines) {
+    bytes_ -= batches_.front().bytes;
+    batches_.pop_front();
+  }
   for (Batch& batch : batches_) {
     if (batch.encoded.empty()) {
-      std::erase_if(batch.lines, [&](auto& line) { return line.number < logged_lines; });
       encoded_tail_ = encoding::encode(batch.lines);
-      if (encoded_tail_.size() >= kSealedBytes) {
+      if (batch.bytes >= kSealedBytes) {
         batch.encoded = std::move(encoded_tail_);
         batch.lines = {};
       }

@@ -1,0 +1,43 @@
+// The client's memory is the file `witness` in the job's directory. It has two pages, which are
+// overwritten in turn, so a write takes one sync, needs no room, and if torn leaves the one before:
+//
+//   checksum of the rest | serial number | length | the job's name, and the memory | zeros
+#pragma once
+
+#include "cluster/net/background.h"
+#include "cluster/net/errands.h"
+#include "cluster/node/job_directory.h"
+#include "cluster/protocol/world.h"
+
+namespace tessel::launch {
+
+/// What the job's directory knows of the saves and the votes. Throws if it cannot be read.
+protocol::Memory recall_memory(const node::JobDirectory& directory);
+
+/// The submitter's real disks, kept off the keeper's loop.
+class Desk final : public protocol::Desk {
+ public:
+  Desk(net::Loop& loop, const node::JobDirectory& directory, const protocol::JobTerms& job);
+
+  /// As it was found.
+  const protocol::Memory& memory() const { return memory_; }
+
+  void remember(const protocol::Memory& memory, std::function<void(std::string)> then) override;
+  /// It makes the job's folder there too. No node does, so one that lacks it does not share it.
+  void list_archive(
+      std::function<void(std::vector<protocol::CheckpointId>, std::string)> then) override;
+
+ private:
+  void write(const protocol::Memory& memory);
+
+  const node::JobDirectory& directory_;
+  bool saves_;  // If not, there is nothing to remember.
+  std::string archive_;
+  int tiles_;
+  protocol::Memory memory_;
+  std::uint64_t serial_ = 0;  // Of the last page that was synced, or 0 if the file must be made.
+  net::Errands errands_;
+  net::BackgroundThread writer_;
+};
+
+}  // namespace tessel::launch

@@ -1,0 +1,21 @@
+#include "cluster/protocol/memory.h"
+
+namespace tessel::protocol {
+
+bool Memory::is_past(const Outcome& outcome) const {
+  if (outcome.saved.generation != witnessed.generation)
+    return outcome.saved.generation < witnessed.generation;
+  return outcome.epoch < vote.accepted || outcome.epoch.number < witnessed.epoch;
+}
+
+void Memory::note_end(const Outcome& outcome) {
+  if (is_past(outcome)) return;
+  witnessed.include(outcome.saved);
+  if (outcome.ceiling) ceiling = CheckpointId{outcome.epoch, *outcome.ceiling};
+}
+
+void Memory::note_running(std::uint32_t epoch) {
+  if (ceiling && ceiling->epoch.number < epoch) ceiling.reset();
+}
+
+}  // namespace tessel::protocol

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+
+#include "cluster/protocol/reports.h"
+#include "cluster/protocol/roster.h"
+
+namespace tessel::protocol {
+
+/// Where the machines cannot decide alone, the client is one more acceptor.
+struct Vote {
+  Epoch promised;  // It accepts no earlier one.
+  Epoch accepted;  // It helps no machines that know nothing of this one.
+  bool operator==(const Vote&) const = default;
+  TESSEL_FIELDS(promised, accepted)
+};
+
+/// All that a client must not forget. It is also its answer to `RequestVote`.
+struct Memory {
+  Vote vote;
+  /// A lower bound of what is saved: machines go on saving while no client listens.
+  Witness witnessed;
+  /// An upper bound, and the epoch that ended with it. There is one only while no epoch can begin
+  /// without the client: before the first, and after an end at which the machines halted.
+  std::optional<CheckpointId> ceiling = CheckpointId{};
+  std::int64_t missing_lines = 0;  // That neither the log nor the machines have any more.
+
+  /// Whether the job is known to have gone on after the epoch that ended so.
+  bool is_past(const Outcome& outcome) const;
+  /// Takes what it says of the saves, unless it is past.
+  void note_end(const Outcome& outcome);
+  /// Saves of `epoch` may exist from now on.
+  void note_running(std::uint32_t epoch);
+
+  bool operator==(const Memory&) const = default;
+  TESSEL_FIELDS(vote, witnessed, ceiling, missing_lines)
+};
+
+}  // namespace tessel::protocol

@@ -1,0 +1,113 @@
+"""The archive gives what it can, and its troubles cost nothing else."""
+
+import os
+import shutil
+
+import pytest
+
+from faults.jobs import library
+from support import wait_until
+
+ARCHIVE = ["--archive", "archive"]
+# No file in the archive can be synced.
+HANGING = r"""
+#include <fcntl.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fdatasync(int file) {
+  char link[64], path[4096] = "";
+  snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+  if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "HERE/archive/"))
+    for (close(creat("HERE/hanging", 0600));;) pause();
+  return syscall(SYS_fdatasync, file);
+}
+"""
+
+
+@pytest.fixture
+def job(integer_job):
+    return integer_job
+
+
+def archived(job):
+    """The folder of each whole checkpoint, by its iteration."""
+    whole = [folder for folder in job.directory.glob("archive/*/*") if len(list(folder.glob("*.copy"))) == 2]
+    return {int(folder.name.split("-")[1].split(".")[0]): folder for folder in whole}
+
+
+def stop(job):
+    job.tessel("stop", "job", prefix=job.namespaces.enter(job.namespaces.hub) if job.namespaces else ())
+    job.wait_until_gone()
+    job.seen = len(job.events())
+    return job.events("saved")[-1]["iteration"]
+
+
+def damage(folder):
+    os.truncate(min(folder.glob("*.copy")), 100)
+
+
+def test_consent_takes_what_this_very_run_has_archived(job):
+    job.start(spares=3, options=[*ARCHIVE, "--archive-period", 1])
+    least = max(wait_until(lambda: archived(job), "an archived checkpoint"))
+    job.kill(*job.working(), erase=True)
+    job.wait_for("paused")
+    job.submit("--accept-older")
+    assert job.wait_for("resumed")["iteration"] >= least
+    job.finish(may_pause=True, goes_back=True)
+
+
+def test_a_damaged_checkpoint_gives_way_to_the_one_before(job):
+    job.start(options=[*ARCHIVE, "--archive-period", 1])
+    first = max(wait_until(lambda: archived(job), "an archived checkpoint"))
+    wait_until(lambda: job.events("saved")[-1]["iteration"] > first, "a later save")
+    stop(job)
+    *_, older, latest = sorted(archived(job))
+    damage(archived(job)[latest])
+    shutil.rmtree(job.directory / "scratch")
+    job.restart("--accept-older")
+    assert job.wait_for("resumed")["iteration"] == older
+    job.finish(goes_back=True)
+
+
+def test_a_damaged_checkpoint_that_was_given_up_costs_no_later_save(job):
+    job.start(options=ARCHIVE)
+    wait_until(lambda: job.events("saved")[-1]["iteration"] > 1300, "a late save")
+    given_up = stop(job)
+    damage(archived(job)[given_up])
+    shutil.rmtree(job.directory / "scratch")
+    job.restart("--accept-older")
+    job.wait_for_recovery()
+    saved = stop(job)
+    job.restart()
+    assert job.wait_for("resumed")["iteration"] == saved
+    job.finish(goes_back=True)
+
+
+def test_a_stop_says_so_if_the_machines_do_not_share_the_archive(job, namespaces):
+    namespaces.small_disk("m1", job.directory / "archive", 64)
+    stop(job.start(spares=0, options=ARCHIVE, namespaces=namespaces))
+    said = job.client.wait(75).stderr
+    assert "does not see" in said and "keep these machines" in said
+
+
+def test_recoveries_do_not_put_off_the_archive(job):
+    job.start(options=[*ARCHIVE, "--archive-period", 6])
+    while not archived(job):
+        assert job.events()[-1]["time"] < job.events("started")[0]["time"] + 120
+        job.kill_worker(0)
+        job.wait_for_recovery()
+
+
+def test_an_archive_that_hangs_holds_up_neither_promises_nor_the_nodes_end(job):
+    """tests/unit/simulator/memory_test.cpp waits out the two minutes after which the job goes on without it."""
+    job.node_environment = {"LD_PRELOAD": f"{library(job.tessel, 'hanging.so', HANGING)} {job.program.saboteur}"}
+    job.start(spares=0, options=[*ARCHIVE, "--archive-period", 0], until="started")
+    wait_until((job.directory / "hanging").exists, "the archive to hang")
+    job.kill_worker(0)
+    job.wait_for("resumed")
+    for node in job.nodes.values():
+        node.process.terminate()
+    for node in job.nodes.values():
+        node.wait(75)

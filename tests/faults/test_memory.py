@@ -1,0 +1,246 @@
+"""What the submitter remembers, and what may not be said or done before it has."""
+
+import os
+import shutil
+import signal
+from contextlib import suppress
+
+import pytest
+
+from faults.jobs import library
+from support import wait_until
+
+# While the file `spoil` holds "HOW PART", each sync of a file with PART in its path fails or hangs.
+SPOILER = r"""
+#include <errno.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int spoilt(int file) {
+  char link[64], path[4096] = "", how[16], part[256];
+  snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+  if (readlink(link, path, sizeof path - 1) < 0) return 0;
+  for (FILE* order; (order = fopen("HERE/spoil", "re")); usleep(10000)) {
+    int applies = fscanf(order, "%15s %255s", how, part) == 2 && strstr(path, part);
+    fclose(order);
+    if (!applies) break;
+    fclose(fopen("HERE/spoil.met", "we"));
+    if (strcmp(how, "fails") == 0) return errno = ENOSPC;
+  }
+  return 0;
+}
+int fdatasync(int file) { return spoilt(file) ? -1 : syscall(SYS_fdatasync, file); }
+int fsync(int file) { return spoilt(file) ? -1 : syscall(SYS_fsync, file); }
+"""
+# While the file `hold` exists, a worker waits before it listens, and makes the file `loading`.
+SLOW_START = r"""
+#include <fcntl.h>
+#include <string.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int listen(int socket, int backlog) {
+  char name[17] = "";
+  prctl(PR_GET_NAME, name);
+  while (strstr(name, "worker") && access("HERE/hold", F_OK) == 0) close(creat("HERE/loading", 0600)), usleep(10000);
+  return syscall(SYS_listen, socket, backlog);
+}
+"""
+
+
+@pytest.fixture
+def job(integer_job):
+    return integer_job
+
+
+@pytest.fixture
+def spoil(tessel):
+    """The file that steers the syncs of the submitter."""
+    tessel.environment["LD_PRELOAD"] = library(tessel, "spoiler.so", SPOILER)
+    return tessel.directory / "spoil"
+
+
+def announced(job):
+    return max((event["iteration"] for event in job.events("saved")), default=0)
+
+
+def get_to(job, iteration):
+    wait_until(lambda: job.status()["saved"] >= iteration, f"a save of iteration {iteration}")
+
+
+def signal_submitter(job, number):
+    keepers = [pid for pid, name in job.tessel.processes().items() if name == "tessel-keeper"]
+    for pid in job.client.pid, *keepers:
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+def kill_submitter(job):
+    signal_submitter(job, signal.SIGSTOP)
+    signal_submitter(job, signal.SIGKILL)
+    job.client.wait(None)
+    wait_until(lambda: "tessel-keeper" not in job.tessel.processes().values(), "the keeper to go")
+
+
+def move_to_other_machines(job, *options):
+    job.kill_everything()
+    shutil.rmtree(job.directory / "scratch")
+    job.restart(*options)
+
+
+def next_turn(job):
+    """Whether the job pauses or goes on."""
+    turns = lambda: [one["event"] for one in job.events()[job.seen :] if one["event"] in ("paused", "started")]
+    return wait_until(turns, "a pause or a start")[0]
+
+
+@pytest.mark.parametrize("how", ["hangs", "fails"])
+def test_no_save_is_announced_until_the_submitter_has_synced_it(job, spoil, how):
+    job.start()
+    spoil.write_text(f"{how} job/witness")
+    get_to(job, job.status()["saved"] + 150)
+    before = announced(job)
+    get_to(job, job.status()["saved"] + 150)
+    assert announced(job) == before and spoil.with_suffix(".met").exists()
+    if how == "fails":
+        wait_until(lambda: "no save is announced" in job.client.stderr, "the reason")
+    spoil.unlink()
+    job.finish()
+    assert announced(job) >= before + 150
+
+
+def test_new_machines_do_not_begin_a_job_that_others_have_begun(job):
+    job.set_trap("freeze-machine", "iteration", "at-5.")
+    job.start(spares=0, until="started").wait_for_trap()
+    move_to_other_machines(job)
+    assert next_turn(job) == "paused"
+
+
+def test_an_archive_is_not_the_last_save_just_because_no_client_heard_of_a_later(job):
+    job.start(options=["--archive", "archive"])
+    job.tessel("stop", "job")
+    job.wait_until_gone()
+    job.set_trap("freeze-machine", "iteration", f"at-{announced(job) + 1}.")
+    job.restart()
+    job.wait_for("resumed")
+    job.wait_for_trap()
+    kill_submitter(job)
+    for name in job.nodes:
+        job.thaw(name)
+    get_to(job, announced(job) + 100)
+    move_to_other_machines(job)
+    assert next_turn(job) == "paused"
+
+
+def test_a_stop_that_no_client_heard_proves_the_archive_too(job):
+    job.start(options=["--archive", "archive"])
+    kill_submitter(job)
+    get_to(job, announced(job) + 100)
+    job.tessel("stop", "job")
+    job.wait_until_gone()
+    saved = job.status()["saved"]
+    move_to_other_machines(job)
+    assert job.wait_for("resumed")["iteration"] == saved
+    job.finish()
+
+
+def test_the_nodes_stay_until_the_end_is_recorded(job, spoil):
+    job.start()
+    spoil.write_text("fails job/summary.json")
+    job.hurry()
+    wait_until(lambda: job.status()["state"] == "paused" or not job.living(), "the end")
+    assert len(job.living()) == 3 and not job.events("finished")
+    spoil.unlink()
+    job.finish()
+
+
+def test_a_client_that_dies_at_the_end_has_not_heard_it(job):
+    job.start(spares=0)
+    get_to(job, 1000)
+    signal_submitter(job, signal.SIGSTOP)
+    job.hurry()
+    wait_until(lambda: (job.directory / "out/tallies.npy").exists() and job.status()["state"] != "running", "the end")
+    kill_submitter(job)
+    assert job.status()["state"] in ("ending", "paused") and len(job.living()) == 2
+    job.submit()
+    job.finish()
+    assert not job.events("resumed")
+
+
+def test_a_client_that_was_out_of_touch_reads_how_the_job_ended(job):
+    job.start(options=["--pause-limit", 10])
+    coordinator = job.coordinator()
+    signal_submitter(job, signal.SIGSTOP)
+    job.kill(coordinator)
+    job.hurry()
+    wait_until(lambda: not job.living(), "the nodes to give up waiting")
+    signal_submitter(job, signal.SIGCONT)
+    job.finish()
+
+
+def test_status_never_says_less_than_was_announced(job):
+    saved = announced(job.start(spares=0))
+    job.freeze(job.coordinator())
+    assert job.status()["saved"] >= saved > 0
+    job.kill_everything()
+    shutil.rmtree(job.scratch("m0"))
+    job.start_node("m0")
+    assert wait_until(lambda: (now := job.status())["state"] == "waiting" and now, "the node")["saved"] >= saved
+
+
+def test_what_was_given_up_is_not_called_saved_by_the_next_client(job):
+    get_to(job.start(spares=0), 500)
+    job.kill_everything()
+    shutil.rmtree(job.directory / "scratch")
+    hold = job.tessel.write("", "hold")
+    job.node_environment = {"LD_PRELOAD": f"{library(job.tessel, 'slow.so', SLOW_START)} {job.program.saboteur}"}
+    job.restart("--accept-older")
+    wait_until((job.directory / "loading").exists, "the workers")
+    kill_submitter(job)
+    job.submit()
+    job.set_trap("freeze-machine", "iteration", "at-90.")
+    hold.unlink()
+    job.wait_for_trap()
+    assert job.status()["saved"] <= 90
+
+
+def test_the_machines_make_good_an_old_log(job):
+    job.start(spares=0)
+    wait_until((job.directory / "job/log.length").exists, "a synced line")
+    job.kill_everything()
+    shutil.copytree(job.directory / "job", job.directory / "earlier")
+    job.restart()
+    logged = lambda: int((job.directory / "job/log.length").read_text().split()[0])
+    wait_until(lambda before=logged(): logged() > before + 50, "more lines")
+    get_to(job, job.status()["saved"] + 200)
+    job.kill_everything()
+    shutil.rmtree(job.directory / "job")
+    (job.directory / "earlier").rename(job.directory / "job")
+    job.seen = len(job.events())
+    job.restart()
+    job.finish(goes_back=True)  # The old directory announces a save again.
+
+
+@pytest.mark.parametrize("fault", ["freeze", "kill"])
+def test_a_stop_outlives_the_coordinator_that_was_told(job, fault):
+    job.start(machines=3, spares=2)
+    coordinator = job.coordinator()
+    kill_submitter(job)
+    job.set_trap("freeze-machine", "sync", f"scratch/{job.followers()[0]}/")  # So the last save waits.
+    job.wait_for_trap()
+    stop = job.tessel.start("stop", "job")
+    wait_until(lambda: sum("socket" in os.path.realpath(fd) for fd in os.scandir(f"/proc/{stop.pid}/fd")) > 1, "the stop")
+    getattr(job, fault)(coordinator)
+    for name in set(job.nodes) - {coordinator}:
+        job.thaw(name)
+    stop.wait()
+    wait_until(lambda: set(job.living()) <= {coordinator}, "the nodes to leave")
+
+
+def test_a_command_that_attaches_is_told_of_the_pause(job):
+    job.start(spares=0).kill(job.followers()[0])
+    job.wait_for("paused")
+    job.client.process.kill()
+    job.submit()
+    wait_until(lambda: "paused" in job.client.stderr, "word of the pause")
