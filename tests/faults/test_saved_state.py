@@ -190,7 +190,7 @@ def test_a_checkpoint_with_nans_is_restored_by_other_kernels(tessel, tmp_path):
         r = b - (g * x * g + (g - w) + (w + x) + (x + g) * 0.5)
         iterate k in 0..55 { x = if w == 0 then nan else x + 0.01 * r; r = 0.975 * r }
         print nansum(x), nansum(r), sum(b), nansum(g), sum(w)""")
-    command = ["run", program, *MACHINES, "--scratch", "disks"]
+    command = ["run", program, "-n", 2, "--simulate-machines", 2, "--job", "job", "--events", "events", "--scratch", "disks"]
     printed = tessel(*command).stdout
     older = tessel.write('#!/bin/sh\nexec g++ "$@" -march=x86-64\n', "older-g++")
     older.chmod(0o755)

@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -209,7 +210,11 @@ def test_a_node_that_starts_while_the_keys_are_replaced_leaves_the_old_store_alo
 
 
 def open_files(pid):
-    return [Path(os.path.realpath(link)) for link in Path(f"/proc/{pid}/fd").iterdir()]
+    files = []
+    for link in Path(f"/proc/{pid}/fd").iterdir():
+        with suppress(FileNotFoundError):  # It was closed meanwhile.
+            files.append(link.readlink())
+    return files
 
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGUSR1])

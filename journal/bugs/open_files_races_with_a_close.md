@@ -1,0 +1,11 @@
+# A test failed when a descriptor closed
+
+**Showed.** One of three runs of `tests/launch/test_jobs.py` failed under load.
+
+**Cause.** `open_files` listed a process's descriptors, and raised if one was closed before its link was read.
+
+**Fix.** Such a descriptor is left out.
+
+**Cost.** None.
+
+**Test.** The tests that use it.
