@@ -166,15 +166,33 @@ int remove(const char* path) {
   return REAL(remove)(path);
 }
 
-int rename(const char* from, const char* to) {
+static const char* path_at(int folder, const char* name, Path path) {
+  if (folder == AT_FDCWD || name[0] == '/') return name;
+  size_t length = strlen(path_of(folder, path));
+  snprintf(path + length, PATH_MAX - length, "/%s", name);
+  return path;
+}
+
+int unlinkat(int folder, const char* name, int flags) {
+  Path path;
+  record_change(path_at(folder, name, path), " gone", "");
+  return REAL(unlinkat)(folder, name, flags);
+}
+
+int renameat(int from_folder, const char* from, int to_folder, const char* to) {
+  Path old_path, new_path;
   int is_output = strstr(to, ".npy") != NULL;
   if (is_output) ambush("ambush-rename");
-  int result = REAL(rename)(from, to), error = errno;
-  if (result == 0) record_change(to, " was ", in_scratch(from));
+  int result = REAL(renameat)(from_folder, from, to_folder, to), error = errno;
+  if (result == 0)
+    record_change(path_at(to_folder, to, new_path), " was ",
+                  in_scratch(path_at(from_folder, from, old_path)));
   if (is_output) ambush("ambush-renamed");
   errno = error;
   return result;
 }
+
+int rename(const char* from, const char* to) { return renameat(AT_FDCWD, from, AT_FDCWD, to); }
 
 ssize_t pwrite(int file, const void* bytes, size_t count, off_t offset) {
   return write_fails(file) ? -1 : REAL(pwrite)(file, bytes, count, offset);
