@@ -81,6 +81,10 @@ class Namespaces:
             self._run(pid, "nft flush chain ip cuts in")
             self._run(self.hub, f"ip link set to-{name} master hub")
 
+    def hide(self, name, directory):
+        """This machine sees an empty directory there."""
+        self._run(self.machine(name), f"mount -t tmpfs none {directory}")
+
     def small_disk(self, name, directory, megabytes):
         """Mounts one for this machine alone, and returns the path by which the test reaches it."""
         directory.mkdir(parents=True)

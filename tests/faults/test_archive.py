@@ -9,19 +9,28 @@ from faults.jobs import library
 from support import wait_until
 
 ARCHIVE = ["--archive", "archive"]
-# No file in the archive can be synced.
+# While the file `hanging` exists, whoever opens something in the archive never returns.
 HANGING = r"""
+#define _GNU_SOURCE
+#include <dirent.h>
+#include <dlfcn.h>
 #include <fcntl.h>
-#include <stdio.h>
 #include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
-int fdatasync(int file) {
-  char link[64], path[4096] = "";
-  snprintf(link, sizeof link, "/proc/self/fd/%d", file);
-  if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "HERE/archive/"))
-    for (close(creat("HERE/hanging", 0600));;) pause();
-  return syscall(SYS_fdatasync, file);
+static void hang(const char* path) {
+  if ((strstr(path, "HERE/archive") || !strcmp(path, "archive")) && access("HERE/hanging", F_OK) == 0)
+    for (close(creat("HERE/hung", 0600));;) pause();
+}
+int openat(int folder, const char* path, int flags, ...) {
+  __builtin_va_list more;
+  __builtin_va_start(more, flags);
+  hang(path);
+  return syscall(SYS_openat, folder, path, flags, __builtin_va_arg(more, int));
+}
+DIR* opendir(const char* path) {
+  hang(path);
+  return ((DIR * (*)(const char*)) dlsym(RTLD_NEXT, "opendir"))(path);
 }
 """
 
@@ -92,6 +101,16 @@ def test_a_stop_says_so_if_the_machines_do_not_share_the_archive(job, namespaces
     assert "does not see" in said and "keep these machines" in said
 
 
+def test_a_machine_that_does_not_see_the_archive_does_not_make_it_count_as_damaged(job, namespaces):
+    saved = stop(job.start(options=ARCHIVE, namespaces=namespaces))
+    shutil.rmtree(job.directory / "scratch")
+    namespaces.hide("m0", job.directory / "archive")
+    namespaces.hide("m1", job.directory / "archive")
+    job.restart("--accept-older")
+    wait_until(lambda: job.events("paused") or job.events("resumed"), "a pause")
+    assert saved > 0 and not job.events("resumed")
+
+
 def test_recoveries_do_not_put_off_the_archive(job):
     job.start(options=[*ARCHIVE, "--archive-period", 6])
     while not archived(job):
@@ -100,11 +119,12 @@ def test_recoveries_do_not_put_off_the_archive(job):
         job.wait_for_recovery()
 
 
-def test_an_archive_that_hangs_holds_up_neither_promises_nor_the_nodes_end(job):
+def test_an_archive_that_hangs_holds_up_neither_a_recovery_nor_the_nodes_end(job):
     """tests/unit/simulator/memory_test.cpp waits out the two minutes after which the job goes on without it."""
     job.node_environment = {"LD_PRELOAD": f"{library(job.tessel, 'hanging.so', HANGING)} {job.program.saboteur}"}
-    job.start(spares=0, options=[*ARCHIVE, "--archive-period", 0], until="started")
-    wait_until((job.directory / "hanging").exists, "the archive to hang")
+    job.start(spares=0, options=[*ARCHIVE, "--archive-period", 0])
+    job.tessel.write("", "hanging")
+    wait_until((job.directory / "hung").exists, "the archive to hang")
     job.kill_worker(0)
     job.wait_for("resumed")
     for node in job.nodes.values():

@@ -293,13 +293,14 @@ def test_nodes_that_wait_for_a_stopped_job_do_not_make_it_a_running_one(tessel, 
     assert events_in(persistent.events, "resumed")[-1]["processes"] == 3
 
 
-def test_lines_that_went_to_a_lost_log_are_made_good(tessel, persistent, tmp_path):
+@pytest.mark.parametrize("lost", [("log", "log.length"), ("log", "printed")])
+def test_lines_that_went_to_a_lost_log_are_made_good(tessel, persistent, tmp_path, lost):
     run = persistent.start(*TWO)
     wait_until((tmp_path / "job" / "log.length").exists, "lines to be logged")
     saved = events_in(persistent.events, "saved")[-1]["iteration"]
     run.wait_for_event(persistent.events, "saved", lambda event: event["iteration"] > saved + 50)
     INTERRUPTIONS["stop"](tessel, run)
-    for name in "log", "log.length":
+    for name in lost:
         (tmp_path / "job" / name).unlink()
     assert tessel(*persistent.command(*TWO)).stdout == persistent.printed
 

@@ -79,6 +79,11 @@ Desk::Desk(net::Loop& loop, const node::JobDirectory& directory, const protocol:
       errands_(loop),
       writer_(loop) {
   if (!saves_) return;
+  // A keeper that was killed may have left a write that is not synced, and it would be believed.
+  if (const auto file = directory.folder()->open_if_present(kWitness, O_RDONLY)) {
+    file->sync();
+    directory.folder()->sync();
+  }
   const Found found = read_witness(directory);
   memory_ = with_last_end(found.memory, directory);
   serial_ = found.serial;

@@ -36,8 +36,15 @@ void LedgerWriter::open_ledger() {
   std::istringstream(folder.read(Ledger::kLogLength).value_or("")) >> written_.lines >>
       written_.bytes;
   log_.emplace(request_.job_folder, written_.bytes, request_.machines.launcher != Launcher::none);
-  const bool is_short =
-      std::exchange(written_.bytes, log_->written_bytes()) > log_->written_bytes();
+  if (written_.bytes > log_->written_bytes()) {
+    // Nothing says which lines are left, so the machines are asked for all of them.
+    if (log_->written_bytes() > 0)
+      folder.rename(Ledger::kLog, "log.cut-short-" + unique_suffix().substr(0, 8));
+    folder.remove(Ledger::kLogLength);
+    folder.sync();
+    written_ = {};
+    log_.emplace(request_.job_folder, 0, request_.machines.launcher != Launcher::none);
+  }
   received_ = written_;
   lock_ = folder.open("lock", O_RDONLY);
   was_finished_ = ledger_->finished_as().has_value();
@@ -52,7 +59,6 @@ void LedgerWriter::open_ledger() {
             .host = net::host_name(),
             .pid = ::getpid()};
   ledger_->set_state(state_);
-  if (is_short) event(notice_event("some printed lines are missing here: the log was cut short"));
 }
 
 bool LedgerWriter::has_lost_directory() const {

@@ -68,7 +68,8 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
       .accept_older = begin.accept_older,
       .from = from,
       .store = setting_.store,
-      .archive = epoch_->job.archive};
+      .archive = epoch_->job.archive,
+      .is_archived = epoch_->job.has_archived(from)};
   order.earlier_end_mark = setting_.earlier_end_mark;
   order.job_directory = setting_.options.job_directory;
   checkpoint::TileRun own = roster.tiles_of(epoch_->seat);

@@ -118,7 +118,7 @@ void Watcher::look_at_archive() {
     if (!consent_.given) return warn("the archive cannot be read: " + trouble);
     warn(
         fmt::format("nothing is given up while the archive cannot be read: {}. To give up the "
-                    "archive too, stop the job and run it without --archive",
+                    "archive too, stop the job and run it with another --archive",
                     trouble));
   };
   if (look_.is_under_way && look_.age >= ticks::before_unsure_pause)

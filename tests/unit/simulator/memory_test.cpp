@@ -120,7 +120,7 @@ TEST_F(Memory, ConsentWaitsForAnArchiveThatDoesNotAnswer) {
   cluster.workshop.archive.hangs = true;
   replace_machines({.given = true});
   EXPECT_FALSE(await(Kind::resumed, 60s));
-  EXPECT_THAT(cluster.last[Kind::notice].text, HasSubstr("without --archive"));
+  EXPECT_THAT(cluster.last[Kind::notice].text, HasSubstr("another --archive"));
 }
 
 TEST_F(Memory, AnArchiveThatHangsCostsOneWait) {

@@ -36,7 +36,7 @@ std::string WorkerHost::address_of(int rank) {
 }
 
 /// The nearest first: this machine's store, the other machines', the archive.
-std::vector<checkpoint::Origin> WorkerHost::origins() const {
+std::vector<checkpoint::Origin> WorkerHost::origins(bool with_archive) const {
   std::vector<checkpoint::Origin> origins;
   auto add_files = [&](const std::filesystem::path& directory) {
     try {
@@ -58,17 +58,29 @@ std::vector<checkpoint::Origin> WorkerHost::origins() const {
                          return checkpoint::bulk::fetch_from(source.dock, {epoch, source.tiles});
                        }});
   }
-  if (!order_.archive.empty()) {
+  if (with_archive)
     add_files(checkpoint::Archive(order_.archive, job_.tiles).directory_of(order_.from));
-  }
   return origins;
+}
+
+/// The archive may hang, so it is not even listed if the machines have the tiles.
+checkpoint::Parcel WorkerHost::load(checkpoint::TileRun tiles) {
+  try {
+    return stager_.load(order_.from, tiles, origins(/*with_archive=*/false));
+  } catch (const WorldError&) {
+    if (order_.archive.empty()) throw;
+  }
+  // That is this machine's trouble, and no reason to give the checkpoint up.
+  if (order_.is_archived && !OwnFolder::find(order_.archive))
+    throw WorldError("it does not see the archive " + order_.archive);
+  return stager_.load(order_.from, tiles, origins(/*with_archive=*/true));
 }
 
 void WorkerHost::load_checkpoint() {
   if (order_.from.iteration == 0) return;
   tessel::TileRun own = collectives::Ownership(job_.tiles, job_.processes).tiles_of(Rank(rank_));
   checkpoint::TileRun tiles{own.begin, own.end};
-  checkpoint::Parcel parcel = stager_.load(order_.from, tiles, origins());
+  checkpoint::Parcel parcel = load(tiles);
   images_ = stager_.images(parcel, tiles);
   board_.post_parcel(index_, {std::move(parcel)});
   if (rank_ != 0) return;

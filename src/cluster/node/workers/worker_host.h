@@ -55,7 +55,8 @@ class WorkerHost final : public job::Host {
   Sender sender() const;
   InputList input_list() const;
   void report_inputs();
-  std::vector<checkpoint::Origin> origins() const;
+  std::vector<checkpoint::Origin> origins(bool with_archive) const;
+  checkpoint::Parcel load(checkpoint::TileRun tiles);
   void stage(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot);
 
   const job::Job& job_;

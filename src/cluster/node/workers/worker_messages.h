@@ -29,10 +29,11 @@ struct WorkerOrder {
   bool saves = false, accept_older = false;
   checkpoint::CheckpointId from;
   std::string store, archive;                 // Directories. The archive's may be empty.
+  bool is_archived = false;                   // `from` has been seen there.
   std::vector<protocol::CopySource> sources;  // Other machines that have `from`.
   TESSEL_FIELDS(job, job_name, machine, draft_mark, rows, first_rank, workers, host, rdma, ports,
                 secret, tenure, job_directory, earlier_end_mark, saves, accept_older, from, store,
-                archive, sources)
+                archive, is_archived, sources)
 };
 
 namespace says {
