@@ -7,6 +7,7 @@
 
 #include "base/encoding.h"
 #include "base/errors.h"
+#include "base/files/hdf5.h"
 #include "base/files/reader.h"
 #include "comm/collectives/setup.h"
 #include "data/dense/pieces.h"
@@ -28,7 +29,8 @@ files::Location output_location(const Worker& worker, const plan::File& file) {
 struct FileToRead {
   files::Location location;
   bool is_input = true;  // If not, the job wrote it.
-  TESSEL_FIELDS(location, is_input)
+  std::string called;    // As in job::Input.
+  TESSEL_FIELDS(location, is_input, called)
 };
 
 /// A path means the file that the program wrote there, if it has, and otherwise an input.
@@ -38,19 +40,21 @@ FileToRead choose_file(Worker& worker, const plan::File& file, plan::ArrayId arr
   files::Location location;
   if (file.name.empty()) {
     location = output_location(worker, file);
-    if (!written.find(location))
+    if (!written.has_written(location.path))
       location = files::locate(worker.frame.format(file.path), job.input_directory);
     location = files::for_array(location, worker.plan.arrays[array].name);
   } else {
     location = files::find_input(file.name, job.input_directory, job.bindings,
                                  [&](auto& path) { return written.is_from_lost_iterations(path); });
   }
-  if (const auto own = written.find(location)) {
-    written.note_links(location, own->path);
-    return {*own, false};
+  if (written.has_written(location.path)) {
+    const std::string own = written.begin_read(location.path);
+    written.note_links(location, own);
+    location.path = own;
+    return {location, false};
   }
   written.note_input(location);
-  return {location};
+  return {location, true, files::bound_input(job.bindings, file.name) ? "" : file.name};
 }
 
 std::optional<std::string> given_by_caller(const Worker& worker, const plan::File& file) {
@@ -138,7 +142,12 @@ bool goes_in_pieces(Worker& worker, const files::Location& location, const Insta
       files::is_netcdf(location) || instance.is_sparse() ||
       instance.region.size() <= kLeastBytes / std::max<std::int64_t>(1, size_of(declared.element)))
     return false;
-  const bool is_shared = worker.host.shares_output_directory();
+  // Rank 0 has put up the fence in the submitter's directory, so whoever sees it shares that.
+  const auto fence =
+      encoding::decode<std::optional<std::string>>(dense::from_rank_0(worker.team, [&] {
+        return encoding::encode(worker.written.fence());
+      })).value();
+  const bool is_shared = fence && (fence->empty() || access(fence->c_str(), F_OK) == 0);
   // Reading back needs every piece on every machine, and after a recovery their old values too.
   const bool is_unsafe = (may_be_read(worker, location) && (worker.host.saves() || !is_shared)) ||
                          (worker.host.saves() && (worker.written.was_input(location.path) ||
@@ -185,11 +194,6 @@ void read_into(Worker& worker, Instance& instance, const files::Location& locati
 }
 
 void start_files(Worker& worker, job::Inputs inputs, dense::WrittenFiles::State written) {
-  const bool writes = std::ranges::any_of(worker.plan.steps, [](const plan::Step& step) {
-    return std::holds_alternative<plan::Write>(step.action);
-  });
-  if (writes && worker.host.saves())
-    on_rank_0(worker, [&] { worker.written.fence_off_earlier_workers(); });
   worker.inputs.start(std::move(inputs), worker.kernels.libraries());
   if (worker.progress.iterations > 0)
     on_rank_0(worker,
@@ -199,15 +203,21 @@ void start_files(Worker& worker, job::Inputs inputs, dense::WrittenFiles::State 
 void run_step(Worker& worker, const plan::Measure& measure) {
   worker.traps.settle();
   const plan::Array& array = worker.plan.arrays[measure.array];
-  const auto [location, is_input] = file_to_read(worker, measure.file, measure.array);
+  const auto [location, is_input, called] = file_to_read(worker, measure.file, measure.array);
   worker.frame.set(
       measure.result,
-      worker.files.measure(is_input ? worker.inputs.open(location) : location,
+      worker.files.measure(is_input ? worker.inputs.open(location, called) : location,
                            describe(array, files::Shape(array.rank)), measure.dimension));
+  worker.inputs.close();
+  worker.written.end_read();
 }
 
-void read_input(Worker& worker, Instance& instance, const files::Location& location) {
-  read_into(worker, instance, worker.inputs.open(location), worker.host.saves());
+void read_input(Worker& worker, Instance& instance, const files::Location& location,
+                const std::string& called) {
+  const double bytes =
+      double(instance.region.size()) * size_of(worker.plan.arrays[instance.declared_as].element);
+  read_into(worker, instance, worker.inputs.open(location, called, bytes), worker.host.saves());
+  worker.inputs.close();
   if (worker.host.saves()) instance.origin = {location, instance.version()};
 }
 
@@ -218,9 +228,10 @@ void run_step(Worker& worker, const plan::Read& read) {
     return worker.caller->read(
         *name, instance,
         describe(worker.plan.arrays[read.array], dense::shape_of(instance.region)));
-  const auto [location, is_input] = file_to_read(worker, read.file, read.array);
-  if (is_input) return read_input(worker, instance, location);
+  const auto [location, is_input, called] = file_to_read(worker, read.file, read.array);
+  if (is_input) return read_input(worker, instance, location, called);
   read_into(worker, instance, location, /*can_be_read_again=*/false);
+  worker.written.end_read();
 }
 
 void run_step(Worker& worker, const plan::Write& write) {
@@ -234,7 +245,7 @@ void run_step(Worker& worker, const plan::Write& write) {
   files::DraftOptions options;
   on_rank_0(worker, [&] {
     options = worker.written.begin_write(location.path, may_be_read(worker, location),
-                                         worker.progress.iterations);
+                                         worker.inputs.all(), worker.progress.iterations);
   });
   std::optional<std::vector<std::filesystem::path>> old_pieces;
   if (goes_in_pieces(worker, location, instance, declared))
@@ -245,9 +256,14 @@ void run_step(Worker& worker, const plan::Write& write) {
                           options);
   else
     worker.files.write(location, declared, worker.instances.dense(instance), options);
-  if (worker.team.rank() == 0) worker.written.end_write(location.path);
+  // All wait for the delivery, since an error that any of them met next would end it.
+  const std::string again = dense::from_rank_0(worker.team, [&] {
+    const bool is_hdf5 = files::format_of(location) == files::Format::hdf5;
+    const std::string dataset = is_hdf5 ? files::dataset_to_write(location, declared) : "";
+    return worker.written.end_write(dataset, old_pieces.has_value()) ? "" : "again";
+  });
+  if (!again.empty()) return run_step(worker, write);
   if (!old_pieces) return;
-  collectives::barrier(worker.team);
   for (const std::filesystem::path& path : *old_pieces) unlink(path.c_str());
   collectives::barrier(worker.team);  // The next write may bring one of them back.
 }

@@ -17,7 +17,8 @@ void run_step(Worker& worker, const plan::Write& write);
 void read_into(Worker& worker, Instance& instance, const files::Location& location,
                bool can_be_read_again);
 
-/// Gives an array the values that an input held when the job began.
-void read_input(Worker& worker, Instance& instance, const files::Location& location);
+/// Gives an array the values that an input held when the job began. `called` is as in job::Input.
+void read_input(Worker& worker, Instance& instance, const files::Location& location,
+                const std::string& called = "");
 
 }  // namespace tessel::runtime

@@ -6,6 +6,7 @@
 #include <sys/mman.h>
 
 #include <filesystem>
+#include <set>
 
 #include "base/errors.h"
 #include "base/processor.h"
@@ -50,10 +51,14 @@ void LoadedKernels::list_libraries() {
     dlinfo(handle.get(), RTLD_DI_LINKMAP, &map);
     return map;
   };
+  std::set<const link_map*> listed;
   const auto add = [&](const link_map* map) {
-    const std::filesystem::path path = map->l_name;
-    if (!path.empty())
-      libraries_[path.filename()] = std::filesystem::absolute(path).lexically_normal();
+    if (*map->l_name == '\0' || !listed.insert(map).second) return;
+    const std::filesystem::path path = std::filesystem::absolute(map->l_name).lexically_normal();
+    // Machines may find a library in different folders, so namesakes are told apart by their order.
+    std::string name = path.filename();
+    while (libraries_.contains(name)) name += "/";
+    libraries_[name] = path;
   };
   for (const Handle& library : extern_libraries_) add(map_of(library));
   // The loader lists objects in the order in which it loaded them.

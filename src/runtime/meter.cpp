@@ -114,10 +114,8 @@ job::Summary Meter::summary() {
                        .peak_memory_bytes = all.memory_bytes,
                        .nonzero_imbalance = worker_.products.nonzero_imbalance(),
                        .median_iteration_s = iterations_.median(),
-                       .slowest_iterations_s = iterations_.mean_of_slowest(0.01),
-                       .outputs = worker_.written.paths(),
-                       .inputs = worker_.inputs.all(),
-                       .leftovers = worker_.written.hidden_prefixes()};
+                       .slowest_iterations_s = iterations_.mean_of_slowest(0.01)};
+  worker_.written.summarise(summary);
   if (worker_.job.profile) add_profile(summary);
   return summary;
 }

@@ -17,7 +17,9 @@ auto blaming_the_machine(bool resumes, Step step) {
   try {
     return step();
   } catch (const UserError& error) {
-    if (!resumes || dynamic_cast<const Trapped*>(&error)) throw;
+    if (!resumes || dynamic_cast<const Trapped*>(&error) ||
+        dynamic_cast<const files::Changed*>(&error))
+      throw;
     throw WorldError(error.what());
   }
 }

@@ -255,11 +255,9 @@ void restore(Worker& worker, std::span<const job::SavedImage> images) {
   };
   const auto control = decode<Control>(from_tile_0(kControlKey));
   if (control.terms != worker.job.terms) {
-    const std::string refusal =
+    throw files::Changed(
         "the checkpoint on the job's machines is of another program, or of other parameters or "
-        "directories. Start afresh with another --job";
-    worker.host.refuse(refusal);
-    throw WorldError(refusal);
+        "directories. Start afresh with another --job");
   }
   worker.progress = control.progress.value;
   start_files(worker, control.inputs, control.written);

@@ -155,8 +155,16 @@ def other_names(data):
         print sum(b)"""
 
 
+def written_through_a_link(data):
+    (data / "results.h5").symlink_to("store.blob")
+    return """iterate k in 0..120 {
+          var part: [0..k + 1] f64 = k + held(k, at)
+          if k % 5 == 3 { write part to "results.h5:part{k % 2}" }
+        }"""
+
+
 @pytest.mark.parametrize("at, fault", [(0, kill_worker), (9, kill_everything), (79, kill_first_machine), (79, lose_every_checkpoint)])
-@pytest.mark.parametrize("case", [shots_in_place, restart_file, datasets_added, other_names])
+@pytest.mark.parametrize("case", [shots_in_place, restart_file, datasets_added, other_names, written_through_a_link])
 def test_a_job_that_rewrites_its_inputs_gives_an_undisturbed_runs_bytes(job, case, at, fault):
     job.expect(case(job.data))
     job.start(at)

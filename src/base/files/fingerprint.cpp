@@ -2,27 +2,46 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
-#include <ctime>
+#include <algorithm>
 
 #include "base/errors.h"
 #include "base/files/hdf5.h"
 #include "base/hash.h"
 
 namespace tessel::files {
+namespace {
+
+/// Tells this machine's own file systems from every other, even from a clone of the same image.
+/// It is 0 for one that other machines may mount.
+std::uint64_t disk_of(const FileDescriptor& file, const struct stat& status) {
+  constexpr long kOwnKinds[] = {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC,       BTRFS_SUPER_MAGIC,
+                                TMPFS_MAGIC,      OVERLAYFS_SUPER_MAGIC, SQUASHFS_MAGIC,
+                                F2FS_SUPER_MAGIC, RAMFS_MAGIC,           0x2fc12fc1 /* ZFS */};
+  struct statfs system;
+  if (fstatfs(file.get(), &system) < 0 || std::ranges::count(kOwnKinds, system.f_type) == 0)
+    return 0;
+  static const std::string kernel = read_file("/proc/sys/kernel/random/boot_id");
+  return hash_text(kernel, status.st_dev);
+}
+
+}  // namespace
 
 Stamp stamp_of(const std::string& path) {
-  constexpr int kCoarsestTimeSeconds = 2;
   // By a descriptor, because only opening a file makes NFS ask its server.
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  for (const int lasting : {ENOENT, ENOTDIR, EACCES, ELOOP, ENAMETOOLONG, ENXIO})
+    if (!file && errno == lasting) return {};
   struct stat status;
-  if (!file || fstat(file.get(), &status) < 0 || !S_ISREG(status.st_mode)) return {};
-  const std::int64_t facts[] = {status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec,
-                                status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
-  return {.written = hash_bytes(std::as_bytes(std::span(facts).first(3))),
-          .changed = hash_bytes(std::as_bytes(std::span(facts))),
-          .is_settled = std::time(nullptr) > status.st_ctim.tv_sec + kCoarsestTimeSeconds};
+  if (!file || fstat(file.get(), &status) < 0) throw_errno("cannot examine " + path);
+  if (!S_ISREG(status.st_mode)) return {};
+  const std::int64_t facts[] = {std::int64_t(status.st_ino), status.st_size,
+                                status.st_mtim.tv_sec,       status.st_mtim.tv_nsec,
+                                status.st_ctim.tv_sec,       status.st_ctim.tv_nsec};
+  return {hash_bytes(std::as_bytes(std::span(facts)), disk_of(file, status)), status.st_size};
 }
 
 std::uint64_t hash_share(const std::string& path, Share share) {
@@ -39,11 +58,23 @@ std::uint64_t hash_share(const std::string& path, Share share) {
   return sum;
 }
 
+std::uint64_t hash_of(const std::string& path) {
+  return stamp_of(path).value == 0 ? 0 : hash_share(path);
+}
+
 std::uint64_t hash_share(const job::Input& input, const std::string& path, Share share) try {
   if (input.kind != job::Input::Kind::linked_dataset) return hash_share(path, share);
   return hash_hdf5_values({path, input.dataset, input.array}, share);
 } catch (const Malformed& problem) {
   throw UserError(fmt::format("cannot read {}: {}", input.path, problem.what()));
+}
+
+std::optional<std::uint64_t> hash_of_dataset(const std::string& path,
+                                             const std::string& dataset) try {
+  if (stamp_of(path).value == 0) return std::nullopt;
+  return hash_hdf5_values({path, dataset}, {});
+} catch (const Malformed&) {
+  return std::nullopt;
 }
 
 std::vector<std::string> linked_files(const Location& location) try {
@@ -53,10 +84,37 @@ std::vector<std::string> linked_files(const Location& location) try {
   return {};  // Whoever reads it will say what is wrong.
 }
 
-bool has_changed(const job::Input& input) {
-  const Stamp stamp = stamp_of(input.path);
-  if (stamp.changed == 0 || stamp.changed == input.stamp) return false;
-  return hash_share(input, input.path) != input.hash;
+void expect_same_file(const job::Input& input, const Originals& originals,
+                      const std::vector<std::string>& outputs) {
+  if (input.kind == job::Input::Kind::library) return;
+  if (originals.is_displaced(input.path)) throw Changed(input);
+  if (input.called.empty()) return;
+  for (const std::string& other : files_named(input.called, directory_of(input.path))) {
+    const std::string entry = entry_of(other);
+    const auto is_it = [&](const std::string& path) { return entry_of(path) == entry; };
+    if (is_it(input.path) || originals.is_made_by_job(other) || std::ranges::any_of(outputs, is_it))
+      continue;
+    throw Changed(fmt::format(
+        "the job cannot go on, because the input `{}` has changed since the job read it: it was "
+        "{}, and now there is {}. Take that away, or start afresh with another --job",
+        input.called, input.path, other));
+  }
+}
+
+void expect_unchanged(const job::Input& input, const Originals& originals,
+                      const std::vector<std::string>& outputs) {
+  expect_same_file(input, originals, outputs);
+  const std::string path = originals.as_found(input.path);
+  if (stamp_of(path).value == 0 || hash_share(input, path) == input.hash) return;
+  // A job that is running may have replaced it meanwhile.
+  if (originals.as_found(input.path) != path) return expect_unchanged(input, originals, outputs);
+  throw Changed(input);
+}
+
+bool stands(const job::Output& output) {
+  if (output.dataset.empty()) return hash_of(output.path) == output.hash;
+  const std::optional<std::uint64_t> hash = hash_of_dataset(output.path, output.dataset);
+  return hash && (output.is_in_pieces || hash == output.hash);
 }
 
 }  // namespace tessel::files

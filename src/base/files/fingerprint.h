@@ -1,37 +1,54 @@
-// Whether an input is still what it was.
+// A file is known by the hash of its contents. Its stamp can only hint at a change.
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/files/location.h"
+#include "base/files/originals.h"
 #include "base/files/shapes.h"
 #include "base/job/job.h"
 
 namespace tessel::files {
 
-/// What can be told of a file without reading it. All is 0 if there is none.
+/// What can be told of a file without reading it. All is 0 if there is none that may be read.
 struct Stamp {
-  std::uint64_t written = 0;  // Of its size and modification time, which `cp -p` keeps.
-  std::uint64_t changed = 0;  // Of those and its change time, which nobody can set.
-  /// Times are coarse, so a file that has only just changed may change again without a sign.
-  bool is_settled = false;
+  /// Machines that get the same see one file, and not copies. It changes with most changes to the
+  /// file, but not with those made through a mapping or within one tick of the clock.
+  std::uint64_t value = 0;
+  std::int64_t bytes = 0;
 };
 Stamp stamp_of(const std::string& path);
 
 /// One share of the hash of a file's bytes. The shares' sum, modulo 2^64, is the hash, whatever
 /// their count.
 std::uint64_t hash_share(const std::string& path, Share share = {});
+/// The whole of that hash, or 0 if there is no such file.
+std::uint64_t hash_of(const std::string& path);
 
 /// The same for an input of any kind, which lies at `path` on this machine.
 std::uint64_t hash_share(const job::Input& input, const std::string& path, Share share = {});
+
+/// Of an HDF5 dataset's shape and values. Nothing if they cannot all be read.
+std::optional<std::uint64_t> hash_of_dataset(const std::string& path, const std::string& dataset);
 
 /// The other files in which an HDF5 dataset's values may lie: behind an external link, as the
 /// sources of a virtual dataset, or as external storage. None if it cannot be opened.
 std::vector<std::string> linked_files(const Location& location);
 
-/// For a process that checks alone. A file that is gone has not changed.
-bool has_changed(const job::Input& input);
+/// Throws `Changed` if the program's name for the input now leads to a file that is neither the one
+/// that the job read nor one that it wrote. `outputs` are those of its runs that have finished.
+/// Whoever calls this also compares the hash of `originals.as_found(input.path)`.
+void expect_same_file(const job::Input& input, const Originals& originals,
+                      const std::vector<std::string>& outputs = {});
+
+/// Does both, in one process. A file that is gone has not changed.
+void expect_unchanged(const job::Input& input, const Originals& originals,
+                      const std::vector<std::string>& outputs);
+
+/// Whether the file still holds what a job wrote to it, and has all its pieces.
+bool stands(const job::Output& output);
 
 }  // namespace tessel::files

@@ -38,8 +38,18 @@ std::optional<Format> format_by_ending(const std::string& path) {
   return std::nullopt;
 }
 
+std::optional<std::string> first_bound(const Bindings& bound,
+                                       std::initializer_list<std::string> keys) {
+  for (const std::string& key : keys)
+    if (bound.contains(key)) return bound.at(key);
+  return std::nullopt;
+}
+
+}  // namespace
+
 /// Tries each ending, because listing a large shared directory from every process is slow.
-std::vector<std::string> files_named(const fs::path& stem) {
+std::vector<std::string> files_named(const std::string& name, const std::string& directory) {
+  const fs::path stem = fs::path(directory) / name;
   std::vector<std::string> found;
   for (const auto& [ending, format] : kEndings) {
     if (format == Format::raw) continue;  // It cannot be read without being told its type.
@@ -53,15 +63,6 @@ std::vector<std::string> files_named(const fs::path& stem) {
   }
   return found;
 }
-
-std::optional<std::string> first_bound(const Bindings& bound,
-                                       std::initializer_list<std::string> keys) {
-  for (const std::string& key : keys)
-    if (bound.contains(key)) return bound.at(key);
-  return std::nullopt;
-}
-
-}  // namespace
 
 Location locate(const std::string& text, const std::string& directory) {
   Location location{.path = text};
@@ -96,7 +97,7 @@ Location find_input(const std::string& name, const std::string& directory, const
     return location;
   }
   const fs::path stem = fs::path(directory) / name;
-  std::vector<std::string> found = files_named(stem);
+  std::vector<std::string> found = files_named(name, directory);
   if (ignored) std::erase_if(found, ignored);
   if (found.size() == 1) return {.path = found[0], .name = name};
   if (!found.empty())

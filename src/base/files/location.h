@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/fields.h"
 
@@ -40,6 +41,9 @@ inline Location in_memory(int descriptor, const std::string& name) {
 
 /// `location`, as where the program reads the array `name` from.
 Location for_array(Location location, const std::string& name);
+
+/// The files `name.*` in `directory` that an input could be read from.
+std::vector<std::string> files_named(const std::string& name, const std::string& directory);
 
 /// The path bound to `name`, or else the one file `name.*` of a known format in `directory`.
 /// Throws a UserError if there is none, or several, not counting those that are `ignored`.

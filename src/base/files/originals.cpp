@@ -4,96 +4,234 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
-#include "base/errors.h"
-#include "base/file.h"
-#include "base/files/temporary.h"
+#include <algorithm>
+#include <climits>
+#include <iomanip>
+#include <sstream>
+
+#include "base/files/fingerprint.h"
+#include "base/hash.h"
+#include "base/own_folder.h"
 
 namespace tessel::files {
 namespace {
 
 namespace fs = std::filesystem;
 
-/// For a file system without hard links, or another user's file, which may not be linked.
-void copy_whole(const std::string& from, const std::string& to) {
-  const std::string partial = to + "." + unique_suffix();
-  std::error_code error;
-  fs::copy(from, partial, fs::copy_options::copy_symlinks, error);
-  if (!error && !fs::is_symlink(partial)) FileDescriptor::open(partial, O_RDONLY).sync();
-  if (!error) fs::rename(partial, to, error);
-  if (!error) return;
-  unlink(partial.c_str());
-  throw WorldError(
-      fmt::format("cannot keep a copy of {} to recover from: {}", from, error.message()));
+/// In place of a write's hash in a record: somebody else had changed the file.
+constexpr std::uint64_t kByAnother = 0;
+
+std::string beside(const std::string& entry, const std::string& name) {
+  return fs::path(directory_of(entry)) / name;
 }
 
-/// The entry itself, even if it is a link.
-std::string spelt_alike(const std::string& path) {
-  const fs::path whole = fs::absolute(path);
-  std::error_code error;
-  const fs::path directory = fs::weakly_canonical(whole.parent_path(), error);
-  return error ? whole.lexically_normal() : directory / whole.filename();
+/// `start` and the file's name, or as much of its end as a name has room for.
+std::string name_after(const std::string& start, const std::string& path) {
+  constexpr std::size_t kKeptLetters = 100;
+  const std::string name = fs::path(path).filename();
+  if (start.size() + name.size() <= NAME_MAX) return start + name;
+  return fmt::format("{}{:016x}-{}", start, hash_text(name),
+                     name.substr(name.size() - kKeptLetters));
+}
+
+/// For a file system without hard links, or another user's file, which may not be linked.
+void copy_privately(const std::string& from, const std::string& to) {
+  const FileDescriptor source = FileDescriptor::open(from, O_RDONLY);
+  const FileDescriptor copy = FileDescriptor::open(to, O_WRONLY | O_CREAT | O_EXCL, 0600);
+  std::vector<std::byte> part;
+  for (std::int64_t done = 0, bytes = source.size(); done < bytes; done += part.size()) {
+    part.resize(std::min<std::int64_t>(bytes - done, 4 << 20));
+    source.read_at(done, part);
+    copy.write(part);
+  }
+}
+
+/// Another user may have linked a file of ours here that he can write to.
+std::optional<FileDescriptor> open_record(const std::string& path, int flags) {
+  std::optional<FileDescriptor> file = open_own_file(path, flags);
+  struct stat status;
+  if (file && (fstat(file->get(), &status) < 0 || (status.st_mode & (S_IWGRP | S_IWOTH))))
+    throw Untrusted("others can write to " + path + ", so it is not used");
+  return file;
 }
 
 }  // namespace
 
-std::string entry_of(const std::string& path) { return spelt_alike(target_of(path)); }
-
-std::string Originals::prefix_in(const std::string& directory) const {
-  return fs::path(directory) / fmt::format(".tessel-{}-", job_);
+Changed Changed::since_written(const std::string& path) {
+  return Changed(fmt::format(
+      "the job cannot go on, because {} has changed since the job wrote it. Put that file back, or "
+      "add --accept-older to compute it again",
+      path));
 }
 
-std::string Originals::hidden_name(const std::string& path, const std::string& tag) const {
-  return prefix_in(directory_of(path)) + tag + "-" + fs::path(path).filename().string();
-}
-
-void Originals::keep(const std::string& output) const {
-  const std::string path = target_of(output);
-  const std::string kept = hidden_name(path, "original");
+std::string entry_of(const std::string& path) {
+  constexpr int kMostLinks = 40;  // As in Linux, which then reports the loop.
+  fs::path whole = fs::absolute(path);
   std::error_code error;
-  fs::create_directories(directory_of(path), error);
-  // The write itself will say what is wrong with such a place.
-  if (fs::is_directory(path, error) || access(directory_of(path).c_str(), W_OK) != 0) return;
-  if (!fs::exists(fs::symlink_status(kept, error))) {
-    if (!fs::exists(fs::symlink_status(path, error)))
-      FileDescriptor::open(kept, O_WRONLY | O_CREAT);
-    else if (link(path.c_str(), kept.c_str()) < 0 && errno != EEXIST)
-      copy_whole(path, kept);
-  }
-  if (const FileDescriptor file(open(kept.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW), kept); file)
-    file.sync();
-  sync_directory(directory_of(path));
+  for (int links = 0; links < kMostLinks && fs::is_symlink(whole, error); ++links)
+    whole = whole.parent_path() / fs::read_symlink(whole, error);
+  const fs::path directory = fs::weakly_canonical(whole.parent_path(), error);
+  return error ? whole.lexically_normal() : directory / whole.filename();
 }
 
-Originals::Trail Originals::follow(const std::string& path) const {
-  constexpr std::size_t kMostLinks = 40;  // As in Linux, which then reports the loop.
-  Trail trail{.file = path};
-  bool is_replaced = false;
-  std::error_code error;
-  for (std::string entry = spelt_alike(path); trail.entries.size() < kMostLinks;) {
-    trail.entries.push_back(entry);
-    // Opening a directory makes NFS forget which names it did not find there before.
-    const FileDescriptor directory(open(directory_of(entry).c_str(), O_RDONLY | O_CLOEXEC));
-    const std::string kept = hidden_name(entry, "original");
-    const bool is_kept = fs::exists(fs::symlink_status(kept, error));
-    const std::string file = is_kept ? kept : entry;
-    is_replaced |= is_kept;
-    if (fs::is_symlink(file, error)) {
-      entry = spelt_alike(fs::path(directory_of(entry)) / fs::read_symlink(file, error));
-      continue;
-    }
-    if (is_replaced) trail.file = is_kept && fs::is_empty(kept, error) ? "" : file;
-    break;
+std::set<std::string> directories_of(const std::vector<std::string>& paths) {
+  std::set<std::string> directories;
+  for (const std::string& path : paths) directories.insert(directory_of(entry_of(path)));
+  return directories;
+}
+
+std::string hidden_prefix(const std::string& job, const std::string& directory) {
+  return fs::path(directory) / fmt::format(".tessel-{}-", job);
+}
+
+/// A record is only ever added to, so a worker that wakes after it was replaced can undo nothing.
+/// Its lines are `original HASH "NAME" ;`, of which the first counts, and `then HASH "" ;`.
+struct Originals::Record {
+  job::Version original;  // Empty if there was no file.
+  std::vector<std::uint64_t> writes;
+
+  bool has_written(std::uint64_t hash) const {
+    return hash != kByAnother && std::ranges::count(writes, hash) > 0;
   }
-  return trail;
+};
+
+std::string Originals::record_path(const std::string& entry) const {
+  return beside(entry, name_after(hidden_prefix(job_, "") + "record-", entry));
+}
+
+std::optional<Originals::Record> Originals::record_of(const std::string& entry) const try {
+  // Opening a directory makes NFS forget which names it did not find there before.
+  const FileDescriptor directory(open(directory_of(entry).c_str(), O_RDONLY | O_CLOEXEC));
+  const std::string path = record_path(entry);
+  if (access(path.c_str(), F_OK) < 0 && (errno == ENOTDIR || errno == EACCES)) return std::nullopt;
+  const std::optional<FileDescriptor> file = open_record(path, O_RDONLY);
+  std::optional<Record> record;
+  std::istringstream lines(file ? file->read_to_end() : "");
+  for (std::string line; std::getline(lines, line, '\0');) {
+    std::string kind, end;
+    job::Version version;
+    std::istringstream(line) >> kind >> version.hash >> std::quoted(version.name) >> end;
+    if (end == ";" && kind == "original" && !record) record = {version};
+    if (end == ";" && kind == "then" && record) record->writes.push_back(version.hash);
+  }
+  return record;
+} catch (const Untrusted&) {
+  return std::nullopt;
+}
+
+void Originals::add_to_record(const std::string& entry, const std::string& line) const {
+  const std::optional<FileDescriptor> file =
+      open_record(record_path(entry), O_WRONLY | O_CREAT | O_APPEND);
+  if (!file) throw WorldError("the directory of " + entry + " was removed");
+  file->write('\0' + line + " ;\n");  // The zero ends any line that was torn.
+  file->sync();
+}
+
+std::string Originals::as_found(const std::string& path) const {
+  const std::string entry = entry_of(path);
+  const std::optional<Record> record = record_of(entry);
+  if (!record || record->original.name.empty()) return path;
+  const std::string original = beside(entry, record->original.name);
+  if (find_version(path, record->original.name).empty() && stamp_of(original).value != 0)
+    throw Untrusted(original + " is not the file that the job kept there");
+  return original;
+}
+
+bool Originals::is_made_by_job(const std::string& path) const {
+  const std::optional<Record> record = record_of(entry_of(path));
+  return record && record->original.name.empty();
+}
+
+bool Originals::is_displaced(const std::string& path) const {
+  if (!record_of(entry_of(path))) return false;
+  // The file is looked at first, since a job that is running lists each write before it shows.
+  const std::uint64_t hash = hash_of(path);
+  const std::optional<Record> record = record_of(entry_of(path));
+  return record && hash != 0 && hash != record->original.hash && !record->has_written(hash);
+}
+
+std::string Originals::new_name(const std::string& path, const std::string& tag) const {
+  return name_after(hidden_prefix(job_, "") + tag + unique_suffix() + "-", path);
+}
+
+std::string Originals::find_version(const std::string& path, const std::string& name) {
+  const std::string version = beside(entry_of(path), name);
+  std::error_code error;
+  return !name.empty() && !fs::is_symlink(version, error) && stamp_of(version).value ? version : "";
+}
+
+Originals::Record Originals::keep_original(const job::Write& write, std::uint64_t hash) const {
+  const std::string entry = entry_of(write.path);
+  if (hash != 0 && write.input_hash != 0 && hash != write.input_hash)
+    throw Changed(job::Input{.path = write.path});
+  const std::string name = hash == 0 ? "" : new_name(write.path, "original-");
+  if (!name.empty()) {
+    const std::string kept = beside(entry, name);
+    if (link(entry.c_str(), kept.c_str()) < 0) copy_privately(entry, kept);
+    FileDescriptor::open(kept, O_RDONLY | O_NOFOLLOW).sync();
+    sync_directory(directory_of(entry));
+  }
+  std::ostringstream line;
+  line << "original " << hash << ' ' << std::quoted(name);
+  add_to_record(entry, line.str());
+  sync_directory(directory_of(entry));
+  const std::optional<Record> record = record_of(entry);
+  if (!record) throw WorldError("cannot read back " + record_path(entry));
+  return *record;
+}
+
+std::string Originals::prepare(const job::Write& write) const {
+  if (write.next.name.empty()) return write.path;
+  const std::string entry = entry_of(write.path);
+  const std::optional<Record> earlier = record_of(entry);
+  if (earlier && !write.merges && !write.is_input) return write.path;
+  const std::uint64_t now = hash_of(entry);
+  const Record record = earlier ? *earlier : keep_original(write, now);
+  const bool is_first = write.previous.name.empty();
+  const job::Version& last = is_first ? record.original : write.previous;
+  if (now == last.hash) return write.path;
+
+  // The job keeps its own copy of what it may read, so that may be removed, or the old one put
+  // back.
+  const bool is_harmless = (now == record.original.hash && (is_first || write.may_be_read)) ||
+                           (now == 0 && write.may_be_read);
+  const bool is_anothers = !is_harmless && !record.has_written(now);
+  if (is_anothers && write.is_input) throw Changed(job::Input{.path = write.path});
+  if (!write.merges) return write.path;
+
+  const auto newest = record.writes.rbegin(), oldest = record.writes.rend();
+  const std::vector<std::uint64_t> since(newest,
+                                         is_first ? oldest : std::find(newest, oldest, last.hash));
+  const auto by_others = std::ranges::count(since, kByAnother);
+  if (is_anothers || by_others > 0) {
+    // What lost iterations wrote will be written again, but must not be read before that.
+    if (write.may_be_read && by_others < std::ssize(since))
+      throw Changed::since_written(write.path);
+    if (is_anothers) add_to_record(entry, fmt::format("then {} \"\"", kByAnother));
+    return write.path;
+  }
+  const std::string kept = find_version(write.path, last.name);
+  if (!kept.empty() || last.name.empty()) return kept;
+  if (write.may_be_read) throw Changed::since_written(write.path);
+  return write.path;
+}
+
+std::string Originals::announce(const job::Write& write) const {
+  if (write.next.name.empty()) return "";
+  const std::string entry = entry_of(write.path);
+  add_to_record(entry, fmt::format("then {} \"\"", write.next.hash));
+  return beside(entry, write.next.name);
+}
+
+void Originals::remove_obsolete(const job::Write& write) {
+  for (const auto& [path, name] : write.obsolete) unlink(beside(entry_of(path), name).c_str());
 }
 
 std::vector<std::string> originals_left_in(const std::string& directory) {
   std::vector<std::string> found;
-  std::error_code ignored;
   for (const fs::path& path : paths_in(directory))
-    if (const std::string name = path.filename(); name.starts_with(".tessel-") &&
-                                                  name.find("-original-") != name.npos &&
-                                                  !fs::is_empty(path, ignored))
+    if (const std::string name = path.filename();
+        name.starts_with(".tessel-") && name.find("-original-") != name.npos)
       found.push_back(path);
   return found;
 }

@@ -251,9 +251,12 @@ void Temporary::mark_all(std::string job, std::string mark) {
 }
 
 void Temporary::remove_marked(const std::string& directory, const std::string& mark) {
+  std::error_code ignored;
+  struct stat status;
   for (const fs::path& path : paths_in(directory))
-    if (path.filename().string().find(".partial-" + mark) != std::string::npos)
-      unlink(path.c_str());
+    if (path.filename().string().find(".partial-" + mark) != std::string::npos &&
+        lstat(path.c_str(), &status) == 0 && status.st_uid == geteuid())
+      S_ISDIR(status.st_mode) ? fs::remove_all(path, ignored) : unlink(path.c_str());
 }
 
 void Temporary::lock() {
@@ -327,6 +330,19 @@ void Temporary::publish(const std::string& second_name) {
   thread_local std::string last_directory;
   if (last_directory != directory_of(target_)) sync_ancestors(directory_of(target_));
   last_directory = directory_of(target_);
+}
+
+PrivateFolder::PrivateFolder(const std::string& path) {
+  const fs::path directory = fs::absolute(directory_of(target_of(path)));
+  std::error_code error;
+  if (fs::create_directories(directory, error); error) cannot_write(path, error.value());
+  path_ = directory / (".partial-" + process_mark + unique_suffix());
+  if (mkdir(path_.c_str(), S_IRWXU) < 0) cannot_write(path, errno);
+}
+
+PrivateFolder::~PrivateFolder() {
+  std::error_code ignored;
+  fs::remove_all(path_, ignored);
 }
 
 }  // namespace tessel::files

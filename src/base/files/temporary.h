@@ -64,4 +64,18 @@ class Temporary {
   FileDescriptor old_file_;  // Holds the HDF5 library's kind of lock.
 };
 
+/// A hidden folder beside the target of `path` that only this user can enter. It vanishes with its
+/// contents, and is marked as a Temporary is.
+class PrivateFolder {
+ public:
+  explicit PrivateFolder(const std::string& path);
+  PrivateFolder(const PrivateFolder&) = delete;
+  ~PrivateFolder();
+
+  const std::filesystem::path& path() const { return path_; }
+
+ private:
+  std::filesystem::path path_;
+};
+
 }  // namespace tessel::files

@@ -46,7 +46,6 @@ std::int64_t start_file(const Temporary& draft, const Location& location, const 
     throw Malformed(fmt::format("the shape {} is too large for a dense file. Write .npz or .mtx",
                                 to_string(array.shape)));
   if (format == Format::hdf5) {
-    draft.copy(options.earlier_contents.value_or(location.path));
     return start_hdf5(draft.path(), location, array, options.pieces);
   }
   if (format == Format::raw) {
@@ -66,24 +65,20 @@ std::int64_t start_file(const Temporary& draft, const Location& location, const 
 
 }  // namespace
 
-void expect_unfenced(const std::string& fence) {
-  if (!fence.empty() && !FileDescriptor(open(fence.c_str(), O_RDONLY | O_CLOEXEC)))
-    throw WorldError("other workers have taken over the outputs, or their directory was removed");
-}
-
 Draft::Draft(Location location, Declared array, DraftOptions options)
     : location_(std::move(location)),
       array_(std::move(array)),
-      second_name_(options.second_name),
-      fence_(options.fence) {
+      path_(options.instead.empty() ? location_.path : options.instead),
+      before_publishing_(options.before_publishing) {
   naming(location_, [&] {
     const bool is_hdf5 = format_of(location_) == Format::hdf5;
     if (!location_.dataset.empty() && !is_hdf5 && format_of(location_) != Format::raw)
       throw Malformed("only an HDF5 file can be given a dataset's name");
-    if (options.removes_earlier && !is_hdf5) Temporary::remove_earlier(location_.path);
+    if (options.removes_earlier && !is_hdf5) Temporary::remove_earlier(path_);
     // The HDF5 library opens only files that have names.
-    file_ = std::make_unique<Temporary>(location_.path, options.one_machine && !is_hdf5);
+    file_ = std::make_unique<Temporary>(path_, options.one_machine && !is_hdf5);
     if (options.removes_earlier && is_hdf5) file_->lock();
+    if (is_hdf5) file_->copy(options.earlier_contents ? options.earlier_contents() : path_);
     address_.kernel = kernel_id();
     file_->path().copy(address_.path, sizeof address_.path - 1);
     address_.entries = options.entries;
@@ -95,17 +90,19 @@ Draft::Draft(Location location, Declared array, DraftOptions options)
 Draft::~Draft() = default;
 
 void Draft::publish() {
-  expect_unfenced(fence_);  // Whoever takes over after this will remove the draft.
+  const auto publish = [&](Temporary& whole) {
+    whole.publish(before_publishing_ ? before_publishing_(whole.path()) : "");
+  };
   const Format format = format_of(location_);
-  if (!lists_entries(format)) return file_->publish(second_name_);
+  if (!lists_entries(format)) return publish(*file_);
   const SparseDraft list(array_, address_.entries);
-  Temporary finished(location_.path, /*anonymous=*/false);
+  Temporary finished(path_, /*anonymous=*/false);
   if (format == Format::npz)
     list.copy_to_npz(file_->path(), finished.path());
   else
     list.copy_to_matrix_market(file_->file(), finished.file());
   FileDescriptor::open(file_->path(), O_RDONLY);  // Fails if a later draft has removed this one.
-  finished.publish(second_name_);
+  publish(finished);
 }
 
 Writer::Writer(const Location& location, Declared array, const DraftAddress& draft, Share share)

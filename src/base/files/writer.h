@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -34,21 +35,19 @@ struct DraftOptions {
   bool one_machine = false;
   /// Every element will be written. Allocating the file's blocks all at once is then faster.
   bool dense = false;
-  /// If given, the finished file has this path too, and has it first.
-  std::string second_name;
-  /// If given, an HDF5 output keeps this file's other contents, not those of the file it replaces.
-  /// An empty path stands for no contents.
-  std::optional<std::string> earlier_contents;
-  /// If given, the draft is published only while this file exists.
-  std::string fence;
+  /// If given, the finished file takes this path, and not the output's.
+  std::string instead;
+  /// If given, says which file's other contents an HDF5 output keeps, in place of those of the file
+  /// that it replaces. An empty path stands for no contents. No other job writes meanwhile.
+  std::function<std::string()> earlier_contents;
+  /// If given, it gets the path of the finished draft, and may throw. It returns a path that the
+  /// file is to have too, and first, or an empty one.
+  std::function<std::string(const std::string&)> before_publishing;
   /// Whether to look through the directory for earlier drafts of this output, and remove them.
   bool removes_earlier = true;
   /// If there are any, an HDF5 output is a virtual dataset made of them, and needs no Writer.
   std::vector<Piece> pieces;
 };
-
-/// Throws a WorldError if `fence` is given, and gone.
-void expect_unfenced(const std::string& fence);
 
 /// A hidden file beside the output, at first all zeros. Unless it is published, it is removed.
 ///
@@ -71,7 +70,8 @@ class Draft {
  private:
   Location location_;
   Declared array_;
-  std::string second_name_, fence_;
+  std::string path_;
+  std::function<std::string(const std::string&)> before_publishing_;
   std::unique_ptr<Temporary> file_;
   DraftAddress address_;
 };

@@ -12,11 +12,11 @@
 #include "base/byte_sink.h"
 #include "base/ids.h"
 #include "base/job/job.h"
-#include "base/job/tenure.h"
 
 namespace tessel::job {
 
 class Caller;
+class Outlet;
 
 /// The trips of a loop around an `iterate`, such as the outer loop of a nonlinear solver. The inner
 /// solver's vectors are dead at the end of such a trip, so a save made there is smaller.
@@ -62,29 +62,18 @@ class Host {
   /// Their bytes stay valid until `running`.
   virtual std::optional<std::vector<SavedImage>> restore() = 0;
 
-  /// Rank 0 reports each input when the job first reads it, and on starting asks for all that were
-  /// reported. A checkpoint would not do: lines are printed from inputs that no checkpoint knows.
+  /// On starting, rank 0 asks for the inputs that were reported before. It reports those and the
+  /// checkpoint's, and then each other one before the job reads it. A checkpoint would not do:
+  /// lines are printed from inputs that no checkpoint knows.
   virtual void read_input(const Input& /*input*/) {}
   virtual Inputs known_inputs() { return {}; }
-
-  /// Rank 0 says that the UserError that it is about to throw is no mistake: something has changed
-  /// that the job had read.
-  virtual void refuse(const std::string& /*message*/) {}
 
   /// Rank 0 reports a file of the job's own that is no longer as the restored state had it. A host
   /// that may go back further can then reject this checkpoint.
   virtual void lacks(const std::string& /*path*/) {}
 
-  /// Whether the submitter has already been told how this run of the job ended. Machines that lost
-  /// their coordinator before they heard that may still start workers.
-  virtual bool has_ended() const { return false; }
-
-  /// Returns once it is known that the submitter still wants outputs, or throws a WorldError. That
-  /// covers the machines to which `has_ended` can tell nothing.
-  virtual void expect_outputs_wanted() {}
-
-  /// That of this worker and its fellows. All zeros in a local run.
-  virtual Tenure tenure() const { return {}; }
+  /// For rank 0. A local run has none, and writes its outputs without asking anybody.
+  virtual Outlet* outlet() { return nullptr; }
 
   /// Only a resident job has one.
   virtual Caller* caller() { return nullptr; }
@@ -111,16 +100,6 @@ class Host {
   /// This worker is about to throw the program's error, which comes after the line of this number.
   /// Rank 0 may be far behind, so the job must not end before that line is out.
   virtual void fails_after(std::int64_t /*line*/) {}
-
-  /// Rank 0 reports each output file as soon as it is whole, and whether a recovery may need the
-  /// file that it replaces.
-  virtual void wrote(const std::string& /*path*/, bool /*keep_original*/) {}
-
-  /// Whether this machine's output directory is the submitter's, and so outlasts the machine.
-  virtual bool shares_output_directory() const { return true; }
-
-  /// Replaces this machine's file by the submitter's, if that is another file. Says whether it did.
-  virtual bool fetch_output(const std::string& /*path*/) { return false; }
 
   /// Rank 0 calls this once every worker has finished and every output is whole.
   virtual void finished(const Summary& summary) = 0;

@@ -20,8 +20,7 @@ struct Executable {
 /// Where the job was submitted, if that may not share a file system with its machines.
 struct Submitter {
   std::vector<std::string> addresses;  // One of them takes output files, most likely the first.
-  std::string sign;  // A file in its output directory. A machine that sees it shares that folder.
-  TESSEL_FIELDS(addresses, sign)
+  TESSEL_FIELDS(addresses)
 };
 
 /// Something that a job has read, and that must not change while the job lives.
@@ -34,12 +33,15 @@ struct Input {
   Kind kind = Kind::file;
   std::string path;
   std::string dataset, array;  // Which dataset, as in a files::Location.
+  /// The input's name, if that is how its file was found in the directory. For a library, a name
+  /// that is the same on every machine.
+  std::string called;
   std::uint64_t hash = 0;
-  std::uint64_t stamp = 0;  // If the file still has this files::Stamp, it need not be hashed again.
-  TESSEL_FIELDS(kind, path, dataset, array, hash, stamp)
+  bool operator==(const Input&) const = default;
+  TESSEL_FIELDS(kind, path, dataset, array, called, hash)
 
   std::string name() const {
-    if (kind == Kind::library) return path.substr(path.rfind('/') + 1);
+    if (kind == Kind::library) return called;
     return kind == Kind::file ? path : path + ":" + (dataset.empty() ? array : dataset);
   }
   std::string description() const {
@@ -49,11 +51,30 @@ struct Input {
 };
 using Inputs = std::map<std::string, Input>;  // By name.
 
+/// One of `known` that cannot have been read by the same run as `input`.
+inline const Input* contradiction(const Inputs& known, const Input& input) {
+  const auto same = known.find(input.name());
+  if (same != known.end()) return same->second.hash == input.hash ? nullptr : &same->second;
+  if (input.called.empty() || input.kind == Input::Kind::library) return nullptr;
+  for (const auto& [name, other] : known)
+    if (other.called == input.called && other.kind != Input::Kind::library) return &other;
+  return nullptr;
+}
+
 /// `where` is empty, or such as " on node7".
 inline std::string refusal_of(const Input& changed, const std::string& where = "") {
   return "the job cannot go on, because " + changed.description() + " has changed" + where +
          " since the job read it. Put the old file back, or start afresh with another --job";
 }
+
+/// What a job has left in a file, or in one dataset of it.
+struct Output {
+  std::string path, dataset;
+  std::uint64_t hash = 0;      // Unknown for a dataset in pieces.
+  std::int64_t iteration = 0;  // How many were complete when it was written.
+  bool is_in_pieces = false;
+  TESSEL_FIELDS(path, dataset, hash, iteration, is_in_pieces)
+};
 
 struct Job {
   Executable executable;
@@ -99,13 +120,14 @@ struct Summary {
   std::vector<StepProfile> steps;                           // If a profile was asked for.
   std::vector<double> busy_s;                               // By rank, if a profile was asked for.
   std::vector<std::string> outputs;                         // The paths written.
-  Inputs inputs;                                            // If the job saves.
-  /// How the paths start of the files that only a recovery needs. The launcher removes them once
-  /// the end is recorded.
-  std::vector<std::string> leftovers;
+  std::vector<Output> contents;                             // Of those, if the job saves.
+  bool reads_own_files = false, has_pieces = false;         // Likewise.
+  /// How the names start of the files beside the outputs that only a recovery needs, if there are
+  /// any. The launcher removes them once the end is recorded.
+  std::string leftovers;
   TESSEL_FIELDS(iterations, rounds, resumed_from, setup_s, solve_s, sent_bytes, max_received_bytes,
                 peak_memory_bytes, nonzero_imbalance, median_iteration_s, slowest_iterations_s,
-                steps, busy_s, outputs, inputs, leftovers)
+                steps, busy_s, outputs, contents, reads_own_files, has_pieces, leftovers)
 };
 
 }  // namespace tessel::job

@@ -1,8 +1,8 @@
 #include "cluster/launch/client.h"
 
 #include "base/encoding.h"
-#include "base/files/originals.h"
 #include "cluster/launch/identity.h"
+#include "cluster/node/input_list.h"
 #include "cluster/protocol/timing.h"
 
 namespace tessel::launch {
@@ -53,7 +53,7 @@ Client::Client(net::Loop& loop, const Request& request, Reception& reception,
              .on_lost = [this](auto& peer) { watcher_.lost(peer); }},
             lasting_ports_.empty() ? unique_suffix() : job_.name),
       watcher_(mesh_, desk_, terms_of(request, job_), desk_.memory(), logged_lines, request.consent,
-               with_bookkeeping(std::move(handlers), reception, request.saves())),
+               with_bookkeeping(std::move(handlers), reception)),
       timer_(loop.every(protocol::kTickLength, [this] { tick(); })) {
   for (std::size_t i = 1; i < lasting_ports_.size(); ++i) {
     directory_.publish("later." + std::to_string(i),
@@ -64,9 +64,8 @@ Client::Client(net::Loop& loop, const Request& request, Reception& reception,
 }
 
 protocol::Watcher::Handlers Client::with_bookkeeping(protocol::Watcher::Handlers handlers,
-                                                     Reception& reception, bool saves) {
-  handlers.on_end = [this, &reception, saves,
-                     then = handlers.on_end](const protocol::Outcome& outcome) {
+                                                     Reception& reception) {
+  handlers.on_end = [this, &reception, then = handlers.on_end](const protocol::Outcome& outcome) {
     // Silence here, or a minority's pause, says nothing of machines that are seen to be at work.
     if (!outcome.is_final() && directory_.has_pulse()) {
       reception.leave_sign();
@@ -74,19 +73,16 @@ protocol::Watcher::Handlers Client::with_bookkeeping(protocol::Watcher::Handlers
                    "the job is running, but this machine cannot reach those that run it. It goes "
                    "on; the same command attaches to it from a machine that can"});
     }
-    shut_out(reception, saves);
+    shut_out(reception, outcome.summary);
     then(outcome);
   };
   return handlers;
 }
 
-void Client::shut_out(Reception& reception, bool saves) {
+void Client::shut_out(Reception& reception, const job::Summary& summary) {
   // The fences go last: a worker makes its own first, and then looks for the mark or the reception.
   directory_.mark_end();
-  reception.close();
-  node::remove_drafts(job_, job_.name);
-  files::remove_prefixed(files::Originals(job_.name).fence_prefix_in(job_.output_directory));
-  if (saves) files::sync_removals(job_.output_directory);
+  reception.close(summary);
 }
 
 /// Nodes that have only a copy of the directory cannot leave their addresses in it, so some are

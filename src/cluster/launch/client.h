@@ -23,11 +23,11 @@ class Client {
   protocol::Watcher& watcher() { return watcher_; }
   const node::JobDirectory& directory() const { return directory_; }
   /// Sees to it that machines which have missed the job's end can do no harm, and leave.
-  void shut_out(Reception& reception, bool saves);
+  void shut_out(Reception& reception, const job::Summary& summary = {});
 
  private:
   protocol::Watcher::Handlers with_bookkeeping(protocol::Watcher::Handlers handlers,
-                                               Reception& reception, bool saves);
+                                               Reception& reception);
   void hear(const protocol::Peer& from, protocol::Message message);
   void tick();
 

@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "base/version.h"
+#include "cluster/launch/ledger.h"
 
 namespace tessel::launch {
 namespace {
@@ -106,6 +107,7 @@ Json describe(const Request& request) {
   return Json::parse(to_line({{"program", request.program},
                               {"program_hash", hexadecimal(request.program_hash)},
                               {"plan_hash", hexadecimal(hash_text(job.executable.plan))},
+                              {"read_whole", request.read_whole},
                               {"version", version()},
                               {"parameters", job.parameters},
                               {"processes", job.processes},
@@ -139,6 +141,16 @@ bool has_same_terms(Request request, const Json& running) {
   } catch (const Refusal&) {
     return false;
   }
+}
+
+void recall_formats(Request& request) {
+  if (request.job_directory.empty()) return;
+  std::optional<OwnFolder> folder = OwnFolder::find(request.job_directory);
+  if (!folder) return;
+  const auto earlier = Ledger(std::make_shared<const OwnFolder>(std::move(*folder))).description();
+  if (earlier && earlier->value("checkpoints", false) &&
+      earlier->at("program_hash") == hexadecimal(request.program_hash))
+    request.read_whole = earlier->value("read_whole", request.read_whole);
 }
 
 void settle(Request& request, const std::optional<Json>& earlier, Approach approach) {

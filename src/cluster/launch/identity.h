@@ -20,6 +20,10 @@ std::uint64_t terms_hash(const Request& request);
 /// What a command does with the job that it finds.
 enum class Approach { attach, resume, rerun };
 
+/// A job is compiled for the formats that its inputs had when it began, whichever files have come
+/// or gone since. This puts those in `request.read_whole`, if its directory holds such a job.
+void recall_formats(Request& request);
+
 /// Fills in the processes and tiles that the user left open. Throws a UserError if the numbers
 /// cannot work.
 ///

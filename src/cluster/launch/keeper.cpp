@@ -10,6 +10,7 @@
 #include "cluster/launch/client.h"
 #include "cluster/launch/fleet.h"
 #include "cluster/launch/inquiry.h"
+#include "cluster/launch/job_files.h"
 #include "cluster/launch/ledger_writer.h"
 #include "cluster/launch/reception.h"
 #include "cluster/launch/status.h"
@@ -133,8 +134,11 @@ class Keeper {
             .on_end = std::bind_front(&Keeper::end, this),
             .on_lost_lines = [this](std::int64_t count) { writer_.lost_lines(count); },
             .record_end =
-                [this](const Outcome& outcome) { return !ended_ && writer_.record_end(outcome); },
-            .on_other_terms = [this] { refuse(); }};
+                [this](const Outcome& outcome) {
+                  return !ended_ && inputs_.list_all() && writer_.record_end(outcome);
+                },
+            .on_other_terms = [this] { refuse(); },
+            .on_inputs = std::bind_front(&HeardInputs::hear, &inputs_)};
   }
 
   void progress(std::int64_t iteration, std::int64_t saved) {
@@ -163,7 +167,7 @@ class Keeper {
   void end_if_removed() {
     if (!writer_.has_lost_directory()) return;
     client_->watcher().stop();
-    client_->shut_out(*reception_, request_.saves());
+    client_->shut_out(*reception_);
     end({ExitStatus::try_later, "the job's directory has been removed, so the job is ended"});
   }
 
@@ -178,7 +182,8 @@ class Keeper {
 
   void sync_log() {
     const LedgerWriter::Length length = writer_.log_length();
-    if (length.lines == synced_lines_ || std::exchange(syncing_, true)) return;
+    if (!inputs_.list_all() || length.lines == synced_lines_ || std::exchange(syncing_, true))
+      return;
     background_.run([this, length]() -> net::Callback {
       return [this, length, synced = writer_.sync_log(length)] {
         syncing_ = false;
@@ -236,7 +241,7 @@ class Keeper {
   /// The nodes leave by themselves, unless they are frozen or cut off.
   void end(const Outcome& outcome) {
     if (std::exchange(ended_, true)) return;
-    if (reception_) reception_->close();
+    if (reception_) reception_->leave();
     writer_.end(outcome);
     // Nodes that never got the job cannot hear that it has been stopped.
     if (outcome.stopped && !last_heard_) fleet_.signal(SIGTERM);
@@ -253,6 +258,7 @@ class Keeper {
   const Request& request_;
   const std::optional<Json>& earlier_;
   Ledger ledger_;
+  HeardInputs inputs_{ledger_};
   LedgerWriter& writer_;
   std::int64_t synced_lines_;
   std::optional<net::Clock::time_point> last_heard_;

@@ -20,10 +20,11 @@ constexpr const char* kOrderFiles[] = {"order.leave", "order.stop", "order.accep
                                        "order.revive"};
 
 // What a job writes in its directory. An empty `lock` is never written to.
-constexpr const char* kJobsFiles[] = {
-    "program.tsl", "log",   "log.length",  "events.jsonl", "state.json", "summary.json",
-    "inputs",      "keys",  "addresses",   "nodes",        "witness",    "dismissal",
-    "last_word",   "ended", "client.port", "output.port",  "printed",    "pulse"};
+constexpr const char* kJobsFiles[] = {"program.tsl", "log",          "log.length",  "events.jsonl",
+                                      "state.json",  "summary.json", "inputs",      "keys",
+                                      "addresses",   "nodes",        "witness",     "dismissal",
+                                      "last_word",   "ended",        "client.port", "output.port",
+                                      "printed",     "pulse",        "places",      "writer"};
 
 /// By its path, since opening a folder for a job already changes who may write to it.
 bool is_present(const fs::path& path) {
@@ -160,21 +161,11 @@ void Ledger::sync_end() const {
 
 void Ledger::remove_leftovers(const job::Summary& summary) const {
   if (summary.leftovers.empty()) return;
-  const FileDescriptor record = folder_->open("summary.json", O_RDONLY);
   sync_end();
-  for (const std::string& prefix : summary.leftovers) files::remove_prefixed(prefix);
-  // Removing a file's hidden name counts as a change to it, so the later date is synced first.
-  ::futimens(record.get(), nullptr);
-  record.sync();
-  for (const std::string& prefix : summary.leftovers) files::sync_removals(directory_of(prefix));
-}
-
-bool Ledger::changed_since_end(const fs::path& path) const {
-  struct stat file, end;
-  return ::stat(path.c_str(), &file) < 0 ||
-         ::fstatat(folder_->descriptor().get(), "summary.json", &end, 0) < 0 ||
-         std::tie(file.st_ctim.tv_sec, file.st_ctim.tv_nsec) >
-             std::tie(end.st_mtim.tv_sec, end.st_mtim.tv_nsec);
+  for (const std::string& place : files::directories_of(summary.outputs)) {
+    files::remove_prefixed(fs::path(place) / summary.leftovers);
+    files::sync_removals(place);
+  }
 }
 
 bool Ledger::has_whole_log() const {

@@ -27,10 +27,12 @@ namespace tessel::job {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepProfile, kind, file, lines, source, elsewhere, calls, mean_s,
                                    max_s, waiting_s, messages, sent_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Output, path, dataset, hash, iteration, is_in_pieces)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, iterations, rounds, resumed_from, setup_s, solve_s,
                                    sent_bytes, max_received_bytes, peak_memory_bytes,
                                    nonzero_imbalance, median_iteration_s, slowest_iterations_s,
-                                   steps, busy_s, outputs, leftovers)
+                                   steps, busy_s, outputs, contents, reads_own_files, has_pieces,
+                                   leftovers)
 
 }  // namespace tessel::job
 
@@ -95,8 +97,6 @@ class Ledger {
   void sync_end() const;
   /// Removes the files that only a recovery needs, once no power cut can undo the job's end.
   void remove_leftovers(const job::Summary& summary) const;
-  /// Whether the file was changed, or removed, after that.
-  bool changed_since_end(const std::filesystem::path& path) const;
 
   /// Whether all the lines that were synced are still there.
   bool has_whole_log() const;

@@ -168,11 +168,7 @@ std::vector<Json> LedgerWriter::end(const Outcome& outcome) {
 }
 
 void LedgerWriter::record_summary(const job::Summary& summary) {
-  const node::InputList list = ledger_->inputs();
-  const job::Inputs listed = list.read();  // All, if the machines share this directory.
-  for (const auto& [name, input] : summary.inputs)
-    if (!listed.contains(name)) list.add(input);
-  list.sync();
+  ledger_->inputs().sync();
   ledger_->set_summary(summary);
 }
 

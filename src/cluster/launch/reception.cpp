@@ -1,7 +1,6 @@
 #include "cluster/launch/reception.h"
 
 #include <algorithm>
-#include <fstream>
 #include <sstream>
 
 #include "cluster/node/job_directory.h"
@@ -54,24 +53,63 @@ std::vector<std::uint16_t> lasting_ports(const Request& request, const std::stri
   return ports_from(port, host, allowed);
 }
 
-Reception::Reception(const Request& request) {
+Reception::Reception(const Request& request)
+    : request_(request),
+      places_(request.job_folder),
+      name_(node::JobDirectory(request.job_folder).job_name()),
+      fences_(name_) {
   if (request.machines.launcher == Launcher::simulated) return;
-  const node::JobDirectory directory(request.job_folder);
   const std::string host = net::own_host(request.machines.interface);
   const std::vector<std::uint16_t> ports = lasting_ports(request, "output");
-  receiver_.emplace(directory.security(), host, net::PortRange{ports.front(), ports.front()},
-                    files::Originals(directory.job_name()), node::InputList(request.job_folder));
   for (std::uint16_t port : ports) submitter_.addresses.push_back(net::Address{host, port}.text());
-  submitter_.sign = request.job.output_directory + "/.tessel-" + directory.job_name();
+
   std::error_code ignored;  // A program that writes nothing needs no directory to write in.
   fs::create_directories(request.job.output_directory, ignored);
-  std::ofstream{submitter_.sign};
+  for (const std::string& place : request.output_places) places_.add(place);
+  places_.add(request.job.output_directory);
+  // The last end removed the fences, and a sign must not let in workers that those had shut out.
+  const job::Tenure latest = places_.latest_writer();
+  for (const std::string& place : places_.all({})) {
+    if (!fs::is_directory(place, ignored)) continue;
+    try {
+      if (fences_.latest_in(place) < latest) fences_.put_up(place, latest);
+      fences_.sign(place);
+    } catch (const WorldError&) {
+      // Workers then need the submitter's own word.
+    }
+  }
+  receiver_.emplace(node::JobDirectory(request.job_folder), host,
+                    net::PortRange{ports.front(), ports.front()});
 }
 
-void Reception::close() {
+void Reception::leave() {
   receiver_.reset();
-  std::error_code ignored;
-  if (!submitter_.sign.empty()) fs::remove(std::exchange(submitter_.sign, ""), ignored);
+  if (std::exchange(leaves_signs_, true)) return;
+  for (const std::string& place : places_.all({})) fences_.unsign(place);
+}
+
+void Reception::close(const job::Summary& summary) {
+  leave();
+  std::set<std::string> places = places_.all(request_.job);
+  places.merge(files::directories_of(summary.outputs));
+  shut_out_writers(request_.job_folder, name_, std::move(places));
+}
+
+void shut_out_writers(const node::JobFolder& folder, const std::string& job,
+                      std::set<std::string> places) {
+  const node::OutputPlaces list(folder);
+  const files::Fences fences(job);
+  places.merge(list.all({}));
+  for (const std::string& place : places) fences.unsign(place);
+  for (const std::string& place : places) {
+    try {
+      if (const job::Tenure writer = fences.latest_in(place); writer > list.latest_writer())
+        list.set_latest_writer(writer);
+    } catch (const WorldError&) {
+      // The job's end must still shut out whoever has a fence there.
+    }
+    fences.clear(place);
+  }
 }
 
 }  // namespace tessel::launch

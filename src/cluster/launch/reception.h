@@ -18,18 +18,30 @@ net::PortRange ports_for_nodes(net::PortRange allowed);
 class Reception {
  public:
   explicit Reception(const Request& request);
-  ~Reception() { close(); }
+  ~Reception() { leave(); }
 
-  /// From now on no machine finds the submitter, or its sign among the outputs.
-  void close();
+  /// From now on no machine finds the submitter, or its signs among the outputs.
+  void leave();
   /// For a job that may go on without this keeper.
-  void leave_sign() { submitter_.sign.clear(); }
+  void leave_sign() { leaves_signs_ = true; }
+  /// For when the job has ended. It leaves, and then calls `shut_out_writers`.
+  void close(const job::Summary& summary);
 
   const job::Submitter& submitter() const { return submitter_; }
 
  private:
+  const Request& request_;
+  node::OutputPlaces places_;
+  std::string name_;
+  files::Fences fences_;
+  bool leaves_signs_ = false;
   job::Submitter submitter_;
   std::optional<node::Receiver> receiver_;
 };
+
+/// Removes the signs, fences and drafts of the job with that name, in `places` and wherever else it
+/// is known to have written, so that none of its workers can publish an output any more.
+void shut_out_writers(const node::JobFolder& folder, const std::string& job,
+                      std::set<std::string> places = {});
 
 }  // namespace tessel::launch

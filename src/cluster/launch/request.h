@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -51,6 +52,9 @@ struct Request {
   std::string program, program_text;
   std::uint64_t program_hash = 0;        // Of its text and its imports'.
   std::int64_t expected_iterations = 0;  // At most, or 0 if that cannot be told beforehand.
+  /// The arrays for which it was compiled to read a file that has every element.
+  std::set<std::uint32_t> read_whole;
+  std::set<std::string> output_places;  // The directories that it is known to write in.
   Machines machines;
   int default_processes = 0;  // If it is not one for each machine.
 

@@ -4,21 +4,20 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <set>
 #include <sstream>
 #include <thread>
 
-#include "base/files/fingerprint.h"
 #include "base/files/originals.h"
 #include "base/version.h"
 #include "base/wording.h"
 #include "cluster/launch/identity.h"
+#include "cluster/launch/job_files.h"
 #include "cluster/launch/keeper.h"
 #include "cluster/launch/local_run.h"
 #include "cluster/launch/log_file.h"
+#include "cluster/launch/reception.h"
 #include "cluster/launch/status.h"
 #include "cluster/launch/viewer.h"
-#include "cluster/node/delivery.h"
 #include "cluster/node/job_directory.h"
 
 namespace tessel::launch {
@@ -30,9 +29,11 @@ using namespace std::chrono_literals;
 /// New keys make a new job, which takes nothing on any machine's disk for its own. Nodes that have
 /// the old ones leave.
 void forget_machines(const Ledger& ledger) {
+  if (ledger.folder()->has("places") && ledger.folder()->has("keys"))
+    shut_out_writers(ledger.folder(), node::JobDirectory(ledger.folder()).job_name());
   // The witness first, since it would hold a new job to the old one's saves.
-  for (const char* name :
-       {"witness", "dismissal", "last_word", "ended", "pulse", "addresses", "keys"})
+  for (const char* name : {"witness", "dismissal", "last_word", "ended", "pulse", "places",
+                           "writer", "addresses", "keys"})
     ledger.folder()->remove(name);
   ledger.folder()->sync();
 }
@@ -51,40 +52,16 @@ void make_keys(const Request& request, const Ledger& ledger) {
     if (keys.read(name).value_or("") != text) keys.replace(name, text, Durability::cached);
 }
 
-/// Whether a finished job has left no checkpoint to repeat its end from. The default scratch is
-/// cleared, and so are the versions of its own files that a checkpoint would read.
-bool is_spent(const Request& request, const job::Summary& summary) {
+/// Whether a finished job has left no checkpoint to repeat its end from, or needs none. The default
+/// scratch is cleared unless pieces may have to be written again, and so are the versions of its
+/// own files that a checkpoint would read.
+bool is_spent(const Request& request, const job::Summary& summary, LostOutputs lost) {
   const Machines& machines = request.machines;
-  const bool cleared = machines.scratch.empty() && !machines.simulated;
-  return cleared || !summary.leftovers.empty();
-}
-
-/// Whether a finished job's outputs are where they are wanted.
-bool outputs_stand(const Request& request, const job::Summary& summary, const Json& earlier) {
-  return earlier.value("output", "") == request.job.output_directory &&
-         std::ranges::all_of(summary.outputs, [](auto& path) { return fs::exists(path); });
-}
-
-/// The inputs that the job itself has replaced, by name.
-std::set<std::string> replaced_inputs(const job::Inputs& inputs, const job::Summary& summary) {
-  std::set<std::string> written, replaced;
-  for (const std::string& path : summary.outputs) written.insert(files::entry_of(path));
-  for (const auto& [name, input] : inputs)
-    for (const std::string& entry : files::Originals("").follow(input.path).entries)
-      if (written.contains(entry)) replaced.insert(name);
-  return replaced;
-}
-
-/// The workers would notice too, but by then the job would no longer count as finished.
-void require_unchanged(const job::Input& input, bool is_replaced, const Ledger& ledger) {
-  // This machine's own system libraries need not be those of the job's machines.
-  const bool is_systems = input.path.starts_with("/lib") || input.path.starts_with("/usr/lib");
-  if ((input.kind == job::Input::Kind::library && is_systems) || !files::has_changed(input)) return;
-  throw Refusal(fmt::format(
-      "refusing to run the finished job in {} again, because {} has changed since the job read "
-      "it{}. Put the old file back, or start afresh with another --job",
-      ledger.directory().string(), input.description(),
-      is_replaced ? " (the job itself wrote to it)" : ""));
+  const bool cleared = machines.scratch.empty() && !machines.simulated &&
+                       !(summary.has_pieces && lost == LostOutputs::last);
+  // Without its versions, an HDF5 file would get the same values, but might get other bytes.
+  return cleared || summary.reads_own_files ||
+         (lost == LostOutputs::none && !summary.leftovers.empty());
 }
 
 /// What the command of a finished job does.
@@ -92,17 +69,17 @@ enum class Rerun { show_log, repeat_end, from_the_start };
 
 Rerun judge_rerun(const Request& request, const Ledger& ledger, const Json& finished) {
   const job::Summary summary = ledger.summary().value_or(job::Summary{});
-  const job::Inputs inputs = ledger.inputs().read();
-  const std::set<std::string> replaced = replaced_inputs(inputs, summary);
-  const bool stands = outputs_stand(request, summary, finished) && ledger.has_whole_log() &&
-                      std::ranges::none_of(replaced, [&](const std::string& name) {
-                        return ledger.changed_since_end(inputs.at(name).path);
-                      });
-  for (const auto& [name, input] : inputs)
-    if (!stands || !replaced.contains(name))
-      require_unchanged(input, replaced.contains(name), ledger);
-  if (!stands) return Rerun::from_the_start;
-  return is_spent(request, summary) ? Rerun::show_log : Rerun::repeat_end;
+  ledger.remove_leftovers(summary);  // The keeper may have died before it could.
+  const bool is_in_place = ledger.summary() && ledger.has_whole_log() &&
+                           finished.value("output", "") == request.job.output_directory;
+  const LostOutputs lost = is_in_place ? lost_outputs(summary) : LostOutputs::earlier;
+  const bool spent = is_spent(request, summary, lost);
+  const Rerun rerun = spent && lost == LostOutputs::none      ? Rerun::show_log
+                      : spent || lost == LostOutputs::earlier ? Rerun::from_the_start
+                                                              : Rerun::repeat_end;
+  // The workers would notice too, but by then the job would no longer count as finished.
+  require_unchanged_inputs(ledger, /*has_results=*/rerun == Rerun::show_log);
+  return rerun;
 }
 
 /// Every line of a finished job. The user's copy is mended on the way.
@@ -213,7 +190,7 @@ class Visit {
     const std::optional<Json> earlier = ledger_.description();
     if (!lock_ && !earlier) return kGone;
     if (!lock_) {
-      settle(request_, earlier, Approach::attach);
+      attach(*earlier);
       ledger_.give(request_.consent.given ? KeeperOrder::accept_older : KeeperOrder::revive);
     } else if (const auto outcome = prepare(earlier)) {
       return outcome;
@@ -226,7 +203,18 @@ class Visit {
       keeper = start_keeper(request_, was_resumed_ ? earlier : std::nullopt, std::move(lock_));
     viewer_->open();
     door_.close();
-    return viewer_->follow(keeper.get());
+    const std::optional<Outcome> outcome = viewer_->follow(keeper.get());
+    // Machines that did not answer at first may have been running all along.
+    if (outcome && outcome->status == ExitStatus::done && !has_attached_ &&
+        !viewer_->has_seen_start() && viewer_->is_same_job())
+      require_unchanged_inputs(ledger_, /*has_results=*/true);
+    return outcome;
+  }
+
+  void attach(const Json& running) {
+    settle(request_, running, Approach::attach);
+    if (!viewer_) require_unchanged_inputs(ledger_, /*has_results=*/false);
+    has_attached_ |= !viewer_;
   }
 
   /// Makes the directory ready for a new keeper, unless the command ends here.
@@ -240,7 +228,7 @@ class Visit {
     const auto finished = earlier ? ledger_.finished_as() : std::nullopt;
     was_resumed_ = is_running || saves;
     if (is_running) {
-      settle(request_, earlier, Approach::attach);
+      attach(*earlier);
     } else if (viewer_ && !saves) {
       // It may have written files, and only the user can say that it may be run twice.
       viewer_->read_log();
@@ -282,7 +270,6 @@ class Visit {
   /// For a user who was detached when the job finished.
   Outcome show_log() {
     const job::Summary summary = ledger_.summary().value_or(job::Summary{});
-    ledger_.remove_leftovers(summary);  // The keeper may have died before it could.
     const std::string log = finished_log(ledger_);
     lock_.close();
     door_.close();
@@ -315,6 +302,7 @@ class Visit {
   Ledger ledger_;
   FileDescriptor door_, lock_;
   std::optional<Viewer> viewer_;  // Once it has followed a keeper.
+  bool has_attached_ = false;     // To a job that was running when the command began.
   bool was_resumed_ = false;      // Nodes of an earlier run may still be at work.
 };
 
@@ -331,9 +319,9 @@ bool is_output_out() {
 
 /// For a job that can never be resumed.
 void remove_hidden_files(const Request& request) {
-  const files::Originals originals(node::JobDirectory(request.job_folder).job_name());
-  for (const std::string& place : node::output_directories(request.job))
-    files::remove_prefixed(originals.prefix_in(place));
+  const std::string name = node::JobDirectory(request.job_folder).job_name();
+  for (const std::string& place : node::OutputPlaces(request.job_folder).all(request.job))
+    files::remove_prefixed(files::hidden_prefix(name, place));
 }
 
 /// The directory is where other machines are likely to see it, and is kept only if it is of use.

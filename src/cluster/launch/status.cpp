@@ -4,9 +4,9 @@
 
 #include <thread>
 
-#include "base/files/originals.h"
 #include "cluster/launch/desk.h"
 #include "cluster/launch/inquiry.h"
+#include "cluster/launch/reception.h"
 #include "cluster/node/job_directory.h"
 
 namespace tessel::launch {
@@ -72,8 +72,7 @@ std::string stop_unheard(const Ledger& ledger) {
     return "the job is not running";
   const node::JobDirectory directory(ledger.folder());
   directory.mark_end();
-  const std::string output = description->value("output", "");
-  files::remove_prefixed(files::Originals(directory.job_name()).fence_prefix_in(output));
+  shut_out_writers(ledger.folder(), directory.job_name());
   return "no machine answers, so the job is not running or is out of reach. Machines may still "
          "run; they can no longer write its outputs, and leave when they next see its directory";
 }

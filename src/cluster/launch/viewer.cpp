@@ -136,6 +136,7 @@ void Viewer::read_events(bool catching_up) {
     const Json event = Json::parse(line, nullptr, /*allow_exceptions=*/false);
     if (!event.contains("event")) continue;  // Torn by a power cut.
     const std::string name = event["event"];
+    has_seen_start_ |= name == "started";
     if (name == "ended") outcome_ = outcome_of(event);
     if (outcome_ && outcome_->status == ExitStatus::done && event["log_bytes"] != log_read_) {
       outcome_ = {

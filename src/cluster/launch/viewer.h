@@ -21,6 +21,8 @@ class Viewer {
   std::optional<Outcome> follow(int keeper);
   /// Whether the directory still holds the job that has been shown so far.
   bool is_same_job() const;
+  /// Whether it has seen a keeper start the workers, which then check the job's inputs.
+  bool has_seen_start() const { return has_seen_start_; }
   /// Shows the lines that have not been shown yet.
   void read_log();
 
@@ -43,7 +45,7 @@ class Viewer {
   static constexpr std::chrono::seconds kProbePeriod{2};
   std::chrono::steady_clock::time_point next_probe_ =
       std::chrono::steady_clock::now() + kProbePeriod;
-  bool is_disk_full_ = false;
+  bool is_disk_full_ = false, has_seen_start_ = false;
 };
 
 }  // namespace tessel::launch

@@ -5,8 +5,9 @@
 #include <algorithm>
 
 #include "base/encoding.h"
+#include "base/files/temporary.h"
 #include "base/overloaded.h"
-#include "cluster/node/delivery.h"
+#include "cluster/node/output_places.h"
 #include "cluster/protocol/timing.h"
 #include "comm/transport/shared_memory.h"
 
@@ -116,6 +117,7 @@ void Crew::hear(int index, WorkerMessage message) {
       [&](says::Running&) {
         if (++epoch_->running == count()) member_->workers_running();
       },
+      [&](says::Read& read) { epoch_->lines.inputs.push_back(std::move(read.input)); },
       [&](says::Line& line) { take_line(std::move(line)); },
       [&](says::Finished& finished) {
         flush_lines();
@@ -145,7 +147,8 @@ void Crew::take_line(says::Line line) {
 }
 
 void Crew::flush_lines() {
-  if (!epoch_->lines.lines.empty()) member_->printed(std::exchange(epoch_->lines, {}));
+  if (epoch_->lines.lines.empty() && epoch_->lines.inputs.empty()) return;
+  member_->printed(std::exchange(epoch_->lines, {}));
 }
 
 void Crew::introduce(const protocol::Listing& listing) {
@@ -165,8 +168,13 @@ void Crew::note_lines_out(std::int64_t count) {
 void Crew::disband(const protocol::JobTerms& job) {
   close();
   zygote_.wait_until_gone();
-  if (const auto decoded = encoding::decode<job::Job>(job.payload)) {
-    remove_drafts(*decoded, draft_mark_);
+  try {
+    const OutputPlaces places(open_job_folder(setting_.options.job_directory));
+    for (const std::string& place :
+         places.all(encoding::decode<job::Job>(job.payload).value_or(job::Job{})))
+      files::Temporary::remove_marked(place, draft_mark_);
+  } catch (const std::runtime_error&) {
+    // Its directory is gone, and the submitter tidies up what it can see.
   }
 }
 

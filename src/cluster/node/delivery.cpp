@@ -5,20 +5,51 @@
 
 #include "base/encoding.h"
 #include "base/errors.h"
+#include "base/files/fingerprint.h"
 #include "base/files/temporary.h"
 
 namespace tessel::node {
+
+/// The sender's first frame. Only the job's own keys open a connection, so it is of this job.
+struct Heading {
+  enum class Verb {
+    claim,       // Do you see `fence` beside the file?
+    fetch,       // Send me the version `write.previous`.
+    fetch_base,  // Send me what `write` is to build on.
+    put,         // `bytes` follow.
+  };
+  Verb verb = Verb::put;
+  job::Tenure tenure;
+  job::Write write;
+  std::string fence, file_name;  // The latter is where the sender's links lead.
+  std::int64_t bytes = 0, delivery = 0;
+  std::uint64_t base_seen = 0;
+  TESSEL_FIELDS(verb, tenure, write, fence, file_name, bytes, delivery, base_seen)
+};
+
+/// The receiver's first frame. If it is to a fetch, `bytes` follow.
+struct Answer {
+  enum class Kind { yes, no, trouble, mistake, changed };
+  Kind kind = Kind::yes;
+  std::string text;
+  std::int64_t bytes = 0;
+  std::uint64_t seen = 0;  // The hash of the submitter's file, which need not be the base.
+  TESSEL_FIELDS(kind, text, bytes, seen)
+};
+
 namespace {
 
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
+using Kind = Answer::Kind;
+using Verb = Heading::Verb;
 
 constexpr std::int64_t kPartBytes = 4 << 20;
 constexpr auto kPatience = 30s;
 
 /// Sends the part of `file` that starts at `sent`, and moves that on.
 void send_part(net::Connection& connection, const FileDescriptor& file, std::int64_t& sent) {
-  std::string part(std::min(kPartBytes, file.size() - sent), '\0');
+  std::string part(std::clamp<std::int64_t>(file.size() - sent, 0, kPartBytes), '\0');
   if (part.empty()) return;
   file.read_at(sent, std::as_writable_bytes(std::span(part)));
   sent += part.size();
@@ -30,13 +61,24 @@ struct NoAnswer : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+Answer answer_to(const std::runtime_error& error) {
+  return {dynamic_cast<const files::Changed*>(&error) ? Kind::changed
+          : dynamic_cast<const UserError*>(&error)    ? Kind::mistake
+                                                      : Kind::trouble,
+          error.what()};
+}
+
+}  // namespace
+
 /// One exchange with the submitter. Its calls block, and throw `NoAnswer`.
-class Call {
+class Sender::Call {
  public:
-  Call(const net::Security& security, const std::string& address, const Heading& heading)
-      : connection_(net::connect(loop_, security, net::Address::parse(address))) {
+  Call(const net::Security& security, const std::string& address, const Heading& heading,
+       net::Clock::duration patience)
+      : connection_(net::connect(loop_, security, net::Address::parse(address))),
+        patience_(patience) {
     connection_->handle(
-        {.on_frame = [this](auto frame) { answer_ = std::move(frame), loop_.stop(); },
+        {.on_frame = [this](auto frame) { frames_.push_back(std::move(frame)), loop_.stop(); },
          .on_close = [this](auto& why) { trouble_ = why, loop_.stop(); },
          .on_open = [this] { reached_ = true; },
          .on_drained = [this] { loop_.stop(); }});
@@ -48,21 +90,36 @@ class Call {
 
   /// Stops early if the submitter answers.
   void send(const FileDescriptor& file) {
-    for (std::int64_t sent = 0; sent < file.size() && !answer_;) {
+    for (std::int64_t sent = 0; sent < file.size() && frames_.empty();) {
       send_part(*connection_, file, sent);
-      wait(kPatience, [this] { return answer_ || (reached_ && connection_->queued_bytes() == 0); });
+      wait([this] { return !frames_.empty() || (reached_ && connection_->queued_bytes() == 0); });
     }
   }
 
-  std::string receive(net::Clock::duration patience = kPatience) {
-    wait(patience, [this] { return answer_.has_value(); });
-    return *std::exchange(answer_, std::nullopt);
+  /// Throws the submitter's error, if it reports one.
+  Answer answer(net::Clock::duration time_for_its_disk = {}) {
+    patience_ += time_for_its_disk;
+    const auto answer = encoding::decode<Answer>(receive());
+    patience_ -= time_for_its_disk;
+    if (!answer) throw NoAnswer("its answer is malformed");
+    if (answer->kind == Kind::changed) throw files::Changed(answer->text);
+    if (answer->kind == Kind::mistake) throw UserError(answer->text);
+    if (answer->kind == Kind::trouble)
+      throw WorldError("the submitter cannot take an output: " + answer->text);
+    return *answer;
+  }
+
+  std::string receive() {
+    wait([this] { return !frames_.empty(); });
+    std::string frame = std::move(frames_.front());
+    frames_.pop_front();
+    return frame;
   }
 
  private:
-  void wait(net::Clock::duration patience, const std::function<bool()>& done) {
+  void wait(const std::function<bool()>& done) {
     const net::Wait deadline =
-        loop_.after(patience, [] { throw NoAnswer("it stopped answering"); });
+        loop_.after(patience_, [] { throw NoAnswer("it stopped answering"); });
     for (; !done(); loop_.run()) {
       if (trouble_) throw NoAnswer(*trouble_);
     }
@@ -70,96 +127,130 @@ class Call {
 
   net::Loop loop_;
   std::unique_ptr<net::Connection> connection_;
-  std::optional<std::string> answer_, trouble_;
+  net::Clock::duration patience_;
+  std::list<std::string> frames_;
+  std::optional<std::string> trouble_;
   bool reached_ = false;
 };
 
-void keep_trying(const Sender& sender, const Heading& heading,
-                 const std::function<void(Call&)>& exchange) {
-  const net::Security security = sender.keys();
-  const auto give_up = net::Clock::now() + kPatience;
-  for (;; std::this_thread::sleep_for(500ms)) {
-    std::string trouble;
-    for (const std::string& address : sender.submitter.addresses) {
-      Call call(security, address, heading);
-      try {
-        return exchange(call);
-      } catch (const NoAnswer& error) {
-        if (call.reached() || trouble.empty()) trouble = error.what();
-      }
-      if (call.reached() || net::Clock::now() >= give_up) break;
+Sender::Sender(const job::Job& job, const job::Tenure& tenure, const JobDirectory& directory,
+               std::function<bool()> has_ended)
+    : job_(job),
+      // A job that is never saved has only one set of workers.
+      tenure_(tenure.generation == 0 ? job::Tenure{} : tenure),
+      directory_(directory),
+      has_ended_(std::move(has_ended)),
+      fences_(job.name) {}
+
+std::optional<Answer> Sender::try_once(const Heading& heading, const Exchange& exchange,
+                                       net::Clock::duration patience) {
+  const auto give_up = net::Clock::now() + patience;
+  trouble_.clear();
+  for (const std::string& address : job_.submitter.addresses) {
+    Call call(directory_.security(), address, heading, patience);
+    try {
+      const Answer answer = exchange(call);
+      is_unanswered_ = false;
+      return answer;
+    } catch (const NoAnswer& error) {
+      if (call.reached() || trouble_.empty()) trouble_ = error.what();
     }
-    if (net::Clock::now() < give_up) continue;
-    throw WorldError(fmt::format(
-        "cannot send {} to the submitter at {}, whose directory this machine does not share: {}",
-        heading.path, sender.submitter.addresses.front(), trouble));
+    if (call.reached() || net::Clock::now() >= give_up) break;
   }
+  is_unanswered_ = true;
+  return std::nullopt;
 }
 
-}  // namespace
-
-std::set<std::string> output_directories(const job::Job& job) {
-  std::set<std::string> places{job.output_directory};
-  for (const auto& [name, path] : job.bindings) places.insert(directory_of(path));
-  return places;
+/// Giving up only ends the epoch. A later one makes the write again.
+Answer Sender::keep_trying(const Heading& heading, const Exchange& exchange) {
+  for (const auto give_up = net::Clock::now() + kPatience; net::Clock::now() < give_up;
+       std::this_thread::sleep_for(500ms)) {
+    if (const auto answer = try_once(heading, exchange, kPatience)) return *answer;
+  }
+  throw WorldError(fmt::format(
+      "cannot send {} to the submitter at {}, whose directory this machine does not share: {}",
+      heading.write.path, job_.submitter.addresses.front(), trouble_));
 }
 
-void remove_drafts(const job::Job& job, const std::string& mark) {
-  for (const std::string& place : output_directories(job))
-    files::Temporary::remove_marked(place, mark);
+bool Sender::is_shared(const std::string& path, const std::string& fence) {
+  if (job_.submitter.addresses.empty()) return true;  // The machines are all on its host.
+  if (fence.empty()) return false;
+  const Heading heading{.verb = Verb::claim,
+                        .tenure = tenure_,
+                        .write = {path},
+                        .fence = fs::path(fence).filename(),
+                        .file_name = fs::path(files::entry_of(path)).filename()};
+  const auto ask = [](Call& call) { return call.answer(); };
+  if (!fences_.is_signed(directory_of(fence))) return keep_trying(heading, ask).kind == Kind::yes;
+  const auto answer = is_unanswered_ ? std::nullopt : try_once(heading, ask, 1s);
+  return !answer || answer->kind == Kind::yes;
 }
 
-bool shares_directory(const job::Submitter& submitter) {
+std::optional<std::string> Sender::claim(const std::string& path) {
+  const auto expect_wanted = [&] {
+    if (has_ended_()) throw WorldError("the job has ended already");
+  };
+  expect_wanted();
+  const std::string directory = directory_of(files::entry_of(path));
   std::error_code ignored;
-  return submitter.addresses.empty() || fs::exists(submitter.sign, ignored);
+  const std::string way = (fs::is_symlink(path, ignored) ? path : directory_of(path) + "/") + '\0';
+  if (const auto known = claims_.find(way + directory); known != claims_.end())
+    return known->second;
+
+  OutputPlaces(directory_.folder()).add(directory);
+  std::optional<std::string> fence = fences_.put_up(directory, tenure_);
+  try {
+    if (is_shared(path, *fence)) {
+      fences_.take_over(directory, tenure_);
+    } else {
+      unlink(std::exchange(fence, std::nullopt)->c_str());
+      files::Temporary::remove_marked(directory, job_.name);
+    }
+    // The submitter marks the end and then removes fences, so one side or the other removes this.
+    expect_wanted();
+  } catch (const std::runtime_error&) {
+    if (fence) unlink(fence->c_str());
+    throw;
+  }
+  return claims_[way + directory] = fence;
 }
 
-void Sender::expect_submitter() const {
-  if (shares_directory(submitter)) return;
-  keep_trying(*this, {Heading::Verb::note, "the outputs"}, [](Call& call) { call.receive(); });
-}
-
-void Sender::deliver(const std::string& path, WriteNumber number, bool keep_original) const {
-  if (shares_directory(submitter)) return;
-  const FileDescriptor file = FileDescriptor::open(path, O_RDONLY);
-  keep_trying(*this, {Heading::Verb::put, path, number, file.size(), keep_original},
-              [&](Call& call) {
-                call.send(file);
-                // The submitter's disk may have it all to sync.
-                const std::string trouble = call.receive(kPatience + file.size() / (10 << 20) * 1s);
-                if (!trouble.empty())
-                  throw WorldError("the submitter cannot take an output: " + trouble);
-              });
-}
-
-bool Sender::fetch(const std::string& path) const {
-  if (shares_directory(submitter)) return false;
-  files::Temporary copy(path, /*anonymous=*/false);
-  std::optional<std::int64_t> size;
-  keep_trying(*this, {Heading::Verb::get, path}, [&](Call& call) {
-    const std::string answer = call.receive();
-    size = encoding::decode<std::int64_t>(answer);
-    if (!size) throw NoAnswer(answer);
-    copy.file().resize(0);
-    for (std::int64_t received = 0; received < *size;) {
+Answer Sender::download(const Heading& heading, const std::string& into) {
+  return keep_trying(heading, [&](Call& call) {
+    const Answer answer = call.answer(10min);
+    unlink(into.c_str());
+    if (answer.kind == Kind::no) return answer;
+    const FileDescriptor copy = FileDescriptor::open(into, O_WRONLY | O_CREAT | O_EXCL, 0600);
+    for (std::int64_t received = 0; received < answer.bytes;) {
       const std::string part = call.receive();
-      copy.file().write_at(received, std::as_bytes(std::span(part)));
+      copy.write(part);
       received += part.size();
     }
+    return answer;
   });
-  if (size >= 0) copy.publish();
-  return size >= 0;
 }
 
-std::optional<std::string> Sender::note(const job::Inputs& inputs) const {
-  const net::Security security = keys();
-  for (const std::string& address : submitter.addresses) {
-    try {
-      return Call(security, address, {.verb = Heading::Verb::note, .inputs = inputs}).receive(1s);
-    } catch (const NoAnswer&) {
-    }
-  }
-  return std::nullopt;
+void Sender::fetch(const std::string& path, const job::Version& version, const std::string& into) {
+  download({Verb::fetch, tenure_, {.path = path, .previous = version}}, into);
+  if (files::hash_of(into) != version.hash) throw files::Changed::since_written(path);
+}
+
+void Sender::fetch_base(const job::Write& write, const std::string& into) {
+  base_seen_ = download({Verb::fetch_base, tenure_, write}, into).seen;
+}
+
+bool Sender::deliver(const job::Write& write, const std::string& from) {
+  const FileDescriptor file = FileDescriptor::open(from, O_RDONLY);
+  const Heading heading{.tenure = tenure_,
+                        .write = write,
+                        .bytes = file.size(),
+                        .delivery = ++deliveries_,
+                        .base_seen = base_seen_};
+  const auto send = [&](Call& call) {
+    call.send(file);
+    return call.answer(heading.bytes / (5 << 20) * 1s);
+  };
+  return keep_trying(heading, send).kind == Kind::yes;
 }
 
 struct Receiver::Transfer {
@@ -168,13 +259,21 @@ struct Receiver::Transfer {
   std::optional<files::Temporary> incoming;
   FileDescriptor outgoing;
   std::int64_t bytes = 0;
+  bool is_answered = false;
+
+  void answer(const Answer& answer) {
+    connection->send(encoding::encode(answer));
+    incoming.reset();
+    is_answered = true;
+  }
 };
 
-Receiver::Receiver(const net::Security& security, const std::string& host, net::PortRange ports,
-                   files::Originals originals, InputList inputs)
-    : originals_(std::move(originals)),
-      inputs_(std::move(inputs)),
-      listener_(loop_, security, host, ports,
+Receiver::Receiver(const JobDirectory& directory, const std::string& host, net::PortRange ports)
+    : places_(directory.folder()),
+      fences_(directory.job_name()),
+      originals_(directory.job_name()),
+      latest_(places_.latest_writer()),
+      listener_(loop_, directory.security(), host, ports,
                 [this](auto connection) { accept(std::move(connection)); }),
       thread_([this] { loop_.run(); }) {}
 
@@ -187,47 +286,22 @@ void Receiver::accept(std::unique_ptr<net::Connection> connection) {
   const auto transfer = transfers_.emplace(transfers_.end());
   const auto on_frame = [this, transfer](const std::string& frame) {
     try {
-      take(*transfer, frame);
+      if (!transfer->is_answered) take(*transfer, frame);
     } catch (const std::runtime_error& error) {
-      transfer->connection->send(error.what());
-      transfers_.erase(transfer);
+      transfer->answer(answer_to(error));
+    }
+  };
+  const auto on_drained = [this, transfer] {
+    try {
+      if (transfer->outgoing) send_part(*transfer->connection, transfer->outgoing, transfer->bytes);
+    } catch (const WorldError&) {
+      transfers_.erase(transfer);  // The sender asks again.
     }
   };
   transfer->connection = std::move(connection);
   transfer->connection->handle({.on_frame = on_frame,
                                 .on_close = [this, transfer](auto&) { transfers_.erase(transfer); },
-                                .on_drained =
-                                    [transfer] {
-                                      if (transfer->outgoing)
-                                        send_part(*transfer->connection, transfer->outgoing,
-                                                  transfer->bytes);
-                                    }});
-}
-
-std::string Receiver::note(const job::Inputs& inputs) {
-  if (!listed_) listed_ = inputs_.read();
-  for (const auto& [name, input] : inputs) {
-    const auto [listed, is_new] = listed_->emplace(name, input);
-    if (is_new) inputs_.add(input);
-    if (listed->second.hash != input.hash) return name;
-  }
-  return "";
-}
-
-void Receiver::begin(Transfer& transfer) {
-  if (transfer.heading->verb == Heading::Verb::note)
-    return transfer.connection->send(note(transfer.heading->inputs));
-  const std::string& path = transfer.heading->path;
-  if (transfer.heading->verb == Heading::Verb::get) {
-    if (fs::exists(path)) transfer.outgoing = FileDescriptor::open(path, O_RDONLY);
-    transfer.connection->send(
-        encoding::encode<std::int64_t>(transfer.outgoing ? transfer.outgoing.size() : -1));
-    return;
-  }
-  if (received_.try_emplace(path).second) {
-    files::Temporary::remove_earlier(path);  // A dead keeper's.
-  }
-  transfer.incoming.emplace(path, /*anonymous=*/false);
+                                .on_drained = on_drained});
 }
 
 void Receiver::take(Transfer& transfer, const std::string& frame) {
@@ -239,14 +313,97 @@ void Receiver::take(Transfer& transfer, const std::string& frame) {
     if (!transfer.heading) throw WorldError("the heading is malformed");
     begin(transfer);
   }
-  const Heading& heading = *transfer.heading;
-  if (!transfer.incoming || transfer.bytes < heading.bytes) return;
-  if (heading.number >= received_[heading.path]) {
-    if (heading.keep_original) originals_.keep(heading.path);
-    transfer.incoming->publish();
-    received_[heading.path] = heading.number;
+  if (transfer.incoming && transfer.bytes >= transfer.heading->bytes)
+    transfer.answer({publish(transfer) ? Kind::yes : Kind::no});
+}
+
+/// Refuses an earlier sender, also after a restart, and an attempt that its sender has given up.
+void Receiver::admit(const Heading& heading) {
+  files::expect_not_before(heading.tenure, latest_);
+  if (heading.tenure != latest_) {
+    places_.set_latest_writer(heading.tenure);
+    latest_ = heading.tenure;
+    latest_delivery_ = 0;
   }
-  transfer.connection->send("");
+  if (heading.verb != Verb::put) return;
+  if (heading.delivery < latest_delivery_) throw files::Superseded();
+  latest_delivery_ = heading.delivery;
+}
+
+/// Other machines may share the directory, so the submitter puts up the sender's fence for it.
+const std::string& Receiver::fence_for(const Heading& heading) {
+  const std::string directory = directory_of(files::entry_of(heading.write.path));
+  Fence& own = own_fences_[directory];
+  if (own.path.empty() || own.tenure != heading.tenure) {
+    places_.add(directory);
+    const std::string path = fences_.put_up(directory, heading.tenure);
+    fences_.take_over(directory, heading.tenure);
+    own = {heading.tenure, path};
+  }
+  files::expect_unfenced(own.path);
+  return own.path;
+}
+
+bool Receiver::sees_fence(const Heading& heading) {
+  const fs::path entry = files::entry_of(heading.write.path);
+  const fs::path directory = entry.parent_path();
+  if (entry.filename() != heading.file_name ||
+      !FileDescriptor(open((directory / heading.fence).c_str(),
+                           O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC))) {
+    fence_for(heading);
+    return false;
+  }
+  places_.add(directory);
+  fences_.sign(directory);
+  return true;
+}
+
+void Receiver::begin(Transfer& transfer) {
+  const Heading& heading = *transfer.heading;
+  const job::Write& write = heading.write;
+  admit(heading);
+  if (heading.verb == Verb::claim)
+    return transfer.answer({sees_fence(heading) ? Kind::yes : Kind::no});
+  fence_for(heading);
+  if (heading.verb == Verb::put) {
+    transfer.incoming.emplace(write.path, /*anonymous=*/false);
+    if (write.merges) transfer.incoming->lock();
+    return;
+  }
+  Answer answer;
+  std::string path = write.path;
+  if (heading.verb == Verb::fetch_base) {
+    files::Temporary(path, /*anonymous=*/true);  // Refuses what may not be replaced.
+    answer.seen = files::hash_of(path);
+    path = originals_.prepare(write);
+  } else if (!write.previous.name.empty()) {
+    path = files::Originals::find_version(path, write.previous.name);
+  }
+  const int number = open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+  if (number < 0 && errno != ENOENT) throw_errno("cannot read " + path);
+  transfer.outgoing = FileDescriptor(number, path);
+  if (transfer.outgoing)
+    answer.bytes = transfer.outgoing.size();
+  else
+    answer.kind = Kind::no;
+  transfer.answer(answer);
+}
+
+bool Receiver::publish(Transfer& transfer) {
+  const Heading& heading = *transfer.heading;
+  const job::Write& write = heading.write;
+  admit(heading);
+  if (write.merges) {
+    // It may be this very write, if the answer to an earlier attempt was lost.
+    const std::uint64_t now = files::hash_of(write.path);
+    if (now != heading.base_seen && now != write.next.hash) return false;
+  } else {
+    originals_.prepare(write);
+  }
+  fence_for(heading);
+  transfer.incoming->publish(originals_.announce(write));
+  files::Originals::remove_obsolete(write);
+  return true;
 }
 
 }  // namespace tessel::node

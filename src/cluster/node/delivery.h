@@ -1,85 +1,96 @@
-// Streams outputs to the submitter when the job's machines do not share its output directory.
+// How outputs reach the submitter: job::Outlet, over the network.
 //
-// Rank 0 sends each file as soon as it is whole, and goes on only when the submitter has synced it.
-// So no checkpoint is ever later than a file that only one of the job's machines has.
+// Before rank 0 first writes in a directory it puts up a fence there, under a name that is new, and
+// asks whether the submitter sees that. If so they share the directory. If not, it sends each file
+// as soon as that is whole, and goes on only when the submitter has synced it. So no checkpoint is
+// ever later than a file that only one of the job's machines has.
+//
+// A job goes on without its submitter, so if that does not answer, its sign counts instead.
 #pragma once
 
 #include <list>
 #include <map>
 #include <optional>
-#include <set>
 #include <thread>
 
+#include "base/files/fences.h"
 #include "base/files/originals.h"
 #include "base/job/job.h"
+#include "base/job/outlet.h"
 #include "cluster/net/listener.h"
-#include "cluster/node/input_list.h"
+#include "cluster/node/job_directory.h"
+#include "cluster/node/output_places.h"
 
 namespace tessel::node {
 
-/// Which write of the program this is: after how many iterations, and how many writes since.
-/// A replay, or a worker that wakes after it was replaced, cannot then undo a later write.
-using WriteNumber = std::pair<std::int64_t, std::int64_t>;
+struct Heading;
+struct Answer;
 
-/// The first frame. After `put` the file's bytes follow, and the answer is empty or says what went
-/// wrong. `get` is answered by the file's size, or -1 if there is none, and then its bytes. `note`
-/// is answered by nothing, or by the name of an input that the submitter knows by another hash.
-struct Heading {
-  enum class Verb { put, get, note };
-  Verb verb = Verb::put;
-  std::string path;
-  WriteNumber number;
-  std::int64_t bytes = 0;
-  bool keep_original = false;
-  job::Inputs inputs;
-  TESSEL_FIELDS(verb, path, number, bytes, keep_original, inputs)
-};
+/// Rank 0's end.
+class Sender final : public job::Outlet {
+ public:
+  /// `has_ended` says whether the user has already been told how this run of the job ended.
+  Sender(const job::Job& job, const job::Tenure& tenure, const JobDirectory& directory,
+         std::function<bool()> has_ended);
 
-/// Those that are known before the job runs.
-std::set<std::string> output_directories(const job::Job& job);
-/// An output is written under a hidden name, which a killed worker leaves behind. This removes
-/// those whose mark starts with `mark`: the job's name, and then perhaps a node's own part.
-void remove_drafts(const job::Job& job, const std::string& mark);
+  std::optional<std::string> claim(const std::string& path) override;
+  void fetch(const std::string& path, const job::Version& version,
+             const std::string& into) override;
+  void fetch_base(const job::Write& write, const std::string& into) override;
+  bool deliver(const job::Write& write, const std::string& from) override;
 
-bool shares_directory(const job::Submitter& submitter);
+ private:
+  class Call;
+  using Exchange = std::function<Answer(Call&)>;
 
-/// Rank 0's end. It does nothing if this machine shares the submitter's directory, and throws a
-/// WorldError if the submitter stays out of reach, or cannot write the file.
-struct Sender {
-  void expect_submitter() const;
-  void deliver(const std::string& path, WriteNumber number, bool keep_original) const;
-  /// Replaces this machine's file by the submitter's, if that has one. Says whether it did.
-  bool fetch(const std::string& path) const;
+  bool is_shared(const std::string& path, const std::string& fence);
+  Answer download(const Heading& heading, const std::string& into);
+  std::optional<Answer> try_once(const Heading& heading, const Exchange& exchange,
+                                 net::Clock::duration patience);
+  Answer keep_trying(const Heading& heading, const Exchange& exchange);
 
-  /// Adds to the submitter's InputList, and gives its answer. This asks only once, briefly,
-  /// whatever is shared, since a job goes on without its submitter.
-  std::optional<std::string> note(const job::Inputs& inputs) const;
-
-  const job::Submitter& submitter;
-  std::function<net::Security()> keys;
+  const job::Job& job_;
+  job::Tenure tenure_;
+  const JobDirectory& directory_;
+  std::function<bool()> has_ended_;
+  files::Fences fences_;
+  std::map<std::string, std::optional<std::string>> claims_;
+  std::uint64_t base_seen_ = 0;
+  std::int64_t deliveries_ = 0;
+  bool is_unanswered_ = false;  // The last question.
+  std::string trouble_;
 };
 
 /// The submitter's end. It has a thread of its own, since it waits for the disk.
 class Receiver {
  public:
-  Receiver(const net::Security& security, const std::string& host, net::PortRange ports,
-           files::Originals originals, InputList inputs);
+  Receiver(const JobDirectory& directory, const std::string& host, net::PortRange ports);
   ~Receiver();
 
  private:
   struct Transfer;
+  struct Fence {
+    job::Tenure tenure;
+    std::string path;
+  };
+
   void accept(std::unique_ptr<net::Connection> connection);
   void take(Transfer& transfer, const std::string& frame);
+  void admit(const Heading& heading);
+  const std::string& fence_for(const Heading& heading);
+  bool sees_fence(const Heading& heading);
   void begin(Transfer& transfer);
-  std::string note(const job::Inputs& inputs);
+  bool publish(Transfer& transfer);
 
+  OutputPlaces places_;
+  files::Fences fences_;
   files::Originals originals_;
-  InputList inputs_;
+  job::Tenure latest_;
+  std::int64_t latest_delivery_ = 0;         // Of that tenure.
+  std::map<std::string, Fence> own_fences_;  // By directory.
   net::Loop loop_;
   net::Listener listener_;
-  std::optional<job::Inputs> listed_;
   std::list<Transfer> transfers_;
-  std::map<std::string, WriteNumber> received_;
   std::thread thread_;
 };
 

@@ -18,22 +18,25 @@ job::Inputs InputList::read() const {
     int kind = 0;
     char end = 0;
     words >> kind >> std::quoted(input.path) >> std::quoted(input.dataset) >>
-        std::quoted(input.array) >> input.hash >> input.stamp >> end;
+        std::quoted(input.array) >> std::quoted(input.called) >> input.hash >> end;
     input.kind = job::Input::Kind(kind);
     if (end == ';') inputs.emplace(input.name(), input);
   }
   return inputs;
 }
 
-void InputList::add(const job::Input& input) const {
+bool InputList::add(const job::Input& input) const {
   // The newline comes first, to end any line that was torn.
   std::ostringstream line;
   line << '\n'
        << int(input.kind) << ' ' << std::quoted(input.path) << ' ' << std::quoted(input.dataset)
-       << ' ' << std::quoted(input.array) << ' ' << input.hash << ' ' << input.stamp << " ;";
+       << ' ' << std::quoted(input.array) << ' ' << std::quoted(input.called) << ' ' << input.hash
+       << " ;";
   try {
     folder_->open("inputs", O_WRONLY | O_CREAT | O_APPEND).write(line.str());
+    return true;
   } catch (const WorldError&) {
+    return false;
   }
 }
 

@@ -6,16 +6,16 @@
 namespace tessel::node {
 
 /// The file `inputs` in a job's directory: a line for each input that the job has read. Rank 0 adds
-/// to it, in whatever copy of the directory its machine has, and the keeper completes it at the
-/// end.
+/// to it, in whatever copy of the directory its machine has, and so does the keeper, which
+/// hears of each input ahead of the lines that are printed from it.
 class InputList {
  public:
   explicit InputList(JobFolder folder) : folder_(std::move(folder)) {}
 
   /// Leaves out any line that was torn.
   job::Inputs read() const;
-  /// Does nothing if the directory cannot be written: checkpoints list the inputs too.
-  void add(const job::Input& input) const;
+  /// False if the directory cannot be written.
+  bool add(const job::Input& input) const;
   void sync() const;
   void clear() const;
 

@@ -4,6 +4,7 @@
 //   addresses/NAME   where each node and the client listen, and where a later client may
 //   witness          the client's memory; see launch/desk.h
 //   inputs           see input_list.h
+//   places, writer   see output_places.h
 //   pulse            changes each second while an epoch is at work
 //   ended            changes whenever a client has seen the job end, so that all nodes leave
 //   dismissal        how a coordinator ended it, for nodes that missed that. It may be an old one

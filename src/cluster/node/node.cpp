@@ -120,7 +120,9 @@ class Node {
     const auto& outcome = machine_.ended();
     const auto& job = machine_.member().job();
     if (job && (outcome || status_ == ExitStatus::done)) crew_.disband(*job);
-    if (options_.tidy && outcome && outcome->status == ExitStatus::done && outcome->heard) {
+    // A piece is on one machine only. If it is lost, the last checkpoint can make it again.
+    if (options_.tidy && outcome && outcome->status == ExitStatus::done && outcome->heard &&
+        !outcome->summary.has_pieces) {
       std::error_code ignored;
       std::filesystem::remove_all(store_.directory(), ignored);
     }

@@ -18,6 +18,7 @@ void Clients::attach(const Peer& client, const Attach& attach) {
   }
   messenger_.send(client, Event{.kind = Event::Kind::saved, .iteration = saved(), .saved = saved_});
   forget_lines(attach.logged_lines);
+  if (!inputs_.empty()) messenger_.send(client, PrintedLines{.inputs = inputs_});
   if (first_line_ > attach.logged_lines)
     messenger_.send(client, PrintedLines{first_line_});  // Shows the gap.
   send_lines(client, attach.logged_lines);
@@ -49,6 +50,12 @@ void Clients::tell_saved(const Witness& saved) {
 }
 
 void Clients::print(PrintedLines lines) {
+  std::erase_if(lines.inputs, [&](const job::Input& input) {
+    return !input_hashes_.emplace(input.name(), input.hash).second;
+  });
+  inputs_.insert(inputs_.end(), lines.inputs.begin(), lines.inputs.end());
+  if (!lines.inputs.empty()) broadcast(PrintedLines{.inputs = lines.inputs});
+
   std::int64_t next = first_line_ + std::ssize(lines_);
   // Rank 0 leaves out only lines that it has heard are in the log.
   if (lines.first > next) {
@@ -65,7 +72,7 @@ void Clients::print(PrintedLines lines) {
 
 PrintedLines Clients::unlogged_lines() const {
   const std::int64_t skipped = std::clamp<std::int64_t>(logged_ - first_line_, 0, lines_.size());
-  return {first_line_ + skipped, {lines_.begin() + skipped, lines_.end()}};
+  return {first_line_ + skipped, {lines_.begin() + skipped, lines_.end()}, inputs_};
 }
 
 void Clients::broadcast(const Message& message) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "cluster/protocol/world.h"
 
@@ -48,6 +49,8 @@ class Clients {
   std::map<Peer, int> silences_;
   std::deque<Event> untold_;
   std::deque<std::string> lines_;
+  std::vector<job::Input> inputs_;  // Each client hears of all these before any line.
+  std::set<std::pair<std::string, std::uint64_t>> input_hashes_;
   std::int64_t first_line_ = 0, logged_ = 0;
   std::size_t bytes_ = 0;  // Of `lines_`.
   Witness saved_;

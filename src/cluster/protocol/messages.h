@@ -242,7 +242,8 @@ struct Fault {
 struct PrintedLines {
   std::int64_t first = 0;
   std::vector<std::string> lines;
-  TESSEL_FIELDS(first, lines)
+  std::vector<job::Input> inputs;  // Newly read. These lines, and later ones, may rest on them.
+  TESSEL_FIELDS(first, lines, inputs)
 };
 /// The log lies on one disk, which may come back old. So the machines keep this much of its end.
 inline constexpr std::size_t kKeptLogBytes = 4 << 20;

@@ -252,6 +252,8 @@ void Watcher::tell_failures() {
 }
 
 void Watcher::pass_on(PrintedLines lines) {
+  if (!refusal_ && !lines.inputs.empty()) refusal_ = handlers_.on_inputs(lines.inputs);
+  if (refusal_) return stop();
   std::int64_t end = lines.first + std::ssize(lines.lines);
   if (end <= next_line_) return;
   if (const std::int64_t missing = lines.first - next_line_; missing > 0) {
@@ -350,7 +352,10 @@ void Watcher::end(Outcome outcome) {
   memory.note_end(outcome);
   tell_failures();
   ending_ = Ending{std::move(outcome)};
-  if (ending_->outcome.status == ExitStatus::done && memory.missing_lines > 0) {
+  if (refusal_) {
+    ending_->is_whole = false;
+    ending_->outcome = {ExitStatus::try_later, *refusal_, /*stopped=*/true};
+  } else if (ending_->outcome.status == ExitStatus::done && memory.missing_lines > 0) {
     ending_->is_whole = false;
     ending_->outcome = {
         ExitStatus::try_later,

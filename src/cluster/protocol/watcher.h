@@ -29,6 +29,9 @@ class Watcher {
     std::function<bool(const Outcome&)> record_end;
     /// The job is running with other terms than this client's, which does not attach.
     std::function<void()> on_other_terms;
+    /// Inputs that the job has read, ahead of the lines that rest on them. If it gives a reason to
+    /// refuse the job, no more lines are passed on, and the job is stopped and ends with that.
+    std::function<std::optional<std::string>(const std::vector<job::Input>&)> on_inputs;
   };
 
   /// `memory` and `logged_lines` are what the job's directory says.
@@ -115,6 +118,7 @@ class Watcher {
   bool awaits_start_ = false;
 
   std::optional<int> stopping_for_;
+  std::optional<std::string> refusal_;  // Of an input.
 
   struct Ending {
     enum class Stage { remembering, recording, answered, over };

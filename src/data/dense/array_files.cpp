@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "base/files/entry_batch.h"
+#include "base/files/originals.h"
 #include "base/files/reader.h"
 #include "comm/collectives/setup.h"
 #include "comm/transport/message_reader.h"
@@ -50,6 +51,8 @@ void together(collectives::Team& team, const std::function<void()>& action) {
   std::string failure;  // A letter for the kind, and then the message.
   try {
     action();
+  } catch (const files::Changed& error) {
+    failure = std::string("C") + error.what();
   } catch (const UserError& error) {
     failure = std::string("U") + error.what();
   } catch (const WorldError& error) {
@@ -62,6 +65,7 @@ void together(collectives::Team& team, const std::function<void()>& action) {
   const Bytes bytes = collectives::broadcast(team, first, std::as_bytes(std::span(failure)));
   transport::expect_framed(!bytes.empty(), "a file's error");
   failure.assign(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  if (failure[0] == 'C') throw files::Changed(failure.substr(1));
   if (failure[0] == 'U') throw UserError(failure.substr(1));
   throw WorldError(failure.substr(1));
 }

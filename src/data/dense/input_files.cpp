@@ -15,21 +15,9 @@ namespace {
 
 using Kind = job::Input::Kind;
 
-/// What the workers see of a file. A stamp is 0 unless all see the same.
-struct Stamps {
-  files::Stamp common;
-  std::uint64_t sum = 0;  // Of the `changed` stamps, so 0 if no worker finds the file.
-};
-
-Stamps stamps_of_all(collectives::Team& team, files::Stamp own) {
-  return collectives::combine_all(team, Stamps{own, own.changed}, [](Stamps a, Stamps b) {
-    const auto common = [](std::uint64_t x, std::uint64_t y) { return x == y ? x : 0; };
-    return Stamps{
-        {common(a.common.written, b.common.written), common(a.common.changed, b.common.changed),
-         a.common.is_settled && b.common.is_settled},
-        a.sum + b.sum};
-  });
-}
+/// A file is hashed again once this share of it has been read, so one that holds a single array is
+/// hashed for each reading. Until then a change is noticed by its stamp.
+constexpr double kShareReadPerHash = 0.25;
 
 /// The hash that most machines have, and of those the first.
 std::uint64_t commonest(const std::vector<std::uint64_t>& hashes) {
@@ -40,38 +28,84 @@ std::uint64_t commonest(const std::vector<std::uint64_t>& hashes) {
 
 }  // namespace
 
+/// What the workers see of a file.
+struct InputFiles::Stamps {
+  std::uint64_t common = 0;  // 0 unless all see the same file.
+  std::uint64_t sum = 0;     // 0 if no worker finds it.
+  std::int64_t bytes = 0;
+};
+
+InputFiles::Stamps InputFiles::stamps_of(const std::function<std::string()>& path) {
+  files::Stamp own;
+  together(team_, [&] { own = files::stamp_of(path()); });
+  return collectives::combine_all(team_, Stamps{own.value, own.value, own.bytes},
+                                  [](Stamps a, Stamps b) {
+                                    return Stamps{a.common == b.common ? a.common : 0,
+                                                  a.sum + b.sum, std::max(a.bytes, b.bytes)};
+                                  });
+}
+
 void InputFiles::start(job::Inputs saved, Libraries libraries) {
   libraries_ = std::move(libraries);
-  inputs_ = std::move(saved);
   if (!host_.saves()) return;
   using Known = std::pair<job::Inputs, Libraries>;
   const std::string bytes = from_rank_0(team_, [&] {
-    return encoding::encode(Known{host_.known_inputs(), libraries_});
+    job::Inputs known = host_.known_inputs();
+    for (const auto& [name, input] : saved) {
+      if (!job::contradiction(known, input)) continue;
+      host_.lacks(input.path);
+      throw files::Changed(fmt::format(
+          "the job cannot resume, because {} had changed when its checkpoint was made. Put the "
+          "first file back and add --accept-older, or start afresh with another --job",
+          input.description()));
+    }
+    known.merge(saved);
+    for (const auto& [name, input] : known) host_.read_input(input);
+    return encoding::encode(Known{known, libraries_});
   });
-  auto [known, first_libraries] = encoding::decode<Known>(bytes).value();
-  inputs_.merge(known);
-  for (const auto& [name, input] : job::Inputs(inputs_)) check(input);
-  for (const auto& [name, path] : first_libraries) check({Kind::library, path});
+  const auto [known, first_libraries] = encoding::decode<Known>(bytes).value();
+  inputs_ = known;
+  together(team_, [&] {
+    if (team_.rank() != 0) return;
+    for (const auto& [name, input] : inputs_) {
+      files::expect_same_file(input, originals_);
+      opened_.insert(input.path);
+    }
+  });
+  for (const auto& [name, input] : known) check(input, 0);
+  for (const auto& [name, path] : first_libraries)
+    check({.kind = Kind::library, .path = path, .called = name}, 0);
 }
 
-files::Location InputFiles::open(const files::Location& location) {
+files::Location InputFiles::open(const files::Location& location, const std::string& called,
+                                 double bytes) {
   if (!host_.saves() && team_.endpoint().placement().machines() == 1) return location;
-  job::Input input{Kind::file, location.path};
+  job::Input input{.path = location.path, .called = called};
   files::Location original = location;
-  original.path = path_here(input);
+  together(team_, [&] {
+    if (host_.saves() && team_.rank() == 0 && opened_.insert(location.path).second)
+      files::expect_same_file(input, originals_);
+    original.path = path_here(input);
+  });
   if (is_linked(original))
-    input = {Kind::linked_dataset, input.path, location.dataset, location.name};
-  check(input);
+    input = {Kind::linked_dataset, input.path, location.dataset, location.name, called};
+  check(input, bytes);
+  if (host_.saves()) open_name_ = input.name(), open_path_ = original.path;
   return original;
 }
 
+void InputFiles::close() {
+  if (open_name_.empty()) return;
+  const Check& last = checks_[std::exchange(open_name_, "")];
+  if (stamps_of([&] { return open_path_; }).sum != last.stamps)
+    throw WorldError(open_path_ + " was changed while the job read it");
+}
+
 std::string InputFiles::path_here(const job::Input& input) const {
-  if (input.kind == Kind::library) {
-    const auto found = libraries_.find(input.name());
-    return found == libraries_.end() ? "" : found->second;
-  }
-  const std::string original = host_.saves() ? originals_.follow(input.path).file : "";
-  return original.empty() ? input.path : original;
+  if (input.kind != Kind::library)
+    return host_.saves() ? originals_.as_found(input.path) : input.path;
+  const auto found = libraries_.find(input.name());
+  return found == libraries_.end() ? "" : found->second;
 }
 
 bool InputFiles::is_linked(const files::Location& location) {
@@ -84,32 +118,26 @@ bool InputFiles::is_linked(const files::Location& location) {
          }) != "";
 }
 
-void InputFiles::check(const job::Input& input) {
-  const std::string name = input.name(), path = path_here(input);
-  const files::Stamp own = files::stamp_of(path);
-  const Stamps stamps = stamps_of_all(team_, own);
+void InputFiles::check(const job::Input& input, double bytes) {
+  const std::string name = input.name();
+  std::string path;
+  const Stamps stamps = stamps_of([&] { return path = path_here(input); });
+  Check& last = checks_[name];
+  const bool is_due = host_.saves() && last.bytes_read_since > 0 &&
+                      (input.kind == Kind::linked_dataset ||
+                       last.bytes_read_since >= kShareReadPerHash * stamps.bytes);
+  last.bytes_read_since += bytes;
+  if (last.stamps == stamps.sum && !is_due) return;
+  last = {stamps.sum, bytes};
+  const bool are_copies = stamps.common == 0;
   // Whoever needs a file that is gone will say so.
-  if (stamps.sum == 0 || std::exchange(checked_[name], stamps.sum) == stamps.sum) return;
-  const bool are_copies = stamps.common.written == 0;
-  const bool stamp_tells = stamps.common.is_settled && input.kind != Kind::linked_dataset;
-  const std::uint64_t stamp = stamp_tells ? stamps.common.changed : 0;
-  const auto before = inputs_.find(name);
-  const bool is_known = before != inputs_.end();
-  if (is_known ? stamp != 0 && stamp == before->second.stamp : !host_.saves() && !are_copies)
-    return;
+  if (stamps.sum == 0 || !(host_.saves() || are_copies)) return;
 
-  std::uint64_t hash =
-      are_copies ? hash_each_copy(input, path, own.changed != 0) : hash_as_one(input, path);
-  if (is_known && hash != before->second.hash) {
-    if (!are_copies && stamps.common.changed == 0)
-      hash_each_copy(input, path, true);  // Tells where.
-    refuse(input, "");
-  }
+  job::Input seen = input;
+  seen.hash = are_copies ? hash_each_copy(input, path) : hash_as_one(input, path);
   if (!host_.saves()) return;
-  job::Input& noted = inputs_[name] = input;
-  noted.hash = hash;
-  noted.stamp = stamp;
-  if (!is_known && team_.rank() == 0) host_.read_input(noted);
+  if (const job::Input* earlier = job::contradiction(inputs_, seen)) throw files::Changed(*earlier);
+  if (inputs_.emplace(name, seen).second && team_.rank() == 0) host_.read_input(seen);
 }
 
 std::uint64_t InputFiles::hash_as_one(const job::Input& input, const std::string& path) {
@@ -119,13 +147,13 @@ std::uint64_t InputFiles::hash_as_one(const job::Input& input, const std::string
 }
 
 /// Throws unless all the copies are alike. A machine without one counts only at the first reading.
-std::uint64_t InputFiles::hash_each_copy(const job::Input& input, const std::string& path,
-                                         bool is_here) {
+std::uint64_t InputFiles::hash_each_copy(const job::Input& input, const std::string& path) {
   const transport::Placement& placement = team_.endpoint().placement();
   const files::Share share{team_.endpoint().seat(), team_.endpoint().seats()};
   std::vector<std::uint64_t> hashes(placement.machines());
   together(team_, [&] {
-    if (is_here) hashes[team_.endpoint().machine()] = files::hash_share(input, path, share);
+    if (files::stamp_of(path).value != 0)
+      hashes[team_.endpoint().machine()] = files::hash_share(input, path, share);
   });
   collectives::combine_each(team_, std::span(hashes), std::plus());
 
@@ -143,18 +171,12 @@ std::uint64_t InputFiles::hash_each_copy(const job::Input& input, const std::str
   const std::string where = fmt::format(
       " on {}{}", std::string_view(reinterpret_cast<const char*>(name.data()), name.size()),
       count > 1 ? fmt::format(" and {} more", count - 1) : "");
-  if (is_known) refuse(input, where);
+  if (is_known) throw files::Changed(input, where);
   throw UserError(
       fmt::format("{} {}{}. Every machine needs the same file at that path: copy it again, or use "
                   "a shared directory",
                   input.description(),
                   hashes[first] ? "differs from the other machines' copies" : "is missing", where));
-}
-
-void InputFiles::refuse(const job::Input& input, const std::string& where) {
-  const std::string message = job::refusal_of(input, where);
-  if (team_.rank() == 0) host_.refuse(message);
-  throw UserError(message);
 }
 
 }  // namespace tessel::dense

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <map>
+#include <set>
 #include <string>
 
 #include "base/files/location.h"
@@ -13,42 +15,54 @@ namespace tessel::dense {
 /// Makes sure that every input is the same on every machine, and stays so for the job's whole life.
 /// Every call is collective, and fails alike on all workers.
 ///
-/// An input is hashed when it is first read, and again only if its size or times have changed. The
-/// workers share that work, unless their machines have copies with different times: then each
+/// An input is hashed when it is first read, at each start of the workers, and when it is read
+/// again. The workers share that work if they see one file. If their machines have copies, each
 /// machine hashes the whole of its own.
 class InputFiles {
  public:
-  /// Paths on this machine, by the libraries' file names.
+  /// Paths on this machine, by names that are the same on all.
   using Libraries = std::map<std::string, std::string>;
 
   InputFiles(collectives::Team& team, const job::Job& job, job::Host& host)
-      : team_(team), job_(job), host_(host), originals_(job.name) {}
+      : team_(team), host_(host), originals_(job.name) {}
 
-  /// Comes first. Refuses the job if anything has changed that it is known to have read: before the
-  /// checkpoint that lists `saved`, or after it.
+  /// Comes first. Throws `files::Changed` if anything has changed that the job is known to have
+  /// read: before the checkpoint that lists `saved`, or after it.
   void start(job::Inputs saved, Libraries libraries);
 
-  /// To be called before each reading. Returns where the input's original is on this machine.
-  files::Location open(const files::Location& location);
+  /// To be called before each reading, which takes about `bytes`. `called` is as in job::Input.
+  /// Returns where the input's original is on this machine.
+  files::Location open(const files::Location& location, const std::string& called = "",
+                       double bytes = 0);
+  /// To be called after it. Throws a WorldError if the file was changed in between.
+  void close();
 
   const job::Inputs& all() const { return inputs_; }
 
  private:
+  struct Stamps;
+  /// An input's last check.
+  struct Check {
+    std::uint64_t stamps = 0;
+    double bytes_read_since = 0;
+  };
+
   std::string path_here(const job::Input& input) const;
+  Stamps stamps_of(const std::function<std::string()>& path);
   bool is_linked(const files::Location& location);
-  void check(const job::Input& input);
+  void check(const job::Input& input, double bytes);
   std::uint64_t hash_as_one(const job::Input& input, const std::string& path);
-  std::uint64_t hash_each_copy(const job::Input& input, const std::string& path, bool is_here);
-  [[noreturn]] void refuse(const job::Input& input, const std::string& where);
+  std::uint64_t hash_each_copy(const job::Input& input, const std::string& path);
 
   collectives::Team& team_;
-  const job::Job& job_;
   job::Host& host_;
   files::Originals originals_;
   Libraries libraries_;
   job::Inputs inputs_;
-  std::map<std::string, std::uint64_t> checked_;  // By name: all workers' stamps at the last check.
+  std::map<std::string, Check> checks_;  // By name.
   std::map<std::string, bool> linked_;
+  std::set<std::string> opened_;  // The paths that rank 0 has found to lead where they should.
+  std::string open_name_, open_path_;
 };
 
 }  // namespace tessel::dense

@@ -59,8 +59,9 @@ WrittenTile write_tile(const fs::path& folder, const Tile& tile, const Box& box,
 
   const files::Location location{folder / written.file_name()};
   // Old drafts go with the old pieces, which spares each tile a look through the whole folder.
-  files::Draft draft(location, declared,
-                     {.dense = true, .earlier_contents = "", .removes_earlier = false});
+  files::Draft draft(
+      location, declared,
+      {.dense = true, .earlier_contents = [] { return ""; }, .removes_earlier = false});
   files::Writer writer(location, declared, draft.address());
   std::int64_t done = 0;
   pack(tile.patch, box, kRunBytes, [&](std::span<const std::byte> run) {

@@ -1,108 +1,89 @@
 #include "data/dense/written_files.h"
 
 #include <fmt/core.h>
-#include <unistd.h>
 
 #include <filesystem>
-#include <fstream>
 
 #include "base/errors.h"
+#include "base/files/fences.h"
 #include "base/files/fingerprint.h"
+#include "base/files/hdf5.h"
 
 namespace tessel::dense {
 namespace {
 
-constexpr std::int64_t kBeyondAnyRecovery = 100;  // Iterations: twice what a job may lose.
+namespace fs = std::filesystem;
 
-bool is_there(const std::string& path) { return access(path.c_str(), F_OK) == 0; }
+constexpr std::int64_t kBeyondAnyRecovery = 100;  // Iterations: twice what a job may lose.
 
 }  // namespace
 
-void WrittenFiles::fence_off_earlier_workers() {
-  const std::string prefix = originals_.fence_prefix_in(job_.output_directory);
-  const auto give_up_if_ended = [&] {
-    if (!host_.has_ended()) return;
-    if (!fence_.empty()) unlink(fence_.c_str());
-    throw WorldError("the job has ended already");
-  };
-  give_up_if_ended();
-  files::remove_prefixed(prefix);
-  std::error_code ignored;  // The directory need not be writable if all the outputs go elsewhere.
-  std::filesystem::create_directories(job_.output_directory, ignored);
-  const std::string fence = prefix + unique_suffix();
-  if (std::ofstream(fence)) fence_ = fence;
-  // The submitter marks the end and then removes fences, so one side or the other takes this away.
-  give_up_if_ended();
-}
-
-/// Machines that the job went on without may begin an epoch long after its end, and make a fence of
-/// their own. If they do not share the job's directory, only the submitter's absence stops them.
-void WrittenFiles::expect_to_be_wanted() {
-  if (!host_.saves() || std::exchange(has_asked_, !fence_.empty())) return;
-  try {
-    host_.expect_outputs_wanted();
-  } catch (const WorldError&) {
-    unlink(fence_.c_str());
-    throw;
-  }
-}
-
 const WrittenFiles::State& WrittenFiles::snapshot(std::int64_t iteration) {
   last_snapshot_ = iteration;
-  state_.directory = job_.output_directory;
   return state_;
 }
 
 void WrittenFiles::restore(State state, std::int64_t iteration) {
   state_ = std::move(state);
   last_snapshot_ = iteration;
-  for (const auto& [entry, version] : state_.versions) {
-    if (version.path.empty()) continue;
-    const std::uint64_t stamp = files::stamp_of(version.path).written;
-    const bool has_moved = state_.directory != job_.output_directory;
-    if (stamp != version.stamp || has_moved) host_.lacks(entry);
-    if (has_moved)
-      refuse(
-          fmt::format("it may need {}, which it wrote. Use --output {}", entry, state_.directory));
-    // A missing one may be on another machine, and never be read.
-    if (stamp != 0 && stamp != version.stamp)
-      refuse(fmt::format(
-          "{} has changed since the job wrote it. Add --accept-older to compute it again", entry));
+  for (const std::string& path : state_.read) read_.emplace(files::entry_of(path), path);
+  for (const auto& [path, named_by] : state_.linked)
+    linked_.emplace(files::entry_of(path), named_by);
+  for (std::size_t number = 0; number < state_.files.size(); ++number) {
+    const File& file = state_.files[number];
+    numbers_[files::entry_of(file.path)] = number;
+    if (!file.may_be_read) continue;
+    const std::string kept = files::Originals::find_version(file.path, file.version.name);
+    if (!kept.empty() && is_intact(file, kept)) continue;
+    host_.lacks(file.path);
+    // A missing one may be with the submitter, or never be read.
+    if (!kept.empty()) throw files::Changed::since_written(file.path);
   }
 }
 
-void WrittenFiles::refuse(const std::string& why) {
-  const std::string message = "the job cannot resume, because " + why;
-  host_.refuse(message);
-  throw UserError(message);
+/// It is hashed once by these workers, and again if its stamp changes.
+bool WrittenFiles::is_intact(const File& file, const std::string& kept) {
+  const std::uint64_t stamp = files::stamp_of(kept).value;
+  if (stamps_[file.path] != stamp && files::hash_of(kept) != file.version.hash) return false;
+  stamps_[file.path] = stamp;
+  return true;
 }
 
-std::optional<files::Location> WrittenFiles::find(files::Location location) const {
-  if (state_.versions.empty()) return std::nullopt;
-  for (const std::string& entry : originals_.follow(location.path).entries) {
-    const auto found = state_.versions.find(entry);
-    if (found == state_.versions.end()) continue;
-    if (!host_.saves()) return location;
-    if (found->second.path.empty())
-      throw UserError(fmt::format(
-          "cannot read {}: it is a link to {}, which the job wrote. Use one name for both, so that "
-          "the file is kept for a recovery",
-          location.path, entry));
-    location.path = found->second.path;
-    return location;
+std::optional<std::string> WrittenFiles::claim(const std::string& path) {
+  return host_.outlet() ? host_.outlet()->claim(path) : "";
+}
+
+std::string WrittenFiles::private_path(const std::string& path) {
+  if (!folder_) folder_.emplace(path);
+  return folder_->path() / fs::path(path).filename();
+}
+
+std::string WrittenFiles::begin_read(const std::string& path) {
+  const File& file = state_.files[numbers_.at(files::entry_of(path))];
+  if (host_.saves() && file.version.name.empty())
+    throw UserError(fmt::format(
+        "cannot read {}: it is a link to {}, which the job wrote. Use one name for both, so that "
+        "the file is kept for a recovery",
+        path, file.path));
+  const std::string kept = files::Originals::find_version(path, file.version.name);
+  if (!kept.empty() && is_intact(file, kept)) return kept;
+  if (!claim(file.path)) {
+    host_.outlet()->fetch(file.path, file.version, private_path(path));
+    return private_path(path);
   }
-  return std::nullopt;
+  if (host_.saves()) throw files::Changed::since_written(path);
+  return path;
 }
 
 bool WrittenFiles::is_from_lost_iterations(const std::string& path) const {
-  return host_.saves() && originals_.follow(path).file.empty() && !find({path});
+  return host_.saves() && originals_.is_made_by_job(path) && !has_written(path);
 }
 
 void WrittenFiles::note_input(const files::Location& location) {
   if (!host_.saves()) return;
-  const files::Originals::Trail trail = originals_.follow(location.path);
-  state_.read.insert(trail.entries.begin(), trail.entries.end());
-  note_links(location, trail.file);
+  state_.read.insert(location.path);
+  read_.emplace(files::entry_of(location.path), location.path);
+  note_links(location, originals_.as_found(location.path));
 }
 
 void WrittenFiles::note_links(files::Location location, const std::string& file) {
@@ -110,65 +91,116 @@ void WrittenFiles::note_links(files::Location location, const std::string& file)
     return;
   const std::string named_by = std::exchange(location.path, file);
   if (!files::has_known_ending(file)) return;
-  for (const std::string& path : files::linked_files(location))
-    for (const std::string& entry : originals_.follow(path).entries)
-      state_.linked.emplace(entry, named_by);
+  for (const std::string& path : files::linked_files(location)) {
+    state_.linked.emplace(path, named_by);
+    linked_.emplace(files::entry_of(path), named_by);
+  }
 }
 
 files::DraftOptions WrittenFiles::begin_write(const std::string& path, bool may_be_read,
-                                              std::int64_t iteration) {
-  files::DraftOptions options{.fence = fence_};
-  files::expect_unfenced(options.fence);
-  expect_to_be_wanted();
+                                              const job::Inputs& inputs, std::int64_t iteration) {
+  fence_ = claim(path);
   const std::string entry = files::entry_of(path);
   // The HDF5 library follows such a link by itself, and cannot be sent to the original.
-  if (state_.linked.contains(entry))
+  if (linked_.contains(entry))
     throw UserError(fmt::format(
         "cannot write {}: the job has read it through a link in {}, and could not do that again "
         "after a recovery. Read it by its own name, or write to another file",
-        path, state_.linked.at(entry)));
-  const bool is_hdf5 = files::format_of({path}) == files::Format::hdf5;
-  const bool keeps = host_.saves() && (may_be_read || is_hdf5 || state_.read.contains(entry));
-  const auto [place, is_first] = state_.versions.try_emplace(entry);
-  Version& version = place->second;
-  if (is_first) state_.paths.push_back(path);
-  if (keeps && (is_first || !is_there(version.path))) originals_.keep(entry);
-  if (is_hdf5) options.earlier_contents = earlier_contents(path, is_first ? nullptr : &version);
+        path, linked_.at(entry)));
 
-  if (!version.path.empty() && version.iteration < last_snapshot_)
-    state_.superseded.emplace(iteration, version.path);
-  else
-    unsaved_version_ = version.path;
+  iteration_ = iteration;
+  write_ = {.path = path,
+            .merges = files::format_of({path}) == files::Format::hdf5,
+            .may_be_read = may_be_read || read_.contains(entry),
+            .is_input = read_.contains(entry)};
+  if (write_.is_input && inputs.contains(read_.at(entry)))
+    write_.input_hash = inputs.at(read_.at(entry)).hash;
   // The name is new in each replay, so a worker that was replaced never removes its successor's.
-  version = {keeps ? originals_.hidden_name(entry, unique_suffix()) : "", iteration};
-  options.second_name = version.path;
-  return options;
+  if (host_.saves() && (write_.merges || write_.may_be_read))
+    write_.next.name = originals_.new_name(path);
+  if (numbers_.contains(entry)) {
+    const File& file = state_.files[numbers_.at(entry)];
+    write_.previous = file.version;
+    if (!file.version.name.empty() && file.iteration >= last_snapshot_)
+      write_.obsolete.push_back({path, file.version.name});  // No snapshot has seen it.
+  }
+  const auto end = state_.superseded.lower_bound(iteration - kBeyondAnyRecovery);
+  for (auto old = state_.superseded.begin(); old != end; ++old)
+    write_.obsolete.push_back(old->second);
+
+  if (!fence_) {
+    if (write_.merges) host_.outlet()->fetch_base(write_, private_path(path));
+    return {.instead = private_path(path)};
+  }
+  files::expect_unfenced(*fence_);
+  return {.earlier_contents = [this] { return originals_.prepare(write_); },
+          .before_publishing = std::bind_front(&WrittenFiles::before_publishing, this)};
 }
 
-/// The file whose other datasets a write to an HDF5 file keeps. Empty for none.
-std::string WrittenFiles::earlier_contents(const std::string& path, const Version* previous) {
-  if (previous && !host_.saves()) return path;
-  if (previous && is_there(previous->path)) return previous->path;
-  // The submitter may have datasets that this machine lacks: the user's, or another machine's.
-  if (host_.fetch_output(path) || previous || !host_.saves()) return path;
-  return originals_.follow(path).file;
+std::string WrittenFiles::before_publishing(const std::string& draft) {
+  if (host_.saves()) write_.next.hash = files::hash_share(draft);
+  claim(write_.path);               // The job may have ended meanwhile.
+  files::expect_unfenced(*fence_);  // Whoever takes over after this will remove the draft.
+  if (!write_.merges) originals_.prepare(write_);
+  return originals_.announce(write_);
 }
 
-void WrittenFiles::end_write(const std::string& path) {
-  Version& version = state_.versions.at(files::entry_of(path));
-  version.stamp = files::stamp_of(version.path).written;
-  unlink(std::exchange(unsaved_version_, "").c_str());
-  const auto end = state_.superseded.lower_bound(version.iteration - kBeyondAnyRecovery);
-  for (auto old = state_.superseded.begin(); old != end; ++old) unlink(old->second.c_str());
-  state_.superseded.erase(state_.superseded.begin(), end);
-  host_.wrote(path, /*keep_original=*/!version.path.empty());
+bool WrittenFiles::end_write(const std::string& dataset, bool is_in_pieces) {
+  if (fence_) {
+    files::Originals::remove_obsolete(write_);
+  } else {
+    write_.next.hash = files::hash_share(private_path(write_.path));
+    if (!host_.outlet()->deliver(write_, private_path(write_.path))) return false;
+  }
+  const auto [place, is_first] =
+      numbers_.emplace(files::entry_of(write_.path), state_.files.size());
+  File& file =
+      is_first ? state_.files.emplace_back(File{write_.path}) : state_.files[place->second];
+  state_.superseded.erase(state_.superseded.begin(),
+                          state_.superseded.lower_bound(iteration_ - kBeyondAnyRecovery));
+  if (!file.version.name.empty() && file.iteration < last_snapshot_)
+    state_.superseded.emplace(iteration_, job::OldVersion{file.path, file.version.name});
+  file.version = write_.next;
+  file.iteration = iteration_;
+  file.may_be_read = write_.may_be_read;
+  if (host_.saves()) note_contents(file, dataset, is_in_pieces);
+  folder_.reset();
+  return true;
 }
 
-std::vector<std::string> WrittenFiles::hidden_prefixes() const {
-  std::set<std::string> prefixes;
-  for (const auto& [entry, version] : state_.versions)
-    if (!version.path.empty()) prefixes.insert(originals_.prefix_in(directory_of(entry)));
-  return {prefixes.begin(), prefixes.end()};
+/// Others may add to an HDF5 file, so the job answers only for its own datasets, where it can.
+void WrittenFiles::note_contents(File& file, const std::string& dataset, bool is_in_pieces) {
+  job::Output part{.path = file.path, .iteration = iteration_, .is_in_pieces = is_in_pieces};
+  if (!dataset.empty()) {
+    part.dataset = (fs::path("/") / dataset).lexically_normal();
+    const std::string whole = fence_ ? files::Originals::find_version(file.path, file.version.name)
+                                     : private_path(write_.path);
+    if (!is_in_pieces) part.hash = files::hash_of_dataset(whole, dataset).value_or(0);
+    if (part.hash != 0 || is_in_pieces)
+      file.contents[part.dataset] = part;
+    else
+      file.contents.erase(part.dataset);
+  }
+  if (part.hash == 0 || write_.is_input || file.contents.contains("")) {
+    // The rest of an HDF5 file may be from its first write.
+    const bool is_older = write_.merges && file.contents.contains("");
+    file.contents[""] = {.path = file.path,
+                         .hash = file.version.hash,
+                         .iteration = is_older ? file.contents[""].iteration : iteration_};
+  }
+}
+
+void WrittenFiles::summarise(job::Summary& summary) const {
+  for (const File& file : state_.files) {
+    summary.outputs.push_back(file.path);
+    for (const auto& [dataset, part] : file.contents) {
+      summary.contents.push_back(part);
+      summary.has_pieces |= part.is_in_pieces;
+    }
+    if (file.version.name.empty()) continue;
+    summary.reads_own_files |= file.may_be_read;
+    summary.leftovers = files::hidden_prefix(job_.name, "");
+  }
 }
 
 }  // namespace tessel::dense

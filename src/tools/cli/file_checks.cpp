@@ -8,6 +8,8 @@
 #include <set>
 
 #include "base/errors.h"
+#include "base/file.h"
+#include "base/files/originals.h"
 #include "base/files/reader.h"
 #include "front/tree/walk.h"
 
@@ -90,6 +92,20 @@ void require_writable_outputs(const tree::Program& program, const std::string& d
     files::format_of(output);
     require_writable(std::filesystem::absolute(output.path));
   }
+}
+
+std::set<std::string> known_output_places(const tree::Program& program,
+                                          const std::string& directory,
+                                          const files::Bindings& bindings) {
+  std::set<std::string> places;
+  tree::for_each_node<tree::Write>(program, [&](const tree::Write& write, Span) {
+    const tree::File& file = write.file;
+    const std::string path = file.name.empty()
+                                 ? files::locate(file.path.front().literal, directory).path
+                                 : files::place_output(file.name, directory, bindings).path;
+    places.insert(directory_of(files::entry_of(path)));
+  });
+  return places;
 }
 
 void require_directory(const std::string& option, const std::string& path) {

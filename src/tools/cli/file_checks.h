@@ -18,6 +18,11 @@ void require_bound_names(const tree::Program& program, const files::Bindings& bi
 void require_writable_outputs(const tree::Program& program, const std::string& directory,
                               const files::Bindings& bindings);
 
+/// The directories that the program writes in, as far as its text tells.
+std::set<std::string> known_output_places(const tree::Program& program,
+                                          const std::string& directory,
+                                          const files::Bindings& bindings);
+
 /// Refuses the name of a file as the value of `option`, which is --input or --output.
 void require_directory(const std::string& option, const std::string& path);
 

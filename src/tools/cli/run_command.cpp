@@ -8,6 +8,7 @@
 #include "base/address.h"
 #include "base/hash.h"
 #include "cluster/launch/display.h"
+#include "cluster/launch/identity.h"
 #include "cluster/launch/launchers.h"
 #include "cluster/launch/ledger_writer.h"
 #include "cluster/launch/run.h"
@@ -110,9 +111,14 @@ launch::Outcome compile_and_run(RunOptions& options, const LoadedProgram& progra
   launch::Request& request = options.request;
   const Launcher launcher = request.machines.launcher;
   const bool here = launcher == Launcher::none || launcher == Launcher::simulated;
+  compiler::Options how = compiler_options(options.program, program);
+  request.read_whole = how.formats.read_whole;
+  launch::recall_formats(request);
+  how.formats.read_whole = request.read_whole;
+  request.output_places =
+      known_output_places(program.tree, request.job.output_directory, program.bindings);
   request.job.executable = compiler::compile_and_build(
-      program.tree, compiler_options(options.program, program),
-      here ? compiler::Processors::this_machine : compiler::Processors::any);
+      program.tree, how, here ? compiler::Processors::this_machine : compiler::Processors::any);
   return launch::run(request);
 }
 

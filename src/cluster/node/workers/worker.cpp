@@ -63,6 +63,8 @@ void run_worker(WorkerStart start) {
     runtime::run(job, endpoint, host);
   } catch (const checkpoint::Damaged& error) {
     host.tell(says::Failed{protocol::Fault::Kind::unreadable, error.what()});
+  } catch (const files::Changed& error) {
+    host.tell(says::Failed{protocol::Fault::Kind::refusal, error.what()});
   } catch (const UserError& error) {
     if (rank != 0) linger(endpoint, vitals, kTimeForRankZero);
     host.tell(says::Failed{protocol::Fault::Kind::mistake, error.what(),

@@ -83,9 +83,7 @@ void WorkerHost::load_checkpoint() {
   checkpoint::Parcel parcel = load(tiles);
   images_ = stager_.images(parcel, tiles);
   board_.post_parcel(index_, {std::move(parcel)});
-  if (rank_ != 0) return;
-  for (const says::Line& line : unlogged_lines_.take_from(images_->front()))
-    print(line.number, line.text);
+  if (rank_ == 0) saved_lines_ = unlogged_lines_.take_from(images_->front());
 }
 
 const JobDirectory& WorkerHost::directory() const {
@@ -98,35 +96,25 @@ const JobDirectory& WorkerHost::directory() const {
   return *directory_;
 }
 
-bool WorkerHost::has_ended() const { return directory().has_ended(order_.earlier_end_mark); }
+job::Outlet* WorkerHost::outlet() {
+  if (!sender_)
+    sender_.emplace(job_, order_.tenure, directory(),
+                    [this] { return directory().has_ended(order_.earlier_end_mark); });
+  return &*sender_;
+}
 
 InputList WorkerHost::input_list() const { return InputList(directory().folder()); }
 
 void WorkerHost::read_input(const job::Input& input) {
-  input_list().add(input);
-  const bool is_only_a_copy = !directory().folder()->has("job.json");
-  if (reports_inputs_ && is_only_a_copy) unreported_.emplace(input.name(), input);
-}
-
-/// Tells the submitter of the inputs that were read, just before a printed line that may depend on
-/// them. So a job that prints nothing pays nothing.
-void WorkerHost::report_inputs() {
-  const job::Inputs inputs = std::exchange(unreported_, {});
-  const std::optional<std::string> answer = sender().note(inputs);
-  if (!answer) reports_inputs_ = false;
-  if (!answer || !inputs.contains(*answer)) return;
-  refuse(job::refusal_of(inputs.at(*answer)));
-  wait_until([] { return false; }, nullptr);  // The node ends the job.
+  if (!listed_.contains(input.name())) input_list().add(input);
+  tell(says::Read{input});
 }
 
 job::Inputs WorkerHost::known_inputs() {
-  job::Inputs inputs = input_list().read();
-  inputs.insert(job_.inputs.begin(), job_.inputs.end());
+  listed_ = input_list().read();
+  job::Inputs inputs = job_.inputs;
+  inputs.insert(listed_.begin(), listed_.end());
   return inputs;
-}
-
-void WorkerHost::refuse(const std::string& message) {
-  tell(says::Failed{protocol::Fault::Kind::refusal, message});
 }
 
 void WorkerHost::lacks(const std::string& path) {
@@ -139,7 +127,7 @@ void WorkerHost::lacks(const std::string& path) {
 
 void WorkerHost::running(std::int64_t iteration) {
   images_.reset();
-  next_write_ = {iteration, 0};
+  for (const says::Line& line : std::exchange(saved_lines_, {})) print(line.number, line.text);
   tell(says::Running{});
   if (order_.saves) wait_until([&] { return board_.gate().next_save > iteration; }, nullptr);
   computing_since_ = Clock::now();
@@ -149,7 +137,6 @@ void WorkerHost::end_iteration(std::int64_t iteration,
                                const std::function<job::Snapshot()>& snapshot,
                                const std::function<void()>& progress) {
   vitals_.iteration = iteration;
-  next_write_ = {iteration, 0};
   if (!order_.saves) return;
   auto may_go_on = [&] {
     protocol::Gate gate = board_.gate();
@@ -203,22 +190,10 @@ void WorkerHost::wait_until(const std::function<bool()>& done,
 void WorkerHost::print(std::int64_t number, const std::string& text) {
   if (number < next_line_) return;
   next_line_ = number + 1;
-  if (!unreported_.empty()) report_inputs();
   says::Line line{number, text};
   if (order_.saves) unlogged_lines_.note_line(line);
   tell(std::move(line));
 }
-
-Sender WorkerHost::sender() const {
-  return {job_.submitter, [this] { return directory().security(); }};
-}
-
-void WorkerHost::wrote(const std::string& path, bool keep_original) {
-  sender().deliver(path, next_write_, keep_original);
-  ++next_write_.second;
-}
-
-bool WorkerHost::fetch_output(const std::string& path) { return sender().fetch(path); }
 
 void WorkerHost::finished(const job::Summary& summary) { tell(says::Finished{summary}); }
 

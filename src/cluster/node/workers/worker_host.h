@@ -26,11 +26,8 @@ class WorkerHost final : public job::Host {
   std::optional<std::vector<job::SavedImage>> restore() override { return images_; }
   void read_input(const job::Input& input) override;
   job::Inputs known_inputs() override;
-  void refuse(const std::string& message) override;
   void lacks(const std::string& path) override;
-  bool has_ended() const override;
-  job::Tenure tenure() const override { return order_.tenure; }
-  void expect_outputs_wanted() override { sender().expect_submitter(); }
+  job::Outlet* outlet() override;
   std::string machine() const override { return order_.machine; }
   bool saves() const override { return order_.saves; }
   void running(std::int64_t iteration) override;
@@ -39,9 +36,6 @@ class WorkerHost final : public job::Host {
   void print(std::int64_t number, const std::string& line) override;
   void fails_after(std::int64_t line) override { line_before_error_ = line; }
   std::int64_t line_before_error() const { return line_before_error_; }
-  void wrote(const std::string& path, bool keep_original) override;
-  bool shares_output_directory() const override { return shares_directory(job_.submitter); }
-  bool fetch_output(const std::string& path) override;
   void finished(const job::Summary& summary) override;
 
  private:
@@ -52,9 +46,7 @@ class WorkerHost final : public job::Host {
   /// Opened when it is first needed, since most workers never need it. Throws `KeysReplaced` if it
   /// is no longer this job's.
   const JobDirectory& directory() const;
-  Sender sender() const;
   InputList input_list() const;
-  void report_inputs();
   std::vector<checkpoint::Origin> origins(bool with_archive) const;
   checkpoint::Parcel load(checkpoint::TileRun tiles);
   void stage(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot);
@@ -69,10 +61,10 @@ class WorkerHost final : public job::Host {
   UnloggedLines unlogged_lines_;
   std::optional<std::vector<job::SavedImage>> images_;
   std::int64_t staged_ = 0, next_line_ = 0, line_before_error_ = -1;
-  WriteNumber next_write_;
   mutable std::optional<JobDirectory> directory_;
-  bool reports_inputs_ = true;  // Until the submitter fails to answer.
-  job::Inputs unreported_;
+  std::optional<Sender> sender_;
+  job::Inputs listed_;  // In this machine's job directory, when the worker started.
+  std::vector<says::Line> saved_lines_;  // The checkpoint's. They follow the news of its inputs.
   double bytes_at_pass_end_ = 0, bytes_elsewhere_ = 0;  // Of the last parcel of each kind.
   std::optional<Clock::time_point> last_snapshot_;
   Clock::time_point computing_since_;  // The last snapshot's end, moved on by each wait since.

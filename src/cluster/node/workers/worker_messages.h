@@ -55,6 +55,10 @@ struct Reached {
   std::int64_t iteration = 0;
   TESSEL_FIELDS(iteration)
 };
+struct Read {
+  job::Input input;
+  TESSEL_FIELDS(input)
+};
 struct Line {
   std::int64_t number = 0;
   std::string text;
@@ -74,7 +78,7 @@ struct Failed {
 }  // namespace says
 
 using WorkerMessage = std::variant<says::Listening, says::Seeking, says::Running, says::Reached,
-                                   says::Line, says::Finished, says::Failed>;
+                                   says::Read, says::Line, says::Finished, says::Failed>;
 
 /// For a worker, to its supervisor.
 inline void tell(int channel, const WorkerMessage& message) {

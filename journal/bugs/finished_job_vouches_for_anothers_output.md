@@ -1,0 +1,13 @@
+# A finished job vouched for another run's output
+
+**Showed** Its command showed its log and ended with 0, though the output had been overwritten or cut short.
+
+**Cause** Only the existence of each name was checked.
+
+**Fix** The summary has the hash of each output, and of each dataset in an HDF5 file, so that others may add to that. If one differs, the job repeats
+its end if that wrote it, and otherwise runs from the start (`launch/job_files.h`).
+
+**Cost** A job that saves hashes each output as it writes it, and the command of a finished job reads them all. `summary.json` has new fields.
+
+**Test** `tests/files/test_deliveries.py`, `test_a_finished_job_vouches_only_for_what_it_wrote` and
+`test_it_vouches_for_its_datasets_whatever_is_added_beside_them`.

@@ -1,0 +1,126 @@
+#include "base/files/fences.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <map>
+
+#include "base/files/originals.h"
+#include "base/files/temporary.h"
+#include "base/own_folder.h"
+
+namespace tessel::files {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::multimap<job::Tenure, std::string> fences_in(const std::string& job,
+                                                  const std::string& directory) {
+  const std::string start = hidden_prefix(job, "") + "fence-";
+  std::multimap<job::Tenure, std::string> fences;
+  std::error_code error;
+  for (fs::directory_iterator each(directory, error), end; !error && each != end;
+       each.increment(error)) {
+    const std::string name = each->path().filename();
+    job::Tenure tenure;
+    struct stat status;
+    if (name.starts_with(start) &&
+        std::sscanf(&name[start.size()], "%u-%u-%u-", &tenure.generation, &tenure.epoch,
+                    &tenure.tag) == 3 &&
+        lstat(each->path().c_str(), &status) == 0 && status.st_uid == geteuid())
+      fences.emplace(tenure, each->path());
+  }
+  // Nobody can have put a fence where there is no directory, or none that can be listed.
+  for (const int lasting : {0, ENOENT, ENOTDIR, EACCES})
+    if (error.value() == lasting) return fences;
+  throw WorldError(fmt::format("cannot list {}: {}", directory, error.message()));
+}
+
+/// Zeros if there is no such directory.
+std::pair<std::uint64_t, std::uint64_t> mount_of(const std::string& directory) {
+  struct statx status {};
+  statx(AT_FDCWD, directory.c_str(), 0, STATX_MNT_ID, &status);
+  return {std::uint64_t(status.stx_dev_major) << 32 | status.stx_dev_minor, status.stx_mnt_id};
+}
+
+}  // namespace
+
+void expect_unfenced(const std::string& fence) {
+  if (!fence.empty() && !FileDescriptor(open(fence.c_str(), O_RDONLY | O_CLOEXEC)))
+    throw Superseded();
+}
+
+std::string Fences::put_up(const std::string& directory, const job::Tenure& tenure) const {
+  std::error_code error;
+  fs::create_directories(directory, error);
+  const std::string fence =
+      fmt::format("{}fence-{}-{}-{}-{}", hidden_prefix(job_, directory), tenure.generation,
+                  tenure.epoch, tenure.tag, unique_suffix());
+  if (!error && FileDescriptor(open(fence.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)))
+    return fence;
+  if (!error) error = {errno, std::generic_category()};
+  for (const int lasting : {EACCES, EPERM, EROFS, ENOENT, ENOTDIR, EEXIST, ENAMETOOLONG, ELOOP})
+    if (error.value() == lasting) return "";  // The write itself will say what is wrong.
+  throw WorldError(fmt::format("cannot write in {}: {}", directory, error.message()));
+}
+
+void Fences::take_over(const std::string& directory, const job::Tenure& tenure) const {
+  const auto fences = fences_in(job_, directory);
+  for (const auto& [other, path] : fences) expect_not_before(tenure, other);
+  for (const auto& [other, path] : fences) {
+    if (other < tenure && unlink(path.c_str()) < 0 && errno != ENOENT)
+      throw_errno("cannot remove " + path);
+  }
+  Temporary::remove_marked(directory, job_);
+}
+
+job::Tenure Fences::latest_in(const std::string& directory) const {
+  const auto fences = fences_in(job_, directory);
+  return fences.empty() ? job::Tenure{} : fences.rbegin()->first;
+}
+
+void Fences::sign(const std::string& directory) const try {
+  if (has_sign(directory)) return;
+  const std::string path = hidden_prefix(job_, directory) + "sign";
+  unlink(path.c_str());
+  const FileDescriptor sign = FileDescriptor::open(path, O_WRONLY | O_CREAT | O_EXCL, 0600);
+  struct stat status;
+  if (fstat(sign.get(), &status) == 0) sign.write(std::to_string(status.st_ino));
+} catch (const WorldError&) {
+  // Workers then need the submitter's own word.
+}
+
+/// A copy has another inode, and if its dates were kept, it has changed since it was written.
+bool Fences::has_sign(const std::string& directory) const try {
+  const auto sign = open_own_file(hidden_prefix(job_, directory) + "sign", O_RDONLY);
+  struct stat status;
+  return sign && fstat(sign->get(), &status) == 0 &&
+         sign->read_to_end() == std::to_string(status.st_ino) &&
+         status.st_mtim.tv_sec == status.st_ctim.tv_sec &&
+         status.st_mtim.tv_nsec == status.st_ctim.tv_nsec;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+bool Fences::is_signed(const std::string& directory) const {
+  const auto mount = mount_of(directory);
+  for (fs::path place = directory; mount_of(place) == mount; place = place.parent_path()) {
+    if (has_sign(place)) return true;
+    if (place == place.parent_path()) break;
+  }
+  return false;
+}
+
+void Fences::unsign(const std::string& directory) const {
+  if (unlink((hidden_prefix(job_, directory) + "sign").c_str()) == 0) sync_removals(directory);
+}
+
+void Fences::clear(const std::string& directory) const {
+  remove_prefixed(hidden_prefix(job_, directory) + "fence-");
+  Temporary::remove_marked(directory, job_);
+  sync_removals(directory);
+}
+
+}  // namespace tessel::files

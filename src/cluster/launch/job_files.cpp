@@ -1,0 +1,62 @@
+#include "cluster/launch/job_files.h"
+
+#include <set>
+
+#include "base/files/fingerprint.h"
+#include "cluster/node/job_directory.h"
+
+namespace tessel::launch {
+namespace {
+
+/// This machine's own system libraries need not be those of the job's machines.
+bool is_system_library(const job::Input& input) {
+  return input.kind == job::Input::Kind::library &&
+         (input.path.starts_with("/lib") || input.path.starts_with("/usr/lib"));
+}
+
+}  // namespace
+
+void require_unchanged_inputs(const Ledger& ledger, bool has_results) {
+  const job::Inputs inputs = ledger.inputs().read();
+  if (inputs.empty()) return;
+  const files::Originals originals(
+      ledger.folder()->has("keys") ? node::JobDirectory(ledger.folder()).job_name() : "");
+  const std::vector<std::string> outputs = ledger.summary().value_or(job::Summary{}).outputs;
+  std::set<std::string> left_out;
+  if (has_results)
+    for (const std::string& path : outputs) left_out.insert(files::entry_of(path));
+  try {
+    for (const auto& [name, input] : inputs)
+      if (!is_system_library(input) && !left_out.contains(files::entry_of(input.path)))
+        files::expect_unchanged(input, originals, outputs);
+  } catch (const UserError& change) {
+    throw Refusal(change.what());
+  }
+}
+
+LostOutputs lost_outputs(const job::Summary& summary) {
+  LostOutputs lost = LostOutputs::none;
+  for (const job::Output& output : summary.contents) {
+    if (files::stands(output)) continue;
+    if (output.iteration < summary.iterations) return LostOutputs::earlier;
+    lost = LostOutputs::last;
+  }
+  return lost;
+}
+
+std::optional<std::string> HeardInputs::hear(const std::vector<job::Input>& inputs) {
+  for (const job::Input& input : inputs) {
+    if (const job::Input* earlier = job::contradiction(known_, input))
+      return job::refusal_of(*earlier);
+    if (known_.emplace(input.name(), input).second) unlisted_.push_back(input);
+  }
+  list_all();
+  return std::nullopt;
+}
+
+bool HeardInputs::list_all() {
+  std::erase_if(unlisted_, [&](const job::Input& input) { return list_.add(input); });
+  return unlisted_.empty();
+}
+
+}  // namespace tessel::launch

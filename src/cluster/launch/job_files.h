@@ -1,0 +1,40 @@
+// What the submitter checks of a job's inputs and outputs. All of it goes by their contents.
+#pragma once
+
+#include <optional>
+
+#include "cluster/launch/ledger.h"
+#include "cluster/node/input_list.h"
+
+namespace tessel::launch {
+
+/// Throws a Refusal if anything that the job has read is now different on this machine. The workers
+/// look only when they start, so this is for a command that attaches or reruns. If the job
+/// `has_results` that stand, the inputs that those have replaced are left out.
+void require_unchanged_inputs(const Ledger& ledger, bool has_results);
+
+/// Which of a finished job's outputs are no longer what it wrote.
+enum class LostOutputs {
+  none,
+  last,     // Only some that it wrote after its last iteration, so any checkpoint will bring them.
+  earlier,  // It must run from the start.
+};
+LostOutputs lost_outputs(const job::Summary& summary);
+
+/// Lists the inputs of which the keeper hears.
+class HeardInputs {
+ public:
+  explicit HeardInputs(const Ledger& ledger) : list_(ledger.inputs()), known_(list_.read()) {}
+
+  /// Returns why the job must be refused, if an earlier epoch read something else.
+  std::optional<std::string> hear(const std::vector<job::Input>& inputs);
+  /// Tries again what a full disk refused. Until this is true, no line counts as logged.
+  bool list_all();
+
+ private:
+  node::InputList list_;
+  job::Inputs known_;
+  std::vector<job::Input> unlisted_;
+};
+
+}  // namespace tessel::launch

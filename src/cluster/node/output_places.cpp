@@ -1,0 +1,40 @@
+#include "cluster/node/output_places.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <sstream>
+
+namespace tessel::node {
+
+void OutputPlaces::add(const std::string& directory) const try {
+  if (all({}).contains(directory)) return;
+  folder_->open("places", O_WRONLY | O_CREAT | O_APPEND).write('\0' + directory + '\0');
+} catch (const WorldError&) {
+}
+
+std::set<std::string> OutputPlaces::all(const job::Job& job) const {
+  std::set<std::string> places{job.output_directory};
+  for (const auto& [name, path] : job.bindings) places.insert(directory_of(path));
+  try {
+    std::istringstream list(folder_->read("places").value_or(""));
+    for (std::string place; std::getline(list, place, '\0');) places.insert(place);
+  } catch (const WorldError&) {
+  }
+  places.erase("");
+  return places;
+}
+
+job::Tenure OutputPlaces::latest_writer() const {
+  job::Tenure tenure;
+  std::istringstream(folder_->read("writer").value_or("")) >> tenure.generation >> tenure.epoch >>
+      tenure.tag;
+  return tenure;
+}
+
+void OutputPlaces::set_latest_writer(const job::Tenure& tenure) const {
+  folder_->replace("writer",
+                   fmt::format("{} {} {}\n", tenure.generation, tenure.epoch, tenure.tag));
+}
+
+}  // namespace tessel::node

@@ -1,0 +1,282 @@
+"""Status 0 means that the submitter has this job's outputs, whatever its machines share and whichever of them wake up."""
+
+import os
+import shutil
+import signal
+import stat
+import subprocess
+
+import h5py
+import numpy as np
+import pytest
+from machines import Pace, machines  # noqa: F401
+
+from support import files_in, wait_until
+
+COUNTING = "var u: [0..100] f64\niterate k in 0..120 { u += 1 + held(k) }\noutput u"
+SIMULATED = ["-n", 2, "--simulate-machines", 2, "--job", "job"]
+
+
+def datasets(path):
+    with h5py.File(path) as file:
+        return {name: file[name][0] for name in file}
+
+
+def add_picks(path):
+    with h5py.File(path, "a") as file:
+        file["picks"] = [7.0]
+
+
+@pytest.mark.parametrize("checkpoint", ["on", "off"])
+@pytest.mark.parametrize("way", ["bound", "written", "linked"])
+def test_an_output_arrives_from_any_directory_that_is_not_shared(machines, way, checkpoint):
+    for name in "ab":
+        machines.own_folder(name)
+    machines.write(COUNTING.replace("output u", 'write u to "view/data/u.npy"') if way == "written" else COUNTING)
+    if way == "linked":
+        (machines.directory / "u.npy").symlink_to("view/data/u.npy")
+    machines.submit("--output", ".", "--checkpoint", checkpoint, *["--bind", "u=view/data/u.npy"] * (way == "bound"))
+    machines.join("ab")
+    machines.finish()
+    assert os.listdir(machines.data) == ["u.npy"] and np.load(machines.data / "u.npy")[0] == 120
+    assert not list(machines.directory.glob(".tessel*"))
+
+
+def test_a_copy_of_the_directory_is_not_taken_for_it(machines):
+    machines.write(COUNTING)
+    machines.submit()
+    for name in "ab":
+        machines.own_folder(name)
+    machines.join("ab")
+    machines.finish()
+    assert np.load(machines.data / "u.npy")[0] == 120
+
+
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_without_its_submitter_a_job_writes_only_in_the_real_directory(machines, is_copied):
+    machines.write('var u: [0..100] f64\niterate k in 0..120 { u += 1 + held(k); if k == 70 { write u to "new{k}/u.npy" } }')
+    machines.pace.hold(69, 71)
+    machines.submit()
+    folders = [machines.own_folder(name) for name in "ab" * is_copied]
+    machines.join("ab")
+    machines.pace.wait_for(69)
+    machines.kill_submitter()
+    machines.pace.release(69)
+    wait_until(lambda: machines.pace.has_reached(71) or any(list(own.glob("new70/.*fence*")) for own in folders), "the write")
+    machines.submit()
+    machines.pace.release(71)
+    machines.finish()
+    assert list(files_in(machines.data)) == ["new70/u.npy"]
+
+
+def test_no_worker_goes_on_before_an_output_has_arrived(machines):
+    """One that did could meet an error, and that would end the delivery."""
+    for name in "ab":
+        machines.own_folder(name)
+    machines.write("""var u: [0..4000000] f64 = 1
+        var seen: [0..100] int
+        write u to "u.npy"
+        [i in 0..100] seen = has_arrived(i)
+        print min(seen)
+        assert sum(u) < 0""")
+    machines.submit()
+    machines.join("ab")
+    assert machines.finish(1).stdout == "1\n" and np.load(machines.data / "u.npy")[-1] == 1
+
+
+def test_no_copy_of_an_output_is_left_on_a_machine_or_is_ever_open_to_others(machines):
+    folders = [machines.own_folder(name) for name in "ab"]
+    add_picks(machines.data / "survey.h5")
+    machines.write('var u: [0..100] f64\niterate k in 0..60 { u += 1; write u to "survey.h5" }\noutput u')
+    run = machines.submit()
+    machines.join("ab")
+    while run.process.poll() is None:
+        for entry in (entry for own in folders for entry in os.scandir(own)):
+            try:
+                assert stat.S_IMODE(entry.stat().st_mode) & 0o77 == 0, entry.name
+            except FileNotFoundError:
+                pass
+    machines.finish()
+    assert datasets(machines.data / "survey.h5") == {"picks": 7, "u": 60}
+    assert [os.listdir(own) for own in folders] == [[], []]
+
+
+def test_machines_that_share_a_directory_without_the_submitter_read_their_files_back(machines):
+    own = machines.own_folder("a")
+    (machines.directory / "view-b" / "data").unlink()
+    (machines.directory / "view-b" / "data").symlink_to(own)
+    machines.write("""var u, last: [0..100] f64 = 1
+        iterate k in 0..120 {
+          if k % 20 == 0 { write u to "u.npy" }
+          if k % 20 == 19 { read last from "u.npy"; u += last + held(k) }
+        }
+        print mean(u)""")
+    machines.pace.hold(79)
+    machines.submit()
+    machines.join("ab")
+    machines.pace.wait_for(79)
+    os.kill(machines.first()["workers"][0]["pid"], signal.SIGKILL)
+    machines.pace.release(79)
+    assert machines.finish().stdout == "64\n"
+    assert os.listdir(machines.data) == ["u.npy"] and not os.listdir(own)
+
+
+def test_a_machines_old_file_gives_no_datasets_to_a_new_one(machines):
+    for name in "ab":
+        add_picks(machines.own_folder(name) / "u.h5")
+    machines.write(COUNTING.replace("output u", 'write u to "u.h5"'))
+    machines.submit()
+    machines.join("ab")
+    machines.finish()
+    assert datasets(machines.data / "u.h5") == {"u": 120}
+
+
+def by_another_run(machines):
+    machines.tessel("run", machines.tessel.write('var picks: [0..1] f64 = 7\nwrite picks to "u.h5"', "other.tsl"), "--output", "data")
+
+
+@pytest.mark.parametrize("is_shared", [True, False])
+@pytest.mark.parametrize("add", [by_another_run, lambda machines: add_picks(machines.data / "u.h5")], ids=["replaced", "in place"])
+def test_datasets_that_others_add_are_kept_also_through_a_recovery(machines, add, is_shared):
+    for name in "ab" * (not is_shared):
+        machines.own_folder(name)
+    machines.write('var u: [0..100] f64\niterate k in 0..120 { u += 1 + held(k); if k % 2 == 0 { write u to "u.h5" } }')
+    machines.pace.hold(75, 77)
+    machines.submit()
+    machines.join("ab")
+    machines.pace.wait_for(75)
+    add(machines)
+    machines.pace.release(75)
+    machines.pace.wait_for(77)
+    os.kill(machines.first()["workers"][0]["pid"], signal.SIGKILL)
+    machines.pace.release(77)
+    machines.finish()
+    assert datasets(machines.data / "u.h5") == {"picks": 7, "u": 119}
+
+
+REWRITING = 'var u: [0..100] f64\niterate k in 0..300 { u += 1 + held(k); if k == first or k == 60 or k == 160 { write u to "u.npy" } }'
+
+
+@pytest.mark.parametrize("first", [10, 60])
+@pytest.mark.parametrize("sleeper_shares", [True, False])
+def test_a_machine_that_wakes_puts_no_old_version_over_an_output(machines, sleeper_shares, first):
+    """The others do not share the directory, and the submitter has been restarted meanwhile."""
+    options = ["--machines", 1, "--spares", 2]
+    machines.write(f"param first = {first}\n" + REWRITING)
+    machines.pace.hold(5, 60, 240)
+    machines.submit(*options)
+    machines.join("abc")
+    machines.pace.wait_for(5)
+    sleeper = machines.first()
+    for name in "abc":
+        if name != sleeper["name"] or not sleeper_shares:
+            for hidden in machines.own_folder(name).glob(".*"):
+                hidden.unlink()
+    machines.pace.release(5)
+    machines.pace.wait_for(60)
+    os.killpg(sleeper["pid"], signal.SIGSTOP)
+    machines.pace.release(60)
+    machines.pace.wait_for(240)
+    machines.kill_submitter()
+    machines.submit(*options)
+
+    (machines.pace.folder / "reached-62").unlink()
+    workers = {worker["pid"] for worker in sleeper["workers"]}
+    for pid in workers:
+        os.kill(pid, signal.SIGCONT)
+    wait_until(lambda: machines.pace.has_reached(62) or workers <= machines.pace.workers_that_left(), "its write")
+    os.killpg(sleeper["pid"], signal.SIGKILL)
+    machines.pace.release(240)
+    machines.finish()
+    assert np.load(machines.data / "u.npy")[0] == 161
+
+
+def test_machines_that_were_given_up_put_no_old_version_over_an_output(machines):
+    """They have a network of their own, and still see the directory."""
+    if not shutil.which("ip") or subprocess.run(["unshare", "-rn", "true"]).returncode:
+        pytest.skip("there are no network namespaces here")
+    holder = machines.tessel.start_other("unshare", "-rn", "sh", "-c", "ip link set lo up && echo ready && exec sleep 600")
+    wait_until(lambda: holder.stdout, "the namespace")
+    apart, given_up = ["nsenter", "--target", holder.pid, "--user", "--preserve-credentials", "--net"], Pace(machines.directory / "apart")
+    machines.write('var u: [0..100] f64\niterate k in 0..120 { u += 1 + held(k); if k % 10 == 9 and k < 100 { write u to "u.npy" } }')
+    given_up.hold(65, 75)
+    machines.pace.hold(110)
+    machines.submit(prefix=apart)
+    machines.join("ab", given_up, apart)
+    given_up.wait_for(65)
+    machines.kill_submitter()
+    machines.submit("--accept-older")
+    machines.join("cd")
+    machines.pace.wait_for(110)
+    given_up.release(65)
+    wait_until(lambda: given_up.has_reached(75) or len(given_up.workers_that_left()) > 4, "their third epoch")
+    machines.pace.release(110)
+    machines.run.wait()
+    assert np.load(machines.data / "u.npy")[0] == 100
+
+
+@pytest.mark.parametrize("damage", [lambda path: np.save(path, np.zeros(100)), lambda path: os.truncate(path, 200)], ids=["replaced", "cut"])
+def test_a_finished_job_vouches_only_for_what_it_wrote(tessel, tmp_path, damage):
+    np.save(tmp_path / "own.npy", np.zeros(100))
+    program = tessel.write('var u: [0..100] f64\nwrite u to "own.npy"\nread u from "own.npy"\niterate k in 0..120 { u += 1 }\noutput u')
+    tessel("run", program, *SIMULATED)
+    assert "remove" in tessel("run", program, *SIMULATED).stderr
+    damage(tmp_path / "u.npy")
+    tessel("run", program, *SIMULATED)
+    assert np.load(tmp_path / "u.npy")[0] == 120
+
+
+def test_it_vouches_for_its_datasets_whatever_is_added_beside_them(tessel, tmp_path):
+    program = tessel.write('var u: [0..100] f64 = 1\nwrite u to "u.h5"\nread u from "u.h5"\niterate k in 0..120 { u += 1 }')
+    tessel("run", program, *SIMULATED)
+    add_picks(tmp_path / "u.h5")
+    assert "remove" in tessel("run", program, *SIMULATED).stderr
+    with h5py.File(tmp_path / "u.h5", "a") as file:
+        file["u"][:] = 5
+    tessel("run", program, *SIMULATED)
+    assert datasets(tmp_path / "u.h5") == {"picks": 7, "u": 1}
+
+
+def test_a_lost_piece_is_written_again_from_the_last_checkpoint(machines):
+    machines.write(COUNTING.replace("0..100", "0..300000").replace("+ held(k)", "").replace("u += 1", "u += 1; print held(k)"))
+    for _ in "first", "again":
+        for marks in machines.pace.folder.iterdir():
+            marks.unlink()
+        machines.submit("--pieces")
+        machines.join("ab", scratch=False)
+        machines.finish()
+        with h5py.File(machines.data / "u.h5") as file:
+            assert (file["u"][:] == 120).all()
+        min(machines.data.glob("u.h5.pieces/*/*.h5")).unlink()
+    assert not machines.pace.has_reached(0)
+
+
+def test_a_resumed_job_finds_its_files_behind_a_link_to_their_moved_directory(machines):
+    machines.write("""var u, last: [0..100] f64 = 1
+        write u to "own.npy"
+        write u to "u.h5:first"
+        iterate k in 0..120 { u += 1 + held(k) }
+        read last from "own.npy"
+        write u + last to "u.h5:second\"""")
+    machines.pace.hold(110)
+    machines.submit("--input", ".")
+    machines.join("ab")
+    machines.pace.wait_for(110)
+    machines.tessel.kill_all()
+    machines.pace.release(110)
+    machines.data.symlink_to(machines.data.rename(machines.directory / "larger"))
+    machines.submit("--input", ".")
+    machines.join("ab")
+    machines.finish()
+    assert datasets(machines.data / "u.h5") == {"first": 1, "second": 122}
+    assert sorted(os.listdir(machines.data)) == ["own.npy", "u.h5"]
+
+
+def test_the_next_job_removes_the_marks_of_one_that_was_cut_off(machines):
+    machines.write(COUNTING)
+    machines.submit("--checkpoint", "off")
+    machines.tessel.kill_all()
+    machines.submit("--checkpoint", "off")
+    machines.join("ab")
+    machines.finish()
+    assert os.listdir(machines.data) == ["u.npy"]

@@ -1,0 +1,177 @@
+"""An input is what the program's name for it leads to, and is known by its contents."""
+
+import os
+import re
+import signal
+
+import h5py
+import numpy as np
+import pytest
+from machines import machines  # noqa: F401
+from test_changed_files import build_library
+
+from support import wait_until
+
+ADDING = "input w: [0..100] f64\nvar m: [0..100] f64\niterate k in 0..120 { m += w + held(k) }\nprint mean(m)"
+REFINING = """input w: [0..100] f64
+    iterate k in 0..120 { w += 1 + held(k); if k % 20 == 19 { write w to "w.npy" } }"""
+
+
+def run_to(machines, k, program, *options):
+    if not list(machines.data.iterdir()):
+        np.save(machines.data / "w.npy", np.ones(100))
+    machines.write(program)
+    machines.pace.hold(k)
+    machines.submit(*options)
+    machines.join("ab")
+    machines.pace.wait_for(k)
+
+
+def resume(machines, k, *options, status=0):
+    machines.tessel.kill_all()
+    machines.pace.release(k)
+    machines.submit(*options)
+    machines.join("ab")
+    return machines.run.wait(status)
+
+
+def move_in(path, value):
+    np.save(path.parent.parent / "new.npy", np.full(100, value))
+    (path.parent.parent / "new.npy").replace(path)
+
+
+def test_a_command_that_attaches_is_refused_if_an_input_has_changed(machines):
+    run_to(machines, 110, ADDING)
+    machines.run.signal(signal.SIGKILL)
+    move_in(machines.data / "w.npy", 2.0)
+    run = machines.start()
+    wait_until(lambda: run.process.poll() is not None or "attached" in run.stderr, "its answer", timeout=30)
+    machines.pace.release(110)
+    assert "w.npy has changed" in run.wait(75).stderr
+
+
+def test_a_change_through_a_mapping_is_noticed(machines):
+    w = np.lib.format.open_memmap(machines.data / "w.npy", "w+", "f8", (100,))
+    w[:] = 1
+    machines.write(ADDING)
+    written = (machines.data / "w.npy").stat().st_ctime
+    wait_until(lambda: (machines.directory / "now").touch() or (machines.directory / "now").stat().st_ctime > written + 3, "its date to settle")
+    run_to(machines, 110, ADDING)
+    w[:] = 1000
+    os.kill(machines.first()["workers"][0]["pid"], signal.SIGKILL)
+    machines.pace.release(110)
+    assert "w.npy has changed" in machines.run.wait(75).stderr
+
+
+def test_so_is_one_between_two_readings(machines):
+    w = np.lib.format.open_memmap(machines.data / "w.npy", "w+", "f8", (100,))
+    w[:] = 1
+    run_to(machines, 10, 'var w, m: [0..100] f64\niterate k in 0..120 { read w from "w.npy"; m += w + held(k) }\nprint mean(m)')
+    w[:] = 1000
+    machines.pace.release(10)
+    assert "w.npy has changed" in machines.run.wait(75).stderr
+
+
+@pytest.mark.parametrize("checkpoint", ["on", "off"])
+def test_copies_of_one_size_and_date_are_compared(machines, checkpoint):
+    for name, value in ("a", 1.0), ("b", 2.0):
+        path = machines.own_folder(name) / "w.npy"
+        np.save(path, np.full(100, value))
+        os.utime(path, (1e9, 1e9))
+    machines.write(ADDING)
+    machines.submit("--checkpoint", checkpoint)
+    machines.join("ab")
+    assert "differs from the other machines' copies" in machines.run.wait(1).stderr
+
+
+@pytest.mark.parametrize("only_on_machines", [False, True])
+def test_a_file_of_another_format_in_an_inputs_place_is_a_change(machines, only_on_machines):
+    np.save(machines.data / "w.npy", np.ones(100))
+    folders = [machines.own_folder(name) for name in "ab"] if only_on_machines else [machines.data]
+    run_to(machines, 110, ADDING.replace("m += w", "m += 1").replace("iterate", "m = 2 * w\niterate"))
+    for folder in folders:
+        (folder / "w.npy").unlink()
+        with h5py.File(folder / "w.h5", "w") as file:
+            file["w"] = np.full(100, 5.0)
+    assert "now there is" in resume(machines, 110, status=75).stderr
+
+
+@pytest.mark.parametrize("at, is_resumed", [(10, False), (70, False), (70, True)])
+@pytest.mark.parametrize("is_shared", [True, False])
+def test_a_new_file_in_place_of_an_input_that_the_job_replaces_is_refused_and_kept(machines, is_shared, at, is_resumed):
+    np.save(machines.data / "w.npy", np.ones(100))
+    for name in "ab" * (not is_shared):
+        machines.own_folder(name)
+    run_to(machines, at, REFINING)
+    move_in(machines.data / "w.npy", 5000.0)
+    result = resume(machines, at, status=75) if is_resumed else machines.pace.release(at) or machines.run.wait(75)
+    assert "w.npy has changed" in result.stderr and np.load(machines.data / "w.npy")[0] == 5000
+
+
+def test_libraries_with_one_file_name_are_told_apart(tessel, tmp_path):
+    for name in "first", "second":
+        (tmp_path / name).mkdir()
+        build_library(tmp_path / name / "lib.so", f"double {name}(long k) {{ return 1; }}")
+    externs = "".join(f'extern fn {name}(k: int) -> f64 from "{tmp_path}/{name}/lib.so"\n' for name in ("first", "second"))
+    program = tessel.write(externs + "var m: [0..4] f64\niterate k in 0..120 { m += first(k) + second(k) }\noutput m")
+    command = ["run", program, "-n", 2, "--simulate-machines", 2, "--job", "job"]
+    tessel(*command)
+    build_library(tmp_path / "first" / "lib.so", "double first(long k) { return 100; }")
+    assert "first/lib.so has changed" in tessel(*command, status=75).stderr
+
+
+def test_the_submitter_hears_of_an_input_with_the_lines_however_late(machines):
+    """It is frozen while the input is read, and the machine that knew of the input is then lost."""
+    np.save(machines.data / "w.npy", np.ones(100))
+    machines.write("""var w: [0..100] f64
+        w = held(1000)
+        if sum(w) == 0 { read w from "w.npy" }
+        print mean(w)
+        iterate k in 0..120 { w += 1 + held(k) }
+        print mean(w)""")
+    machines.pace.hold(1000, 0)
+    run = machines.submit("--spares", 1)
+    machines.join("abc")
+    machines.pace.wait_for(1000)
+    first = machines.first()
+    os.kill(machines.keeper(), signal.SIGSTOP)
+    machines.pace.release(1000)
+    machines.pace.wait_for(0)
+    os.kill(machines.keeper(), signal.SIGCONT)
+    wait_until(lambda: run.stdout == "1\n", "the first line")
+    move_in(machines.data / "w.npy", 1000.0)
+    os.killpg(first["pid"], signal.SIGKILL)
+    machines.pace.release(0)
+    result = run.wait(75)
+    assert "w.npy has changed" in result.stderr and result.stdout == "1\n"
+
+
+@pytest.mark.parametrize("owner", [None, 4242])
+def test_a_planted_original_is_not_read(machines, owner):
+    if owner and os.geteuid() != 0:
+        pytest.skip("only the administrator can make another user's file")
+    np.save(machines.data / "w.npy", np.ones(100))
+    machines.write(ADDING)
+    machines.submit()
+    (job,) = {name for path in os.listdir(machines.data) for name in re.findall(r"\.tessel-[0-9a-f]+", path)}
+    original, record = machines.data / f"{job}-original-w.npy", machines.data / f"{job}-record-w.npy"
+    np.save(original, np.full(100, 7.0))
+    record.write_text(f'original 1 "{original.name}" ;\n')
+    record.chmod(0o644 if owner else 0o666)
+    for path in [original, record] * bool(owner):
+        os.chown(path, owner, owner)
+    machines.join("ab")
+    assert machines.finish().stdout == "120\n"
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_a_job_resumes_though_its_own_output_has_come_or_a_spent_input_has_gone(machines, is_removed):
+    with h5py.File(machines.data / "w.h5", "w") as file:
+        file["w"] = np.ones((40, 30))
+    run_to(machines, 110, f"""input w: [0..40, 0..30] f64
+        var m: [0..40, 0..30] f64 = 1 / w
+        iterate k in 0..120 {{ m += 1 + held(k); if k == 3 {{ output {"result" if is_removed else "w"} = m }} }}
+        print mean(m)""")
+    if is_removed:
+        (machines.data / "w.h5").unlink()
+    assert resume(machines, 110).stdout == "121\n"
