@@ -4,7 +4,7 @@
 
 **Cause.** Calls were counted, but not their bytes. The interpreter had the same gap for long formulas.
 
-**Fix.** Both measure the stack at each recursive call, and stop with an error of the program at 900 MB. The manual states that limit.
+**Fix.** Both measure the stack at each recursive call, and stop with an error of the program at 900 MB. The manual states that limit. The stack is 16 GiB of address space, unless that is rationed, so that one call with values of a gigabyte fits beyond the limit.
 
 **Cost.** A subtraction and two multiplications in each recursive call.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The value was converted only if it and the target were both numbers or both not.
 
-**Fix.** A number is converted to the type of the target's fields before it is reduced.
+**Fix.** A number is converted to the type in which it meets the target's fields before it is reduced.
 
 **Cost.** For a tuple, the reduction's state has each field.
 

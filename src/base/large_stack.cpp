@@ -18,6 +18,20 @@ constexpr bool kMaySwitchStacks = true;
 
 constexpr std::size_t kStackBytes = std::size_t{1} << 30, kGuardBytes = 64 << 20;
 
+/// One call's variables may take several values of a gigabyte, before any check can run. So there
+/// is room for those too, unless address space is rationed.
+std::size_t roomy_stack_bytes() {
+  for (const auto resource : {RLIMIT_AS, RLIMIT_DATA})
+    if (rlimit limit{}; getrlimit(resource, &limit) != 0 || limit.rlim_cur != RLIM_INFINITY)
+      return kStackBytes;
+  return 16 * kStackBytes;
+}
+
+void* map_stack(std::size_t bytes) {
+  return mmap(nullptr, bytes, PROT_READ | PROT_WRITE,
+              MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
+}
+
 struct Call {
   const std::function<void()>& work;
   std::exception_ptr thrown;
@@ -50,23 +64,24 @@ void on_large_stack(const std::function<void()>& work) {
     let_main_stack_grow();
     return work();
   }
-  void* const stack = mmap(nullptr, kStackBytes, PROT_READ | PROT_WRITE,
-                           MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
+  std::size_t bytes = roomy_stack_bytes();
+  void* stack = map_stack(bytes);
+  if (stack == MAP_FAILED) stack = map_stack(bytes = kStackBytes);
   if (stack == MAP_FAILED) return work();  // Address space is limited; most programs need no more.
   mprotect(stack, kGuardBytes, PROT_NONE);
-  madvise(stack, kStackBytes, MADV_NOHUGEPAGE);
+  madvise(stack, bytes, MADV_NOHUGEPAGE);
 
   Call call{work};
   ucontext_t caller, callee;
   getcontext(&callee);
-  callee.uc_stack = {.ss_sp = stack, .ss_size = kStackBytes};
+  callee.uc_stack = {.ss_sp = stack, .ss_size = bytes};
   callee.uc_link = &caller;
   makecontext(&callee, enter, 0);
   starting = &call;
   swapcontext(&caller, &callee);
   starting = nullptr;
 
-  munmap(stack, kStackBytes);
+  munmap(stack, bytes);
   if (call.thrown) std::rethrow_exception(call.thrown);
 }
 

@@ -8,6 +8,7 @@ import random as randomness
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 
+from .calls import Calls
 from .cases import Case, draw_sizes
 from .control import Control
 from .expressions import Expressions, NothingToPick
@@ -39,7 +40,7 @@ class Program:
         return as_numpy(self.statements)
 
 
-class Maker(Expressions, Reductions, Statements, Control, Grids):
+class Maker(Expressions, Reductions, Statements, Control, Calls, Grids):
     """Draws from the whole language."""
 
     trip_lengths = (2, 5)  # The fewest and the most statements in a loop.
@@ -107,6 +108,13 @@ class Maker(Expressions, Reductions, Statements, Control, Grids):
             ("functions", 1.5 * top, self.declare_procedure),
             ("functions", 1.5 * top, self.declare_array_function),
             ("functions", 1.5 * bool(scope.calls), self.call_procedure),
+            ("calls", 2 * top, self.generic_call),
+            ("calls", 2 * top, self.several_returns),
+            ("calls", 2 * top, self.passed_number),
+            ("calls", 2 * top, self.call_changes_its_mask),
+            ("calls", 2 * top, self.call_in_a_branch),
+            ("calls", 1.5, self.copies),
+            ("calls", 1.5, self.subscript_is_stored_too),
         ]
 
     def attempt(self, maker, scope, tries=1):
@@ -263,7 +271,7 @@ THEMES = [
     (Maker, {"matrices", "folds", "annotations"}, {"components", "blocks", "functions"}),
     (Maker, {"folds", "keyed", "scans", "masks"}, {"annotations", "components"}),
     (Maker, {"components", "scatters", "gathers"}, {"annotations", "matrices"}),
-    (Maker, {"blocks", "functions", "branches"}, {"annotations"}),
+    (Maker, {"blocks", "functions", "branches", "calls"}, {"annotations"}),
     (PipelineMaker, {"shifts"}, {"annotations", "matrices", "gathers", "folds", "windows"}),
     (PipelineMaker, {"shifts"}, set(FEATURES) - {"shifts", "oddities"}),
     (ProductMaker, {"matrices"}, {"gathers", "folds", "windows"}),

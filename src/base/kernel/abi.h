@@ -11,7 +11,7 @@ namespace tessel::kernel {
 constexpr int kMaxRank = 6;
 /// Recursion beyond this depth is an error.
 constexpr int kDeepestCalls = 10000;
-/// Of the gigabyte of stack that base/large_stack.h gives, what recursive calls may take.
+/// Of the stack that base/large_stack.h gives, what recursive calls may take.
 constexpr long long kMostBytesOfCalls = 900'000'000;
 
 /// Reductions keep this many states side by side, whatever the processor's vectors hold.

@@ -106,14 +106,14 @@ bool differs_by_element(const Context& context, const CallBinding& binding) {
 Outcome call_declared(Context& context, FunctionName function, const CallBinding& binding,
                       const std::vector<Expr>& inouts, Span span) {
   const syntax::Function& written = *function.syntax;
-  const Instantiation* instance = &instantiate(context, function, binding, span);
+  Instantiation* instance = &instantiate(context, function, binding, span);
   if (!instance->finished && (!written.result || written.result->kind == Kind::region) &&
       syntax::returns_value(written.body))
     throw Mistake("recursion-needs-type", span,
                   "`{}` calls itself, so the type of its result must be written", written.name.text)
         .see(written.name.span, "declared here")
         .help("add `-> type` after its parameters");
-  require_one_name(context, tree::FunctionId(instance->id), inouts);
+  require_one_name(context, *instance, inouts);
   const auto type = outcome_type(inouts, instance->result.value_or(Result{}));
   if (!context.program.functions[tree::FunctionId(instance->id)].pure) {
     const bool varies = differs_by_element(context, binding);

@@ -156,6 +156,10 @@ struct Instantiation {
   std::vector<VariableId> parameters;
   std::optional<Result> result;
   bool finished = false, called_recursively = false;
+  /// The `inout` values from outside that recursive calls pass. They wait for the whole body.
+  std::vector<Expr> inouts_to_check;
+  VariableId first_variable;  // Earlier ones are from outside, as are earlier arrays.
+  ArrayId first_array;
 };
 using InstanceKey = std::pair<const void*, std::string>;  // The declaration, and the types.
 

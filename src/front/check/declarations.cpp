@@ -4,6 +4,7 @@
 #include "front/check/arrays.h"
 #include "front/check/conversions.h"
 #include "front/check/domains.h"
+#include "front/check/effects.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/names.h"
@@ -185,13 +186,27 @@ void declare_parameter(Context& context, const syntax::Name& name, const Type& t
 
 void declare_parameters(Context& context, const syntax::Declare& written) {
   std::optional<Expr> value;
-  if (written.value) value = check_value(context, *written.value);
+  tree::Block work = collect(context, [&] {
+    if (written.value) value = check_value(context, *written.value);
+  });
   const Type type = written.type ? check_type(context, *written.type) : value->type;
   if (value)
     value = coerce(context, std::move(*value), type,
                    fmt::format("the default of `{}`", written.pattern.text));
-  for (const Syntax* name : written.patterns())
-    declare_parameter(context, name_of(*name), type, value);
+  // A default that takes work, which can fail or have effects, is left out if nothing will use it.
+  const auto patterns = written.patterns();
+  const auto is_set = [&](const Syntax* name) {
+    return context.settings && context.settings->contains(name->text);
+  };
+  if ((!work.empty() || (value && find_expr(*value, is_distributed))) &&
+      std::ranges::all_of(patterns, is_set)) {
+    for (const Syntax* name : patterns)
+      context.program.fixed_settings[name->text] = context.settings->at(name->text);
+    work.clear();
+    value.reset();
+  }
+  append(context, std::move(work));
+  for (const Syntax* name : patterns) declare_parameter(context, name_of(*name), type, value);
 }
 
 /// A direction is written out at each use, so that the compiler sees the width of a shift.

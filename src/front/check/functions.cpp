@@ -230,8 +230,8 @@ void return_value(Context& context, Entity entity, Span span) {
 
 }  // namespace
 
-const Instantiation& instantiate(Context& context, FunctionName function,
-                                 const CallBinding& binding, Span use, Called called) {
+Instantiation& instantiate(Context& context, FunctionName function, const CallBinding& binding,
+                           Span use, Called called) {
   const InstanceKey key{function.syntax, binding.key + (called == Called::once ? "" : "each")};
   if (Instantiation* known = find_instance(context, context.functions, key, values_of(binding))) {
     known->called_recursively |= !known->finished;
@@ -246,6 +246,8 @@ const Instantiation& instantiate(Context& context, FunctionName function,
   Instantiation& instance =
       context.functions.emplace(key, Instantiation{context.program.functions.add({}).value})
           ->second;
+  instance.first_variable = VariableId(before.variables);
+  instance.first_array = ArrayId(before.arrays);
   try {
     check_instance(context, function, binding, instance, may_be_pure, called);
   } catch (Mistake& mistake) {
@@ -254,6 +256,7 @@ const Instantiation& instantiate(Context& context, FunctionName function,
     throw Mistake();
   }
   instance.finished = true;
+  require_one_name(context, instance, std::exchange(instance.inouts_to_check, {}));
   const tree::Function& checked = context.program.functions[tree::FunctionId(instance.id)];
   const bool gives_value = checked.result != Type{} && instance.result->rank == 0;
   if (!may_be_pure || !instance.called_recursively || checked.pure || !gives_value ||

@@ -9,9 +9,8 @@ namespace tessel::check {
 enum class Called { once, per_element };
 
 /// The instance for these arguments. It is unfinished if the call is recursive.
-const Instantiation& instantiate(Context& context, FunctionName function,
-                                 const CallBinding& binding, Span use,
-                                 Called called = Called::once);
+Instantiation& instantiate(Context& context, FunctionName function, const CallBinding& binding,
+                           Span use, Called called = Called::once);
 
 void check_return(Context& context, const syntax::Return& statement, Span span);
 

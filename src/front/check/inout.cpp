@@ -91,14 +91,22 @@ std::vector<Expr> inout_targets(Context& context, const syntax::Function& functi
   return targets;
 }
 
-void require_one_name(const Context& context, tree::FunctionId function,
+void require_one_name(const Context& context, Instantiation& instance,
                       const std::vector<Expr>& targets) {
+  const tree::FunctionId function(instance.id);
   for (const Expr& target : targets) {
-    std::set<tree::FunctionId> seen;
-    const auto& own = context.program.functions[function].parameters;
     const Expr& root = root_of(target);
-    if (root.op == Op::variable && !std::ranges::count(own, VariableId(root.id)) &&
-        names(context, function, root, seen))
+    const bool is_variable = root.op == Op::variable;
+    if (!instance.finished) {
+      if (root.id < (is_variable ? instance.first_variable.value : instance.first_array.value))
+        instance.inouts_to_check.push_back(target);
+      continue;
+    }
+    std::set<tree::FunctionId> seen;
+    const tree::Function& callee = context.program.functions[function];
+    if (is_variable ? !std::ranges::count(callee.parameters, VariableId(root.id)) &&
+                          names(context, function, root, seen)
+                    : changes_of(context, callee.body).arrays.contains(ArrayId(root.id)))
       throw Mistake("bad-inout", target.span, "`{}` changes {}, and also uses it by its own name",
                     context.program.functions[function].name, quote(context, target.span))
           .help("pass a copy");

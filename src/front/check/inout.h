@@ -27,7 +27,8 @@ std::vector<Expr> inout_targets(Context& context, const syntax::Function& functi
                                 CallBinding& binding);
 
 /// Throws if the function would also know a target by its own name, and so miss its changes.
-void require_one_name(const Context& context, tree::FunctionId function,
+/// For an unfinished instance, this notes them to be checked at its end.
+void require_one_name(const Context& context, Instantiation& instance,
                       const std::vector<Expr>& targets);
 
 /// Throws if the `call` may change an array that a target is in: copying back would undo that.

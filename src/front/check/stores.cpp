@@ -56,16 +56,23 @@ bool separates(const Context& context, const Expr& subscript, VariableId index) 
   return false;
 }
 
-Expr copy_to_fields(Context& context, const Expr& number, const Type& type, std::string_view what) {
-  spend(context, node_count(number), number.span);
-  if (!type.is_composite()) return coerce(context, number, type, what);
-  std::vector<Expr> parts;
-  for (const Type& part : type.fields) parts.push_back(copy_to_fields(context, number, part, what));
-  return make(type.kind == Type::Kind::small ? Op::fill_small : Op::make_tuple, type,
-              std::move(parts));
+/// `number`, in the type in which it meets a `field` of the target.
+Expr meet_field(Context& context, const Expr& number, const Type& field, std::string_view what) {
+  const bool suits = converts_implicitly(number.type, field);
+  return coerce(context, number, suits ? *common_type({Op::variable, field}, number) : field, what);
 }
 
-/// A number that goes to every field of `type`, converted to theirs. One serves a small array.
+Expr copy_to_fields(Context& context, const Expr& number, const Type& type, std::string_view what) {
+  spend(context, node_count(number), number.span);
+  if (!type.is_composite()) return meet_field(context, number, type, what);
+  Expr whole{type.kind == Type::Kind::small ? Op::fill_small : Op::make_tuple, type, number.span};
+  whole.type.name.clear();
+  for (Type& part : whole.type.fields)
+    part = whole.operands.emplace_back(copy_to_fields(context, number, part, what)).type;
+  return whole;
+}
+
+/// A number that goes to every field of the composite `type`. One copy serves a small array.
 Expr for_every_field(Context& context, const Expr& number, const Type& type,
                      std::string_view what) {
   const Type* element = &type;
@@ -85,9 +92,9 @@ void scatter(Context& context, const Domain& domain, Expr target, Expr value,
   const ArrayId array(target.id);
   Domain all;
   close_domain(context, all, context.arrays[array].region, span);
-  if (value.type.is_number())
+  if (value.type.is_number() && target.type.is_composite())
     value = for_every_field(context, value, target.type, what);
-  else if (!target.type.is_number())
+  else if (value.type.is_number() || !target.type.is_number())
     value = coerce(context, std::move(value), target.type, what);
   Expr total =
       fold_with_library(context, adds ? "sum" : "product", domain, list(std::move(value)), span);
