@@ -2,6 +2,7 @@ import shutil
 from pathlib import Path
 
 import pytest
+from held import Held
 
 from support import files_in
 
@@ -43,3 +44,8 @@ class Persistent:
 @pytest.fixture
 def persistent(tessel):
     return Persistent(tessel)
+
+
+@pytest.fixture
+def held(tessel):
+    return Held(tessel)

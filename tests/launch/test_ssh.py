@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 from daemons import start_sshd
+from held import printed
 
 from support import events_in, wait_until
 
@@ -58,3 +59,16 @@ def test_unreachable_hosts_are_named(tessel, persistent):
     options = ["--hosts", "127.0.0.1,localhost", "--ssh", "ssh -p 1"]
     result = tessel(*persistent.command(*ON_ONE_HOST, *options), status=75)
     assert "localhost did not start" in result.stderr and "refused" in result.stderr
+
+
+def test_the_same_command_restarts_a_host_whose_connection_outlived_it(held, tessel):
+    """As after a power cut, this `ssh` does not notice that its node has gone."""
+    deaf = tessel.write("#!/bin/sh\nsh\nsleep 1000\n", "deaf")
+    deaf.chmod(0o755)
+    options = ["--hosts", "a,b", "--ssh", deaf, "--simulated", "--allow-memory-scratch"]
+    held.submit(*options)
+    held.run_to(120)
+    os.kill(next(one["pid"] for one in tessel.status("job")["machines"] if not one["coordinator"]), signal.SIGKILL)
+    wait_until(lambda: held.events("paused"), "the pause")
+    held.allow()
+    assert held.submit(*options).wait(timeout=120).stdout == printed()

@@ -1,0 +1,95 @@
+"""A job's directory is its user's and its own, and lasts while anything in it is of use."""
+
+import os
+import shutil
+import signal
+import stat
+
+import numpy as np
+import pytest
+from held import SIMULATED, printed, send
+
+from support import wait_until
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can make another user's files")
+@pytest.mark.parametrize("planted", ["job", "job/keys"])
+def test_what_another_user_has_made_is_not_used(held, planted):
+    held.allow()
+    held.submit(*SIMULATED).wait()
+    os.chown(held.directory / planted, 65534, 65534)
+    assert "another user" in held.submit(*SIMULATED).wait(1).stderr
+
+
+def test_a_group_that_shares_the_project_cannot_write_to_the_job(held):
+    held.allow()
+    held.directory.chmod(0o2775)
+    held.submit(*SIMULATED, prefix=["sh", "-c", 'umask 002; exec "$@"', "-"]).wait()
+    assert stat.S_IMODE(held.job.stat().st_mode) & 0o077 == 0
+
+
+@pytest.mark.parametrize("name", ["program.tsl", "log", "summary.json", "keys/mine", "inputs/m.npy"])
+def test_a_folder_with_the_users_own_files_is_refused_untouched(held, name):
+    held.allow()
+    (held.job / name).parent.mkdir(parents=True)
+    (held.job / name).write_text("A week's work.")
+    held.job.chmod(0o775)
+    assert name.split("/")[0] in held.submit().wait(1).stderr
+    assert [path.read_text() for path in held.job.rglob("*") if path.is_file()] == ["A week's work."]
+    assert stat.S_IMODE(held.job.stat().st_mode) == 0o775
+
+
+@pytest.mark.parametrize("name, nth", [("job.json", 1), ("job.json", 2), ("job.json", 3), ("log.length", 1)])
+def test_a_file_that_cannot_be_opened_is_not_taken_for_absent(held, name, nth):
+    held.submit(*SIMULATED)
+    held.run_to(120)
+    wait_until((held.job / "log.length").exists, "lines to be logged")
+    held.kill_everything()
+    held.allow()
+    result = held.submit(*SIMULATED, env=held.failing("open", name, nth)).wait(None)
+    assert (held.directory / "failed").exists() and result.returncode in (0, 75)
+    if result.returncode:
+        result = held.submit(*SIMULATED).wait()
+    assert result.stdout == printed() and held.events("resumed")[-1]["iteration"] >= 70
+
+
+@pytest.mark.parametrize("keeper_too", [False, True])
+def test_a_job_ends_when_its_directory_is_removed(held, keeper_too):
+    run = held.submit(*SIMULATED, "--scratch", "scratch")
+    held.run_to(120)
+    send([run.pid, *held.keepers() * keeper_too], signal.SIGKILL)
+    wait_until(lambda: shutil.rmtree(held.job, ignore_errors=True) or not held.job.exists(), "the removal")
+    held.wait_until_gone()
+    assert not held.job.exists()
+
+
+def test_a_job_without_a_name_is_kept_if_its_lines_did_not_get_out(held):
+    held.allow()
+    full = ["sh", "-c", 'exec "$@" > /dev/full', "-"]
+    result = held.tessel("run", *held.arguments(*SIMULATED), prefix=full, status=75)
+    (log,) = held.out.glob("*/log")
+    assert log.read_text() == printed() and str(log) in result.stderr
+
+
+def test_a_job_without_a_name_outlasts_an_input_that_is_away(held, tessel):
+    held.write("input c: [0..100] int\nvar a: [0..100] int\niterate k in 0..300 { a += c + held(k) }\nprint sum(a)")
+    inputs = held.directory / "in"
+    inputs.mkdir()
+    np.save(inputs / "c.npy", np.arange(100))
+    command = ["run", *held.arguments(*SIMULATED, "--input", "in", "--pause-limit", 1)]
+    run = tessel.start(*command)
+    held.run_to(120)
+    (job,) = held.out.glob("tessel-job-*")
+    inputs.rename(held.directory / "away")
+    os.kill(tessel.status(job)["machines"][0]["workers"][0]["pid"], signal.SIGKILL)
+    assert f"--job {job}" in run.wait(75).stderr
+    (held.directory / "away").rename(inputs)
+    held.allow()
+    assert tessel(*command, "--job", job).stdout == "1485000\n"
+    assert held.events("resumed")[-1]["iteration"] >= 70
+
+
+def test_a_job_without_a_name_keeps_its_checkpoint_after_an_error(held):
+    held.write("var a: [0..100] int\niterate k in 0..300 { a += 1 }\nassert sum(a) < 0")
+    assert "To resume, add: --job" in held.tessel("run", *held.arguments(*SIMULATED), status=1).stderr
+    assert list(held.out.glob("*/keys"))

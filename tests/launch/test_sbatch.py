@@ -1,0 +1,47 @@
+"""When the shipped sbatch script asks for another allocation. Here `scontrol` only notes that."""
+
+import os
+import signal
+
+from held import SIMULATED, printed
+
+from support import ROOT, TESSEL, wait_until
+
+
+def allocate(held, *options):
+    (held.directory / "bin").mkdir(exist_ok=True)
+    held.tessel.write('#!/bin/sh\necho "$@" >> requeued\n', "bin/scontrol").chmod(0o755)
+    slurm = {"SLURM_JOB_ID": "7", "SLURM_JOB_NUM_NODES": "1", "TESSEL": str(TESSEL), "TESSEL_JOB": str(held.job),
+             "PATH": f"{held.directory}/bin:{os.environ['PATH']}"}
+    return held.tessel.start_other("bash", ROOT / "examples/slurm/tessel.sbatch", *held.arguments(*options), env=slurm)
+
+
+def is_requeued(held):
+    return (held.directory / "requeued").exists()
+
+
+def test_a_job_that_cannot_save_is_left_to_finish(held):
+    script = allocate(held)
+    held.run_to(120, saves=False)
+    os.kill(script.pid, signal.SIGUSR1)
+    held.run_to(130, saves=False)
+    held.allow()
+    assert script.wait().stdout == printed() and not is_requeued(held)
+
+
+def test_an_allocation_that_saved_nothing_new_is_the_last(held):
+    script = allocate(held, "--machines", 2)
+    wait_until(lambda: "waiting for" in script.stderr, "the invitation")
+    os.kill(script.pid, signal.SIGUSR1)
+    assert "saved no new iteration" in script.wait(75).stderr and not is_requeued(held)
+
+
+def test_a_second_warning_does_not_cut_the_save_short(held):
+    script = allocate(held, *SIMULATED)
+    held.run_to(120)
+    for warnings in 1, 2:
+        os.kill(script.pid, signal.SIGUSR1)
+        wait_until(lambda: script.stderr.count("saving and stopping") == warnings or script.process.poll(), "the warning")
+    held.allow(200)
+    script.wait(75)
+    assert is_requeued(held)

@@ -1,0 +1,96 @@
+"""Whatever a command asks for is applied or refused, whether its job runs, is silent, has stopped or has finished."""
+
+import shutil
+import signal
+
+import numpy as np
+import pytest
+from held import JOINING, SIMULATED, printed
+from test_security import listeners
+
+from support import wait_until
+
+
+def test_a_job_whose_description_is_gone_leaves_no_checkpoint_to_the_next(held):
+    held.allow()
+    held.submit(*SIMULATED).wait()
+    for path in filter(lambda path: path.is_file(), held.job.iterdir()):
+        path.unlink()
+    assert held.submit(*SIMULATED, "--set", "step=2").wait().stdout == printed(2)
+
+
+def test_a_checkpoint_says_whose_it_is(held):
+    held.submit(*SIMULATED, "--set", "step=1")
+    held.run_to(120)
+    held.kill_everything()
+    held.allow()
+    description = held.job / "job.json"
+    description.write_text(description.read_text().replace('"step": "1"', '"step": "2"'))
+    assert "other parameters" in held.submit(*SIMULATED, "--set", "step=2").wait(75).stderr
+
+
+def test_a_job_is_not_resumed_into_another_directory(held):
+    held.submit(*SIMULATED)
+    held.run_to(120)
+    held.kill_everything()
+    held.allow()
+    assert "--output" in held.submit(*SIMULATED, "--output", "other").wait(75).stderr
+    assert held.submit(*SIMULATED).wait().stdout == printed()
+
+
+def test_a_running_job_refuses_what_it_would_ignore(held):
+    run = held.submit(*SIMULATED)
+    held.run_to(120)
+    for option in ["--output", "other"], ["--archive", "archive"], ["--threads", 2], ["--pieces"]:
+        assert option[0] in held.submit(*SIMULATED, *option).wait(75, timeout=60).stderr
+    held.allow()
+    assert run.wait().stdout == printed()
+
+
+@pytest.mark.parametrize("option", [["-n", 4, "--allow-resize"], ["--archive", "archive"]])
+def test_so_does_one_whose_machines_were_silent(held, option):
+    run = held.submit_and_join()
+    held.run_to(120)
+    held.kill_submitter(run)
+    held.signal_nodes(signal.SIGSTOP)
+    run = held.submit(*JOINING, *option)
+    wait_until(lambda: "waiting for" in run.stderr, "the command to give the machines up")
+    held.signal_nodes(signal.SIGCONT)
+    assert "tessel stop" in run.wait(75, timeout=60).stderr
+    run = held.submit(*JOINING)
+    wait_until(lambda: "attached" in run.stderr or run.process.poll() is not None, "the attachment")
+    held.allow()
+    assert run.wait().stdout == printed()
+
+
+@pytest.mark.parametrize("options", [[], ["--archive", "archive", "--archive-period", 0]])
+@pytest.mark.parametrize("output", ["out", "other"])
+def test_a_finished_job_that_lacks_an_early_output_runs_from_the_start(held, options, output):
+    held.allow()
+    held.submit_and_join(*options).wait()
+    held.wait_until_gone()
+    (held.out / "early.npy").unlink()
+    if options:
+        shutil.rmtree(held.directory / "scratch")
+    assert held.submit_and_join(*options, "--output", output).wait().stdout == printed()
+    assert np.load(held.directory / output / "early.npy")[0] == 11
+
+
+def test_a_rerun_that_never_began_leaves_the_job_finished(held, tessel):
+    held.allow()
+    held.submit_and_join().wait()
+    held.wait_until_gone()
+    shutil.rmtree(held.directory / "scratch")
+    run = held.submit(*JOINING, "--output", "other")
+    wait_until(lambda: "waiting for" in run.stderr, "the invitation")
+    run.signal(signal.SIGINT)
+    run.wait(75)
+    assert tessel.status("job")["state"] == "finished"
+    assert held.submit_and_join().wait().stdout == printed()
+
+
+def test_nodes_that_join_keep_to_the_jobs_ports(held, tessel):
+    held.submit_and_join("--ports", "8100-8899")
+    held.run_to(20)
+    ports = [port for _, port in listeners(tessel.processes())]
+    assert len(ports) > 4 and all(8100 <= port <= 8899 for port in ports), ports
