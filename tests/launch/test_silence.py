@@ -125,3 +125,12 @@ def test_two_commands_at_once_after_a_crash_both_finish(held):
         assert [run.process.poll() for run in runs] == [None] * 3, [run.stderr for run in runs]
     held.allow()
     assert [run.wait().stdout for run in runs] == [printed()] * 3
+
+
+def test_a_frozen_keeper_is_named(held, tessel):
+    run = held.submit(*SIMULATED)
+    held.run_to(120)
+    (keeper,) = held.keepers()
+    send([keeper], signal.SIGSTOP)
+    send(set(tessel.processes()) - {keeper, run.pid}, signal.SIGKILL)
+    assert f"process {keeper}" in held.submit(*SIMULATED).wait(75).stderr

@@ -76,6 +76,21 @@ def test_a_finished_job_that_lacks_an_early_output_runs_from_the_start(held, opt
     assert np.load(held.directory / output / "early.npy")[0] == 11
 
 
+def test_copies_of_the_keys_serve_a_job_that_runs_from_the_start_again(held, tessel):
+    held.allow()
+    for attempt in range(3):
+        run = held.submit(*JOINING)
+        wait_until(lambda: "waiting for" in run.stderr, "the invitation")
+        for name in "ab":
+            for part in ["keys", "addresses"] * (attempt == 0):
+                shutil.copytree(held.job / part, held.directory / name / part)
+            options = ["--scratch", "scratch/%n", "--simulated", "--allow-memory-scratch", "--interface", "lo"]
+            tessel.start("node", "--join", name, "--name", name, *options)
+        assert run.wait(timeout=120).stdout == printed()
+        held.wait_until_gone()
+        (held.out / "early.npy").unlink()
+
+
 def test_a_rerun_that_never_began_leaves_the_job_finished(held, tessel):
     held.allow()
     held.submit_and_join().wait()

@@ -51,13 +51,13 @@ Client::Client(net::Loop& loop, const Request& request, Reception& reception,
                                    : net::PortRange{lasting_ports_[0], lasting_ports_[0]},
             {.on_message = [this](auto& from, auto message) { hear(from, std::move(message)); },
              .on_lost = [this](auto& peer) { watcher_.lost(peer); }},
-            lasting_ports_.empty() ? unique_suffix() : job_.name),
+            lasting_ports_.empty() ? unique_suffix() : directory_.keys_name()),
       watcher_(mesh_, desk_, terms_of(request, job_), desk_.memory(), logged_lines, request.consent,
                with_bookkeeping(std::move(handlers), reception)),
       timer_(loop.every(protocol::kTickLength, [this] { tick(); })) {
   for (std::size_t i = 1; i < lasting_ports_.size(); ++i) {
     directory_.publish("later." + std::to_string(i),
-                       node::Mesh::peer({host_, lasting_ports_[i]}, job_.name));
+                       node::Mesh::peer({host_, lasting_ports_[i]}, directory_.keys_name()));
   }
   directory_.publish(node::JobDirectory::kClientName, mesh_.self());
   watcher_.tick();

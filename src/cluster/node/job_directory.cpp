@@ -52,12 +52,21 @@ std::optional<Contents> decode_note(const std::string& job_name, std::string_vie
   return std::move(note->contents);
 }
 
+int restarts_in(const OwnFolder& folder) {
+  const auto keys = folder.find_folder("keys");
+  return keys ? std::atoi(keys->read("restarts").value_or("").c_str()) : 0;
+}
+
+std::string name_of(const std::string& text) { return fmt::format("{:016x}", hash_text(text)); }
+
 }  // namespace
 
 JobDirectory::JobDirectory(JobFolder folder)
     : folder_(std::move(folder)),
       credentials_(credentials_of(*folder_)),
-      job_name_(fmt::format("{:016x}", hash_text(credentials_.authority))),
+      restarts_(restarts_in(*folder_)),
+      keys_name_(name_of(credentials_.authority)),
+      job_name_(restarts_ ? name_of(keys_name_ + std::to_string(restarts_)) : keys_name_),
       end_mark_(folder_->read("ended").value_or("")),
       dismissal_(folder_->read("dismissal").value_or("")),
       last_word_hash_(hash_text(folder_->read("last_word").value_or(""))) {}
@@ -68,7 +77,17 @@ bool JobDirectory::is_lost() const {
     const auto file = open_own_file(folder_->path("keys/") + net::kCertificateFile, O_RDONLY);
     is_lost = !file || file->read_to_end() != credentials_.authority;
   });
-  return is_lost;
+  return is_lost || restarts_now() > restarts_;
+}
+
+int JobDirectory::restarts_now() const {
+  int count = restarts_;
+  if_possible([&] { count = restarts_in(*folder_); });
+  return count;
+}
+
+void JobDirectory::set_restarts(int count) const {
+  folder_->make_folder("keys").replace("restarts", std::to_string(count));
 }
 
 void JobDirectory::publish(const std::string& name, const std::string& address) const {

@@ -1,6 +1,7 @@
 // What nodes and clients use of a job's directory:
 //
 //   keys/            from net::make_keys, before any node starts
+//   keys/restarts    how often the finished job has been run from the start again
 //   addresses/NAME   where each node and the client listen, and where a later client may
 //   witness          the client's memory; see launch/desk.h
 //   inputs           see input_list.h
@@ -43,9 +44,17 @@ class JobDirectory {
   const net::Credentials& credentials() const { return credentials_; }
   net::Security security() const { return net::Security(credentials_); }
   /// Whether its path no longer leads to this job's keys: the user has removed the directory, or
-  /// given it to another job. That ends the job. False if it cannot be told just now.
+  /// given it to another job or restart. That ends the job. False if it cannot be told just now.
   bool is_lost() const;
   /// Differs from job to job, because their keys do.
+  const std::string& keys_name() const { return keys_name_; }
+  /// A job that is run from the start again keeps its keys, so that copies of them stay good. But
+  /// it has another name, so nothing on any disk is its own, and its earlier nodes are not heard.
+  int restarts() const { return restarts_; }
+  /// As the directory has it now, which may be more. As it was if that cannot be told.
+  int restarts_now() const;
+  void set_restarts(int count) const;
+  /// Differs whenever either of those does.
   const std::string& job_name() const { return job_name_; }
 
   /// These two do nothing if the directory cannot be written.
@@ -80,7 +89,8 @@ class JobDirectory {
  private:
   JobFolder folder_;
   net::Credentials credentials_;
-  std::string job_name_, end_mark_;
+  int restarts_;
+  std::string keys_name_, job_name_, end_mark_;
   std::string dismissal_;  // As it was found.
   std::uint64_t last_word_hash_;
 };

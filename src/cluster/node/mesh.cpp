@@ -58,7 +58,7 @@ void Mesh::dial(const protocol::Peer& peer) {
   if (address.empty()) return;
   try {
     auto connection = net::connect(loop_, security_, net::Address::parse(address));
-    connection->send(self_ + "\n" + peer);
+    connection->send(self_ + "\n" + peer + "\n" + std::to_string(directory_.restarts()));
     listen_to(*connection, peer);
     links_[peer].push_back(std::move(connection));
   } catch (const std::runtime_error&) {
@@ -76,7 +76,14 @@ void Mesh::greeted(Links::iterator stranger, const std::string& greeting) {
   std::unique_ptr<net::Connection> connection = std::move(*stranger);
   ungreeted_.erase(stranger);
   protocol::Peer peer = greeting.substr(0, greeting.find('\n'));
-  if (greeting != peer + "\n" + self_ || peer == self_) return;
+  const std::string ends = peer + "\n" + self_ + "\n";
+  if (!greeting.starts_with(ends) || peer == self_) return;
+  const int restarts = std::atoi(greeting.c_str() + ends.size());
+  if (restarts > directory_.restarts()) return handlers_.on_restart(restarts);
+  if (restarts < directory_.restarts()) {
+    if (!links_.contains(peer)) dial(peer);  // The greeting tells it.
+    return;
+  }
   // A peer calls again only if it has lost a connection, and perhaps messages with it.
   if (called_in_.contains(peer)) lose(peer);
   called_in_.insert(peer);

@@ -14,13 +14,16 @@ namespace tessel::node {
 /// Carries the protocol's messages over the job's authenticated connections, made as needed.
 ///
 /// A peer is named "HOST:PORT/NONCE". A connection's first frame names both of its ends, so that
-/// a process which has taken over the port of a dead one is not taken for it.
+/// a process which has taken over the port of a dead one is not taken for it. It also says
+/// how often the job has been restarted, and ends that differ in that exchange nothing else.
 class Mesh final : public protocol::Messenger {
  public:
   struct Handlers {
     std::function<void(const protocol::Peer& from, protocol::Message)> on_message;
     /// Messages to or from the peer may have been lost.
     std::function<void(const protocol::Peer&)> on_lost;
+    /// A peer knows that the job has been restarted so often, which is more than this end knew.
+    std::function<void(int restarts)> on_restart = [](int) {};
   };
 
   /// With an empty `host` it does not listen, so it hears only from those whom it has called.

@@ -93,6 +93,11 @@ class Node {
                    [this](auto& peer) {
                      machine_.lost(peer);
                      leave_if_ended();
+                   },
+               .on_restart =
+                   [this](int restarts) {
+                     if (directory_.restarts_now() < restarts) directory_.set_restarts(restarts);
+                     leave(ExitStatus::done);
                    }}),
         disk_(loop_, store_, activity_),
         crew_(loop_, zygote,
@@ -126,6 +131,8 @@ class Node {
       std::error_code ignored;
       std::filesystem::remove_all(store_.directory(), ignored);
     }
+    if (status_ == ExitStatus::done && directory_.restarts_now() > directory_.restarts())
+      throw KeysReplaced();
     exit_soon(*status_);
     return *status_;
   }
