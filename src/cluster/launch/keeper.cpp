@@ -155,7 +155,8 @@ class Keeper {
       ask_revival();
     } else if (order == KeeperOrder::leave) {
       // The other command may only be out of reach of the machines.
-      if (client_->watcher().has_coordinator() || !fleet_.empty() || !finds_no_node()) return;
+      const bool has_nodes = !fleet_.empty() && request_.machines.launcher != Launcher::ssh;
+      if (client_->watcher().has_coordinator() || has_nodes || !finds_no_node()) return;
       step_aside("no machine answers, and another command takes the job over");
     } else if (order) {
       stopping_ = true;

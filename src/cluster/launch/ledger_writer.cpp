@@ -38,12 +38,9 @@ void LedgerWriter::open_ledger() {
   log_.emplace(request_.job_folder, written_.bytes, request_.machines.launcher != Launcher::none);
   if (written_.bytes > log_->written_bytes()) {
     // Nothing says which lines are left, so the machines are asked for all of them.
-    if (log_->written_bytes() > 0)
-      folder.rename(Ledger::kLog, "log.cut-short-" + unique_suffix().substr(0, 8));
     folder.remove(Ledger::kLogLength);
     folder.sync();
     written_ = {};
-    log_.emplace(request_.job_folder, 0, request_.machines.launcher != Launcher::none);
   }
   received_ = written_;
   lock_ = folder.open("lock", O_RDONLY);

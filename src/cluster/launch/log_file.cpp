@@ -35,18 +35,26 @@ LogFile::LogFile(node::JobFolder folder, std::int64_t synced_bytes, bool will_sy
     if (copy && copy->size() >= synced_bytes) put(printed_, 0, bytes_of(*copy, 0, synced_bytes));
     printed_.sync();
   }
-  tail_start_ = written_ = std::min(printed_.size(), synced_bytes);
+  const bool is_whole = printed_.size() >= synced_bytes;
+  tail_start_ = written_ = is_whole ? synced_bytes : 0;
   printed_.resize(written_);
-  if (const auto copy = folder_->open_if_present(Ledger::kLog, O_RDWR))
-    if (copy->size() > written_ && begin_alike(*copy, printed_, written_)) copy->resize(written_);
+  const auto copy = folder_->open_if_present(Ledger::kLog, O_RDWR);
+  if (copy && copy->size() > written_) {
+    if (!is_whole) set_aside("log.cut-short-");
+    if (is_whole && begin_alike(*copy, printed_, written_)) copy->resize(written_);
+  }
   append("");
+}
+
+void LogFile::set_aside(const char* prefix) const {
+  folder_->rename(Ledger::kLog, prefix + unique_suffix().substr(0, 8));
 }
 
 void LogFile::open_copy() {
   constexpr int kFlags = O_RDWR | O_CREAT | O_APPEND;
   FileDescriptor copy = folder_->open(Ledger::kLog, kFlags);
   if (copy.size() > written_ || !begin_alike(copy, printed_, copy.size())) {
-    folder_->rename(Ledger::kLog, "log.edited-" + unique_suffix().substr(0, 8));
+    set_aside("log.edited-");
     copy = folder_->open(Ledger::kLog, kFlags);
   }
   copied_ = copy.size();

@@ -11,7 +11,7 @@ namespace tessel::launch {
 /// the other.
 class LogFile {
  public:
-  /// Keeps the first `synced_bytes`, as far as they are there. The rest may be torn. Only if
+  /// Keeps the first `synced_bytes`, or nothing unless they are all there. The rest may be torn. Only if
   /// `will_sync` may `sync` be called.
   LogFile(node::JobFolder folder, std::int64_t synced_bytes, bool will_sync);
 
@@ -25,6 +25,7 @@ class LogFile {
   void sync(std::int64_t bytes);
 
  private:
+  void set_aside(const char* prefix) const;
   void open_copy();
 
   node::JobFolder folder_;

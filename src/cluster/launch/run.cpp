@@ -26,16 +26,23 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
-/// New keys make a new job, which takes nothing on any machine's disk for its own. Nodes that have
-/// the old ones leave.
-void forget_machines(const Ledger& ledger) {
-  if (ledger.folder()->has("places") && ledger.folder()->has("keys"))
+/// The job takes another name, so that nothing on any machine's disk is its own.
+enum class Renaming { by_new_keys, by_restart };
+
+void forget_machines(const Ledger& ledger, Renaming renaming) {
+  const OwnFolder& folder = *ledger.folder();
+  if (folder.has("places") && folder.has("keys"))
     shut_out_writers(ledger.folder(), node::JobDirectory(ledger.folder()).job_name());
   // The witness first, since it would hold a new job to the old one's saves.
-  for (const char* name : {"witness", "dismissal", "last_word", "ended", "pulse", "places",
-                           "writer", "addresses", "keys"})
-    ledger.folder()->remove(name);
-  ledger.folder()->sync();
+  for (const char* name : {"witness", "dismissal", "last_word", "ended", "pulse", "places", "writer"})
+    folder.remove(name);
+  folder.sync();
+  if (renaming == Renaming::by_restart && folder.has("keys")) {
+    const node::JobDirectory directory(ledger.folder());
+    return directory.set_restarts(directory.restarts() + 1);
+  }
+  for (const char* name : {"addresses", "keys"}) folder.remove(name);
+  folder.sync();
 }
 
 /// Keys that no job has used yet may be put in a new directory, for machines that have them too.
@@ -249,7 +256,7 @@ class Visit {
       settle(request_);
       if (earlier || has_used_keys(ledger_)) {
         ledger_.clear();
-        if (!live) forget_machines(ledger_);
+        if (!live) forget_machines(ledger_, Renaming::by_new_keys);
       }
     }
     const RunState last = ledger_.state().value_or(RunState{});
@@ -289,8 +296,7 @@ class Visit {
   void start_again() {
     Display(request_).say(
         "the job finished earlier, but its files have changed, so it runs from the start");
-    forget_machines(ledger_);
-    if (!ledger_.has_whole_log()) ledger_.folder()->remove(Ledger::kLogLength);
+    forget_machines(ledger_, Renaming::by_restart);
     if (auto state = ledger_.state()) {
       state->saved = 0;
       ledger_.set_state(*state);

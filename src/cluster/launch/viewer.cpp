@@ -53,6 +53,7 @@ void Viewer::open() {
   events_file_ = ledger_.folder()->open(Ledger::kEvents, O_RDONLY | O_CREAT);
   events_ = AppendedFile(first_.events == request_.events ? "" : request_.events);
   events_read_ = first_.first_event;
+  signals_seen_ = 0;  // An earlier keeper may have died before the job stopped.
 }
 
 bool Viewer::is_same_job() const {
