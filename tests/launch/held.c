@@ -37,7 +37,14 @@ static int fails(const char* call, const char* path) {
 }
 
 #define NEXT(name) ((int (*)())dlsym(RTLD_NEXT, #name))
-#define MODE(last) ({ va_list rest; va_start(rest, last); int mode = va_arg(rest, int); va_end(rest); mode; })
+#define MODE(last)                \
+  ({                              \
+    va_list rest;                 \
+    va_start(rest, last);         \
+    int mode = va_arg(rest, int); \
+    va_end(rest);                 \
+    mode;                         \
+  })
 
 int open(const char* path, int flags, ...) {
   return fails("open", path) ? -1 : NEXT(open)(path, flags, MODE(flags));

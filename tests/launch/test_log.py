@@ -64,7 +64,7 @@ def test_no_line_is_lost_whatever_is_done_to_the_log(held, tampering, machines):
     assert any("My notes." in path.read_text() for path in held.job.glob("log.*")) == (tampering == "edited")
 
 
-@pytest.mark.parametrize("names", [["log"], ["printed"], ["log", "printed"]])
+@pytest.mark.parametrize("names", [["log"], ["printed"], ["log", "printed"], ["log.length"]])
 def test_a_log_that_is_cut_between_runs_is_made_whole(held, names):
     held.allow()
     held.submit(*SIMULATED).wait()

@@ -43,6 +43,12 @@ std::optional<Value> read_json(const OwnFolder& folder, const char* name) {
   }
 }
 
+Json record_of_end(const OwnFolder& folder) {
+  const Json record =
+      Json::parse(folder.read("summary.json").value_or(""), nullptr, /*allow_exceptions=*/false);
+  return record.is_object() ? record : Json::object();
+}
+
 FileDescriptor lock(const OwnFolder& folder, short type, off_t byte) {
   FileDescriptor file = folder.open("lock", O_RDWR | O_CREAT);
   const struct flock range = {.l_type = type, .l_start = byte, .l_len = 1};
@@ -135,13 +141,13 @@ std::optional<job::Summary> Ledger::summary() const {
 }
 
 std::optional<Json> Ledger::finished_as() const {
-  const Json record = Json::parse(folder_->read("summary.json").value_or(""), nullptr,
-                                  /*allow_exceptions=*/false);
+  const Json record = record_of_end(*folder_);
   return record.contains("job") ? std::optional(record["job"]) : std::nullopt;
 }
 
 void Ledger::set_summary(const job::Summary& summary) const {
   Json record = nlohmann::json(summary);
+  record["log_length"] = folder_->read(kLogLength).value_or("");
   record["job"] = description().value_or(Json::object());
   folder_->replace("summary.json", to_line(record), Durability::cached);
 }
@@ -169,8 +175,10 @@ void Ledger::remove_leftovers(const job::Summary& summary) const {
 }
 
 bool Ledger::has_whole_log() const {
+  const std::string length = folder_->read(kLogLength).value_or("");
+  if (record_of_end(*folder_).value("log_length", "") != length) return false;
   std::int64_t lines = 0, bytes = 0;
-  std::istringstream(folder_->read(kLogLength).value_or("")) >> lines >> bytes;
+  std::istringstream(length) >> lines >> bytes;
   return bytes == 0 || std::ranges::any_of(std::array{kPrinted, kLog}, [&](const char* name) {
            const auto file = folder_->open_if_present(name, O_RDONLY);
            return file && file->size() >= bytes;

@@ -98,7 +98,7 @@ class Ledger {
   /// Removes the files that only a recovery needs, once no power cut can undo the job's end.
   void remove_leftovers(const job::Summary& summary) const;
 
-  /// Whether all the lines that were synced are still there.
+  /// Whether all of a finished job's lines are still there.
   bool has_whole_log() const;
 
   /// Forgets what the job's runs read, printed and did.

@@ -11,8 +11,8 @@ namespace tessel::launch {
 /// the other.
 class LogFile {
  public:
-  /// Keeps the first `synced_bytes`, or nothing unless they are all there. The rest may be torn. Only if
-  /// `will_sync` may `sync` be called.
+  /// Keeps the first `synced_bytes`, or nothing unless they are all there. The rest may be torn.
+  /// Only if `will_sync` may `sync` be called.
   LogFile(node::JobFolder folder, std::int64_t synced_bytes, bool will_sync);
 
   /// Whether everything so far has been written. What a full disk refuses is written later.
