@@ -145,6 +145,7 @@ bool has_same_terms(Request request, const Json& running) {
 
 void recall_formats(Request& request) {
   if (request.job_directory.empty()) return;
+  if (!Ledger::is_in(request.job_directory)) return;
   std::optional<OwnFolder> folder = OwnFolder::find(request.job_directory);
   if (!folder) return;
   const auto earlier = Ledger(std::make_shared<const OwnFolder>(std::move(*folder))).description();

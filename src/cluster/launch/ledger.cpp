@@ -88,7 +88,7 @@ Ledger Ledger::make(const fs::path& directory) {
     return (!was_a_jobs || name == kLog || name == "program.tsl") && is_present(directory / name);
   });
   // A job writes job.json first, so this looks for it last.
-  if (taken != std::end(kJobsFiles) && !is_present(directory / "job.json")) {
+  if (taken != std::end(kJobsFiles) && !is_in(directory)) {
     throw UserError(fmt::format(
         "{} has no job.json, so it is not a job's directory, and a job would overwrite the `{}` in "
         "it. Choose another --job directory, such as {}",
@@ -97,8 +97,10 @@ Ledger Ledger::make(const fs::path& directory) {
   return Ledger(std::make_shared<const OwnFolder>(OwnFolder::make(directory)));
 }
 
+bool Ledger::is_in(const fs::path& directory) { return is_present(directory / "job.json"); }
+
 Ledger Ledger::find(const fs::path& directory) {
-  if (is_present(directory / "job.json") || is_present(directory / "addresses"))
+  if (is_in(directory) || is_present(directory / "addresses"))
     return Ledger(node::open_job_folder(directory));
   throw UserError(fmt::format("{} holds no job; give the directory that was named by --job",
                               directory.string()));

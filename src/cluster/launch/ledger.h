@@ -72,6 +72,8 @@ class Ledger {
   /// Makes the directory if need be. One that is not a job's, but has a file with the name of one
   /// of a job's, is refused untouched.
   static Ledger make(const std::filesystem::path& directory);
+  /// Whether it has a job.json. This touches nothing, so it may be any folder of the user's.
+  static bool is_in(const std::filesystem::path& directory);
   /// Throws a UserError, and touches nothing, unless it is a job's directory or a node's copy.
   static Ledger find(const std::filesystem::path& directory);
 
