@@ -144,11 +144,8 @@ bool has_same_terms(Request request, const Json& running) {
 }
 
 void recall_formats(Request& request) {
-  if (request.job_directory.empty()) return;
-  if (!Ledger::is_in(request.job_directory)) return;
-  std::optional<OwnFolder> folder = OwnFolder::find(request.job_directory);
-  if (!folder) return;
-  const auto earlier = Ledger(std::make_shared<const OwnFolder>(std::move(*folder))).description();
+  if (request.job_directory.empty() || !Ledger::is_in(request.job_directory)) return;
+  const auto earlier = Ledger::find(request.job_directory).description();
   if (earlier && earlier->value("checkpoints", false) &&
       earlier->at("program_hash") == hexadecimal(request.program_hash))
     request.read_whole = earlier->value("read_whole", request.read_whole);

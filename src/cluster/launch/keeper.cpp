@@ -157,7 +157,7 @@ class Keeper {
       // The other command may only be out of reach of the machines.
       const bool has_nodes = !fleet_.empty() && request_.machines.launcher != Launcher::ssh;
       if (client_->watcher().has_coordinator() || has_nodes || !finds_no_node()) return;
-      step_aside("no machine answers, and another command takes the job over");
+      step_aside("none of the job's machines answers; another command resumes it");
     } else if (order) {
       stopping_ = true;
       client_->watcher().stop();
