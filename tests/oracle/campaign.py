@@ -3,6 +3,7 @@
 
     tests/oracle/campaign.py 1000 2000          try the seeds 1000 to 1999
     tests/oracle/campaign.py 1234 --keep DIR    replay one; if it differs, shrink it and leave it in DIR
+    tests/oracle/campaign.py 0 20000 --names    try statements without subscripts, from names.py
 """
 
 import argparse
@@ -19,6 +20,7 @@ if __name__ == "__main__":
     sys.path[0] = str(Path(__file__).resolve().parents[1])
 
 from oracle.comparing import Runner, draw_compiler, draw_trials
+from oracle.names import try_names
 from oracle.programs import generate
 
 
@@ -36,7 +38,10 @@ def attempt(task):
     with tempfile.TemporaryDirectory() as directory:
         try:
             shrinking = arguments.keep and not arguments.no_shrink
-            failure = try_seed(arguments.tessel.resolve(), seed, Path(directory), shrinking, arguments.compiler)
+            if arguments.names:
+                failure, _ = try_names(arguments.tessel.resolve(), seed, Path(directory))
+            else:
+                failure = try_seed(arguments.tessel.resolve(), seed, Path(directory), shrinking, arguments.compiler)
         except Exception:
             failure = f"seed {seed}: the oracle itself failed\n{traceback.format_exc()}"
         if failure and arguments.keep:
@@ -55,6 +60,7 @@ def main():
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--keep", type=Path, help="where to leave the programs that differ")
     parser.add_argument("--compiler", help="for every program's kernels; g++ optimises them all")
+    parser.add_argument("--names", action="store_true", help="draw statements whose arrays have no subscripts")
     parser.add_argument("--no-shrink", action="store_true")
     parser.add_argument("--tessel", type=Path, default=Path(__file__).parents[2] / "build/bin/tessel")
     arguments = parser.parse_args()

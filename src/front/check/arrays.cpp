@@ -16,11 +16,11 @@ namespace {
 
 using Kind = Syntax::Kind;
 
-/// A product of named regions is kept, since its names say how to read the array.
+/// The array's region, in terms that stay right whatever is assigned later.
 Region lasting_region(const Context& context, const Region& region, ArrayId array) {
   auto is_named = [&](const Expr& part) { return is_cheap(part) && is_stable(context, part); };
   if (is_named(region.box)) return region;
-  Region lasting{make(Op::region_of, region.box.type, {}, array.value)};
+  Region lasting{.box = make(Op::region_of, region.box.type, {}, array.value), .names = region.names};
   int first = 0;
   for (int rank : factors_of(region)) {
     const Expr& part = region.parts[lasting.parts.size()];
@@ -134,7 +134,9 @@ const Type& element_type(const Context& context, const ArrayView& array) {
 }
 
 Region region_of(const Context& context, const ArrayView& array) {
-  return array.shape ? Region::whole(*array.shape) : context.arrays[array.id].region;
+  Region region = array.shape ? Region::whole(*array.shape) : context.arrays[array.id].region;
+  if (array.names) region.names = *array.names;
+  return region;
 }
 
 Expr element_at(const Context& context, ArrayId array, std::vector<Expr> subscripts, Span span) {

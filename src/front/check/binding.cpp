@@ -213,6 +213,14 @@ std::string key_of(Context& context, const Entity& entity) {
       [](const auto& declared) { return fmt::format("{}", fmt::ptr(declared.syntax)); });
 }
 
+std::vector<std::string> passed_regions(const CallBinding& binding, const syntax::Function& function) {
+  std::vector<std::string> names;
+  for (const CallBinding::RegionSource& source : binding.regions) names.push_back(source.name);
+  for (const syntax::Parameter& parameter : function.parameters)
+    if (parameter.type.kind == Kind::region) names.push_back(parameter.name.text);
+  return names;
+}
+
 void replace_reads(Expr& expr, VariableId variable, const Expr& value) {
   if (expr.op == Op::variable && expr.id == variable.value) expr = with_span(value, expr.span);
   for_each_child(expr, [&](Expr& child) { replace_reads(child, variable, value); });
@@ -247,6 +255,35 @@ std::vector<Expr> values_of(const CallBinding& binding) {
     if (const Region* region = std::get_if<Region>(&argument)) values.push_back(region->box);
   }
   return values;
+}
+
+std::vector<DimensionName> passed_names(const CallBinding& binding, const syntax::Function& function,
+                                        const Scope& scope) {
+  std::vector<DimensionName> all;
+  for (const std::string& name : passed_regions(binding, function))
+    if (const auto symbol = scope.find(name); symbol != scope.end())
+      for (DimensionName one : names_of(std::get<Region>(symbol->second.entity))) all.push_back(one);
+  return all;
+}
+
+Names names_as_declared(Context& context, const syntax::Function& function,
+                        const CallBinding& binding) {
+  Temporarily names(context.names, binding.names);
+  Temporarily domains(context.domains, {});
+  Scope& scope = context.names.scopes.back();
+  for (const std::string& name : passed_regions(binding, function))
+    if (const auto symbol = scope.find(name); symbol != scope.end()) {
+      Region& region = std::get<Region>(symbol->second.entity);
+      region.names = new_names(context, name, region.rank());
+    }
+  for (const syntax::Parameter& parameter : function.parameters)
+    if (const auto symbol = scope.find(parameter.name.text);
+        symbol != scope.end() && parameter.type.kind == Kind::array)
+      collect(context, [&] {
+        std::get<ArrayView>(symbol->second.entity).names =
+            check_extent(context, *parameter.type.extent).names;
+      });
+  return context.names;
 }
 
 Instantiation* find_instance(Context& context, std::multimap<InstanceKey, Instantiation>& instances,

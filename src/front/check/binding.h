@@ -54,6 +54,16 @@ CallBinding bind_arguments(Context& context, const Signature& signature, Argumen
 /// The values among the arguments, in order, as an instance receives them.
 std::vector<Expr> values_of(const CallBinding& binding);
 
+/// The names of the dimensions of a function's generic regions and region parameters, as they are
+/// in `scope`: the caller's in `binding.names`, and the function's own inside an instance.
+std::vector<DimensionName> passed_names(const CallBinding& binding, const syntax::Function& function,
+                                        const Scope& scope);
+
+/// `binding.names`, but with the names of dimensions that the function's signature gives them. So
+/// its body means the same when it is written out in its caller.
+Names names_as_declared(Context& context, const syntax::Function& function,
+                        const CallBinding& binding);
+
 /// An instance under `key` whose pinned parameters agree with `values`.
 Instantiation* find_instance(Context& context, std::multimap<InstanceKey, Instantiation>& instances,
                              const InstanceKey& key, const std::vector<Expr>& values);

@@ -52,6 +52,18 @@ Expr construct(Context& context, RecordName record, const Syntax& call) {
   return make(Op::make_tuple, type, std::move(fields));
 }
 
+/// What the caller calls the dimensions of a result: those that it passed keep their names.
+std::vector<DimensionName> names_of_result(FunctionName function, const CallBinding& binding,
+                                           const Instantiation& instance) {
+  const std::vector<DimensionName>& own = instance.own_names;
+  const auto passed = passed_names(binding, *function.syntax, binding.names.scopes.back());
+  std::vector<DimensionName> names = instance.result.value_or(Result{}).names;
+  for (DimensionName& name : names)
+    if (const auto found = std::ranges::find(own, name); found != own.end())
+      name = passed[found - own.begin()];
+  return names;
+}
+
 /// If the signature names the result's region, the caller can know which region that is.
 ArrayId receive_result(Context& context, FunctionName function, const CallBinding& binding,
                        const Result& result, Span span) {
@@ -83,6 +95,7 @@ std::vector<ArrayId> arrays_of(const CallBinding& binding) {
 struct Outcome {
   std::optional<Expr> value;
   std::optional<ArrayId> array;
+  std::vector<DimensionName> names;  // Of the array's dimensions, or a region's.
 };
 
 Outcome emit_call(Context& context, FunctionName function, const CallBinding& binding,
@@ -95,7 +108,7 @@ Outcome emit_call(Context& context, FunctionName function, const CallBinding& bi
   if (type) call.result = new_variable(context, {"", span}, *type, Origin::constant);
   emit(context, call, span);
   return {type ? std::optional(read_variable(context, *call.result)) : std::nullopt,
-          call.result_array};
+          call.result_array, names_of_result(function, binding, instance)};
 }
 
 bool differs_by_element(const Context& context, const CallBinding& binding) {
@@ -126,7 +139,7 @@ Outcome call_declared(Context& context, FunctionName function, const CallBinding
   }
   if (!type) throw Mistake();  // It is unfinished, and will be refused for calling itself.
   return {call_pure(context, tree::FunctionId(instance->id), *type, values_of(binding),
-                    arrays_of(binding), span)};
+                    arrays_of(binding), span), std::nullopt, names_of_result(function, binding, *instance)};
 }
 
 /// Where a call stands. Only as a statement can it change values that differ by element.
@@ -154,7 +167,12 @@ std::optional<Entity> call_function(Context& context, FunctionName function, con
     const bool has_result = outcome.value->type != outcome_type(inouts, {});
     outcome.value = assign_inouts(context, inouts, *outcome.value, has_result, call.span);
   }
-  if (outcome.array) return ArrayView{*outcome.array};
+  if (outcome.array) {
+    context.arrays[*outcome.array].region.names = outcome.names;
+    return ArrayView{*outcome.array};
+  }
+  if (outcome.value && outcome.value->type.kind == Type::Kind::region)
+    return Region::whole(with_span(*outcome.value, call.span), outcome.names);
   return outcome.value;
 }
 
@@ -205,9 +223,6 @@ Entity check_call(Context& context, const Syntax& call) {
     throw Mistake("no-result", call.span, "{} gives no result",
                   quote(context, call.operands[0].span))
         .help("call it on a line of its own");
-  const Expr* value = std::get_if<Expr>(&*result);
-  if (value && value->type.kind == Type::Kind::region)
-    return Region::whole(with_span(*value, call.span));
   return std::move(*result);
 }
 

@@ -79,6 +79,13 @@ Constant setting_of(const Context& context, const std::string& name) {
       parse_value(name, Type::integer(), context.settings->at(name)).data());
 }
 
+void fix_settings(Context& context) {
+  for (const tree::Parameter& parameter : context.program.parameters)
+    if (const auto value = context.variables[parameter.variable].at_launch)
+      context.program.fixed_settings[context.program.variables[parameter.variable].name] =
+          std::to_string(*value);
+}
+
 Constant demand_constant(Context& context, const Expr& value) {
   if (!value.type.is_integer()) return std::nullopt;
   const auto depth = deeper(context, value.span);

@@ -50,6 +50,12 @@ struct Bounds {
 /// one for each dimension. It spares run-time tests that two arrays are over the same region.
 using ValueNumbers = std::vector<int>;
 
+/// What an index runs over, or one dimension of an array.
+struct Dimension {
+  DimensionName name = 0;
+  int bounds = 0;  // A value number.
+};
+
 struct VariableFacts {
   enum class Origin { constant, variable, index, counter, argument, launch };
   Origin origin = Origin::constant;
@@ -64,6 +70,7 @@ struct VariableFacts {
   /// the function's instance, is then specialised for that value.
   std::optional<std::int64_t> pinned;
   bool passed_recursively = false;  // Then it is too late to pin it.
+  Dimension dimension;  // Of an index.
 };
 
 struct BorderRule {
@@ -82,6 +89,22 @@ struct ArrayFacts {
   bool is_argument = false;  // Then only the call knows whether it was declared `sparse`.
 };
 
+/// A read of an array without subscripts, as a reduction around it sees it.
+struct BareRead {
+  Span span;
+  std::vector<Dimension> dimensions;
+  std::vector<VariableId> indices;
+  bool reaches_out = false;  // Some of those are from outside the reduction.
+  bool is_input = true;      // It is not in the mask.
+};
+
+/// A read of a name that has a value for each index of a block.
+struct BlockRead {
+  Span span, declaration;
+  Expr value;
+  bool is_input = true;
+};
+
 /// The iteration space of a parallel statement or a reduction that is being checked.
 struct Domain {
   /// Until it has a region a domain is open: in `x = y + 1` it adopts that of `x`.
@@ -90,20 +113,27 @@ struct Domain {
   std::vector<Expr> mask;
   /// The conditions, of `if`, `and` and `or`, under which the present operand is evaluated.
   std::vector<Expr> guards;
-  /// Where an array without subscripts is read: `indices`, except in a reduction along an index.
+  /// Where an array of as many dimensions is read: `indices`, but in `sum[j](a)`
+  /// `outer_position` or none.
   std::vector<VariableId> position;
-  /// In `sum[j](a)` or `sum[j in R](a)`: the statement's `j`. Empty unless every index hides one.
-  std::vector<VariableId> replaced;
+  /// In `sum[j](a)` or `sum[j in R](a)`: the reduction's `j`, and the outer one.
+  std::vector<std::pair<VariableId, VariableId>> namesakes;
+  /// The position of the domain that has those outer indices, with the reduction's in their places.
+  std::vector<VariableId> outer_position;
   bool is_reduction = false;
-  bool names_indices = false, uses_names = false;
+  bool names_indices = false;
   bool has_adopted = false;  // No region was written, so all arrays read whole must agree.
-  /// A use, and the declaration, of a name that has a value for each index of a block.
-  std::optional<std::pair<Span, Span>> element_read;
-  // Reads without subscripts that `refuse_likely_slips` may find ambiguous.
-  std::optional<Span> doubtful_read;  // An array read here, though declared over an outer region.
-  std::optional<Span> twofold_read;   // An array read here, which suits an outer index as well.
-  std::optional<Span> plain_read;     // An array read at `indices` without subscripts.
-  bool spells_out_index = false;      // Some array is given `indices` as subscripts needlessly.
+
+  // What `require_one_reading` judges a reduction by.
+  std::vector<BareRead> reads;
+  std::vector<BlockRead> block_reads;
+  std::vector<Expr> inputs;
+  std::vector<VariableId> written;      // Those of `indices` whose names are used.
+  std::vector<VariableId> scans_along;  // The outer indices that a scan's own stand for.
+  bool has_key = false;
+  bool spells_out_index = false;  // Some array is given `indices` as subscripts needlessly.
+  bool is_passed_by = false;      // A window or a scan inside it goes with an outer index.
+  std::vector<Domain> unjudged;   // The reductions inside that were complete while this was open.
 };
 
 /// What a function gives back: nothing, a value, or an array.
@@ -113,6 +143,7 @@ struct Result {
   std::vector<int> factors;
   BorderRule border;
   Storage storage = Storage::automatic;
+  std::vector<DimensionName> names;  // Of the array's or the region's dimensions.
 };
 
 /// A loop that is being checked.
@@ -141,6 +172,7 @@ struct Routine {
   LoopFacts* loop = nullptr;  // The innermost.
   /// While the result's type is being inferred: a stand-in for the value of each `return` so far.
   std::optional<std::vector<Expr>> returned;
+  bool is_inlined = false;    // A function that has passed the checks is being written out in it.
 };
 
 struct Names {
@@ -160,6 +192,8 @@ struct Instantiation {
   std::vector<Expr> inouts_to_check;
   VariableId first_variable;  // Earlier ones are from outside, as are earlier arrays.
   ArrayId first_array;
+  /// The names that it made up for its generic regions and region parameters, as `passed_names`.
+  std::vector<DimensionName> own_names;
 };
 using InstanceKey = std::pair<const void*, std::string>;  // The declaration, and the types.
 
@@ -171,6 +205,7 @@ struct Context {
            int>
       numbering;
   int last_number = 0;
+  std::vector<std::string> dimension_names;  // As messages give them.
   std::multimap<InstanceKey, Instantiation> functions, reductions;
   std::set<InstanceKey> known_impure;
   /// For each `?`, the input that gives its size, once one does.

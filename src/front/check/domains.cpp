@@ -85,22 +85,28 @@ void name_indices(Context& context, const Syntax& pattern, std::span<const Varia
 struct Item {
   const Syntax* pattern;
   Region region;
-  std::vector<VariableId> replaced;
+  std::vector<VariableId> namesakes;  // The indices that the pattern stood for until now.
 };
 
-/// In `sum[j](a)`, with `j` an index of the domain around, the reduction runs along that dimension.
+const Domain* owner_of(const Context& context, VariableId index) {
+  for (const Domain* domain : visible_domains(context))
+    if (std::ranges::count(domain->indices, index)) return domain;
+  return nullptr;
+}
+
+/// In `sum[j](a)`, with `j` an index of a domain around, the reduction runs along that dimension.
 std::optional<std::vector<Item>> items_along(const Context& context,
                                              std::span<const Syntax> written) {
-  if (!context.domains.back().is_reduction || context.domains.size() < 2) return std::nullopt;
-  const Domain& outer = context.domains.end()[-2];
+  if (!context.domains.back().is_reduction) return std::nullopt;
   std::vector<Item> items;
   for (const Syntax& name : written) {
     const auto indices = indices_named(context, name);
     std::vector<Expr> ranges;
     for (VariableId index : indices) {
-      const auto place = std::ranges::find(outer.indices, index);
-      if (place == outer.indices.end()) return std::nullopt;
-      ranges.push_back(axis(outer.region->box, place - outer.indices.begin()));
+      const Domain* outer = owner_of(context, index);
+      if (!outer) return std::nullopt;
+      const auto place = std::ranges::find(outer->indices, index);
+      ranges.push_back(axis(outer->region->box, place - outer->indices.begin()));
     }
     if (ranges.empty()) return std::nullopt;
     items.push_back({&name, Region::whole(product(std::move(ranges))), indices});
@@ -118,10 +124,36 @@ std::vector<Item> check_items(Context& context, std::span<const Syntax> written)
                        indices_named(context, item.operands[0])});
     else
       items.push_back({nullptr, region_or_slice(context, check_entity(context, item), item.span)});
-    if (items.back().replaced.size() != std::size_t(items.back().region.rank()))
-      items.back().replaced.clear();
+    if (items.back().namesakes.size() != std::size_t(items.back().region.rank()))
+      items.back().namesakes.clear();
   }
   return items;
+}
+
+/// A reduction's index takes the place of an outer one of its name, and unless its own range has a
+/// name, that one's dimension too.
+void take_place(Context& context, Domain& domain, VariableId index, VariableId namesake) {
+  const Domain* outer = domain.is_reduction ? owner_of(context, namesake) : nullptr;
+  if (!outer) return;
+  domain.namesakes.emplace_back(index, namesake);
+  const std::size_t d = std::ranges::find(domain.indices, index) - domain.indices.begin();
+  if (!domain.region->name(d))
+    context.variables[index].dimension.name = domain.region->names[d] =
+        context.variables[namesake].dimension.name;
+}
+
+std::vector<VariableId> with_namesakes(const Domain& domain, std::vector<VariableId> position) {
+  for (const auto& [index, namesake] : domain.namesakes)
+    std::ranges::replace(position, namesake, index);
+  return position;
+}
+
+/// The position of the innermost domain that has one of the indices that `domain` replaces.
+std::vector<VariableId> outer_position(const Context& context, const Domain& domain) {
+  for (const Domain* outer : visible_domains(context))
+    for (const std::vector<VariableId>* old : {&outer->outer_position, &outer->position})
+      if (auto position = with_namesakes(domain, *old); position != *old) return position;
+  return {};
 }
 
 void close_with_items(Context& context, Domain& domain, const std::vector<Item>& items, Span span) {
@@ -133,20 +165,23 @@ void close_with_items(Context& context, Domain& domain, const std::vector<Item>&
     if (item.pattern)
       name_indices(context, *item.pattern, rest.first(item.region.rank()), item.region.parts);
     domain.names_indices |= item.pattern != nullptr;
-    domain.replaced.insert(domain.replaced.end(), item.replaced.begin(), item.replaced.end());
+    for (std::size_t d = 0; d < item.namesakes.size(); ++d)
+      take_place(context, domain, rest[d], item.namesakes[d]);
     rest = rest.subspan(item.region.rank());
   }
-  if (domain.replaced.size() != domain.indices.size()) domain.replaced.clear();
+  domain.outer_position = outer_position(context, domain);
 }
 
 }  // namespace
 
 void close_domain(Context& context, Domain& domain, Region region, Span span) {
   require_fixed(context, region, span);
+  const std::vector<Dimension> dimensions = dimensions_of(context, region);
   for (int d = 0; d < region.rank(); ++d) {
     const Expr range = axis(region.box, d);
     domain.indices.push_back(
         new_variable(context, {"", span}, Type::integer(), Origin::index, &range));
+    context.variables[domain.indices.back()].dimension = dimensions[d];
   }
   domain.position = domain.indices;
   for (const Region::Mask& mask : region.masks) {
@@ -173,9 +208,9 @@ const Syntax* check_domain(Context& context, const Syntax& bracket) {
   Domain& domain = context.domains.back();
   close_with_items(context, domain, items, bracket.span);
   if (along) {
-    domain.position = context.domains.end()[-2].position;
-    for (std::size_t d = 0; d < domain.indices.size(); ++d)
-      std::ranges::replace(domain.position, domain.replaced[d], domain.indices[d]);
+    // With another reduction in between, whose indices are further in, names must decide first.
+    const bool is_next = domain.outer_position == with_namesakes(domain, visible_domains(context)[1]->position);
+    domain.position = is_next ? domain.outer_position : std::vector<VariableId>();
     domain.names_indices = false;
   }
   const Syntax* key = nullptr;
@@ -187,7 +222,19 @@ const Syntax* check_domain(Context& context, const Syntax& bracket) {
       throw Mistake("misplaced", clause.span, "only a reduction has a key, and only one")
           .help("as in `[Buckets] counts = sum[Grid per (z, bin)](1)`");
   }
+  for (BareRead& read : domain.reads) read.is_input = false;
+  for (BlockRead& read : domain.block_reads) read.is_input = false;
+  domain.has_key = key != nullptr;
   return key;
+}
+
+std::vector<const Domain*> visible_domains(const Context& context) {
+  std::vector<const Domain*> domains;
+  for (auto domain = context.domains.rbegin(); domain != context.domains.rend(); ++domain) {
+    if (domain->region) domains.push_back(&*domain);
+    if (!domain->is_reduction) break;
+  }
+  return domains;
 }
 
 bool declares_indices_or_mask(const Context& context, const Syntax& bracket) {

@@ -12,6 +12,9 @@ void close_domain(Context& context, Domain& domain, Region region, Span span);
 /// innermost scope. Returns the key after `per`, unchecked, if there is one.
 const Syntax* check_domain(Context& context, const Syntax& bracket);
 
+/// The domains whose indices may be used here without being named, innermost first.
+std::vector<const Domain*> visible_domains(const Context& context);
+
 bool declares_indices_or_mask(const Context& context, const Syntax& bracket);
 
 /// A region whose mask is computed now, and kept.

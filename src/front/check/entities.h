@@ -17,26 +17,35 @@ using syntax::Operator;
 using tree::ArrayId;
 using tree::VariableId;
 
+/// The declaration that a dimension comes from: `region Rows = [0..n]` makes one, and
+/// `region Grid = [0..n, 0..m]` two. It is kept by products, parts and shifts of that region.
+/// Counts from 1 in Context::dimension_names; a range that is just written out has 0.
+using DimensionName = int;
+
 struct Region {
   /// Keeps the indices at which `array` is not zero. It spans the dimensions from `first` on.
   struct Mask {
     ArrayId array;
     int first = 0;
   };
-  static Region whole(const Expr& box) { return {box, {box}}; }
+  static Region whole(const Expr& box, std::vector<DimensionName> names = {}) {
+    return {box, {box}, {}, std::move(names)};
+  }
   int rank() const { return rank_of(box); }
+  DimensionName name(int dimension) const { return names.empty() ? 0 : names[dimension]; }
 
   Expr box;
-  /// The regions that `box` was written as a product of. An array without subscripts is matched to
-  /// the surrounding indices by the names of these.
-  std::vector<Expr> parts;
+  std::vector<Expr> parts;  // The regions that `box` was written as a product of.
   std::vector<Mask> masks;
+  std::vector<DimensionName> names;  // One for each dimension, or none.
 };
 
 /// A distributed array, perhaps seen in another `shape` of the same size.
 struct ArrayView {
   ArrayId id;
   std::optional<Expr> shape;
+  /// Of its dimensions, if it is reshaped or is the parameter of a function that is inlined.
+  std::optional<std::vector<DimensionName>> names;
 };
 
 struct Module;
@@ -66,6 +75,7 @@ struct Symbol {
     plain,
     direction,    // `name in R` is an edge of R, and does not declare an index.
     per_element,  // Declared in a parallel block, with a value for each index.
+    hides_index,  // In `accumulate`: a field or a parameter that is called `index`.
   };
   Entity entity;
   Span span;

@@ -42,14 +42,12 @@ Expr check_string(const Syntax& string) {
 
 Entity check_name(Context& context, const Syntax& name) {
   const Symbol& symbol = look_up(context, name_of(name), NameKind::anything);
-  if (symbol.role == Symbol::Role::per_element && !context.domains.empty())
-    context.domains.back().element_read = {name.span, symbol.span};
-  if (const Expr* value = std::get_if<Expr>(&symbol.entity)) {
-    spend(context, node_count(*value), name.span);
-    if (const Expr* index = find_free_index(context, *value))
-      for (Domain& domain : context.domains)
-        domain.uses_names |= std::ranges::count(domain.indices, VariableId(index->id)) > 0;
-  }
+  if (const Expr* value = std::get_if<Expr>(&symbol.entity)) spend(context, node_count(*value), name.span);
+  if (symbol.role == Symbol::Role::hides_index)
+    throw Mistake("duplicate-name", name.span, "`index` could be the element's index, or the reduction's own")
+        .see(symbol.span, "declared here")
+        .help("rename this, as to `place`; `finalize` can call it `index` in the result");
+  note_name(context, symbol, name.span);
   if (const Region* region = std::get_if<Region>(&symbol.entity))
     spend(context, node_count(region->box), name.span);
   return symbol.entity;

@@ -38,6 +38,8 @@ std::optional<std::int64_t> written_constant(const Context& context, const Expr&
 /// The same where `param`s may take part, under the present settings. It pins nothing, so the
 /// checked program may depend on it only after `demand_constant`.
 std::optional<std::int64_t> launch_constant(const Context& context, const Expr& value);
+/// Specialises the program for the present values of all its integer `param`s.
+void fix_settings(Context& context);
 /// What an integer `param` was set to at launch.
 std::optional<std::int64_t> setting_of(const Context& context, const std::string& name);
 /// The value of an integer, if the text and the launch settings fix it. Pins what it relies on.

@@ -19,7 +19,7 @@ Type float_like(const Type& number, bool complex) {
 }
 
 /// The first argument, in the type that the transform takes.
-ArrayId operand_of(const BuiltinCall& call, Kind kind) {
+ArrayView operand_of(const BuiltinCall& call, Kind kind) {
   ArrayExpr whole = check_whole(call.context, call.arguments[0]);
   const Type found = element_type(call.context, whole);
   if (!found.is_number() || (kind == Kind::rfft && found.is_complex()))
@@ -28,10 +28,11 @@ ArrayId operand_of(const BuiltinCall& call, Kind kind) {
         .help(found.is_complex() ? "`fft` takes complex numbers" : "it takes numbers");
   const Type wanted = float_like(found, kind != Kind::rfft);
   const std::optional<Region> region = region_of(call.context, whole);
-  if (found == wanted || !region) return to_array(call.context, std::move(whole));
+  if (!region) as_array(call.context, whole.entity, whole.span);
+  if (found == wanted) return {to_array(call.context, std::move(whole)), std::nullopt, region->names};
   const ArrayId array = declare_array(call.context, {"", whole.span}, wanted, *region);
   fill_array(call.context, array, std::move(whole));
-  return array;
+  return {array};
 }
 
 /// Those that the argument at `place` names, or without one, the last.
@@ -55,10 +56,12 @@ Expr frequencies_of(const Expr& length) {
   return on_integers(Op::add, on_integers(Op::divide, length, integer(2)), integer(1));
 }
 
-/// `region`, but from 0 to `length` in one dimension. The factors that lack it keep their names.
+/// `region`, but from 0 to `length` in one dimension. The others keep their names.
 Region resized(Context& context, const Region& region, int dimension, Expr length, Span span) {
   const Expr changed =
       name_region(context, {"", span}, Region::whole(range(integer(0), std::move(length)))).box;
+  std::vector<DimensionName> names = names_of(region);
+  names[dimension] = new_names(context, "the transformed dimension", 1)[0];
   std::vector<Region> parts;
   for (const Expr& part : region.parts) {
     std::vector<Expr> ranges;
@@ -68,14 +71,16 @@ Region resized(Context& context, const Region& region, int dimension, Expr lengt
     parts.push_back(Region::whole(has_it ? product(std::move(ranges)) : part));
     dimension -= rank_of(part);
   }
-  return multiply_regions(std::move(parts), span);
+  Region result = multiply_regions(std::move(parts), span);
+  result.names = std::move(names);
+  return result;
 }
 
 /// `samples` is the length of the result of an irfft.
-ArrayId transform(const BuiltinCall& call, Kind kind, ArrayId source, int dimension,
+ArrayView transform(const BuiltinCall& call, Kind kind, const ArrayView& source, int dimension,
                   const Expr& samples = {}) {
   Context& context = call.context;
-  Region region = context.arrays[source].region;
+  Region region = region_of(context, source);
   const Expr length = volume(axis(region.box, dimension));
   if (kind == Kind::rfft) {
     emit_assertion(context, compare(Op::less, integer(0), length),
@@ -91,21 +96,21 @@ ArrayId transform(const BuiltinCall& call, Kind kind, ArrayId source, int dimens
                    call.span);
     region = resized(context, region, dimension, samples, call.span);
   }
-  const Type element = float_like(context.program.arrays[source].element, kind != Kind::irfft);
+  const Type element = float_like(element_type(context, source), kind != Kind::irfft);
   const ArrayId target = declare_array(context, {"", call.span}, element, region);
-  emit(context, tree::Fourier{kind, dimension, source, target}, call.span);
-  return target;
+  emit(context, tree::Fourier{kind, dimension, source.id, target}, call.span);
+  return {target};
 }
 
 /// As in NumPy, the dimension that is listed last is the one along which a real array is halved.
 Entity check_transform(const BuiltinCall& call, Kind kind) {
-  ArrayId array = operand_of(call, kind);
+  ArrayView array = operand_of(call, kind);
   Temporarily domains(call.context.domains, {});
   const Expr samples = kind == Kind::irfft ? define(call.context, {"", call.span},
                                                     check_integer(call.context, call.arguments[1]))
                                            : Expr{};
   std::vector<int> others =
-      dimensions_of(call, kind == Kind::irfft ? 2 : 1, call.context.program.arrays[array].rank);
+      dimensions_of(call, kind == Kind::irfft ? 2 : 1, call.context.program.arrays[array.id].rank);
   const int last = others.back();
   others.pop_back();
   if (kind != Kind::irfft) array = transform(call, kind, array, last);
@@ -113,7 +118,7 @@ Entity check_transform(const BuiltinCall& call, Kind kind) {
   for (const int dimension : others)
     array = transform(call, forward ? Kind::fft : Kind::ifft, array, dimension);
   if (kind == Kind::irfft) array = transform(call, kind, array, last, samples);
-  return ArrayView{array};
+  return array;
 }
 
 }  // namespace

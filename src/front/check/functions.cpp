@@ -36,9 +36,9 @@ Expr receive_value(Context& context, tree::Function& function, const syntax::Nam
   return read_variable(context, function.parameters.back());
 }
 
-/// `box`, divided into factors of these ranks.
-Region factored(const Expr& box, const std::vector<int>& factors) {
-  Region region{box};
+/// `box`, divided into factors of these ranks, under names that are the function's own.
+Region own_region(Context& context, const std::string& name, const Expr& box, const std::vector<int>& factors) {
+  Region region{.box = box, .names = new_names(context, name, rank_of(box))};
   int first = 0;
   for (int rank : factors)
     region.parts.push_back(axes(box, std::exchange(first, first + rank), rank));
@@ -54,7 +54,7 @@ Entity receive(Context& context, tree::Function& function, const syntax::Paramet
     return ArrayView{array};
   }
   if (const Region* passed = std::get_if<Region>(&argument)) {
-    Region region = factored(receive_value(context, function, parameter.name, passed->box),
+    Region region = own_region(context, parameter.name.text, receive_value(context, function, parameter.name, passed->box),
                              factors_of(*passed));
     for (const Region::Mask& mask : passed->masks)
       region.masks.push_back(
@@ -81,7 +81,7 @@ void declare_parameters(Context& context, tree::Function& function, const syntax
     const Expr whole = region_of(context, std::get<ArrayView>(received[source.parameter])).box;
     const int rank = std::reduce(source.factors.begin(), source.factors.end());
     scope[source.name].entity =
-        factored(define(context, {source.name, written.name.span}, axes(whole, source.first, rank)),
+        own_region(context, source.name, define(context, {source.name, written.name.span}, axes(whole, source.first, rank)),
                  source.factors);
   }
   for (std::size_t i = 0; i < received.size(); ++i) {
@@ -108,7 +108,7 @@ void declare_result(Context& context, const syntax::TypeExpr& type) {
     const Region region = settle(context, check_extent(context, *type.extent), type.span);
     box_of(region, type.extent->span);
     result = {result.type, region.rank(), factors_of(region),
-              check_border(context, type, *result.type), type.storage};
+              check_border(context, type, *result.type), type.storage, region.names};
     context.routine.result_region = region;
   }
   context.routine.result = std::move(result);
@@ -147,6 +147,7 @@ void check_instance(Context& context, FunctionName function, const CallBinding& 
   tree::Function checked{written.name.text, written.name.span};
   checked.body = collect(context, [&] {
     declare_parameters(context, checked, written, binding);
+    instance.own_names = passed_names(binding, written, context.names.scopes.back());
     if (written.result) declare_result(context, *written.result);
   });
   std::vector<Expr> inouts;
@@ -190,7 +191,7 @@ void return_array(Context& context, ArrayExpr whole, Span span) {
   Routine& routine = context.routine;
   const Region region = routine.result_region ? *routine.result_region : *region_of(context, whole);
   if (!routine.result)
-    routine.result = {element_type(context, whole), region.rank(), factors_of(region)};
+    routine.result = {.type = element_type(context, whole), .rank = region.rank(), .factors = factors_of(region), .names = region.names};
   infer_result(routine, {Op::variable, element_type(context, whole)});
   const Result& result = *routine.result;
   if (region.rank() != result.rank)
@@ -220,7 +221,8 @@ void return_value(Context& context, Entity entity, Span span) {
   require_uniform(context, value, "a result");
   if (value.type.kind == Type::Kind::string)
     throw Mistake("not-a-value", span, "text cannot be a result");
-  if (!routine.result) routine.result = {value.type};
+  if (!routine.result)
+ routine.result = {.type = value.type, .names = region ? region->names : std::vector<DimensionName>()};
   infer_result(routine, value);
   emit(context,
        tree::Return{coerce(context, std::move(value), *routine.result->type,

@@ -37,7 +37,8 @@ class Deduction {
     int first = 0;
     for (std::size_t i = 0; i < ranks.size(); first += ranks[i++]) {
       if (!is_open_region(bracket.operands[i])) continue;
-      const Region part = part_of(region, first, ranks[i]);
+      Region part = part_of(region, first, ranks[i]);
+      part.names = names_of(region, first, ranks[i]);
       decide(bracket.operands[i].text, part);
       binding_.regions.push_back({bracket.operands[i].text, parameter, first, factors_of(part)});
     }

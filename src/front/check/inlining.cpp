@@ -45,7 +45,8 @@ std::optional<Expr> substitute(Context& context, const syntax::Function& functio
   const auto* last = std::get_if<syntax::Return>(&function.body.back().node);
   if (!last || !last->value || !std::ranges::all_of(lets, is_plain_let)) return std::nullopt;
 
-  Temporarily names(context.names, binding.names);
+  Temporarily names(context.names, names_as_declared(context, function, binding));
+  Temporarily inlined(context.routine.is_inlined, true);
   Temporarily domains(context.domains, {});
   for (const syntax::Parameter& parameter : function.parameters)
     if (const auto symbol = context.names.scopes.back().find(parameter.name.text);

@@ -85,10 +85,7 @@ std::optional<Expr> catch_overflow(Context& context, Operator op, const Expr& le
       type == Type::integer() ? "for a float, write `6e24` or `10.0^24`" : "use `int`";
   if (written_constant(context, left) && written_constant(context, right))
     throw Mistake("constant-overflow", span, "{}", problem).help(cure);
-  for (const tree::Parameter& parameter : context.program.parameters)
-    if (const auto value = context.variables[parameter.variable].at_launch)
-      context.program.fixed_settings[context.program.variables[parameter.variable].name] =
-          std::to_string(*value);
+  fix_settings(context);
   Expr failure = make(Op::nonzero, type, list(zero_of(type)));
   failure.message = problem + "; " + cure + "; to have it wrap, start from a `var`";
   return failure;

@@ -3,13 +3,13 @@
 #include <algorithm>
 
 #include "front/check/builtins.h"
-
 #include "front/check/domains.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/implicit_index.h"
 #include "front/check/names.h"
 #include "front/check/reductions.h"
+#include "front/check/regions.h"
 #include "front/check/serial.h"
 
 namespace tessel::check {
@@ -87,33 +87,6 @@ Expr fold_small(Context& context, ReductionName reduction, Domain& domain, Argum
   return std::move(*call);
 }
 
-/// Refuses reductions that are well formed, but whose meaning is hardly ever what the user meant.
-void refuse_likely_slips(const Context& context, const Domain& domain, const Expr& fold,
-                         bool is_plain_fold) {
-  if (domain.element_read && !domain.names_indices)
-    throw Mistake("element-in-reduction", domain.element_read->first,
-                  "{} is one element's value, so there is nothing to reduce",
-                  quote(context, domain.element_read->first))
-        .see(domain.element_read->second, "declared for each index of the block")
-        .help(
-            "declare it as an array before the block; or if it should stay fixed, name the "
-            "reduction's indices");
-  // Whoever writes `x[j]` inside the reduction may well mean the statement's index by plain `x`.
-  std::optional<Span> read;
-  if (is_plain_fold && domain.uses_names) read = domain.twofold_read;
-  // The same in `let r = count[j in N](x[j] < x)`, where `x` would be what makes `r` an array.
-  const bool may_make_array = context.domains.size() > 1 && !context.domains.end()[-2].region;
-  if (!read && is_plain_fold && may_make_array && domain.spells_out_index) read = domain.plain_read;
-  if (!read && find_free_index(context, fold)) read = domain.doubtful_read;
-  if (read)
-    throw Mistake("ambiguous-index", *read,
-                  "{} could be read at the reduction's index or at the statement's",
-                  quote(context, *read))
-        .help(may_make_array ? "give it the reduction's index as a subscript; or for an array of "
-                               "results, write `[i in R] r = count[j in R](x[j] < x[i])`"
-                             : "name the indices, and give it a subscript");
-}
-
 /// A use, checked as if it were a fold.
 struct CheckedUse {
   Expr fold;
@@ -147,12 +120,12 @@ CheckedUse check_use(Context& context, const Syntax& call, Form form) {
     return {fold_small(context, *reduction, *domain, std::move(arguments), call.span)};
   const CallBinding binding =
       bind_arguments(context, signature_of(*reduction), std::move(arguments), call.span);
+  domain->inputs = values_of(binding);
   if (form == Form::fold && !key && is_serial(context, *domain, binding))
     if (auto loop = fold_serially(context, *reduction, *domain, binding, call.span))
-      return {std::move(*loop)};
+      return {std::move(*loop), *domain};
   CheckedUse checked{fold(context, *reduction, *domain, binding, call.span)};
   if (key) checked.keys = to_integers(context, check_value(context, *key), "a key");
-  refuse_likely_slips(context, *domain, checked.fold, form == Form::fold && !key);
   checked.domain = *domain;
   return checked;
 }
@@ -184,34 +157,28 @@ Expr check_keyed(Context& context, CheckedUse checked, Span span) {
   return place(context, outer, std::move(checked.fold), true);
 }
 
-/// The indices of `outer` that the scan over `inner` runs along.
-std::vector<VariableId> scanned_indices(const Domain& outer, const Domain& inner, Span span) {
-  auto is_outer = [&](VariableId index) { return std::ranges::count(outer.indices, index) > 0; };
-  std::vector<VariableId> along = inner.replaced;
-  if (along.empty() || !std::ranges::all_of(along, is_outer)) {
-    if (inner.indices.size() == outer.indices.size()) return outer.indices;
-    along.clear();
-    for (const Expr& part : inner.region->parts)
-      for (VariableId index : indices_over(outer, part)) along.push_back(index);
-  }
-  if (std::set(along.begin(), along.end()).size() == inner.indices.size()) return along;
-  throw Mistake("scan-direction", span,
-                "it is not clear which of the statement's dimensions this scan runs along")
-      .help("name it: `[(i, j) in Grid] total = scan sum[j](a)`");
-}
-
-/// In `[i in Line] y = scan sum(a * w[i])`, `a` would move along the scan while `i` stood still.
-void refuse_standing_index(const Context& context, const CheckedUse& scan,
-                           const std::vector<VariableId>& along) {
-  if (scan.domain.names_indices) return;
+/// A read of one of the outer indices that the scan runs along, from inside the scan.
+const Expr* find_standing_index(const Context& context, const Expr& fold,
+                                const std::vector<VariableId>& along) {
   std::vector<VariableId> others;
   for (const Domain& domain : context.domains)
     for (VariableId index : domain.indices)
       if (!std::ranges::count(along, index)) others.push_back(index);
-  if (const Expr* index = find_free_index(context, scan.fold, others))
-    throw Mistake("ambiguous-index", index->span,
-                  "this is the statement's index, which would not move along the scan")
-        .help("name the indices that the scan runs along, as in `scan sum[i](a * w[i])`");
+  return find_free_index(context, fold, others);
+}
+
+/// A scan whose inputs differ for each of its results shares no work between them. So it is a fold
+/// over the elements up to each, which needs no results but the statement's.
+Expr fold_up_to(Context& context, CheckedUse scan, std::vector<Expr> at, Form form, Span span) {
+  const Expr& box = scan.domain.region->box;
+  Expr last = within(select(contains(context, box, at), flatten(context, box, at), integer(-1)),
+                     integer(0), volume(box), "the statement's index is outside this scan", span);
+  Expr is_before = compare(form == Form::scan ? Op::less_equal : Op::less,
+                           flatten(context, box, read_variables(context, scan.domain.indices)),
+                           std::move(last));
+  std::vector<Expr>& mask = scan.fold.reduce[0].domain.mask;
+  mask = list(mask.empty() ? std::move(is_before) : both(std::move(is_before), std::move(mask[0])));
+  return std::move(scan.fold);
 }
 
 }  // namespace
@@ -229,6 +196,7 @@ bool is_reduction_use(const Context& context, const Syntax& call) {
 
 Expr check_fold(Context& context, const Syntax& call) {
   CheckedUse checked = check_use(context, call, Form::fold);
+  if (checked.domain.region) require_one_reading(context, checked.domain);
   return checked.keys ? check_keyed(context, std::move(checked), call.span)
                       : std::move(checked.fold);
 }
@@ -246,13 +214,16 @@ Expr check_scan(Context& context, const Syntax& scan) {
     throw Mistake("array-as-value", scan.span,
                   "a scan gives a whole array, but one value is needed here")
         .help("assign it to an array");
-  if (!context.domains.back().region)
-    close_domain(context, context.domains.back(), *checked.domain.region, scan.span);
-  Domain outer = context.domains.back();
-  const std::vector<VariableId> along = scanned_indices(outer, checked.domain, scan.span);
-  refuse_standing_index(context, checked, along);
-  checked.fold.reduce[0].form = scan.kind == Kind::scan ? Form::scan : Form::exclusive_scan;
-  checked.fold.reduce[0].at = read_variables(context, along);
+  const auto [along, around] = scan_direction(context, checked.domain, scan.span);
+  Domain outer = *around;
+  checked.domain.scans_along = along;
+  require_one_reading(context, checked.domain);
+  // In `[i in Line] y = scan sum(a * w[i])`, `a` would move along the scan while `i` stood still.
+  const Expr* standing = find_standing_index(context, checked.fold, along);
+  if (standing && !checked.domain.names_indices)
+    throw Mistake("ambiguous-index", standing->span,
+                  "this is the statement's index, which would not move along the scan")
+        .help("name the indices that the scan runs along, as in `scan sum[i](a * w[i])`");
 
   // If the statement covers only part of the scan, all of the scan is computed first.
   std::vector<Expr> ranges;
@@ -263,8 +234,15 @@ Expr check_scan(Context& context, const Syntax& scan) {
   }
   const Expr box = product(std::move(ranges));
   const bool in_place = value_numbers(context, box) == value_numbers(context, outer.region->box);
+  const Form form = scan.kind == Kind::scan ? Form::scan : Form::exclusive_scan;
+  const bool is_innermost = around == &context.domains.back();
+  if ((standing && !in_place) ||
+      (!is_innermost && find_free_index(context, checked.fold, outer.indices)))
+    return fold_up_to(context, std::move(checked), read_variables(context, along), form, scan.span);
+  checked.fold.reduce[0].form = form;
+  checked.fold.reduce[0].at = read_variables(context, along);
   if (!in_place) outer = {Region::whole(box), outer.indices};
-  return place(context, outer, std::move(checked.fold), in_place);
+  return place(context, outer, std::move(checked.fold), in_place && is_innermost);
 }
 
 Expr fold_with_library(Context& context, std::string_view name, const Domain& domain,

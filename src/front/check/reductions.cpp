@@ -1,5 +1,7 @@
 #include "front/check/reductions.h"
 
+#include <algorithm>
+
 #include "front/check/effects.h"
 #include "front/check/facts.h"
 #include "front/check/functions.h"
@@ -51,6 +53,12 @@ class Steps {
 
  private:
   Type state_type() const { return context_.program.variables[checked_.state].type; }
+
+  bool is_input(std::string_view name) const {
+    return std::ranges::any_of(written_.inputs, [&](const syntax::Parameter& input) {
+      return input.name.text == name;
+    });
+  }
 
   void receive(const CallBinding& binding) {
     for (std::size_t i = 0; i < binding.arguments.size(); ++i) {
@@ -114,7 +122,9 @@ class Steps {
       declare(context_, written_.inputs[i].name, read_variable(context_, checked_.inputs[i]));
     const VariableId index =
         new_variable(context_, {"index", written_.name.span}, Type::integer(), Origin::argument);
-    scope->try_emplace("index", Symbol{read_variable(context_, index), written_.name.span});
+    const auto [other, is_free] =
+        scope->try_emplace("index", Symbol{read_variable(context_, index), written_.name.span});
+    if (!is_free && !is_input("index")) other->second.role = Symbol::Role::hides_index;
     checked_.accumulate = check_step(*written_.accumulate, Result{}, checked_.state);
     if (const auto& run = written_.accumulate_run) {
       const VariableId length =

@@ -1,6 +1,7 @@
 // The built-in functions that measure, make and reshape regions and arrays.
 #include "front/check/arrays.h"
 #include "front/check/builtins.h"
+#include "front/check/conversions.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/regions.h"
@@ -9,18 +10,19 @@ namespace tessel::check {
 namespace {
 
 /// Wherever these functions take a region, an array stands for its own.
-Expr box_from(Context& context, Entity entity, Span span) {
+Region region_from(Context& context, Entity entity, Span span) {
   const ArrayView* array = std::get_if<ArrayView>(&entity);
-  Expr box = array ? region_of(context, *array).box
-                   : box_of(as_region(context, std::move(entity), span), span);
-  spend(context, 8 * node_count(box) * rank_of(box), span);
-  return box;
+  Region region = array ? region_of(context, *array) : as_region(context, std::move(entity), span);
+  spend(context, 8 * node_count(box_of(region, span)) * region.rank(), span);
+  return region;
 }
 
-Expr box_argument(const BuiltinCall& call, std::size_t i) {
-  return box_from(call.context, check_entity(call.context, call.arguments[i]),
-                  call.arguments[i].span);
+Region region_argument(const BuiltinCall& call, std::size_t i) {
+  return region_from(call.context, check_entity(call.context, call.arguments[i]),
+                     call.arguments[i].span);
 }
+
+Expr box_argument(const BuiltinCall& call, std::size_t i) { return region_argument(call, i).box; }
 
 ArrayView array_argument(const BuiltinCall& call) {
   return as_array(call.context, check_entity(call.context, call.arguments[0]),
@@ -28,12 +30,22 @@ ArrayView array_argument(const BuiltinCall& call) {
 }
 
 /// The dimension that the second argument names.
-Expr chosen_axis(const BuiltinCall& call, const Expr& box) {
+int chosen_dimension(const BuiltinCall& call, const Expr& box) {
   const auto dimension = integer_literal(check_integer(call.context, call.arguments[1]));
   if (!dimension || *dimension < 0 || *dimension >= rank_of(box))
     throw Mistake("out-of-range", call.arguments[1].span,
                   "the dimension must be written as a number from 0 to {}", rank_of(box) - 1);
-  return axis(box, *dimension);
+  return *dimension;
+}
+
+Expr chosen_axis(const BuiltinCall& call, const Expr& box) {
+  return axis(box, chosen_dimension(call, box));
+}
+
+Entity one_axis(const BuiltinCall& call) {
+  const Region region = region_argument(call, 0);
+  const int dimension = chosen_dimension(call, region.box);
+  return Region::whole(axis(region.box, dimension), {region.name(dimension)});
 }
 
 Expr measure(Builtin function, const Expr& range) {
@@ -51,20 +63,62 @@ BuiltinRule measuring(Builtin function) {
           }};
 }
 
+/// How many indices the box has, if numbers and `param`s say.
+std::optional<double> size_at_launch(const Context& context, const Expr& box) {
+  double size = 1;
+  for (int d = 0; d < rank_of(box); ++d) {
+    const Expr origin = origin_of_range(context, axis(box, d));
+    if (origin.op != Op::range) return std::nullopt;
+    const auto low = launch_constant(context, origin.operands[0]),
+               high = launch_constant(context, origin.operands[1]);
+    if (!low || !high) return std::nullopt;
+    size *= std::max(double(*high) - double(*low), 0.0);
+  }
+  return size;
+}
+
+/// `count`, which counts indices of `box`. It fails if the box has more than an `int` can count.
+Expr countable(Context& context, const Expr& box, Expr count, Span span) {
+  constexpr double kMostIndices = 0x1p63 * (1 - 1e-14);  // Less what rounding could hide.
+  if (rank_of(box) == 1) return count;
+  if (const auto size = size_at_launch(context, box)) {
+    if (*size < kMostIndices) return count;
+    fix_settings(context);
+  }
+  Expr size = real(1);
+  for (int d = 0; d < rank_of(box); ++d)
+    size = make(Op::multiply, Type::real(),
+                list(std::move(size), convert(context, volume(axis(box, d)), Type::real())));
+  Expr one_if_few = select(compare(Op::less, std::move(size), real(kMostIndices)), integer(1), integer(0));
+  Expr zero = within(integer(0), integer(0), std::move(one_if_few),
+                     "this region has 2^63 indices or more, which no `int` can count", span);
+  return on_integers(Op::add, std::move(count), std::move(zero));
+}
+
 Entity size(const BuiltinCall& call) {
   Entity entity = check_entity(call.context, call.arguments[0]);
   const Expr* value = std::get_if<Expr>(&entity);
   if (value && value->type.kind == Type::Kind::small && call.arguments.size() == 1)
     return integer(value->type.length);
-  const Expr box = box_from(call.context, std::move(entity), call.arguments[0].span);
-  return volume(call.arguments.size() == 2 ? chosen_axis(call, box) : box);
+  const Expr box = region_from(call.context, std::move(entity), call.arguments[0].span).box;
+  if (call.arguments.size() == 2) return volume(chosen_axis(call, box));
+  return countable(call.context, box, volume(box), call.span);
+}
+
+/// A range whose bounds have crossed is the empty one at its first bound, as in kernel::range_make.
+Expr end_of(const Context& context, const Expr& range) {
+  const Expr &low = range.operands[0], &high = range.operands[1];
+  const auto lows = bounds_of(context, low), highs = bounds_of(context, high);
+  if (lows && highs && lows->most <= highs->least) return high;
+  return builtin(Builtin::max, Type::integer(), {low, high});
 }
 
 Expr grown(const Context& context, const Expr& along, const Expr& count) {
   const Expr origin = origin_of_range(context, along);
+  const bool shrinks = integer_literal(count).value_or(0) < 0;
   if (origin.op == Op::range && is_stable(context, origin))
     return range(on_integers(Op::subtract, origin.operands[0], count),
-                 on_integers(Op::add, origin.operands[1], count));
+                 on_integers(Op::add, shrinks ? origin.operands[1] : end_of(context, origin), count));
   auto index_at = [&](Expr position) {
     return builtin(Builtin::range_index, Type::integer(), list(along, std::move(position)));
   };
@@ -76,7 +130,8 @@ Expr grown(const Context& context, const Expr& along, const Expr& count) {
 /// `sign` is 1 for `grow`, and -1 for `shrink`.
 template <int sign>
 Entity grow(const BuiltinCall& call) {
-  const Expr box = box_argument(call, 0);
+  const Region region = region_argument(call, 0);
+  const Expr& box = region.box;
   auto counts = per_dimension(call.context, check_value(call.context, call.arguments[1]),
                               rank_of(box), "a width", true);
   std::vector<Expr> ranges;
@@ -87,19 +142,24 @@ Entity grow(const BuiltinCall& call) {
                          ? axis(box, d)
                          : grown(call.context, axis(box, d), counts[d]));
   }
-  return Region::whole(product(std::move(ranges)));
+  return Region::whole(product(std::move(ranges)), region.names);
 }
 
 Entity intersect(const BuiltinCall& call) {
-  const Expr first = box_argument(call, 0), second = box_argument(call, 1);
+  const Region one = region_argument(call, 0), other = region_argument(call, 1);
+  const Expr &first = one.box, &second = other.box;
   if (rank_of(first) != rank_of(second))
     throw Mistake("rank-mismatch", call.span, "these regions have {} and {} dimensions",
                   rank_of(first), rank_of(second));
   std::vector<Expr> ranges;
-  for (int d = 0; d < rank_of(first); ++d)
+  std::vector<DimensionName> names;
+  for (int d = 0; d < rank_of(first); ++d) {
     ranges.push_back(
         builtin(Builtin::range_meet, Type::region(1), list(axis(first, d), axis(second, d))));
-  return Region::whole(product(std::move(ranges)));
+    const bool names_differ = one.name(d) && other.name(d) && one.name(d) != other.name(d);
+    names.push_back(names_differ ? 0 : std::max(one.name(d), other.name(d)));
+  }
+  return Region::whole(product(std::move(ranges)), std::move(names));
 }
 
 std::vector<Expr> index_argument(const BuiltinCall& call, std::size_t i, const Expr& box) {
@@ -114,13 +174,13 @@ Entity holds(const BuiltinCall& call) {
 
 Entity to_position(const BuiltinCall& call) {
   const Expr box = box_argument(call, 1);
-  return flatten(call.context, box, index_argument(call, 0, box));
+  return countable(call.context, box, flatten(call.context, box, index_argument(call, 0, box)), call.span);
 }
 
 Entity to_index(const BuiltinCall& call) {
   Expr position = check_integer(call.context, call.arguments[0]);
   const Expr box = box_argument(call, 1);
-  position = within(std::move(position), integer(0), volume(box),
+  position = within(std::move(position), integer(0), countable(call.context, box, volume(box), call.span),
                     "a position is outside its region", call.span);
   return one_or_tuple(unflatten(call.context, box, position));
 }
@@ -130,24 +190,26 @@ Entity reshape(const BuiltinCall& call) {
   ArrayExpr whole = check_whole(context, call.arguments[0]);
   const ArrayView* view = std::get_if<ArrayView>(&whole.entity);
   const ArrayId array = view ? view->id : to_array(context, std::move(whole));
-  const Expr shape =
-      name_region(context, {"", call.span}, Region::whole(box_argument(call, 1))).box;
+  const Region seen = region_argument(call, 1);
+  const Expr shape = name_region(context, {"", call.span}, Region::whole(seen.box)).box;
   const Expr box = context.arrays[array].region.box;
   const tree::Text text = {{"an array over ", box},
                            {" cannot be reshaped to ", shape},
                            {", which has a different size"}};
-  emit_assertion(context, compare(Op::equal, volume(box), volume(shape)), text, call.span);
-  return ArrayView{array, shape};
+  emit_assertion(context, compare(Op::equal, volume(box), countable(context, shape, volume(shape), call.span)), text, call.span);
+  return ArrayView{array, shape, seen.names};
 }
 
 Entity nonzero(const BuiltinCall& call) {
-  const ArrayId array = to_array(call.context, check_whole(call.context, call.arguments[0]));
+  const ArrayExpr whole = check_whole(call.context, call.arguments[0]);
+  const ArrayId array = to_array(call.context, whole);
   const Type& element = call.context.program.arrays[array].element;
   if (!element.is_number() && element != Type::boolean())
     throw Mistake("operand-types", call.span, "`nonzero` cannot take an array of `{}`",
                   to_string(element));
   Region region = call.context.arrays[array].region;
   region.masks = {{array}};
+  region.names = region_of(call.context, whole)->names;
   return region;
 }
 
@@ -161,9 +223,7 @@ void add_region_builtins(BuiltinRules& rules) {
   rules["stride"] = measuring(Builtin::range_stride);
   rules["rank"] = {1, 1,
                    [](const BuiltinCall& call) { return integer(rank_of(box_argument(call, 0))); }};
-  rules["axis"] = {2, 2, [](const BuiltinCall& call) {
-                     return Region::whole(chosen_axis(call, box_argument(call, 0)));
-                   }};
+  rules["axis"] = {2, 2, one_axis};
   rules["region_of"] = {
       1, 1, [](const BuiltinCall& call) { return region_of(call.context, array_argument(call)); }};
   rules["grow"] = {2, 2, grow<1>};

@@ -66,7 +66,8 @@ Region check_region_operator(Context& context, const Syntax& written) {
   const bool is_step = written.op == Operator::by;
   const bool region_first = is_step || written.op == Operator::at;
   const Syntax &whole = written.operands[!region_first], &amount = written.operands[region_first];
-  const Expr box = box_of(check_region(context, whole), whole.span);
+  const Region region = check_region(context, whole);
+  const Expr box = box_of(region, whole.span);
   spend(context, node_count(box) * rank_of(box), written.span);
   auto amounts = per_dimension(context, check_value(context, amount), rank_of(box),
                                is_step ? "a step" : "a direction", is_step);
@@ -80,7 +81,7 @@ Region check_region_operator(Context& context, const Syntax& written) {
     ranges.push_back(builtin(builtin_of(*written.op), Type::region(1),
                              list(axis(box, d), std::move(amounts[d]))));
   }
-  return Region::whole(with_span(product(std::move(ranges)), written.span));
+  return Region::whole(with_span(product(std::move(ranges)), written.span), region.names);
 }
 
 Region as_region(const Context& context, Entity entity, Span span) {
@@ -128,6 +129,7 @@ Region multiply_regions(std::vector<Region> regions, Span span) {
   for (Region& region : regions) {
     for (Region::Mask mask : region.masks) all.masks.push_back({mask.array, mask.first + rank});
     all.parts.insert(all.parts.end(), region.parts.begin(), region.parts.end());
+    for (DimensionName name : names_of(region)) all.names.push_back(name);
     rank += region.rank();
     boxes.push_back(std::move(region.box));
   }
@@ -165,6 +167,12 @@ Region settle(Context& context, Region region, Span span) {
 
 Region name_region(Context& context, const syntax::Name& name, Region region) {
   require_fixed(context, region, name.span);
+  if (!name.text.empty()) {
+    std::vector<DimensionName> names = new_names(context, name.text, region.rank());
+    for (int d = 0; d < region.rank(); ++d)
+      if (region.name(d)) names[d] = region.name(d);
+    region.names = std::move(names);
+  }
   if (region.box.op == Op::variable && is_stable(context, region.box)) return region;
   const bool is_product = factors_of(region).size() > 1;
   region.box = define(context, name, std::move(region.box));
@@ -176,6 +184,29 @@ Region name_region(Context& context, const syntax::Name& name, Region region) {
     first += rank_of(part);
   }
   return region;
+}
+
+std::vector<DimensionName> new_names(Context& context, const std::string& name, int rank) {
+  std::vector<DimensionName> names;
+  for (int d = 0; d < rank; ++d) {
+    context.dimension_names.push_back(rank == 1 ? fmt::format("`{}`", name)
+                                                : fmt::format("`axis({}, {})`", name, d));
+    names.push_back(context.dimension_names.size());
+  }
+  return names;
+}
+
+std::vector<DimensionName> names_of(const Region& region, int first, int count) {
+  std::vector<DimensionName> names;
+  for (int d = first; d < first + count; ++d) names.push_back(region.name(d));
+  return names;
+}
+
+std::vector<Dimension> dimensions_of(Context& context, const Region& region) {
+  std::vector<Dimension> dimensions;
+  for (int bounds : value_numbers(context, region.box))
+    dimensions.push_back({region.name(dimensions.size()), bounds});
+  return dimensions;
 }
 
 std::vector<Expr> per_dimension(Context& context, Expr value, int rank, std::string_view what,

@@ -22,9 +22,18 @@ Expr box_of(const Region& region, Span span);
 
 /// The same region, no longer affected by assignments. Throws if it depends on an index.
 Region settle(Context& context, Region region, Span span);
-/// Declares a constant that holds the region.
+/// Declares a constant that holds the region. Dimensions without a name get one from `name`.
 Region name_region(Context& context, const syntax::Name& name, Region region);
 void require_fixed(const Context& context, const Region& region, Span span);
+
+/// New names for all the dimensions of a region that is called `name`.
+std::vector<DimensionName> new_names(Context& context, const std::string& name, int rank);
+/// The names of `count` of the region's dimensions, from `first` on.
+std::vector<DimensionName> names_of(const Region& region, int first, int count);
+inline std::vector<DimensionName> names_of(const Region& region) {
+  return names_of(region, 0, region.rank());
+}
+std::vector<Dimension> dimensions_of(Context& context, const Region& region);
 
 /// One int for each of `rank` dimensions. With `broadcast`, one int stands for all.
 std::vector<Expr> per_dimension(Context& context, Expr value, int rank, std::string_view what,
