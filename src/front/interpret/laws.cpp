@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/large_stack.h"
+#include "base/types/subnormals.h"
 #include "base/types/values.h"
 #include "front/interpret/reducers.h"
 #include "front/interpret/samples.h"
@@ -18,7 +20,6 @@ using Elements = std::vector<Element>;
 
 /// Two ways to a state, each with its description, that must give the same result.
 struct Claim {
-  std::string inputs;
   std::string one_way;
   Bytes one;
   std::string other_way;
@@ -36,27 +37,57 @@ class Trials {
     longest_ = trial < 60 ? 1 + trial / 20 : trial % 10 == 0 ? 40 : 6;
     variety_ = trial < 10 ? 0 : trial < 40 ? trial % 2 : trial % (Sampler::kMostVariety + 1);
     next_index_ = trial < 60 ? 0 : sampler_.below(10);
+    drawn_.clear();
+  }
+
+  /// The parts of the latest claim.
+  const std::string& inputs() const { return inputs_; }
+
+  /// Whether the reduction takes the latest claim's elements at all: no bin is out of range, say.
+  bool takes_its_inputs() try {
+    interpreter_.finalize(reducer_, fold(drawn_));
+    return true;
+  } catch (const UserError&) {
+    return false;
   }
 
   Claim identity() {
     const Elements a = draw();
     const bool on_left = sampler_.below(2);
-    return {"a = " + show(a), "a", fold(a),
+    inputs_ = "a = " + show(a);
+    return {"a", fold(a),
             on_left ? "combine(identity, a)" : "combine(a, identity)",
             on_left ? combine(fold({}), fold(a)) : combine(fold(a), fold({}))};
   }
 
   Claim associativity() {
     const Elements a = draw(), b = draw(), c = draw();
-    return {fmt::format("a = {}, b = {}, c = {}", show(a), show(b), show(c)),
-            "combine(combine(a, b), c)", combine(combine(fold(a), fold(b)), fold(c)),
+    inputs_ = fmt::format("a = {}, b = {}, c = {}", show(a), show(b), show(c));
+    return {            "combine(combine(a, b), c)", combine(combine(fold(a), fold(b)), fold(c)),
             "combine(a, combine(b, c))", combine(fold(a), combine(fold(b), fold(c)))};
   }
 
   Claim agreement() {
     const Elements a = draw(), b = draw();
-    return {fmt::format("a = {}, b = {}", show(a), show(b)), "accumulating a and then b",
+    inputs_ = fmt::format("a = {}, b = {}", show(a), show(b));
+    return {"accumulating a and then b",
             fold(b, fold(a)), "combine(a, b)", combine(fold(a), fold(b))};
+  }
+
+  /// Tiles' states are combined in a tree, and a scan goes on accumulating from the result.
+  Claim empty_parts() {
+    // Which parts have elements. A large state gets few trials, so the likeliest come first.
+    static constexpr std::string_view kPatterns[] = {"c", "a", "d", "b", "ac", "ad", "cd", "bd", ""};
+    const std::string_view pattern = kPatterns[empty_trials_++ % std::size(kPatterns)];
+    auto part = [&](char name) { return pattern.find(name) == pattern.npos ? Elements() : draw(); };
+    const Elements a = part('a'), b = part('b'), c = part('c'), d = part('d');
+    inputs_ = fmt::format("a = {}, b = {}, c = {}, d = {}", show(a), show(b), show(c), show(d));
+    const bool leftwards = pattern == "c" || (pattern != "a" && sampler_.below(2));
+    return {"accumulating them in turn", fold(drawn_),
+            leftwards ? "accumulating d after combine(combine(a, b), c)"
+                      : "accumulating d after combine(a, combine(b, c))",
+            fold(d, leftwards ? combine(combine(fold(a), fold(b)), fold(c))
+                              : combine(fold(a), combine(fold(b), fold(c))))};
   }
 
   /// The parts are interleaved, as those of a tile's lanes and of a grid's tiles are.
@@ -64,7 +95,8 @@ class Trials {
     Elements all = draw(), a, b;
     std::ranges::move(draw(), std::back_inserter(all));
     for (const Element& element : all) (sampler_.below(2) ? a : b).push_back(element);
-    return {fmt::format("a = {}, b = {}", show(a), show(b)), "accumulating " + show(all), fold(all),
+    inputs_ = fmt::format("a = {}, b = {}", show(a), show(b));
+    return {"accumulating " + show(all), fold(all),
             "combine(a, b)", combine(fold(a), fold(b))};
   }
 
@@ -72,9 +104,10 @@ class Trials {
     const Elements before = sampler_.below(2) ? draw() : Elements();
     Elements run(1 + sampler_.below(longest_), draw_values());
     for (Element& element : run) add_index(element);
+    drawn_.insert(drawn_.end(), run.begin(), run.end());
     const Elements after = sampler_.below(2) ? draw() : Elements();
-    return {fmt::format("the run {}, between {} and {}", show(run), show(before), show(after)),
-            "accumulate", fold(after, fold(run, fold(before))), "accumulate_run",
+    inputs_ = fmt::format("the run {}, between {} and {}", show(run), show(before), show(after));
+    return {            "accumulate", fold(after, fold(run, fold(before))), "accumulate_run",
             fold(after, interpreter_.accumulate_run(reducer_, fold(before), run[0], run.size()))};
   }
 
@@ -96,6 +129,7 @@ class Trials {
   Elements draw() {
     Elements elements(1 + sampler_.below(longest_));
     for (Element& element : elements) add_index(element = draw_values());
+    drawn_.insert(drawn_.end(), elements.begin(), elements.end());
     return elements;
   }
 
@@ -130,6 +164,9 @@ class Trials {
   Sampler sampler_;
   int longest_ = 1, variety_ = 0;
   std::int64_t next_index_ = 0;
+  std::size_t empty_trials_ = 0;
+  Elements drawn_;  // All of this trial's, in order.
+  std::string inputs_;
 };
 
 struct Law {
@@ -152,6 +189,9 @@ std::vector<Law> laws_of(const tree::Reduction& steps) {
   if (steps.accumulate_run)
     laws.push_back({&Trials::run, "law-run", "its `accumulate_run` disagrees with its `accumulate`",
                     "`accumulate_run` must do what `accumulate` would, once for each element"});
+  laws.push_back({&Trials::empty_parts, "law-identity", "it goes wrong when parts are empty",
+                  "either side of `combine` may have no elements, and so may both; do not divide by "
+                  "their count"});
   return laws;
 }
 
@@ -174,7 +214,16 @@ Verdict try_law(const tree::Program& program, Interpreter& interpreter, const Re
   const int count = std::clamp<int>(1'000'000 / size_of(state), 4, 300);
   Trials trials(program, interpreter, reducer);
   Verdict verdict;
-  for (int trial = 0; trial < count; ++trial) try {
+  auto refute = [&](std::vector<std::string> notes) {
+    notes.insert(notes.begin(), "take " + trials.inputs());
+    verdict.counter_example =
+        render(program.sources, {.code = law.code,
+                                 .message = fmt::format("in `{}`, {}", steps.name, law.breach),
+                                 .labels = {{steps.span}},
+                                 .notes = std::move(notes),
+                                 .help = law.help});
+  };
+  for (int trial = 0; trial < count && verdict.counter_example.empty(); ++trial) try {
       trials.start(trial * 300 / count);
       const Claim claim = (trials.*law.claim)();
       const Bytes one = interpreter.finalize(reducer, claim.one);
@@ -186,29 +235,28 @@ Verdict try_law(const tree::Program& program, Interpreter& interpreter, const Re
       const auto show = [&](const Bytes& x) {
         return shorten(format_value(steps.result, x.data()));
       };
-      verdict.counter_example = render(
-          program.sources, {.code = law.code,
-                            .message = fmt::format("in `{}`, {}", steps.name, law.breach),
-                            .labels = {{steps.span}},
-                            .notes = {"take " + claim.inputs, claim.one_way + " gives " + show(one),
-                                      claim.other_way + " gives " + show(other)},
-                            .help = law.help});
-      break;
+      refute({claim.one_way + " gives " + show(one), claim.other_way + " gives " + show(other)});
     } catch (const UserError& error) {
-      verdict.refusal = error.what();  // Such as a bin out of range: not an input that it takes.
+      if (!trials.takes_its_inputs()) {
+        verdict.refusal = error.what();
+        continue;
+      }
+      refute({"accumulating them in turn works, but in parts it fails with the next error"});
+      verdict.counter_example += error.what();
     }
   return verdict;
 }
 
-}  // namespace
-
-std::string check_laws(const tree::Program& program, const Settings& settings) {
+std::string try_all_laws(const tree::Program& program, const Settings& settings) {
   Interpreter interpreter(program, settings, [](std::string_view) {});
   std::string report, mistakes;
   for (const Reducer& reducer : prepare_reducers(program, settings, interpreter)) {
     int passed = 0;
     std::string refusal;
+    const std::size_t earlier_mistakes = mistakes.size();
     for (const Law& law : laws_of(reducer.steps)) {
+      // Whatever breaks another law shows with empty parts too, where it is harder to see.
+      if (law.claim == &Trials::empty_parts && mistakes.size() > earlier_mistakes) continue;
       const Verdict verdict = try_law(program, interpreter, reducer, law);
       if (!verdict.counter_example.empty()) mistakes += verdict.counter_example;
       if (verdict.passed == 0) refusal = verdict.refusal;
@@ -223,6 +271,15 @@ std::string check_laws(const tree::Program& program, const Settings& settings) {
   }
   if (!mistakes.empty()) throw UserError(mistakes);
   return report.empty() ? "the program has no reductions\n" : report;
+}
+
+}  // namespace
+
+std::string check_laws(const tree::Program& program, const Settings& settings) {
+  const SubnormalMode mode(program.subnormals);
+  std::string report;
+  on_large_stack([&] { report = try_all_laws(program, settings); });
+  return report;
 }
 
 }  // namespace tessel::interpret

@@ -11,9 +11,11 @@ namespace tessel::interpret {
 ///  - combining with the identity, on either side, changes nothing;
 ///  - combine is associative;
 ///  - combining two parts gives what accumulating them in turn does;
+///  - all that holds when several parts are empty, as tiles and lanes often are;
 ///  - accumulate_run gives what repeated accumulation does;
 ///  - order does not matter, if it is declared `commutative`.
 ///
+/// An error breaks a law too, unless accumulating the same elements in order also fails.
 /// States are compared by what `finalize` makes of them, floats to rounding. Parameters have the
 /// values that the program gives them where those are known without running it, and are otherwise
 /// made up. The same program always gets the same trials.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "base/errors.h"
+#include "base/types/values.h"
 #include "front/interpret/samples.h"
 #include "front/tree/walk.h"
 
@@ -10,42 +12,122 @@ namespace tessel::interpret {
 namespace {
 
 using tree::Expr, tree::Op;
-using Known = std::set<tree::VariableId>;
 using Uses = std::map<tree::ReductionId, const tree::Reduce*>;
 
 constexpr std::int64_t kMadeUp = 3;
 
-bool is_known(const Expr& expr, const Known& known) {
-  if (expr.op == Op::variable) return known.contains(tree::VariableId(expr.id));
-  return expr.op != Op::element && expr.op != Op::region_of && expr.op != Op::reduce &&
-         std::ranges::all_of(expr.operands, [&](const Expr& x) { return is_known(x, known); });
-}
+constexpr std::int64_t kUnsetParameter = 16;  // As the checker takes it, for small arrays' lengths.
 
-Known declare_variables(const tree::Program& program, const Settings& settings,
-                        Interpreter& interpreter) {
-  for (tree::VariableId id : program.variables.ids())
-    interpreter.declare(id, filled_with(program.variables[id].type, kMadeUp));
-  Known set_at_launch, known;
-  for (const tree::Parameter& parameter : program.parameters)
-    if (settings.parameters.contains(program.variables[parameter.variable].name))
-      set_at_launch.insert(parameter.variable);
-  for (const tree::Stmt& stmt : program.main) {
-    const auto* declare = std::get_if<tree::Declare>(&stmt.node);
-    if (!declare) continue;
-    if (!set_at_launch.contains(declare->variable) &&
-        !(declare->value && is_known(*declare->value, known)))
-      continue;
-    interpreter.execute(stmt);
-    known.insert(declare->variable);
+/// Gives main's variables values that the program could have. The checker leaves out the checks of
+/// subscripts that it has proved, as for `count(a > 0) % 2`, so such a formula must still be computed.
+class MainsVariables {
+ public:
+  MainsVariables(const tree::Program& program, const Settings& settings, Interpreter& interpreter)
+      : program_(program), interpreter_(interpreter) {
+    for (tree::VariableId id : program.variables.ids())
+      interpreter.declare(id, filled_with(program.variables[id].type, kMadeUp));
+    find_unknown();
+    for (const tree::Stmt& stmt : program.main)
+    {
+      const auto* declare = std::get_if<tree::Declare>(&stmt.node);
+      if (!declare) continue;
+      const std::string& name = program.variables[declare->variable].name;
+      if (is_parameter(*declare) && settings.parameters.contains(name))
+        interpreter.execute(stmt);
+      else
+        define(*declare);
+    }
   }
-  return known;
-}
+
+  /// Nothing if it fails, or needs what is not known.
+  std::optional<Bytes> real_value(const Expr& expr) try {
+    std::set<tree::FunctionId> seen;
+    if (find_expr(expr, [&](const Expr& part) { return is_unknown(part, seen); })) return std::nullopt;
+    return interpreter_.evaluate(expr);
+  } catch (const UserError&) {
+    return std::nullopt;
+  }
+
+  /// Whether all the variables that `expr` itself reads are main's own, and not a function's.
+  bool reads_only_mains(const Expr& expr) const {
+    return !find_expr(expr, [&](const Expr& part) {
+      return part.op == Op::variable && !declared_.contains(tree::VariableId(part.id));
+    });
+  }
+
+ private:
+  bool is_parameter(const tree::Declare& declare) const {
+    return std::ranges::count(program_.parameters, declare.variable, &tree::Parameter::variable);
+  }
+
+  void find_unknown() {
+    for (const tree::Stmt& stmt : program_.main) {
+      if (const auto* declare = std::get_if<tree::Declare>(&stmt.node))
+        declared_.insert(declare->variable);
+      if (const auto* measure = std::get_if<tree::Measure>(&stmt.node))
+        unknown_.insert(measure->variable);
+      if (const auto* call = std::get_if<tree::Call>(&stmt.node); call && call->result)
+        unknown_.insert(*call->result);
+    }
+    tree::for_each_node<tree::Assign>(program_, [&](const tree::Assign& assign, Span) {
+      const Expr* root = &assign.target;
+      while (root->op != Op::variable) root = &root->operands[0];
+      if (declared_.contains(tree::VariableId(root->id))) unknown_.emplace(root->id);
+    });
+  }
+
+  void define(const tree::Declare& declare) {
+    const tree::VariableId id = declare.variable;
+    std::optional<Bytes> value;
+    if (declare.value && !unknown_.contains(id)) {
+      value = real_value(*declare.value);
+      if (!value) {
+        unknown_.insert(id);
+        value = possible_value(*declare.value);
+      }
+    } else {
+      unknown_.insert(id);
+      if (is_parameter(declare) && program_.variables[id].type.is_integer())
+        value = filled_with(program_.variables[id].type, kUnsetParameter);
+    }
+    if (value) interpreter_.declare(id, std::move(*value));
+  }
+
+  bool is_unknown(const Expr& expr, std::set<tree::FunctionId>& seen) const {
+    if (expr.op == Op::variable) return unknown_.contains(tree::VariableId(expr.id));
+    if (expr.op == Op::call && seen.emplace(expr.id).second)
+      return any_expr(program_.functions[tree::FunctionId(expr.id)].body,
+                      [&](const Expr& part) { return is_unknown(part, seen); });
+    return expr.op == Op::element || expr.op == Op::region_of || expr.op == Op::reduce;
+  }
+
+  /// No function is called, since it might not end on made-up arguments, and no check fails.
+  Bytes possible_value(const Expr& expr) {
+    if (expr.op == Op::element || expr.op == Op::region_of || expr.op == Op::reduce ||
+        expr.op == Op::call || expr.op == Op::extern_call)
+      return filled_with(expr.type, kMadeUp);
+    if (expr.op == Op::nonzero) return possible_value(expr.operands[0]);
+    Expr flat = expr;
+    for (Expr& operand : flat.operands)
+      operand = {.type = operand.type, .value = possible_value(operand)};
+    try {
+      return interpreter_.evaluate(flat);
+    } catch (const UserError&) {
+      return expr.op == Op::within ? flat.operands[1].value : filled_with(expr.type, kMadeUp);
+    }
+  }
+
+  const tree::Program& program_;
+  Interpreter& interpreter_;
+  std::set<tree::VariableId> declared_;  // At the top level.
+  std::set<tree::VariableId> unknown_;
+};
 
 }  // namespace
 
 std::vector<Reducer> prepare_reducers(const tree::Program& program, const Settings& settings,
                                       Interpreter& interpreter) {
-  const Known known = declare_variables(program, settings, interpreter);
+  MainsVariables variables(program, settings, interpreter);
   Uses uses;
   tree::for_each_body(program, [&](const tree::Block& body) {
     any_expr(body, [&](const Expr& expr) {
@@ -62,9 +144,9 @@ std::vector<Reducer> prepare_reducers(const tree::Program& program, const Settin
       const Expr* given = uses.contains(id) ? &uses[id]->parameters[i] : nullptr;
       // Made-up floats rise, so that a `low` is less than the `high` after it.
       const Type& type = program.variables[steps.parameters[i]].type;
-      parameters.push_back(given && is_known(*given, known)
-                               ? interpreter.evaluate(*given)
-                               : filled_with(type, type.is_float() ? 1 + 2 * i : kMadeUp));
+      const auto real =
+          given && variables.reads_only_mains(*given) ? variables.real_value(*given) : std::nullopt;
+      parameters.push_back(real ? *real : filled_with(type, type.is_float() ? 1 + 2 * i : kMadeUp));
     }
     reducers.push_back({steps, std::move(parameters), steps.span});
   }

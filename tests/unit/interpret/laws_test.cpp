@@ -102,5 +102,49 @@ TEST(Laws, UseTheProgramsParametersAndPassOverInputsThatItRefuses) {
               HasSubstr("`tally` kept its laws"));
 }
 
+std::string running_mean(const std::string& combine) {
+  return R"(reduction average(x: int) commutative {
+      state { n, total: int; mean: f64 }
+      accumulate { n += 1; total += x; mean += (x - mean) / n }
+      combine(right) { )" + combine + R"(; n += right.n; total += right.total }
+      finalize { return mean }
+    })";
+}
+
+TEST(Laws, FindACombineThatFailsOnTwoEmptyParts) {
+  const std::string update = "mean += (right.mean - mean) * right.n / (n + right.n)";
+  EXPECT_THAT(verdict(running_mean(update)), HasSubstr("when parts are empty"));
+  EXPECT_THAT(verdict(running_mean("if right.n == 0 { return }; " + update)), HasSubstr("kept its laws"));
+}
+
+TEST(Laws, CountAnErrorThatOnlyPartsCause) {
+  EXPECT_THAT(verdict(running_mean("assert right.n > 0; mean = (total + right.total) / (n + right.n)")),
+              AllOf(HasSubstr("law-identity"), HasSubstr("in parts it fails")));
+}
+
+TEST(Laws, MakeUpOnlyValuesThatTheProgramCouldHave) {
+  EXPECT_THAT(verdict(R"(
+    var a: [0..3] f64 = 1
+    var n = 0
+    n = 2
+    let share = 6 div n
+    let side = (6 div (count(a > 5) - 3)) % 2
+    let other = count(a > 0) % 2
+    reduction sided(x: f64) {
+      state { total: f64[2] }
+      accumulate { total[side] += x; total[other] += share }
+      combine(right) { total += right.total }
+    })"),
+              HasSubstr("`sided` kept its laws"));
+}
+
+TEST(Laws, AllowRecursionAsDeepAsARunDoes) {
+  EXPECT_THAT(verdict(R"(
+    fn depth(n: int) -> int = if n == 0 then 0 else 1 + depth(n - 1)
+    let x = depth(9000)
+    print sum[i in 0..3](x))"),
+              HasSubstr("kept its laws"));
+}
+
 }  // namespace
 }  // namespace tessel::interpret
