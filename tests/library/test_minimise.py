@@ -91,3 +91,9 @@ def test_it_says_why_it_failed_and_never_goes_uphill(tessel):
     assert (minimise(tessel, sign=-1, saying="stalled after 0")[0] == START).all()
     minimise(tessel, cliff=0.1, saying="stopped after 0")
     minimise(tessel, gain="inf", saying="stopped after 0")
+
+
+@pytest.mark.parametrize("start", [(-120, 100), (-1200, 1000), (300, -5000)])
+def test_a_poor_guess_does_not_loosen_the_test(tessel, start):
+    bounds = (np.full(2, -np.inf), np.full(2, np.inf))
+    assert np.allclose(minimise(tessel, bounds, np.array(start, float), tolerance=1e-8)[0], 1, atol=1e-2)

@@ -111,3 +111,33 @@ def test_long_single_precision_sums_are_accurate(tessel):
 
 def test_keep_their_laws(tessel):
     tessel("check", tessel.write(PROGRAM), "--laws")
+
+
+def test_the_most_negative_integers_have_a_size(tessel):
+    program = "print max_abs([i32(5), i32(-inf)]), max_abs([5, int(-inf)]), is_finite(max_abs([complex(f32(3e38), f32(3e38))]))"
+    narrow, wide, is_finite = tessel("run", tessel.write(program)).stdout.split()
+    assert (float(narrow), float(wide), is_finite) == (2**31, 2**63, "true")
+
+
+@pytest.mark.parametrize("how", [["--interpret"], ["-n", "2", "--tiles", "3"]], ids=["interpreted", "compiled"])
+def test_an_infinity_anywhere_is_the_mean_of_moments(tessel, how):
+    program = "for at in 0..6 { print moments[i in 0..6](if i == at then -inf else 1.0) }"
+    assert tessel("run", tessel.write(program), *how).stdout == "{mean = -inf, variance = nan}\n" * 6
+
+
+@pytest.mark.parametrize("name", ["variance[{}]({})", "nanvariance[{}]({})", "moments[{}]({}).variance"])
+def test_a_first_spike_does_not_swamp_a_long_variance(tessel, name):
+    n = 30_000_000
+    value = name.format(f"t in 0..{n} per 0", "if t == 0 then 0.1 else 0")
+    found = tessel("run", tessel.write(f"var v: [0..2] f64\n[0..2] v = {value}\nprint v[0]"), "-n", 1).stdout
+    assert float(found) == pytest.approx(0.01 / n * (1 - 1 / n), rel=1e-6, abs=0)
+
+
+def test_bins_of_subnormal_width(tessel):
+    program = "for k in 0..4 { print bin_of((k + 0.5) * 1e-310, 4, 0, 4e-310) }"
+    assert tessel("run", tessel.write(program)).stdout.split() == ["0", "1", "2", "3"]
+
+
+def test_random_integers_are_uniform_up_to_the_largest(tessel):
+    program = "let n = 6 * 10^18\nprint mean[i in 0..10000](f64(random_int(1, i, n) < n div 2))"
+    assert float(tessel("run", tessel.write(program)).stdout) == pytest.approx(0.5, abs=0.02)

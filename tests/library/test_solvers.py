@@ -1,5 +1,7 @@
 """The library's linear solvers against direct solutions and SciPy's, for real and complex operators."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 import scipy.sparse.linalg
@@ -170,3 +172,66 @@ def test_extreme_scales_are_solved_or_refused(tessel, kind, far):
     assert min(converged(1, far), converged(1, 1 / far), converged(far, far), converged(1 / far, 1 / far)) >= 4
     hopeless = [("inf", 1), ("nan", 1), (1, "inf"), (1, "nan"), (far, 1 / far), (1 / far, far)]
     assert [converged(*case) for case in hopeless] == [0] * len(hopeless)
+
+
+STENCIL = """
+import solvers
+region Line = [0..{n}]
+fn apply(u: [Line] {type}) -> [Line] {type} = {formula}
+var b: [Line] {type} border {border}
+var x: [Line] {type} border {border}
+[i in Line] {{ b = {b}; x = {guess} }}
+let first = norm(b - apply(x))
+let outcome = {call}, {options})
+print outcome.reason, outcome.iterations, outcome.residual, norm(b - apply(x)), norm(b), first, max_abs(x)
+"""
+SOLVED, LEAST_SQUARES, LIMIT, BREAKDOWN, STALLED = range(5)
+
+
+def on_a_line(tessel, solver, options, **problem):
+    """The residual that is reported must be the true one. Gives the reason, and that residual beside |b| and the first."""
+    problem = dict(n=100, type="f64", formula="2 * u - u@1 - u@-1", border=0, b=1, guess=0) | problem
+    text = STENCIL.format(call=CALLS[solver].replace("adjoint", "apply"), options=options, **problem)
+    reason, iterations, reported, residual, size, first, largest = map(float, tessel("run", tessel.write(text), "-n", 2).stdout.split())
+    assert reported == pytest.approx(residual, rel=1e-6)
+    return SimpleNamespace(reason=reason, iterations=iterations, residual=residual, size=size, first=first, largest=largest)
+
+
+def test_bicgstab_recovers_when_its_recurrence_loses_the_residual(tessel):
+    found = on_a_line(tessel, "bicgstab", "1e-8", formula="2 * u - 0.1 * u@1 - 1.9 * u@-1")
+    assert found.reason == SOLVED and found.residual <= 1e-8 * found.size
+
+
+@pytest.mark.parametrize("solver", CALLS)
+def test_single_precision_stalls_where_rounding_is_in_the_way(tessel, solver):
+    found = on_a_line(tessel, solver, "1e-7", type="f32", n=60, b="0.1 + random(1, i)")
+    assert found.reason == STALLED and found.residual < 1e-3 * found.size
+
+
+@pytest.mark.parametrize("solver", CALLS)
+def test_a_guess_far_larger_than_the_answer_is_no_obstacle(tessel, solver):
+    found = on_a_line(tessel, solver, "1e-8", formula="3 * u - u@1 - u@-1", guess="1e20 * random(1, i)")
+    assert found.reason == SOLVED and found.residual <= 1e-8 * found.size
+
+
+@pytest.mark.parametrize("solver", CALLS)
+def test_a_zero_right_side_is_solved_from_any_guess(tessel, solver):
+    found = on_a_line(tessel, solver, "1e-8", n=20, b=0, guess="random(1, i)")
+    assert found.reason == SOLVED and found.largest < 1e-5 and found.iterations <= 100
+
+
+@pytest.mark.parametrize("kind, noise", [("f64", 1e-11), ("f32", 1e-3)])
+@pytest.mark.parametrize("solver", CALLS)
+def test_the_answer_survives_a_null_space_and_no_tolerance(tessel, solver, kind, noise):
+    found = on_a_line(tessel, solver, "0", n=30, type=kind, border="wrap", b="random(1, i) - random(1, (i + 1) % 30)")
+    assert found.reason not in (SOLVED, LIMIT) and found.residual < noise * found.size and found.largest < 100
+
+
+@pytest.mark.parametrize("kind", ["f64", "f32"])
+@pytest.mark.parametrize("solver", CALLS)
+def test_a_system_without_a_solution_is_left_no_worse(tessel, solver, kind):
+    found = on_a_line(tessel, solver, "0, 500", n=30, type=kind, border="wrap", b="random(1, i) - 0.4")
+    assert found.reason != SOLVED
+    if solver in ("lsqr", "lsmr"):
+        assert found.reason == STALLED and found.largest < 100
+    assert found.residual <= found.first * (1e4 if found.reason == LIMIT and solver != "gmres" else 1)
