@@ -159,12 +159,13 @@ def test_sparse_inversion_and_its_residuals_by_station(tessel, way):
 
 
 @WAYS
-def test_each_damping_value_gives_its_own_least_squares_model(tessel, way):
+@pytest.mark.parametrize("steps", [20, 300])
+def test_each_damping_value_gives_its_own_least_squares_model(tessel, way, steps):
     random = np.random.default_rng(3)
     A, t = random.random((60, 12)) * (random.random((60, 12)) < 0.25), random.normal(size=60)
     scipy.sparse.save_npz(tessel.directory / "A", scipy.sparse.csr_matrix(A))
     np.save(tessel.directory / "t", t)
-    _, out = run(tessel, "damping_sweep", way, steps=20)
+    _, out = run(tessel, "damping_sweep", way, steps=steps)
     np.testing.assert_allclose(out["damping"], np.geomspace(0.01, 10, 8))
     for damping, model, misfit in zip(out["damping"], out["models"], out["misfit"]):
         np.testing.assert_allclose(model, np.linalg.solve(A.T @ A + damping**2 * np.eye(12), A.T @ t), atol=1e-9)

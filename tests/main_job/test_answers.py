@@ -2,6 +2,7 @@
 
 import json
 
+import numpy as np
 import pytest
 
 from support import events_in, files_in, yardstick
@@ -56,3 +57,8 @@ def test_an_iteration_takes_the_rounds_that_explain_reports(tessel, tiny, inputs
         tessel(*yardstick.command(inputs, "out", outer=1, inner=inner), "-n", 3, "--events", "events")
     few, many = events_in(tmp_path / "events", "finished")
     assert many["rounds"] - few["rounds"] == 30 * (2 if inputs == tiny else 1)
+
+
+def test_a_pass_that_converges_exactly_leaves_a_finite_model(tessel, inputs):
+    tessel(*yardstick.command(inputs, "out", outer=2, inner=200), "--set", "damping=1e6", "-n", 2)
+    assert np.isfinite(np.load(tessel.directory / "out" / "model.npy")).all()
