@@ -42,6 +42,7 @@ fn halve(inout x: [Grid] f64) { x /= 2 }
 fn later(pick: Pick, by_: f64[2]) = Pick(pick.ray + 1, pick.time + by_[0] * by_[1])
 fn times<R>(picks: [R] Pick) -> [R] f64 = picks.time + picks.ray
 fn twice<R, C>(B: [R, C] f64) -> [R, C] f64 = 2 * B
+fn layers<R>(stack: [Grid, R] f64) -> [R] f64 = sum[Grid](stack)
 fn thin() -> sparse [Rows, Columns] f64 = 3 * A
 fn ramp(n: int, x: [0..n] int) = sum[i in 0..n](i * x)
 fn blur(x: [0..5, 0..5] f64 border 0) -> [0..5, 0..5] f64 = x + x@(0, 1)
@@ -89,6 +90,10 @@ def test_values_records_and_generic_regions(job):
         picks = np.rec.fromarrays([np.arange(length), np.full(length, 0.5)], names="ray,time")
         np.testing.assert_array_equal(job.times(picks), np.arange(length) + 0.5)
     assert job.ramp(3, [5, 6, 7]) == 20
+
+
+def test_a_generic_region_may_follow_one_of_several_dimensions(job):
+    np.testing.assert_array_equal(job.layers(np.ones((4, 3, 2, 5))), np.full(5, 24))
 
 
 @pytest.mark.parametrize("form", ["csr", "csc", "coo", "lil", "dense"])

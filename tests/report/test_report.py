@@ -1,4 +1,5 @@
 """The profile table, and the report as a real browser draws it."""
+import base64
 import json
 import os
 import re
@@ -128,3 +129,9 @@ def test_a_recovery_is_on_the_timeline_and_a_lost_output_is_noted(tessel):
 
 def test_a_directory_with_no_job(tessel):
     assert "holds no job" in tessel("report", ".", status=1).stderr
+
+
+def test_a_large_array_of_tiny_values_is_not_drawn_as_zeros(tessel):
+    tessel("run", tessel.write("var faint: [0..400, 0..400] f64 = 1e-60\noutput faint"), "--job", "job", "--output", "out")
+    with open(tessel("report", "job").stdout.strip()) as page:
+        assert base64.b64encode(np.full(3, 1e-60).tobytes()).decode() in page.read()

@@ -103,7 +103,14 @@ void scatter(Context& context, const Domain& domain, Expr target, Expr value,
   if (total.type.is_integer() && target.type.is_integer())
     total = convert(context, std::move(total), target.type);
   Expr element = element_at(context, array, all, span);
-  Expr updated = new_value(context, element, std::move(total), update);
+  // A complex infinity times 1 has a NaN in it, which must not reach an element that no index updates.
+  auto unless_one = [&](std::vector<Expr> parts) {
+    Expr is_one = compare(Op::equal, parts[1], convert(context, integer(1), parts[1].type));
+    return select(std::move(is_one), parts[0], new_value(context, parts[0], parts[1], update));
+  };
+  Expr updated = !adds && target.type.is_complex()
+                     ? share(context, list(element, std::move(total)), unless_one)
+                     : new_value(context, element, std::move(total), update);
   store(context, all, std::move(element), std::move(updated), span);
   std::get<tree::Parallel>(context.out->back().node).adds_by_key = adds && target.type.is_number();
 }

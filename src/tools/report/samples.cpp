@@ -2,6 +2,7 @@
 
 #include <openssl/evp.h>
 
+#include <cmath>
 #include <complex>
 #include <filesystem>
 
@@ -98,6 +99,14 @@ std::vector<double> sample_sparse(NumberReader& reader, const Shape& shape, cons
   return values;
 }
 
+/// Whether a picture of them would look the same in single precision.
+bool suit_floats(const std::vector<double>& values) {
+  double largest = 0;
+  for (double value : values)
+    if (std::isfinite(value)) largest = std::max(largest, std::abs(value));
+  return largest == 0 || (largest > 1e-30 && largest < 1e38);
+}
+
 nlohmann::json sample_field(const files::Location& location, const Shape& shape,
                             const files::Element::Field& field) {
   NumberReader reader(location, shape, field);
@@ -113,7 +122,7 @@ nlohmann::json sample_field(const files::Location& location, const Shape& shape,
   return {{"type", to_string(field.number)},
           {"shape", shape},
           {"counts", counts},
-          {"values", values.size() <= kMostValues / 3
+          {"values", values.size() <= kMostValues / 3 || !suit_floats(values)
                          ? base64(values)
                          : base64(std::vector<float>(values.begin(), values.end()))}};
 }

@@ -75,7 +75,8 @@ std::vector<std::int64_t> Connection::numbers_for(const std::string& name,
                                 list_of(entry->parameters)));
   for (const GenericRegion& region : entry->regions) {
     const files::Shape shape = shape_of(region.parameter);
-    numbers.push_back(region.dimension < std::ssize(shape) ? shape[region.dimension] : 0);
+    const std::int64_t d = region.dimension + (region.dimension < 0 ? std::ssize(shape) : 0);
+    numbers.push_back(d >= 0 && d < std::ssize(shape) ? shape[d] : 0);
   }
   numbers.resize(interface_.request_length());
   return numbers;

@@ -13,17 +13,28 @@ namespace {
 
 using TypeKind = syntax::TypeExpr::Kind;
 
-/// The first place where `name` is a whole item in the brackets of an array parameter.
+/// The first place where `name` is a whole item in the brackets of an array parameter. A named region
+/// may have any number of dimensions, so the place is counted from an end that has none in between.
 std::optional<GenericRegion> find_region(const syntax::Function& function,
                                          const std::string& name) {
+  const auto is_one_dimension = [&](const syntax::Expr& item) {
+    return item.op == syntax::Operator::range ||
+           std::ranges::any_of(function.generics,
+                               [&](const syntax::Name& generic) { return item.is_name(generic.text); });
+  };
+  std::optional<GenericRegion> guess;
   for (const syntax::Parameter& parameter : function.parameters) {
     if (parameter.type.kind != TypeKind::array || parameter.default_value) continue;
-    for (int d = 0; const syntax::Expr& item : parameter.type.extent->operands) {
-      if (item.is_name(name)) return GenericRegion{name, parameter.name.text, d};
-      ++d;
-    }
+    const auto& items = parameter.type.extent->operands;
+    const auto item = std::ranges::find_if(items, [&](const auto& one) { return one.is_name(name); });
+    if (item == items.end()) continue;
+    const GenericRegion from_start{name, parameter.name.text, int(item - items.begin())};
+    if (std::all_of(items.begin(), item, is_one_dimension)) return from_start;
+    if (std::all_of(item, items.end(), is_one_dimension))
+      return GenericRegion{name, parameter.name.text, int(item - items.end())};
+    if (!guess) guess = from_start;
   }
-  return std::nullopt;
+  return guess;
 }
 
 void add_names(const syntax::Expr& expr, std::set<std::string>& names) {

@@ -28,7 +28,7 @@ struct FixedParameter {
 /// A generic region, which is one-dimensional and as long as this dimension of an argument.
 struct GenericRegion {
   std::string name, parameter;
-  int dimension = 0;
+  int dimension = 0;  // If negative, counted from the end: -1 is the last.
 };
 
 struct Entry {
