@@ -93,7 +93,7 @@ def test_it_says_why_it_failed_and_never_goes_uphill(tessel):
     minimise(tessel, gain="inf", saying="stopped after 0")
 
 
-@pytest.mark.parametrize("start", [(-120, 100), (-1200, 1000), (300, -5000)])
+@pytest.mark.parametrize("start", [(-120, 100), (-1200, 1000), (300, -5000), (1e4, 1e4)])
 def test_a_poor_guess_does_not_loosen_the_test(tessel, start):
     bounds = (np.full(2, -np.inf), np.full(2, np.inf))
     assert np.allclose(minimise(tessel, bounds, np.array(start, float), tolerance=1e-8)[0], 1, atol=1e-2)

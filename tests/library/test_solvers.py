@@ -234,4 +234,4 @@ def test_a_system_without_a_solution_is_left_no_worse(tessel, solver, kind):
     assert found.reason != SOLVED
     if solver in ("lsqr", "lsmr"):
         assert found.reason == STALLED and found.largest < 100
-    assert found.residual <= found.first * (1e4 if found.reason == LIMIT and solver != "gmres" else 1)
+    assert found.residual <= found.first * (1e4 if found.reason == LIMIT and solver == "cg" else 1)

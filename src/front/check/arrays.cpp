@@ -20,7 +20,8 @@ using Kind = Syntax::Kind;
 Region lasting_region(const Context& context, const Region& region, ArrayId array) {
   auto is_named = [&](const Expr& part) { return is_cheap(part) && is_stable(context, part); };
   if (is_named(region.box)) return region;
-  Region lasting{.box = make(Op::region_of, region.box.type, {}, array.value), .names = region.names};
+  Region lasting{.box = make(Op::region_of, region.box.type, {}, array.value),
+                 .names = region.names};
   int first = 0;
   for (int rank : factors_of(region)) {
     const Expr& part = region.parts[lasting.parts.size()];

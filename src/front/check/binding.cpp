@@ -213,7 +213,8 @@ std::string key_of(Context& context, const Entity& entity) {
       [](const auto& declared) { return fmt::format("{}", fmt::ptr(declared.syntax)); });
 }
 
-std::vector<std::string> passed_regions(const CallBinding& binding, const syntax::Function& function) {
+std::vector<std::string> passed_regions(const CallBinding& binding,
+                                        const syntax::Function& function) {
   std::vector<std::string> names;
   for (const CallBinding::RegionSource& source : binding.regions) names.push_back(source.name);
   for (const syntax::Parameter& parameter : function.parameters)
@@ -257,12 +258,13 @@ std::vector<Expr> values_of(const CallBinding& binding) {
   return values;
 }
 
-std::vector<DimensionName> passed_names(const CallBinding& binding, const syntax::Function& function,
-                                        const Scope& scope) {
+std::vector<DimensionName> passed_names(const CallBinding& binding,
+                                        const syntax::Function& function, const Scope& scope) {
   std::vector<DimensionName> all;
   for (const std::string& name : passed_regions(binding, function))
     if (const auto symbol = scope.find(name); symbol != scope.end())
-      for (DimensionName one : names_of(std::get<Region>(symbol->second.entity))) all.push_back(one);
+      for (DimensionName one : names_of(std::get<Region>(symbol->second.entity)))
+        all.push_back(one);
   return all;
 }
 

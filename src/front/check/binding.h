@@ -56,8 +56,8 @@ std::vector<Expr> values_of(const CallBinding& binding);
 
 /// The names of the dimensions of a function's generic regions and region parameters, as they are
 /// in `scope`: the caller's in `binding.names`, and the function's own inside an instance.
-std::vector<DimensionName> passed_names(const CallBinding& binding, const syntax::Function& function,
-                                        const Scope& scope);
+std::vector<DimensionName> passed_names(const CallBinding& binding,
+                                        const syntax::Function& function, const Scope& scope);
 
 /// `binding.names`, but with the names of dimensions that the function's signature gives them. So
 /// its body means the same when it is written out in its caller.

@@ -139,7 +139,8 @@ Outcome call_declared(Context& context, FunctionName function, const CallBinding
   }
   if (!type) throw Mistake();  // It is unfinished, and will be refused for calling itself.
   return {call_pure(context, tree::FunctionId(instance->id), *type, values_of(binding),
-                    arrays_of(binding), span), std::nullopt, names_of_result(function, binding, *instance)};
+                    arrays_of(binding), span),
+          std::nullopt, names_of_result(function, binding, *instance)};
 }
 
 /// Where a call stands. Only as a statement can it change values that differ by element.

@@ -70,7 +70,7 @@ struct VariableFacts {
   /// the function's instance, is then specialised for that value.
   std::optional<std::int64_t> pinned;
   bool passed_recursively = false;  // Then it is too late to pin it.
-  Dimension dimension;  // Of an index.
+  Dimension dimension;              // Of an index.
 };
 
 struct BorderRule {
@@ -172,7 +172,7 @@ struct Routine {
   LoopFacts* loop = nullptr;  // The innermost.
   /// While the result's type is being inferred: a stand-in for the value of each `return` so far.
   std::optional<std::vector<Expr>> returned;
-  bool is_inlined = false;    // A function that has passed the checks is being written out in it.
+  bool is_inlined = false;  // A function that has passed the checks is being written out in it.
 };
 
 struct Names {

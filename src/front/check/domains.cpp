@@ -209,7 +209,8 @@ const Syntax* check_domain(Context& context, const Syntax& bracket) {
   close_with_items(context, domain, items, bracket.span);
   if (along) {
     // With another reduction in between, whose indices are further in, names must decide first.
-    const bool is_next = domain.outer_position == with_namesakes(domain, visible_domains(context)[1]->position);
+    const bool is_next =
+        domain.outer_position == with_namesakes(domain, visible_domains(context)[1]->position);
     domain.position = is_next ? domain.outer_position : std::vector<VariableId>();
     domain.names_indices = false;
   }

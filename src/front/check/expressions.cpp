@@ -42,9 +42,11 @@ Expr check_string(const Syntax& string) {
 
 Entity check_name(Context& context, const Syntax& name) {
   const Symbol& symbol = look_up(context, name_of(name), NameKind::anything);
-  if (const Expr* value = std::get_if<Expr>(&symbol.entity)) spend(context, node_count(*value), name.span);
+  if (const Expr* value = std::get_if<Expr>(&symbol.entity))
+    spend(context, node_count(*value), name.span);
   if (symbol.role == Symbol::Role::hides_index)
-    throw Mistake("duplicate-name", name.span, "`index` could be the element's index, or the reduction's own")
+    throw Mistake("duplicate-name", name.span,
+                  "`index` could be the element's index, or the reduction's own")
         .see(symbol.span, "declared here")
         .help("rename this, as to `place`; `finalize` can call it `index` in the result");
   note_name(context, symbol, name.span);

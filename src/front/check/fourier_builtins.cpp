@@ -29,7 +29,8 @@ ArrayView operand_of(const BuiltinCall& call, Kind kind) {
   const Type wanted = float_like(found, kind != Kind::rfft);
   const std::optional<Region> region = region_of(call.context, whole);
   if (!region) as_array(call.context, whole.entity, whole.span);
-  if (found == wanted) return {to_array(call.context, std::move(whole)), std::nullopt, region->names};
+  if (found == wanted)
+    return {to_array(call.context, std::move(whole)), std::nullopt, region->names};
   const ArrayId array = declare_array(call.context, {"", whole.span}, wanted, *region);
   fill_array(call.context, array, std::move(whole));
   return {array};
@@ -78,7 +79,7 @@ Region resized(Context& context, const Region& region, int dimension, Expr lengt
 
 /// `samples` is the length of the result of an irfft.
 ArrayView transform(const BuiltinCall& call, Kind kind, const ArrayView& source, int dimension,
-                  const Expr& samples = {}) {
+                    const Expr& samples = {}) {
   Context& context = call.context;
   Region region = region_of(context, source);
   const Expr length = volume(axis(region.box, dimension));

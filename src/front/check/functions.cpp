@@ -37,7 +37,8 @@ Expr receive_value(Context& context, tree::Function& function, const syntax::Nam
 }
 
 /// `box`, divided into factors of these ranks, under names that are the function's own.
-Region own_region(Context& context, const std::string& name, const Expr& box, const std::vector<int>& factors) {
+Region own_region(Context& context, const std::string& name, const Expr& box,
+                  const std::vector<int>& factors) {
   Region region{.box = box, .names = new_names(context, name, rank_of(box))};
   int first = 0;
   for (int rank : factors)
@@ -54,8 +55,9 @@ Entity receive(Context& context, tree::Function& function, const syntax::Paramet
     return ArrayView{array};
   }
   if (const Region* passed = std::get_if<Region>(&argument)) {
-    Region region = own_region(context, parameter.name.text, receive_value(context, function, parameter.name, passed->box),
-                             factors_of(*passed));
+    Region region = own_region(context, parameter.name.text,
+                               receive_value(context, function, parameter.name, passed->box),
+                               factors_of(*passed));
     for (const Region::Mask& mask : passed->masks)
       region.masks.push_back(
           {receive_array(context, function, {"", parameter.name.span}, mask.array), mask.first});
@@ -80,9 +82,10 @@ void declare_parameters(Context& context, tree::Function& function, const syntax
   for (const CallBinding::RegionSource& source : binding.regions) {
     const Expr whole = region_of(context, std::get<ArrayView>(received[source.parameter])).box;
     const int rank = std::reduce(source.factors.begin(), source.factors.end());
-    scope[source.name].entity =
-        own_region(context, source.name, define(context, {source.name, written.name.span}, axes(whole, source.first, rank)),
-                 source.factors);
+    scope[source.name].entity = own_region(
+        context, source.name,
+        define(context, {source.name, written.name.span}, axes(whole, source.first, rank)),
+        source.factors);
   }
   for (std::size_t i = 0; i < received.size(); ++i) {
     const ArrayView* view = std::get_if<ArrayView>(&received[i]);
@@ -107,8 +110,9 @@ void declare_result(Context& context, const syntax::TypeExpr& type) {
   if (type.kind == Kind::array) {
     const Region region = settle(context, check_extent(context, *type.extent), type.span);
     box_of(region, type.extent->span);
-    result = {result.type, region.rank(), factors_of(region),
-              check_border(context, type, *result.type), type.storage, region.names};
+    result = {result.type,        region.rank(),
+              factors_of(region), check_border(context, type, *result.type),
+              type.storage,       region.names};
     context.routine.result_region = region;
   }
   context.routine.result = std::move(result);
@@ -191,7 +195,10 @@ void return_array(Context& context, ArrayExpr whole, Span span) {
   Routine& routine = context.routine;
   const Region region = routine.result_region ? *routine.result_region : *region_of(context, whole);
   if (!routine.result)
-    routine.result = {.type = element_type(context, whole), .rank = region.rank(), .factors = factors_of(region), .names = region.names};
+    routine.result = {.type = element_type(context, whole),
+                      .rank = region.rank(),
+                      .factors = factors_of(region),
+                      .names = region.names};
   infer_result(routine, {Op::variable, element_type(context, whole)});
   const Result& result = *routine.result;
   if (region.rank() != result.rank)
@@ -222,7 +229,8 @@ void return_value(Context& context, Entity entity, Span span) {
   if (value.type.kind == Type::Kind::string)
     throw Mistake("not-a-value", span, "text cannot be a result");
   if (!routine.result)
- routine.result = {.type = value.type, .names = region ? region->names : std::vector<DimensionName>()};
+    routine.result = {.type = value.type,
+                      .names = region ? region->names : std::vector<DimensionName>()};
   infer_result(routine, value);
   emit(context,
        tree::Return{coerce(context, std::move(value), *routine.result->type,

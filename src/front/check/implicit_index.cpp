@@ -197,7 +197,7 @@ void widen(Context& context, Domain& domain, const Region& region, Span span) {
   auto is_own = [&](VariableId index) { return has(domain.indices, index); };
   for (const BareRead& read : domain.reads)
     if (std::ranges::all_of(read.indices, is_own) &&
- match_by_names(context, {&only, 1}, read.dimensions) != read.indices)
+        match_by_names(context, {&only, 1}, read.dimensions) != read.indices)
       refuse_disagreement(read.span);
   domain.region = wide.region;
   domain.position = domain.indices = wide.indices;
@@ -270,8 +270,10 @@ void refuse_second_reading(const Context& context, const Domain& reduction, Doma
     auto is_other_loan = [&](const Loan& other) {
       return other.index == loan.index && other.to != loan.to && own != loan.to;
     };
-    // `Early` may be meant as a part of `Rows`, but not if it is another of the statement's regions.
-    const bool is_outer_dimension = own != loan.to && !match_by_names(context, outer, {{own}}).empty();
+    // `Early` may be meant as a part of `Rows`, but not if it is another of the statement's
+    // regions.
+    const bool is_outer_dimension =
+        own != loan.to && !match_by_names(context, outer, {{own}}).empty();
     if (has(at_work, loan.index) || reduction.is_passed_by || is_outer_dimension ||
         std::ranges::any_of(loans, is_other_loan))
       refuse_twofold(context, loan.span, kHelp);

@@ -173,9 +173,9 @@ Expr fold_up_to(Context& context, CheckedUse scan, std::vector<Expr> at, Form fo
   const Expr& box = scan.domain.region->box;
   Expr last = within(select(contains(context, box, at), flatten(context, box, at), integer(-1)),
                      integer(0), volume(box), "the statement's index is outside this scan", span);
-  Expr is_before = compare(form == Form::scan ? Op::less_equal : Op::less,
-                           flatten(context, box, read_variables(context, scan.domain.indices)),
-                           std::move(last));
+  Expr is_before =
+      compare(form == Form::scan ? Op::less_equal : Op::less,
+              flatten(context, box, read_variables(context, scan.domain.indices)), std::move(last));
   std::vector<Expr>& mask = scan.fold.reduce[0].domain.mask;
   mask = list(mask.empty() ? std::move(is_before) : both(std::move(is_before), std::move(mask[0])));
   return std::move(scan.fold);

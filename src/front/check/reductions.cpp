@@ -55,9 +55,8 @@ class Steps {
   Type state_type() const { return context_.program.variables[checked_.state].type; }
 
   bool is_input(std::string_view name) const {
-    return std::ranges::any_of(written_.inputs, [&](const syntax::Parameter& input) {
-      return input.name.text == name;
-    });
+    return std::ranges::any_of(
+        written_.inputs, [&](const syntax::Parameter& input) { return input.name.text == name; });
   }
 
   void receive(const CallBinding& binding) {

@@ -89,7 +89,8 @@ Expr countable(Context& context, const Expr& box, Expr count, Span span) {
   for (int d = 0; d < rank_of(box); ++d)
     size = make(Op::multiply, Type::real(),
                 list(std::move(size), convert(context, volume(axis(box, d)), Type::real())));
-  Expr one_if_few = select(compare(Op::less, std::move(size), real(kMostIndices)), integer(1), integer(0));
+  Expr one_if_few =
+      select(compare(Op::less, std::move(size), real(kMostIndices)), integer(1), integer(0));
   Expr zero = within(integer(0), integer(0), std::move(one_if_few),
                      "this region has 2^63 indices or more, which no `int` can count", span);
   return on_integers(Op::add, std::move(count), std::move(zero));
@@ -117,8 +118,9 @@ Expr grown(const Context& context, const Expr& along, const Expr& count) {
   const Expr origin = origin_of_range(context, along);
   const bool shrinks = integer_literal(count).value_or(0) < 0;
   if (origin.op == Op::range && is_stable(context, origin))
-    return range(on_integers(Op::subtract, origin.operands[0], count),
-                 on_integers(Op::add, shrinks ? origin.operands[1] : end_of(context, origin), count));
+    return range(
+        on_integers(Op::subtract, origin.operands[0], count),
+        on_integers(Op::add, shrinks ? origin.operands[1] : end_of(context, origin), count));
   auto index_at = [&](Expr position) {
     return builtin(Builtin::range_index, Type::integer(), list(along, std::move(position)));
   };
@@ -174,14 +176,16 @@ Entity holds(const BuiltinCall& call) {
 
 Entity to_position(const BuiltinCall& call) {
   const Expr box = box_argument(call, 1);
-  return countable(call.context, box, flatten(call.context, box, index_argument(call, 0, box)), call.span);
+  return countable(call.context, box, flatten(call.context, box, index_argument(call, 0, box)),
+                   call.span);
 }
 
 Entity to_index(const BuiltinCall& call) {
   Expr position = check_integer(call.context, call.arguments[0]);
   const Expr box = box_argument(call, 1);
-  position = within(std::move(position), integer(0), countable(call.context, box, volume(box), call.span),
-                    "a position is outside its region", call.span);
+  position =
+      within(std::move(position), integer(0), countable(call.context, box, volume(box), call.span),
+             "a position is outside its region", call.span);
   return one_or_tuple(unflatten(call.context, box, position));
 }
 
@@ -196,7 +200,9 @@ Entity reshape(const BuiltinCall& call) {
   const tree::Text text = {{"an array over ", box},
                            {" cannot be reshaped to ", shape},
                            {", which has a different size"}};
-  emit_assertion(context, compare(Op::equal, volume(box), countable(context, shape, volume(shape), call.span)), text, call.span);
+  emit_assertion(
+      context, compare(Op::equal, volume(box), countable(context, shape, volume(shape), call.span)),
+      text, call.span);
   return ArrayView{array, shape, seen.names};
 }
 

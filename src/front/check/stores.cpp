@@ -103,7 +103,8 @@ void scatter(Context& context, const Domain& domain, Expr target, Expr value,
   if (total.type.is_integer() && target.type.is_integer())
     total = convert(context, std::move(total), target.type);
   Expr element = element_at(context, array, all, span);
-  // A complex infinity times 1 has a NaN in it, which must not reach an element that no index updates.
+  // A complex infinity times 1 has a NaN in it, which must not reach an element that no index
+  // updates.
   auto unless_one = [&](std::vector<Expr> parts) {
     Expr is_one = compare(Op::equal, parts[1], convert(context, integer(1), parts[1].type));
     return select(std::move(is_one), parts[0], new_value(context, parts[0], parts[1], update));

@@ -55,29 +55,29 @@ class Trials {
     const Elements a = draw();
     const bool on_left = sampler_.below(2);
     inputs_ = "a = " + show(a);
-    return {"a", fold(a),
-            on_left ? "combine(identity, a)" : "combine(a, identity)",
+    return {"a", fold(a), on_left ? "combine(identity, a)" : "combine(a, identity)",
             on_left ? combine(fold({}), fold(a)) : combine(fold(a), fold({}))};
   }
 
   Claim associativity() {
     const Elements a = draw(), b = draw(), c = draw();
     inputs_ = fmt::format("a = {}, b = {}, c = {}", show(a), show(b), show(c));
-    return {            "combine(combine(a, b), c)", combine(combine(fold(a), fold(b)), fold(c)),
+    return {"combine(combine(a, b), c)", combine(combine(fold(a), fold(b)), fold(c)),
             "combine(a, combine(b, c))", combine(fold(a), combine(fold(b), fold(c)))};
   }
 
   Claim agreement() {
     const Elements a = draw(), b = draw();
     inputs_ = fmt::format("a = {}, b = {}", show(a), show(b));
-    return {"accumulating a and then b",
-            fold(b, fold(a)), "combine(a, b)", combine(fold(a), fold(b))};
+    return {"accumulating a and then b", fold(b, fold(a)), "combine(a, b)",
+            combine(fold(a), fold(b))};
   }
 
   /// Tiles' states are combined in a tree, and a scan goes on accumulating from the result.
   Claim empty_parts() {
     // Which parts have elements. A large state gets few trials, so the likeliest come first.
-    static constexpr std::string_view kPatterns[] = {"c", "a", "d", "b", "ac", "ad", "cd", "bd", ""};
+    static constexpr std::string_view kPatterns[] = {"c",  "a",  "d",  "b", "ac",
+                                                     "ad", "cd", "bd", ""};
     const std::string_view pattern = kPatterns[empty_trials_++ % std::size(kPatterns)];
     auto part = [&](char name) { return pattern.find(name) == pattern.npos ? Elements() : draw(); };
     const Elements a = part('a'), b = part('b'), c = part('c'), d = part('d');
@@ -96,8 +96,7 @@ class Trials {
     std::ranges::move(draw(), std::back_inserter(all));
     for (const Element& element : all) (sampler_.below(2) ? a : b).push_back(element);
     inputs_ = fmt::format("a = {}, b = {}", show(a), show(b));
-    return {"accumulating " + show(all), fold(all),
-            "combine(a, b)", combine(fold(a), fold(b))};
+    return {"accumulating " + show(all), fold(all), "combine(a, b)", combine(fold(a), fold(b))};
   }
 
   Claim run() {
@@ -107,7 +106,7 @@ class Trials {
     drawn_.insert(drawn_.end(), run.begin(), run.end());
     const Elements after = sampler_.below(2) ? draw() : Elements();
     inputs_ = fmt::format("the run {}, between {} and {}", show(run), show(before), show(after));
-    return {            "accumulate", fold(after, fold(run, fold(before))), "accumulate_run",
+    return {"accumulate", fold(after, fold(run, fold(before))), "accumulate_run",
             fold(after, interpreter_.accumulate_run(reducer_, fold(before), run[0], run.size()))};
   }
 
@@ -189,9 +188,10 @@ std::vector<Law> laws_of(const tree::Reduction& steps) {
   if (steps.accumulate_run)
     laws.push_back({&Trials::run, "law-run", "its `accumulate_run` disagrees with its `accumulate`",
                     "`accumulate_run` must do what `accumulate` would, once for each element"});
-  laws.push_back({&Trials::empty_parts, "law-identity", "it goes wrong when parts are empty",
-                  "either side of `combine` may have no elements, and so may both; do not divide by "
-                  "their count"});
+  laws.push_back(
+      {&Trials::empty_parts, "law-identity", "it goes wrong when parts are empty",
+       "either side of `combine` may have no elements, and so may both; do not divide by "
+       "their count"});
   return laws;
 }
 

@@ -19,7 +19,8 @@ constexpr std::int64_t kMadeUp = 3;
 constexpr std::int64_t kUnsetParameter = 16;  // As the checker takes it, for small arrays' lengths.
 
 /// Gives main's variables values that the program could have. The checker leaves out the checks of
-/// subscripts that it has proved, as for `count(a > 0) % 2`, so such a formula must still be computed.
+/// subscripts that it has proved, as for `count(a > 0) % 2`, so such a formula must still be
+/// computed.
 class MainsVariables {
  public:
   MainsVariables(const tree::Program& program, const Settings& settings, Interpreter& interpreter)
@@ -27,8 +28,7 @@ class MainsVariables {
     for (tree::VariableId id : program.variables.ids())
       interpreter.declare(id, filled_with(program.variables[id].type, kMadeUp));
     find_unknown();
-    for (const tree::Stmt& stmt : program.main)
-    {
+    for (const tree::Stmt& stmt : program.main) {
       const auto* declare = std::get_if<tree::Declare>(&stmt.node);
       if (!declare) continue;
       const std::string& name = program.variables[declare->variable].name;
@@ -42,7 +42,8 @@ class MainsVariables {
   /// Nothing if it fails, or needs what is not known.
   std::optional<Bytes> real_value(const Expr& expr) try {
     std::set<tree::FunctionId> seen;
-    if (find_expr(expr, [&](const Expr& part) { return is_unknown(part, seen); })) return std::nullopt;
+    if (find_expr(expr, [&](const Expr& part) { return is_unknown(part, seen); }))
+      return std::nullopt;
     return interpreter_.evaluate(expr);
   } catch (const UserError&) {
     return std::nullopt;

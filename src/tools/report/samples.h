@@ -12,8 +12,8 @@ namespace tessel::report {
 ///   {"name", "type", "shape", "counts", "values"}   or   {"name", "problem"}
 ///
 /// `counts` says at how many evenly spaced positions each dimension was sampled, and `values` holds
-/// those elements in base 64, as float64 if they are few or extreme, and otherwise as float32. A complex value
-/// gives its size. For a sparse file, each value is the largest entry of a cell.
+/// those elements in base 64, as float64 if they are few or extreme, and otherwise as float32. A
+/// complex value gives its size. For a sparse file, each value is the largest entry of a cell.
 nlohmann::json sample_output(const files::Location& location);
 
 }  // namespace tessel::report

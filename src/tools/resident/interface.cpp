@@ -13,20 +13,23 @@ namespace {
 
 using TypeKind = syntax::TypeExpr::Kind;
 
-/// The first place where `name` is a whole item in the brackets of an array parameter. A named region
-/// may have any number of dimensions, so the place is counted from an end that has none in between.
+/// The first place where `name` is a whole item in the brackets of an array parameter. A named
+/// region may have any number of dimensions, so the place is counted from an end that has none in
+/// between.
 std::optional<GenericRegion> find_region(const syntax::Function& function,
                                          const std::string& name) {
   const auto is_one_dimension = [&](const syntax::Expr& item) {
     return item.op == syntax::Operator::range ||
-           std::ranges::any_of(function.generics,
-                               [&](const syntax::Name& generic) { return item.is_name(generic.text); });
+           std::ranges::any_of(function.generics, [&](const syntax::Name& generic) {
+             return item.is_name(generic.text);
+           });
   };
   std::optional<GenericRegion> guess;
   for (const syntax::Parameter& parameter : function.parameters) {
     if (parameter.type.kind != TypeKind::array || parameter.default_value) continue;
     const auto& items = parameter.type.extent->operands;
-    const auto item = std::ranges::find_if(items, [&](const auto& one) { return one.is_name(name); });
+    const auto item =
+        std::ranges::find_if(items, [&](const auto& one) { return one.is_name(name); });
     if (item == items.end()) continue;
     const GenericRegion from_start{name, parameter.name.text, int(item - items.begin())};
     if (std::all_of(items.begin(), item, is_one_dimension)) return from_start;

@@ -106,7 +106,8 @@ std::string running_mean(const std::string& combine) {
   return R"(reduction average(x: int) commutative {
       state { n, total: int; mean: f64 }
       accumulate { n += 1; total += x; mean += (x - mean) / n }
-      combine(right) { )" + combine + R"(; n += right.n; total += right.total }
+      combine(right) { )" +
+         combine + R"(; n += right.n; total += right.total }
       finalize { return mean }
     })";
 }
@@ -114,12 +115,14 @@ std::string running_mean(const std::string& combine) {
 TEST(Laws, FindACombineThatFailsOnTwoEmptyParts) {
   const std::string update = "mean += (right.mean - mean) * right.n / (n + right.n)";
   EXPECT_THAT(verdict(running_mean(update)), HasSubstr("when parts are empty"));
-  EXPECT_THAT(verdict(running_mean("if right.n == 0 { return }; " + update)), HasSubstr("kept its laws"));
+  EXPECT_THAT(verdict(running_mean("if right.n == 0 { return }; " + update)),
+              HasSubstr("kept its laws"));
 }
 
 TEST(Laws, CountAnErrorThatOnlyPartsCause) {
-  EXPECT_THAT(verdict(running_mean("assert right.n > 0; mean = (total + right.total) / (n + right.n)")),
-              AllOf(HasSubstr("law-identity"), HasSubstr("in parts it fails")));
+  EXPECT_THAT(
+      verdict(running_mean("assert right.n > 0; mean = (total + right.total) / (n + right.n)")),
+      AllOf(HasSubstr("law-identity"), HasSubstr("in parts it fails")));
 }
 
 TEST(Laws, MakeUpOnlyValuesThatTheProgramCouldHave) {
