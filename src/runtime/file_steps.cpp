@@ -112,6 +112,13 @@ bool may_be_read(const Worker& worker, const files::Location& location) {
   });
 }
 
+bool may_be_written(const Worker& worker, const files::Location& location) {
+  return std::ranges::any_of(worker.plan.steps, [&](const plan::Step& step) {
+    const auto* write = std::get_if<plan::Write>(&step.action);
+    return write && may_name(worker, write->file, location);
+  });
+}
+
 /// Whether a checkpoint might be taken after this step.
 bool may_iterate_again(const Worker& worker) {
   if (!worker.stack.empty()) return true;
@@ -217,6 +224,8 @@ void read_input(Worker& worker, Instance& instance, const files::Location& locat
   const double bytes =
       double(instance.region.size()) * size_of(worker.plan.arrays[instance.declared_as].element);
   read_into(worker, instance, worker.inputs.open(location, called, bytes), worker.host.saves());
+  // Without originals, nobody could tell the job's own changes from others'.
+  if (!worker.host.saves() && !may_be_written(worker, location)) worker.inputs.report();
   worker.inputs.close();
   if (worker.host.saves()) instance.origin = {location, instance.version()};
 }

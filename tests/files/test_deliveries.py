@@ -69,6 +69,22 @@ def test_without_its_submitter_a_job_writes_only_in_the_real_directory(machines,
     assert list(files_in(machines.data)) == ["new70/u.npy"]
 
 
+def test_what_was_written_without_the_submitter_is_checked_at_the_end(machines):
+    """A snapshot of the directory would have kept the file from it, as removing the file does."""
+    machines.write('var u: [0..100] f64\niterate k in 0..120 { u += 1 + held(k); if k == 70 { write u to "u.npy" } }')
+    machines.pace.hold(69, 119)
+    machines.submit()
+    machines.join("ab")
+    machines.pace.wait_for(69)
+    machines.kill_submitter()
+    machines.pace.release(69)
+    wait_until((machines.data / "u.npy").exists, "the write")
+    (machines.data / "u.npy").unlink()
+    machines.submit()
+    machines.pace.release(119)
+    assert "u.npy here is not what it wrote" in machines.finish(75).stderr
+
+
 def test_no_worker_goes_on_before_an_output_has_arrived(machines):
     """One that did could meet an error, and that would end the delivery."""
     for name in "ab":

@@ -40,11 +40,13 @@ def move_in(path, value):
     (path.parent.parent / "new.npy").replace(path)
 
 
-def test_a_command_that_attaches_is_refused_if_an_input_has_changed(machines):
-    run_to(machines, 110, ADDING)
+@pytest.mark.parametrize("checkpoint", ["on", "off"])
+def test_a_command_that_attaches_is_refused_if_an_input_has_changed(machines, checkpoint):
+    run_to(machines, 110, ADDING, "--checkpoint", checkpoint)
+    wait_until((machines.directory / "job" / "inputs").exists, "the news of the input", timeout=30)
     machines.run.signal(signal.SIGKILL)
     move_in(machines.data / "w.npy", 2.0)
-    run = machines.start()
+    run = machines.start("--checkpoint", checkpoint)
     wait_until(lambda: run.process.poll() is not None or "attached" in run.stderr, "its answer", timeout=30)
     machines.pace.release(110)
     assert "w.npy has changed" in run.wait(75).stderr
@@ -175,3 +177,9 @@ def test_a_job_resumes_though_its_own_output_has_come_or_a_spent_input_has_gone(
     if is_removed:
         (machines.data / "w.h5").unlink()
     assert resume(machines, 110).stdout == "121\n"
+
+
+def test_a_program_is_the_same_however_its_path_is_spelt(tessel):
+    tessel.write("var u: [0..100] f64\niterate k in 0..120 { u += 1 }\nprint mean(u)")
+    for path in "program.tsl", "./program.tsl":
+        assert tessel("run", path, "-n", 2, "--simulate-machines", 2, "--job", "job").stdout == "120\n"

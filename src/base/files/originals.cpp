@@ -203,7 +203,7 @@ std::string Originals::prepare(const job::Write& write) const {
   const std::vector<std::uint64_t> since(newest,
                                          is_first ? oldest : std::find(newest, oldest, last.hash));
   const auto by_others = std::ranges::count(since, kByAnother);
-  if (is_anothers || by_others > 0) {
+  if (is_anothers || (by_others > 0 && !(is_harmless && write.may_be_read))) {
     // What lost iterations wrote will be written again, but must not be read before that.
     if (write.may_be_read && by_others < std::ssize(since))
       throw Changed::since_written(write.path);

@@ -71,6 +71,7 @@ class Host {
   /// Rank 0 reports a file of the job's own that is no longer as the restored state had it. A host
   /// that may go back further can then reject this checkpoint.
   virtual void lacks(const std::string& /*path*/) {}
+  virtual bool may_go_back() const { return false; }
 
   /// For rank 0. A local run has none, and writes its outputs without asking anybody.
   virtual Outlet* outlet() { return nullptr; }

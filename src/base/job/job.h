@@ -73,7 +73,8 @@ struct Output {
   std::uint64_t hash = 0;      // Unknown for a dataset in pieces.
   std::int64_t iteration = 0;  // How many were complete when it was written.
   bool is_in_pieces = false;
-  TESSEL_FIELDS(path, dataset, hash, iteration, is_in_pieces)
+  bool is_unconfirmed = false;  // The submitter was away, and did not say that it sees the file.
+  TESSEL_FIELDS(path, dataset, hash, iteration, is_in_pieces, is_unconfirmed)
 };
 
 struct Job {

@@ -44,6 +44,8 @@ class Outlet {
   /// workers out of its directory, and returns the fence that lets these publish (files/fences.h).
   /// Otherwise the file must be delivered.
   virtual std::optional<std::string> claim(const std::string& path) = 0;
+  /// Whether any of those answers came without the submitter's own word.
+  virtual bool has_trusted_a_sign() const = 0;
 
   /// Copies a version that the submitter keeps, or the file itself if that has no name.
   virtual void fetch(const std::string& path, const Version& version, const std::string& into) = 0;

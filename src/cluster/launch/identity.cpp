@@ -7,11 +7,19 @@
 #include "base/hash.h"
 #include "base/version.h"
 #include "cluster/launch/ledger.h"
+#include "compiler/plan/plan.h"
 
 namespace tessel::launch {
 namespace {
 
 std::string hexadecimal(std::uint64_t hash) { return fmt::format("{:016x}", hash); }
+
+/// However the paths of its sources were spelt.
+std::uint64_t hash_of_plan(const std::string& bytes) {
+  plan::Plan plan = plan::decode(bytes);
+  for (SourceFile& source : plan.sources) source.name.clear();
+  return hash_text(plan::encode(plan));
+}
 
 std::vector<std::string> changed_parameters(const Json& before, const Json& now) {
   std::set<std::string> names;
@@ -106,7 +114,7 @@ Json describe(const Request& request) {
   // Read back, so that text which is not UTF-8 compares equal to its stored form.
   return Json::parse(to_line({{"program", request.program},
                               {"program_hash", hexadecimal(request.program_hash)},
-                              {"plan_hash", hexadecimal(hash_text(job.executable.plan))},
+                              {"plan_hash", hexadecimal(hash_of_plan(job.executable.plan))},
                               {"read_whole", request.read_whole},
                               {"version", version()},
                               {"parameters", job.parameters},

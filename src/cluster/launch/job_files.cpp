@@ -44,6 +44,15 @@ LostOutputs lost_outputs(const job::Summary& summary) {
   return lost;
 }
 
+void require_arrived_outputs(const job::Summary& summary) {
+  for (const job::Output& output : summary.contents) {
+    if (!output.is_unconfirmed || files::stands(output)) continue;
+    throw Refusal("the job has finished, but " + output.path +
+                  " here is not what it wrote while this machine was out of its reach. The same "
+                  "command computes that again");
+  }
+}
+
 std::optional<std::string> HeardInputs::hear(const std::vector<job::Input>& inputs) {
   for (const job::Input& input : inputs) {
     if (const job::Input* earlier = job::contradiction(known_, input))

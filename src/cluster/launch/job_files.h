@@ -21,6 +21,9 @@ enum class LostOutputs {
 };
 LostOutputs lost_outputs(const job::Summary& summary);
 
+/// Throws a Refusal unless this machine has the outputs that the job wrote while it was away.
+void require_arrived_outputs(const job::Summary& summary);
+
 /// Lists the inputs of which the keeper hears.
 class HeardInputs {
  public:

@@ -212,9 +212,10 @@ class Visit {
     viewer_->open();
     door_.close();
     const std::optional<Outcome> outcome = viewer_->follow(keeper.get());
+    if (!outcome || outcome->status != ExitStatus::done || !viewer_->is_same_job()) return outcome;
+    require_arrived_outputs(ledger_.summary().value_or(job::Summary{}));
     // Machines that did not answer at first may have been running all along.
-    if (outcome && outcome->status == ExitStatus::done && !has_attached_ &&
-        !viewer_->has_seen_start() && viewer_->is_same_job())
+    if (!has_attached_ && !viewer_->has_seen_start())
       require_unchanged_inputs(ledger_, /*has_results=*/true);
     return outcome;
   }
@@ -278,6 +279,9 @@ class Visit {
   /// For a user who was detached when the job finished.
   Outcome show_log() {
     const job::Summary summary = ledger_.summary().value_or(job::Summary{});
+    // The keeper may have died before it could do this.
+    shut_out_writers(ledger_.folder(), node::JobDirectory(ledger_.folder()).job_name(),
+                     files::directories_of(summary.outputs));
     const std::string log = finished_log(ledger_);
     lock_.close();
     door_.close();

@@ -183,6 +183,7 @@ bool Sender::is_shared(const std::string& path, const std::string& fence) {
   const auto ask = [](Call& call) { return call.answer(); };
   if (!fences_.is_signed(directory_of(fence))) return keep_trying(heading, ask).kind == Kind::yes;
   const auto answer = is_unanswered_ ? std::nullopt : try_once(heading, ask, 1s);
+  has_trusted_a_sign_ |= !answer;
   return !answer || answer->kind == Kind::yes;
 }
 
@@ -232,7 +233,8 @@ Answer Sender::download(const Heading& heading, const std::string& into) {
 
 void Sender::fetch(const std::string& path, const job::Version& version, const std::string& into) {
   download({Verb::fetch, tenure_, {.path = path, .previous = version}}, into);
-  if (files::hash_of(into) != version.hash) throw files::Changed::since_written(path);
+  if (!version.name.empty() && files::hash_of(into) != version.hash)
+    throw files::Changed::since_written(path);
 }
 
 void Sender::fetch_base(const job::Write& write, const std::string& into) {

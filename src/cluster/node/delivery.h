@@ -5,7 +5,8 @@
 // as soon as that is whole, and goes on only when the submitter has synced it. So no checkpoint is
 // ever later than a file that only one of the job's machines has.
 //
-// A job goes on without its submitter, so if that does not answer, its sign counts instead.
+// A job goes on without its submitter, so if that does not answer, its sign counts instead. A
+// snapshot of the whole file system has that too, so the submitter checks such outputs at the end.
 #pragma once
 
 #include <list>
@@ -34,6 +35,7 @@ class Sender final : public job::Outlet {
          std::function<bool()> has_ended);
 
   std::optional<std::string> claim(const std::string& path) override;
+  bool has_trusted_a_sign() const override { return has_trusted_a_sign_; }
   void fetch(const std::string& path, const job::Version& version,
              const std::string& into) override;
   void fetch_base(const job::Write& write, const std::string& into) override;
@@ -58,6 +60,7 @@ class Sender final : public job::Outlet {
   std::uint64_t base_seen_ = 0;
   std::int64_t deliveries_ = 0;
   bool is_unanswered_ = false;  // The last question.
+  bool has_trusted_a_sign_ = false;
   std::string trouble_;
 };
 

@@ -90,13 +90,25 @@ files::Location InputFiles::open(const files::Location& location, const std::str
   if (is_linked(original))
     input = {Kind::linked_dataset, input.path, location.dataset, location.name, called};
   check(input, bytes);
-  if (host_.saves()) open_name_ = input.name(), open_path_ = original.path;
+  open_ = input;
+  open_path_ = original.path;
   return original;
 }
 
+void InputFiles::report() {
+  if (!open_ || inputs_.contains(open_->name())) return;
+  const Stamps stamps = stamps_of([&] { return open_path_; });
+  if (stamps.sum == 0) return;
+  open_->hash =
+      stamps.common ? hash_as_one(*open_, open_path_) : hash_each_copy(*open_, open_path_);
+  inputs_.emplace(open_->name(), *open_);
+  if (team_.rank() == 0) host_.read_input(*open_);
+}
+
 void InputFiles::close() {
-  if (open_name_.empty()) return;
-  const Check& last = checks_[std::exchange(open_name_, "")];
+  const std::optional<job::Input> input = std::exchange(open_, std::nullopt);
+  if (!input || !host_.saves()) return;
+  const Check& last = checks_[input->name()];
   if (stamps_of([&] { return open_path_; }).sum != last.stamps)
     throw WorldError(open_path_ + " was changed while the job read it");
 }

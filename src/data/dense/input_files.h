@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -34,7 +35,10 @@ class InputFiles {
   /// Returns where the input's original is on this machine.
   files::Location open(const files::Location& location, const std::string& called = "",
                        double bytes = 0);
-  /// To be called after it. Throws a WorldError if the file was changed in between.
+  /// A job that is never saved needs no hashes itself, but a command that attaches to it does. This
+  /// reports one for the input that was opened last, unless that has been done.
+  void report();
+  /// To be called after each reading. Throws a WorldError if the file was changed in between.
   void close();
 
   const job::Inputs& all() const { return inputs_; }
@@ -62,7 +66,8 @@ class InputFiles {
   std::map<std::string, Check> checks_;  // By name.
   std::map<std::string, bool> linked_;
   std::set<std::string> opened_;  // The paths that rank 0 has found to lead where they should.
-  std::string open_name_, open_path_;
+  std::optional<job::Input> open_;
+  std::string open_path_;
 };
 
 }  // namespace tessel::dense

@@ -33,11 +33,17 @@ void WrittenFiles::restore(State state, std::int64_t iteration) {
     const File& file = state_.files[number];
     numbers_[files::entry_of(file.path)] = number;
     if (!file.may_be_read) continue;
-    const std::string kept = files::Originals::find_version(file.path, file.version.name);
-    if (!kept.empty() && is_intact(file, kept)) continue;
-    host_.lacks(file.path);
     // A missing one may be with the submitter, or never be read.
-    if (!kept.empty()) throw files::Changed::since_written(file.path);
+    if (!host_.may_go_back() &&
+        files::Originals::find_version(file.path, file.version.name).empty())
+      continue;
+    try {
+      begin_read(file.path);
+      end_read();
+    } catch (const files::Changed&) {
+      host_.lacks(file.path);
+      throw;
+    }
   }
 }
 
@@ -170,7 +176,11 @@ bool WrittenFiles::end_write(const std::string& dataset, bool is_in_pieces) {
 
 /// Others may add to an HDF5 file, so the job answers only for its own datasets, where it can.
 void WrittenFiles::note_contents(File& file, const std::string& dataset, bool is_in_pieces) {
-  job::Output part{.path = file.path, .iteration = iteration_, .is_in_pieces = is_in_pieces};
+  const bool is_unconfirmed = fence_ && host_.outlet() && host_.outlet()->has_trusted_a_sign();
+  job::Output part{.path = file.path,
+                   .iteration = iteration_,
+                   .is_in_pieces = is_in_pieces,
+                   .is_unconfirmed = is_unconfirmed && !is_in_pieces};
   if (!dataset.empty()) {
     part.dataset = (fs::path("/") / dataset).lexically_normal();
     const std::string whole = fence_ ? files::Originals::find_version(file.path, file.version.name)
@@ -186,7 +196,8 @@ void WrittenFiles::note_contents(File& file, const std::string& dataset, bool is
     const bool is_older = write_.merges && file.contents.contains("");
     file.contents[""] = {.path = file.path,
                          .hash = file.version.hash,
-                         .iteration = is_older ? file.contents[""].iteration : iteration_};
+                         .iteration = is_older ? file.contents[""].iteration : iteration_,
+                         .is_unconfirmed = is_unconfirmed};
   }
 }
 

@@ -118,7 +118,7 @@ job::Inputs WorkerHost::known_inputs() {
 }
 
 void WorkerHost::lacks(const std::string& path) {
-  if (!order_.accept_older) return;
+  if (!may_go_back()) return;
   tell(says::Failed{protocol::Fault::Kind::unreadable,
                     fmt::format("the checkpoint of iteration {} needs {} as it was then",
                                 order_.from.iteration, path)});

@@ -27,6 +27,7 @@ class WorkerHost final : public job::Host {
   void read_input(const job::Input& input) override;
   job::Inputs known_inputs() override;
   void lacks(const std::string& path) override;
+  bool may_go_back() const override { return order_.accept_older; }
   job::Outlet* outlet() override;
   std::string machine() const override { return order_.machine; }
   bool saves() const override { return order_.saves; }
