@@ -8,6 +8,9 @@
 are overwritten in turn. Every event, vote and answer to the end waits in the `Diary` until that is synced. Saves that come during one sync
 share the next.
 
+The first version lost an event if the client died between the sync and the telling (seed 10005308). A new client now compares its memory
+with the last save in `events.jsonl`, and tells the difference.
+
 **Cost.** One small sync a save, on a thread of the keeper; workers never wait for it. `witness` has a new format, and `vote` is gone.
 
 **Test.** `tests/faults/test_memory.py::test_no_save_is_announced_until_the_submitter_has_synced_it[hangs]`; the simulator's referee and

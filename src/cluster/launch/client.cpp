@@ -38,7 +38,7 @@ protocol::JobTerms terms_of(const Request& request, const job::Job& job) {
 }  // namespace
 
 Client::Client(net::Loop& loop, const Request& request, Reception& reception,
-               std::int64_t logged_lines, protocol::Watcher::Handlers handlers)
+               protocol::Watcher::Told told, protocol::Watcher::Handlers handlers)
     : directory_(request.job_folder),
       job_(job_of(request, reception.submitter(), directory_.job_name())),
       host_(net::own_host(request.machines.interface)),
@@ -52,7 +52,7 @@ Client::Client(net::Loop& loop, const Request& request, Reception& reception,
             {.on_message = [this](auto& from, auto message) { hear(from, std::move(message)); },
              .on_lost = [this](auto& peer) { watcher_.lost(peer); }},
             lasting_ports_.empty() ? unique_suffix() : directory_.keys_name()),
-      watcher_(mesh_, desk_, terms_of(request, job_), desk_.memory(), logged_lines, request.consent,
+      watcher_(mesh_, desk_, terms_of(request, job_), desk_.memory(), told, request.consent,
                with_bookkeeping(std::move(handlers), reception)),
       timer_(loop.every(protocol::kTickLength, [this] { tick(); })) {
   for (std::size_t i = 1; i < lasting_ports_.size(); ++i) {

@@ -15,8 +15,7 @@ namespace tessel::launch {
 /// started before or after this is made.
 class Client {
  public:
-  /// `logged_lines` is how many printed lines the job's log already holds.
-  Client(net::Loop& loop, const Request& request, Reception& reception, std::int64_t logged_lines,
+  Client(net::Loop& loop, const Request& request, Reception& reception, protocol::Watcher::Told told,
          protocol::Watcher::Handlers handlers);
   ~Client() { directory_.withdraw(node::JobDirectory::kClientName, mesh_.self()); }
 

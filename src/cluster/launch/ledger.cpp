@@ -160,6 +160,22 @@ void Ledger::remove_summary() const {
   folder_->sync();
 }
 
+std::int64_t Ledger::last_told_save() const {
+  const auto file = folder_->open_if_present(kEvents, O_RDONLY);
+  if (!file) return 0;
+  const std::int64_t size = file->size();
+  std::string tail(std::min<std::int64_t>(size, 1 << 17), 0);
+  file->read_at(size - std::ssize(tail), std::as_writable_bytes(std::span(tail)));
+  std::int64_t iteration = 0;
+  std::istringstream lines(tail);
+  for (std::string line; std::getline(lines, line);) {
+    const Json event = Json::parse(line, nullptr, /*allow_exceptions=*/false);
+    if (event.contains("event") && (event["event"] == "saved" || event["event"] == "resumed"))
+      iteration = event.value("iteration", iteration);
+  }
+  return iteration;
+}
+
 void Ledger::sync_end() const {
   for (const char* name : {"summary.json", "state.json"}) {
     if (const auto file = folder_->open_if_present(name, O_RDONLY)) file->sync();

@@ -96,6 +96,8 @@ class Ledger {
   std::optional<Json> finished_as() const;
   void set_summary(const job::Summary& summary) const;
   void remove_summary() const;
+  /// The iteration of the last `saved` or `resumed` among the latest events, or 0.
+  std::int64_t last_told_save() const;
   /// Makes the state, and the summary if there is one, survive a power cut.
   void sync_end() const;
   /// Removes the files that only a recovery needs, once no power cut can undo the job's end.

@@ -16,14 +16,15 @@ constexpr char kNobodyAnswers[] =
 }  // namespace
 
 Watcher::Watcher(Messenger& messenger, Desk& desk, JobTerms job, const Memory& memory,
-                 std::int64_t logged_lines, Consent consent, Handlers handlers)
+                 Told told, Consent consent, Handlers handlers)
     : messenger_(messenger),
       job_(std::move(job)),
       handlers_(std::move(handlers)),
       desk_(desk),
       diary_(desk, memory),
-      next_line_(logged_lines),
-      logged_lines_(logged_lines),
+      next_line_(told.logged_lines),
+      logged_lines_(told.logged_lines),
+      told_saved_(std::min(told.saved, memory.witnessed.iteration)),
       consent_(consent),
       look_{.is_wanted = !job_.archive.empty()} {}
 
@@ -182,6 +183,7 @@ void Watcher::vote(const RequestVote& request) {
     // An origin beyond the last save was found on some disk, and is not saved yet.
     memory.witnessed.include(
         {std::min(memory.witnessed.iteration, request.origin), 0, request.generation});
+    told_saved_ = std::min(told_saved_, memory.witnessed.iteration);
   }
   diary_.once_synced(
       [this, asker = followed_.coordinator, memory] { messenger_.send(asker, memory); });
@@ -189,10 +191,13 @@ void Watcher::vote(const RequestVote& request) {
 
 void Watcher::witness(const Witness& saved) {
   Memory& memory = diary_.latest();
-  const std::int64_t before = memory.witnessed.iteration;
+  const std::int64_t known = memory.witnessed.iteration;
   memory.witnessed.include(saved);
   memory.note_running(memory.witnessed.epoch);
-  if (memory.witnessed.iteration > before) tell({Event::Kind::saved, memory.witnessed.iteration});
+  // What an earlier client left untold may be about to be given up.
+  if (consent_.given && memory.witnessed.iteration == known) return;
+  const std::int64_t before = std::exchange(told_saved_, memory.witnessed.iteration);
+  if (told_saved_ > before) tell({Event::Kind::saved, told_saved_});
 }
 
 void Watcher::tell(Event event) {

@@ -34,9 +34,14 @@ class Watcher {
     std::function<std::optional<std::string>(const std::vector<job::Input>&)> on_inputs;
   };
 
-  /// `memory` and `logged_lines` are what the job's directory says.
-  Watcher(Messenger& messenger, Desk& desk, JobTerms job, const Memory& memory,
-          std::int64_t logged_lines, Consent consent, Handlers handlers);
+  /// What earlier clients have passed on. One may have died between syncing a save and telling it.
+  struct Told {
+    std::int64_t logged_lines = 0, saved = 0;
+  };
+
+  /// `memory` and `told` are what the job's directory says.
+  Watcher(Messenger& messenger, Desk& desk, JobTerms job, const Memory& memory, Told told,
+          Consent consent, Handlers handlers);
 
   void receive(const Peer& from, Message message);
   void lost(const Peer& peer);
@@ -86,7 +91,7 @@ class Watcher {
   Handlers handlers_;
   Desk& desk_;
   Diary diary_;
-  std::int64_t next_line_, logged_lines_;
+  std::int64_t next_line_, logged_lines_, told_saved_;
   Consent consent_;
 
   // Consent takes the best checkpoint that is left, so it waits for a fresh look at the archive.

@@ -55,7 +55,7 @@ void Node::tick() { machine.ended() ? kill(false) : machine.tick(); }
 Client::Client(Cluster& cluster, protocol::Consent consent)
     : Process(cluster.clock, cluster.network, Cluster::kClientHost),
       watcher(
-          *this, *this, cluster.shape.job, cluster.memory, std::ssize(cluster.log), consent,
+          *this, *this, cluster.shape.job, cluster.memory, {std::ssize(cluster.log), cluster.told_saved}, consent,
           {.on_event = [this](const protocol::Event& event) { hear(event); },
            .on_lines =
                [&log = cluster.log](const std::vector<std::string>& lines) {
@@ -86,6 +86,8 @@ void Client::hear(const protocol::Event& event) {
   cluster_.note(fmt::format("EVENT {} {} {}", names[int(event.kind)], event.iteration, event.text));
   ++cluster_.events[event.kind];
   cluster_.last[event.kind] = event;
+  if (event.kind == protocol::Event::Kind::saved || event.kind == protocol::Event::Kind::resumed)
+    cluster_.told_saved = event.iteration;
   cluster_.referee.told(event, cluster_.memory);
 }
 

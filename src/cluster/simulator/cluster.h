@@ -99,6 +99,7 @@ class Cluster {
   // The job's directory.
   std::vector<std::string> log;
   protocol::Memory memory;  // As it is synced.
+  std::int64_t told_saved = 0;
   bool is_directory_full = false;
   std::optional<protocol::Outcome> recorded;  // Synced, with the log.
   std::optional<protocol::Outcome> outcome;
