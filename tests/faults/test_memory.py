@@ -56,7 +56,7 @@ def job(integer_job):
 
 @pytest.fixture
 def spoil(tessel):
-    """The file that steers the syncs of the submitter."""
+    """The file that steers the syncs of the submitter, and of nodes that are given the same library."""
     tessel.environment["LD_PRELOAD"] = library(tessel, "spoiler.so", SPOILER)
     return tessel.directory / "spoil"
 
@@ -223,18 +223,17 @@ def test_the_machines_make_good_an_old_log(job):
 
 
 @pytest.mark.parametrize("fault", ["freeze", "kill"])
-def test_a_stop_outlives_the_coordinator_that_was_told(job, fault):
-    job.start(machines=3, spares=2)
+def test_a_stop_outlives_the_coordinator_that_was_told(job, spoil, fault):
+    job.node_environment = {"LD_PRELOAD": f"{job.program.saboteur} {job.tessel.environment['LD_PRELOAD']}"}
+    job.start(machines=3, spares=2, options=["--archive", "archive"])
     coordinator = job.coordinator()
     kill_submitter(job)
-    job.set_trap("freeze-machine", "sync", f"scratch/{job.followers()[0]}/")  # So the last save waits.
-    job.wait_for_trap()
+    spoil.write_text("hangs .epoch-")  # Only the stop's last save is archived.
     stop = job.tessel.start("stop", "job")
-    wait_until(lambda: sum("socket" in os.path.realpath(fd) for fd in os.scandir(f"/proc/{stop.pid}/fd")) > 1, "the stop")
+    wait_until(spoil.with_suffix(".met").exists, "the last save")
     getattr(job, fault)(coordinator)
-    for name in set(job.nodes) - {coordinator}:
-        job.thaw(name)
-    stop.wait()
+    spoil.unlink()
+    stop.wait(timeout=120)
     wait_until(lambda: set(job.living()) <= {coordinator}, "the nodes to leave")
 
 

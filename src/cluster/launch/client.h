@@ -15,8 +15,8 @@ namespace tessel::launch {
 /// started before or after this is made.
 class Client {
  public:
-  Client(net::Loop& loop, const Request& request, Reception& reception, protocol::Watcher::Told told,
-         protocol::Watcher::Handlers handlers);
+  Client(net::Loop& loop, const Request& request, Reception& reception,
+         protocol::Watcher::Told told, protocol::Watcher::Handlers handlers);
   ~Client() { directory_.withdraw(node::JobDirectory::kClientName, mesh_.self()); }
 
   protocol::Watcher& watcher() { return watcher_; }

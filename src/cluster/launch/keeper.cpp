@@ -49,7 +49,8 @@ class Keeper {
     const auto live = live_status(ledger_);
     attached_ = live.has_value();
     reception_.emplace(request_);
-    client_.emplace(loop_, request_, *reception_, protocol::Watcher::Told{synced_lines_, ledger_.last_told_save()}, handlers());
+    client_.emplace(loop_, request_, *reception_,
+                    protocol::Watcher::Told{synced_lines_, ledger_.last_told_save()}, handlers());
     if (attached_) {
       if (!live->machines.empty()) notice("attached to the running job");
       ask_revival();

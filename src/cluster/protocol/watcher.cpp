@@ -15,8 +15,8 @@ constexpr char kNobodyAnswers[] =
 
 }  // namespace
 
-Watcher::Watcher(Messenger& messenger, Desk& desk, JobTerms job, const Memory& memory,
-                 Told told, Consent consent, Handlers handlers)
+Watcher::Watcher(Messenger& messenger, Desk& desk, JobTerms job, const Memory& memory, Told told,
+                 Consent consent, Handlers handlers)
     : messenger_(messenger),
       job_(std::move(job)),
       handlers_(std::move(handlers)),

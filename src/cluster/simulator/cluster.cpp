@@ -55,7 +55,8 @@ void Node::tick() { machine.ended() ? kill(false) : machine.tick(); }
 Client::Client(Cluster& cluster, protocol::Consent consent)
     : Process(cluster.clock, cluster.network, Cluster::kClientHost),
       watcher(
-          *this, *this, cluster.shape.job, cluster.memory, {std::ssize(cluster.log), cluster.told_saved}, consent,
+          *this, *this, cluster.shape.job, cluster.memory,
+          {std::ssize(cluster.log), cluster.told_saved}, consent,
           {.on_event = [this](const protocol::Event& event) { hear(event); },
            .on_lines =
                [&log = cluster.log](const std::vector<std::string>& lines) {
