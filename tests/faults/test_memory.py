@@ -117,6 +117,20 @@ def test_new_machines_do_not_begin_a_job_that_others_have_begun(job):
     assert next_turn(job) == "paused"
 
 
+def test_a_damaged_memory_proves_nothing_and_costs_nothing_else(job):
+    job.start(spares=0).kill_everything()
+    (job.directory / "job/witness").write_bytes(b"?" * 5000)
+    (job.directory / "scratch").rename(job.directory / "away")
+    job.restart()
+    assert next_turn(job) == "paused"
+    job.kill_everything()
+    shutil.rmtree(job.directory / "scratch")
+    (job.directory / "away").rename(job.directory / "scratch")
+    job.restart()
+    assert job.wait_for("resumed")["iteration"] >= job.events("saved")[0]["iteration"]
+    job.finish(may_pause=True, goes_back=True)  # The save is announced again.
+
+
 def test_an_archive_is_not_the_last_save_just_because_no_client_heard_of_a_later(job):
     job.start(options=["--archive", "archive"])
     job.tessel("stop", "job")
