@@ -4,12 +4,18 @@ import pytest
 
 LOOPS = "".join(f"for k{n} in 0..1 {{ " for n in range(48)) + "b += a" + " }" * 48 + "\nprint sum(b)"
 REDUCTIONS = "print " + "".join(f"sum[k{n} in 0..1](" for n in range(48)) + "a[k47]" + ")" * 48
+CALLS = "fn f0() { b += a }\n" + "".join(f"fn f{n + 1}() {{ f{n}(); f{n}() }}\n" for n in range(30))
 
 
-@pytest.mark.parametrize("text", [LOOPS, REDUCTIONS], ids=["loops", "reductions"])
+@pytest.mark.parametrize("text", [LOOPS, REDUCTIONS, CALLS + "f30()"], ids=["loops", "reductions", "calls"])
 def test_deep_nesting_compiles(tessel, text):
     """If each level doubled the work, these would take years."""
     tessel("explain", tessel.write("var a, b: [0..9] f64 = 1\n" + text))
+
+
+def test_a_function_that_is_too_large_to_write_out_is_called(tessel):
+    program = tessel.write("var a, b: [0..9] f64 = 1\n" + CALLS + "f10()\nprint b[8]")
+    assert tessel("run", program, "-n", 2).stdout == "1025\n"
 
 
 def test_imports_start_from_the_real_folder_behind_a_link(tessel):

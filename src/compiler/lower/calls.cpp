@@ -1,5 +1,5 @@
 // Calls of functions that are not pure. They are inlined, so that their sweeps and rounds can join
-// their callers', unless they recurse.
+// their callers', unless they recurse or would be vast.
 
 #include <ranges>
 
@@ -52,7 +52,7 @@ std::vector<VariableId> StatementLowering::description_variables(ArrayId id) con
 
 void StatementLowering::lower(const tree::Call& call) {
   Activation callee;
-  if (facts_.is_recursive(call.function))
+  if (facts_.is_procedure(call.function))
     call_procedure(call, callee);
   else
     inline_call(call, callee);

@@ -53,8 +53,27 @@ ProgramFacts::ProgramFacts(const tree::Program& program) : program_(program) {
   for_each_statement(program.main, note);
   for (tree::FunctionId id : program.functions.ids()) {
     for_each_statement(program.functions[id].body, note);
-    if (reached_from(program.functions[id].body).contains(id)) recursive_.insert(id);
+    if (reached_from(program.functions[id].body).contains(id)) procedures_.insert(id);
   }
+  std::map<tree::FunctionId, std::size_t> counts;
+  for (tree::FunctionId id : program.functions.ids()) count_inlined(id, counts);
+}
+
+/// How many bodies a call writes out. That doubles along a chain of functions that each call the
+/// next twice, so one that gets too many is made a procedure.
+std::size_t ProgramFacts::count_inlined(tree::FunctionId function,
+                                        std::map<tree::FunctionId, std::size_t>& known) {
+  constexpr std::size_t kMostInlined = 500;
+  if (is_procedure(function)) return 1;
+  if (known.contains(function)) return known[function];
+  std::size_t count = 1;
+  for_each_statement(program_.functions[function].body, [&](const tree::Stmt& stmt) {
+    if (const auto* call = std::get_if<tree::Call>(&stmt.node))
+      count += count_inlined(call->function, known);
+  });
+  if (count <= kMostInlined) return known[function] = count;
+  procedures_.insert(function);
+  return 1;
 }
 
 std::set<tree::FunctionId> ProgramFacts::reached_from(const tree::Block& block) const {

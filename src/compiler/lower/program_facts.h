@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 
@@ -14,7 +15,8 @@ class ProgramFacts {
   explicit ProgramFacts(const tree::Program& program);
 
   bool is_assigned(tree::VariableId variable) const { return assigned_.contains(variable); }
-  bool is_recursive(tree::FunctionId function) const { return recursive_.contains(function); }
+  /// Whether calls of it stay calls: it recurses, or would be vast with all its own written out.
+  bool is_procedure(tree::FunctionId function) const { return procedures_.contains(function); }
   bool changes_in_loop(tree::ArrayId array) const { return changed_in_loop_.contains(array); }
 
   bool is_read_from_file(tree::ArrayId array) const { return read_.contains(array); }
@@ -25,13 +27,15 @@ class ProgramFacts {
   bool has_parallel_work(const tree::Stmt& stmt) const;
 
  private:
+  std::size_t count_inlined(tree::FunctionId function,
+                            std::map<tree::FunctionId, std::size_t>& known);
   std::set<tree::FunctionId> reached_from(const tree::Block& block) const;
   bool any_reached(const tree::Stmt& stmt,
                    const std::function<bool(const tree::Stmt&)>& wanted) const;
 
   const tree::Program& program_;
   std::set<tree::VariableId> assigned_;
-  std::set<tree::FunctionId> recursive_;
+  std::set<tree::FunctionId> procedures_;
   std::set<tree::ArrayId> changed_in_loop_;
   std::set<tree::ArrayId> read_;
 };
