@@ -93,3 +93,22 @@ def test_a_job_without_a_name_keeps_its_checkpoint_after_an_error(held):
     held.write("var a: [0..100] int\niterate k in 0..300 { a += 1 }\nassert sum(a) < 0")
     assert "To resume, add: --job" in held.tessel("run", *held.arguments(*SIMULATED), status=1).stderr
     assert list(held.out.glob("*/keys"))
+
+
+@pytest.mark.parametrize("options", [[], SIMULATED, [*SIMULATED, "--checkpoint", "off"]])
+@pytest.mark.parametrize("removal", ["rm -r job", "mv job old", "rm -f job/* || true"])
+def test_a_removed_job_leaves_the_next_one_alone(held, tessel, options, removal):
+    options = [*options, "--scratch", "scratch"] if options else []
+    old = held.submit(*options)
+    held.run_to(120, saves=False)
+    earlier = set(tessel.processes())
+    send(earlier, signal.SIGSTOP)
+    tessel.start_other("sh", "-c", removal).wait()
+    held.allow()
+    assert held.submit(*options, "--set", "step=2").wait().stdout == printed(2)
+    state = (held.job / "state.json").read_text()
+    send(earlier, signal.SIGCONT)
+    old.wait(75)
+    held.wait_until_gone()
+    assert np.load(held.out / "latest.npy")[0] == np.load(held.out / "u.npy")[0] == 600
+    assert (held.job / "log").read_text() == printed(2) and (held.job / "state.json").read_text() == state
