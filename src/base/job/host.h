@@ -75,6 +75,8 @@ class Host {
 
   /// For rank 0. A local run has none, and writes its outputs without asking anybody.
   virtual Outlet* outlet() { return nullptr; }
+  /// What it does instead before each write. Throws a WorldError if the job has been given up.
+  virtual void expect_wanted() const {}
 
   /// Only a resident job has one.
   virtual Caller* caller() { return nullptr; }

@@ -19,16 +19,22 @@ namespace {
 using namespace std::chrono_literals;
 namespace says = node::says;
 
+constexpr char kRemoved[] = "the job's directory has been removed, so the job is ended";
+
 /// One machine cannot save anything, so its workers' host only passes reports on.
 class LocalHost final : public job::Host {
  public:
-  LocalHost(int rank, int channel, job::Caller* caller)
-      : rank_(rank), channel_(channel), caller_(caller) {}
+  LocalHost(int rank, int channel, job::Caller* caller, std::function<bool()> is_removed)
+      : rank_(rank), channel_(channel), caller_(caller), is_removed_(std::move(is_removed)) {}
 
   std::optional<std::vector<job::SavedImage>> restore() override { return std::nullopt; }
   bool saves() const override { return false; }
   void running(std::int64_t) override {}
   job::Caller* caller() override { return caller_; }
+
+  void expect_wanted() const override {
+    if (is_removed_()) throw WorldError(kRemoved);
+  }
 
   void print(std::int64_t number, const std::string& line) override {
     if (caller_) caller_->print(line);
@@ -65,6 +71,7 @@ class LocalHost final : public job::Host {
   int rank_, channel_;
   std::int64_t line_before_error_ = -1;
   job::Caller* caller_;
+  std::function<bool()> is_removed_;
   std::chrono::steady_clock::time_point next_report_;
 };
 
@@ -78,6 +85,7 @@ class LocalRun {
   LocalRun(const Request& request, LedgerWriter& writer, Display& display)
       : job_(request.job),
         caller_(request.caller),
+        directory_(request.job_directory),
         writer_(writer),
         display_(display),
         memory_(transport::SharedMemory::create(job_.processes, job_.processes * job_.threads)),
@@ -94,8 +102,7 @@ class LocalRun {
     if (!request.job_folder) return;
     waits_.push_back(loop_.every(200ms, [this, ledger = Ledger(request.job_folder)] {
       if (ledger.take_order() == KeeperOrder::stop) stop();
-      if (writer_.has_lost_directory())
-        end({ExitStatus::try_later, "the job's directory has been removed, so the job is ended"});
+      if (writer_.has_lost_directory()) end({ExitStatus::try_later, kRemoved});
     }));
   }
 
@@ -123,13 +130,24 @@ class LocalRun {
     const auto caller = caller_.pid ? caller_.connect(std::move(start.shared)) : nullptr;
     transport::Endpoint endpoint(memory_, transport::Placement::even(job_.processes),
                                  Rank(start.index));
-    LocalHost host(start.index, start.channel.get(), caller.get());
+    LocalHost host(start.index, start.channel.get(), caller.get(), [this] { return is_removed(); });
     try {
       runtime::run(job_, endpoint, host);
     } catch (const UserError& error) {
       if (start.index != 0) host.report(error, endpoint);
       throw;
     }
+  }
+
+  /// For a worker, which has none of the command's descriptors. False if it cannot be told.
+  bool is_removed() const try {
+    if (directory_.empty()) return false;
+    const auto state = Ledger::is_in(directory_) ? Ledger::find(directory_).state() : RunState{};
+    return !state || state->life != writer_.state().life;
+  } catch (const WorldError&) {
+    return false;
+  } catch (const UserError&) {
+    return true;
   }
 
   void tell(const protocol::Event& what) {
@@ -190,6 +208,7 @@ class LocalRun {
 
   const job::Job& job_;
   const CallerAddress& caller_;
+  const std::filesystem::path& directory_;
   LedgerWriter& writer_;
   Display& display_;
   transport::SharedMemory memory_;

@@ -56,7 +56,9 @@ bool WrittenFiles::is_intact(const File& file, const std::string& kept) {
 }
 
 std::optional<std::string> WrittenFiles::claim(const std::string& path) {
-  return host_.outlet() ? host_.outlet()->claim(path) : "";
+  if (host_.outlet()) return host_.outlet()->claim(path);
+  host_.expect_wanted();
+  return "";
 }
 
 std::string WrittenFiles::private_path(const std::string& path) {
