@@ -1,10 +1,10 @@
 # An HDF5 file written through a symbolic link differed after a recovery
 
-**Showed** Its bytes were not those of an undisturbed run.
+**Showed** Its bytes were not those of an undisturbed run, if the job had also written the file by its own name.
 
-**Cause** Originals and versions were kept for the link, and a write read the file behind it.
+**Cause** The link and the file each had their own original and versions, so a write through the link built on the file's original.
 
-**Fix** They are kept beside the file that the link leads to, under the ending that the program used.
+**Fix** Both names are one file. Its original and versions are kept beside the file that the link leads to, under the ending that the program used.
 
 **Cost** None.
 

@@ -5,6 +5,7 @@
 **Cause** The plan depends on the formats of the input files, which were looked up anew by each command.
 
 **Fix** `job.json` keeps what was assumed (`read_whole`), and the same program is compiled with that again.
+The plan's hash leaves out how the paths of its sources were spelt, so `./p.tsl` is the same program.
 
 **Cost** A new field in `job.json`.
 

@@ -20,8 +20,7 @@ PACER = """
 static char path[4096];
 static const char* named(const char* what, long number) { return sprintf(path, "%s/%s-%ld", getenv("PACE"), what, number), path; }
 long held(long k) {
-  close(creat(named("reached", k), 0600));
-  while (access(named("hold", k), F_OK) == 0) usleep(1000);
+  while (close(creat(named("reached", k), 0600)), access(named("hold", k), F_OK) == 0) usleep(1000);
   return 0;
 }
 long has_arrived(long i) { return access("data/u.npy", F_OK) == 0; }

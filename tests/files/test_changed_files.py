@@ -156,8 +156,14 @@ def other_names(data):
 
 
 def written_through_a_link(data):
+    with h5py.File(data / "store.blob", "w") as file:
+        file["users"] = np.arange(3)
     (data / "results.h5").symlink_to("store.blob")
-    return """iterate k in 0..120 {
+    (data / "latest.h5").symlink_to("first.h5")
+    return """var m: [0..4] f64 = 1
+        write m to "first.h5:a"
+        write m to "latest.h5:b"
+        iterate k in 0..120 {
           var part: [0..k + 1] f64 = k + held(k, at)
           if k % 5 == 3 { write part to "results.h5:part{k % 2}" }
         }"""

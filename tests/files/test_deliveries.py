@@ -183,13 +183,19 @@ def test_a_machine_that_wakes_puts_no_old_version_over_an_output(machines, sleep
     machines.submit(*options)
     machines.join("abc")
     machines.pace.wait_for(5)
+    wait_until(lambda: len((now := machines.tessel.status("job"))["machines"] + now["joining"]) >= 3, "the spares")
     sleeper = machines.first()
     for name in "abc":
         if name != sleeper["name"] or not sleeper_shares:
             for hidden in machines.own_folder(name).glob(".*"):
-                hidden.unlink()
+                if "fence" not in hidden.name:
+                    hidden.unlink()
     machines.pace.release(5)
     machines.pace.wait_for(60)
+    wait_until(lambda: (now := machines.tessel.status("job"))["state"] == "running" and not now["joining"], "any restart for the spares")
+    (machines.pace.folder / "reached-60").unlink()
+    machines.pace.wait_for(60)
+    sleeper = machines.first()
     os.killpg(sleeper["pid"], signal.SIGSTOP)
     machines.pace.release(60)
     machines.pace.wait_for(240)

@@ -129,21 +129,21 @@ def test_the_submitter_hears_of_an_input_with_the_lines_however_late(machines):
         w = held(1000)
         if sum(w) == 0 { read w from "w.npy" }
         print mean(w)
-        iterate k in 0..120 { w += 1 + held(k) }
+        iterate k in 0..120 { w += 1 + held(k); if sum(w) < 0 { break } }
         print mean(w)""")
-    machines.pace.hold(1000, 0)
+    machines.pace.hold(1000, 3)
     run = machines.submit("--spares", 1)
     machines.join("abc")
     machines.pace.wait_for(1000)
     first = machines.first()
     os.kill(machines.keeper(), signal.SIGSTOP)
     machines.pace.release(1000)
-    machines.pace.wait_for(0)
+    machines.pace.wait_for(3)
     os.kill(machines.keeper(), signal.SIGCONT)
     wait_until(lambda: run.stdout == "1\n", "the first line")
     move_in(machines.data / "w.npy", 1000.0)
     os.killpg(first["pid"], signal.SIGKILL)
-    machines.pace.release(0)
+    machines.pace.release(3)
     result = run.wait(75)
     assert "w.npy has changed" in result.stderr and result.stdout == "1\n"
 
