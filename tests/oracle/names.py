@@ -101,7 +101,9 @@ class Author:
         parts = [(d, range(n))] * 2 + [(f"shrink({d}, 1)", range(1, n - 1)), (f"{d} by 2", range(0, n, 2))]
         region, indices = self.pick(*parts, (f"axis(XYZ, {DIMENSIONS.index(d)})", range(n)))
         brackets, name = self.pick((region, None), (f"{k} in {region}", k))
-        if outer and self.random.random() < 0.6:
+        if self.random.random() < 0.1:  # Nothing but its arrays says which dimension this is a part of.
+            (brackets, region, indices), name = ("0..2", "0..2", range(2)), None
+        elif outer and self.random.random() < 0.6:
             along = [(outer, d, range(n))] * (place.indices[d] == outer == f"i{d}")
             brackets, region, indices = self.pick((f"{outer} in 0..2", "0..2", range(2)), *along * 2)
             name = outer

@@ -102,7 +102,6 @@ struct BareRead {
 struct BlockRead {
   Span span, declaration;
   Expr value;
-  bool is_input = true;
 };
 
 /// The iteration space of a parallel statement or a reduction that is being checked.

@@ -224,7 +224,6 @@ const Syntax* check_domain(Context& context, const Syntax& bracket) {
           .help("as in `[Buckets] counts = sum[Grid per (z, bin)](1)`");
   }
   for (BareRead& read : domain.reads) read.is_input = false;
-  for (BlockRead& read : domain.block_reads) read.is_input = false;
   domain.has_key = key != nullptr;
   return key;
 }

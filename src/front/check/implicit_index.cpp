@@ -265,17 +265,18 @@ void refuse_second_reading(const Context& context, const Domain& reduction, Doma
     }
     if (writes_index && taken > 0 && twofold == taken) refuse_twofold(context, read.span, kHelp);
   }
+  const bool reads_outside = std::ranges::any_of(reduction.reads, &BareRead::reaches_out);
   for (const Loan& loan : loans) {
+    // `Early` may be meant as a part of `Rows`. But not if it is another of the statement's
+    // regions, nor if other arrays take it for something else or leave it alone.
     const DimensionName own = context.variables[loan.index].dimension.name;
-    auto is_other_loan = [&](const Loan& other) {
-      return other.index == loan.index && other.to != loan.to && own != loan.to;
+    auto is_to_another = [&](const Loan& other) {
+      return other.index == loan.index && other.to != loan.to;
     };
-    // `Early` may be meant as a part of `Rows`, but not if it is another of the statement's
-    // regions.
-    const bool is_outer_dimension =
-        own != loan.to && !match_by_names(context, outer, {{own}}).empty();
-    if (has(at_work, loan.index) || reduction.is_passed_by || is_outer_dimension ||
-        std::ranges::any_of(loans, is_other_loan))
+    const bool is_no_part =
+        own != loan.to && (!match_by_names(context, outer, {{own}}).empty() ||
+                           std::ranges::any_of(loans, is_to_another) || reads_outside);
+    if (has(at_work, loan.index) || reduction.is_passed_by || is_no_part)
       refuse_twofold(context, loan.span, kHelp);
   }
 }
@@ -299,7 +300,7 @@ void refuse_standing_still(const Context& context, const Domain& reduction) {
     const bool seems_to_move = std::ranges::any_of(reduction.namesakes, [&](const auto& pair) {
       return uses(read->value, pair.second) && !has(reduction.written, pair.first);
     });
-    if (!reduction.names_indices || seems_to_move || stands_still(read->is_input))
+    if (!reduction.names_indices || seems_to_move)
       throw Mistake("element-in-reduction", read->span,
                     "{} is one element's value, so there is nothing to reduce",
                     quote(context, read->span))
