@@ -18,7 +18,7 @@ namespace {
 
 std::vector<std::string> environment_of(const Command& command) {
   std::vector<std::string> entries;
-  for (char** entry = environ; *entry; ++entry) {
+  for (char** entry = environ; *entry && command.inherits_environment; ++entry) {
     if (!command.environment.contains(std::string(*entry, std::strcspn(*entry, "=")))) {
       entries.emplace_back(*entry);
     }
@@ -41,6 +41,7 @@ FileDescriptor open_log(const std::string& path) {
 
 // A file in memory, unlike a pipe, holds any amount without anyone feeding it.
 FileDescriptor input_of(const Command& command) {
+  if (command.input_descriptor >= 0) return {};
   FileDescriptor file(::memfd_create("input", MFD_CLOEXEC));
   if (!file) throw_errno("cannot pass input to " + command.words[0]);
   file.write_at(0, std::as_bytes(std::span(command.input)));
@@ -104,7 +105,8 @@ Process::Process(const Command& command, int output) : life_(command.life) {
   const std::vector<std::string> environment = environment_of(command);
   const std::vector<char*> words = pointers_to(command.words), entries = pointers_to(environment);
   const FileDescriptor input = input_of(command);
-  Launch launch{words.data(), entries.data(), input.get(), output, life_, ::getpid()};
+  Launch launch{words.data(), entries.data(), input ? input.get() : command.input_descriptor,
+                output,       life_,          ::getpid()};
 
   sigset_t all, before;  // No handler of ours may run in the child.
   sigfillset(&all);

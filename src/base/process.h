@@ -24,6 +24,8 @@ struct Command {
   std::string log;    // `Process` appends the output to this file. By default it is dropped.
   std::string input;  // All of its standard input.
   Life life = Life::tied;
+  bool inherits_environment = true;
+  int input_descriptor = -1;  // If given, its standard input instead.
 };
 
 /// How a process ended.

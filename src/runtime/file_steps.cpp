@@ -19,7 +19,9 @@ namespace {
 
 files::Location output_location(const Worker& worker, const plan::File& file) {
   const job::Job& job = worker.job;
-  if (file.name.empty()) return files::locate(worker.frame.format(file.path), job.output_directory);
+  if (file.name.empty())
+    return files::for_array(files::locate(worker.frame.format(file.path), job.output_directory),
+                            file.subject);
   files::Location location = files::place_output(file.name, job.output_directory, job.bindings);
   if (job.pieces && !files::bound_output(job.bindings, file.name))
     location.path = std::filesystem::path(location.path).replace_extension(".h5");
@@ -34,7 +36,7 @@ struct FileToRead {
 };
 
 /// A path means the file that the program wrote there, if it has, and otherwise an input.
-FileToRead choose_file(Worker& worker, const plan::File& file, plan::ArrayId array) {
+FileToRead choose_file(Worker& worker, const plan::File& file) {
   const job::Job& job = worker.job;
   dense::WrittenFiles& written = worker.written;
   files::Location location;
@@ -42,7 +44,7 @@ FileToRead choose_file(Worker& worker, const plan::File& file, plan::ArrayId arr
     location = output_location(worker, file);
     if (!written.has_written(location.path))
       location = files::locate(worker.frame.format(file.path), job.input_directory);
-    location = files::for_array(location, worker.plan.arrays[array].name);
+    location = files::for_array(location, file.subject);
   } else {
     location = files::find_input(file.name, job.input_directory, job.bindings,
                                  [&](auto& path) { return written.is_from_lost_iterations(path); });
@@ -62,10 +64,10 @@ std::optional<std::string> given_by_caller(const Worker& worker, const plan::Fil
 }
 
 /// Rank 0 chooses for all, since machines may see different directories.
-FileToRead file_to_read(Worker& worker, const plan::File& file, plan::ArrayId array) {
+FileToRead file_to_read(Worker& worker, const plan::File& file) {
   if (const auto name = given_by_caller(worker, file)) return {worker.caller->location_of(*name)};
-  const std::string bytes = dense::from_rank_0(
-      worker.team, [&] { return encoding::encode(choose_file(worker, file, array)); });
+  const std::string bytes =
+      dense::from_rank_0(worker.team, [&] { return encoding::encode(choose_file(worker, file)); });
   const FileToRead chosen = encoding::decode<FileToRead>(bytes).value();
   if (chosen.is_input) return chosen;
   dense::together(worker.team, [&] {
@@ -210,7 +212,7 @@ void start_files(Worker& worker, job::Inputs inputs, dense::WrittenFiles::State 
 void run_step(Worker& worker, const plan::Measure& measure) {
   worker.traps.settle();
   const plan::Array& array = worker.plan.arrays[measure.array];
-  const auto [location, is_input, called] = file_to_read(worker, measure.file, measure.array);
+  const auto [location, is_input, called] = file_to_read(worker, measure.file);
   worker.frame.set(
       measure.result,
       worker.files.measure(is_input ? worker.inputs.open(location, called) : location,
@@ -237,7 +239,7 @@ void run_step(Worker& worker, const plan::Read& read) {
     return worker.caller->read(
         *name, instance,
         describe(worker.plan.arrays[read.array], dense::shape_of(instance.region)));
-  const auto [location, is_input, called] = file_to_read(worker, read.file, read.array);
+  const auto [location, is_input, called] = file_to_read(worker, read.file);
   if (is_input) return read_input(worker, instance, location, called);
   read_into(worker, instance, location, /*can_be_read_again=*/false);
   worker.written.end_read();
@@ -256,7 +258,7 @@ void run_step(Worker& worker, const plan::Write& write) {
     options = worker.written.begin_write(location.path, may_be_read(worker, location),
                                          worker.inputs.all(), worker.progress.iterations);
   });
-  std::optional<std::vector<std::filesystem::path>> old_pieces;
+  std::optional<dense::OldPieces> old_pieces;
   if (goes_in_pieces(worker, location, instance, declared))
     old_pieces = dense::write_in_pieces(worker.team, location, declared,
                                         worker.instances.dense(instance), options);
@@ -273,7 +275,7 @@ void run_step(Worker& worker, const plan::Write& write) {
   });
   if (!again.empty()) return run_step(worker, write);
   if (!old_pieces) return;
-  for (const std::filesystem::path& path : *old_pieces) unlink(path.c_str());
+  old_pieces->remove();
   collectives::barrier(worker.team);  // The next write may bring one of them back.
 }
 

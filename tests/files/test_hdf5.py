@@ -6,6 +6,9 @@ import h5py
 import numpy as np
 import pytest
 from copying import DTYPES, assert_reads_as, copy, random_array, read, refusal
+from test_changed_files import build_library
+
+from support import files_in
 
 
 @pytest.mark.parametrize("storage", [{}, dict(chunks=(3, 4, 5)), dict(compression="gzip", shuffle=True)])
@@ -90,3 +93,133 @@ def test_damage_that_crashes_the_library_is_refused(tmp_path):
     assert "damage that crashes the HDF5 library" in refusal(tmp_path / "x.h5", [77])
     np.save(tmp_path / "x.npy", np.ones(77))
     assert "crashes the HDF5 library" in refusal(tmp_path / "x.npy", [77], target=tmp_path / "x.h5")
+
+
+@pytest.mark.parametrize("storage", [dict(compression="lzf"), dict(compression="lzf", shuffle=True, fletcher32=True), dict(compression="szip"),
+                                     dict(compression="gzip", fletcher32=True), dict(compression="gzip", scaleoffset=0)], ids=str)
+def test_every_filter_that_h5py_offers(tmp_path, storage):
+    array = random_array((50, 700), "i4")
+    array[:20], array[20:30] = 7, np.random.default_rng(1).integers(-2**30, 2**30, (10, 700))
+    with h5py.File(tmp_path / "x.h5", "w") as file:
+        file.create_dataset("x", array.shape, "i4", chunks=(10, 300), **storage)[:40] = array[:40]
+    array[40:] = 0  # Never written.
+    assert_reads_as(tmp_path / "x.h5", array, "i32")
+
+
+def test_a_missing_filter_is_named(tmp_path):
+    with h5py.File(tmp_path / "x.h5", "w") as file:
+        file.create_dataset("x", (4,), "f8", compression=511, allow_unknown_filter=True).id.write_direct_chunk((0,), bytes(9))
+    assert "the filter 511" in refusal(tmp_path / "x.h5", [4])
+
+
+def test_an_array_type_gives_more_dimensions(tmp_path):
+    array = random_array((7, 4, 5))
+    with h5py.File(tmp_path / "x.h5", "w") as file:
+        file.create_dataset("x", (7,), dtype=("f8", (4, 5)))[...] = array
+    assert_reads_as(tmp_path / "x.h5", array)
+    np.testing.assert_array_equal(read(tmp_path / "x.h5", [7], [["f64", 5], 4]), array)
+
+
+@pytest.mark.parametrize("old", [dict(shape=(1000,), dtype="f8"), dict(data=np.ones(1000)), dict(data=np.ones(9, "f4")), None])
+def test_a_file_with_a_user_block(tmp_path, old):
+    with h5py.File(tmp_path / "y.h5", "w", userblock_size=512) as file:
+        file["picks"] = np.arange(5000.0)
+        if old:
+            file.create_dataset("x", **old)
+    with open(tmp_path / "y.h5", "r+b") as file:
+        file.write(b"M" * 512)
+    np.save(tmp_path / "x.npy", random_array(1000))
+    copy(tmp_path / "x.npy", tmp_path / "y.h5", [1000])
+    with h5py.File(tmp_path / "y.h5") as file:
+        assert (file["picks"][:] == np.arange(5000)).all() and (file["x"][:] == random_array(1000)).all()
+    assert (tmp_path / "y.h5").read_bytes()[:512] == b"M" * 512
+
+
+def test_a_write_never_changes_a_linked_file(tmp_path):
+    with h5py.File(tmp_path / "line.h5", "w") as file:
+        file["line/speed"] = np.ones(3)
+    np.ones(3).tofile(tmp_path / "raw")
+    with h5py.File(tmp_path / "y.h5", "w") as file:
+        file["line"], file["soft"] = h5py.ExternalLink("line.h5", "/line"), h5py.SoftLink("/line")
+        file["speed"] = h5py.ExternalLink("line.h5", "/line/speed")
+        file.create_dataset("raw", (3,), "f8", external=[(str(tmp_path / "raw"), 0, 24)])
+    np.save(tmp_path / "x.npy", [7.0, 7, 7])
+    before = {name: (tmp_path / name).read_bytes() for name in ("line.h5", "raw", "y.h5")}
+    for name in "line/speed", "line/new", "soft/speed", "/line/deeper/new":
+        assert "is a link to line.h5" in refusal(tmp_path / "x.npy", [3], target=f"{tmp_path}/y.h5:{name}")
+    assert "to be a dataset" in refusal(tmp_path / "x.npy", [3], target=f"{tmp_path}/y.h5:line")
+    assert (tmp_path / "y.h5").read_bytes() == before.pop("y.h5")
+    for name in "speed", "raw":
+        copy(tmp_path / "x.npy", f"{tmp_path}/y.h5:{name}", [3])
+        assert_reads_as(f"{tmp_path}/y.h5:{name}", np.full(3, 7.0))
+    assert before == {name: (tmp_path / name).read_bytes() for name in before}
+
+
+@pytest.mark.parametrize("libver", ["earliest", "latest"])
+def test_a_replaced_dataset_keeps_its_attributes_and_what_refers_to_it(tmp_path, libver):
+    with h5py.File(tmp_path / "y.h5", "w", libver=libver) as file:
+        x, depth = file.create_dataset("x", data=np.ones(4, "f4"), compression="gzip"), file.create_dataset("depth", data=range(4))
+        x.attrs.update(units="m/s", range=[1, 2], nothing=h5py.Empty("f4"))
+        x.dims[0].attach_scale(depth)
+        file.attrs["best"], file["cells"] = x.ref, np.array([depth.ref, x.ref], h5py.ref_dtype)
+        file["part"] = np.ones(4, "f4")
+        file.attrs["window"] = file["part"].regionref[1:3]
+    np.save(tmp_path / "x.npy", np.full(4, 0.1))
+    for name in "x", "depth":
+        copy(tmp_path / "x.npy", f"{tmp_path}/y.h5:{name}", [4])
+    assert "refers to a region" in refusal(tmp_path / "x.npy", [4], target=f"{tmp_path}/y.h5:part")
+    with h5py.File(tmp_path / "y.h5") as file:
+        assert list(file["x"]) == list(file["x"].dims[0][0]) == [0.1] * 4
+        assert file["x"].attrs["units"] == "m/s" and list(file["x"].attrs["range"]) == [1, 2]
+        referred = [*file["cells"], file.attrs["best"], file["depth"].attrs["REFERENCE_LIST"][0][0]]
+        assert [file[reference].name for reference in referred] == ["/depth", "/x", "/x", "/x"]
+
+
+NAMES = """fn invert(damping: f64) -> [0..4] f64 {
+      var y: [0..4] f64 = damping
+      return y
+    }
+    fn load(inout model: [0..4] f64) { read model from "out.h5" }
+    let smooth = invert(1)
+    let model = invert(2)
+    let (counts, misfit) = (histogram(2, 0, 4)(smooth), sum(model))
+    write smooth to "out.h5"
+    write model to "out.h5"
+    write counts to "out.h5"
+    write misfit to "out.h5"
+    write smooth + 2 to "out.h5"
+    write smooth / 2 to "out.h5"
+    if true {
+      var smooth: [0..4] f64
+      load(smooth)
+      print smooth
+    }"""
+
+
+@pytest.mark.parametrize("way", [["-n", 2], ["--interpret"]], ids=str)
+def test_a_dataset_is_named_as_the_statement_has_it(tessel, tmp_path, way):
+    assert tessel("run", tessel.write(NAMES), *way).stdout == "[2 2 2 2]\n"
+    with h5py.File(tmp_path / "out.h5") as file:
+        assert {name: file[name][0] for name in file} == {"smooth": 1, "model": 2, "counts": 4, "misfit": 8, "smooth + 2": 3, "smooth over 2": 0.5}
+
+
+@pytest.mark.parametrize("old", [False, True])
+def test_a_full_disk_is_no_mistake_of_the_users(tessel, tmp_path, old):
+    program = tessel.write('var a: [0..100] f64\nwrite a to "out/a.h5"')
+    (tmp_path / "out").mkdir()
+    if old:
+        h5py.File(tmp_path / "out/a.h5", "w").close()
+    before = files_in(tmp_path / "out")
+    build_library(tmp_path / "full.so", """#include <errno.h>
+        #include <stdio.h>
+        #include <string.h>
+        #include <sys/syscall.h>
+        long readlink(const char*, char*, size_t), syscall(long, ...);
+        long pwrite(int file, void* bytes, size_t count, long at) {
+          char link[64], name[4096] = "";
+          sprintf(link, "/proc/self/fd/%d", file);
+          readlink(link, name, sizeof name - 1);
+          return strstr(name, ".a.h5.partial-") ? (errno = ENOSPC, -1) : syscall(SYS_pwrite64, file, bytes, count, at);
+        }""")
+    assert "No space left" in tessel("run", program, env={"LD_PRELOAD": str(tmp_path / "full.so")}, status=75).stderr
+    assert files_in(tmp_path / "out") == before

@@ -1,8 +1,11 @@
 """Against files that the NetCDF library itself makes and reads."""
+import subprocess
+import sys
+
 import netCDF4
 import numpy as np
 import pytest
-from copying import assert_reads_as, copy, random_array, refusal
+from copying import assert_reads_as, copy, random_array, read, refusal
 
 
 def write(path, values, dtype, attributes={}, format="NETCDF4", **storage):
@@ -71,3 +74,107 @@ def test_unsigned_values_and_valid_ranges_are_read_as_the_library_reads_them(tmp
 def test_a_dimension_is_not_read_as_zeros(tmp_path):
     path = write(tmp_path / "x.nc", random_array((5, 6)), "f4")
     assert "dimension that has no values" in refusal(f"{path}:place", [6])
+
+
+@pytest.mark.filterwarnings("ignore")  # The library warns of what it ignores.
+@pytest.mark.parametrize("dtype", ["i1", "u1", "i2", "u2", "i4", "u4", "i8", "u8", "f4", "f8"])
+@pytest.mark.parametrize("fill", [None, False, 3])
+def test_the_same_values_are_missing_as_for_the_library(tmp_path, dtype, fill):
+    cases = [{}, dict(valid_range=np.float32([1.5, 3.5])), dict(valid_range=np.float32([2, 4])), dict(valid_min=2.1), dict(valid_max=1e10),
+             dict(valid_min=-1, valid_max=3), dict(missing_value=[1, 2.1]), dict(missing_value=[1, 2]), dict(missing_value="none")]
+    with netCDF4.Dataset(tmp_path / "x.nc", "w") as file:
+        file.createDimension("n", 6)
+        for number, attributes in enumerate(cases):
+            variable = file.createVariable(f"v{number}", dtype, ["n"], fill_value=fill)
+            variable[:5] = range(1, 6)
+            if fill != 3:
+                variable[5] = netCDF4.default_fillvals[dtype]
+            variable.setncatts(attributes)
+    with netCDF4.Dataset(tmp_path / "x.nc") as file:
+        for name in file.variables:
+            np.testing.assert_array_equal(read(f"{tmp_path}/x.nc:{name}", [6]), file[name][:].astype("f8").filled(np.nan), name)
+
+
+def test_large_integers_are_never_rounded(tmp_path):
+    path = write(tmp_path / "x.nc", np.array([[2**60 + 1, 5]]), "i8", fill_value=-1)
+    assert "1152921504606846977" in refusal(path, [1, 2])
+    assert_reads_as(path, np.array([[2**60 + 1, 5]]), "int")
+    path = write(tmp_path / "x.nc", np.array([[2**60 + 1, 2**60]]), "i8", fill_value=2**60 + 1)
+    assert_reads_as(path, np.array([[np.nan, 2**60]]))
+
+
+@pytest.mark.parametrize("element", [["int", 2], {"#0": "int", "#1": "int"}], ids=str)
+def test_integers_inside_an_element_get_the_stored_numbers(tmp_path, element):
+    path = write(tmp_path / "x.nc", np.array([[110, 120]]), "i2", dict(scale_factor=10.0, add_offset=100.0))
+    assert read(path, [1], element).view("i8").ravel().tolist() == [1, 2]
+
+
+def test_a_variable_is_as_long_as_its_unlimited_dimension(tmp_path):
+    path = write(tmp_path / "x.nc", random_array((2, 3)), "f4")
+    with netCDF4.Dataset(path, "a") as file:
+        file.createVariable("longer", "f8", ["time"])[:7] = 1
+        file.createVariable("unfilled", "f8", ["time"], fill_value=False)[:1] = 1
+    with netCDF4.Dataset(path) as file:
+        for name in "heat", "time", "longer":
+            assert_reads_as(f"{path}:{name}", file[name][:].astype("f8").filled(np.nan))
+    assert "only (1,) written" in refusal(f"{path}:unfilled", [7])
+
+
+def survey(path, format, storage):
+    with netCDF4.Dataset(path, "w", format=format) as file:
+        for name, length in ("time", None), ("depth", 4), ("bare", 2):
+            file.createDimension(name, length)
+        for name, dtype, dimensions in [("time", "f4", ["time"]), ("depth", "f4", ["depth"]), ("speed", "f8", ["depth"]), ("other", "f8", ["bare", "depth"]),
+                                        ("heat", "i2", ["time", "depth"]), ("flow", "f8", ["time", "depth"])]:
+            variable = file.createVariable(name, dtype, dimensions, fill_value=-9, **storage)
+            variable.setncatts(dict(units=name, scale_factor=0.5, add_offset=1.0, valid_max=np.array(100, dtype)))
+            variable[:] = np.full([len(file.dimensions[dimension]) or 3 for dimension in dimensions], 2.0)
+    return path
+
+
+def contents(path):
+    """In a process of its own, since a ruined file crashes the library."""
+    code = """import netCDF4, sys
+file = netCDF4.Dataset(sys.argv[1])
+print(({name: (len(d), d.isunlimited()) for name, d in file.dimensions.items()},
+       {name: (v.dimensions, getattr(v, "units", ""), v[:].tolist()) for name, v in file.variables.items()}))"""
+    return eval(subprocess.run([sys.executable, "-c", code, path], capture_output=True, check=True).stdout)
+
+
+@pytest.mark.parametrize("format, storage", [("NETCDF4", {}), ("NETCDF4_CLASSIC", dict(zlib=True))], ids=str)
+@pytest.mark.parametrize("name, shape", [("time", [3]), ("depth", [4]), ("bare", [2]), ("speed", [4]), ("heat", [3, 4]), ("flow", [3, 4])], ids=str)
+def test_writing_a_variable_changes_only_its_values(tmp_path, format, storage, name, shape):
+    path = survey(tmp_path / "y.nc", format, storage)
+    dimensions, variables = contents(path)
+    array = random_array(shape) + 1000.1
+    array.flat[0], array.flat[1] = -9, np.nan if name != "bare" else 0
+    np.save(tmp_path / "x.npy", array)
+    variables[name] = (*variables.get(name, (("bare",), ""))[:2], np.ma.masked_invalid(array).tolist())
+    for _ in range(2):
+        copy(tmp_path / "x.npy", f"{path}:{name}", shape, by="entries")
+        assert contents(path) == (dimensions, variables)
+        assert_reads_as(f"{path}:{name}", array)
+    with netCDF4.Dataset(path, "a") as file:
+        file["flow"][4] = 5
+    assert contents(path)[1]["heat"][2][3:] == [[None] * 4] * 2
+
+
+def test_a_variable_may_only_grow_along_an_unlimited_dimension(tmp_path):
+    path = survey(tmp_path / "y.nc", "NETCDF4", {})
+    before = path.read_bytes()
+    for name, shape in ("depth", [5]), ("flow", [2, 4]), ("flow", [3, 5]), ("speed", [2, 2]):
+        np.save(tmp_path / "x.npy", np.ones(shape))
+        assert "has dimensions of the shape" in refusal(tmp_path / "x.npy", shape, target=f"{path}:{name}")
+    np.save(tmp_path / "x.npy", np.ones((5, 4)))
+    assert "its values or its stored numbers" in refusal(tmp_path / "x.npy", [5, 4], "i32", target=f"{path}:heat")
+    assert "anything but real numbers" in refusal(tmp_path / "x.npy", [5, 4], "c64", target=f"{path}:heat")
+    assert path.read_bytes() == before
+    copy(tmp_path / "x.npy", f"{path}:flow", [5, 4])
+    dimensions, variables = contents(path)
+    assert dimensions["time"] == (5, True) and variables["flow"][2] == [[1] * 4] * 5
+
+
+def test_integers_keep_their_mark_for_missing_values(tmp_path):
+    path = write(tmp_path / "x.nc", np.ma.masked_equal([[1, 2]], 2), "i2", fill_value=-9)
+    copy(path, f"{path}:heat", [1, 2], "int")
+    assert contents(path)[1]["heat"][2] == [[1, None]]

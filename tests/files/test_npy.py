@@ -112,3 +112,15 @@ def test_dense_arrays_in_an_archive(tmp_path, save):
     save(tmp_path / "both.npz", first=np.ones(3), second=array)
     assert_reads_as(f"{tmp_path}/both.npz:second", array)
     assert "found first, second" in refusal(tmp_path / "both.npz", [3])
+
+
+@pytest.mark.parametrize("element", [{"m": [["f64", 2], 2]}, {"m": [["f64", 3], 1]}, {"#0": [["f64", 2], 3], "#1": "int"}, {"#0": ["f64", 6], "#1": "int"}], ids=str)
+def test_a_field_of_another_shape_is_refused(tmp_path, element):
+    np.save(tmp_path / "x.npy", np.zeros(1, [("m", "f8", (2, 3)), ("id", "i8")]))
+    assert "expected records with the fields" in refusal(tmp_path / "x.npy", [1], element)
+    assert read(tmp_path / "x.npy", [1], {"m": [["f64", 3], 2]}).shape == (1,)
+
+
+def test_a_record_inside_a_tuple_is_matched_by_names(tmp_path):
+    np.save(tmp_path / "x.npy", np.array([((1, 2), 3)], [("place", [("y", "f8"), ("x", "f8")]), ("id", "i8")]))
+    assert read(tmp_path / "x.npy", [1], {"#0": {"x": "f64", "y": "f64"}, "#1": "int"}).tolist() == [((2, 1), 3)]

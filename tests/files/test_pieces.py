@@ -1,6 +1,7 @@
 """--pieces: outputs that stay on the machines, as HDF5 virtual datasets."""
 
 import os
+import resource
 import shutil
 import signal
 
@@ -8,6 +9,7 @@ import h5py
 import numpy as np
 import pytest
 from test_changed_files import Apart, job, kill_first_machine  # noqa: F401
+from test_replacing import as_root
 
 from support import SANITIZED, wait_until
 
@@ -96,3 +98,63 @@ def test_too_few_descriptors_for_the_pieces_is_an_error(tessel):
     reader = tessel.write("input m: [0..?, 0..?] f64\nprint sum(m)", "reader.tsl")
     assert tessel("run", reader).stdout == "160000\n"
     assert "ulimit -n" in tessel("run", reader, prefix=["prlimit", "--nofile=50"], status=1).stderr
+
+
+MODEL = "param value = 1\nvar model: [0..400, 0..400] f64 = value\noutput model"
+
+
+@pytest.mark.parametrize("tiles", [257, 1100])
+def test_h5py_reads_any_number_of_tiles_within_the_usual_limit_on_open_files(tessel, tmp_path, tiles):
+    program = tessel.write(SHAPES)
+    tessel("run", program, "--output", "whole")
+    for processes in 3, 1:
+        tessel("run", program, "-n", processes, "--tiles", tiles, "--pieces", "--output", f"out{processes}")
+    assert tree(tmp_path / "out3") == tree(tmp_path / "out1")
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (min(1024, limits[0]), limits[1]))
+    try:
+        for name in "cube", "vectors", "picks":
+            with h5py.File(tmp_path / f"out3/{name}.h5") as file:
+                np.testing.assert_array_equal(file[name][:], np.load(tmp_path / f"whole/{name}.npy"))
+            assert len(os.listdir(tmp_path / f"out3/{name}.h5.pieces/{name}")) <= 256
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    reader = ["run", tessel.write("input cube: [0..?, 0..?, 0..?] f32\nprint sum(f64(cube))", "reader.tsl"), "-n", 2, "--input"]
+    assert tessel(*reader, "out3").stdout == tessel(*reader, "whole").stdout
+
+
+def test_only_pieces_that_nothing_names_are_removed(tessel, tmp_path):
+    command = ["run", tessel.write(MODEL), "-n", 2, "--tiles", 2, "--pieces", "--set"]
+    folder = tmp_path / "model.h5.pieces/model"
+    tessel(*command, "value=1")
+    (folder / "notes.txt").touch()
+    with h5py.File(tmp_path / "model.h5", "a") as file:
+        file.move("model", "first")
+    tessel(*command, "value=2")
+    shutil.copy(tmp_path / "model.h5", tmp_path / "model.h5.bak")
+    tessel(*command, "value=3")
+    tessel(*command, "value=4")
+    for path, name, value in ("model.h5", "first", 1), ("model.h5.bak", "model", 2), ("model.h5", "model", 4):
+        with h5py.File(tmp_path / path) as file:
+            assert (file[name][:] == value).all()
+    assert len(os.listdir(folder)) == 3 * 2 + 1
+
+
+def test_pieces_are_as_private_as_their_output(tessel, tmp_path):
+    command = ["run", tessel.write(MODEL), "-n", 2, "--pieces", "--set"]
+    tessel(*command, "value=1")
+    os.chmod(tmp_path / "model.h5", 0o600)
+    tessel(*command, "value=2")
+    assert {path.stat().st_mode & 0o777 for path in (tmp_path / "model.h5.pieces/model").iterdir()} == {0o600}
+
+
+@as_root
+@pytest.mark.parametrize("planted", ["model.h5.pieces", "model.h5.pieces/model"])
+def test_another_users_folder_for_the_pieces_is_refused(tessel, tmp_path, planted):
+    for folder in "papers", "model.h5.pieces":
+        (tmp_path / folder).mkdir()
+    (tmp_path / "papers/thesis.txt").touch()
+    (tmp_path / "model.h5.pieces/model").symlink_to(tmp_path / "papers")
+    os.lchown(tmp_path / planted, 4321, 4321)
+    assert "another user" in tessel("run", tessel.write(MODEL), "-n", 2, "--pieces", status=1).stderr
+    assert os.listdir(tmp_path / "papers") == ["thesis.txt"] and not (tmp_path / "model.h5").exists()

@@ -1,5 +1,8 @@
 """Raw binary files, against NumPy's `tofile` and `fromfile`."""
 
+import os
+import subprocess
+
 import numpy as np
 import pytest
 from copying import DTYPES, assert_reads_as, copy, random_array, read, refusal
@@ -33,3 +36,30 @@ def test_nothing_is_guessed(tmp_path):
     assert "Make that size a parameter" in refusal(f"{path}:float32", [None, 3])
     for words, said in ("float32", "Convert it in the program"), ("float64,fortran", "transpose"):
         assert said in refusal(f"{path}:float32", [2, 3], target=f"{tmp_path}/y.bin:{words}")
+
+
+def test_fortran_order_includes_the_dimensions_of_an_element(tmp_path):
+    array = random_array((4, 2, 3))
+    (tmp_path / "x.bin").write_bytes(array.tobytes("F"))
+    np.testing.assert_array_equal(read(f"{tmp_path}/x.bin:float64,fortran", [None], [["f64", 3], 2]), array)
+    np.save(tmp_path / "x.npy", array[:, 0])
+    assert "row-major" in refusal(tmp_path / "x.npy", [4], ["f64", 3], target=f"{tmp_path}/y.bin:float64,fortran")
+
+
+@pytest.mark.parametrize("order", ["little", "big"])
+@pytest.mark.parametrize("longest", [2039, 2000, 10**6])
+def test_a_fortran_record_in_subrecords(tmp_path, order, longest):
+    (tmp_path / "w.f90").write_text("""real :: a(1000) = [(i, i = 0, 999)]
+        open(1, file='one.dat', form='unformatted'); write(1) a
+        open(2, file='two.dat', form='unformatted'); write(2) 7; write(2) a
+        end""")
+    subprocess.run(["gfortran", "w.f90", f"-fmax-subrecord-length={longest}", f"-fconvert={order}-endian"], cwd=tmp_path, check=True)
+    subprocess.run(["./a.out"], cwd=tmp_path, check=True)
+    one, two = (f"{tmp_path}/{name}.dat:float32,{order},trailing=4,skip=" for name in ("one", "two"))
+    for source in one + "4", two + "16":
+        assert_reads_as(source, np.arange(1000.0))
+        assert read(source, [None]).shape == (1000,)
+    assert "expected one Fortran record, but found 2" in refusal(two + "4", [None])
+    if longest < 4000:
+        os.truncate(tmp_path / "one.dat", 3008)
+        assert "only some" in refusal(one + "4", [None])

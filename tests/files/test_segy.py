@@ -82,3 +82,53 @@ def test_every_trace_header_by_both_its_names(tmp_path, endian):
         for spelling in name, short:
             np.testing.assert_array_equal(read(f"{tmp_path}/x.sgy:{spelling}", [None], "int"), values[name], spelling)
     assert "such as sx or SourceX, but found `source_x`" in refusal(f"{tmp_path}/x.sgy:source_x", [3])
+
+
+def by_hand(path, lengths, fields={}, lines=None, own_counts=None, before=b"", after=b""):
+    """Trace t has `lengths[t]` samples, all t. `fields` are the binary header's, by their first byte and width."""
+    def header(size, values):
+        block = bytearray(size)
+        for (byte, width), value in values.items():
+            block[byte - 1:byte - 1 + width] = value.to_bytes(width, "big", signed=True)
+        return block
+
+    contents = header(3600, {(3221, 2): lengths[0], (3225, 2): 5, (3501, 1): 2} | fields) + before
+    for t, length in enumerate(lengths):
+        inline, crossline = lines[t] if lines else (1, t)
+        contents += header(240, {(115, 2): (own_counts or lengths)[t], (189, 4): inline, (193, 4): crossline}) + np.full(length, t, ">f4").tobytes()
+    path.write_bytes(contents + after)
+    return path
+
+
+@pytest.mark.parametrize("layout", [
+    dict(fields={(3529, 4): 1}, after=bytes(3200)), dict(fields={(3529, 4): -1, (3513, 8): 10}, after=bytes(6400)),
+    dict(fields={(3221, 2): 0}), dict(fields={(3221, 2): 40, (3269, 4): 100}), dict(fields={(3521, 8): 4240}, before=bytes(640)),
+    dict(fields={(3501, 1): 1, (3507, 4): 9, (3529, 4): 9}), dict(own_counts=[0] * 10), dict(own_counts=[1500] * 10)], ids=lambda layout: str(layout)[:50])
+def test_the_headers_say_where_the_traces_are(tmp_path, layout):
+    assert_reads_as(by_hand(tmp_path / "x.sgy", [100] * 10, **layout), np.arange(10.0).repeat(100).reshape(10, 100))
+
+
+@pytest.mark.parametrize("lengths, fields, message", [
+    ([100] * 10, {(3507, 4): 1}, "may have more"), ([100] * 10, {(3513, 8): 11}, "the 11 traces"),
+    ([100, 90, 110, 100], {}, "but found one of"), ([260] * 5, {(3221, 2): 100}, "but found one of 260")])
+def test_a_layout_is_never_guessed(tmp_path, lengths, fields, message):
+    assert message in refusal(by_hand(tmp_path / "x.sgy", lengths, fields), [None, None])
+
+
+@pytest.mark.parametrize("shifts", [[0] * 4 + [1] * 4 + [2] * 4, [0] * 4 + [4] * 4 + [8] * 4, [0] * 9 + [1, -1, 0], [0] * 11 + [5]], ids=str)
+def test_an_irregular_survey_is_no_cube(tmp_path, shifts):
+    path = by_hand(tmp_path / "x.sgy", [5] * 12, lines=[(1 + t // 4, 1 + t % 4 + shifts[t]) for t in range(12)])
+    assert "expected the traces of a cube" in refusal(path, [None] * 3)
+    assert read(path, [None] * 2).shape == (12, 5)
+
+
+def test_a_dimension_for_each_region(tmp_path):
+    array = random_array((3, 4, 5))
+    np.save(tmp_path / "x.npy", array.reshape(3, 20))
+    copy(tmp_path / "x.npy", tmp_path / "x.sgy", [3, 20])
+    assert_reads_as(tmp_path / "x.sgy", array, factors=(1, 2))
+
+
+def test_a_sample_is_not_rounded_to_infinity(tmp_path):
+    np.save(tmp_path / "x.npy", [1e300])
+    assert "too large" in refusal(tmp_path / "x.npy", [1], target=tmp_path / "x.sgy")

@@ -35,7 +35,7 @@ void read_all_ways(const Location& location, Declared array) {
 /// A changed archive would seldom get past its checksums, so this makes a sound one of the bytes,
 /// cut into members wherever a .npy file starts.
 void write_members(const std::string& path, std::string_view bytes) {
-  std::vector<Member> members;
+  std::vector<ZipMember> members;
   for (const std::string name : {"format", "shape", "data", "indices", "indptr", "row", "col"}) {
     const std::string_view text = bytes.substr(0, bytes.find("\x93NUMPY", 1));
     if (!text.empty()) members.push_back({name + ".npy", std::string(text)});

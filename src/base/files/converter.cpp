@@ -6,6 +6,7 @@
 #include <bit>
 #include <cmath>
 #include <limits>
+#include <set>
 
 #include "base/files/elements.h"
 #include "base/types/values.h"
@@ -142,6 +143,48 @@ std::string describe(const Element& element) {
   return fmt::format("records with the fields ({})", fmt::join(names, ", "));
 }
 
+/// The name `m[1].x[0]` has the stem `m[].x[]` and the subscripts `[1][0]`.
+struct FieldName {
+  explicit FieldName(const std::string& name) {
+    bool is_inside = false;
+    for (const char letter : name) {
+      is_inside |= letter == '[';
+      if (is_inside) subscripts += letter;
+      if (!is_inside || !std::isdigit(static_cast<unsigned char>(letter))) stem += letter;
+      is_inside &= letter != ']';
+    }
+  }
+  std::string stem, subscripts;
+};
+
+/// A tuple takes the numbers in order, but a record inside it still takes its own by their names.
+const Element::Field& in_place_of(const Element& from, std::size_t place, const std::string& name) {
+  const Element::Field& there = from.fields[place];
+  const auto dot = name.find('.'), their_dot = there.name.find('.');
+  if (dot == name.npos || their_dot == name.npos) return there;
+  const auto named = std::ranges::find(
+      from.fields, there.name.substr(0, their_dot) + name.substr(dot), &Element::Field::name);
+  return named == from.fields.end() ? there : *named;
+}
+
+/// Whether each small array comes from one of its own shape, or from single numbers. Other fields
+/// of the file may go unread, but not other items of the same field.
+bool has_same_shapes(const Element& from,
+                     const std::vector<std::pair<Element::Field, Element::Field>>& pairs) {
+  std::set<std::string> taken, stems;
+  for (const auto& [source, target] : pairs) {
+    const FieldName theirs(source.name), ours(target.name);
+    if (!theirs.subscripts.empty() && !ours.subscripts.empty() &&
+        theirs.subscripts != ours.subscripts)
+      return false;
+    taken.insert(source.name);
+    stems.insert(theirs.stem);
+  }
+  return std::ranges::none_of(from.fields, [&](const Element::Field& field) {
+    return stems.contains(FieldName(field.name).stem) && !taken.contains(field.name);
+  });
+}
+
 }  // namespace
 
 Converter::Converter(const Element& from, const Type& to)
@@ -150,13 +193,17 @@ Converter::Converter(const Element& from, const Type& to)
   const bool in_order = to.field_names.empty() && from.is_record() == wanted.is_record() &&
                         from.fields.size() == wanted.fields.size();
   for (std::size_t i = 0; i < wanted.fields.size(); ++i) {
-    const auto match =
-        in_order ? from.fields.begin() + i
-                 : std::ranges::find(from.fields, wanted.fields[i].name, &Element::Field::name);
-    if (match == from.fields.end())
-      throw Malformed(fmt::format("expected {}, but found {}", describe(wanted), describe(from)));
-    pairs_.emplace_back(*match, wanted.fields[i]);
+    const Element::Field& field = wanted.fields[i];
+    if (in_order)
+      pairs_.emplace_back(in_place_of(from, i, field.name), field);
+    else if (const auto named = std::ranges::find(from.fields, field.name, &Element::Field::name);
+             named != from.fields.end())
+      pairs_.emplace_back(*named, field);
+    else
+      break;
   }
+  if (pairs_.size() < wanted.fields.size() || !has_same_shapes(from, pairs_))
+    throw Malformed(fmt::format("expected {}, but found {}", describe(wanted), describe(from)));
   // A stored bool may be any byte, and padding may be anything.
   copies_ = to.is_number() && from.bytes == wanted.bytes &&
             pairs_[0].first.number == pairs_[0].second.number;

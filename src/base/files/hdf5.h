@@ -9,19 +9,28 @@ namespace tessel::files {
 /// A NetCDF variable is unpacked (see netcdf.h), unless integers are wanted.
 std::unique_ptr<DenseSource> open_hdf5(const Location& location, const Type& wanted);
 
-/// The other files in which the dataset's values may lie: the library looks for each in a few
-/// places.
+/// The other files in which the dataset's values may lie, at any depth: the library looks for each
+/// in a few places.
 std::vector<std::string> files_linked_by(const Location& location);
 
 /// As `hash_share`, of the dataset's shape and values.
 std::uint64_t hash_hdf5_values(const Location& location, Share share);
 
-/// Gives the file `draft`, which is empty or a copy of the output, a dataset of
-/// zeros for the array. Returns the offset at which its packed elements lie, in row-major order.
-/// So the serial library is enough for any number of processes to write at once.
-/// With `pieces`, the dataset is a virtual one of those instead.
-std::int64_t start_hdf5(const std::string& draft, const Location& output, const Declared& array,
-                        const std::vector<Piece>& pieces);
+/// The files that the virtual datasets in these files name, as they name them. A file that is not
+/// HDF5 names none.
+std::vector<std::string> pieces_named_in(const std::vector<std::string>& files);
+
+/// Gives the file `draft`, which is empty or a copy of the output, a dataset of zeros for the
+/// array. Returns the offset at which its packed elements lie, in row-major order. So the serial
+/// library is enough for any number of processes to write at once. With `pieces`, the dataset is a
+/// virtual one of those instead.
+///
+/// A variable along an unlimited dimension lies in chunks, and has no offset. Its packed elements
+/// go into a file of their own, `values`, from which `finish_hdf5` copies them.
+std::optional<std::int64_t> start_hdf5(const std::string& draft, const Location& output,
+                                       const Declared& array, const std::vector<Piece>& pieces);
+void finish_hdf5(const std::string& draft, const Location& output, const Declared& array,
+                 const std::string& values);
 
 /// The one dataset of a Piece's file.
 constexpr char kPieceDataset[] = "data";

@@ -1,18 +1,17 @@
 #include "base/files/hdf5_dataset.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <climits>
-#include <filesystem>
 
+#include "base/files/hdf5_gate.h"
+#include "base/files/hdf5_objects.h"
+#include "base/files/sandbox.h"
 #include "base/files/source.h"
 
 namespace tessel::files {
 namespace {
 
-namespace fs = std::filesystem;
 using Kind = Number::Kind;
 
 Element element_of_native(hid_t type);
@@ -60,178 +59,153 @@ Element element_of_native(hid_t type) {
   }
 }
 
-std::vector<std::string> datasets_in(hid_t file) {
-  std::vector<std::string> names;
-  const auto note = [](hid_t group, const char* name, const H5L_info_t*, void* found) {
-    const hid_t object = hdf5().H5Oopen(group, name, H5P_DEFAULT);
-    if (object >= 0 && hdf5().H5Iget_type(Hdf5Id(object)) == H5I_DATASET)
-      static_cast<std::vector<std::string>*>(found)->push_back(name);
-    return herr_t{0};
-  };
-  hdf5_check(hdf5().H5Lvisit(file, H5_INDEX_NAME, H5_ITER_INC, note, &names), "a sound HDF5 file");
+Hdf5Id open_file(const std::string& path) {
+  const auto& h5 = hdf5();
+  hdf5_gate::admit(path);
+  return Hdf5Id(h5.H5Fopen(path.c_str(), kHdf5ReadOnly, hdf5_file_access()),
+                "a whole HDF5 or NetCDF-4 file");
+}
+
+/// Those that only label a dimension of others, as NetCDF's coordinates do, count only if asked
+/// for.
+std::vector<std::string> datasets_in(hid_t file, bool with_scales) {
+  std::vector<std::string> names = links_in(file, /*only_hard=*/false);
+  std::erase_if(names, [&](const std::string& name) {
+    try {
+      const std::optional<Hdf5Id> dataset = find_dataset(file, name);
+      return !dataset || (!with_scales && has_attribute(*dataset, "REFERENCE_LIST"));
+    } catch (const Malformed&) {
+      return false;  // That is said if it is chosen.
+    }
+  });
+  hdf5_gate::places_searched().clear();
   return names;
 }
 
-/// Whether it only labels a dimension of other datasets, as NetCDF's coordinates do.
-bool is_scale(hid_t file, const std::string& name) {
-  return hdf5().H5Aexists_by_name(file, name.c_str(), "REFERENCE_LIST", H5P_DEFAULT) > 0;
-}
-
-/// Where the library looks for a file that another names: see its manual on H5Pset_virtual.
-std::vector<std::string> places_of(const fs::path& file, const fs::path& named_by) {
-  if (file == ".") return {named_by};
-  const fs::path directory = named_by.parent_path(),
-                 relative = file.is_absolute() ? file.filename() : file;
-  return {directory / file, directory / relative, relative};
-}
-
-Hdf5Id open_dataset(hid_t file, const Location& location, std::vector<std::string>* linked) {
-  const Hdf5Id access(hdf5().H5Pcreate(*hdf5().H5P_CLS_DATASET_ACCESS_ID_g));
-  const auto note = [](const char* parent, const char*, const char* child, const char*, unsigned*,
-                       hid_t, void* list) {
-    std::ranges::copy(places_of(child, parent),
-                      std::back_inserter(*static_cast<std::vector<std::string>*>(list)));
-    return herr_t{0};
-  };
-  hdf5().H5Pset_elink_cb(access, note, linked);
-  const std::string& wanted = location.dataset.empty() ? location.name : location.dataset;
-  const hid_t direct = hdf5().H5Dopen2(file, wanted.c_str(), access);
-  if (direct >= 0 || !linked->empty())
-    return Hdf5Id(direct, "the link " + wanted + " to lead to a dataset");
-  std::vector<std::string> names = datasets_in(file);
-  if (location.dataset.empty())
-    std::erase_if(names, [&](const std::string& name) { return is_scale(file, name); });
-  return Hdf5Id(hdf5().H5Dopen2(file, choose_dataset(location, names).c_str(), access));
-}
-
-/// A name that the library gives by filling a buffer.
-template <class Getter, class... Arguments>
-std::string name_from(Getter get, Arguments... arguments) {
-  std::string name(hdf5_check(get(arguments..., nullptr, 0), "a name"), '\0');
-  get(arguments..., name.data(), name.size() + 1);
-  return name;
-}
-
-bool source_exists(const fs::path& virtual_file, const fs::path& file, const std::string& dataset) {
-  const char* prefix = std::getenv("HDF5_VDS_PREFIX");
-  if (prefix && *prefix)
-    return true;  // The library has more rules for that than are worth copying.
-  for (const std::string& path : places_of(file, virtual_file)) {
-    const hid_t opened = hdf5().H5Fopen(path.c_str(), kHdf5ReadOnly, hdf5_file_access());
-    if (opened < 0) continue;
-    const hid_t found = hdf5().H5Dopen2(Hdf5Id(opened), dataset.c_str(), H5P_DEFAULT);
-    return found >= 0 && Hdf5Id(found) >= 0;
+Hdf5Id open_dataset(const Location& location) {
+  const Hdf5Id file = open_file(location.path);
+  std::string name = location.dataset.empty() ? location.name : location.dataset;
+  if (std::optional<Hdf5Id> dataset = find_dataset(file, name)) return std::move(*dataset);
+  if (hdf5_gate::places_searched().empty()) {
+    name = choose_dataset(location, datasets_in(file, !location.dataset.empty()));
+    if (std::optional<Hdf5Id> dataset = find_dataset(file, name)) return std::move(*dataset);
   }
-  return false;
+  throw Malformed(fmt::format("expected the link {} to lead to a dataset, but found none", name));
 }
 
-std::vector<Piece> sources_of(hid_t creation, int rank) {
-  const auto& h5 = hdf5();
-  std::size_t count = 0;
-  h5.H5Pget_virtual_count(creation, &count);
-  std::vector<Piece> sources(count);
-  for (std::size_t i = 0; i < count; ++i) {
-    hsize_t first[H5S_MAX_RANK], last[H5S_MAX_RANK];
-    const bool is_bounded =
-        h5.H5Sget_select_bounds(Hdf5Id(h5.H5Pget_virtual_vspace(creation, i)), first, last) >= 0;
-    for (int d = 0; d < rank; ++d) {
-      const bool is_known = is_bounded && last[d] < INT64_MAX;
-      sources[i].box.begin.push_back(is_known ? first[d] : 0);
-      sources[i].box.count.push_back(is_known ? last[d] - first[d] + 1 : INT64_MAX);
-    }
-    sources[i].path = name_from(h5.H5Pget_virtual_filename, creation, i);
-  }
-  return sources;
+/// What an array type holds, after adding its dimensions to `shape`.
+Element unfold_type(hid_t type, Shape& shape) {
+  if (hdf5().H5Tget_class(type) != H5T_ARRAY) return element_of_native(type);
+  hsize_t extents[H5S_MAX_RANK];
+  const auto rank = hdf5_check(hdf5().H5Tget_array_dims2(type, extents), "a sound type");
+  shape.insert(shape.end(), extents, extents + rank);
+  return unfold_type(Hdf5Id(hdf5().H5Tget_super(type)), shape);
 }
 
-/// The library keeps every source open, and takes one that it cannot open for one that is missing.
-void expect_spare_descriptor() {
-  if (!FileDescriptor(open("/", O_RDONLY | O_CLOEXEC)))
-    throw Malformed(
-        "it is a virtual dataset of more files than may be open at once. Raise `ulimit -n`, or use "
-        "more processes");
-}
-
-bool overlap(const Box& a, const Box& b) {
-  for (std::size_t d = 0; d < a.begin.size(); ++d)
-    if (a.begin[d] - b.begin[d] >= b.count[d] || b.begin[d] - a.begin[d] >= a.count[d])
-      return false;
-  return true;
+/// Appends a box of the packed array at `from`.
+void append_box(std::string& to, const char* from, std::span<const std::int64_t> shape,
+                const std::int64_t* begin, const std::int64_t* count, std::size_t bytes) {
+  const std::int64_t stride = volume(shape.subspan(1)) * bytes;
+  if (shape.size() == 1) return void(to.append(from + *begin * stride, *count * stride));
+  for (std::int64_t i = *begin; i < *begin + *count; ++i)
+    append_box(to, from + i * stride, shape.subspan(1), begin + 1, count + 1, bytes);
 }
 
 }  // namespace
 
 Hdf5Dataset::Hdf5Dataset(const Location& location, bool unpack)
-    : file_(hdf5().H5Fopen(location.path.c_str(), kHdf5ReadOnly, hdf5_file_access()),
-            "a whole HDF5 or NetCDF-4 file"),
-      dataset_(open_dataset(file_, location, &linked_files_)),
-      creation_(hdf5().H5Dget_create_plist(dataset_)),
-      space_(hdf5().H5Dget_space(dataset_)),
-      type_(hdf5().H5Tget_native_type(Hdf5Id(hdf5().H5Dget_type(dataset_)), H5T_DIR_ASCEND)) {
-  if (hdf5().H5Sget_simple_extent_type(space_) == H5S_NULL)
-    throw Malformed("expected an array, but found a dataset with no shape");
-  hsize_t extents[H5S_MAX_RANK];
-  const auto rank = hdf5().H5Sget_simple_extent_dims(space_, extents, nullptr);
-  shape_.assign(extents, extents + hdf5_check(rank, "a shape"));
-  if (std::ranges::any_of(shape_, [](std::int64_t extent) { return extent < 0; }))
-    throw Malformed("expected a shape, but found an extent of 2^63 or more");
-  note_other_files();
-  element_ = element_of_native(type_);
-  if (unpack && !element_.is_record()) packing_ = packing_of(dataset_, element_.fields[0].number);
-  if (is_bare_dimension(dataset_))
+    : stored_(open_dataset(location)),
+      type_(hdf5().H5Tget_native_type(Hdf5Id(hdf5().H5Dget_type(stored_.id())), H5T_DIR_ASCEND)),
+      shape_(is_netcdf(location) ? netcdf_shape(stored_.id()) : stored_.shape()) {
+  if (is_bare_dimension(stored_.id()))
     throw Malformed("expected a variable, but found a NetCDF dimension that has no values");
-  if (!element_.is_record() && element_.fields[0].number.kind == Kind::integer &&
-      is_netcdf(location) && is_unsigned(dataset_))
+  if (shape_ != stored_.shape() && !has_fill_value(stored_.creation()))
+    throw Malformed(
+        fmt::format("expected the shape {} of its dimensions, but found only {} written",
+                    to_string(shape_), to_string(stored_.shape())));
+  element_ = unfold_type(type_, shape_);
+  if (!is_netcdf(location) || element_.is_record()) return;
+  if (element_.fields[0].number.kind == Kind::integer && is_unsigned(stored_.id()))
     element_.fields[0].number.kind = Kind::natural;
-  if (packing_) element_ = Element::of({Kind::real, sizeof(double)});
+  try {
+    packing_ = packing_of(stored_.id());
+  } catch (const Malformed&) {
+    if (unpack) throw;
+  }
+  unpacks_ = unpack && packing_;
+  if (unpacks_) element_ = Element::of({Kind::real, sizeof(double)});
 }
 
-void Hdf5Dataset::note_other_files() {
+/// `box` has only the dataset's own dimensions.
+std::string Hdf5Dataset::read_items(const Box& box, hid_t type) {
   const auto& h5 = hdf5();
-  if (h5.H5Pget_layout(creation_) == H5D_VIRTUAL)
-    unseen_sources_ = sources_of(creation_, int(shape_.size()));
-  for (const Piece& source : unseen_sources_)
-    if (source.path != ".")
-      std::ranges::copy(places_of(source.path, name_from(h5.H5Fget_name, hid_t{dataset_})),
-                        std::back_inserter(linked_files_));
-  for (int i = 0; i < h5.H5Pget_external_count(creation_); ++i) {
-    char name[PATH_MAX] = {};
-    h5.H5Pget_external(creation_, i, sizeof name - 1, name, nullptr, nullptr);
-    linked_files_.push_back(name);
+  const std::size_t item_bytes = h5.H5Tget_size(type);
+  std::string bytes(volume(Shape{volume(box.count), std::int64_t(item_bytes)}), '\0');
+  Box written = box;
+  for (std::size_t d = 0; d < box.count.size(); ++d)
+    written.count[d] = std::clamp<std::int64_t>(stored_.shape()[d] - box.begin[d], 0, box.count[d]);
+  const Hdf5Id from(h5.H5Dget_space(stored_.id())), to = make_space(box.count);
+  if (written.count != box.count) {
+    hdf5_check(h5.H5Pget_fill_value(stored_.creation(), type, bytes.data()), "a fill value");
+    for (std::size_t at = item_bytes; at < bytes.size(); ++at) bytes[at] = bytes[at - item_bytes];
+    select(to, {Shape(box.count.size()), written.count});
   }
-}
-
-/// The library would read a missing source as the fill value, without a word.
-void Hdf5Dataset::expect_sources(const Box& box) {
-  for (std::size_t i = 0; i < unseen_sources_.size(); ++i) {
-    if (unseen_sources_[i].path.empty() || !overlap(unseen_sources_[i].box, box)) continue;
-    const std::string file = std::exchange(unseen_sources_[i].path, "");
-    const std::string name = name_from(hdf5().H5Pget_virtual_dsetname, hid_t{creation_}, i);
-    const bool is_pattern = (file + name).find('%') != std::string::npos;
-    expect_spare_descriptor();
-    if (!is_pattern && !source_exists(name_from(hdf5().H5Fget_name, hid_t{dataset_}), file, name))
-      throw Malformed(fmt::format("expected {}:{}, a part of this virtual dataset, but found none",
-                                  file, name));
-  }
+  if (volume(written.count) == 0) return bytes;
+  select(from, written);
+  stored_.expect_whole(from);
+  hdf5_check(h5.H5Dread(stored_.id(), type, to, from, H5P_DEFAULT, bytes.data()), "readable data");
+  return bytes;
 }
 
 std::string Hdf5Dataset::read(const Box& box) {
-  expect_sources(box);
-  const auto& h5 = hdf5();
-  const std::vector<hsize_t> begin(box.begin.begin(), box.begin.end());
-  const std::vector<hsize_t> count(box.count.begin(), box.count.end());
-  if (!shape_.empty())
-    h5.H5Sselect_hyperslab(space_, H5S_SELECT_SET, begin.data(), nullptr, count.data(), nullptr);
-  const Hdf5Id packed(h5.H5Screate_simple(int(count.size()), count.data(), nullptr));
-  std::string bytes(volume(box.count) * element_.bytes, '\0');
-  const hid_t type = packing_ ? *h5.H5T_IEEE_F64LE_g : hid_t{type_};
-  hdf5_check(h5.H5Dread(dataset_, type, packed, space_, H5P_DEFAULT, bytes.data()),
-             "readable data");
-  if (!unseen_sources_.empty()) expect_spare_descriptor();
-  if (packing_)
-    for (double& value : std::span(reinterpret_cast<double*>(bytes.data()), volume(box.count)))
-      value = packing_->unpack(value);
-  return bytes;
+  const std::size_t rank = stored_.shape().size();
+  Box outer = box;
+  outer.begin.resize(rank);
+  outer.count.resize(rank);
+  const std::string items =
+      read_items(outer, unpacks_ ? *hdf5().H5T_NATIVE_LDOUBLE_g : hid_t{type_});
+  if (!unpacks_ && rank == shape_.size()) return items;
+  std::string elements;
+  elements.reserve(volume(box.count) * element_.bytes);
+  const std::size_t step = unpacks_ ? sizeof(NetcdfPacking::Stored) : hdf5().H5Tget_size(type_);
+  for (std::size_t at = 0; at < items.size(); at += step) {
+    if (unpacks_) {
+      NetcdfPacking::Stored stored;
+      std::memcpy(&stored, &items[at], step);
+      const double value = packing_->unpack(stored);
+      elements.append(reinterpret_cast<const char*>(&value), sizeof value);
+    } else {
+      append_box(elements, &items[at], std::span(shape_).subspan(rank), &box.begin[rank],
+                 &box.count[rank], element_.bytes);
+    }
+  }
+  return elements;
+}
+
+std::vector<std::string> list_links(const Location& location) {
+  StoredDataset(open_dataset(location)).find_all_sources();
+  std::vector<std::string> paths = hdf5_gate::places_searched();
+  std::ranges::sort(paths);
+  paths.erase(std::unique(paths.begin(), paths.end()), paths.end());
+  return paths;
+}
+
+std::vector<std::string> list_sources(const std::vector<std::string>& files) {
+  std::set<std::string> sources;
+  for (const std::string& path : files) {
+    const auto& h5 = hdf5();
+    hdf5_gate::admit(path);
+    if (hdf5_check(h5.H5Fis_hdf5(path.c_str()), "a file") == 0) continue;
+    const Hdf5Id file = open_file(path);
+    for (const std::string& name : links_in(file, /*only_hard=*/true)) {
+      const Hdf5Id object(h5.H5Oopen(file, name.c_str(), H5P_DEFAULT));
+      if (h5.H5Iget_type(object) != H5I_DATASET) continue;
+      std::ranges::copy(source_files_of(Hdf5Id(h5.H5Dget_create_plist(object))),
+                        std::inserter(sources, sources.end()));
+      Sandbox::note_progress();
+    }
+  }
+  return {sources.begin(), sources.end()};
 }
 
 }  // namespace tessel::files

@@ -3,37 +3,24 @@
 
 #include "base/encoding.h"
 #include "base/files/hdf5.h"
-#include "base/files/hdf5_dataset.h"
-#include "base/files/sandbox.h"
+#include "base/files/hdf5_requests.h"
 #include "base/files/strided.h"
 #include "base/hash.h"
 
 namespace tessel::files {
 namespace {
 
-struct Header {
-  Shape shape;
-  Element element;
-  std::vector<std::string> linked_files;
-  TESSEL_FIELDS(shape, element, linked_files)
-};
-
-/// Answers the first request with a Header, and each later one, a Box, with its elements.
-Sandbox::Server dataset_server(const Location& location, bool unpack) {
-  hdf5();  // Loaded once, and not by each child.
-  return [=, dataset = std::shared_ptr<Hdf5Dataset>()](std::string_view request) mutable {
-    if (dataset) return dataset->read(encoding::decode<Box>(request).value());
-    dataset = std::make_shared<Hdf5Dataset>(location, unpack);
-    return encoding::encode(Header{dataset->shape(), dataset->element(), dataset->linked_files()});
-  };
+/// Whether all the numbers of an element are integers or booleans.
+bool is_whole(const Type& type) {
+  return type.is_composite() ? std::ranges::all_of(type.fields, is_whole)
+                             : type.is_integer() || type == Type::boolean();
 }
 
 class Hdf5Source : public DenseSource {
  public:
-  Hdf5Source(const Location& location, bool unpack)
-      : library_(kHdf5Name, dataset_server(location, unpack)) {
-    Header header = encoding::decode<Header>(library_.ask("")).value();
-    linked_files = std::move(header.linked_files);
+  Hdf5Source(const Location& location, bool unpack) {
+    auto header = library_.ask_for<DatasetHeader>(OpenDataset{location, unpack});
+    packing_ = std::move(header.packing);
     shape = std::move(header.shape);
     element = std::move(header.element);
     for (const Element::Field& field : element.fields)
@@ -44,7 +31,7 @@ class Hdf5Source : public DenseSource {
 
   void read_box(const View& view, const Box& box, const Converter& converter, std::byte* out,
                 const Shape& out_strides) override {
-    const Box cover = covering(view, box);
+    const Box cover = view.covering(box);
     const auto cut = std::ranges::find_if(box.count, [](std::int64_t count) { return count > 1; });
     if (volume(cover.count) > kBufferBytes / std::int64_t(element.bytes) &&
         cut != box.count.end()) {
@@ -57,7 +44,7 @@ class Hdf5Source : public DenseSource {
       half.count[d] = box.count[d] - half.count[d];
       return read_box(view, half, converter, out, out_strides);
     }
-    const auto stored = std::as_bytes(std::span(library_.ask(encoding::encode(cover))));
+    const auto stored = std::as_bytes(std::span(elements_of(cover)));
     const Shape strides = packed_strides(cover.count, element.bytes);
     convert_box(converter, box.count, stored.data(), view.strides(strides), out, out_strides);
   }
@@ -67,12 +54,13 @@ class Hdf5Source : public DenseSource {
     const std::int64_t count = volume(shape);
     const std::int64_t step =
         std::max<std::int64_t>(1, kBufferBytes / std::max<std::size_t>(element.bytes, 1));
-    std::uint64_t sum = share.index == 0 ? hash_text(encoding::encode(Header{shape, element})) : 0;
+    std::uint64_t sum =
+        share.index == 0 ? hash_text(encoding::encode(DatasetHeader{shape, element, packing_})) : 0;
     const std::int64_t chunks = (count + step - 1) / step;
     for (std::int64_t i = share.begin(chunks); i < share.end(chunks); ++i) {
       Hasher hasher(i);
       for (const Box& box : boxes_of_run(shape, i * step, std::min(step, count - i * step))) {
-        const std::string_view stored = library_.ask(encoding::encode(box));
+        const std::string_view stored = elements_of(box);
         if (!element.is_record()) hasher.add(stored);
         for (std::size_t at = 0; element.is_record() && at < stored.size(); at += element.bytes)
           for (const Element::Field& field : element.fields)
@@ -83,40 +71,36 @@ class Hdf5Source : public DenseSource {
     return sum;
   }
 
-  std::vector<std::string> linked_files;
-
  private:
   static constexpr std::int64_t kBufferBytes = 8 << 20;
 
-  /// The smallest box of the file that holds a box of the view.
-  Box covering(const View& view, const Box& box) const {
-    const Shape strides = view.strides(Shape(shape.size(), 1));
-    Box cover{Shape(shape.size(), 0), Shape(shape.size(), 1)};
-    for (std::size_t file = 0, d = 0; file < shape.size(); ++file) {
-      for (int i = 0; i < view.splits[file]; ++i, ++d) {
-        cover.begin[file] += box.begin[d] * strides[d];
-        cover.count[file] += (box.count[d] - 1) * strides[d];
-      }
-    }
-    return cover;
+  std::string_view elements_of(const Box& box) {
+    const std::string_view stored = library_.ask(box);
+    if (stored.size() != volume(box.count) * element.bytes)
+      throw Malformed("expected a sound type, but found one whose sizes disagree");
+    return stored;
   }
 
-  Sandbox library_;
+  Hdf5Process library_;
+  std::string packing_;
 };
 
 }  // namespace
 
 std::unique_ptr<DenseSource> open_hdf5(const Location& location, const Type& wanted) {
-  const bool wants_stored = wanted.is_integer() || wanted == Type::boolean();
-  return std::make_unique<Hdf5Source>(location, is_netcdf(location) && !wants_stored);
+  return std::make_unique<Hdf5Source>(location, /*unpack=*/!is_whole(wanted));
 }
 
 std::vector<std::string> files_linked_by(const Location& location) {
-  return Hdf5Source(location, false).linked_files;
+  return Hdf5Process().ask_for<std::vector<std::string>>(ListLinks{location});
+}
+
+std::vector<std::string> pieces_named_in(const std::vector<std::string>& files) {
+  return Hdf5Process().ask_for<std::vector<std::string>>(ListPieces{files});
 }
 
 std::uint64_t hash_hdf5_values(const Location& location, Share share) {
-  return Hdf5Source(location, is_netcdf(location)).hash_values(share);
+  return Hdf5Source(location, /*unpack=*/false).hash_values(share);
 }
 
 }  // namespace tessel::files

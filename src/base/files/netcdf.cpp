@@ -1,57 +1,143 @@
 #include "base/files/netcdf.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
-#include <memory>
+
+#include "base/files/hdf5_objects.h"
+#include "base/types/values.h"
 
 namespace tessel::files {
 namespace {
 
+using Kind = Number::Kind;
+using Stored = NetcdfPacking::Stored;
+using Numbers = std::vector<Stored>;
+
+/// Nothing if it is not a real number.
+std::optional<Number> number_of(hid_t type) {
+  const auto& h5 = hdf5();
+  const int bytes = int(h5.H5Tget_size(type));
+  const H5T_class_t kind = h5.H5Tget_class(type);
+  if (kind == H5T_ENUM) return number_of(Hdf5Id(h5.H5Tget_super(type)));
+  if (kind == H5T_FLOAT) return Number{Kind::real, bytes};
+  if (kind != H5T_INTEGER) return std::nullopt;
+  return Number{h5.H5Tget_sign(type) ? Kind::integer : Kind::natural, bytes};
+}
+
 struct Attribute {
-  std::vector<double> values;  // None if there is no such attribute.
-  bool is_double = false;
+  Numbers values;  // None if there is no such attribute, or if it holds no numbers.
+  Number number{.bytes = 4};
 };
 
-Attribute read_attribute(hid_t variable, const char* name) {
+Attribute read_numbers(hid_t variable, const char* name) {
   const auto& h5 = hdf5();
-  if (hdf5_check(h5.H5Aexists_by_name(variable, ".", name, H5P_DEFAULT), "sound attributes") == 0)
-    return {};
+  if (!has_attribute(variable, name)) return {};
   const std::string expected = std::string("numbers in the attribute ") + name;
   const Hdf5Id attribute(h5.H5Aopen(variable, name, H5P_DEFAULT), expected);
-  std::vector<double> values(
+  const std::optional<Number> number = number_of(Hdf5Id(h5.H5Aget_type(attribute)));
+  Numbers values(
       hdf5_check(h5.H5Sget_simple_extent_npoints(Hdf5Id(h5.H5Aget_space(attribute))), expected));
-  if (values.empty()) return {};
-  hdf5_check(h5.H5Aread(attribute, *h5.H5T_IEEE_F64LE_g, values.data()), expected);
-  return {values, h5.H5Tget_size(Hdf5Id(h5.H5Aget_type(attribute))) > sizeof(float)};
+  if (!number || values.empty()) return {};
+  hdf5_check(h5.H5Aread(attribute, *h5.H5T_NATIVE_LDOUBLE_g, values.data()), expected);
+  return {values, *number};
+}
+
+/// For `scale_factor` and `add_offset`.
+Attribute read_one_number(hid_t variable, const char* name) {
+  const Attribute attribute = read_numbers(variable, name);
+  if (has_attribute(variable, name) && attribute.values.size() != 1)
+    throw Malformed(fmt::format("expected one number in the attribute {}", name));
+  return attribute;
 }
 
 /// Empty if there is no such attribute, or if it is not one text.
 std::string read_text(hid_t variable, const char* name) {
   const auto& h5 = hdf5();
-  if (h5.H5Aexists_by_name(variable, ".", name, H5P_DEFAULT) <= 0) return "";
-  const Hdf5Id attribute(h5.H5Aopen(variable, name, H5P_DEFAULT));
-  const Hdf5Id type(h5.H5Aget_type(attribute));
-  if (h5.H5Tget_class(type) != H5T_STRING ||
-      h5.H5Sget_simple_extent_npoints(Hdf5Id(h5.H5Aget_space(attribute))) != 1)
+  if (!has_attribute(variable, name)) return "";
+  Hdf5Attribute attribute = read_attribute(variable, name);
+  if (h5.H5Tget_class(attribute.type) != H5T_STRING ||
+      h5.H5Sget_simple_extent_npoints(attribute.space) != 1)
     return "";
-  if (h5.H5Tis_variable_str(type) > 0) {
-    char* text = nullptr;
-    hdf5_check(h5.H5Aread(attribute, type, &text), "sound attributes");
-    const std::unique_ptr<char, decltype(h5.H5free_memory)> owner(text, h5.H5free_memory);
-    return text ? text : "";
-  }
-  std::string text(h5.H5Tget_size(type), '\0');
-  hdf5_check(h5.H5Aread(attribute, type, text.data()), "sound attributes");
-  return text.c_str();
+  const bool is_pointer = h5.H5Tis_variable_str(attribute.type) > 0;
+  attribute.value.push_back({});
+  const char* text = is_pointer ? from_bytes<const char*>(attribute.value.data())
+                                : reinterpret_cast<const char*>(attribute.value.data());
+  return text ? text : "";
+}
+
+void write_text(hid_t variable, const char* name, const std::string& text) {
+  const auto& h5 = hdf5();
+  const auto bytes = std::as_bytes(std::span(text.c_str(), text.size() + 1));
+  Hdf5Attribute attribute{name, Hdf5Id(h5.H5Tcopy(*h5.H5T_C_S1_g)), make_space({}),
+                          Bytes(bytes.begin(), bytes.end())};
+  h5.H5Tset_size(attribute.type, bytes.size());
+  write_attribute(variable, attribute);
+}
+
+Stored span_of(Number integer) { return std::ldexp(Stored{1}, 8 * integer.bytes); }
+
+bool holds(Number number, Stored value) {
+  if (number.kind == Kind::real)
+    return std::isnan(value) || value == (number.bytes == 4 ? float(value) : double(value));
+  const Stored least = number.kind == Kind::integer ? -span_of(number) / 2 : 0;
+  return value == std::trunc(value) && value >= least && value < least + span_of(number);
+}
+
+/// Makes the attribute these values of `type`, or removes it if there are none.
+void set_numbers(hid_t variable, const char* name, hid_t type, const Numbers& values) {
+  const auto& h5 = hdf5();
+  if (values.empty()) return remove_attribute(variable, name);
+  const auto is_same = [](Stored a, Stored b) { return a == b || (a != a && b != b); };
+  if (const Attribute old = read_numbers(variable, name);
+      old.number == number_of(type) && std::ranges::equal(old.values, values, is_same))
+    return;
+  const auto bytes = std::as_bytes(std::span(values));
+  Hdf5Attribute attribute{name, Hdf5Id(h5.H5Tcopy(type)), make_space({std::ssize(values)}),
+                          Bytes(bytes.begin(), bytes.end())};
+  hdf5_check(h5.H5Tconvert(*h5.H5T_NATIVE_LDOUBLE_g, type, values.size(), attribute.value.data(),
+                           nullptr, H5P_DEFAULT),
+             "to convert an attribute");
+  write_attribute(variable, attribute);
 }
 
 /// What the NetCDF library stores for a missing value if the variable has no `_FillValue`.
-std::vector<double> default_fill(Number stored) {
-  if (stored.kind == Number::Kind::real) return {0x1.ep122};
-  if (stored.bytes != 2 && stored.bytes != 4) return {};
-  const double span = std::ldexp(1, 8 * stored.bytes);
-  return {stored.kind == Number::Kind::natural ? span - 1 : 1 - span / 2};
+Stored default_fill(Number stored) {
+  if (stored.kind == Kind::real) return 0x1.ep122;
+  const int from_the_end = stored.bytes == 8 ? 2 : 1;
+  return stored.kind == Kind::natural ? span_of(stored) - from_the_end
+                                      : from_the_end - span_of(stored) / 2;
 }
+
+/// The datasets that an attribute of references leads to, each with the reference's place in it.
+void visit_referred(
+    hid_t dataset, const char* name,
+    const std::function<void(hid_t other, hid_t type, std::byte* item, std::size_t place)>& visit) {
+  if (!has_attribute(dataset, name)) return;
+  Hdf5Attribute list = read_attribute(dataset, name);
+  const std::size_t bytes = hdf5().H5Tget_size(list.type);
+  for (std::size_t at = 0; at < list.value.size(); at += bytes) {
+    visit_references(list.type, &list.value[at], 1, [&](H5R_type_t kind, std::byte* reference) {
+      const hid_t other = hdf5().H5Rdereference2(dataset, H5P_DEFAULT, kind, reference);
+      if (other >= 0) visit(Hdf5Id(other), list.type, &list.value[at], at / bytes);
+    });
+  }
+}
+
+Shape shape_of(hid_t dataset) { return extents_of(Hdf5Id(hdf5().H5Dget_space(dataset))); }
+
+/// Each item of a dimension's REFERENCE_LIST is a variable, and which of its dimensions this is.
+std::int64_t length_of(hid_t dimension) {
+  std::int64_t length = is_bare_dimension(dimension) ? 0 : shape_of(dimension).at(0);
+  visit_referred(dimension, "REFERENCE_LIST", [&](hid_t user, hid_t type, std::byte* item, auto) {
+    const auto d = from_bytes<std::uint32_t>(item + hdf5().H5Tget_member_offset(type, 1));
+    if (const Shape shape = shape_of(user); d < shape.size()) length = std::max(length, shape[d]);
+  });
+  return length;
+}
+
+bool is_dimension(hid_t dataset) { return read_text(dataset, "CLASS") == "DIMENSION_SCALE"; }
 
 }  // namespace
 
@@ -65,43 +151,119 @@ bool is_bare_dimension(hid_t dataset) {
       .starts_with("This is a netCDF dimension but not a netCDF variable");
 }
 
-double NetcdfPacking::unpack(double stored) const {
-  if (stored < 0) stored += wrap;
-  if (std::ranges::count(missing, stored) || stored < lowest || stored > highest) return NAN;
-  if (scale == 1 && offset == 0) return stored;
-  return is_single ? float(stored) * float(scale) + float(offset) : stored * scale + offset;
+bool has_dimensions(hid_t dataset) {
+  return has_attribute(dataset, "DIMENSION_LIST") || is_dimension(dataset);
 }
 
-std::optional<NetcdfPacking> packing_of(hid_t variable, Number stored) {
-  const Attribute scale = read_attribute(variable, "scale_factor");
-  const Attribute offset = read_attribute(variable, "add_offset");
-  const bool is_float = stored.kind == Number::Kind::real;
-  NetcdfPacking packing{.is_single = !scale.is_double && !offset.is_double &&
-                                     stored.bytes <= (is_float ? 4 : 2)};
-  packing.missing = read_attribute(variable, "_FillValue").values;
-  if (packing.missing.empty()) packing.missing = default_fill(stored);
-  for (const double value : read_attribute(variable, "missing_value").values)
-    packing.missing.push_back(value);
-  std::vector<double> lowest = read_attribute(variable, "valid_min").values;
-  std::vector<double> highest = read_attribute(variable, "valid_max").values;
-  if (const auto range = read_attribute(variable, "valid_range").values; range.size() == 2)
-    lowest = {range[0]}, highest = {range[1]};
-  const bool has_range = !lowest.empty() || !highest.empty();
-  if (packing.missing.empty() && scale.values.empty() && offset.values.empty() && !has_range)
-    return std::nullopt;
-
-  if (stored.kind == Number::Kind::integer && is_unsigned(variable))
-    packing.wrap = std::ldexp(1, 8 * stored.bytes);
-  const auto as_stored = [&](double value) {
-    if (is_float) return stored.bytes == 4 ? double(float(value)) : value;
-    return value < 0 ? value + packing.wrap : value;
+Shape netcdf_shape(hid_t variable) {
+  Shape shape = shape_of(variable);
+  const std::vector<hsize_t> limits = limits_of(Hdf5Id(hdf5().H5Dget_space(variable)));
+  const auto extend = [&](std::size_t d, hid_t dimension) {
+    if (d < shape.size() && limits[d] == H5S_UNLIMITED)
+      shape[d] = std::max(shape[d], length_of(dimension));
   };
-  for (double& value : packing.missing) value = as_stored(value);
-  if (!lowest.empty()) packing.lowest = as_stored(lowest[0]);
-  if (!highest.empty()) packing.highest = as_stored(highest[0]);
-  if (!scale.values.empty()) packing.scale = scale.values[0];
-  if (!offset.values.empty()) packing.offset = offset.values[0];
+  if (is_dimension(variable)) extend(0, variable);
+  visit_referred(variable, "DIMENSION_LIST",
+                 [&](hid_t dimension, hid_t, std::byte*, std::size_t d) { extend(d, dimension); });
+  return shape;
+}
+
+double NetcdfPacking::unpack(Stored stored) const {
+  if (stored < 0) stored += wrap;
+  if (std::ranges::count(missing, stored) || stored < lowest || stored > highest) return NAN;
+  const double value = double(stored);
+  if (scale != 1 || offset != 0)
+    return is_single ? float(value) * float(scale) + float(offset) : value * scale + offset;
+  if (value != stored && !std::isnan(value))
+    throw Malformed(fmt::format(
+        "expected values that float64 holds exactly, but found the value {:.20g}. Declare a type "
+        "that holds it",
+        stored));
+  return value;
+}
+
+std::string NetcdfPacking::describe() const {
+  return fmt::format("{} {} {} {} {} {} {}", fmt::join(missing, ","), lowest, highest, wrap, scale,
+                     offset, is_single);
+}
+
+std::optional<NetcdfPacking> packing_of(hid_t variable) {
+  const auto& h5 = hdf5();
+  const std::optional<Number> stored = number_of(Hdf5Id(h5.H5Dget_type(variable)));
+  if (!stored) return std::nullopt;
+  const Attribute scale = read_one_number(variable, "scale_factor");
+  const Attribute offset = read_one_number(variable, "add_offset");
+  const Number single{Kind::real, 4};
+  NetcdfPacking packing{.is_single = scale.number == single && offset.number == single &&
+                                     (*stored == single || stored->bytes <= 2)};
+  if (!scale.values.empty()) packing.scale = double(scale.values[0]);
+  if (!offset.values.empty()) packing.offset = double(offset.values[0]);
+  if (stored->kind == Kind::integer && is_unsigned(variable)) packing.wrap = span_of(*stored);
+
+  // An attribute that the stored type cannot hold, such as a range in unpacked units, is ignored.
+  const auto as_stored = [&](const char* name) {
+    Numbers values = read_numbers(variable, name).values;
+    if (!std::ranges::all_of(values, [&](Stored value) { return holds(*stored, value); }))
+      values.clear();
+    for (Stored& value : values) value += value < 0 ? packing.wrap : 0;
+    return values;
+  };
+  packing.missing = as_stored("_FillValue");
+  // Any byte may be a value, unless the variable was filled.
+  if (packing.missing.empty() &&
+      (stored->bytes > 1 || has_fill_value(Hdf5Id(h5.H5Dget_create_plist(variable)))))
+    packing.missing = {default_fill(*stored)};
+  std::ranges::copy(as_stored("missing_value"), std::back_inserter(packing.missing));
+  Numbers lowest = as_stored("valid_min"), highest = as_stored("valid_max");
+  if (const Numbers range = as_stored("valid_range"); range.size() == 2)
+    lowest = {range[0]}, highest = {range[1]};
+  if (lowest.size() > 1 || highest.size() > 1)
+    throw Malformed("expected one number in each of the attributes valid_min and valid_max");
+  if (!lowest.empty()) packing.lowest = lowest[0];
+  if (!highest.empty()) packing.highest = highest[0];
   return packing;
+}
+
+void prepare_for_values(hid_t variable, const std::string& name, hid_t type) {
+  const auto& h5 = hdf5();
+  const bool is_real = h5.H5Tget_class(type) == H5T_FLOAT;
+  const bool is_integer = h5.H5Tget_class(type) == H5T_INTEGER;
+  if (!is_real && !is_integer && has_dimensions(variable) &&
+      h5.H5Tequal(Hdf5Id(h5.H5Dget_type(variable)), type) <= 0)
+    throw Malformed(fmt::format(
+        "NetCDF could not read {} if it held anything but real numbers. Choose another name",
+        name));
+  const std::optional<NetcdfPacking> old = packing_of(variable);
+  if (old && is_integer && (old->scale != 1 || old->offset != 0))
+    throw Malformed(fmt::format(
+        "{} has a scale_factor or an add_offset, so integers could be its values or its stored "
+        "numbers. Write its values as real numbers, or choose another name",
+        name));
+
+  // Integers were read with their marks for missing values, and real numbers with NaN for those.
+  const bool is_marked =
+      has_attribute(variable, "_FillValue") || has_attribute(variable, "missing_value");
+  for (const std::string_view mark : {"_FillValue", "missing_value"}) {
+    Numbers values;
+    if (is_integer && old) {
+      values = read_numbers(variable, mark.data()).values;
+      for (Stored& value : values) value += value < 0 ? old->wrap : 0;
+      std::erase_if(values, [&](Stored value) { return !holds(*number_of(type), value); });
+    }
+    if (is_real && is_marked && mark == "_FillValue") values = {NAN};
+    set_numbers(variable, mark.data(), type, values);
+  }
+  for (const char* packing :
+       {"scale_factor", "add_offset", "_Unsigned", "valid_range", "valid_min", "valid_max"})
+    remove_attribute(variable, packing);
+  if (is_bare_dimension(variable)) write_text(variable, "NAME", name.substr(name.rfind('/') + 1));
+}
+
+void set_netcdf_fill(hid_t creation, hid_t variable, hid_t type) {
+  if (hdf5().H5Tget_class(type) != H5T_FLOAT && hdf5().H5Tget_class(type) != H5T_INTEGER) return;
+  const Numbers given = read_numbers(variable, "_FillValue").values;
+  const Stored fill = given.empty() ? default_fill(*number_of(type)) : given[0];
+  hdf5_check(hdf5().H5Pset_fill_value(creation, *hdf5().H5T_NATIVE_LDOUBLE_g, &fill), "a fill");
 }
 
 }  // namespace tessel::files

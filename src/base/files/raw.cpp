@@ -32,6 +32,79 @@ bool read_count(std::string_view word, std::string_view key, std::int64_t& count
   return error == std::errc() && end == word.end() && count >= 0 && count >> 60 == 0;
 }
 
+struct Stretch {
+  std::int64_t offset, bytes;
+};
+
+/// Stretches of a file, one after another.
+class Joined : public ByteSource {
+ public:
+  Joined(FileDescriptor file, const std::vector<Stretch>& stretches) : file_(std::move(file)) {
+    for (const Stretch& stretch : stretches) by_end_.emplace(size_ += stretch.bytes, stretch);
+  }
+  std::int64_t size() const override { return size_; }
+  void read_at(std::int64_t offset, std::span<std::byte> into) override {
+    for (auto next = by_end_.upper_bound(offset); !into.empty(); ++next) {
+      const auto& [end, stretch] = *next;
+      const std::int64_t bytes = std::min(end - offset, std::ssize(into));
+      file_.read_at(stretch.offset + stretch.bytes - (end - offset), into.first(bytes));
+      into = into.subspan(bytes);
+      offset += bytes;
+    }
+  }
+
+ private:
+  FileDescriptor file_;
+  std::int64_t size_ = 0;
+  std::map<std::int64_t, Stretch> by_end_;
+};
+
+/// Fortran puts a record's length before and after it. A long one is cut into subrecords, and the
+/// length before each but the last is negative. Gives the data of the record that fills `whole` and
+/// the four bytes at each side of it, or nothing if the bytes there are no such lengths.
+std::vector<Stretch> fortran_record(const FileDescriptor& file, Stretch whole, bool big_endian) {
+  constexpr std::int64_t kMarkerBytes = 4, kUsualSubrecord = 2147483639;
+  const auto marker_at = [&](std::int64_t offset) -> std::int64_t {
+    std::uint32_t bits;
+    file.read_at(offset, std::as_writable_bytes(std::span(&bits, 1)));
+    return std::int32_t(big_endian ? __builtin_bswap32(bits) : bits);
+  };
+  const std::int64_t end = whole.offset + whole.bytes;
+  const std::int64_t first = marker_at(whole.offset - kMarkerBytes);
+  std::vector<Stretch> stretches;
+  std::int64_t records = 0, at = whole.offset, marker = first;
+  for (; at <= end; at += std::abs(marker) + 2 * kMarkerBytes) {
+    marker = marker_at(at - kMarkerBytes);
+    const std::int64_t bytes = std::abs(marker);
+    if ((bytes == 0 && first == 0) || bytes > end - at || std::abs(marker_at(at + bytes)) != bytes)
+      break;
+    if (records == 0) stretches.push_back({at, bytes});
+    records += marker >= 0;
+  }
+  const bool is_whole = at == end + 2 * kMarkerBytes && marker >= 0;
+  if (is_whole && records > 1)
+    throw Malformed(fmt::format(
+        "expected one Fortran record, but found {}, of which the first has {} bytes. Choose one "
+        "with skip= and trailing=",
+        records, std::abs(first)));
+  if (!is_whole && first < 0 && (!stretches.empty() || first == -kUsualSubrecord))
+    throw Malformed("expected all the subrecords of a Fortran record, but found only some");
+  return is_whole ? stretches : std::vector<Stretch>();
+}
+
+std::unique_ptr<ByteSource> elements_in(FileDescriptor file, const RawLayout& layout) {
+  const Stretch whole{layout.skipped, file.size() - layout.skipped - layout.trailing};
+  if (whole.bytes < 0)
+    throw Malformed(fmt::format("expected more than the {} bytes to skip, but found {}",
+                                layout.skipped + layout.trailing, file.size()));
+  std::vector<Stretch> stretches;
+  for (const bool big_endian : {layout.number.big_endian, !layout.number.big_endian})
+    if (stretches.empty() && layout.skipped >= 4 && layout.trailing >= 4)
+      stretches = fortran_record(file, whole, big_endian);
+  return std::make_unique<Joined>(std::move(file),
+                                  stretches.empty() ? std::vector{whole} : stretches);
+}
+
 }  // namespace
 
 RawLayout::RawLayout(const std::string& words) {
@@ -58,22 +131,18 @@ std::unique_ptr<DenseSource> open_raw(FileDescriptor file, const RawLayout& layo
   Shape inner, outer = array.shape;
   unfold(array.element, inner);
   const std::int64_t item = volume(Shape{volume(inner), layout.number.bytes});
-  const std::int64_t bytes = file.size() - layout.skipped - layout.trailing;
-  if (outer.size() == 1 && item > 0)
-    outer[0] = std::max<std::int64_t>(bytes, 0) / item;  // It may be a `?`.
+  auto source = std::make_unique<StridedSource>();
+  source->contents = elements_in(std::move(file), layout);
+  const std::int64_t bytes = source->contents->size();
+  if (outer.size() == 1 && item > 0) outer[0] = bytes / item;  // It may be a `?`.
   if (const std::int64_t needed = volume(Shape{volume(outer), item}); needed != bytes)
     throw Malformed(fmt::format("expected {} bytes of {} for the shape {}, but found {}", needed,
                                 to_string(layout.number), to_string(outer), bytes));
 
-  auto source = std::make_unique<StridedSource>();
-  source->strides = packed_strides(outer, item, layout.is_column_major);
-  for (const std::int64_t step : packed_strides(inner, layout.number.bytes))
-    source->strides.push_back(step);
   source->shape = outer;
   source->shape.insert(source->shape.end(), inner.begin(), inner.end());
+  source->strides = packed_strides(source->shape, layout.number.bytes, layout.is_column_major);
   source->element = Element::of(layout.number);
-  source->offset = layout.skipped;
-  source->contents = contents_of(std::move(file));
   return source;
 }
 
@@ -85,7 +154,8 @@ void expect_writable(const RawLayout& layout, const Declared& array) {
     throw Malformed(
         fmt::format("expected an array of {}, but found one of {}. Convert it in the program",
                     to_string(layout.number), to_string(array.element)));
-  if ((layout.is_column_major && array.shape.size() > 1) || layout.skipped || layout.trailing)
+  if ((layout.is_column_major && array.shape.size() + inner.size() > 1) || layout.skipped ||
+      layout.trailing)
     throw Malformed(
         "a raw output is row-major, with nothing before or after. For Fortran's order, write the "
         "array's transpose");

@@ -75,7 +75,7 @@ std::unique_ptr<Source> open_source(const Location& location, const Declared& ar
         throw Malformed("expected NetCDF-4, but found NetCDF-3. `nccopy -k nc4` converts it");
       return open_hdf5(location, array.element);
     case Format::segy:
-      return open_segy(std::move(file), array.shape.size(), location.dataset);
+      return open_segy(std::move(file), array, location.dataset);
     case Format::raw:
       return open_raw(std::move(file), RawLayout(location.dataset), array);
   }

@@ -1,23 +1,21 @@
 #include "base/files/sandbox.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/time.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <cstring>
 
 #include "base/errors.h"
 #include "base/files/elements.h"
-#include "base/process.h"
 
 namespace tessel::files {
 namespace {
 
-constexpr int kChildSocket = STDERR_FILENO + 1;
+constexpr int kChildSocket = STDIN_FILENO;
 constexpr itimerval kPatience{.it_value = {.tv_sec = 60}};
 
 enum class Kind : std::uint64_t { data, malformed, trouble };
@@ -52,28 +50,36 @@ std::optional<Kind> receive_message(int socket, std::string& text) {
   return header.kind;
 }
 
-/// A crash here must be quiet: no handler, no message and no core file.
-void isolate(int socket) {
-  for (int number = 1; number < NSIG; ++number) ::signal(number, SIG_DFL);
+/// A crash here must be quiet, without a core file.
+void isolate() {
   // What these mean is for the parent to decide.
   for (int number : {SIGINT, SIGTERM, SIGHUP, SIGUSR1, SIGUSR2, SIGXFSZ}) ::signal(number, SIG_IGN);
-  sigset_t none;
-  sigemptyset(&none);
-  sigprocmask(SIG_SETMASK, &none, nullptr);
   ::prctl(PR_SET_DUMPABLE, 0);
-  ::dup2(socket, kChildSocket);
-  ::closefrom(kChildSocket + 1);
-  const int nothing = ::open("/dev/null", O_RDWR);
-  for (int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) ::dup2(nothing, stream);
+  ::prctl(PR_SET_NAME, "tessel-sandbox");
 }
 
-[[noreturn]] void run_child(pid_t parent, int socket, const Sandbox::Server& serve) noexcept {
-  if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent) ::_exit(1);
-  isolate(socket);
+std::map<std::string, std::string> environment_for_child() {
+  // A preloaded library may need any variable.
+  const bool needs_all = std::getenv("LD_PRELOAD");
+  std::map<std::string, std::string> kept;
+  for (char** entry = environ; *entry; ++entry) {
+    const std::string name(*entry, std::strcspn(*entry, "="));
+    const bool is_needed = needs_all || name == "PATH" || name == "LD_LIBRARY_PATH" ||
+                           name.starts_with("HDF5_") || name.ends_with("SAN_OPTIONS");
+    if (const char* value = std::getenv(name.c_str()); value && is_needed) kept[name] = value;
+  }
+  return kept;
+}
+
+}  // namespace
+
+void Sandbox::serve(const Server& server) noexcept {
+  isolate();
+  send_message(kChildSocket, Kind::data, "ready");
   for (std::string request; receive_message(kChildSocket, request);) {
-    ::setitimer(ITIMER_VIRTUAL, &kPatience, nullptr);
+    note_progress();
     try {
-      send_message(kChildSocket, Kind::data, serve(request));
+      send_message(kChildSocket, Kind::data, server(request));
     } catch (const WorldError& error) {
       send_message(kChildSocket, Kind::trouble, error.what());
     } catch (const std::bad_alloc&) {
@@ -85,28 +91,33 @@ void isolate(int socket) {
   ::_exit(0);
 }
 
-}  // namespace
+void Sandbox::note_progress() { ::setitimer(ITIMER_VIRTUAL, &kPatience, nullptr); }
 
-Sandbox::Sandbox(std::string library, const Server& serve) : library_(std::move(library)) {
+Sandbox::Sandbox(std::string library, const char* word) : library_(std::move(library)) {
+  // Until the child is ready, a signal that is meant for its parent, such as Ctrl-C, ends it.
+  for (int tries = 0; tries < 3; ++tries)
+    if (start(word)) return;
+  throw WorldError(
+      fmt::format("the process for {} {} as it started", library_, child_->wait().describe()));
+}
+
+bool Sandbox::start(const char* word) {
   int ends[2];
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0)
     throw_errno("cannot make a socket for " + library_);
   socket_ = FileDescriptor(ends[0]);
-  const FileDescriptor theirs(ends[1]);
-  const pid_t parent = ::getpid();
-  child_ = ::fork();
-  if (child_ < 0) throw_errno("cannot start a process for " + library_);
-  if (child_ == 0) run_child(parent, theirs.get(), serve);
-}
-
-Sandbox::~Sandbox() {
-  if (child_ < 0) return;
-  ::kill(child_, SIGKILL);
-  TEMP_FAILURE_RETRY(::waitpid(child_, nullptr, 0));
+  FileDescriptor theirs(ends[1]);
+  // Not by the program's path, at which there may be another version by now.
+  const char* launcher = std::getenv(kLauncherVariable);
+  child_.emplace(Command{.words = {launcher ? launcher : "/proc/self/exe", word},
+                         .environment = environment_for_child(),
+                         .inherits_environment = false,
+                         .input_descriptor = theirs.get()});
+  theirs.close();
+  return receive_message(socket_.get(), answer_).has_value();
 }
 
 std::string_view Sandbox::ask(std::string_view request) {
-  TESSEL_CHECK(child_ > 0, "a request for a process that has died");
   send_message(socket_.get(), Kind::data, request);
   const std::optional<Kind> kind = receive_message(socket_.get(), answer_);
   if (!kind) report_death();
@@ -116,10 +127,7 @@ std::string_view Sandbox::ask(std::string_view request) {
 }
 
 void Sandbox::report_death() {
-  int status = 0;
-  TEMP_FAILURE_RETRY(::waitpid(child_, &status, 0));
-  child_ = -1;
-  const ProcessEnd end = ProcessEnd::from_wait_status(status);
+  const ProcessEnd end = child_->wait();
   if (end.signal == SIGKILL)  // No fault of the file's.
     throw WorldError(fmt::format("the process that runs {} {}", library_, end.describe()));
   throw Malformed(fmt::format("expected a sound file, but found damage that {} {}",

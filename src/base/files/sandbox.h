@@ -1,37 +1,42 @@
 #pragma once
 
-#include <sys/types.h>
-
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "base/file.h"
+#include "base/process.h"
 
 namespace tessel::files {
 
-/// A forked process that answers requests, for a library that a damaged file can crash or send into
-/// an endless loop. It keeps none of this process's open files, and ends with this object or with
-/// the thread that made it.
+/// A process that answers requests, for a library that a damaged file can crash, send into an
+/// endless loop, or make read beyond its buffers. It is this program, started afresh: so it has
+/// none of this process's memory, open files or libraries, and of the environment only what finds
+/// libraries and files. It ends with this object, or with the thread that made it.
 class Sandbox {
  public:
   using Server = std::function<std::string(std::string_view request)>;
 
-  /// `library` is its name, for messages. `serve` runs only in the child.
-  Sandbox(std::string library, const Server& serve);
-  Sandbox(const Sandbox&) = delete;
-  ~Sandbox();
+  /// `library` is its name, for messages. The program gets `word` as its only argument, and must
+  /// then call `serve`.
+  Sandbox(std::string library, const char* word);
 
   /// Returns the server's answer, which lasts until the next call, or throws its Malformed or
-  /// WorldError. A crash, or a minute of processor time without an answer, is Malformed too.
+  /// WorldError. A crash, or a minute of processor time without progress, is Malformed too.
   std::string_view ask(std::string_view request);
 
+  /// These are for the child.
+  [[noreturn]] static void serve(const Server& server) noexcept;
+  static void note_progress();
+
  private:
+  bool start(const char* word);
   [[noreturn]] void report_death();
 
   std::string library_, answer_;
   FileDescriptor socket_;
-  pid_t child_ = -1;
+  std::optional<Process> child_;
 };
 
 }  // namespace tessel::files

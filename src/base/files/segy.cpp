@@ -5,7 +5,10 @@
 #include <segyio/segy.h>
 
 #include <algorithm>
+#include <array>
+#include <cmath>
 #include <map>
+#include <set>
 
 #include "base/errors.h"
 #include "base/files/segy_headers.h"
@@ -53,48 +56,216 @@ Shape geometry(segy_file* segy, int traces, long start, int trace_bytes) {
   return volume(cube) == traces ? cube : Shape{};
 }
 
-}  // namespace
+float rounded(double sample) {
+  if (std::isinf(float(sample)) && !std::isinf(sample))
+    throw Malformed(fmt::format("SEG-Y holds float32, for which {} is too large", sample));
+  return float(sample);
+}
 
-std::unique_ptr<DenseSource> open_segy(FileDescriptor file, std::size_t rank,
-                                       const std::string& trace_field) {
-  rank += !trace_field.empty();  // As if it had samples.
-  const Segy segy = open_with_segyio(file.name(), "rb");
-  char header[SEGY_BINARY_HEADER_SIZE];
-  if (file.size() < kHeaderBytes || segy_binheader(segy.get(), header))
+/// An integer field of a header, by the standard's number for its first byte.
+std::uint64_t field_in(std::span<const std::byte> header, int byte, int bytes, bool big_endian) {
+  std::uint64_t value = 0;
+  for (int i = 0; i < bytes; ++i)
+    value = value << 8 | std::uint8_t(header[byte - 1 + (big_endian ? i : bytes - 1 - i)]);
+  return value;
+}
+
+/// Where the traces are, as the file's headers say.
+struct Traces {
+  explicit Traces(const FileDescriptor& file);
+
+  std::int64_t stride() const { return SEGY_TRACE_HEADER_SIZE + samples * sample.bytes; }
+
+  Number sample;
+  std::int64_t samples = 0, start = 0, end = 0, count = 0;
+};
+
+Traces::Traces(const FileDescriptor& file) : end(file.size()) {
+  if (end < kHeaderBytes)
     throw Malformed(
         fmt::format("it is truncated: expected {} bytes of SEG-Y headers, but found only {}",
-                    kHeaderBytes, file.size()));
-  const bool big_endian = (segy_format(header) & 0xff) != 0;  // Every code is below 256.
-  if (!big_endian) {
-    segy_set_format(segy.get(), int(SEGY_LSB) | SEGY_IEEE_FLOAT_4_BYTE);
-    segy_binheader(segy.get(), header);
+                    kHeaderBytes, end));
+  Bytes header(kHeaderBytes);
+  file.read_at(0, header);
+  const bool big_endian = header[SEGY_BIN_FORMAT] != std::byte{};  // Every code is below 256.
+  const auto field = [&](int byte, int bytes) { return field_in(header, byte, bytes, big_endian); };
+  // Before revision 2 these bytes were free, and may hold anything. Some swap its two bytes.
+  const bool is_revised = std::max(field(3501, 1), field(3502, 1)) == 2;
+  const auto revised = [&](int byte, int bytes) { return is_revised ? field(byte, bytes) : 0; };
+  constexpr int kLongTraces = 3269, kMoreTraceHeaders = 3507, kTraceCount = 3513,
+                kFirstTrace = 3521, kTrailers = 3529;
+
+  sample = sample_type(std::int16_t(field(SEGY_BIN_FORMAT, 2)), big_endian);
+  // Revision 2.1 has given the last two of this field's four bytes to the type of the survey.
+  if (revised(kMoreTraceHeaders, field(3502, 1) == 1 ? 2 : 4) != 0)
+    throw Malformed("expected one header for each trace, but found that they may have more");
+  start = kHeaderBytes + SEGY_TEXT_HEADER_SIZE * std::int16_t(field(SEGY_BIN_EXT_HEADERS, 2));
+  if (revised(kFirstTrace, 8) != 0) start = revised(kFirstTrace, 8);
+  if (start < kHeaderBytes || start > end)
+    throw Malformed("expected a number of extended text headers that the file has room for");
+  samples = revised(kLongTraces, 4) != 0 ? revised(kLongTraces, 4) : field(SEGY_BIN_SAMPLES, 2);
+  if (samples == 0 && end - start >= SEGY_TRACE_HEADER_SIZE) {
+    Bytes first(SEGY_TRACE_HEADER_SIZE);
+    file.read_at(start, first);
+    samples = field_in(first, SEGY_TR_SAMPLE_COUNT, 2, big_endian);
+    if (samples == 0)
+      throw Malformed("expected a number of samples in its headers, but found none");
   }
-  const Number sample = sample_type(segy_format(header), big_endian);
-  const int samples = segy_samples(header) & 0xffff, trace_bytes = samples * sample.bytes;
-  const std::int64_t start = segy_trace0(header), stride = SEGY_TRACE_HEADER_SIZE + trace_bytes;
-  const std::int64_t body = file.size() - start, traces = body / stride;
-  if (start < kHeaderBytes || body < 0 || body % stride || traces > INT32_MAX)
+
+  const std::uint64_t stated = revised(kTraceCount, 8);
+  const std::int64_t trailers = std::int32_t(revised(kTrailers, 4));
+  if (trailers < 0 && stated == 0)
+    throw Malformed("expected a number of traces or of trailers, but found neither");
+  if (trailers >= 0) end -= SEGY_TEXT_HEADER_SIZE * trailers;
+  count = std::max<std::int64_t>(0, end - start) / stride();
+  if (trailers < 0 && stated <= std::uint64_t(count)) end = start + (count = stated) * stride();
+  if (start + count * stride() != end || count > INT32_MAX || stride() > INT32_MAX)
     throw Malformed(fmt::format(
         "it is truncated or its traces differ in length: expected whole traces of {} samples ({} "
         "bytes each) after byte {}, but found {} bytes in all",
-        samples, stride, start, file.size()));
+        samples, stride(), start, file.size()));
+  if (stated != 0 && stated != std::uint64_t(count))
+    throw Malformed(
+        fmt::format("expected the {} traces that its header states, but found {}", stated, count));
+}
 
-  auto array = std::make_unique<StridedSource>();
-  if (rank > 2 && traces > 0) array->shape = geometry(segy.get(), int(traces), start, trace_bytes);
-  if (rank == 3 && !array->shape.empty() && array->shape[2] == 1) array->shape.pop_back();
-  if (array->shape.empty() && (rank != 1 || traces != 1)) array->shape = {traces};
-  array->strides = packed_strides(array->shape, stride);
-  array->contents = contents_of(std::move(file));
-  if (!trace_field.empty()) {
-    array->element = trace_header(trace_field, big_endian);
-    array->offset = start;
-    return array;
+/// The shape rests on a few headers, so each trace's own is tested when the trace is read.
+class SegySource : public StridedSource {
+ public:
+  SegySource(const Traces& traces, const Shape& cube, FileDescriptor file)
+      : traces_(traces), cube_(cube), is_tested_(traces.count) {
+    contents = contents_of(std::move(file));
+    if (!cube.empty()) read_line_numbers();
   }
-  array->shape.push_back(samples);
-  array->strides.push_back(sample.bytes);
-  array->element = Element::of(sample);
-  array->offset = start + SEGY_TRACE_HEADER_SIZE;
-  return array;
+
+  void read_box(const View& view, const Box& box, const Converter& converter, std::byte* out,
+                const Shape& out_strides) override {
+    test_traces(view.covering(box), 0, 0);
+    StridedSource::read_box(view, box, converter, out, out_strides);
+  }
+
+  std::size_t trace_rank = 0;  // How many of the dimensions count traces.
+
+ private:
+  using Lines = std::array<std::int32_t, 2>;
+  struct Header {
+    std::int64_t samples;
+    Lines lines;  // Inline and crossline.
+  };
+
+  Header header_at(std::int64_t at) const {
+    std::array<std::byte, SEGY_TRACE_HEADER_SIZE> bytes;
+    contents->read_at(at, bytes);
+    const auto field = [&](int byte, int width) {
+      return std::int32_t(field_in(bytes, byte, width, traces_.sample.big_endian));
+    };
+    return {field(SEGY_TR_SAMPLE_COUNT, 2),
+            {field(SEGY_TR_INLINE, 4), field(SEGY_TR_CROSSLINE, 4)}};
+  }
+  Header header_of(std::int64_t trace) const {
+    return header_at(traces_.start + trace * traces_.stride());
+  }
+
+  /// The first trace of each line, and the first line, give the numbers that all must have.
+  void read_line_numbers() {
+    const std::int64_t steps[] = {cube_[1] * cube_[2], cube_[2]};
+    for (int d = 0; d < 2; ++d) {
+      for (std::int64_t i = 0; i < cube_[d]; ++i)
+        edges_[d].push_back(header_of(i * steps[d]).lines);
+      std::set<std::int32_t> inlines, crosslines;
+      for (const Lines& lines : edges_[d]) inlines.insert(lines[0]), crosslines.insert(lines[1]);
+      const auto [fewer, more] = std::minmax({inlines.size(), crosslines.size()});
+      if (more < edges_[d].size() || (fewer != 1 && fewer != more))
+        throw Malformed(
+            "expected the traces of a cube, but found lines that differ in their numbers. Declare "
+            "it as traces by samples");
+    }
+  }
+
+  void test_traces(const Box& box, std::size_t d, std::int64_t trace) {
+    if (d == trace_rank) return test(trace);
+    for (std::int64_t i = box.begin[d]; i < box.begin[d] + box.count[d]; ++i)
+      test_traces(box, d + 1, trace * shape[d] + i);
+  }
+
+  void test(std::int64_t trace) {
+    if (is_tested_[trace]) return;
+    const Header header = header_of(trace);
+    if (header.samples != traces_.samples && !std::exchange(has_walked_, true)) expect_one_layout();
+    if (!cube_.empty()) {
+      const std::int64_t place = trace / cube_[2];
+      const Lines &line = edges_[0][place / cube_[1]], &along = edges_[1][place % cube_[1]];
+      const int slow = edges_[0].front()[0] != edges_[0].back()[0]   ? 0
+                       : edges_[0].front()[1] != edges_[0].back()[1] ? 1
+                                                                     : -1;
+      if (slow >= 0 && cube_[1] > 1 &&
+          (header.lines[slow] != line[slow] || header.lines[1 - slow] != along[1 - slow]))
+        throw Malformed(fmt::format(
+            "expected the traces of a cube, but found inline {} and crossline {} in trace {}. "
+            "Declare it as traces by samples",
+            header.lines[0], header.lines[1], trace));
+    }
+    is_tested_[trace] = true;
+  }
+
+  /// A trace's own count of samples is often missing or stale, and segyio ignores it. But if those
+  /// counts lead from trace to trace up to the very end, they are no accident.
+  void expect_one_layout() const {
+    std::optional<std::int64_t> other;
+    std::int64_t at = traces_.start;
+    while (at + SEGY_TRACE_HEADER_SIZE <= traces_.end) {
+      const std::int64_t samples = header_at(at).samples;
+      if (samples == 0) return;
+      if (samples != traces_.samples) other = samples;
+      at += SEGY_TRACE_HEADER_SIZE + samples * traces_.sample.bytes;
+    }
+    if (other && at == traces_.end)
+      throw Malformed(fmt::format("expected traces of {} samples, but found one of {}",
+                                  traces_.samples, *other));
+  }
+
+  Traces traces_;
+  Shape cube_;  // As `geometry` gives it.
+  std::vector<Lines> edges_[2];
+  std::vector<bool> is_tested_;
+  bool has_walked_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<DenseSource> open_segy(FileDescriptor file, const Declared& array,
+                                       const std::string& trace_field) {
+  const std::size_t rank = array.shape.size() + !trace_field.empty();  // As if it had samples.
+  const Traces traces(file);
+  Shape cube;
+  if (rank > 2 && traces.count > 0) {
+    const Segy segy = open_with_segyio(file.name(), "rb");
+    if (!traces.sample.big_endian)
+      segy_set_format(segy.get(), int(SEGY_LSB) | SEGY_IEEE_FLOAT_4_BYTE);
+    cube = geometry(segy.get(), int(traces.count), traces.start,
+                    int(traces.stride() - SEGY_TRACE_HEADER_SIZE));
+  }
+  // As in `[Shots, Grid]`, each of two regions may have one dimension of the file.
+  if (array.factors.size() == 2 && trace_field.empty() && array.rows() == traces.count &&
+      array.columns() == traces.samples && array.shape.back() != traces.samples)
+    cube.clear();
+
+  auto source = std::make_unique<SegySource>(traces, cube, std::move(file));
+  source->shape = cube;
+  if (rank == 3 && !cube.empty() && cube[2] == 1) source->shape.pop_back();
+  if (cube.empty() && (rank != 1 || traces.count != 1)) source->shape = {traces.count};
+  source->trace_rank = source->shape.size();
+  source->strides = packed_strides(source->shape, traces.stride());
+  if (!trace_field.empty()) {
+    source->element = trace_header(trace_field, traces.sample.big_endian);
+    source->offset = traces.start;
+    return source;
+  }
+  source->shape.push_back(traces.samples);
+  source->strides.push_back(traces.sample.bytes);
+  source->element = Element::of(traces.sample);
+  source->offset = traces.start + SEGY_TRACE_HEADER_SIZE;
+  return source;
 }
 
 SegyWriter::SegyWriter(const Declared& array) : array_(array) {
@@ -165,7 +336,9 @@ void SegyWriter::write_run(const FileDescriptor& file, std::int64_t first, std::
     samples.resize(std::min(count, samples_ - first % samples_));
     const auto bytes = std::as_writable_bytes(std::span(samples));
     if (array_.element.kind == Type::Kind::f64)
-      std::copy_n(reinterpret_cast<const double*>(elements), samples.size(), samples.begin());
+      std::transform(reinterpret_cast<const double*>(elements),
+                     reinterpret_cast<const double*>(elements) + samples.size(), samples.begin(),
+                     rounded);
     else
       exactly.convert(elements, bytes.data(), samples.size());
     segy_from_native(format_, samples.size(), samples.data());

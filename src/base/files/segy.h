@@ -5,13 +5,13 @@
 
 namespace tessel::files {
 
-/// Gives the file `rank` dimensions if it can: (samples) for a single trace, (traces, samples), or
-/// as segyio.tools.cube does, (lines, traces in a line, samples) with offsets before the samples.
-/// With the name of a `trace_field`, it is that in place of each trace's samples.
-std::unique_ptr<DenseSource> open_segy(FileDescriptor file, std::size_t rank,
+/// Gives the file the array's dimensions if it can: (samples) for a single trace, (traces,
+/// samples), or as segyio.tools.cube does, (lines, traces in a line, samples) with offsets before
+/// the samples. With the name of a `trace_field`, it is that in place of each trace's samples.
+std::unique_ptr<DenseSource> open_segy(FileDescriptor file, const Declared& array,
                                        const std::string& trace_field = "");
 
-/// Writes floats as IEEE float32, rounding if need be, and integers as int32.
+/// Writes floats as IEEE float32, rounding if need be but never to infinity, and integers as int32.
 class SegyWriter {
  public:
   /// Throws Malformed if the format cannot hold the array.

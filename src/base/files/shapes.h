@@ -40,11 +40,13 @@ struct Box {
   TESSEL_FIELDS(begin, count)
 };
 
-/// A box of a virtual dataset that another file holds. Its path starts from the dataset's own
-/// folder.
+/// A box of a virtual dataset that another file holds, perhaps with others below it.
 struct Piece {
-  std::string path;
+  std::string path;  // From the dataset's own folder.
   Box box;
+  Shape shape;                 // Of the file's dataset.
+  std::int64_t first_row = 0;  // Where the box starts in that. In other dimensions, it is at 0.
+  TESSEL_FIELDS(path, box, shape, first_row)
 };
 
 /// Part `index` of `count` nearly equal parts.

@@ -56,4 +56,16 @@ Shape View::strides(const Shape& file_strides) const {
   return result;
 }
 
+Box View::covering(const Box& box) const {
+  const Shape steps = strides(Shape(splits.size(), 1));
+  Box cover{Shape(splits.size(), 0), Shape(splits.size(), 1)};
+  for (std::size_t file = 0, d = 0; file < splits.size(); ++file) {
+    for (int i = 0; i < splits[file]; ++i, ++d) {
+      cover.begin[file] += box.begin[d] * steps[d];
+      cover.count[file] += (box.count[d] - 1) * steps[d];
+    }
+  }
+  return cover;
+}
+
 }  // namespace tessel::files

@@ -28,6 +28,8 @@ struct View {
 
   /// The view's strides, given those of the file's dimensions.
   Shape strides(const Shape& file_strides) const;
+  /// The smallest box of the file that holds a box of the view.
+  Box covering(const Box& box) const;
 };
 
 class DenseSource : public Source {

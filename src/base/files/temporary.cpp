@@ -17,6 +17,7 @@
 #include <thread>
 
 #include "base/errors.h"
+#include "base/files/audience.h"
 #include "base/files/originals.h"
 #include "base/own_folder.h"
 
@@ -26,8 +27,6 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
-
-constexpr char kAcl[] = "system.posix_acl_access";
 
 // Until it is told otherwise, a process is a job of its own.
 std::string process_job = unique_suffix(), process_mark = process_job;
@@ -88,16 +87,6 @@ std::optional<struct stat> expect_replaceable(const std::string& target) {
   return old;
 }
 
-/// Empty if the file has none.
-std::string acl_of(const std::string& path) {
-  std::string acl(64 << 10, '\0');  // The most that an attribute can hold.
-  const ssize_t bytes = lgetxattr(path.c_str(), kAcl, acl.data(), acl.size());
-  if (bytes < 0 && errno != ENODATA && errno != ENOTSUP && errno != ENOENT)
-    throw_errno("cannot examine " + path);
-  acl.resize(std::max<ssize_t>(bytes, 0));
-  return acl;
-}
-
 /// Gives a private file the old one's permissions, or fewer where its group cannot be had.
 void inherit_permissions(const FileDescriptor& file, const std::string& target,
                          const struct stat& old) {
@@ -107,7 +96,8 @@ void inherit_permissions(const FileDescriptor& file, const std::string& target,
   const bool has_group =
       fchown(file.get(), old.st_uid, old.st_gid) == 0 || fchown(file.get(), -1, old.st_gid) == 0;
   if (has_group && !acl.empty()) {
-    if (fsetxattr(file.get(), kAcl, acl.data(), acl.size(), 0) < 0) cannot_write(target, errno);
+    if (fsetxattr(file.get(), kAclAttribute, acl.data(), acl.size(), 0) < 0)
+      cannot_write(target, errno);
     return;  // That sets the mode too.
   }
   if (!has_group) {
@@ -115,7 +105,8 @@ void inherit_permissions(const FileDescriptor& file, const std::string& target,
     mode = (mode & S_IRWXU) | for_all << 3 | for_all;
   }
   // The directory's default ACL may name users who could not read the old file.
-  if (fremovexattr(file.get(), kAcl) < 0 && errno != ENODATA && errno != ENOTSUP && errno != EPERM)
+  if (fremovexattr(file.get(), kAclAttribute) < 0 && errno != ENODATA && errno != ENOTSUP &&
+      errno != EPERM)
     cannot_write(target, errno);
   // A file system without modes refuses.
   if (fchmod(file.get(), mode) < 0 && errno != EPERM && errno != ENOTSUP)
@@ -213,7 +204,9 @@ std::string target_of(const std::string& path) {
   return target;
 }
 
-Temporary::Temporary(const std::string& path, bool anonymous) : target_(target_of(path)) {
+Temporary::Temporary(const std::string& path, bool anonymous, const std::string& permissions_of)
+    : target_(target_of(path)),
+      model_(!permissions_of.empty() && status_of(permissions_of) ? permissions_of : target_) {
   const fs::path directory = fs::absolute(directory_of(target_));
   std::error_code error;
   if (fs::create_directories(directory, error); error) cannot_write(target_, error.value());
@@ -221,8 +214,8 @@ Temporary::Temporary(const std::string& path, bool anonymous) : target_(target_o
   hidden_ = directory / (hidden_prefix(target_) + process_mark + unique_suffix());
 
   if (anonymous) {
-    file_ = FileDescriptor(
-        open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, old_ ? 0600 : 0666), target_);
+    file_ = FileDescriptor(open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, first_mode()),
+                           target_);
     path_ = fmt::format("/proc/{}/fd/{}", getpid(), file_.get());
     if (file_ && access(path_.c_str(), W_OK) == 0) return;
   }
@@ -231,7 +224,7 @@ Temporary::Temporary(const std::string& path, bool anonymous) : target_(target_o
 
 void Temporary::create_named() {
   path_ = hidden_;
-  const int number = open(path_.c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, old_ ? 0600 : 0666);
+  const int number = open(path_.c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, first_mode());
   if (number < 0) cannot_write(target_, errno);
   file_ = FileDescriptor(number, target_);
   struct flock lock = sign_of_life();
@@ -307,8 +300,8 @@ void Temporary::link_as_second(const std::string& second_name) const {
 void Temporary::publish(const std::string& second_name) {
   // By name, because a library may have put another file in our descriptor's place.
   const FileDescriptor finished = FileDescriptor::open(path_, O_RDONLY);
-  const std::optional<struct stat> now = expect_replaceable(target_);
-  if (now || old_) inherit_permissions(finished, target_, now ? *now : *old_);
+  const std::optional<struct stat> now = expect_replaceable(model_);
+  if (now || old_) inherit_permissions(finished, model_, now ? *now : *old_);
   // Not only the contents, as `sync` does, but the permissions too.
   if (TEMP_FAILURE_RETRY(fsync(finished.get())) < 0) throw_errno("cannot write " + target_);
   if (!second_name.empty()) link_as_second(second_name);

@@ -25,7 +25,8 @@ class Temporary {
  public:
   /// An anonymous one has no name in its directory, where the file system allows that. Throws a
   /// UserError if the target is write-protected, no regular file, or another user's link.
-  Temporary(const std::string& path, bool anonymous);
+  /// If there is a file at `permissions_of`, it stands for the old file in the matter of readers.
+  Temporary(const std::string& path, bool anonymous, const std::string& permissions_of = "");
   Temporary(const Temporary&) = delete;
   ~Temporary();
 
@@ -53,11 +54,13 @@ class Temporary {
   void publish(const std::string& second_name = "");
 
  private:
+  mode_t first_mode() const { return old_ || model_ != target_ ? 0600 : 0666; }
   void create_named();
   void link_as_second(const std::string& second_name) const;
   bool link_as(const std::string& name) const;
 
   std::string target_, hidden_, path_;
+  std::string model_;  // Whose permissions it gets.
   FileDescriptor file_;
   std::optional<struct stat> old_;  // The target, as last seen.
   bool is_locked_ = false;

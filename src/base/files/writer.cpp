@@ -32,9 +32,9 @@ std::uint64_t kernel_id() {
   return id;
 }
 
-/// Returns where the elements start.
-std::int64_t start_file(const Temporary& draft, const Location& location, const Declared& array,
-                        const DraftOptions& options) {
+/// Returns where the elements start, or nothing if they need a file of their own.
+std::optional<std::int64_t> start_file(const Temporary& draft, const Location& location,
+                                       const Declared& array, const DraftOptions& options) {
   const Format format = format_of(location);
   if (lists_entries(format)) {
     SparseDraft(array, options.entries).start(draft.file());
@@ -76,20 +76,27 @@ Draft::Draft(Location location, Declared array, DraftOptions options)
       throw Malformed("only an HDF5 file can be given a dataset's name");
     if (options.removes_earlier && !is_hdf5) Temporary::remove_earlier(path_);
     // The HDF5 library opens only files that have names.
-    file_ = std::make_unique<Temporary>(path_, options.one_machine && !is_hdf5);
+    file_ = std::make_unique<Temporary>(path_, options.one_machine && !is_hdf5, options.permissions_of);
     if (options.removes_earlier && is_hdf5) file_->lock();
     if (is_hdf5) file_->copy(options.earlier_contents ? options.earlier_contents() : path_);
     address_.kernel = kernel_id();
-    file_->path().copy(address_.path, sizeof address_.path - 1);
     address_.entries = options.entries;
-    address_.data_offset = start_file(*file_, location_, array_, options);
+    const std::optional<std::int64_t> offset = start_file(*file_, location_, array_, options);
+    address_.data_offset = offset.value_or(0);
+    if (offset) return;
+    values_ = std::make_unique<Temporary>(path_, /*anonymous=*/false, file_->path());
+    values_->file().resize(volume(array_.shape) * packed_bytes(element_of(array_.element)));
   });
-  if (options.dense) fallocate(file_->file().get(), 0, 0, file_->file().size());  // Only a hint.
+  const Temporary& filled = values_ ? *values_ : *file_;
+  filled.path().copy(address_.path, sizeof address_.path - 1);
+  if (options.dense) fallocate(filled.file().get(), 0, 0, filled.file().size());  // Only a hint.
 }
 
 Draft::~Draft() = default;
 
 void Draft::publish() {
+  if (values_)
+    naming(location_, [&] { finish_hdf5(file_->path(), location_, array_, values_->path()); });
   const auto publish = [&](Temporary& whole) {
     whole.publish(before_publishing_ ? before_publishing_(whole.path()) : "");
   };

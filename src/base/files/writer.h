@@ -47,6 +47,8 @@ struct DraftOptions {
   bool removes_earlier = true;
   /// If there are any, an HDF5 output is a virtual dataset made of them, and needs no Writer.
   std::vector<Piece> pieces;
+  /// See Temporary.
+  std::string permissions_of;
 };
 
 /// A hidden file beside the output, at first all zeros. Unless it is published, it is removed.
@@ -73,6 +75,7 @@ class Draft {
   std::string path_;
   std::function<std::string(const std::string&)> before_publishing_;
   std::unique_ptr<Temporary> file_;
+  std::unique_ptr<Temporary> values_;  // What Writers fill, if that cannot be `file_`.
   DraftAddress address_;
 };
 

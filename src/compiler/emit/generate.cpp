@@ -206,7 +206,9 @@ class PlanWriter {
     }
     return out;
   }
-  plan::File file(const tree::File& file) const { return {file.name, text(file.path)}; }
+  plan::File file(const tree::File& file) const {
+    return {file.name, text(file.path), file.subject};
+  }
 
   void write(const Print& print) { add(plan::Print{text(print.text)}); }
   void write(const Fail& fail) { add(plan::Fail{text(fail.text)}); }

@@ -50,7 +50,9 @@ class StatementLowering {
   void rename(tree::Stmt& scalar_code);
   Expr value(const Expr& expr) { return lower_value(builder_, rename(expr)); }
   tree::Text text(tree::Text pieces);
-  tree::File file(const tree::File& source) { return {source.name, text(source.path)}; }
+  tree::File file(const tree::File& source) {
+    return {source.name, text(source.path), source.subject};
+  }
   static plan::Array info_of(const tree::Array& declared);
   ArrayId array(tree::ArrayId source);
   std::set<ArrayId> arrays_from(const std::set<tree::ArrayId>& sources) const;

@@ -60,7 +60,7 @@ TESSEL_MEMBERS(Product, matrix, transposed, reduction, lanes, vector_bytes, alon
 TESSEL_MEMBERS(Check::Value, at, type, format)
 TESSEL_MEMBERS(Check, message, has_bounds, span, values)
 TESSEL_MEMBERS(TextPiece, literal, slot, type, format)
-TESSEL_MEMBERS(File, name, path)
+TESSEL_MEMBERS(File, name, path, subject)
 TESSEL_MEMBERS(Scalars, kernel)
 TESSEL_MEMBERS(Jump, target, unless)
 TESSEL_MEMBERS(Call, entry, slots_begin, slots_end, own_arrays, parameters, arguments, result)

@@ -135,6 +135,7 @@ using Text = std::vector<TextPiece>;
 struct File {
   std::string name;
   Text path;
+  std::string subject;  // As in tree::File.
 };
 
 /// Runs a kernel::ScalarKernel, on every process alike.

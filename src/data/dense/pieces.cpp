@@ -1,14 +1,19 @@
 #include "data/dense/pieces.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <filesystem>
+#include <map>
+#include <regex>
 #include <set>
 
+#include "base/encoding.h"
 #include "base/files/hdf5.h"
 #include "base/files/temporary.h"
 #include "base/hash.h"
 #include "comm/collectives/setup.h"
+#include "comm/transport/message_reader.h"
 #include "data/dense/array_files.h"
 
 namespace tessel::dense {
@@ -16,35 +21,25 @@ namespace {
 
 namespace fs = std::filesystem;
 
-struct WrittenTile {
+constexpr std::int64_t kMostPieces = 256;   // A quarter of the usual `ulimit -n`.
+constexpr std::size_t kRunBytes = 2 << 20;  // Each is a write of its own.
+constexpr mode_t kFolderMode = 0755;
+
+struct HashedTile {
   int number = 0;
   Box box;
   std::uint64_t hash = 0;
-
-  std::string file_name() const { return fmt::format("{}-{:016x}.h5", number, hash); }
-  files::Box place() const {
-    files::Box place{{box.low.begin(), box.low.begin() + box.rank}};
-    for (int d = 0; d < box.rank; ++d) place.count.push_back(box.extent(d));
-    return place;
-  }
 };
 
-/// From the output's directory. A dataset's slashes must not make one folder hold another's.
-fs::path folder_of(const files::Location& location, const files::Declared& declared) {
-  std::string dataset;
-  for (const char letter : files::dataset_to_write(location, declared))
-    dataset += std::isalnum(static_cast<unsigned char>(letter)) || letter == '_'
-                   ? std::string(1, letter)
-                   : fmt::format("-{:02x}", std::uint8_t(letter));
-  return fs::path(files::target_of(location.path) + ".pieces").filename() / dataset;
+files::Box place_of(const Box& box) {
+  files::Box place{{box.low.begin(), box.low.begin() + box.rank}};
+  for (int d = 0; d < box.rank; ++d) place.count.push_back(box.extent(d));
+  return place;
 }
 
-WrittenTile write_tile(const fs::path& folder, const Tile& tile, const Box& box, const Type& type) {
-  constexpr std::size_t kRunBytes = 2 << 20;  // Each is a write of its own.
+HashedTile hash_tile(const Tile& tile, const Box& box, const Type& type) {
   const files::Element element = files::element_of(type);
-  WrittenTile written{tile.number, box};
-  const files::Declared declared{files::kPieceDataset, type, written.place().count};
-  Hasher hasher(hash_text(to_string(type) + files::to_string(declared.shape)));
+  Hasher hasher(hash_text(to_string(type) + files::to_string(place_of(box).count)));
   Bytes buffer;
   pack(tile.patch, box, kRunBytes, [&](std::span<const std::byte> run) {
     const std::int64_t count = run.size() / element.bytes;
@@ -55,63 +50,252 @@ WrittenTile write_tile(const fs::path& folder, const Tile& tile, const Box& box,
                   length * files::packed_bytes(element)});
     }
   });
-  written.hash = hasher.value();
-
-  const files::Location location{folder / written.file_name()};
-  // Old drafts go with the old pieces, which spares each tile a look through the whole folder.
-  files::Draft draft(
-      location, declared,
-      {.dense = true, .earlier_contents = [] { return ""; }, .removes_earlier = false});
-  files::Writer writer(location, declared, draft.address());
-  std::int64_t done = 0;
-  pack(tile.patch, box, kRunBytes, [&](std::span<const std::byte> run) {
-    writer.write_run(done, run.size() / element.bytes, run.data());
-    done += run.size() / element.bytes;
-  });
-  writer.finish();
-  draft.publish();
-  return written;
+  return {tile.number, box, hasher.value()};
 }
 
-std::vector<fs::path> others_in(const fs::path& folder, const std::vector<WrittenTile>& tiles) {
+/// One file. Its tiles lie below one another, and one that is narrower than the rest is padded.
+struct Piece {
+  std::span<const HashedTile> tiles;
+
+  std::string name() const {
+    std::uint64_t hash = tiles[0].hash;
+    for (const HashedTile& tile : tiles.subspan(1))
+      hash = hash_bytes(std::as_bytes(std::span(&tile.hash, 1)), hash);
+    return fmt::format("{}-{:016x}.h5", tiles[0].number, hash);
+  }
+  std::int64_t first_row(std::size_t tile) const {
+    std::int64_t row = 0;
+    for (const HashedTile& above : tiles.first(tile)) row += above.box.extent(0);
+    return row;
+  }
+  Box whole() const {
+    Box whole{tiles[0].box.rank};
+    for (const HashedTile& tile : tiles)
+      for (int d = 1; d < whole.rank; ++d)
+        whole.high[d] = std::max(whole.high[d], tile.box.extent(d));
+    whole.high[0] = first_row(tiles.size());
+    return whole;
+  }
+};
+
+std::vector<Piece> pieces_of(std::span<const HashedTile> tiles) {
+  const std::size_t each = divide_up(std::ssize(tiles), kMostPieces);
+  std::vector<Piece> pieces;
+  for (std::size_t first = 0; first < tiles.size(); first += each)
+    pieces.push_back({tiles.subspan(first, std::min(each, tiles.size() - first))});
+  return pieces;
+}
+
+/// A piece on its way to its name, with the permissions of the output if that is there already.
+class PieceWriter {
+ public:
+  // Old drafts go with the old pieces, which spares each a look through the whole folder.
+  PieceWriter(const Piece& piece, const OwnFolder& folder, const Type& type,
+              const std::string& output)
+      : piece_(piece),
+        location_{folder.path(piece.name())},
+        declared_{files::kPieceDataset, type, place_of(piece.whole()).count},
+        draft_(location_, declared_,
+               {.dense = true,
+                .earlier_contents = [] { return ""; },
+                .removes_earlier = false,
+                .permissions_of = output}),
+        writer_(location_, declared_, draft_.address()) {}
+
+  void write(std::size_t tile, const Patch& values) {
+    const Box whole = piece_.whole(), box = piece_.tiles[tile].box;
+    Box within{box.rank};
+    for (int d = 0; d < box.rank; ++d) within.high[d] = box.extent(d);
+    within.low[0] = piece_.first_row(tile);
+    within.high[0] += within.low[0];
+    std::int64_t unbroken = 1;  // How many elements follow one another in the file.
+    for (int d = box.rank - 1; d >= 0; --d) {
+      unbroken *= box.extent(d);
+      if (box.extent(d) != whole.extent(d)) break;
+    }
+    std::int64_t done = 0;
+    pack(values, box, kRunBytes, [&](std::span<const std::byte> run) {
+      while (!run.empty()) {
+        const std::int64_t count =
+            std::min<std::int64_t>(run.size() / values.element_bytes, unbroken - done % unbroken);
+        writer_.write_run(whole.offset_of(within.position_at(done)), count, run.data());
+        run = run.subspan(count * values.element_bytes);
+        done += count;
+      }
+    });
+  }
+
+  void publish() {
+    writer_.finish();
+    draft_.publish();
+  }
+
+ private:
+  Piece piece_;
+  files::Location location_;
+  files::Declared declared_;
+  files::Draft draft_;
+  files::Writer writer_;
+};
+
+/// Where a dataset's pieces are.
+struct Place {
+  Place(const files::Location& location, const files::Declared& declared)
+      : output(files::target_of(location.path)), all(output + ".pieces") {
+    // A dataset's slashes must not make one folder hold another's.
+    for (const char letter : files::dataset_to_write(location, declared))
+      dataset += std::isalnum(static_cast<unsigned char>(letter)) || letter == '_'
+                     ? std::string(1, letter)
+                     : fmt::format("-{:02x}", std::uint8_t(letter));
+  }
+
+  OwnFolder make() const {
+    const OwnFolder above = OwnFolder::make(all, kFolderMode);
+    OwnFolder folder = above.make_folder(dataset, kFolderMode);
+    above.sync();
+    sync_directory(directory_of(output));
+    return folder;
+  }
+  std::optional<OwnFolder> find() const {
+    const std::optional<OwnFolder> above = OwnFolder::find(all);
+    return above ? above->find_folder(dataset) : std::nullopt;
+  }
+  fs::path from_output() const { return fs::path(all).filename() / dataset; }
+
+  std::string output, all, dataset;
+};
+
+/// In each round, one tile of every piece goes to that piece's writer.
+void write_pieces(collectives::Team& team, const std::vector<Piece>& pieces, const Place& place,
+                  const Array& array, const Type& type) {
+  const auto owner = [&](const HashedTile& tile) { return team.owner_of(TileId(tile.number)); };
+  const auto own_patch = [&](const HashedTile& tile) {
+    return array.tile(TileId(tile.number)).patch;
+  };
+  std::optional<OwnFolder> folder;
+  std::map<const Piece*, PieceWriter> writers;
+  const std::size_t rounds = pieces.empty() ? 0 : pieces[0].tiles.size();
+  for (std::size_t round = 0; round < rounds; ++round) {
+    std::vector<collectives::Parcel> parcels;
+    for (const Piece& piece : pieces) {
+      if (round >= piece.tiles.size()) continue;
+      const HashedTile& tile = piece.tiles[round];
+      if (owner(tile) != team.rank() || owner(piece.tiles[0]) == team.rank()) continue;
+      parcels.push_back({owner(piece.tiles[0]), Bytes(tile.box.size() * array.element_bytes())});
+      pack(own_patch(tile), tile.box, parcels.back().bytes.data());
+    }
+    // A worker's tiles are consecutive, so only its last piece can have another's.
+    if (round > 0) parcels = collectives::all_to_all(team, std::move(parcels));
+    together(team, [&] {
+      for (const Piece& piece : pieces) {
+        if (round >= piece.tiles.size() || owner(piece.tiles[0]) != team.rank()) continue;
+        if (!folder) folder = place.make();
+        PieceWriter& writer =
+            writers.try_emplace(&piece, piece, *folder, type, place.output).first->second;
+        const HashedTile& tile = piece.tiles[round];
+        const bool is_own = owner(tile) == team.rank();
+        transport::expect_framed(
+            is_own || (parcels.size() == 1 &&
+                       parcels[0].bytes.size() == tile.box.size() * array.element_bytes()),
+            "a tile of an output");
+        writer.write(round, is_own ? own_patch(tile)
+                                   : Patch::packed(parcels[0].bytes.data(), tile.box,
+                                                   array.element_bytes()));
+        if (round + 1 < piece.tiles.size()) continue;
+        writer.publish();
+        writers.erase(&piece);
+      }
+      if (folder && !folder->is_at_its_path())
+        throw WorldError(folder->path() + " was moved while its pieces were written");
+    });
+  }
+}
+
+/// The other pieces and drafts of pieces in the folder. Whatever else is there is the user's.
+OldPieces others_in(const Place& place, const std::vector<Piece>& pieces) {
+  static const std::regex kName(R"(\d+-[0-9a-f]{16}\.h5|\.\d+-[0-9a-f]{16}\.h5\.partial-.*)");
+  OldPieces old{place.find()};
+  if (!old.folder) return old;
   std::set<std::string> wanted;
-  for (const WrittenTile& tile : tiles) wanted.insert(tile.file_name());
-  std::vector<fs::path> others = paths_in(folder);
-  std::erase_if(others, [&](const fs::path& path) { return wanted.contains(path.filename()); });
-  return others;
+  for (const Piece& piece : pieces) wanted.insert(piece.name());
+  for (const std::string& name : old.folder->names())
+    if (!wanted.contains(name) && std::regex_match(name, kName)) old.names.push_back(name);
+  return old;
+}
+
+/// The pieces that are still named: in the draft, by a dataset that the user renamed to keep it, or
+/// in a copy or an original of the output beside it. Nothing if that cannot be told.
+std::optional<std::set<std::string>> pieces_in_use(const Place& place, const std::string& draft) {
+  const std::string own_name = fs::path(place.output).filename();
+  std::vector<std::string> files{draft};
+  for (const fs::path& path : paths_in(directory_of(place.output))) {
+    const std::string name = path.filename();
+    const bool is_tessels = name.find(".partial-") != name.npos ||
+                            (name.starts_with(".tessel-") && name.find("-original-") == name.npos);
+    const bool may_be_copy =
+        name.find(own_name) != name.npos ||
+        (files::has_known_ending(name) && files::format_of({name}) == files::Format::hdf5);
+    struct stat status;
+    if (may_be_copy && !is_tessels && name != own_name && lstat(path.c_str(), &status) == 0 &&
+        S_ISREG(status.st_mode) && access(path.c_str(), R_OK) == 0)
+      files.push_back(path);
+  }
+  try {
+    std::set<std::string> names;
+    for (const std::string& source : files::pieces_named_in(files))
+      if (fs::path(source).parent_path().string().ends_with(place.from_output().string()))
+        names.insert(fs::path(source).filename());
+    return names;
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
 }
 
 }  // namespace
 
-std::vector<fs::path> write_in_pieces(collectives::Team& team, const files::Location& location,
-                                      const files::Declared& declared, const Array& array,
-                                      files::DraftOptions options) {
-  const fs::path relative = folder_of(location, declared),
-                 folder = directory_of(files::target_of(location.path)) / relative;
-  const bool is_first_here = team.endpoint().seat() == 0;
-  std::vector<WrittenTile> own;
-  together(team, [&] {
-    for (const Tile& tile : array.tiles())
-      if (const Box box = array.layout().box(tile.number); !box.empty())
-        own.push_back(write_tile(folder, tile, box, declared.element));
-    if (own.empty()) return;
-    sync_directory(folder.parent_path());
-    sync_directory(directory_of(files::target_of(location.path)));
-  });
-  const std::vector<WrittenTile> all = collectives::values_in<WrittenTile>(
-      broadcast_to_machines(team, gather_joined(team, std::as_bytes(std::span(own)))));
-  // Listed now, so that a worker which freezes and wakes much later removes nothing newer.
-  const std::vector<fs::path> stale =
-      is_first_here ? others_in(folder, all) : std::vector<fs::path>();
-  collectives::barrier(team);
+void OldPieces::remove() const try {
+  for (const std::string& name : names) folder->remove(name);
+} catch (const WorldError&) {
+  // They only take up room, and the next write tries again.
+}
 
+OldPieces write_in_pieces(collectives::Team& team, const files::Location& location,
+                          const files::Declared& declared, const Array& array,
+                          files::DraftOptions options) {
+  const Place place(location, declared);
+  std::vector<HashedTile> own;
+  for (const Tile& tile : array.tiles())
+    if (const Box box = array.layout().box(tile.number); !box.empty())
+      own.push_back(hash_tile(tile, box, declared.element));
+  const std::vector<HashedTile> tiles = collectives::concatenate(team, own);
+  const std::vector<Piece> pieces = pieces_of(tiles);
+
+  std::optional<files::Draft> draft;  // From now on no other job writes this output.
   together(team, [&] {
     if (team.rank() != 0) return;
-    for (const WrittenTile& tile : all)
-      options.pieces.push_back({relative / tile.file_name(), tile.place()});
-    files::Draft(location, declared, options).publish();
+    for (const Piece& piece : pieces)
+      for (std::size_t i = 0; i < piece.tiles.size(); ++i)
+        options.pieces.push_back({place.from_output() / piece.name(), place_of(piece.tiles[i].box),
+                                  place_of(piece.whole()).count, piece.first_row(i)});
+    draft.emplace(location, declared, options);
   });
-  return stale;
+  write_pieces(team, pieces, place, array, declared.element);
+
+  // Listed now, so that a worker which freezes and wakes much later removes nothing newer.
+  OldPieces old;
+  together(team, [&] {
+    if (team.endpoint().seat() == 0) old = others_in(place, pieces);
+  });
+  if (collectives::max_of_all(team, std::ssize(old.names)) > 0) {
+    const std::string bytes = from_rank_0(
+        team, [&] { return encoding::encode(pieces_in_use(place, draft->address().path)); });
+    const auto in_use = encoding::decode<std::optional<std::set<std::string>>>(bytes).value();
+    std::erase_if(old.names, [&](const auto& name) { return !in_use || in_use->contains(name); });
+  }
+  together(team, [&] {
+    if (draft) draft->publish();
+  });
+  return old;
 }
 
 }  // namespace tessel::dense

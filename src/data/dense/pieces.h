@@ -1,28 +1,37 @@
 // An output that never passes through one machine.
 #pragma once
 
-#include <filesystem>
-
 #include "base/files/writer.h"
+#include "base/own_folder.h"
 #include "comm/collectives/team.h"
 #include "data/dense/array.h"
 
 namespace tessel::dense {
 
-/// Each worker writes its tiles to files of their own, on whatever disk it finds at the output's
+/// The pieces on this worker's machine that no dataset names any more.
+struct OldPieces {
+  std::optional<OwnFolder> folder;
+  std::vector<std::string> names;
+
+  /// As far as it can. Not before the submitter has the new output.
+  void remove() const;
+};
+
+/// The workers write their tiles to files of their own, on whatever disk they find at the output's
 /// path. The output itself becomes an HDF5 virtual dataset, which only says where they belong.
 /// Collective.
 ///
 ///   model.h5
 ///   model.h5.pieces/DATASET/TILE-HASH.h5
 ///
+/// The HDF5 library holds every piece open, and takes one that it cannot open for missing. So there
+/// are at most 256: with more tiles, consecutive ones share a piece, each below the last, and the
+/// first one's worker writes it.
+///
 /// A piece is named by its contents. So the new ones never replace those that the old output names,
 /// which stays whole until the new one takes its place; and no gathering can mix two runs' pieces.
-/// Returns the old pieces that this worker is to remove, once the submitter has the new output.
-[[nodiscard]] std::vector<std::filesystem::path> write_in_pieces(collectives::Team& team,
-                                                                 const files::Location& location,
-                                                                 const files::Declared& declared,
-                                                                 const Array& array,
-                                                                 files::DraftOptions options);
+[[nodiscard]] OldPieces write_in_pieces(collectives::Team& team, const files::Location& location,
+                                        const files::Declared& declared, const Array& array,
+                                        files::DraftOptions options);
 
 }  // namespace tessel::dense

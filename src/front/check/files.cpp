@@ -1,4 +1,5 @@
 // `input`, `output`, `read` and `write`, and the sizes (`?`) that come from files.
+#include "base/hash.h"
 #include "front/check/arrays.h"
 #include "front/check/domains.h"
 #include "front/check/expressions.h"
@@ -19,6 +20,25 @@ tree::Text check_path(Context& context, const Syntax& written) {
     throw Mistake("type-mismatch", written.span, "a path must be text that is not empty")
         .help("as in `\"snapshot{step}.npy\"`");
   return path;
+}
+
+/// A variable gives a dataset its name, and an expression its text, so that no two share one.
+tree::File file_of(Context& context, const syntax::Transfer& transfer) {
+  constexpr std::size_t kLongest = 200;  // NetCDF allows 256 bytes.
+  const Span span = transfer.array.span;
+  const std::string_view text = context.program.sources[span.file].text;
+  std::string subject;
+  for (const char letter : text.substr(span.begin, span.end - span.begin)) {
+    const bool is_space = letter == '/' || std::isspace(static_cast<unsigned char>(letter));
+    if (is_space && !subject.ends_with(' ')) subject += ' ';
+    if (letter == '/') subject += "over ";  // A slash would make a group.
+    if (!is_space) subject += letter;
+  }
+  if (transfer.array.kind == Syntax::Kind::name)
+    subject = transfer.array.text;
+  else if (subject.size() > kLongest)
+    subject = fmt::format("{:.{}} {:016x}", subject, kLongest, hash_text(subject));
+  return {"", check_path(context, transfer.path), subject};
 }
 
 /// A small array is written as an array of its shape, and a scalar as an array of one element.
@@ -101,8 +121,8 @@ void check_input(Context& context, const syntax::Declare& input, Span span) {
   if (type.kind != syntax::TypeExpr::Kind::array)
     throw Mistake("bad-file-type", type.span, "an input must be a distributed array")
         .help("write `[0..n] f64`; for one value, use `param`");
-  const tree::File file =
-      input.value ? tree::File{"", check_path(context, *input.value)} : tree::File{name.text};
+  const tree::File file = input.value ? tree::File{"", check_path(context, *input.value), name.text}
+                                      : tree::File{name.text};
   const Region region = check_extent(context, *type.extent);
   const ArrayId array = declare_array(context, name, type, region);
   offer_sizes(context, region, array, file);
@@ -117,15 +137,14 @@ void check_output(Context& context, const syntax::Output& output, Span span) {
 void check_transfer(Context& context, const syntax::Transfer& transfer, Span span) {
   if (transfer.write)
     return emit(context,
-                tree::Write{array_to_write(context, transfer.array),
-                            {"", check_path(context, transfer.path)}},
+                tree::Write{array_to_write(context, transfer.array), file_of(context, transfer)},
                 span);
   const ArrayView view = check_array_place(context, transfer.array);
   if (view.shape)
     throw Mistake("bad-file-type", transfer.array.span,
                   "a file cannot be read into a reshaped array")
         .help("read it in its own shape, and reshape that");
-  emit(context, tree::Read{view.id, {"", check_path(context, transfer.path)}}, span);
+  emit(context, tree::Read{view.id, file_of(context, transfer)}, span);
 }
 
 void resolve_unknown_sizes(Context& context) {

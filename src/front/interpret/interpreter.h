@@ -123,7 +123,7 @@ class Interpreter {
   Flow run(const tree::Read& stmt, Span span);
   Flow run(const tree::Write& stmt, Span span);
   std::string show(const tree::Text& text);
-  files::Location input_location(const tree::File& file, tree::ArrayId array);
+  files::Location input_location(const tree::File& file);
   files::Declared describe(tree::ArrayId id, files::Shape shape) const;
 
   // interpreter.cpp

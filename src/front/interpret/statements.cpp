@@ -156,13 +156,13 @@ Flow Interpreter::run(const tree::Print& stmt, Span) {
 
 Flow Interpreter::run(const tree::Fail& stmt, Span span) { fail(span, show(stmt.text)); }
 
-files::Location Interpreter::input_location(const tree::File& file, tree::ArrayId array) {
+files::Location Interpreter::input_location(const tree::File& file) {
   if (!file.name.empty())
     return files::find_input(file.name, settings_.input_directory, settings_.bindings);
   files::Location location = files::locate(show(file.path), settings_.output_directory);
   if (!std::ranges::count(outcome_.outputs, files::entry_of(location.path), files::entry_of))
     location = files::locate(show(file.path), settings_.input_directory);
-  return files::for_array(location, program_.arrays[array].name);
+  return files::for_array(location, file.subject);
 }
 
 files::Declared Interpreter::describe(tree::ArrayId id, files::Shape shape) const {
@@ -173,8 +173,8 @@ files::Declared Interpreter::describe(tree::ArrayId id, files::Shape shape) cons
 
 Flow Interpreter::run(const tree::Measure& stmt, Span) {
   const auto declared = describe(stmt.array, files::Shape(program_.arrays[stmt.array].rank));
-  declare(stmt.variable, to_bytes(files::measure(input_location(stmt.file, stmt.array), declared,
-                                                 stmt.dimension)));
+  declare(stmt.variable,
+          to_bytes(files::measure(input_location(stmt.file), declared, stmt.dimension)));
   return Flow::next;
 }
 
@@ -226,7 +226,7 @@ Flow Interpreter::run(const tree::Fourier& stmt, Span) {
 Flow Interpreter::run(const tree::Read& stmt, Span) {
   Array& target = *array(stmt.array);
   const files::Shape shape = shape_of(target.region);
-  files::Reader(input_location(stmt.file, stmt.array), describe(stmt.array, shape))
+  files::Reader(input_location(stmt.file), describe(stmt.array, shape))
       .read_run(0, files::volume(shape), target.elements.data());
   std::vector<std::int64_t> all(target.storage == Storage::sparse ? files::volume(shape) : 0);
   std::iota(all.begin(), all.end(), 0);
@@ -248,7 +248,8 @@ Flow Interpreter::run(const tree::Write& stmt, Span) {
   const Array& source = *array(stmt.array);
   const files::Location location =
       stmt.file.name.empty()
-          ? files::locate(show(stmt.file.path), settings_.output_directory)
+          ? files::for_array(files::locate(show(stmt.file.path), settings_.output_directory),
+                             stmt.file.subject)
           : files::place_output(stmt.file.name, settings_.output_directory, settings_.bindings);
   files::write_array(location, describe(stmt.array, shape_of(source.region)),
                      source.elements.data());

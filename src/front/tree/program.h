@@ -44,6 +44,8 @@ using Text = std::vector<TextPiece>;
 struct File {
   std::string name;
   Text path;
+  /// With a path, what the statement reads or writes, as it spells that. This names a dataset.
+  std::string subject;
 };
 
 struct Stmt;

@@ -1,0 +1,101 @@
+#include "base/files/audience.h"
+
+#include <fmt/core.h>
+#include <grp.h>
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
+#include <pwd.h>
+#include <sys/xattr.h>
+
+#include <cstring>
+
+#include "base/errors.h"
+#include "base/own_folder.h"
+
+namespace tessel::files {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path real_path(const FileDescriptor& file) {
+  return fs::read_symlink(fmt::format("/proc/self/fd/{}", file.get()));
+}
+
+struct stat status_of(const FileDescriptor& file) {
+  struct stat status;
+  if (fstat(file.get(), &status) < 0) throw_errno("cannot examine " + file.name());
+  return status;
+}
+
+/// One whom this machine does not know is taken to be in his file's group.
+OtherUser owner_of(const struct stat& status) {
+  const passwd* entry = getpwuid(status.st_uid);
+  if (!entry) return {status.st_uid, {status.st_gid}};
+  int count = 1 << 16;
+  std::vector<gid_t> groups(count);
+  groups.resize(std::max(0, getgrouplist(entry->pw_name, entry->pw_gid, groups.data(), &count)));
+  return {status.st_uid, {groups.begin(), groups.end()}};
+}
+
+/// As the kernel decides, for `wanted` among ACL_READ, ACL_WRITE and ACL_EXECUTE.
+bool is_permitted(const OtherUser& user, const std::string& path, const struct stat& status,
+                  unsigned wanted) {
+  if (user.name == status.st_uid) return true;  // He can change the mode.
+  const std::string acl = acl_of(path);
+  const bool group_bits_allow = status.st_mode >> 3 & wanted;  // Under an ACL they are its mask.
+  if (acl.empty() && user.groups.contains(status.st_gid)) return group_bits_allow;
+  bool is_in_a_group = false;
+  posix_acl_xattr_entry entry;  // Users come before groups.
+  for (auto at = sizeof(posix_acl_xattr_header); at + sizeof entry <= acl.size();
+       at += sizeof entry) {
+    std::memcpy(&entry, &acl[at], sizeof entry);
+    const bool allows = group_bits_allow && (entry.e_perm & wanted);
+    if (entry.e_tag == ACL_USER && entry.e_id == user.name) return allows;
+    if (entry.e_tag != ACL_GROUP && entry.e_tag != ACL_GROUP_OBJ) continue;
+    if (!user.groups.contains(entry.e_tag == ACL_GROUP ? entry.e_id : status.st_gid)) continue;
+    if (allows) return true;
+    is_in_a_group = true;
+  }
+  return !is_in_a_group && (status.st_mode & wanted);
+}
+
+bool can_open(const OtherUser& user, const FileDescriptor& file, unsigned wanted) {
+  fs::path path = real_path(file);
+  if (!is_permitted(user, path, status_of(file), wanted)) return false;
+  while (path.has_relative_path()) {
+    path = path.parent_path();
+    struct stat folder;
+    if (lstat(path.c_str(), &folder) < 0 || !is_permitted(user, path, folder, ACL_EXECUTE))
+      return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+std::vector<OtherUser> other_authors_of(const FileDescriptor& file) {
+  const struct stat status = status_of(file);
+  std::vector<OtherUser> authors;
+  if (!has_trusted_owner(status)) authors.push_back(owner_of(status));
+  if (can_open({}, file, ACL_WRITE)) authors.emplace_back();
+  // A group with its owner's number is by custom his alone.
+  const OtherUser member{.groups = {status.st_gid}};
+  if (status.st_gid != status.st_uid && can_open(member, file, ACL_WRITE))
+    authors.push_back(member);
+  return authors;
+}
+
+bool can_read(const OtherUser& user, const FileDescriptor& file) {
+  return status_of(file).st_uid == user.name || can_open(user, file, ACL_READ);
+}
+
+std::string acl_of(const std::string& path) {
+  std::string acl(64 << 10, '\0');  // The most that an attribute can hold.
+  const ssize_t bytes = lgetxattr(path.c_str(), kAclAttribute, acl.data(), acl.size());
+  if (bytes < 0 && errno != ENODATA && errno != ENOTSUP && errno != ENOENT)
+    throw_errno("cannot examine " + path);
+  acl.resize(std::max<ssize_t>(bytes, 0));
+  return acl;
+}
+
+}  // namespace tessel::files

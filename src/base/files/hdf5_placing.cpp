@@ -1,0 +1,316 @@
+#include "base/files/hdf5_placing.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/errors.h"
+#include "base/files/hdf5.h"
+#include "base/files/hdf5_gate.h"
+#include "base/files/hdf5_objects.h"
+#include "base/files/netcdf.h"
+#include "base/types/values.h"
+
+namespace tessel::files {
+namespace {
+
+Hdf5Id packed_type(const Type& type);
+
+Hdf5Id boolean_type() {
+  Hdf5Id type(hdf5().H5Tenum_create(*hdf5().H5T_STD_I8LE_g));
+  for (const std::int8_t value : {0, 1})
+    hdf5().H5Tenum_insert(type, value ? "TRUE" : "FALSE", &value);
+  return type;
+}
+
+Hdf5Id compound_type(const Type& tuple) {
+  Hdf5Id type(hdf5().H5Tcreate(H5T_COMPOUND, packed_bytes(element_of(tuple))));
+  std::size_t offset = 0;
+  for (std::size_t i = 0; i < tuple.fields.size(); ++i) {
+    hdf5().H5Tinsert(type, field_name(tuple, i).c_str(), offset, packed_type(tuple.fields[i]));
+    offset += packed_bytes(element_of(tuple.fields[i]));
+  }
+  return type;
+}
+
+Hdf5Id packed_type(const Type& type) {
+  using Kind = Type::Kind;
+  const auto& h5 = hdf5();
+  if (type.kind == Kind::boolean) return boolean_type();
+  if (type.is_integer())
+    return Hdf5Id(h5.H5Tcopy(type.kind == Kind::i32 ? *h5.H5T_STD_I32LE_g : *h5.H5T_STD_I64LE_g));
+  if (type.is_float())
+    return Hdf5Id(h5.H5Tcopy(type.kind == Kind::f32 ? *h5.H5T_IEEE_F32LE_g : *h5.H5T_IEEE_F64LE_g));
+  if (type.is_complex()) {
+    const Type part{type.kind == Kind::c64 ? Kind::f32 : Kind::f64};
+    return compound_type({.fields = {part, part}, .field_names = {"r", "i"}});
+  }
+  if (type.kind != Kind::small) return compound_type(type);
+  const hsize_t length = type.length;
+  return Hdf5Id(h5.H5Tarray_create2(packed_type(type.fields[0]), 1, &length));
+}
+
+Hdf5Id undated(hid_t list_class) {
+  Hdf5Id list(hdf5().H5Pcreate(list_class));
+  hdf5().H5Pset_obj_track_times(list, false);
+  return list;
+}
+
+/// Other datasets are the user's data, so an existing file is added to, never replaced.
+Hdf5Id open_draft(const std::string& draft) {
+  const auto& h5 = hdf5();
+  hdf5_gate::admit(draft, /*for_writing=*/true);
+  if (FileDescriptor::open(draft, O_RDONLY).size() == 0)
+    return Hdf5Id(h5.H5Fcreate(draft.c_str(), kHdf5Truncate, undated(*h5.H5P_CLS_FILE_CREATE_ID_g),
+                               hdf5_file_access()));
+  return Hdf5Id(h5.H5Fopen(draft.c_str(), kHdf5ReadWrite, hdf5_file_access()),
+                "the file that is already there to be HDF5");
+}
+
+/// The library would follow an external link, and change the other file where it lies.
+void expect_groups_within(hid_t file, const std::string& name) {
+  const auto& h5 = hdf5();
+  const Hdf5Id access(h5.H5Pcreate(*h5.H5P_CLS_DATASET_ACCESS_ID_g));
+  std::string other;
+  const auto stop = [](const char*, const char*, const char* child, const char*, unsigned*, hid_t,
+                       void* found) {
+    *static_cast<std::string*>(found) = child;
+    return herr_t{-1};
+  };
+  h5.H5Pset_elink_cb(access, stop, &other);
+  h5.H5Lexists(file, name.c_str(), access);
+  if (!other.empty())
+    throw Malformed(fmt::format("{} is in a group that is a link to {}. Write to that file itself",
+                                name, other));
+}
+
+/// Where a dataset's packed elements lie, if they are in one stretch of its own file.
+std::optional<std::int64_t> offset_of(hid_t dataset, std::int64_t bytes) {
+  const auto& h5 = hdf5();
+  const Hdf5Id creation(h5.H5Dget_create_plist(dataset));
+  // Without storage the offset is meaningless, and in a file with a user block it looks sound.
+  if (h5.H5Pget_layout(creation) != H5D_CONTIGUOUS || h5.H5Pget_external_count(creation) != 0 ||
+      h5.H5Dget_storage_size(dataset) != hsize_t(bytes))
+    return std::nullopt;
+  return bytes == 0 ? 0 : hdf5_check(h5.H5Dget_offset(dataset), "room for the values");
+}
+
+/// One dataset on its way into an open draft.
+class Placing {
+ public:
+  Placing(hid_t file, const PlaceDataset& request)
+      : file_(file),
+        request_(request),
+        name_(request.name.c_str()),
+        type_(packed_type(request.item)),
+        bytes_(volume(request.shape) * hdf5().H5Tget_size(type_)),
+        creation_(undated(*hdf5().H5P_CLS_DATASET_CREATE_ID_g)) {}
+
+  std::optional<std::int64_t> run() {
+    expect_groups_within(file_, name_);
+    if (std::optional<Hdf5Id> old = take_over()) {
+      const Hdf5Id space(hdf5().H5Dget_space(*old));
+      if (has_dimensions(*old)) keep_dimensions(*old, space);
+      if (request_.is_netcdf) prepare_for_values(*old, request_.name, type_);
+      // Reusing it is what makes a second writing give the same bytes as the first.
+      if (const auto offset = offset_of(*old, bytes_);
+          offset && request_.pieces.empty() &&
+          hdf5().H5Sget_simple_extent_type(space) != H5S_NULL &&
+          extents_of(space) == request_.shape &&
+          hdf5().H5Tequal(Hdf5Id(hdf5().H5Dget_type(*old)), type_) > 0)
+        return offset;
+      if (can_grow() && request_.values.empty()) return std::nullopt;
+      return fill(replace(std::move(*old)));
+    }
+    return fill(create());
+  }
+
+ private:
+  /// The dataset that has this name and no other. One that has another is left to that.
+  std::optional<Hdf5Id> take_over() const {
+    const auto& h5 = hdf5();
+    H5L_info_t link;
+    if (h5.H5Lexists(file_, name_, H5P_DEFAULT) <= 0) return std::nullopt;
+    hdf5_check(h5.H5Lget_info(file_, name_, &link, H5P_DEFAULT), "a sound link");
+    std::optional<Hdf5Id> old = find_dataset(file_, name_);
+    if (!old)
+      throw Malformed(
+          fmt::format("expected {} to be a dataset, but found a group or a broken link", name_));
+    H5O_info_t object;
+    hdf5_check(h5.H5Oget_info2(*old, &object, H5O_INFO_BASIC), "a sound dataset");
+    if (link.type == H5L_TYPE_HARD && object.rc == 1) return old;
+    remove_name();
+    return std::nullopt;
+  }
+
+  void remove_name() const {
+    hdf5_check(hdf5().H5Ldelete(file_, name_, H5P_DEFAULT), "to replace " + request_.name);
+  }
+
+  /// Other datasets share its dimensions, so only an unlimited one may change, and only grow.
+  void keep_dimensions(hid_t old, hid_t space) {
+    const Shape shape = request_.is_netcdf ? netcdf_shape(old) : extents_of(space);
+    const std::vector<hsize_t> limits = limits_of(space);
+    bool fits = shape.size() == request_.shape.size();
+    for (std::size_t d = 0; fits && d < shape.size(); ++d)
+      fits = request_.shape[d] >= shape[d] && hsize_t(request_.shape[d]) <= limits[d];
+    if (!fits)
+      throw Malformed(fmt::format(
+          "{} has dimensions of the shape {}, which other datasets may share, but this array has "
+          "{}. Choose another name",
+          name_, to_string(shape), to_string(request_.shape)));
+    if (!request_.pieces.empty() || !std::ranges::count(limits, H5S_UNLIMITED)) return;
+    limits_ = limits;
+    keep_chunks(Hdf5Id(hdf5().H5Dget_create_plist(old)));
+  }
+
+  /// Only a chunked dataset can grow, and only the library can fill one.
+  bool can_grow() const { return !limits_.empty(); }
+
+  void keep_chunks(hid_t old) const {
+    const auto& h5 = hdf5();
+    hsize_t chunk[H5S_MAX_RANK];
+    const auto rank = hdf5_check(h5.H5Pget_chunk(old, H5S_MAX_RANK, chunk), "chunks");
+    hdf5_check(h5.H5Pset_chunk(creation_, int(rank), chunk), "chunks");
+    for (int i = 0; i < h5.H5Pget_nfilters(old); ++i) {
+      unsigned flags = 0, level = 0;
+      std::size_t count = 1;
+      const H5Z_filter_t id =
+          h5.H5Pget_filter2(old, i, &flags, &count, &level, 0, nullptr, nullptr);
+      // Others may change the values, or depend on the type.
+      if (id == H5Z_FILTER_DEFLATE || id == H5Z_FILTER_SHUFFLE || id == H5Z_FILTER_FLETCHER32)
+        h5.H5Pset_filter(creation_, id, flags, id == H5Z_FILTER_DEFLATE, &level);
+    }
+  }
+
+  hobj_ref_t reference_to(hid_t object) const {
+    hobj_ref_t reference;
+    hdf5_check(hdf5().H5Rcreate(&reference, object, ".", H5R_OBJECT, -1), "a reference");
+    return reference;
+  }
+
+  /// The old one goes first, so that the new one can have its room.
+  Hdf5Id replace(Hdf5Id old) const {
+    const auto& h5 = hdf5();
+    const hobj_ref_t before = reference_to(old);
+    bool is_referred_to = false;
+    visit_references(file_, [&](H5R_type_t kind, std::byte* reference) {
+      if (kind == H5R_OBJECT)
+        return void(is_referred_to |= from_bytes<hobj_ref_t>(reference) == before);
+      const hid_t other = h5.H5Rdereference2(file_, H5P_DEFAULT, kind, reference);
+      if (other >= 0 && reference_to(Hdf5Id(other)) == before)
+        throw Malformed(fmt::format(
+            "the file refers to a region of {}, which must therefore keep its type, shape and "
+            "storage. Choose another name",
+            name_));
+    });
+    const std::vector<Hdf5Attribute> attributes = attributes_of(old);
+    if (!attributes.empty())
+      h5.H5Pset_attr_creation_order(creation_, H5P_CRT_ORDER_TRACKED | H5P_CRT_ORDER_INDEXED);
+    if (request_.is_netcdf && can_grow()) set_netcdf_fill(creation_, old, type_);
+    h5.H5Idec_ref(old.release());
+    remove_name();
+
+    Hdf5Id dataset = create();
+    for (const Hdf5Attribute& attribute : attributes) write_attribute(dataset, attribute);
+    const hobj_ref_t after = reference_to(dataset);
+    if (!is_referred_to || after == before) return dataset;
+    visit_references(file_, [&](H5R_type_t kind, std::byte* reference) {
+      if (kind == H5R_OBJECT && from_bytes<hobj_ref_t>(reference) == before)
+        std::memcpy(reference, &after, sizeof after);
+    });
+    return dataset;
+  }
+
+  Hdf5Id create() const {
+    const auto& h5 = hdf5();
+    const Hdf5Id links(h5.H5Pcreate(*h5.H5P_CLS_LINK_CREATE_ID_g));
+    h5.H5Pset_create_intermediate_group(links, true);
+    if (!request_.pieces.empty()) {
+      map_pieces();
+    } else if (!can_grow()) {
+      h5.H5Pset_alloc_time(creation_, H5D_ALLOC_TIME_EARLY);
+      h5.H5Pset_fill_time(creation_, H5D_FILL_TIME_NEVER);
+    }
+    const Hdf5Id space = make_space(request_.shape, can_grow() ? limits_.data() : nullptr);
+    return Hdf5Id(h5.H5Dcreate2(file_, name_, type_, space, links, creation_, H5P_DEFAULT),
+                  "to create the dataset " + request_.name);
+  }
+
+  void map_pieces() const {
+    const auto& h5 = hdf5();
+    // Other programs read a missing piece as the fill value, so that should not look like a result.
+    const Bytes all_ones(h5.H5Tget_size(type_), std::byte{0xff});  // NaN, or -1.
+    if (request_.item.kind != Type::Kind::boolean)
+      h5.H5Pset_fill_value(creation_, type_, all_ones.data());
+    for (const Piece& piece : request_.pieces) {
+      // Small arrays' dimensions are whole.
+      Box here{Shape(request_.shape.size()), request_.shape};
+      Shape stored = request_.shape;
+      std::ranges::copy(piece.box.count, here.count.begin());
+      std::ranges::copy(piece.shape, stored.begin());
+      Box there = here;
+      std::ranges::copy(piece.box.begin, here.begin.begin());
+      there.begin[0] = piece.first_row;
+      const Hdf5Id whole = make_space(request_.shape), part = make_space(stored);
+      select(whole, here);
+      select(part, there);
+      std::string pattern;
+      for (const char letter : piece.path) pattern.append(letter == '%' ? 2 : 1, letter);
+      hdf5_check(h5.H5Pset_virtual(creation_, whole, pattern.c_str(), kPieceDataset, part),
+                 "to name a piece");
+    }
+  }
+
+  /// Gives the new dataset its values if they are at hand, and otherwise says where they go.
+  std::optional<std::int64_t> fill(const Hdf5Id& dataset) const {
+    if (!request_.pieces.empty()) return 0;
+    if (!can_grow()) return offset_of(dataset, bytes_).value();
+    const auto& h5 = hdf5();
+    const FileDescriptor values = FileDescriptor::open(request_.values, O_RDONLY);
+    const Hdf5Id space(h5.H5Dget_space(dataset));
+    const std::int64_t item = h5.H5Tget_size(type_), step = 1 + (8 << 20) / item;
+    const std::int64_t count = volume(request_.shape);
+    Bytes buffer;
+    for (std::int64_t done = 0; done < count;) {
+      for (const Box& box : boxes_of_run(request_.shape, done, std::min(step, count - done))) {
+        buffer.resize(volume(box.count) * item);
+        values.read_at(done * item, buffer);
+        select(space, box);
+        hdf5_check(
+            h5.H5Dwrite(dataset, type_, make_space(box.count), space, H5P_DEFAULT, buffer.data()),
+            "to write the values");
+        done += volume(box.count);
+      }
+      Sandbox::note_progress();
+    }
+    hdf5_check(h5.H5Dflush(dataset), "to write the values");
+    return std::nullopt;
+  }
+
+  hid_t file_;
+  const PlaceDataset& request_;
+  const char* name_;
+  Hdf5Id type_;
+  std::int64_t bytes_;
+  Hdf5Id creation_;
+  std::vector<hsize_t> limits_;  // Empty unless the dataset is to be able to grow.
+};
+
+}  // namespace
+
+std::optional<std::int64_t> place_dataset(const PlaceDataset& request) {
+  Hdf5Id file = open_draft(request.draft);
+  const std::optional<std::int64_t> offset = Placing(file, request).run();
+  hdf5_check(hdf5().H5Fflush(file, H5F_SCOPE_LOCAL), "to write the file");
+  hdf5_check(hdf5().H5Fclose(file.release()), "to write the file");
+  // What cannot be opened again must not take the place of the user's file.
+  const Hdf5Id again(hdf5().H5Fopen(request.draft.c_str(), kHdf5ReadOnly, hdf5_file_access()));
+  if (!find_dataset(again, request.name))
+    throw Malformed("expected a sound file, but found damage that loses the dataset");
+  return offset;
+}
+
+}  // namespace tessel::files

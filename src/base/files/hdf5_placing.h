@@ -1,0 +1,13 @@
+// Gives a dataset its place in a draft. It calls the library, so it belongs in a Sandbox.
+//
+// Only the named dataset changes, and it keeps what the file says about it: its attributes, its
+// dimensions, and the references to it. Where that cannot be, this throws Malformed.
+#pragma once
+
+#include "base/files/hdf5_requests.h"
+
+namespace tessel::files {
+
+std::optional<std::int64_t> place_dataset(const PlaceDataset& request);
+
+}  // namespace tessel::files

@@ -1,0 +1,77 @@
+// What hdf5.h asks of the process that runs the library, and the answers.
+#pragma once
+
+#include <variant>
+
+#include "base/encoding.h"
+#include "base/files/elements.h"
+#include "base/files/location.h"
+#include "base/files/sandbox.h"
+#include "base/files/shapes.h"
+
+namespace tessel {
+
+void serialize(auto& archive, Type& type) {
+  archive(type.kind, type.length, type.fields, type.name, type.field_names);
+}
+
+namespace files {
+
+/// Gives a DatasetHeader. After that a Box gives its elements, packed in row-major order.
+struct OpenDataset {
+  Location location;
+  bool unpack = false;  // Whether to read numbers as a NetCDF variable's attributes say.
+  TESSEL_FIELDS(location, unpack)
+};
+struct DatasetHeader {
+  Shape shape;
+  Element element;
+  std::string packing;  // Differs if the stored numbers stand for other values.
+  TESSEL_FIELDS(shape, element, packing)
+};
+
+/// Gives the paths of `files_linked_by`.
+struct ListLinks {
+  Location location;
+  TESSEL_FIELDS(location)
+};
+
+/// Gives the paths of `pieces_named_in`.
+struct ListPieces {
+  std::vector<std::string> files;
+  TESSEL_FIELDS(files)
+};
+
+/// Gives the optional offset of `start_hdf5`, or with `values` does `finish_hdf5`.
+struct PlaceDataset {
+  std::string draft, name;
+  bool is_netcdf = false;
+  Type item;  // No small array: those are among the dimensions.
+  Shape shape;
+  std::vector<Piece> pieces;
+  std::string values;
+  TESSEL_FIELDS(draft, name, is_netcdf, item, shape, pieces, values)
+};
+
+using Hdf5Request = std::variant<OpenDataset, Box, ListLinks, ListPieces, PlaceDataset>;
+
+class Hdf5Process {
+ public:
+  Hdf5Process();
+
+  std::string_view ask(const Hdf5Request& request) {
+    return sandbox_.ask(encoding::encode(request));
+  }
+  template <class Answer>
+  Answer ask_for(const Hdf5Request& request) {
+    std::optional<Answer> answer = encoding::decode<Answer>(ask(request));
+    if (!answer) throw Malformed("expected a sound file, but found damage that confuses HDF5");
+    return std::move(*answer);
+  }
+
+ private:
+  Sandbox sandbox_;
+};
+
+}  // namespace files
+}  // namespace tessel

@@ -1,0 +1,48 @@
+// The process that runs the HDF5 library. Nothing else in Tessel loads it.
+#include "base/errors.h"
+#include "base/files/hdf5_dataset.h"
+#include "base/files/hdf5_placing.h"
+#include "base/files/hdf5_requests.h"
+
+namespace tessel::files {
+namespace {
+
+constexpr char kWord[] = "--hdf5-sandbox";
+
+class Server {
+ public:
+  std::string operator()(const OpenDataset& open) {
+    dataset_.emplace(open.location, open.unpack);
+    return encoding::encode(
+        DatasetHeader{dataset_->shape(), dataset_->element(), dataset_->describe_packing()});
+  }
+  std::string operator()(const Box& box) { return dataset_.value().read(box); }
+  std::string operator()(const ListLinks& list) {
+    return encoding::encode(list_links(list.location));
+  }
+  std::string operator()(const ListPieces& list) {
+    return encoding::encode(list_sources(list.files));
+  }
+  std::string operator()(const PlaceDataset& place) {
+    return encoding::encode(place_dataset(place));
+  }
+
+ private:
+  std::optional<Hdf5Dataset> dataset_;
+};
+
+/// Runs before `main`, so that every program which can open a file is also its own sandbox. Nothing
+/// that the server calls may therefore need a global variable's constructor.
+[[gnu::constructor]] void serve_if_asked(int count, char** words) {
+  if (count != 2 || std::string_view(words[1]) != kWord) return;
+  Server server;
+  Sandbox::serve([&](std::string_view request) {
+    return std::visit(server, encoding::decode<Hdf5Request>(request).value());
+  });
+}
+
+}  // namespace
+
+Hdf5Process::Hdf5Process() : sandbox_("the HDF5 library", kWord) {}
+
+}  // namespace tessel::files
