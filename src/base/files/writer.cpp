@@ -76,7 +76,8 @@ Draft::Draft(Location location, Declared array, DraftOptions options)
       throw Malformed("only an HDF5 file can be given a dataset's name");
     if (options.removes_earlier && !is_hdf5) Temporary::remove_earlier(path_);
     // The HDF5 library opens only files that have names.
-    file_ = std::make_unique<Temporary>(path_, options.one_machine && !is_hdf5, options.permissions_of);
+    file_ =
+        std::make_unique<Temporary>(path_, options.one_machine && !is_hdf5, options.permissions_of);
     if (options.removes_earlier && is_hdf5) file_->lock();
     if (is_hdf5) file_->copy(options.earlier_contents ? options.earlier_contents() : path_);
     address_.kernel = kernel_id();
