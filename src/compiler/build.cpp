@@ -8,6 +8,7 @@
 #include <future>
 
 #include "base/embedded.h"
+#include "base/thresholds.h"
 #include "base/encoding.h"
 #include "base/errors.h"
 #include "base/file.h"
@@ -106,7 +107,7 @@ std::string plan_name(const tree::Program& program, Options options, const Words
   Words parts = levels;
   parts.insert(parts.end(),
                {version(), encoding::encode(options), encoding::encode(program.fixed_settings),
-                encoding::encode(program.subnormals)});
+                encoding::encode(program.subnormals), encoding::encode(has_low_thresholds())});
   for (const SourceFile& file : program.sources) parts.insert(parts.end(), {file.name, file.text});
   const std::string all = encoding::encode(parts);
   return fmt::format("{:016x}{:016x}.plan", hash_text(all, 0), hash_text(all, 1));

@@ -30,8 +30,10 @@ bool makes_checks(const Program& program, const Statement& statement) {
 }
 
 void add_cost(const Program& program, const Block& block, TripCost& cost) {
+  EffectAnalysis effects(program);
   for (const Statement& statement : block) {
-    if (statement.as<Print>() || statement.as<Write>() || statement.as<Read>())
+    if (statement.as<Print>() || statement.as<Write>() || statement.as<Read>() ||
+        settles_traps(program, effects, statement))
       cost.rounds += std::exchange(cost.may_have_failed, false);
     cost.may_have_failed =
         !statement.as<Round>() && (cost.may_have_failed || makes_checks(program, statement));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/thresholds.h"
 #include "comm/collectives/setup.h"
 #include "runtime/query_steps.h"
 
@@ -11,9 +12,9 @@ namespace {
 
 /// An entry takes about three times an element's memory, so a list that is wanted only if it is
 /// short stops at this share of its tile, unless it is still small.
-constexpr std::int64_t kListedShare = 8, kAlwaysListed = 1 << 20;
+const std::int64_t kListedShare = 8, kAlwaysListed = threshold<std::int64_t>(1 << 20, 8);
 /// Nonzeros are few if they are this share of an array. A small one would gain nothing.
-constexpr std::int64_t kFewShare = 32, kLeastSize = 1 << 16;
+const std::int64_t kFewShare = threshold<std::int64_t>(32, 2), kLeastSize = threshold<std::int64_t>(1 << 16, 2);
 
 sparse::Updates no_updates(Worker& worker, const dense::Box& swept, bool adds) {
   return {adds, swept.size(), std::vector<sparse::UpdateList>(worker.team.own_tiles().size())};

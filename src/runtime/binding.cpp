@@ -78,9 +78,7 @@ std::optional<std::uint32_t> Binding::producer_of(std::uint32_t operand) const {
 }
 
 bool Binding::suits(std::span<Instance* const> arrays) const {
-  if (std::memcmp(worker_.frame.at(sweep_.region), region_.ranges.data(),
-                  region_.rank * sizeof(kernel::Range)) != 0)
-    return false;
+  if (worker_.frame.region(sweep_.region, sweep_.rank) != region_) return false;
   for (std::size_t i = 0; i < arrays.size(); ++i) {
     const Shape& shape = shapes_[i];
     if (arrays[i]->layout != shape.layout || arrays[i]->declared_as != shape.declared_as ||

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/thresholds.h"
+
 namespace tessel::runtime {
 namespace {
 
@@ -9,7 +11,7 @@ using Lookup = plan::Traversal::Lookup;
 
 /// Some microseconds of work: enough to hide a call, and little enough to keep an aggregator
 /// prompt.
-constexpr std::int64_t kChunkEntries = 4096;
+const std::int64_t kChunkEntries = threshold<std::int64_t>(4096, 4);
 
 }  // namespace
 

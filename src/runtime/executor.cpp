@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/thresholds.h"
 #include "base/errors.h"
 #include "base/hash.h"
 #include "runtime/appender.h"
@@ -47,6 +48,7 @@ void Executor::take_step() {
   const plan::Step& step = worker_.plan.steps[current_];
   if (worker_.job.survey && is_left_out_of_survey(step)) return;
   worker_.team.endpoint().check_lockstep([this] { return describe_common_state(); });
+  if (step.settles_traps) worker_.traps.settle();
   std::visit([this](const auto& action) { execute(action); }, step.action);
   if (worker_.job.survey) note_storage(worker_);
 }
@@ -203,7 +205,7 @@ void Executor::execute(const plan::Traversal& traversal) {
 
 void Executor::execute(const plan::StartHalo& start) {
   // Others wait for a worker to join a round, so a short halo is better sent just after it has.
-  constexpr std::int64_t kMostElementsToDelay = 1 << 17;
+  const std::int64_t kMostElementsToDelay = threshold<std::int64_t>(1 << 17, 8);
   const SharedInstance& instance = instances_.name(start.array);
   if (!instance || !instance->dense) return;
   if (start.before_round && instance->region.size() / worker_.team.size() <= kMostElementsToDelay)

@@ -5,11 +5,15 @@
 #include <limits>
 #include <utility>
 
+#include "base/thresholds.h"
+
 namespace tessel::runtime {
 namespace {
 
 using dense::Box;
 using dense::Point;
+
+constexpr int kOuterOrder = 2;  // Of traps. See `catch_trap`.
 
 bool has(const std::vector<int>& dimensions, int d) {
   return std::ranges::count(dimensions, d) > 0;
@@ -215,7 +219,7 @@ void LineSweeper::reduce_with_elements(const Binding& binding) {
 
 /// Threads share out batches of whole lines, so they change no bit.
 void LineSweeper::run_pass(const Binding& binding, const PassFor& pass_for) {
-  constexpr std::int64_t kLeastForThreads = 8192;
+  const std::int64_t kLeastForThreads = threshold<std::int64_t>(8192, 8);
   struct Work {
     std::int64_t first;
     const Binding::Share* share;
@@ -341,19 +345,24 @@ void LineSweeper::run_lines(Workspace& workspace, const Binding& binding,
 
   kernel::Block block{.operands = share.views, .states = &view};
   const Cutting calls(lines, limited(shape_of_call(lines, pass), binding.expands()));
+  bool has_failed = false;
   for (std::int64_t number = 0; number < calls.count(); ++number) {
     const Box box = calls[number];
     std::ranges::copy(box.low, block.low);
     std::ranges::copy(box.high, block.high);
     if (binding.expands()) binding.expand(workspace, share.tile, 0, block);
     if (!inners_.empty()) run_inners(workspace, binding, box, block);
-    pass.kernel(&workspace.context, &block);
+    const bool inner_failed = workspace.first_trap && workspace.first_trap.stage < kOuterOrder;
+    workspace.run(inner_failed, [&] { pass.kernel(&workspace.context, &block); });
+    has_failed |= inner_failed || workspace.trap.check != 0;
     if (workspace.trap.check != 0) catch_trap(workspace, binding, lines_, block);
   }
   if (!pass.results) return;
   const dense::Patch& results = pass.results->tile(share.tile).patch;
-  dense::for_each_row(keys, [&](const Point& start) {
-    operation.finalize(states.at(start), results.at(start), keys.extent(keys.rank - 1));
+  workspace.run(has_failed, [&] {
+    dense::for_each_row(keys, [&](const Point& start) {
+      operation.finalize(states.at(start), results.at(start), keys.extent(keys.rank - 1));
+    });
   });
   if (workspace.trap.check != 0) catch_trap(workspace, binding, lines_, block);
 }
@@ -361,7 +370,7 @@ void LineSweeper::run_lines(Workspace& workspace, const Binding& binding,
 /// An input's failure has an index, and comes before any step's. An inner reduction's come first.
 void LineSweeper::catch_trap(Workspace& workspace, const Binding& binding, const plan::Lines& lines,
                              const kernel::Block& block) const {
-  const int order = &lines == &lines_ ? 2 : 0;
+  const int order = &lines == &lines_ ? kOuterOrder : 0;
   Trap trap{worker_.progress.moment, order + 1, std::exchange(workspace.trap, {})};
   std::ranges::copy(block.low, trap.details.position);
   if (trap.details.check == kernel::kSomeInputFailed) {

@@ -1,5 +1,6 @@
 #include "runtime/operand.h"
 
+#include "base/thresholds.h"
 #include "comm/collectives/setup.h"
 
 #include "base/errors.h"
@@ -39,6 +40,14 @@ void fill_between_indices(const dense::Patch& patch, const Box& cells,
   });
 }
 
+/// Whether the distance from the array's first index does not fit in an int.
+bool is_too_far(const Affine& indices, const dense::Region& region) {
+  std::int64_t distance;
+  for (int a = 0; a < region.rank; ++a)
+    if (__builtin_sub_overflow(indices.base[a], region.ranges[a].first, &distance)) return true;
+  return false;
+}
+
 bool ghosts_cover(const Box& held, const Box& needed, const dense::Format& format) {
   int faces = 0;
   for (int d = 0; d < held.rank; ++d)
@@ -57,14 +66,19 @@ void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, con
   above_[region_.rank - 1] = operand.after;
   for (int a : operand.anywhere) above_[a] = region_.ranges[a].count - 1;
   writes_ = operand.writes;
+  skips_outside_ = operand.writes && operand.guarded && !operand.reads;
   is_table_ = !operand.anywhere.empty();
   is_packed_ = operand.packed;
   is_snapshot_ = operand.is_snapshot;
   // A kernel goes on after a failed check, and reads the table's first element.
   stand_in_.resize(is_table_ && region_.box().empty() ? array.element_bytes() : 0);
   lender_ = nullptr;
-  const std::optional<Affine> positions = to_positions(indices, region_);
+  const std::optional<Affine> positions = to_positions(indices, array.region());
   cells_ = positions.value_or(indices);
+  for (int a = 0; a < region_.rank; ++a) {
+    const std::int64_t first = std::exchange(region_.ranges[a].first, 0);
+    if (!positions) cells_.base[a] = kernel::subtract(cells_.base[a], first);
+  }
   spread_ = !positions;
 
   holds_all_ = !is_produced && !is_snapshot_ && is_worth_holding_whole(setting, array);
@@ -74,9 +88,9 @@ void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, con
     reach_ = array.layout().tiles() == 1 ? Reach::own : Reach::anywhere;
   } else if (is_produced || setting.partition.whole().empty() || !stand_in_.empty()) {
     reach_ = Reach::own;
-  } else if (!is_table_ && is_scattered(setting, array)) {
+  } else if (!is_table_ && !writes_ && (is_too_far(indices, array.region()) || is_scattered(setting, array))) {
     reach_ = Reach::scattered;
-    picked_ = PickedCells(operand, indices, region_);
+    picked_ = PickedCells(operand, indices, array.region());
   } else if (spread_ || is_packed_ || is_snapshot_ || setting.partition.overlaps() ||
              (setting.partition.layout().is_replicated() && !array.layout().is_replicated())) {
     reach_ = Reach::anywhere;
@@ -106,7 +120,7 @@ bool BoundOperand::is_worth_holding_whole(const Setting& setting, const Array& a
 
 bool BoundOperand::slide(const Setting& setting, const Affine& indices, const Array& array) {
   if (!holds_all_ || (reach_ != Reach::own && array.version() != version_)) return false;
-  const std::optional<Affine> cells = to_positions(indices, region_);
+  const std::optional<Affine> cells = to_positions(indices, array.region());
   if (!cells || cells->slope != cells_.slope || !stays_inside(*cells, setting)) return false;
   cells_.base = cells->base;
   for (TileView& share : shares_) share.offset = std::uintptr_t(share.storage.at(cells_.base));
@@ -117,7 +131,7 @@ bool BoundOperand::slide(const Setting& setting, const Affine& indices, const Ar
 /// for `flat[j * n + i]`, or lie too far out to be a box. All workers judge by the whole sweep, and
 /// by its first share.
 bool BoundOperand::is_scattered(const Setting& setting, const Array& array) const {
-  constexpr double kMostWaste = 16, kFewCells = 4096;
+  const double kMostWaste = threshold<double>(16, 1), kFewCells = threshold<double>(4096, 4);
   const auto dwarfs = [&](const Box& share, int tiles) {
     const Box cells = cells_.image(share);
     double volume = 1;
@@ -125,7 +139,6 @@ bool BoundOperand::is_scattered(const Setting& setting, const Array& array) cons
     return volume > kFewCells &&
            volume > kMostWaste * (double(share.size()) + double(region_.size()) / tiles);
   };
-  if (writes_) return false;
   const Box whole = setting.partition.whole();
   if (cells_.is_cut_off(whole) || dwarfs(whole, 1)) return true;
   if (array.layout().is_replicated()) return false;
@@ -194,6 +207,9 @@ void BoundOperand::bind_scattered(const Setting& setting, const Array& array) {
 Box BoundOperand::cells_for(const Box& share) const {
   if (holds_all_ && !share.empty()) return region_.box();
   Box cells = grown(cells_.image(share), below_, above_);
+  if (skips_outside_)
+    cells = intersection(
+        cells, spread_ ? Affine::indices_of(region_).image(region_.box()) : region_.box());
   for (int a = 0; spread_ && dense::echoes(border_) && a < cells.rank; ++a)
     cells.low[a] = round_down(cells.low[a], region_.ranges[a]);
   return cells;
@@ -203,8 +219,8 @@ Box BoundOperand::needed_for(const Box& share) const {
   Box box = cells_for(share);
   for (int a = 0; spread_ && a < box.rank; ++a) {
     const kernel::Range& range = region_.ranges[a];
-    box.low[a] = dense::divide_up(box.low[a] - range.first, range.stride);
-    box.high[a] = dense::divide_up(box.high[a] - range.first, range.stride);
+    box.low[a] = dense::divide_up(box.low[a], range.stride);
+    box.high[a] = dense::divide_up(box.high[a], range.stride);
   }
   return box;
 }
@@ -216,7 +232,7 @@ std::optional<BoundOperand::Reach> BoundOperand::reach_by_shift(const Setting& s
   const dense::Partition& partition = setting.partition;
   if (&array.layout() != &partition.layout() || indices.slope != partition.anchor().slope)
     return std::nullopt;
-  const std::optional<Affine> anchor = to_positions(partition.anchor(), region_);
+  const std::optional<Affine> anchor = to_positions(partition.anchor(), array.region());
   if (!anchor || !region_.box().contains(anchor->image(partition.whole()))) return std::nullopt;
 
   const Box first{partition.whole().rank, {}, {1, 1, 1, 1, 1, 1}};
@@ -283,7 +299,7 @@ void BoundOperand::find_view(TileView& share, const dense::Patch& storage) const
 /// Whether many workers all need the same box, and it is so small that its pieces would cost less
 /// than their messages.
 bool BoundOperand::is_worth_broadcasting(const Setting& setting, const Array& array) const {
-  constexpr double kFewWorkers = 64, kBytesLikeOneMessage = 1024;
+  const double kFewWorkers = threshold<double>(64, 1), kBytesLikeOneMessage = 1024;
   if (setting.team.size() <= kFewWorkers || writes_ || array.layout().is_replicated()) return false;
   const bool is_one_box = holds_all_ || setting.partition.layout().is_replicated() ||
                           cells_.slope == decltype(cells_.slope){};
@@ -377,7 +393,7 @@ void BoundOperand::put_back(const Array& array) const {
 }
 
 void BoundOperand::drop_copies() {
-  constexpr std::size_t kKeptBytes = 16 << 10;
+  const std::size_t kKeptBytes = threshold<std::size_t>(16 << 10, 16);
   if (fetched_.version != 0) return;
   for (TileView& share : shares_)
     if (share.copy.size() > kKeptBytes) share.copy = {};

@@ -1,5 +1,6 @@
 #include "runtime/products.h"
 
+#include "base/thresholds.h"
 #include "base/errors.h"
 #include "comm/collectives/setup.h"
 #include "data/sparse/convert.h"
@@ -113,7 +114,7 @@ BoundProduct& Products::begin_feed(plan::ProductId id, const dense::Layout& layo
 
 /// Returns whether NaNs will be put into the result.
 bool Products::check_vector(const plan::Product& planned, sparse::NonFinite& non_finite) {
-  constexpr double kSmallMatrix = 1 << 20;
+  const double kSmallMatrix = threshold<double>(1 << 20, 8);
   Progress& progress = worker_.progress;
   const auto stop_if = [&](bool fails, int check) {
     if (fails) worker_.traps.note({.moment = progress.moment, .details = {.check = check}});

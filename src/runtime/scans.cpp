@@ -5,6 +5,8 @@
 
 #include "runtime/line_sweeper.h"
 
+#include "base/thresholds.h"
+
 namespace tessel::runtime {
 namespace {
 
@@ -85,7 +87,7 @@ void LineSweeper::scan(const Binding& binding) {
 
 /// Whether a copy of a line is fewer bytes than the states that a tile would send and get for it.
 bool LineSweeper::are_lines_fewer_bytes(const Binding& binding) const {
-  constexpr std::size_t kLargeState = 256;
+  const std::size_t kLargeState = threshold<std::size_t>(256, 16);
   if (operation_.state_bytes() < kLargeState) return false;
   const Box all = binding.region().box();
   const double runs_per_line = slowest(binding.partition(), [&](TileId, const Box& share) {

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/thresholds.h"
 #include "base/errors.h"
 #include "base/overloaded.h"
 
@@ -11,10 +12,10 @@ namespace {
 using dense::Box;
 
 /// Less work than this is done before other threads have woken.
-constexpr std::int64_t kLeastForThreads = 8192;
+const std::int64_t kLeastForThreads = threshold<std::int64_t>(8192, 8);
 
 /// A few arrays of so many elements fit any second-level cache.
-constexpr std::int64_t kMostCached = 32768;
+const std::int64_t kMostCached = threshold<std::int64_t>(32768, 8);
 
 std::size_t whole_lines(std::size_t bytes) { return (bytes + 63) / 64 * 64; }
 
@@ -298,10 +299,12 @@ void Stages::run_actions(Workspace& workspace, const Binding& binding, const Sta
   if (binding.expands()) binding.expand(workspace, tile, &stage - stages_.data(), block);
   for (std::size_t i = stage.first_action; i < stage.end_action; ++i) {
     const Action& action = actions_[i];
-    if (action.kernel)
-      action.kernel(&workspace.context, &block);
-    else
-      run_action(workspace, action, tile, number, block);
+    workspace.run(workspace.first_trap && workspace.first_trap.stage < std::int64_t(i), [&] {
+      if (action.kernel)
+        action.kernel(&workspace.context, &block);
+      else
+        run_action(workspace, action, tile, number, block);
+    });
     if (workspace.trap.check != 0) catch_trap(workspace, binding, action, block);
   }
 }

@@ -33,6 +33,14 @@ struct alignas(64) Workspace {
   std::vector<kernel::View> views;  // Of a block, if some operands are expanded into these:
   std::vector<Buffer> expanded;
   std::vector<dense::Box> boxes;  // What each stage runs on in the tile in hand.
+
+  /// If the work `follows_a_trap` that has been caught, its values may be stand-ins. Kernels then
+  /// see that trap, so they give up their loops and calls of C, and find no other.
+  void run(bool follows_a_trap, const auto& work) {
+    if (follows_a_trap) trap = first_trap.details;
+    work();
+    if (follows_a_trap) trap = {};
+  }
 };
 
 /// A call that has not yet returned, and what the function's slots and names held before it.

@@ -3,6 +3,7 @@
 
     tests/random/compare.py 1000 2000          try the seeds 1000 to 1999
     tests/random/compare.py 1234 --keep DIR    replay one; shrink it and leave it in DIR if it fails
+    tests/random/compare.py 0 100 --as-large   with the statements of hazards.py, and low thresholds
 """
 
 import argparse
@@ -25,6 +26,7 @@ from solvers import generate_solver
 from sparse_programs import generate_sparse
 
 DTYPES = {"int": "i8", "i32": "i4", "f64": "f8", "f32": "f4", "bool": "?", "c128": "c16"}
+LOW_THRESHOLDS = "TESSEL_LOW_THRESHOLDS"  # Small programs then take the paths of large ones.
 QUICK_COMPILER = str(Path(__file__).resolve().parent / "quick-g++")
 
 
@@ -142,8 +144,6 @@ def find_difference(tessel, program, trial, directory):
     if meant.status != 0 and all(trial.sizes.values()) and not program.may_fail:
         return f"failed: {meant.message}"
     got = run(tessel, directory, trial.options + trial.settings())
-    if not all(trial.sizes.values()) and got.status == 1 and "error[run]" in got.message:
-        return None  # What is the same at every index may be computed although there is no index.
     return differs_from_meaning(meant, got) or differs_in_bits(
         got, run(tessel, directory, trial.other_options + trial.settings())
     )
@@ -177,16 +177,16 @@ def shrink(tessel, program, trial, directory, difference):
     return difference
 
 
-def program_for(seed, without=(), looped=False):
+def program_for(seed, without=(), looped=False, hazardous=False):
     """Half are over the whole language; the rest aim at the optimiser and at sparse arrays."""
     if seed % 4 < 2:
-        return generate(seed, without, looped)
+        return generate(seed, without, looped, hazardous)
     return generate_solver(seed) if seed % 4 == 2 else generate_sparse(seed, looped)
 
 
 def try_seed(tessel, seed, directory, without=(), shrinking=False):
     """Gives None if all is well, and otherwise what went wrong."""
-    program = program_for(seed, without)
+    program = program_for(seed, without, hazardous=LOW_THRESHOLDS in os.environ)
     for trial in draw_trials(seed, program):
         if difference := find_difference(tessel, program, trial, directory):
             if shrinking and not difference.startswith("refused"):
@@ -205,6 +205,7 @@ def main():
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--keep", type=Path, help="where to leave failing programs")
     parser.add_argument("--quick", action="store_true", help="optimise one program in five")
+    parser.add_argument("--as-large", action="store_true")
     parser.add_argument("--no-shrink", action="store_true")
     parser.add_argument("--without", nargs="*", default=[], choices=FEATURES)
     parser.add_argument(
@@ -227,6 +228,8 @@ def attempt(arguments, seed):
     with tempfile.TemporaryDirectory() as directory:
         os.environ["TESSEL_CACHE"] = f"{directory}/cache"
         os.environ["TESSEL_PIN"] = "0"
+        if arguments.as_large:
+            os.environ[LOW_THRESHOLDS] = "1"
         os.environ["TESSEL_CXX"] = QUICK_COMPILER if arguments.quick and seed % 5 else "g++"
         shrinking = arguments.keep and not arguments.no_shrink
         failure = try_seed(

@@ -2,6 +2,7 @@
 
 import random as randomness
 
+import hazards
 from expressions import PRELUDE
 from functions import Functions
 from scope import Axis, Program, Scalar, Scope
@@ -13,7 +14,7 @@ FEATURES = """along blocks calls control elements folds gathers inputs keyed mas
     rounding scans scatters shifts sparse strides structures""".split()
 
 
-class Maker(Statements, SparseStatements, Functions):
+class Maker(Statements, SparseStatements, Functions, hazards.Hazards):
     pass
 
 
@@ -44,9 +45,17 @@ MAKERS = [  # The feature that it needs, its weight, and the method.
     ("calls", 2, Maker.call),
     ("calls", 2, Maker.reader),
 ]
+HAZARDS = [
+    (None, 3, Maker.transform),
+    (None, 3, Maker.several_returns),
+    (None, 3, Maker.mixed_precision),
+    (None, 5, Maker.guarded_loop),
+    (None, 1, Maker.loop_after_a_check),
+    (None, 2, Maker.short_table),
+]
 
 
-def generate(seed, without=(), looped=False):
+def generate(seed, without=(), looped=False, hazardous=False):
     """If `looped`, the statements run `trips` times, for tests that interrupt them."""
     random = randomness.Random(seed)
     share = random.choice([0.3, 0.6, 0.9])
@@ -56,7 +65,7 @@ def generate(seed, without=(), looped=False):
         for name in "XYZ"
         for stride in [random.choice([1, 1, 2, 3]) if "strides" in features else 1]
     ]
-    maker = Maker(random, axes, features, MAKERS)
+    maker = Maker(random, axes, features, MAKERS + HAZARDS * hazardous)
     for _ in range(random.randint(0, 2) * ("calls" in features)):
         maker.declare_pure_function()
     lines, scope = [], Scope()
@@ -72,6 +81,5 @@ def generate(seed, without=(), looped=False):
         made, scope = maker.block(scope, random.randint(3, 8), 0)
     head = ["param nx, ny, nz: int"] + [axis.declaration() for axis in axes]
     body = maker.declarations + lines + made + maker.results(scope)
-    return Program(
-        PRELUDE + "\n".join(head + body) + "\n", axes, maker.inputs, may_fail=maker.may_fail
-    )
+    text = PRELUDE + hazards.PRELUDE * hazardous + "\n".join(head + body) + "\n"
+    return Program(text, axes, maker.inputs, may_fail=maker.may_fail)

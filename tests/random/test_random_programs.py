@@ -2,7 +2,7 @@
 
 import pytest
 
-from compare import try_seed
+from compare import LOW_THRESHOLDS, try_seed
 from support import TESSEL
 
 
@@ -10,3 +10,10 @@ from support import TESSEL
 def test_random_program(seed, tmp_path):
     failure = try_seed(TESSEL, seed, tmp_path)
     assert not failure, f"{failure}\nTo shrink it: tests/random/compare.py {seed} --keep DIRECTORY"
+
+
+@pytest.mark.parametrize("seed", range(1000, 1080))
+def test_random_program_on_the_paths_of_large_ones(seed, tmp_path, monkeypatch):
+    monkeypatch.setenv(LOW_THRESHOLDS, "1")
+    failure = try_seed(TESSEL, seed, tmp_path)
+    assert not failure, f"{failure}\nTo shrink it: tests/random/compare.py {seed} --as-large --keep DIRECTORY"

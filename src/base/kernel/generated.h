@@ -238,7 +238,7 @@ inline T blend(int64_t mask, T chosen, T otherwise) {
   if constexpr (sizeof(T) == 4) return mix(int32_t());
 }
 
-// Run-time checks, such as of subscripts. A kernel is a template on one of the next three. It runs
+// Run-time checks, such as of subscripts. A kernel is a template on one of the next four. It runs
 // speculatively, with branch-free checks that vectorise, and again with `Checked` if any failed.
 
 /// The calls of recursive functions that are under way.
@@ -255,6 +255,8 @@ struct Checked {
 
   void move_to(int dimension, int64_t to) { position[dimension] = to; }
   bool failed() const { return context->trap->check != 0; }
+  /// Whether some value may be only a stand-in, on which nothing must loop or call out.
+  bool must_stop() const { return failed(); }
   void require(bool holds, int64_t check, int64_t value, int64_t low, int64_t high) {
     if (__builtin_expect(holds, true) || failed()) return;
     Trap& trap = *context->trap = {check, value, low, high, {}};
@@ -270,12 +272,20 @@ struct Speculative {
 
   void move_to(int, int64_t) {}
   bool failed() const { return failures != 0; }
+  bool must_stop() const { return failed() || context->trap->check != 0; }
   void require(bool holds, int64_t, int64_t, int64_t, int64_t) { failures |= !holds; }
 };
 
 /// Also takes shortcuts that are wrong for rare values, such as `int(1e300)`, and notes those as
 /// failures. Its stores may then be wrong, so it suits only a block that the second run overwrites.
 struct SpeculativeStores : Speculative {};
+
+/// Says at once that some check failed, for all other checkers to see.
+struct SpeculativeAloud : Speculative {
+  void require(bool holds, int64_t, int64_t, int64_t, int64_t) {
+    if (!holds && !must_stop()) context->trap->check = kSomeInputFailed;
+  }
+};
 
 template <class To, class Checker, class From>
 inline To float_to_integer(Checker&, From x) {
@@ -330,6 +340,12 @@ inline int64_t within(Checker& checker, int64_t check, int64_t x, int64_t low, i
   const bool holds = uint64_t(x) - uint64_t(low) < uint64_t(max(low, high)) - uint64_t(low);
   checker.require(holds, check, x, low, high);
   return holds ? x : low;
+}
+
+template <class Checker>
+inline Range checked_range(Checker& checker, int64_t check, int64_t low, int64_t high) {
+  checker.require(!is_too_long(low, high), check, 0, 0, 0);
+  return range_make(low, high);
 }
 
 /// The address of a row that is all within `length`, or 0 after a failed check.

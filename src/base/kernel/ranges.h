@@ -5,6 +5,11 @@
 
 namespace tessel::kernel {
 
+/// Whether low..high has 2^63 indices or more. That is an error.
+inline bool is_too_long(int64_t low, int64_t high) {
+  return (high > low) & (subtract(high, low) < 0);
+}
+
 /// low <= i < high.
 inline Range range_make(int64_t low, int64_t high) {
   return {low, high > low ? max(subtract(high, low), int64_t(0)) : 0, 1};
@@ -12,7 +17,8 @@ inline Range range_make(int64_t low, int64_t high) {
 
 inline int64_t range_first(Range range) { return range.first; }
 inline int64_t range_count(Range range) { return range.count; }
-inline int64_t range_stride(Range range) { return range.stride; }
+/// A range of zeros, which stands in for one after a trap, must not be divided by.
+inline int64_t range_stride(Range range) { return max(range.stride, int64_t(1)); }
 
 /// The index at a position.
 inline int64_t range_index(Range range, int64_t position) {
@@ -55,7 +61,7 @@ inline Range range_at(Range range, int64_t distance) {
 /// index, or if it is negative, before its first. A distance of 0 gives the range itself.
 inline Range range_of(Range range, int64_t distance) {
   if (distance == 0) return range;
-  const int64_t count = max(abs(distance) / range.stride, int64_t(0));
+  const int64_t count = max(abs(distance) / range_stride(range), int64_t(0));
   return {range_index(range, distance > 0 ? range.count : -count), count, range.stride};
 }
 
@@ -64,13 +70,15 @@ inline Range range_of(Range range, int64_t distance) {
 inline Range range_in(Range range, int64_t distance) {
   if (distance == 0) return range;
   const int64_t count =
-      min(subtract(abs(distance), int64_t(1)) / range.stride, range.count - 1) + 1;
+      min(subtract(abs(distance), int64_t(1)) / range_stride(range), range.count - 1) + 1;
   return {range_index(range, distance > 0 ? range.count - count : 0), count, range.stride};
 }
 
 /// The indices that are in both.
 inline Range range_meet(Range x, Range y) {
   __extension__ using Wide = __int128;
+  x.stride = range_stride(x);
+  y.stride = range_stride(y);
   // Euclid's algorithm, keeping factor * x.stride = divisor (modulo y.stride).
   int64_t divisor = x.stride, rest = y.stride, factor = 1, next_factor = 0;
   while (rest != 0) {

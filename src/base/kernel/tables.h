@@ -71,32 +71,14 @@ inline T look_up_at_float(Table<T> table, T otherwise, double x, int64_t count) 
   return look_up_at_bits<T, double>(table, otherwise, bit_cast<int64_t>(x), count);
 }
 
-// Each takes any position to one of the first `count`, or to 0 if there are none. Most are inside.
-
-inline bool is_among(int64_t position, int64_t count) {
-  return __builtin_expect(uint64_t(position) < uint64_t(count), true);
-}
-inline int64_t clamp_position(int64_t position, int64_t count) {
-  if (is_among(position, count)) return position;
-  return position < 0 ? 0 : max(count - 1, int64_t(0));
-}
-inline int64_t wrap_position(int64_t position, int64_t count) {
-  return is_among(position, count) ? position : remainder(position, count);
-}
-inline int64_t reflect_position(int64_t position, int64_t count) {
-  if (is_among(position, count)) return position;
-  const int64_t turn = remainder(position, 2 * count);
-  return max(min(turn, 2 * count - 1 - turn), int64_t(0));
-}
-
 /// Whether a tile of `sweep` can afford all of `array` that it might read: the whole of the
 /// `anywhere` dimensions, for each of its indices in the `followed` dimensions. Both are sets of
 /// bits. It only estimates the tile, which is safe since either answer gives the same values.
 template <class Sweep, class Array>
 inline bool can_look_up(int64_t tiles, const Sweep& sweep, int64_t followed, const Array& array,
-                        int64_t anywhere) {
+                        int64_t anywhere, int64_t always_affordable) {
   constexpr int kRank = sizeof sweep / sizeof(Range);
-  constexpr double kAlwaysAffordable = 16384, kMostWaste = 2, kLastIsCutLate = 8,
+  constexpr double kMostWaste = 2, kLastIsCutLate = 8,
                    kLargestShare = 1 << 20;
   double extents[kRank];
   for (int d = 0; d < kRank; ++d) extents[d] = axis(sweep, d).count;
@@ -119,7 +101,7 @@ inline bool can_look_up(int64_t tiles, const Sweep& sweep, int64_t followed, con
     held *= anywhere >> d & 1 ? axis(array, d).count : 1;
   }
   const double own_share = min(all / tiles, kLargestShare);  // That much is there already.
-  const double affordable = max(kAlwaysAffordable, kMostWaste * max(tile, own_share));
+  const double affordable = max(double(always_affordable), kMostWaste * max(tile, own_share));
   // A sparse array becomes dense for this, so the whole of it must be affordable too.
   return all > 0 && held <= affordable && all <= affordable * tiles;
 }

@@ -73,11 +73,11 @@ class PlanWriter {
           std::find_if(next, block.end(), [](const Statement& s) { return !s.as<Scalar>(); });
       if (end == next) {
         std::visit([this](const auto& node) { write(node); }, next->node);
-        ++next;
       } else {
         write_scalars({next, end});
-        next = end;
       }
+      for (const auto last = std::max(end, next + 1); next != last; ++next)
+        if (settles_traps(program_, writer_.effects, *next)) plan_.steps.items.back().settles_traps = true;
     }
   }
 

@@ -52,10 +52,13 @@ class LineWriter {
 
   plan::KernelId write() {
     const bool is_across = std::ranges::count(lines_.kept, last_);
+    Effects effects = writer_.effects.of(use_.declaration);
+    for (const Expr& input : lines_.inputs) effects.merge(writer_.effects.of(input));
     const std::string body = fmt::format(
-        "using State = {};\nconst tk::View states = *block->states;\nint64_t failures = 0;\n"
-        "tk::Speculative k{{context}};\n{}{}{}"
+        "using InputChecker = tk::{};\nusing State = {};\nconst tk::View states = *block->states;\nint64_t failures = 0;\n"
+        "InputChecker k{{context}};\n{}{}{}"
         "if (failures | k.failures) context->trap->check = tk::kSomeInputFailed;\n",
+        effects.may_do_harm() ? "SpeculativeAloud" : "Speculative",
         writer_.type(writer_.type_of(steps_.state)),
         writer_.load(text_.variables) + bounds_and_views(operands_, region_, text_.operands),
         text_.per_call, is_across ? loops(lines_.kept, find_states() + across()) : along_rows());
@@ -106,7 +109,7 @@ class LineWriter {
   /// Computes the inputs at `x`, and then does `rest`.
   std::string at(const std::string& x, const std::string& rest) const {
     return fmt::format(
-        "{{\nconst int64_t x = {};\ntk::Speculative k{{context}};\n{}{}failures |= "
+        "{{\nconst int64_t x = {};\nInputChecker k{{context}};\n{}{}failures |= "
         "k.failures;\n{}}}\n",
         x, index_at(writer_, region_, last_, fmt::format("low{} + x", last_)), text_.per_index,
         rest);
@@ -249,7 +252,7 @@ class LineWriter {
     const std::string each = each_lane("tk::kLanes");
     const std::string trips = fmt::format(
         "for (int64_t trip = 0; trip < length; ++trip)\n{}{{\nconst int64_t p{} = line + l;\n"
-        "tk::Speculative k{{context}};\n{}{}failures |= k.failures;\n{}}}\n",
+        "InputChecker k{{context}};\n{}{}failures |= k.failures;\n{}}}\n",
         each, d, index_at(writer_, region_, d, "line + l"), start_row(),
         at("trip", take_in_lane(lanes)));
     return with_lanes(lanes, each, fmt::format("first[l * states.step[{}]]", d),

@@ -288,14 +288,20 @@ class NestWriter {
 bool may_speculate_stores(Writer& writer, const loops::Nest& nest) {
   bool truncates = false, is_masked = false;
   for (const loops::Instruction& instruction : nest.per_index) {
-    for (const Expr* value : values_of(instruction)) {
-      const Effects effects = writer.effects.of(*value);
-      if (effects.calls_extern || effects.has_open_loop) return false;
-      truncates |= effects.truncates;
-    }
+    for (const Expr* value : values_of(instruction)) truncates |= writer.effects.of(*value).truncates;
     is_masked |= instruction.mask && instruction.as<loops::Store>();
   }
   return truncates && !is_masked;
+}
+
+bool may_do_harm(Writer& writer, const loops::Nest& nest) {
+  bool found = false;
+  for_each_instruction(nest, [&](const loops::Instruction& instruction) {
+    for (const Expr* value : values_of(instruction)) found |= writer.effects.of(*value).may_do_harm();
+    if (const auto* accumulate = instruction.as<loops::Accumulate>())
+      found |= writer.effects.of(writer.program.reductions[accumulate->reduction].declaration).may_do_harm();
+  });
+  return found;
 }
 
 /// Whether running it again gives what running it once does.
@@ -371,13 +377,14 @@ plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Opera
     return writer.add_kernel(KernelKind::block,
                              guard + "tk::Checked k{context};\n" +
                                  nest_writer.write_recurrence(recurrence->downward, checks));
-  const bool is_hasty = may_speculate_stores(writer, nest) && is_repeatable(nest);
+  const bool may_speculate = is_repeatable(nest) && !may_do_harm(writer, nest);
+  const bool is_hasty = may_speculate && may_speculate_stores(writer, nest);
   if (!checks && !is_hasty)
     return writer.add_kernel(KernelKind::block,
                              guard + "tk::Checked k{context};\n" +
                                  nest_writer.write(NestWriter::Checks::outside_rows) + store);
   const std::string loops = nest_writer.write(NestWriter::Checks::as_they_come) + store;
-  if (!is_repeatable(nest))
+  if (!may_speculate)
     return writer.add_kernel(KernelKind::block, guard + "tk::Checked k{context};\n" + loops);
 
   const std::string again = fmt::format("find_trap{}", writer.next_kernel().value);

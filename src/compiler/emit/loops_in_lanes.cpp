@@ -40,7 +40,7 @@ class LaneWriter {
         "alignas(64) int64_t all_active[kWidth];\n{arrays}"
         "{each}const int64_t x = tk::min(start + l, length - 1);\n{arguments}{bound}{before}{put}"
         "all_active[l] = -1;\n}}\n"
-        "for (int64_t any = -1; any;) {{\nany = 0;\n{each}{get}int64_t active = all_active[l];\n"
+        "for (int64_t any = !k.must_stop(); any;) {{\nany = 0;\n{each}{get}int64_t active = all_active[l];\n"
         "{trip}any |= all_active[l] = active;\n}}\n}}\n"
         "for (int64_t l = 0; l < kWidth && start + l < length; ++l) {{\n{get}"
         "{results}[start + l] = has_returned ? result : [&]() -> {type} {{\n{after}return "

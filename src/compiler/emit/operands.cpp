@@ -17,7 +17,7 @@ Operands::Operands(Writer& writer, const Region& region, std::span<const Task> t
       stage_(sweep.stages.size()),
       is_after_lead_(stage_ == 1 && sweep.stages[0].skew.on_ghosts) {
   for (const Task& task : tasks) {
-    for (const Expr* value : values_of(task)) note_reads(*value, task.mask && value != &*task.mask);
+    for (const Expr* value : values_of(task)) note_reads(*value);
     if (const auto* store = std::get_if<Store>(&task.work)) {
       if (store->kept)
         note(store->target, true, task.mask.has_value());
@@ -38,19 +38,18 @@ bool Operands::follows_lead(std::uint32_t operand) const {
          });
 }
 
-void Operands::note_reads(const Expr& expr, bool guarded) {
-  if (expr.op == Op::element) {
-    const ArrayId array = array_of(expr);
+void Operands::note_reads(const Expr& value) {
+  for_each_read(value, [&](const Expr& element, bool is_checked) {
+    const ArrayId array = array_of(element);
     if (!writer_.program.arrays[array].product && !in_registers_.contains(array))
-      note(expr, false, guarded || is_table(expr));
-    return;
-  }
-  for (std::size_t i = 0; i < expr.operands.size(); ++i)
-    note_reads(expr.operands[i], guarded || (is_lazy(expr) && i > 0));
+      note(element, false, is_checked || is_table(element));
+  });
 }
 
 void Operands::note(const Expr& element, bool writes, bool guarded) {
-  guarded = guarded && !(writes ? is_aligned : always_readable)(writer_.program, element, region_);
+  const Program& program = writer_.program;
+  guarded = guarded && !(writes ? is_aligned(program, element, region_)
+                                : runs_over_axes(program, element, program.indices, region_));
   auto use =
       std::ranges::find_if(uses_, [&](const Use& other) { return same(other.element, element); });
   if (use == uses_.end()) use = uses_.insert(use, {.element = element, .guarded = guarded});

@@ -42,7 +42,7 @@ class Operands {
     return access_of(writer_, element, region_.rank());
   }
   void note(const Expr& element, bool writes, bool guarded);
-  void note_reads(const Expr& expr, bool guarded);
+  void note_reads(const Expr& value);
   void assign(Use& use);
 
   Writer& writer_;

@@ -52,16 +52,18 @@ void write_steps(Writer& writer, tree::ReductionId id) {
          writer.block(reduction.combine, ""));
   // `finalize` may change the state, but a scan goes on using it.
   const bool changes_state =
-      writer.effects.of(tree::Stmt{tree::If{boolean(true), reduction.finalize}})
-          .variables.written.contains(reduction.state);
+      writer.effects.of(reduction.finalize).variables.written.contains(reduction.state);
   define(writer.type(reduction.result), "finalize",
          fmt::format(changes_state ? fmt::runtime("{} {}") : fmt::runtime("const {}& {}"), state,
                      Writer::name(reduction.state)),
          writer.block(reduction.finalize, "{}") + "return {};\n");
-  if (const tree::If* test = sifting_test(reduction))
-    define("bool", "wanted", "const " + self + inputs,
-           writer.block({reduction.accumulate.begin(), reduction.accumulate.end() - 1}, "true") +
-               fmt::format("return {};\n", writer.expression(test->condition)));
+  const tree::If* test = sifting_test(reduction);
+  if (!test) return;
+  // Elements are tried ahead of their turn, on a state that they might never have met.
+  tree::Block trial(reduction.accumulate.begin(), reduction.accumulate.end() - 1);
+  trial.push_back({tree::Return{test->condition}});
+  define("bool", "wanted", "const " + self + inputs,
+         writer.effects.of(trial).may_do_harm() ? "return true;\n" : writer.block(trial, "true"));
 }
 
 class ReducerWriter {

@@ -16,12 +16,10 @@
 namespace tessel::emit {
 namespace {
 
-/// Whether evaluating it needlessly is harmless and cheaper than a branch.
-bool is_eager(const Expr& expr) {
-  return !contains(expr, [](const Expr& part) {
-    return part.op == Op::call || part.op == Op::extern_call || part.op == Op::nonzero ||
-           part.op == Op::within || part.op == Op::divide;
-  });
+/// Whether evaluating it needlessly is cheaper than a branch.
+bool is_cheap(const Expr& expr) {
+  return !contains(expr,
+                   [](const Expr& part) { return part.op == Op::call || part.op == Op::divide; });
 }
 
 /// Whether the loop stores along small arrays, for a vector's length or more. GCC would unroll
@@ -77,8 +75,9 @@ std::string Writer::list(const std::vector<Expr>& exprs, const ElementName& elem
 
 std::string Writer::lazy(const Expr& expr, const ElementName& element) {
   const char symbol = expr.op == Op::logical_and ? '&' : '|';
+  const bool is_eager = is_cheap(expr.operands[1]) && !effects.of(expr.operands[1]).needs_guard();
   return fmt::format("bool({} {} {})", expression(expr.operands[0], element),
-                     std::string(is_eager(expr.operands[1]) ? 1 : 2, symbol),
+                     std::string(is_eager ? 1 : 2, symbol),
                      expression(expr.operands[1], element));
 }
 
@@ -136,7 +135,9 @@ std::string Writer::expression(const Expr& expr, const ElementName& element) {
     case Op::make_small: return fmt::format("{}{{{{{}}}}}", type(expr.type), operands());
     case Op::fill_small: return generic("fill");
     case Op::small_element: return fmt::format("({}).at[{}]", operand(0), operand(1));
-    case Op::range: return function("range_make");
+    case Op::range:
+      if (!may_be_too_long(program, expr)) return function("range_make");
+      return fmt::format("tk::checked_range(k, {}, {})", add_check({tree::kRangeIsTooLong, false, expr.span}), operands());
     case Op::product: return generic("product");
     case Op::axis: return fmt::format("tk::axis({}, {})", operand(0), expr.id);
     case Op::element: return element(expr);
@@ -186,9 +187,30 @@ std::string Writer::extern_caller(const Expr& call) {
         "int64_t room) {{\n{}}});\n",
         bad_count, bad_position, size_of(*function.entry), body);
   }
-  define(fmt::format("template <class K> static inline {} {}(K& k{}) {{\n{}}}\n", type(call.type),
+  define(fmt::format("template <class K> static inline {} {}(K& k{}) {{\n"
+                     "if (k.must_stop()) return {{}};\n{}}}\n", type(call.type),
                      name, head, body));
   return name;
+}
+
+/// Kernels are flattened, so a chain of functions that each call the next twice would double at
+/// every link.
+bool Writer::is_inlined(tree::FunctionId id) {
+  constexpr std::size_t kMostNodes = 5000;
+  return nodes_inlined_into(id) <= kMostNodes;
+}
+
+std::size_t Writer::nodes_inlined_into(tree::FunctionId id) {
+  const auto [known, is_new] = nodes_inlined_.try_emplace(id, 0);
+  if (!is_new) return known->second;
+  std::size_t nodes = 0;
+  walk(program.source.functions[id].body, [&](const Expr& part) {
+    const tree::FunctionId callee(part.id);
+    if (part.op != Op::call || !is_inlined(callee)) return;
+    nodes += nodes_inlined_into(callee);
+    walk(program.source.functions[callee].body, [&](const Expr&) { ++nodes; });
+  });
+  return known->second = nodes;
 }
 
 /// A function takes the variables of main that it needs as further arguments.
@@ -200,7 +222,8 @@ std::string Writer::call(tree::FunctionId id, const std::string& values,
       in_place ? fmt::format("f{}_in_place{}", id.value, *in_place) : fmt::format("f{}", id.value);
   if (written_.insert(callee).second) {
     const tree::Function& function = program.source.functions[id];
-    std::string head = fmt::format("template <class K> static inline {} {}(K& k",
+    std::string head = fmt::format("template <class K> {} {} {}(K& k",
+                                   is_inlined(id) ? "static inline" : "[[gnu::noinline]] static",
                                    in_place ? "void" : type(function.result), callee);
     std::set<VariableId> assigned;
     for_each_statement(function.body, [&](const tree::Stmt& stmt) {
@@ -221,7 +244,7 @@ std::string Writer::call(tree::FunctionId id, const std::string& values,
       const auto message = fmt::format("calls are nested more than {} deep", kernel::kDeepestCalls);
       const auto too_deep = add_check({message, false, function.span});
       const auto too_large = add_check({tree::too_large_calls_message(), false, function.span});
-      body = fmt::format("const tk::Nested nested(k, {}, {});\nif (k.failed()) return {{}};\n{}",
+      body = fmt::format("const tk::Nested nested(k, {}, {});\nif (k.must_stop()) return {{}};\n{}",
                          too_deep, too_large, body);
     }
     define(fmt::format("// {}\n{} {{\n{}}}\n", function.name, head, body));
@@ -270,9 +293,9 @@ std::string Writer::skip_idle_trips(const tree::Loop& loop) {
   const tree::Block constants(loop.body.begin(), loop.body.end() - 1);
   const auto changed = effects.of(tree::Stmt{*test}).variables.written;
   const auto read = effects.of(test->condition).variables.read;
-  const Effects all = effects.of(tree::Stmt{loop});
+  const Effects all = effects.of(loop.body);
   if (std::ranges::none_of(changed, [&](VariableId id) { return read.contains(id); }) ||
-      all.calls_extern || all.has_open_loop)
+      all.may_do_harm() || all.has_open_loop)
     return "";
   return fmt::format(
       "if ({0}_trip % {1} == 0 && {0}_trip + {1} <= {0}_range.count) {{\nint64_t any = 0;\n"
@@ -296,9 +319,11 @@ std::string Writer::loop(const tree::Loop& loop) {
         "const int64_t {0} = tk::range_index({0}_range, {2});\n",
         v, expression(counter->range), position, unrolling_of(loop), skip_idle_trips(loop));
   }
-  // The harmless values that follow a trap might never end the loop.
-  if (!loop.counter && effects.of(tree::Stmt{loop}).can_fail)
-    body = "if (k.failed()) " + give_up_ + "\n";
+  // The values that stand in after a trap might never end the loop.
+  if (const Effects all = effects.of(tree::Stmt{loop}); all.may_not_end) {
+    const std::string stop = "if (k.must_stop()) " + give_up_ + "\n";
+    (all.can_fail ? body : head).insert(0, stop);
+  }
   ++loop_depth_;
   for (const tree::Stmt& stmt : loop.prelude) body += statement(stmt);
   if (loop.condition) body += fmt::format("if (!{}) break;\n", expression(*loop.condition));

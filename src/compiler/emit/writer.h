@@ -73,6 +73,8 @@ class Writer {
   /// If a parameter is `in_place`, calls the version that leaves its result there.
   std::string call(tree::FunctionId function, const std::string& arguments,
                    std::optional<std::size_t> in_place = {});
+  bool is_inlined(tree::FunctionId function);
+  std::size_t nodes_inlined_into(tree::FunctionId function);
   std::string assignment(const tree::Assign& assign);
   std::string extern_caller(const Expr& call);
   std::string skip_idle_trips(const tree::Loop& loop);
@@ -83,6 +85,7 @@ class Writer {
   std::map<VariableId, plan::Slot> slots_;
   std::map<ProcedureId, std::pair<plan::Slot, plan::Slot>> frames_;
   std::set<std::string> written_;  // The names of functions.
+  std::map<tree::FunctionId, std::size_t> nodes_inlined_;
   std::set<std::uint32_t> externs_written_;
   std::string declarations_, definitions_, give_up_ = "return;";
   std::vector<std::string> pieces_;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/kernel/ranges.h"
+#include "compiler/ir/constants.h"
 #include "compiler/ir/expressions.h"
 #include "compiler/ir/walk.h"
 
@@ -22,13 +24,48 @@ bool overlap(const Touched<Thing>& left, const Touched<Thing>& right) {
          std::ranges::any_of(right.written, [&](Thing thing) { return left.has(thing); });
 }
 
-/// Adds the effects of one operation, without its operands. Reads of arrays and calls of pure
-/// functions are left to the caller.
-void add_operation(Effects& effects, const Expr& part) {
+/// The value of an int, if it is known before the program runs.
+std::optional<std::int64_t> value_of(const Program& program, Expr expr) {
+  rewrite(expr, [&](Expr& part) {
+    if (part.op == Op::variable && program.constants.contains(VariableId(part.id)))
+      part = program.constants.at(VariableId(part.id));
+    fold_constants(part);
+  });
+  return constant_of(expr);
+}
+
+/// Takes apart `x + 2`, `x - 2` and `2`. Anything else has an offset of 0.
+std::pair<Expr, std::int64_t> with_offset(const Program& program, const Expr& bound) {
+  if (const auto value = value_of(program, bound)) return {integer(0), *value};
+  if (bound.op == Op::add || bound.op == Op::subtract)
+    if (const auto offset = value_of(program, bound.operands[1]))
+      return {bound.operands[0], bound.op == Op::add ? *offset : kernel::negate(*offset)};
+  return {bound, 0};
+}
+
+/// At most how many indices a range has, if that is evident, as it is of `i - 1..i + 2`.
+std::optional<std::int64_t> most_indices(const Program& program, const Expr& range) {
+  if (range.builtin == Builtin::range_by) return most_indices(program, range.operands[0]);
+  if (range.op != Op::range) return std::nullopt;
+  const auto [low, from] = with_offset(program, range.operands[0]);
+  const auto [high, to] = with_offset(program, range.operands[1]);
+  if (!same(low, high) || kernel::is_too_long(from, to) || (to < from && !constant_of(low)))
+    return std::nullopt;
+  return kernel::range_make(from, to).count;
+}
+
+/// Adds the effects of one operation, without its operands. Reads of arrays, reductions and calls
+/// of pure functions are left to the caller.
+void add_operation(Effects& effects, const Program& program, const Expr& part) {
   if (part.op == Op::variable) effects.variables.read.emplace(part.id);
-  effects.can_fail |= part.op == Op::nonzero || part.op == Op::within;
+  effects.can_fail |= part.op == Op::nonzero || part.op == Op::within ||
+                      (part.op == Op::range && may_be_too_long(program, part)) ||
+                      (part.op == Op::extern_call && program.source.externs[part.id].entry);
   effects.truncates |= is_truncation(part);
   effects.calls_extern |= part.op == Op::extern_call;
+  effects.trusts_subscripts |= part.builtin == Builtin::look_up ||
+                               (part.op == Op::small_element && part.operands[1].op != Op::within &&
+                                part.operands[1].op != Op::literal);
 }
 
 void forget_locals(Effects& effects, const tree::Stmt& code) {
@@ -51,6 +88,14 @@ void add_callees(const tree::Program& source, tree::FunctionId caller,
 
 }  // namespace
 
+bool needs_guard(const Program& program, const Expr& expr) {
+  return EffectAnalysis(program).of(expr).needs_guard();
+}
+
+bool may_be_too_long(const Program& program, const Expr& range) {
+  return value_of(program, range.operands[0]).value_or(-1) < 0 && !most_indices(program, range);
+}
+
 bool is_recursive(const tree::Program& source, tree::FunctionId function) {
   std::set<tree::FunctionId> callees;
   add_callees(source, function, callees);
@@ -68,6 +113,10 @@ void Effects::merge(const Effects& other) {
   truncates |= other.truncates;
   calls_extern |= other.calls_extern;
   has_open_loop |= other.has_open_loop;
+  may_not_end |= other.may_not_end;
+  trusts_subscripts |= other.trusts_subscripts;
+  trusts_sizes |= other.trusts_sizes;
+  asserts |= other.asserts;
   reads_files |= other.reads_files;
   visible |= other.visible;
   barrier |= other.barrier;
@@ -80,7 +129,9 @@ void Effects::forget(VariableId local) {
 
 bool conflict(const Effects& earlier, const Effects& later) {
   auto observed = [](const Effects& e) { return e.visible || e.can_fail || e.reads_files; };
-  return earlier.barrier || later.barrier || (earlier.visible && observed(later)) ||
+  const bool protects =
+      (observed(earlier) && later.may_do_harm()) || (earlier.asserts && later.trusts_sizes);
+  return earlier.barrier || later.barrier || protects || (earlier.visible && observed(later)) ||
          (later.visible && observed(earlier)) || overlap(earlier.variables, later.variables) ||
          overlap(earlier.arrays, later.arrays) || overlap(earlier.states, later.states) ||
          overlap(earlier.vectors, later.vectors) || overlap(earlier.layouts, later.layouts) ||
@@ -89,10 +140,9 @@ bool conflict(const Effects& earlier, const Effects& later) {
 
 void EffectAnalysis::add(Effects& effects, const Expr& expr) {
   walk(expr, [&](const Expr& part) {
-    add_operation(effects, part);
+    add_operation(effects, program_, part);
     if (part.op == Op::element) add_read(effects, array_of(part));
-    if (part.op == Op::extern_call && program_.source.externs[part.id].entry)
-      effects.can_fail = true;
+    if (part.op == Op::reduce) effects.merge(of(part.reduce[0].reduction));
     if (is_table(part) && extents_of(part).empty())
       effects.can_fail = true;  // Its checks are yet to come.
     if (part.op == Op::call) effects.merge(of(tree::FunctionId(part.id)));
@@ -129,12 +179,16 @@ Effects EffectAnalysis::of(const Product& described, bool with_fusion) {
   return own;
 }
 
-void EffectAnalysis::add_body(Effects& effects, const tree::Block& body) {
-  for_each_statement(body, [&](const tree::Stmt& stmt) {
-    for_each_expression(stmt, [&](const Expr& expr) { add(effects, expr); });
-    if (std::holds_alternative<tree::Fail>(stmt.node)) effects.can_fail = true;
-  });
-  for (const tree::Stmt& stmt : body) forget_locals(effects, stmt);
+/// Adds the effects of one statement, without its expressions and the statements inside it.
+void EffectAnalysis::add_control(Effects& effects, const tree::Stmt& stmt) const {
+  constexpr std::int64_t kFewTrips = 1 << 20;
+  effects.can_fail |= std::holds_alternative<tree::Fail>(stmt.node);
+  effects.has_open_loop |= std::holds_alternative<tree::Break>(stmt.node);
+  const auto* loop = std::get_if<tree::Loop>(&stmt.node);
+  if (!loop) return;
+  const auto trips = loop->counter ? most_indices(program_, loop->counter->range) : std::nullopt;
+  effects.has_open_loop |= loop->condition || !loop->counter;
+  effects.may_not_end |= !trips || *trips > kFewTrips;
 }
 
 Effects EffectAnalysis::of(const Expr& expr) {
@@ -147,12 +201,20 @@ Effects EffectAnalysis::of(const tree::Stmt& code) {
   Effects effects;
   for_each_statement(code, [&](const tree::Stmt& stmt) {
     for_each_expression(stmt, [&](const Expr& expr) { add(effects, expr); });
+    add_control(effects, stmt);
     if (const auto* assign = std::get_if<tree::Assign>(&stmt.node))
       effects.variables.written.insert(root_of(assign->target));
   });
   forget_locals(effects, code);
   if (const auto* declare = std::get_if<tree::Declare>(&code.node))
     effects.variables.written.insert(declare->variable);
+  return effects;
+}
+
+Effects EffectAnalysis::of(const tree::Block& code) {
+  Effects effects;
+  for (const tree::Stmt& stmt : code) effects.merge(of(stmt));
+  for (const tree::Stmt& stmt : code) forget_locals(effects, stmt);
   return effects;
 }
 
@@ -164,17 +226,14 @@ const Effects& EffectAnalysis::of(tree::FunctionId function) {
   add_callees(program_.source, function, reached);
   for (tree::FunctionId id : reached) {
     const tree::Function& callee = program_.source.functions[id];
-    if (is_recursive(program_.source, id)) effects.can_fail = effects.has_open_loop = true;
-    walk(callee.body, [&](const Expr& part) { add_operation(effects, part); });
-    for_each_statement(callee.body, [&](const tree::Stmt& stmt) {
-      const auto* loop = std::get_if<tree::Loop>(&stmt.node);
-      effects.can_fail |= std::holds_alternative<tree::Fail>(stmt.node);
-      effects.has_open_loop |=
-          (loop && loop->condition) || std::holds_alternative<tree::Break>(stmt.node);
-    });
+    if (is_recursive(program_.source, id))
+      effects.can_fail = effects.has_open_loop = effects.may_not_end = true;
+    walk(callee.body, [&](const Expr& part) { add_operation(effects, program_, part); });
+    for_each_statement(callee.body, [&](const tree::Stmt& stmt) { add_control(effects, stmt); });
     for (const tree::Stmt& stmt : callee.body) forget_locals(effects, stmt);
     for (VariableId parameter : callee.parameters) effects.forget(parameter);
   }
+  effects.trusts_subscripts = false;
   return functions_[function] = std::move(effects);
 }
 
@@ -184,14 +243,15 @@ const Effects& EffectAnalysis::of(tree::ReductionId id) {
   Effects effects;
   for (const tree::Block* step :
        {&reduction.identity, &reduction.accumulate, &reduction.combine, &reduction.finalize})
-    add_body(effects, *step);
+    effects.merge(of(*step));
   if (reduction.accumulate_run) {
-    add_body(effects, reduction.accumulate_run->body);
+    effects.merge(of(reduction.accumulate_run->body));
     effects.forget(reduction.accumulate_run->length);
   }
   for (const auto& own :
        {reduction.parameters, reduction.inputs, {reduction.state, reduction.right}})
     for (VariableId local : own) effects.forget(local);
+  effects.trusts_subscripts = false;
   return reductions_[id] = std::move(effects);
 }
 

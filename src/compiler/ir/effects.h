@@ -25,19 +25,30 @@ struct Effects {
   bool can_fail = false;
   bool truncates = false;  // Converts a float to an integer; see kernel::SpeculativeStores.
   bool calls_extern = false;
-  bool has_open_loop = false;  // In a function: one whose trips are not counted beforehand.
+  bool has_open_loop = false;  // One whose trips are not counted beforehand.
+  bool may_not_end = false;    // Recurses, or has a loop whose trips are not evidently few.
+  /// Has a subscript without a check, which is valid only for the values that its variables have
+  /// where the program wrote it. Those of a function or a reduction are its own affair.
+  bool trusts_subscripts = false;
+  bool trusts_sizes = false;  // Takes whatever time or memory they ask for.
+  bool asserts = false;       // May end the program by an `assert`, its own or the checker's.
   bool reads_files = false;
   bool visible = false;  // Prints, writes a file or ends the program.
   bool barrier = false;  // Control may leave, or the job may be saved, so nothing moves past it.
 
-  /// Whether it may run only where the program asks: elsewhere it might fail, crash or never end.
-  bool needs_guard() const { return can_fail || calls_extern || has_open_loop; }
+  /// Whether it could do worse than fail, on values that it was never meant to see. So it must not
+  /// run before an earlier check, nor after one that has failed.
+  bool may_do_harm() const { return calls_extern || may_not_end; }
+  /// Whether it may run only where the program asks: not outside its `if`, its mask or its loop,
+  /// and not at other indices. All that moves or speculates code asks this.
+  bool needs_guard() const { return can_fail || may_do_harm() || trusts_subscripts; }
   void merge(const Effects& other);
   /// Drops a variable that no other code can see.
   void forget(VariableId local);
 };
 
-/// Whether `later` must stay after `earlier`. What can fail keeps its place among what is visible.
+/// Whether `later` must stay after `earlier`. What can fail keeps its place among what is visible,
+/// and nothing overtakes a check that may be there to protect it.
 bool conflict(const Effects& earlier, const Effects& later);
 
 /// Works out effects, remembering those of functions.
@@ -53,6 +64,7 @@ class EffectAnalysis {
   /// The effects of scalar code. Variables declared inside its branches and loops are left out.
   Effects of(const Expr& expr);
   Effects of(const tree::Stmt& stmt);
+  Effects of(const tree::Block& code);
 
   /// `variables.read` holds main's variables that it needs, through calls too.
   const Effects& of(tree::FunctionId function);
@@ -60,7 +72,7 @@ class EffectAnalysis {
 
  private:
   void add(Effects& effects, const Expr& expr);
-  void add_body(Effects& effects, const tree::Block& body);
+  void add_control(Effects& effects, const tree::Stmt& stmt) const;
   void add_use(Effects& effects, ReductionId reduction);
   void add_read(Effects& effects, ArrayId array);
   void add_product(Effects& effects, ProductId product);
@@ -78,6 +90,15 @@ std::vector<Region> regions_laid_out(const Program& program, const Statement& st
 
 /// The variables that only their declarations write, in the program's order, with their values.
 std::vector<std::pair<VariableId, Expr>> definitions(const Program& program);
+
+/// Whether all workers must first learn of any trap, since the statement could do harm after one.
+bool settles_traps(const Program& program, EffectAnalysis& effects, const Statement& statement);
+
+/// Asks Effects::needs_guard of one expression.
+bool needs_guard(const Program& program, const Expr& expr);
+
+/// Whether the range low..high might have 2^63 indices or more, which is an error.
+bool may_be_too_long(const Program& program, const Expr& range);
 
 /// Whether a pure function can come to call itself. If so it can fail, by going too deep.
 bool is_recursive(const tree::Program& source, tree::FunctionId function);

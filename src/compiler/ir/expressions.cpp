@@ -105,6 +105,24 @@ Expr after(Expr check, Expr value) {
   return builtin(Builtin::after, value.type, {check, value});
 }
 
+Expr checked_in_kernel(Expr check, Expr element) {
+  return builtin(Builtin::checked_in_kernel, element.type, {check, element});
+}
+
+void for_each_read(const Expr& value, const std::function<void(const Expr&, bool)>& visit,
+                   bool is_checked) {
+  if (value.op == Op::element) return visit(value, is_checked);
+  for (std::size_t i = 0; i < value.operands.size(); ++i)
+    for_each_read(value.operands[i], visit,
+                  is_checked || (value.builtin == Builtin::checked_in_kernel && i == 1));
+}
+
+Expr guard_of_operand(const Expr& expr, std::size_t i, Expr guard) {
+  if (!is_lazy(expr) || i == 0) return guard;
+  const bool if_true = i == 1 && expr.op != Op::logical_or;
+  return both(std::move(guard), if_true ? expr.operands[0] : negation(expr.operands[0]));
+}
+
 std::optional<std::int64_t> constant_of(const Expr& expr) {
   if (expr.op != Op::literal) return std::nullopt;
   if (expr.type.kind == Type::Kind::boolean) return std::int64_t(expr.value[0]);

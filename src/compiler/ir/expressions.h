@@ -33,6 +33,12 @@ Expr at_indices(const Program& program, Expr expr, std::span<const Expr> indices
 
 /// Evaluates `check` for its failure alone, and gives `value`.
 Expr after(Expr check, Expr value);
+/// The same, where `check` fails if `element` has no value. That relieves the runtime of checking
+/// the element, or those that a pass puts in its place. Nothing else does.
+Expr checked_in_kernel(Expr check, Expr element);
+/// Visits the elements that a value reads, and says of each whether it is checked so.
+void for_each_read(const Expr& value, const std::function<void(const Expr&, bool)>& visit,
+                   bool is_checked = false);
 
 /// The value of a literal int or bool.
 std::optional<std::int64_t> constant_of(const Expr& expr);
@@ -48,6 +54,9 @@ template <class AnyExpr>
 auto sure_operands(AnyExpr& expr) {
   return std::span(expr.operands).first(is_lazy(expr) ? 1 : expr.operands.size());
 }
+
+/// Where operand `i` is evaluated, if the expression is wherever `guard` holds.
+Expr guard_of_operand(const Expr& expr, std::size_t i, Expr guard);
 
 /// Whether it converts a float to an integer.
 inline bool is_truncation(const Expr& expr) {

@@ -63,10 +63,10 @@ bool can_loop_in_lanes(const Program& program, const Expr& call) {
   };
   if (!shape || !is_plain(function.result) || effects.can_fail || effects.calls_extern)
     return false;
-  const bool calls_open_loop = contains(function.body, [&](const Expr& part) {
-    return part.op == Op::call && analysis.of(tree::FunctionId(part.id)).has_open_loop;
-  });
-  return !calls_open_loop && std::ranges::all_of(shape->variables, [&](VariableId variable) {
+  // A lane that has finished goes on making trips, and discards what they give.
+  Effects trip = analysis.of(shape->loop.body);
+  if (shape->loop.condition) trip.merge(analysis.of(*shape->loop.condition));
+  return !trip.needs_guard() && std::ranges::all_of(shape->variables, [&](VariableId variable) {
     return is_plain(program.source.variables[variable].type);
   });
 }

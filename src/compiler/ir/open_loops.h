@@ -17,7 +17,8 @@ std::optional<OpenLoop> single_open_loop(const tree::Function& function);
 /// The statement, if it is `if c { ...; break }` or `if c { ...; return x }`.
 const tree::If* as_exit(const tree::Stmt& stmt);
 
-/// Whether this is a call of such a function, which works on a few numbers and cannot fail.
+/// Whether this is a call of such a function, which works on a few numbers, cannot fail, and whose
+/// trips need no guard.
 bool can_loop_in_lanes(const Program& program, const Expr& call);
 
 }  // namespace tessel::ir

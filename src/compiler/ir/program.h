@@ -76,6 +76,7 @@ struct Reduction {
   std::vector<plan::Strand> strands;
   std::optional<ReductionId> at_owners;  // As in plan::Reduction.
   Span span;
+  bool inputs_can_fail = false;
   bool picks_element = false;  // It only tells every process the value of one.
 
   bool is_scan() const { return form == Form::scan || form == Form::exclusive_scan; }
@@ -144,6 +145,7 @@ struct Task {
   Span span;
   std::uint32_t stage = 0;
   std::vector<Span> absorbed;  // Of the statements whose values it computes where it needs them.
+  std::vector<VariableId> checks;  // The conditions of each `if_inside` that it must wait for.
 };
 
 using plan::Sharing;

@@ -20,6 +20,12 @@ bool is_barrier(const Statement& statement, std::set<Label> inside = {}) {
   });
 }
 
+/// Then a sweep over the region takes no longer than a pass over memory.
+bool is_over_one_of(const Program& program, const Region& region, const Touched<ArrayId>& arrays) {
+  const auto is_over = [&](ArrayId id) { return program.arrays[id].region.axes == region.axes; };
+  return std::ranges::any_of(arrays.read, is_over) || std::ranges::any_of(arrays.written, is_over);
+}
+
 }  // namespace
 
 std::vector<Region> regions_laid_out(const Program& program, const Statement& statement,
@@ -33,6 +39,20 @@ std::vector<Region> regions_laid_out(const Program& program, const Statement& st
   if (const auto* sweep = statement.as<Sweep>(); sweep && !sweep->anchor)
     regions.push_back(sweep->region);
   return regions;
+}
+
+bool settles_traps(const Program& program, EffectAnalysis& effects, const Statement& statement) {
+  if (!blocks_of(statement).empty() || !effects.of(statement).may_do_harm()) return false;
+  const auto* round = statement.as<Round>();
+  const auto* deliver = statement.as<Deliver>();
+  if (!round && !deliver) return true;
+  // Its sweep has settled all earlier traps. An element that a step refuses leaves a state that can
+  // be combined like any other, so that alone is not worth a round.
+  return std::ranges::any_of(round ? round->reductions : deliver->reductions, [&](ReductionId id) {
+    const Reduction& use = program.reductions[program.reductions[id].at_owners.value_or(id)];
+    return effects.of(program.source.reductions[use.declaration].finalize).may_do_harm() ||
+           (effects.of(use.declaration).may_do_harm() && program.reductions[id].inputs_can_fail);
+  });
 }
 
 bool always_readable(const Program& program, const Expr& element, const Region& region) {
@@ -88,6 +108,7 @@ void EffectAnalysis::add_call(Effects& effects, const Call& call) {
 Effects EffectAnalysis::of(const Task& task, const Region& region) {
   Effects effects;
   effects.variables.read.insert(region.variable);
+  effects.variables.read.insert(task.checks.begin(), task.checks.end());
   for (const Expr* value : values_of(task)) add(effects, *value);
   for (const Expr* read : elements_read(task))
     effects.can_fail |= !always_readable(program_, *read, region);
@@ -144,7 +165,11 @@ Effects EffectAnalysis::of(const Statement& statement) {
   };
   match(
       statement.node, [&](const Scalar& s) { effects = of(s.code); },
-      [&](const If& s) { effects.variables.read.insert(s.condition); }, [](const Repeat&) {},
+      [&](const If& s) {
+        effects.variables.read.insert(s.condition);
+        if (s.asks == If::Asks::if_inside) effects.variables.written.insert(s.condition);
+      },
+      [&](const Repeat&) { effects.may_not_end = true; },
       [](const Scope&) {}, [](const Exit&) {}, [&](const Call& s) { add_call(effects, s); },
       [&](const Return& s) {
         if (s.array) reads(*s.array);
@@ -157,6 +182,7 @@ Effects EffectAnalysis::of(const Statement& statement) {
         effects.variables.read = {array.region.variable};
         if (constant_of(array.border) == std::int64_t(Border::constant))
           effects.variables.read.insert(array.border_value);
+        effects.trusts_sizes = true;
         writes(s.array);
       },
       [&](const Release& s) { writes(s.array); },
@@ -179,6 +205,7 @@ Effects EffectAnalysis::of(const Statement& statement) {
       [&](const Sweep& s) {
         for (const Task& task : s.tasks) effects.merge(of(task, s.region));
         if (s.anchor) add(effects, *s.anchor);
+        effects.trusts_sizes = !is_over_one_of(program_, s.region, effects.arrays);
         if (const auto listed = listed_in(program_, s.region); listed && effects.can_fail)
           effects.arrays.read.insert(listed->indices.begin(), listed->indices.end());
         for (VariableId index : program_.indices) effects.forget(index);
@@ -205,6 +232,7 @@ Effects EffectAnalysis::of(const Statement& statement) {
       [&](const Fourier& s) {
         reads(s.source);
         writes(s.target);
+        effects.trusts_sizes = true;
       },
       [&](const Gather& s) {
         reads(s.source, s.positions);
@@ -256,7 +284,7 @@ Effects EffectAnalysis::of(const Statement& statement) {
       },
       [&](const Fail& s) {
         text(s.text);
-        effects.visible = true;
+        effects.visible = effects.asserts = true;
       },
       [&](const Measure& s) {
         text(s.file.path);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/overloaded.h"
 #include "compiler/ir/affine.h"
 #include "compiler/ir/effects.h"
 #include "compiler/ir/expressions.h"
@@ -12,6 +13,12 @@
 
 namespace tessel::ir {
 namespace {
+
+/// Whether they are the same but for the names of fields.
+bool alike(const Type& one, const Type& other) {
+  return one.kind == other.kind && one.length == other.length &&
+         std::ranges::equal(one.fields, other.fields, alike);
+}
 
 class Verifier {
  public:
@@ -37,8 +44,13 @@ class Verifier {
         if (statement.as<Round>() || statement.as<Deliver>())
           require(under_way.erase(id), "a reduction ends before it begins");
       }
-      if (statement.as<Scalar>())
+      if (const auto* recurrence = statement.as<Recurrence>())
+        for (const Task& task : recurrence->sweep.tasks) check_types(task);
+      if (const auto* traversal = statement.as<Traversal>()) check_types(*traversal);
+      if (const auto* scalar = statement.as<Scalar>()) {
         require(effects.arrays.read.empty(), "scalar code reads an array");
+        for_each_statement(scalar->code, [&](const tree::Stmt& stmt) { check_types(stmt); });
+      }
       if (const auto* exit = statement.as<Exit>())
         require(scopes_.contains(exit->label), "an exit is outside its scope");
 
@@ -55,10 +67,10 @@ class Verifier {
     for (const Task& task : sweep.tasks) {
       for (const Expr* value : values_of(task))
         walk(*value, [&](const Expr& part) { check(part, sweep.region.rank()); });
+      check_types(task);
       const auto* store = std::get_if<Store>(&task.work);
       if (!store) continue;
       check(store->target, sweep.region.rank());
-      require(store->value.type == store->target.type, "a store has the wrong type");
       require(sweep.sharing == Sharing::by_layout, "an ordered sweep stores");
       for (const Task& other : sweep.tasks) {
         if (other.stage != task.stage) {
@@ -82,6 +94,90 @@ class Verifier {
             "an element has the wrong rank");
     for (const Affine& subscript : subscripts_of(program_, expr, rank))
       require(subscript.is_normal(), "a subscript is not in normal form");
+  }
+
+  void check_types(const tree::Stmt& stmt) {
+    for_each_expression(stmt, [&](const Expr& expr) { check_types(expr); });
+    if (const auto* assign = std::get_if<tree::Assign>(&stmt.node))
+      require_type(assign->value, assign->target.type, "an assignment");
+    if (const auto* declare = std::get_if<tree::Declare>(&stmt.node); declare && declare->value)
+      require_type(*declare->value, type_of(declare->variable), "a declaration");
+  }
+
+  void check_types(const Task& task) {
+    for (const Expr* value : values_of(task)) check_types(*value);
+    if (task.mask) require_type(*task.mask, Type::boolean(), "a mask");
+    match(
+        task.work,
+        [&](const Store& store) {
+          check_types(store.target);
+          require_type(store.value, store.target.type, "a store");
+        },
+        [&](const Append& append) {
+          require_type(append.value, program_.arrays[append.array].info.element, "a store");
+        },
+        [](const Feed&) {}, [&](const auto& fold) { check_inputs(fold.reduction, fold.inputs); });
+  }
+
+  void check_types(const Traversal& traversal) {
+    for (const Expr* value : values_of(traversal)) check_types(*value);
+    for (const Traversal::Inner& inner : traversal.inners) check_inputs(inner.reduction, inner.inputs);
+    if (traversal.reduction) return check_inputs(*traversal.reduction, traversal.inputs);
+    require_type(traversal.inputs[0], traversal.target->type, "a store");
+  }
+
+  void check_inputs(ReductionId id, const std::vector<Expr>& inputs) {
+    check_arguments(inputs, program_.source.reductions[program_.reductions[id].declaration].inputs);
+  }
+
+  void check_arguments(const std::vector<Expr>& values, const std::vector<VariableId>& parameters) {
+    require(values.size() == parameters.size(), "a call has the wrong number of arguments");
+    for (std::size_t i = 0; i < values.size(); ++i)
+      require_type(values[i], type_of(parameters[i]), "an argument");
+  }
+
+  void check_types(const Expr& expr) {
+    const std::vector<Expr>& operands = expr.operands;
+    const auto require_operands = [&](const Type& type, std::size_t first = 0) {
+      for (const Expr& operand : std::span(operands).subspan(first))
+        require_type(operand, type, "an operand");
+    };
+    for (const Expr& operand : operands) check_types(operand);
+    switch (expr.op) {
+      // clang-format off
+      case Op::literal: return require(expr.value.size() == size_of(expr.type), "a literal has the wrong size");
+      case Op::variable: return require_type(expr, type_of(VariableId(expr.id)), "a variable");
+      case Op::negate: case Op::add: case Op::subtract: case Op::multiply: case Op::divide:
+      case Op::logical_not: case Op::logical_and: case Op::logical_or: case Op::nonzero:
+        return require_operands(expr.type);
+      case Op::equal: case Op::not_equal: case Op::less: case Op::less_equal:
+        return require_operands(operands[0].type);
+      case Op::within: case Op::range: return require_operands(Type::integer());
+      case Op::field: return require_type(expr, operands[0].type.fields.at(expr.id), "a field");
+      // clang-format on
+      case Op::select:
+        require_type(operands[0], Type::boolean(), "a condition");
+        return require_operands(expr.type, 1);
+      case Op::call:
+        return check_arguments(operands, program_.source.functions[tree::FunctionId(expr.id)].parameters);
+      case Op::small_element:
+        require_type(expr, operands[0].type.fields.at(0), "an element");
+        require(std::uint64_t(constant_of(operands[1]).value_or(0)) < std::uint64_t(operands[0].type.length) ||
+                    operands[1].op != Op::literal,
+                "a subscript is outside its small array, and has no check");
+        return require_operands(Type::integer(), 1);
+      case Op::element:
+        if (!is_table(expr)) require_type(expr, program_.arrays[array_of(expr)].info.element, "an element");
+        return require_operands(Type::integer());
+      default:
+        return;
+    }
+  }
+
+  const Type& type_of(VariableId id) const { return program_.source.variables[id].type; }
+
+  void require_type(const Expr& value, const Type& type, const char* what) const {
+    if (!alike(value.type, type)) require(false, fmt::format("{} has the wrong type", what));
   }
 
   void require(bool holds, std::string_view what) const {

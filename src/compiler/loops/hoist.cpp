@@ -48,12 +48,8 @@ class Hoister {
   void speculate(Expr& expr, bool is_conditional) {
     for (std::size_t i = 0; i < expr.operands.size(); ++i)
       speculate(expr.operands[i], is_conditional || i >= ir::sure_operands(expr).size());
-    const auto is_harmful = [](const Expr& part) {
-      return part.op == Op::call || part.op == Op::extern_call || part.op == Op::nonzero ||
-             part.op == Op::within || part.type.kind == Type::Kind::table;
-    };
     const bool is_long = ir::calls_library(expr) || expr.builtin == ir::Builtin::exp;
-    if (!is_conditional || !is_long || ir::contains(expr, is_harmful)) return;
+    if (!is_conditional || !is_long || effects_.of(expr).needs_guard()) return;
     const Expr local = pipeline_.new_local(expr.type);
     place({Let{std::exchange(expr, local)}, local});
   }

@@ -70,15 +70,14 @@ class Narrower {
   std::map<std::uint32_t, const Let*> varying_;  // Locals, and their definitions if they are Lets.
 };
 
-/// The mask of everything in the nest that stores, accumulates or could fail, if they have one.
+/// The mask of everything in the nest that stores, accumulates or needs a guard, if they have one.
 std::optional<Expr> common_mask(const ir::Program& program, const Nest& nest) {
   const auto* last = nest.per_index.empty() ? nullptr : nest.per_index.back().as<Accumulate>();
   if (last && last->mask) return last->mask;
   std::optional<Expr> mask;
   for (const Instruction& instruction : nest.per_index) {
     const bool matters = std::ranges::any_of(values_of(instruction), [&](const Expr* value) {
-      const ir::Effects effects = ir::EffectAnalysis(program).of(*value);
-      return effects.can_fail || effects.calls_extern;
+      return ir::needs_guard(program, *value);
     });
     if (instruction.result && !matters) continue;
     if (!instruction.mask || (mask && !ir::same(*mask, *instruction.mask))) return std::nullopt;

@@ -127,7 +127,7 @@ class StageTranslator {
     }
     Accumulate accumulate{lines.reduction};
     for (const Expr& input : lines.inputs) accumulate.inputs.push_back(let(input));
-    if (lines.mask && !ir::EffectAnalysis(program_).of(lines.inputs[*lines.mask]).needs_guard())
+    if (lines.mask && !ir::needs_guard(program_, lines.inputs[*lines.mask]))
       accumulate.mask = accumulate.inputs[*lines.mask];
     append(std::move(accumulate));
   }

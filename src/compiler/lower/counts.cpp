@@ -91,7 +91,7 @@ std::optional<Dependence> dependence_on(Builder& builder, Expr count, const Vari
   const VariableId compared = builder.new_local("", Type::boolean());
   const auto is_bound = [&](const Expr& other) {
     return !uses(other, std::array{index, compared}) && !names_array(other) &&
-           !EffectAnalysis(builder.program).of(other).needs_guard();
+           !needs_guard(builder.program, other);
   };
   Dependence found;
   rewrite_all([&](Expr& part) {

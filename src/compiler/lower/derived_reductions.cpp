@@ -74,7 +74,7 @@ class InputFinder {
         (expr.op != Op::call && node_count(expr) < kLeastNodes))
       return false;
     const Effects effects = EffectAnalysis(builder_.program).of(expr);
-    return !effects.can_fail && std::ranges::all_of(effects.variables.read, [&](VariableId id) {
+    return !effects.needs_guard() && std::ranges::all_of(effects.variables.read, [&](VariableId id) {
       return known_.contains(id);
     });
   }
@@ -278,14 +278,18 @@ void reduce_at_owners(Builder& builder, ReductionId id) {
   redeclare(builder, builder.program.reductions[id], std::move(recording));
 }
 
+bool finalize_needs_guard(const Builder& builder, const tree::Reduce& use) {
+  const tree::Block& step = builder.program.source.reductions[use.reduction].finalize;
+  Effects effects = EffectAnalysis(builder.program).of(step);
+  effects.trusts_subscripts = false;  // They are the step's own.
+  return effects.needs_guard();
+}
+
 std::optional<Expr> lower_with_guarded_finalize(Builder& builder, const Expr& expr,
                                                 const Site& site) {
   const bool is_whole = !uses(expr, site.space.indices);
   const Expr guard = is_whole ? uniform_guard(site) : site.guard;
-  const tree::Block& step = builder.program.source.reductions[expr.reduce[0].reduction].finalize;
-  if (constant_of(guard) == 1 ||
-      !EffectAnalysis(builder.program).of(tree::Stmt{tree::If{boolean(true), step}}).can_fail)
-    return std::nullopt;
+  if (constant_of(guard) == 1 || !finalize_needs_guard(builder, expr.reduce[0])) return std::nullopt;
 
   auto [states, finalize] = split_off_finalize(builder, expr);
   finalize.operands.insert(finalize.operands.begin(), lower_reduce(builder, states, site));

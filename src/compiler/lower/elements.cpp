@@ -24,6 +24,16 @@ Expr has_indices(const Builder& builder, const Region& region) {
   return all;
 }
 
+/// A bool, for use in a sweep over `swept`. A border that repeats elements needs some to repeat.
+Expr lacks_values_outside(const Builder& builder, const Array& array, const Region& swept) {
+  Expr is_empty = boolean(false);
+  for (int d = 0; d < array.region.rank(); ++d)
+    if (!std::ranges::count(swept.axes, array.region.axes[d]))
+      is_empty = either(is_empty, equal(builder.count_of(array.region, d), integer(0)));
+  return either(has_border(array, Border::none),
+                both(negation(has_border(array, Border::constant)), is_empty));
+}
+
 /// An affine read fetches the box around its indices, which for `table[i * k]` with a border can be
 /// far larger than the table. A stride that is known only at run time may be any size.
 bool may_stride_far_outside(const Builder& builder, const Expr& element, const Site& site) {
@@ -116,13 +126,13 @@ bool normalise_subscripts(Builder& builder, Expr& element, const Site& site) {
   for (const Expr& subscript : element.operands) {
     auto affine = affine_in(subscript, site.space.indices);
     if (!affine) return false;
-    // Offsets are evaluated before the sweep, where the guard could not keep them from failing.
-    if (site.is_guarded() && EffectAnalysis(builder.program).of(subscript).can_fail) return false;
+    // Offsets are evaluated before the sweep, where the guard could not protect them.
+    if (site.is_guarded() && needs_guard(builder.program, subscript)) return false;
     subscripts.push_back(std::move(*affine));
   }
   auto hoist = [&](Term& term) {
     if (term.is_normal()) return;
-    if (EffectAnalysis(builder.program).of(*term.rest).can_fail)
+    if (needs_guard(builder.program, *term.rest))
       term.rest = select(has_indices(builder, site.space.region), *term.rest, integer(0));
     term.rest = builder.read(builder.hold(*term.rest));
   };
@@ -142,18 +152,17 @@ Expr lower_element(Builder& builder, Expr element, const Site& site) {
       is_sparse_diagonal(builder, element, site.space) ||
       !normalise_subscripts(builder, element, site))
     return computed_read(std::move(element));
-  // The runtime checks the box of an unguarded read before the sweep. Under a guard only the kernel
-  // knows which indices are really read.
+  // This alone decides who checks a read. The runtime checks the box of every element before the
+  // sweep, unless it is marked here: under a guard only the kernel knows which are really read.
   if (!site.is_guarded() ||
       runs_over_axes(builder.program, element, site.space.indices, site.space.region))
     return element;
   const Array& array = builder.program.arrays[array_of(element)];
-  const Expr checked =
-      select(has_border(array, Border::none),
-             checked_position(builder, array.region, element.operands,
-                              builder.program.quoted_as_written(element), element.span),
-             integer(0));
-  return after(checked, element);
+  const Expr can_stray = lacks_values_outside(builder, array, site.space.region);
+  if (constant_of(can_stray) == 0) return element;
+  const Expr position = checked_position(builder, array.region, element.operands,
+                                         builder.program.quoted_as_written(element), element.span);
+  return checked_in_kernel(select(can_stray, position, integer(0)), element);
 }
 
 }  // namespace tessel::lower

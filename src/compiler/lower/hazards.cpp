@@ -255,7 +255,7 @@ Expr is_not_zero(const Expr& value, Signs signs) {
 }
 
 bool is_safe_anywhere(const Builder& builder, const Expr& hazard) {
-  return !EffectAnalysis(builder.program).of(hazard).needs_guard() &&
+  return !needs_guard(builder.program, hazard) &&
          !contains(hazard, [&](const Expr& part) {
            return part.op == Op::reduce &&
                   (part.reduce[0].form != tree::Reduce::Form::fold || !has_plain_subscripts(part));

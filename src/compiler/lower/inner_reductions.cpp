@@ -48,36 +48,27 @@ class Finder {
     if (std::ssize(all.indices) > kernel::kMaxRank ||
         find_anchor({expr}, all.indices, all.indices.size()))
       return false;
-    const bool may_fail = can_fail(expr.reduce[0], all);
-    found.all.push_back({expr.reduce[0], expr.span, builder_.new_local("", expr.type), may_fail});
+    const bool is_guarded = needs_guard(builder_.program, expr) || may_read_outside(expr, all);
+    found.all.push_back({expr.reduce[0], expr.span, builder_.new_local("", expr.type), is_guarded});
     expr = builder_.read(found.all.back().result);
-    return is_sure || !may_fail;
+    return is_sure || !is_guarded;
   }
 
   bool suits(const Expr& expr) const {
     const tree::Reduce& use = expr.reduce[0];
-    const tree::Block& finalize = builder_.program.source.reductions[use.reduction].finalize;
     const auto is_used = [&](const VariableId& index) { return uses(expr, {&index, 1}); };
     const auto has_reduce = [](const Expr& value) { return contains(value, is_reduce); };
     return use.form == tree::Reduce::Form::fold && std::ranges::all_of(space_.indices, is_used) &&
            std::ranges::none_of(values_of(use), has_reduce) && !names_array(use.domain.region) &&
-           !written_out(builder_, expr, {space_}) &&
-           !EffectAnalysis(builder_.program)
-                .of(tree::Stmt{tree::If{boolean(true), finalize}})
-                .can_fail;
+           !written_out(builder_, expr, {space_}) && !finalize_needs_guard(builder_, use);
   }
 
-  bool can_fail(const tree::Reduce& use, const Space& all) const {
-    const auto may_be_outside = [&](const Expr& part) {
+  bool may_read_outside(const Expr& expr, const Space& all) const {
+    return contains(expr, [&](const Expr& part) {
       for (std::size_t d = 0; part.op == Op::element && d < part.operands.size(); ++d)
         if (!builder_.runs_over_axis(all, part, d)) return true;
       return is_table(part);
-    };
-    EffectAnalysis effects(builder_.program);
-    return effects.of(use.reduction).can_fail ||
-           std::ranges::any_of(values_of(use), [&](const Expr& value) {
-             return contains(value, may_be_outside) || effects.of(value).needs_guard();
-           });
+    });
   }
 
   Builder& builder_;

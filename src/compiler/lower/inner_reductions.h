@@ -12,7 +12,7 @@ struct InnerReductions {
     tree::Reduce use;
     Span span;
     VariableId result;
-    bool can_fail = false;  // Then it must run only where the outer one's mask holds.
+    bool needs_guard = false;  // Then it must run only where the outer one's mask holds.
   };
   std::vector<One> all;
   Space space;         // Their own indices, which are the same for all.

@@ -88,11 +88,7 @@ class ComputedReads {
   void replace(Expr& expr, const Expr& guard, Way way) {
     for (std::size_t i = 0; i < expr.operands.size(); ++i) {
       if (!contains(expr.operands[i], is_computed)) continue;
-      const Expr& condition = expr.operands[0];
-      const bool if_true = i == 1 && expr.op != Op::logical_or;
-      const bool is_guarded = way != Way::in_place && is_lazy(expr) && i > 0;
-      replace(expr.operands[i],
-              is_guarded ? both(guard, if_true ? condition : negation(condition)) : guard, way);
+      replace(expr.operands[i], way == Way::in_place ? guard : guard_of_operand(expr, i, guard), way);
     }
     if (!is_computed(expr)) return;
     const Expr element = unmarked(expr);

@@ -21,7 +21,7 @@ bool is_leaf(const Builder& builder, const Expr& expr, std::span<const VariableI
          std::ranges::all_of(expr.operands, [&](const Expr& subscript) {
            const auto affine = affine_in(subscript, indices);
            return affine && affine->dimensions().size() <= 1 &&
-                  !EffectAnalysis(builder.program).of(subscript).can_fail;
+                  !needs_guard(builder.program, subscript);
          });
 }
 
@@ -116,28 +116,6 @@ std::optional<Pattern> of_builtin(const Builder& builder, const Expr& call,
     return in_either(of(0, signs), of(1, signs));
   return keeps_zero(call) && (signs == Signs::ignored || !call.type.is_complex()) ? of(0, signs)
                                                                                   : std::nullopt;
-}
-
-/// Trying an expression on zeros that it might never have met must not hang or crash.
-bool may_not_return(const Builder& builder, const Expr& expr) {
-  return contains(expr, [&](const Expr& part) {
-    if (part.op != Op::call) return part.op == Op::extern_call;
-    bool found = false;
-    for_each_statement(
-        builder.program.source.functions[tree::FunctionId(part.id)].body,
-        [&](const tree::Stmt& stmt) {
-          const auto* loop = std::get_if<tree::Loop>(&stmt.node);
-          found |= loop && !(loop->counter && builder.is_constant(loop->counter->range));
-          for_each_expression(stmt,
-                              [&](const Expr& inner) { found |= may_not_return(builder, inner); });
-        });
-    return found;
-  });
-}
-
-bool can_try(const Builder& builder, const Expr& expr) {
-  // Recursion can fail, so the second test never meets it.
-  return !EffectAnalysis(builder.program).of(expr).can_fail && !may_not_return(builder, expr);
 }
 
 bool is_short_vector(const Type& type) {
@@ -250,7 +228,7 @@ std::optional<Background> background_of(const Builder& builder, const Expr& expr
     part = zero(part.type);
   });
   if (uses(background.value, indices) || names_array(background.value) ||
-      !can_try(builder, background.value))
+      needs_guard(builder.program, background.value))
     return of_zeros;
   return background;
 }
@@ -269,7 +247,7 @@ std::optional<Pattern> pattern_by_trial(const Builder& builder, const Expr& expr
   };
   Expr at_zeros = expr;
   put_zeros(at_zeros);
-  if (is_empty(pattern) || !follows_fewer(at_zeros, indices) || !can_try(builder, at_zeros) ||
+  if (is_empty(pattern) || !follows_fewer(at_zeros, indices) || needs_guard(builder.program, at_zeros) ||
       !(expr.type.is_scalar() || is_short_vector(expr.type)))
     return std::nullopt;
   pattern.hazards = {is_not_zero(at_zeros, signs)};

@@ -143,7 +143,7 @@ class ProductLowering {
     const bool of_vector = uses(expr, summed_.indices), of_scale = uses(expr, kept_);
     if (of_vector && of_scale) {
       if (expr.op == Op::element || expr.op == Op::reduce ||
-          EffectAnalysis(builder_.program).of(expr).can_fail)
+          needs_guard(builder_.program, expr))
         return false;
       for (std::size_t i = 0; i < expr.operands.size(); ++i)
         if (!find_parts(expr.operands[i], guards || (is_lazy(expr) && i > 0))) return false;
@@ -381,7 +381,7 @@ std::function<Expr()> match_product(Builder& builder, const Expr& expr, const Ex
   const tree::Reduction& reduction = builder.program.source.reductions[reduce.reduction];
   const bool adds = is_sum(reduction);
   if (!reduction.commutative || !has_flat_state(builder.program.source, reduction) ||
-      EffectAnalysis(builder.program).of(reduce.reduction).can_fail ||
+      EffectAnalysis(builder.program).of(reduce.reduction).needs_guard() ||
       names_array(reduce.domain.region))
     return {};
   const Space summed = lower_space(builder, reduce.domain);

@@ -98,7 +98,7 @@ class Interchange {
            std::ranges::all_of(part.operands, [&](const Expr& subscript) {
              const auto affine = affine_in(subscript, space_.indices);
              return affine && std::ranges::all_of(affine->factors, &Term::is_near) &&
-                    !EffectAnalysis(builder_.program).of(subscript).can_fail;
+                    !needs_guard(builder_.program, subscript);
            });
   }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/thresholds.h"
 #include "compiler/ir/effects.h"
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/lower/derived_reductions.h"
@@ -27,21 +28,20 @@ ReducePattern::ReducePattern(Builder& builder, const Expr& expr, const Site& out
   }
   kept_ = indices_.size();
   indices_.insert(indices_.end(), reduce_.domain.indices.begin(), reduce_.domain.indices.end());
-  // The results are computed whatever the enclosing condition, which must not be hiding a
-  // failure.
+  // The results are computed whatever the enclosing condition, so they must need no guard.
   const bool is_guarded = kept_ > 0 && outer.is_guarded();
-  needs_guard_ = is_guarded && may_stray(builder, expr, outer.space);
+  may_stray_ = is_guarded && may_stray(builder, expr, outer.space);
   const bool guard_suits = std::ranges::all_of(outer.space.indices, [&](const VariableId& index) {
     return uses(expr, {&index, 1}) || !uses(outer.guard, {&index, 1});
   });
   is_possible_ = reduce_.form <= Form::keyed && indices_.size() <= kernel::kMaxRank &&
-                 (!needs_guard_ || guard_suits) && !(is_guarded && may_do_harm());
+                 (!may_stray_ || guard_suits) && !(is_guarded && needs_guard(builder.program, expr));
   space_.indices = indices_;
   if (is_possible_) find_pattern();
 }
 
 bool ReducePattern::try_counting_gaps() {
-  if (!is_possible_ || needs_guard_ || !ignores_order()) return false;
+  if (!is_possible_ || may_stray_ || !ignores_order()) return false;
   find_background();
   for (const Expr& mask : reduce_.domain.mask)
     pattern_ = only_if(builder_, mask, std::move(pattern_), indices_);
@@ -64,7 +64,7 @@ Expr ReducePattern::operands_are_sparse() const {
 
 Expr ReducePattern::has_few_terms(const tree::Domain& window) const {
   // A listed term takes some hundred times as long as a dense one, and eight results' memory.
-  constexpr std::int64_t kTimeOfTerm = 256, kMemoryOfTerm = 8;
+  const std::int64_t kTimeOfTerm = threshold<std::int64_t>(256, 2), kMemoryOfTerm = threshold<std::int64_t>(8, 1);
   const Expr memory =
       times_size(builder_, integer(kMemoryOfTerm), lower_space(builder_, window).region);
   const Expr cost = builtin(Builtin::max, memory.type, {memory, as_real(integer(kTimeOfTerm))});
@@ -86,13 +86,6 @@ Expr ReducePattern::has_few_terms(const tree::Domain& window) const {
                                    times_size(builder_, integer(1), all.region)}));
   }
   return are_few;
-}
-
-bool ReducePattern::may_do_harm() const {
-  EffectAnalysis effects(builder_.program);
-  const auto needs_guard = [&](const Expr& value) { return effects.of(value).needs_guard(); };
-  return effects.of(expr_).can_fail || std::ranges::any_of(reduce_.inputs, needs_guard) ||
-         std::ranges::any_of(reduce_.domain.mask, needs_guard);
 }
 
 void ReducePattern::find_pattern() {

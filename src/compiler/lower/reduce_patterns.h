@@ -34,7 +34,7 @@ class ReducePattern {
   Space space_;  // Of those. Its region is known only once the query is emitted.
   std::size_t kept_ = 0;
   bool is_possible_ = false;
-  bool needs_guard_ = false;  // Then only a traversal will do, since it tests its subscripts first.
+  bool may_stray_ = false;  // Then only a traversal will do, since it tests its subscripts first.
   std::vector<std::pair<Region, int>> dimensions_;  // Of the enclosing ones.
   std::optional<Pattern> pattern_;
   bool skips_terms_ = false;      // Whether a sum leaves out elements that its mask would take.
@@ -45,7 +45,6 @@ class ReducePattern {
 
  private:
   /// If it is computed for a result that nobody wants. Its steps' own loops end on any input.
-  bool may_do_harm() const;
   void find_pattern();
   void find_background();
   /// Also of small arrays, which `is_sum` does not see through.

@@ -5,6 +5,7 @@
 #include "compiler/lower/counts.h"
 #include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/gaps.h"
+#include "compiler/lower/hazards.h"
 #include "compiler/lower/joins.h"
 #include "compiler/lower/patterns.h"
 #include "compiler/lower/queries.h"
@@ -43,16 +44,18 @@ class ReduceQuery : public ReducePattern {
 
   bool has_sparse_sums() const {
     Expr copy = expr_;
-    return is_possible_ && !needs_guard_ && reduce_.form == Form::fold && !sums_in(copy).empty();
+    return is_possible_ && !may_stray_ && reduce_.form == Form::fold && !sums_in(copy).empty();
   }
 
   /// Whether it is a sum whose results are zero wherever no entry falls. `wanted` says that the
   /// statement's target is sparse; otherwise this must be a product of sparse matrices.
   bool suits_sparse_result(bool wanted) const {
-    if (!is_sum_ || needs_guard_ || reduce_.form > Form::keyed || has_gaps_) return false;
+    if (!is_sum_ || may_stray_ || reduce_.form > Form::keyed || has_gaps_) return false;
     if (reduce_.form == Form::keyed)
       return (wanted || (has_pattern() && outer_.space.indices.size() > 1)) && !outer_.is_guarded();
     if (!has_pattern() || kept_ != outer_.space.indices.size()) return false;
+    // It is computed before its statement, so only the guard's uniform part can protect it.
+    if (!same(uniform_guard(outer_), outer_.guard) && may_read_outside()) return false;
     return wanted || (kept_ > 1 && leaves_of(*pattern_).size() > 1 && binds_results(*pattern_));
   }
 
@@ -78,17 +81,26 @@ class ReduceQuery : public ReducePattern {
     auto compute = [&] {
       emit_query(builder_, counts_gaps_ ? counting_query() : query(sparse_result));
     };
-    // A sparse result is computed before its statement's guard has been lowered.
-    const bool may_fail = kept_ > 0 && !needs_guard_ && !has_plain_subscripts(expr_);
-    const Expr is_needed = sparse_result ? boolean(true)
-                           : may_fail    ? lower_guard_anywhere(builder_, outer_)
-                                         : uniform_guard(outer_);
+    const Expr is_needed = !sparse_result && kept_ > 0 && !may_stray_ && may_read_outside()
+                               ? lower_guard_anywhere(builder_, outer_)
+                               : uniform_guard(outer_);
     if (constant_of(is_needed) == 1) return compute(), result_;
-    builder_.emit(If{builder_.hold(is_needed), builder_.collect(compute)});
+    const auto leave_zeros = [&] {
+      if (sparse_result) builder_.emit(Clear{array_of(result_)});
+    };
+    builder_.emit(
+        If{builder_.hold(is_needed), builder_.collect(compute), builder_.collect(leave_zeros)});
     return result_;
   }
 
  private:
+  /// Whether its own indices, or subscripts that it computes, might leave an array.
+  bool may_read_outside() const {
+    return outer_.is_guarded() &&
+           (!has_plain_subscripts(expr_) ||
+            may_stray(builder_, expr_, lower_space(builder_, reduce_.domain)));
+  }
+
   Query query(bool sparse_result) {
     Query query{.space = space_, .condition = condition_};
     if (has_pattern()) query.pattern = pattern_;
@@ -108,7 +120,7 @@ class ReduceQuery : public ReducePattern {
       return EntryWork{reduce.inputs, reduce.domain.mask, reduce.reduction, reduce.parameters,
                        result_};
     };
-    if (needs_guard_) {
+    if (may_stray_) {
       query.otherwise = [this] {
         store_value(lower_dense_reduce(builder_, *original_, {results_, outer_.guard}));
       };
@@ -347,8 +359,7 @@ void SparseSums::find(Expr& value, const Site& site, bool wanted) {
     return;
   }
   for (std::size_t i = 0; i < value.operands.size(); ++i)
-    find(value.operands[i], is_lazy(value) && i > 0 ? Site{site.space, value.operands[0]} : site,
-         wanted);
+    find(value.operands[i], {site.space, guard_of_operand(value, i, site.guard)}, wanted);
 }
 
 Expr SparseSums::are_sparse() const {

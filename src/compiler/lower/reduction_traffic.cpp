@@ -2,6 +2,7 @@
 // its elements, whichever are the fewest bytes.
 
 #include "compiler/lower/derived_reductions.h"
+#include "base/thresholds.h"
 #include "compiler/lower/inner_reductions.h"
 #include "compiler/lower/loop_order.h"
 #include "compiler/lower/queries.h"
@@ -68,7 +69,7 @@ Expr lower_either(Builder& builder, const Expr& expr, const Site& site, const Ex
 /// A whole reduction's round gives every process a state. If the elements are fewer bytes, they
 /// move in its place: to one process if the result is small, and otherwise to all.
 std::optional<Expr> lower_moving_elements(Builder& builder, const Expr& expr, const Site& site) {
-  constexpr std::size_t kLargeState = 8 << 10, kLeastGain = 4;
+  const std::size_t kLargeState = threshold<std::size_t>(8 << 10, 16), kLeastGain = 4;
   const tree::Reduce& reduce = expr.reduce[0];
   const std::size_t state = state_bytes(builder, reduce);
   if (state < kLargeState || reduce.form != Form::fold || uses(expr, site.space.indices))

@@ -5,8 +5,12 @@
 #include <numeric>
 #include <ranges>
 
+#include "compiler/ir/effects.h"
+#include "base/thresholds.h"
 #include "compiler/ir/reduction_traits.h"
+#include "compiler/ir/walk.h"
 #include "compiler/lower/derived_reductions.h"
+#include "compiler/lower/hazards.h"
 #include "compiler/lower/inner_reductions.h"
 #include "compiler/lower/loop_order.h"
 #include "compiler/lower/patterns.h"
@@ -63,12 +67,37 @@ class ReduceLowering {
 
   void begin(const tree::Reduce& written) {
     id_ = add_use(written, expr_.span);
-    site_.guard =
-        reduce_.form == Form::fold && !kept_.empty() ? outer_.guard : uniform_guard(outer_);
+    site_.guard = kept_.empty()                 ? uniform_guard(outer_)
+                  : reduce_.form == Form::fold ? outer_.guard
+                                               : guard_of_line();
     if (reduce_.form != Form::keyed && (reduce_.form != Form::fold || !kept_.empty()))
       site_.guard = both(site_.guard, has_results_);
     site_ = masked(builder_, site_, written.domain);
     for (const Expr& input : written.inputs) inputs_.push_back(lower_value(builder_, input, site_));
+  }
+
+  /// A line of a scan is wanted if any of its results is. That is worth finding out only if an
+  /// unwanted line could do harm.
+  Expr guard_of_line() {
+    const Expr uniform = uniform_guard(outer_);
+    if (same(uniform, outer_.guard) ||
+        !(needs_guard(builder_.program, expr_) || may_stray(builder_, expr_, outer_.space)))
+      return uniform;
+    const ArrayId mask = builder_.materialise("a mask", outer_.space, outer_.guard);
+    Expr is_wanted = builder_.at_index(mask, outer_.space);
+    tree::Reduce count{.reduction = builder_.count};
+    std::vector<std::pair<Region, int>> along;
+    for (int d = 0; d < outer_.space.region.rank(); ++d) {
+      if (std::ranges::count(site_.space.indices, outer_.space.indices[d])) continue;
+      along.emplace_back(outer_.space.region, d);
+      is_wanted.operands[d] =
+          builder_.read(count.domain.indices.emplace_back(builder_.new_local("", Type::integer())));
+    }
+    if (along.empty()) return is_wanted;
+    count.domain.region = builder_.read(builder_.product(along).variable);
+    count.inputs = {apply(Op::convert, Type::integer(), {is_wanted})};
+    const Expr wanted{.op = Op::reduce, .type = Type::integer(), .span = expr_.span, .reduce = {count}};
+    return negation(equal(lower_as_one_sweep(builder_, wanted, {outer_.space}), integer(0)));
   }
 
   /// For all but a whole reduction in lanes, whose loop applies the mask itself.
@@ -168,6 +197,9 @@ class ReduceLowering {
 
   /// Runs where the data is, unless tiles would then meet the elements out of order.
   void emit_sweep(Task task, std::vector<Expr> values) {
+    for (const Expr* value : values_of(std::as_const(task)))
+      use().inputs_can_fail |=
+          EffectAnalysis(builder_.program).of(*value).can_fail || contains(*value, is_computed);
     if (how_ == WholeRuns::on_every_worker)
       return builder_.emit_sweep(site_.space, std::move(task), std::nullopt, Sharing::replicated);
     if (const std::vector<int> ordered = ordered_dimensions(); ordered.size() > 1)
@@ -258,7 +290,7 @@ class ReduceLowering {
   Lines::Inner lower_inner(const InnerReductions::One& inner) {
     Lines::Inner lowered{add_use(inner.use, inner.span), inner.result};
     const Site site =
-        masked(builder_, inner.can_fail ? site_ : Site{site_.space}, inner.use.domain);
+        masked(builder_, inner.needs_guard ? site_ : Site{site_.space}, inner.use.domain);
     for (const Expr& input : inner.use.inputs)
       lowered.inputs.push_back(lower_value(builder_, input, site));
     transpose_strided_operands(builder_, site_.space, lowered.inputs);
@@ -271,7 +303,7 @@ class ReduceLowering {
   /// A bool: whether sending the elements to their keys' owners takes fewer bytes than sending a
   /// state for every key from every tile. Nothing, if states are too small for it to matter.
   std::optional<Expr> elements_are_fewer_bytes(const Region& keys) {
-    constexpr std::size_t kLargeState = 256, kLeastGain = 16;
+    const std::size_t kLargeState = threshold<std::size_t>(256, 16), kLeastGain = threshold<std::size_t>(16, 1);
     const std::size_t state = size_of(builder_.program.source.variables[declaration().state].type);
     std::size_t record = 0;
     for (const Expr& input : inputs_) record += size_of(input.type);

@@ -4,6 +4,8 @@
 
 #include "base/errors.h"
 #include "compiler/ir/affine.h"
+#include "base/thresholds.h"
+#include "compiler/ir/effects.h"
 #include "compiler/lower/patterns.h"
 #include "compiler/lower/sparse_zeros.h"
 #include "compiler/lower/values.h"
@@ -112,17 +114,12 @@ Expr& total_in(Expr& value) {
 /// changes, as time does in a history. A checkpoint then stores only that layer.
 std::optional<Expr> layers_reached(Builder& builder, const Region& target,
                                    const tree::Reduce& updates) {
-  const auto may_fail = [](const Expr& part) {
-    constexpr Op kSafe[] = {Op::literal,  Op::variable, Op::negate, Op::add,
-                            Op::subtract, Op::multiply, Op::divide, Op::builtin};
-    return std::ranges::count(kSafe, part.op) == 0;
-  };
   std::vector<Expr> ranges;
   bool narrows = false;
   for (int d = 0; const Expr& key : updates.keys) {
     Expr& range = ranges.emplace_back(axis(builder.program, target, d++));
     if (builder.loop_depth == 0 || constant_of(key) || uses(key, updates.domain.indices) ||
-        contains(key, may_fail))
+        names_array(key) || needs_guard(builder.program, key))
       continue;
     // A key that is outside is an error only if some update is made, which then names all of it.
     const Expr is_inside = builtin(Builtin::range_contains, Type::boolean(), {range, key});
@@ -150,7 +147,7 @@ bool is_single_index(const Builder& builder, const tree::Domain& domain) {
 
 void lower_adding_by_key(Builder& builder, const tree::Domain& domain, Expr target, Expr value) {
   // Planning a scatter costs about this many elements of a pass, for each update.
-  constexpr std::int64_t kUpdateCost = 16;
+  const std::int64_t kUpdateCost = threshold<std::int64_t>(16, 1);
   const Type& type = target.type;
   const bool keeps_signs = !builder.may_be_sparse.contains(array_of(target)) ||
                            builder.program.arrays[array_of(target)].info.keeps_zero_signs;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/thresholds.h"
 #include "compiler/ir/expressions.h"
 
 namespace tessel::lower {
@@ -11,7 +12,7 @@ namespace {
 using namespace ir;
 
 /// Smaller states are combined whole, and smaller results are given to everyone.
-constexpr std::size_t kSplitFromBytes = 1024, kSpreadFromBytes = 64 << 10;
+const std::size_t kSplitFromBytes = threshold<std::size_t>(1024, 16), kSpreadFromBytes = threshold<std::size_t>(64 << 10, 32);
 
 using Code = std::optional<tree::Block>;  // None, if it could not be derived.
 
@@ -124,10 +125,12 @@ class Narrowing {
     tree::Block kept;
     for (const tree::Stmt& stmt : block) {
       std::set<std::uint32_t> fields;
+      int whole_uses = 0;  // Of `state` or `right`, which concern every field.
       walk(tree::Block{stmt}, [&](const Expr& expr) {
         if (is_wide_field(expr)) fields.insert(expr.id);
+        whole_uses += (expr.op == Op::variable && uses(expr, wide_)) - is_wide_field(expr);
       });
-      if (leaks({stmt}, wide_[0]) || (as<tree::Declare>(stmt) && !fields.empty())) return {};
+      if (whole_uses > 0 || leaks({stmt}, wide_[0]) || (as<tree::Declare>(stmt) && !fields.empty())) return {};
       if (fields.size() <= 1) {
         if (fields.empty() || fields.contains(number)) kept.push_back(stmt);
         continue;

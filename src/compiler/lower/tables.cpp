@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/thresholds.h"
 #include "compiler/ir/affine.h"
 #include "compiler/ir/effects.h"
 #include "compiler/lower/sparse_zeros.h"
@@ -101,15 +102,26 @@ class CallOfTables {
     tree::Function function = builder_.program.source.functions[tree::FunctionId(call.id)];
     const std::size_t values = function.parameters.size();
     Scope scope{.is_function = true};
+    // Past some number, calls share copies that know nothing of their arguments. Otherwise a chain
+    // of functions that each call the next twice would double at every link.
+    const std::size_t kMostCopies = threshold<std::size_t>(100, 0);
+    const bool is_shared = copies_.size() > kMostCopies;
     for (std::size_t i = 0; i < values; ++i)
-      scope.locals[function.parameters[i]] = known(call.operands[i], caller);
+      scope.locals[function.parameters[i]] =
+          is_shared ? std::nullopt : known(call.operands[i], caller);
     for (std::size_t i = 0; i < function.tables.size(); ++i)
       scope.arrays[function.tables[i].value] = caller.array(call.operands[values + i]);
+    call.operands.resize(values);
+    const std::pair key(call.id, scope.arrays);
+    if (is_shared && shared_.contains(key)) {
+      call.id = shared_.at(key);
+      return;
+    }
     function.tables.clear();
     lower(function.body, scope);
-    call.operands.resize(values);
     call.id = builder_.program.source.functions.add(std::move(function)).value;
     copies_.emplace(call.id);
+    if (is_shared) shared_[key] = call.id;
   }
 
   void lower(tree::Block& body, Scope& scope) {
@@ -173,6 +185,8 @@ class CallOfTables {
   const Space& space_;
   std::vector<Passed> tables_;
   std::set<tree::FunctionId> copies_;
+  /// By the original function and its arrays.
+  std::map<std::pair<std::uint32_t, std::map<std::uint32_t, ArrayId>>, std::uint32_t> shared_;
 };
 
 }  // namespace
@@ -184,9 +198,9 @@ Table::Table(const Builder& builder, ArrayId array,
   std::set<int> taken;
   for (std::size_t a = 0; a < subscripts.size(); ++a) {
     const auto affine = subscripts[a] ? affine_in(*subscripts[a], space.indices) : std::nullopt;
-    // An offset is evaluated before the sweep, where no guard could keep it from failing.
+    // An offset is evaluated before the sweep, where no guard could protect it.
     if (!affine || affine->dimensions().size() > 1 ||
-        EffectAnalysis(builder.program).of(*subscripts[a]).can_fail)
+        needs_guard(builder.program, *subscripts[a]))
       continue;
     const int d = affine->dimensions().empty() ? -1 : affine->dimensions()[0];
     if (d >= 0 && (!affine->factors[d].is(1) || taken.contains(d))) continue;
@@ -267,15 +281,14 @@ Expr Table::read_with_border(const Builder& builder, Expr view, const Expr& elem
   for (int a = 0; a < source.region.rank(); ++a) {
     const bool is_inside = followed_[a] && followed_[a]->is_inside;
     const Expr count = is_inside ? integer(1) : builder.count_of(source.region, a);
-    Expr position = apply(Op::subtract, Type::integer(),
-                          {element.operands[a], builder.first_of(source.region, a)});
-    if (followed_[a])
-      position = integer(0);
-    else if (!source.region.axes[a].unit_stride)
-      position = builtin(
-          border == Border::constant ? Builtin::position_if_on_stride : Builtin::range_position,
-          Type::integer(), {axis(builder.program, source.region, a), element.operands[a]});
+    const std::vector range_and_index{axis(builder.program, source.region, a), element.operands[a]};
     if (border == Border::constant) {
+      const Expr position =
+          followed_[a] ? integer(0)
+          : source.region.axes[a].unit_stride
+              ? apply(Op::subtract, Type::integer(),
+                      {element.operands[a], builder.first_of(source.region, a)})
+              : builtin(Builtin::position_if_on_stride, Type::integer(), range_and_index);
       operands.insert(operands.end(), {position, count});
       continue;
     }
@@ -287,7 +300,7 @@ Expr Table::read_with_border(const Builder& builder, Expr view, const Expr& elem
         0,
         "this index is outside " + builder.program.quoted_as_written(element) + ", which is empty"};
     operands.push_back(
-        after(has_any, builtin(kFolds.at(border), Type::integer(), {position, count})));
+        after(has_any, followed_[a] ? integer(0) : builtin(kFolds.at(border), Type::integer(), range_and_index)));
   }
   return builtin(border == Border::constant ? Builtin::look_up_or : Builtin::look_up, element.type,
                  operands);
@@ -319,7 +332,7 @@ Expr Table::fits(const Builder& builder) const {
       Builtin::can_look_up, Type::boolean(),
       {builtin(Builtin::tile_count, Type::integer(), {}), builder.read(space_.region.variable),
        bits(space_.region.rank(), is_followed), builder.read(region.variable),
-       bits(region.rank(), [&](int a) { return !followed_[a]; })});
+       bits(region.rank(), [&](int a) { return !followed_[a]; }), integer(threshold(16384, 4))});
 }
 
 Expr lower_tables(Builder& builder, Expr call, const Site& site) {

@@ -97,7 +97,10 @@ bool TraversalLowering::is_shared_by_entries(const Expr& reduce) const {
 }
 
 bool TraversalLowering::accept(const Expr& expr, bool guarded, bool is_inner) {
-  if (EffectAnalysis(builder_.program).of(expr).can_fail) return false;
+  const Effects effects = EffectAnalysis(builder_.program).of(expr);
+  // Subscripts and reductions are evaluated before the conditions around them.
+  const bool goes_first = expr.op == Op::element || expr.op == Op::reduce;
+  if (effects.can_fail || (guarded && goes_first && effects.needs_guard())) return false;
   if (expr.op == Op::element) return accept_element(expr, guarded);
   if (expr.op == Op::reduce)
     return !is_inner && expr.reduce[0].form == tree::Reduce::Form::fold &&
@@ -136,8 +139,7 @@ bool TraversalLowering::accept_inner(const tree::Reduce& reduce, bool guarded) {
   if (indices_.size() + domain.indices.size() > kernel::kMaxRank || names_array(domain.region) ||
       std::ranges::any_of(reduce.parameters, names_array) ||
       !has_flat_state(builder_.program.source,
-                      builder_.program.source.reductions[reduce.reduction]) ||
-      EffectAnalysis(builder_.program).of(reduce.reduction).can_fail)
+                      builder_.program.source.reductions[reduce.reduction]))
     return false;
   const Region region = lower_space(builder_, domain).region;
   for (int d = 0; VariableId index : domain.indices) {

@@ -30,8 +30,7 @@ Expr lower_lazy(Builder& builder, Expr lazy, const Site& site) {
   if (site.is_scalar() && std::any_of(lazy.operands.begin() + 1, lazy.operands.end(), names_array))
     return lower_as_branch(builder, lazy, condition);
   for (std::size_t i = 1; i < lazy.operands.size(); ++i) {
-    const bool if_true = i == 1 && lazy.op != Op::logical_or;
-    const Site taken{site.space, both(site.guard, if_true ? condition : negation(condition))};
+    const Site taken{site.space, guard_of_operand(lazy, i, site.guard)};
     lazy.operands[i] = lower_value(builder, std::move(lazy.operands[i]), taken);
   }
   return lazy;

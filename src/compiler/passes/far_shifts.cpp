@@ -40,12 +40,12 @@ class ShiftFinder {
   }
 
  private:
-  /// The same value as a formula in the launch's settings, if there is one that cannot fail.
+  /// The same value as a formula in the launch's settings, if there is one that needs no guard.
   std::optional<Expr> at_launch(Expr value) const {
     constexpr std::size_t kMostNodes = 400;
-    bool is_known = !EffectAnalysis(program_).of(value).can_fail;
+    bool is_known = !needs_guard(program_, value);
     rewrite(value, [&](Expr& part) {
-      is_known &= part.op != Op::call && part.op != Op::extern_call;
+      is_known &= part.op != Op::call;  // It may read other variables.
       if (part.op != Op::variable) return;
       const auto formula = formulas_.find(VariableId(part.id));
       is_known &= formula != formulas_.end();

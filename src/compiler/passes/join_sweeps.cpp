@@ -67,6 +67,8 @@ class Arrangement {
  private:
   bool add_dependences(std::size_t i, std::size_t j) {
     if (!conflict(effects_[i], effects_[j])) return true;
+    // The check must have held at every index, on every worker.
+    if (effects_[i].can_fail && effects_[j].may_do_harm()) return false;
     if (may_store_outside(tasks_[i]) || may_store_outside(tasks_[j])) return false;
     const Expr *first = target_of(tasks_[i]), *second = target_of(tasks_[j]);
     if (first && second && first->id == second->id && !same(*first, *second)) return false;
@@ -116,12 +118,10 @@ class Arrangement {
       return is_aligned(program_, *element, sweep_.region) && !named.product &&
              !named.info.is_operator;
     };
-    return overwritten_by(program_, task, sweep_.region) && !effects_[i].can_fail &&
+    return overwritten_by(program_, task, sweep_.region) && !effects_[i].needs_guard() &&
            can_pass_between_stages(*target_of(task)) &&
            std::ranges::all_of(elements_read(task), is_plain) &&
-           !contains(std::get<Store>(task.work).value, [](const Expr& part) {
-             return part.op == Op::extern_call || part.op == Op::call;
-           });
+           !contains(std::get<Store>(task.work).value, [](const Expr& part) { return part.op == Op::call; });
   }
 
   /// The tasks to compute redundantly on ghosts, so that their readers need no seam; and all the

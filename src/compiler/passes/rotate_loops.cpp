@@ -89,13 +89,13 @@ class Rotation {
     const Effects own = effects_.of(*tail);
     const bool simple =
         !contains(std::get<Store>(sweep->tasks[0].work).value, [&](const Expr& part) {
-          return part.op == Op::call || part.op == Op::extern_call ||
+          return part.op == Op::call ||
                  (part.op == Op::variable && !is_small(part.type)) ||
                  (part.op == Op::element && (program_.arrays[array_of(part)].product ||
                                              !is_aligned(program_, part, sweep->region)));
         });
     // Reading the target only to keep it would cost what the move saves.
-    if (!simple || own.can_fail || !own.arrays.read.contains(*array)) return false;
+    if (!simple || own.needs_guard() || !own.arrays.read.contains(*array)) return false;
 
     for (auto other = body.begin(); other != body.end(); ++other) {
       if (const auto* declare = other->as<Declare>(); declare && own.arrays.has(declare->array))

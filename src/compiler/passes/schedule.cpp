@@ -61,8 +61,10 @@ class Scheduler {
   /// A light statement is scheduled only when something needs it. So arrays are declared late, and
   /// scalar code between two sweeps does not keep them apart.
   static bool is_light(const Node& node) {
+    const auto* branch = node.statement.as<If>();
     return node.statement.as<Scalar>() || node.statement.as<Declare>() ||
-           node.statement.as<Settle>() || node.statement.as<Prepare>();
+           node.statement.as<Settle>() || node.statement.as<Prepare>() ||
+           (branch && branch->asks == If::Asks::if_inside);
   }
 
   /// The statements that wait only for light ones, or if they are sweeps, for the open sweep.

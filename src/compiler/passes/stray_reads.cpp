@@ -10,21 +10,14 @@ namespace tessel::passes {
 
 using namespace ir;
 
-namespace {
-
-void add_reads_outside_branches(const Expr& expr, ArrayId array, std::vector<Expr>& reads) {
-  if (expr.op == Op::element && array_of(expr) == array &&
-      std::ranges::none_of(reads, [&](const Expr& read) { return same(read, expr); }))
-    reads.push_back(expr);
-  for (const Expr& operand : sure_operands(expr)) add_reads_outside_branches(operand, array, reads);
-}
-
-}  // namespace
-
-std::vector<Expr> sure_reads(const Task& task, ArrayId array) {
+std::vector<Expr> unchecked_reads(const Task& task, ArrayId array) {
   std::vector<Expr> reads;
-  for (const Expr* value : task.mask ? std::vector{&*task.mask} : values_of(task))
-    add_reads_outside_branches(*value, array, reads);
+  for (const Expr* value : values_of(task))
+    for_each_read(*value, [&](const Expr& element, bool is_checked) {
+      const auto is_same = [&](const Expr& read) { return same(read, element); };
+      if (!is_checked && array_of(element) == array && std::ranges::none_of(reads, is_same))
+        reads.push_back(element);
+    });
   return reads;
 }
 

@@ -5,8 +5,8 @@
 
 namespace tessel::passes {
 
-/// The reads of the array that are made at every index. The kernel itself checks all others.
-std::vector<ir::Expr> sure_reads(const ir::Task& task, ir::ArrayId array);
+/// The reads of the array that the kernel leaves to the runtime to check.
+std::vector<ir::Expr> unchecked_reads(const ir::Task& task, ir::ArrayId array);
 
 /// Statements that fail if `read`, each of whose subscripts follows one index at most, would. They
 /// declare the array afresh, so they do not need its values.

@@ -81,10 +81,12 @@ class Substitution {
       const std::size_t at = user->statement - first;
       if (user->clashes) block.insert(block.begin() + at + 1, store_aside(block[at], element));
       Block checks;
-      for (const Expr& read : user->might_stray)
-        std::ranges::move(
-            fail_if_outside(program_, procedure_, block[at].as<Sweep>()->region, read),
-            std::back_inserter(checks));
+      Sweep& sweep = *block[at].as<Sweep>();
+      for (const Expr& read : user->might_stray) {
+        std::ranges::move(fail_if_outside(program_, procedure_, sweep.region, read),
+                          std::back_inserter(checks));
+        sweep.tasks[0].checks.push_back(checks.back().as<If>()->condition);
+      }
       block.insert(block.begin() + at, checks.begin(), checks.end());
     }
     return block.size() != before;
@@ -104,6 +106,7 @@ class Substitution {
     const bool takes_product = contains(store.value, [&](const Expr& part) {
       return part.op == Op::element && program_.arrays[array_of(part)].product;
     });
+    const bool is_anchored = needs_guard(program_, store.value);  // To the indices of its region.
     std::vector<User> users;
     bool still_needed = liveness_.after(definition).contains(array);
     for (Statement& statement : rest) {
@@ -115,15 +118,18 @@ class Substitution {
         auto* user = statement.as<Sweep>();
         const std::optional<double> work = user ? work_for(*user, store) : std::nullopt;
         if (!work) break;
-        if (takes_product && std::holds_alternative<Lines>(user->tasks[0].work)) break;
+        // Where lines are reduced, and so how their terms are grouped, depends on their tables.
+        if (std::holds_alternative<Lines>(user->tasks[0].work) &&
+            (takes_product || contains(store.value, is_table)))
+          break;
         const bool needed_later = liveness_.after(statement).contains(array) &&
                                   overwritten_by(program_, user->tasks[0], user->region) != array;
         const bool clash = clashes(*user, store.value, *work < 1);
         if (clash && (needed_later || !can_store_aside(*user, store.target))) break;
         const bool is_part = *work < 1 || !same_placement(program_, *user, source);
-        if (is_part && (clash || takes_product || !can_take_part(*user, source, array))) break;
+        if (is_part && (clash || takes_product || is_anchored || !can_take_part(*user, source, array))) break;
         users.push_back({&statement, clash,
-                         is_part ? sure_reads(user->tasks[0], array) : std::vector<Expr>(), *work});
+                         is_part ? unchecked_reads(user->tasks[0], array) : std::vector<Expr>(), *work});
         still_needed = needed_later;
       }
       if (effects.arrays.written.contains(array) || conflict(inputs, effects)) break;
@@ -141,6 +147,7 @@ class Substitution {
           if (part.op == Op::element && part.id == array.value)
             part = *value_at(store.value, part, user.statement->as<Sweep>()->region.rank());
         });
+      std::ranges::copy(source.tasks[0].checks, std::back_inserter(task.checks));
       task.absorbed.push_back(definition.span);
       for (const Span span : source.tasks[0].absorbed)
         if (!std::ranges::count(task.absorbed, span)) task.absorbed.push_back(span);

@@ -92,7 +92,7 @@ TESSEL_MEMBERS(Fail, text)
 TESSEL_MEMBERS(Measure, result, file, array, dimension)
 TESSEL_MEMBERS(Read, array, file)
 TESSEL_MEMBERS(Write, array, file)
-TESSEL_MEMBERS(Step, action, spans)
+TESSEL_MEMBERS(Step, action, spans, settles_traps)
 TESSEL_MEMBERS(Parameter, name, type, required, slot, is_set, span)
 TESSEL_MEMBERS(Extern, library, symbol, span)
 TESSEL_MEMBERS(Plan, sources, frame_bytes, composites, kernel_count, subnormals, parameters,

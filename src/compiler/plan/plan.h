@@ -289,6 +289,7 @@ struct Step {
                MultiplyMatrices>
       action;
   std::vector<Span> spans;  // The statements whose work it does.
+  bool settles_traps = false;  // It could hang or call out on the values that stand in after one.
 };
 
 /// Before the first step, a parameter that is set gets its value in `value` and true in `is_set`.

@@ -11,14 +11,26 @@ std::int64_t cut_off(__int128 value) {
   return static_cast<std::int64_t>(std::clamp<__int128>(value, 1 - kFar, kFar - 2));
 }
 
+/// The least and the greatest value of one subscript, over a box that is not empty.
+std::pair<__int128, __int128> extremes(const Affine& map, int a, const Box& box) {
+  __int128 least = map.base[a], most = map.base[a];
+  for (int d = 0; d < map.sweep_rank; ++d) {
+    const __int128 step = map.slope[a][d];
+    if (step == 0) continue;
+    least += step * (step > 0 ? box.low[d] : box.high[d] - 1);
+    most += step * (step > 0 ? box.high[d] - 1 : box.low[d]);
+  }
+  return {least, most};
+}
+
 /// Whether any position of `box` is one that `first_stray` looks for.
 bool has_stray(const Affine& indices, const Box& box, const Region& region) {
-  const Box image = indices.image(box);
   const Point first = indices(box.low);
   for (int a = 0; a < region.rank; ++a) {
     const kernel::Range& range = region.ranges[a];
     const __int128 last = range.first + __int128{range.count - 1} * range.stride;
-    if (image.low[a] < range.first || image.high[a] - 1 > last) return true;
+    const auto [least, most] = extremes(indices, a, box);
+    if (least < range.first || most > last) return true;
     if (range.stride == 1) continue;
     if ((__int128{first[a]} - range.first) % range.stride != 0) return true;
     for (int d = 0; d < box.rank; ++d)
@@ -50,13 +62,7 @@ Box Affine::image(const Box& box) const {
   Box bounds{array_rank};
   if (box.empty()) return bounds;
   for (int a = 0; a < array_rank; ++a) {
-    __int128 least = base[a], most = base[a];
-    for (int d = 0; d < sweep_rank; ++d) {
-      const __int128 step = slope[a][d];
-      if (step == 0) continue;
-      least += step * (step > 0 ? box.low[d] : box.high[d] - 1);
-      most += step * (step > 0 ? box.high[d] - 1 : box.low[d]);
-    }
+    const auto [least, most] = extremes(*this, a, box);
     bounds.low[a] = cut_off(least);
     bounds.high[a] = cut_off(most) + 1;
   }

@@ -1,5 +1,9 @@
 #include "data/dense/box.h"
 
+#include <span>
+
+#include "base/kernel/ranges.h"
+
 #include <fmt/format.h>
 
 #include <cstring>
@@ -54,7 +58,14 @@ Box grown(const Box& box, const Point& below, const Point& above) {
 Region Region::at(const void* ranges, int rank) {
   Region region{rank};
   std::memcpy(region.ranges.data(), ranges, rank * sizeof(kernel::Range));
+  for (kernel::Range& range : std::span(region.ranges).first(rank))
+    if (range.count < 2) range.stride = 1;
   return region;
+}
+
+bool Region::operator==(const Region& other) const {
+  return std::ranges::equal(std::span(ranges).first(rank), std::span(other.ranges).first(other.rank),
+                            kernel::range_equal);
 }
 
 Region Region::of(std::initializer_list<std::int64_t> extents) {

@@ -86,7 +86,7 @@ struct Region {
   int rank = 0;
   std::array<kernel::Range, kMaxRank> ranges{};
 
-  /// From `rank` ranges as they lie in the frame.
+  /// From `rank` ranges as they lie in the frame. One of fewer than two indices gets the stride 1.
   static Region at(const void* ranges, int rank);
   /// [0..extents[0], 0..extents[1], ...].
   static Region of(std::initializer_list<std::int64_t> extents);
@@ -98,7 +98,8 @@ struct Region {
   Region factor(int first, int count) const;
   Point index_at(const Point& position) const;
 
-  bool operator==(const Region&) const = default;
+  /// Whether each dimension has the same indices, however they were written.
+  bool operator==(const Region& other) const;
 };
 
 /// The number of indices, or nothing if that does not fit in 63 bits.

@@ -1,10 +1,12 @@
 #include "data/dense/cuts.h"
 
+#include "base/thresholds.h"
+
 namespace tessel::dense {
 namespace {
 
 /// Rows shorter than this vectorise badly and waste cache lines on their ghosts.
-constexpr std::int64_t kShortRow = 256;
+const std::int64_t kShortRow = threshold<std::int64_t>(256, 2);
 
 /// Halves the tiles across `dimension`, as evenly as whole planes allow.
 Cut halve(const Box& box, int dimension, int tiles) {

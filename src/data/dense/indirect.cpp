@@ -4,6 +4,7 @@
 #include <cstring>
 #include <numeric>
 
+#include "base/thresholds.h"
 #include "base/copying.h"
 #include "base/errors.h"
 #include "base/kernel/subscripts.h"
@@ -200,7 +201,7 @@ void Gather::run(Team& team, const Array& source, const Array& positions, Array&
 
 void Gather::copy_if_it_pays(Team& team, const Array& source, const Array& positions) {
   // Making any plan takes about as long as receiving so many elements.
-  constexpr double kElementsPerPlan = 4096, kMostCopiedBytes = 8 << 20;
+  const double kElementsPerPlan = threshold<double>(4096, 4), kMostCopiedBytes = 8 << 20;
   const Region& region = source.region();
   const double earlier = std::exchange(
       planned_, planned_ + kElementsPerPlan + positions.region().size() / team.size());

@@ -1,5 +1,6 @@
 #include "data/dense/registry.h"
 
+#include "base/thresholds.h"
 #include "base/errors.h"
 
 namespace tessel::dense {
@@ -28,7 +29,7 @@ double likeness(const Region& a, const Region& b) {
 
 /// All that lies beyond the model's region falls to its outer tiles.
 bool stays_balanced(const Layout& model, const Region& region) {
-  constexpr double kMostGrowth = 1.5, kFewElements = 512;
+  const double kMostGrowth = 1.5, kFewElements = threshold<double>(512, 2);
   return model.carried_to(region).fullest() <= kMostGrowth * model.fullest() + kFewElements;
 }
 
@@ -56,7 +57,7 @@ void Registry::settle_in_layers(const Region& region, int layer_rank) {
   const int leading = region.rank - layer_rank;
   const Region layer = region.factor(leading, layer_rank);
   // A log of short rows is better cut between them: a checkpoint then finds one tile changed.
-  constexpr std::int64_t kLeastLayer = 1024;
+  const std::int64_t kLeastLayer = threshold<std::int64_t>(1024, 4);
   if (layer.size() < kLeastLayer) return;
   SharedLayout model = find(layer);
   if (!model) model = make(decide(layer, false));  // Not settled, since an operator may yet choose.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/thresholds.h"
 #include "base/copying.h"
 #include "comm/collectives/routes.h"
 #include "data/reductions/table.h"
@@ -12,13 +13,13 @@ namespace {
 
 /// A reduction along dimensions may be nearly local. From this much result for each worker, it pays
 /// to ask whether it is: whether nobody has more than a few owners to serve.
-constexpr double kAskFromBytes = 16 << 10;
+const double kAskFromBytes = threshold<double>(16 << 10, 16);
 
 StateTable::Kind kind_for(const Operation& operation, const StateTable::Shape& shape) {
   if (shape.whole) return StateTable::Kind::strand;
   if (!shape.dimensions->empty()) return StateTable::Kind::box;
   // A direct table may take this much for each element, and a little besides.
-  constexpr double kBytesPerElement = 32, kFreeBytes = 16 << 10;
+  const double kBytesPerElement = 32, kFreeBytes = threshold<double>(16 << 10, 16);
   const bool is_small = double(shape.bins->keys()) * operation.state_bytes() <=
                         kFreeBytes + kBytesPerElement * shape.elements.size();
   return is_small && !operation.plan->at_owners ? StateTable::Kind::direct

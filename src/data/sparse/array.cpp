@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/thresholds.h"
 #include "comm/collectives/setup.h"
 
 namespace tessel::sparse {
@@ -25,7 +26,7 @@ const Sorted& Array::sorted(collectives::Team& team) {
 }
 
 void Array::update(collectives::Team& team, Updates updates) {
-  constexpr std::int64_t kMostPerEntry = 4, kAlwaysWaiting = 1 << 22;
+  const std::int64_t kMostPerEntry = 4, kAlwaysWaiting = threshold<std::int64_t>(1 << 22, 4);
   if (!waiting_ ||
       waiting_->turns > std::max(kMostPerEntry * nonzeros_, kAlwaysWaiting * team.tiles()))
     sorted(team);

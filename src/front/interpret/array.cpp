@@ -2,21 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "base/kernel/ranges.h"
+#include "base/kernel/subscripts.h"
 #include "base/types/values.h"
 
 namespace tessel::interpret {
-namespace {
-
-/// The position that stands in for `position` along a dimension of `count`.
-std::int64_t bring_inside(std::int64_t position, std::int64_t count, Border border) {
-  if (border == Border::clamp) return kernel::clamp(position, std::int64_t{0}, count - 1);
-  if (border == Border::wrap) return kernel::remainder(position, count);
-  const std::int64_t phase = kernel::remainder(position, 2 * count);  // c b a | a b c | c b a
-  return phase < count ? phase : 2 * count - 1 - phase;
-}
-
-}  // namespace
 
 Region to_region(const Bytes& value) {
   Region region;
@@ -63,10 +52,10 @@ std::string to_string(const Region& region) {
 
 std::optional<Bytes> Array::read(Index index) const {
   if (border != Border::none && border != Border::constant) {
-    for (std::size_t d = 0; d < region.size() && !elements.empty(); ++d) {
-      const std::int64_t position = kernel::range_position(region[d], index[d]);
-      index[d] = kernel::range_index(region[d], bring_inside(position, region[d].count, border));
-    }
+    const auto bring_inside = border == Border::clamp  ? kernel::clamp_index
+                              : border == Border::wrap ? kernel::wrap_index
+                                                       : kernel::reflect_index;
+    for (std::size_t d = 0; d < region.size(); ++d) index[d] = bring_inside(region[d], index[d]);
   }
   if (const auto position = position_in(region, index)) {
     const std::byte* element = elements.data() + *position * element_bytes;

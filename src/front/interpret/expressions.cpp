@@ -8,6 +8,7 @@
 #include "base/types/values.h"
 #include "front/interpret/interpreter.h"
 #include "front/interpret/scalars.h"
+#include "front/tree/outside.h"
 #include "front/tree/sparseness.h"
 
 namespace tessel::interpret {
@@ -58,6 +59,7 @@ Bytes Interpreter::evaluate(const Expr& expr) {
       return part_of(expr);
     case Op::range: {
       const Index bounds = integers(operands);
+      if (kernel::is_too_long(bounds[0], bounds[1])) fail(expr.span, tree::kRangeIsTooLong);
       return to_bytes(kernel::range_make(bounds[0], bounds[1]));
     }
     case Op::region_of:

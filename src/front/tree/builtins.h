@@ -20,7 +20,7 @@ enum class Builtin : std::uint8_t {
   range_first, range_count, range_stride, range_last, range_end, range_index, range_position,
   range_contains, range_equal, range_by, range_at, range_of, range_in, range_meet,
   // Only lowering makes the rest, so the interpreter never meets them.
-  after, tile_count, multiply_sparse, without_zero_sign, clamp_index, wrap_index, reflect_index,
+  after, checked_in_kernel, tile_count, multiply_sparse, without_zero_sign, clamp_index, wrap_index, reflect_index,
   clamp_position, wrap_position, reflect_position, position_if_on_stride, look_up, look_up_or,
   look_up_at_float, can_look_up, multiply_first, computed,
 };
@@ -116,6 +116,7 @@ inline constexpr BuiltinInfo kBuiltins[] = {
     {Builtin::range_in, "range_in"},
     {Builtin::range_meet, "range_meet"},
     {Builtin::after, "after"},
+    {Builtin::checked_in_kernel, "checked_in_kernel"},
     {Builtin::tile_count, "tile_count"},
     {Builtin::multiply_sparse, "multiply_sparse"},
     {Builtin::without_zero_sign, "without_zero_sign"},

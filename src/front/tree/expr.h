@@ -58,7 +58,7 @@ enum class Op {
 
   // A region is a product of ranges, which are regions of rank 1. All other operations on regions
   // are builtins on ranges; of those only `range_by` makes a stride other than its operands'.
-  range,      // low, high: the stride is 1.
+  range,      // low, high: the stride is 1. Fails if that is 2^63 indices or more.
   product,    // Regions.
   axis,       // Dimension `id` of a region.
   region_of,  // The region of the array `id`.

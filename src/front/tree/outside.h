@@ -12,6 +12,8 @@ inline const char* cure_for_reading_outside(bool is_named, bool in_parallel, boo
   return is_negative ? "a negative index does not count from the end: write `a[size(a) - 1]`" : "";
 }
 
+inline constexpr char kRangeIsTooLong[] = "this range has 2^63 indices or more";
+
 inline std::string too_large_calls_message() {
   return "these nested calls need too much memory; write the recursion as a loop";
 }

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "base/thresholds.h"
 #include "comm/collectives/setup.h"
 #include "data/sparse/locator.h"
 #include "data/sparse/placing/clusters.h"
@@ -32,7 +33,7 @@ constexpr std::int64_t kMostMessages = 64;
 constexpr double kFusedShare = 0.5;
 
 /// A side this short rides in a round for less than its own messages would cost.
-constexpr std::int64_t kMostReplicated = 2048;
+const std::int64_t kMostReplicated = threshold<std::int64_t>(2048, 2);
 /// A side this many times shorter than the other is no home.
 constexpr double kLopsided = 16;
 

@@ -1,0 +1,19 @@
+// Sizes at which Tessel changes its way of doing something. Every way must give the right answer at
+// every size, so tests set TESSEL_LOW_THRESHOLDS to make small programs take the paths of large ones.
+#pragma once
+
+#include <cstdlib>
+
+namespace tessel {
+
+inline bool has_low_thresholds() {
+  static const bool is_set = std::getenv("TESSEL_LOW_THRESHOLDS") != nullptr;
+  return is_set;
+}
+
+template <class Number>
+Number threshold(Number usual, Number low) {
+  return has_low_thresholds() ? low : usual;
+}
+
+}  // namespace tessel

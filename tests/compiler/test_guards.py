@@ -1,0 +1,163 @@
+"""Nothing runs outside its `if`, its mask or its loop, before a check that precedes it, or after an error."""
+
+import pytest
+
+# Each of these hangs or fails on a 0.
+PRELUDE = """
+fn halvings(start: int) -> int {
+  var (n, count) = (start, 0)
+  while n % 2 == 0 { n = n div 2; count += 1 }
+  return count
+}
+fn slow(start: int) -> int {
+  var total = 0
+  for k in 0..(if start == 0 then 10^15 else 3) { total = (3 * total + k) % 1001 }
+  return total
+}
+reduction in_accumulate(x: int) commutative {
+  state { count: int }
+  accumulate { count += halvings(x) }
+  combine(right) { count += right.count }
+}
+reduction in_finalize(x: int) commutative {
+  state { total: int }
+  accumulate { total += x }
+  combine(right) { total += right.total }
+  finalize { var n = total; while n % 2 == 0 { n = n div 2 }; return n }
+}
+reduction asserts_in_accumulate(x: int) commutative {
+  state { total: int }
+  accumulate { assert x != 0, "a zero"; total += x }
+  combine(right) { total += right.total }
+}
+reduction asserts_in_finalize(x: int) commutative {
+  state { total: int }
+  accumulate { total += x }
+  combine(right) { total += right.total }
+  finalize { assert total != 0, "no total"; return total }
+}
+param zero = 0
+region R = [0..100]
+var x, y, z: [R] int
+[i in R] x = i + zero
+"""
+OWN = ["in_accumulate", "in_finalize", "asserts_in_accumulate", "asserts_in_finalize"]
+SPARSE = """var A, B: sparse [R, R] int
+A[1, 2] = 7; A[5, 7] = -1; A[9, 3] = 5; A[4, 0] = 2
+"""
+
+GUARDED = {
+    "offset": "[i in R] y = if zero > 0 then x[i + halvings(zero)] else 1",
+    "counted offset": "[i in R] y = if zero > 0 then x[i + slow(zero)] else 1",
+    "offset of a table": "[i in R, j in 0..3] y[i] += if zero > 0 then x[x[j] + halvings(zero)] else 1",
+    "invariant of a loop": "for k in 0..3 {\n if zero > 0 { let m = halvings(zero); [i in 0..m] y[x[i]] = k }\n y += 1\n}",
+    "finished lanes": """fn levels(start: int) -> int {
+  var (n, total) = (start, 0)
+  while n > 0 { total += slow(n); n = n div 2 }
+  return total
+}
+[R] y = levels(x)""",
+    "lanes past a small array": """let steps = [3, 20, 50, 70]
+fn rank_of(v: int) -> int {
+  for k in 0..4 { if steps[k] > v { return k } }
+  return 4
+}
+[R] y = rank_of(x)""",
+    "short array under an if": """var w = [0.1, 0.2, 0.3, 0.4]
+var sponge: [0..4] f64
+[i in 0..4] sponge = sin(-w[i])
+var damping: [0..100000] f64
+[i in 0..100000] damping = if i < 4 then sponge[i] else 1
+print count(damping == 1)""",
+    "rotated loop": """var p, r: [R] f64 = 1
+var w: f64[2] = [1.0, 0.5]
+w[0] = sum(r) / 500
+iterate k in 1000000000..1000000002 {
+  let s = sum(p * r)
+  p = r + sin(w[k - 1000000000]) * p / s
+}
+print "{sum(p):.4f}" """,
+    "scan of the row above": """var C, D: [R, R] int = 1
+[i in R, j in R where j < 50 and i > 0] C = scan sum[j](D[i - 1, j])
+print sum(C)""",
+    "sum at nonzeros": SPARSE + "[i in R, j in R] B = if A > 0 then A * sum[k in 0..3](halvings(A[i, j] + 1 + 0 * k)) else 0\nprint sum(B)",
+    "product under a false if": SPARSE + """[R] z = -1
+[i in R, k in R] B = if zero > 0 then sum[j in R](A[i, j] * A[k, z[j]]) else sum[j in R](A[i, j] * A[k, j])
+print sum(B)""",
+    "product under a false mask": SPARSE + """[R] z = -1
+[i in R, k in R where x[i] < 0] B = sum[j in R](A[i, j] * A[k, z[j]])
+print sum(B)""",
+}
+for own in OWN:
+    GUARDED |= {
+        f"{own} of rows": f"[i in R where i > 0] y = {own}[j in R](i * (x[j] + 1))",
+        f"{own} of keys": f"[i in R where i < 3] y = {own}[j in R per j % 3](j + 1)",
+        f"{own} in a scan": f"var C: [R, R] int\n[i in R, j in R where i > 0] C = scan {own}[j](i * (j + 1))\nprint sum(C)",
+        f"{own} inside another": f"""var P: [0..300, 0..40] int
+[i in 0..300, f in 0..40] P = 50 * i + f
+print sum[i in 0..300](max[j in 0..300](if j != i then {own}[f in 0..40](P[i, f] - P[j, f]) else 0))""",
+        f"{own} of sparse rows": SPARSE + f"[i in R where i != 5] y = {own}[j in R](if i == 5 then 0 else A[i, j] + 2)",
+        f"{own} of masked sparse rows": SPARSE + f"[i in R where i == 1] y = {own}[j in R where A[i, j] != 0](A[i, j] + 1)",
+        f"{own} shared by nonzeros": SPARSE + f"[i in R, j in R] B = if A > 0 and x[j] > 0 then A * {own}[k in 1..3](x[j] * k) else 0\nprint sum(B)",
+    }
+
+
+@pytest.mark.parametrize("name", GUARDED)
+def test_nothing_leaves_its_guard(means_the_same, name):
+    means_the_same(f"{PRELUDE}{GUARDED[name]}\nprint sum(y)")
+
+
+DIVISION, ASSERTED = "division by zero", "must be positive"
+ASSERT = 'assert min(x) > 0, "must be positive"\n'
+FAILING = {
+    "assert before a loop": (ASSERT + "[R] y = halvings(x)", ASSERTED),
+    "assert before a counted loop": (ASSERT + "[R] y = slow(x)", ASSERTED),
+    "assert before scalar code": (ASSERT + "let h = halvings(zero)\nprint h + sum(x)", ASSERTED),
+    "assert before a vast region": (ASSERT + "print sum[i in 0..10^15 + zero](i * i % 7)", ASSERTED),
+    "assert in a block": ("""[i in R] {
+  var n = x
+  assert n > 0, "must be positive"
+  while n % 2 == 0 { n = n div 2 }
+  y = n
+}""", ASSERTED),
+    "assert in a step": ("let s = asserts_in_accumulate(x)\n[R] y = halvings(x)\nprint s", "a zero"),
+    "check of a transform": ("""var t: [0..30, R] f64 = 1
+let s = rfft(t)
+print int(max(abs(s)))
+print sum(irfft(s, 200000 + zero))""", "cannot make"),
+    "stand-in in a loop": ("[R] y = halvings(1000 div x)", DIVISION),
+    "stand-in in a counted loop": ("[R] y = slow(1000 div x)", DIVISION),
+    "stand-in for all indices": ("[R] y = halvings((x + 1) * (1000 div zero))", DIVISION),
+    "stand-in in scalar code": ("print halvings(1000 div zero)", DIVISION),
+    "stand-in from another worker": ("[R] z = 1000 div x\n[i in R] y = halvings(z[99 - i])", DIVISION),
+    "stand-in from a table": ("[i in R] z = x[100 - x] + 0\n[R] y = halvings(z)", "outside"),
+    "stand-in for a region": ("""fn part(n: int) -> region {
+  assert n > 0, "too short"
+  return 0..n
+}
+print size(intersect(part(zero), R)), size(2 of part(zero))""", "too short"),
+}
+for own in OWN[:2]:
+    FAILING |= {
+        f"stand-in {own}": (f"print {own}[i in R](1000 div (x * zero))", DIVISION),
+        f"stand-in {own} of rows": (f"[i in R] y = {own}[j in R](1000 div (x[i] + 0 * j))", DIVISION),
+        f"stand-in {own} of keys": (f"[R] y = {own}[j in R per j](1000 div x[j])", DIVISION),
+        f"stand-in {own} in a scan": (f"[i in R] y = scan {own}[i](1000 div x)", DIVISION),
+    }
+
+
+@pytest.mark.parametrize("name", FAILING)
+def test_nothing_outruns_an_error(means_the_same, name):
+    statements, error = FAILING[name]
+    means_the_same(f"{PRELUDE}{statements}\nprint max(y)", error)
+
+
+def test_c_is_not_called_without_its_guard_or_after_an_error(tessel):
+    source = tessel.write("#include <stdlib.h>\nlong picky(long n) { if (!n) abort(); return n; }", "picky.c")
+    tessel.start_other("gcc", "-shared", "-fPIC", source, "-o", "libpicky.so").wait()
+    start = f'extern fn picky(n: int) -> int from "./libpicky.so"{PRELUDE}'
+    guarded = start + "[i in R] y = if zero > 0 then x[i + picky(zero)] else 1\nprint sum(y)"
+    assert tessel("run", tessel.write(guarded), "-n", 2).stdout == "100\n"
+    for statements, error in (ASSERT + "[R] y = picky(x)", ASSERTED), ("[R] y = picky(9999 div x)", DIVISION):
+        program = tessel.write(f"{start}{statements}\nprint max(y)")
+        assert error in tessel("run", program, "-n", 2, status=1).stderr
