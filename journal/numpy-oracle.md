@@ -115,7 +115,7 @@ Kernels were optimised for the second row and for the loop optimisations, and in
 search found a race between threads in a product's `finalize` (5b13e4a); none of these large programs had such a product.
 
 **Left as they are.**
-- A false error: an *empty* array with `border clamp` is taken to be always readable, so `sum[i in R where i > 7](c[i, 0])` fails even if the mask is never true.
+- Since fixed ([journal](bugs/empty_bordered_array_is_a_false_error.md)), a false error: an *empty* array with `border clamp` is taken to be always readable, so `sum[i in R where i > 7](c[i, 0])` fails even if the mask is never true.
   The plain cure, a check at each element, would slow every masked stencil.
 - The note `at index` of an error in a window lists the indices in the loop's order, not the program's. For a division by zero in a long sparse window it names a failing index that depends on
   the tiles, not the first.

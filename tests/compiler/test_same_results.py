@@ -38,3 +38,17 @@ let first = first_arrivals(times)
 var y: [0..10000] f64
 [j in 0..10000] y = first[j]
 print min(y)""")
+
+
+def test_elements_may_go_to_the_owners_of_states_that_fit_in_registers(means_the_same):
+    fields = [f"s{k}" for k in range(16)]
+    means_the_same(f"""
+reduction moments(x: f64) commutative {{
+  state {{ {", ".join(fields)}: c128 }}
+  accumulate {{ {"; ".join(f"{s} += x" for s in fields)} }}
+  combine(right) {{ {"; ".join(f"{s} += right.{s}" for s in fields)} }}
+  finalize {{ return real(s0 + s15) }}
+}}
+var y: [0..1000] f64
+[0..1000] y = moments[i in 0..50 per 7 * i](f64(i))
+print sum(y)""")

@@ -107,6 +107,7 @@ class ReducerWriter {
   /// Whether some loop leaves it elements to take into one state.
   bool needs_columns() const {
     if (use_.form == Reduction::Form::keyed) return !use_.strands.empty();
+    if (std::ranges::count(writer_.program.reductions, id_, &Reduction::at_owners)) return true;
     return use_.form != Reduction::Form::part && !is_sifted(writer_.program, id_) &&
            !(flat_ && reduction_.commutative);
   }

@@ -172,8 +172,8 @@ class GapWriter {
       auto arguments = with_inputs(state, background_, from);
       arguments.push_back(minus(to, from));
       // A run's indices are consecutive, which those of a strided region are not.
-      const Expr is_run = original_.sees_index ? equal(stride_, integer(1)) : boolean(true);
-      code.push_back(when(is_run, {assign(state, call(*run_, std::move(arguments)))}, one_by_one));
+      code = {assign(state, call(*run_, std::move(arguments)))};
+      if (original_.sees_index) code = {when(equal(stride_, integer(1)), code, one_by_one)};
     } else if (original_.sees_index) {
       code = one_by_one;
     } else {
@@ -187,6 +187,10 @@ class GapWriter {
           repeat_while(more, {when(is_odd, {assign(state, call(combine_, {state, power}))}),
                               assign(left, apply(Op::divide, Type::integer(), {left, integer(2)})),
                               when(more, {assign(power, call(combine_, {power, power}))})}));
+      // One trip for each bit at most. The counter shows ir::Effects that it ends.
+      std::get<tree::Loop>(code.back().node).counter = {
+          builder_.new_local("", Type::integer()),
+          apply(Op::range, Type::region(1), {integer(0), integer(64)})};
     }
     return {when(less(from, to), std::move(code))};
   }
