@@ -75,7 +75,11 @@ std::string Writer::list(const std::vector<Expr>& exprs, const ElementName& elem
 
 std::string Writer::lazy(const Expr& expr, const ElementName& element) {
   const char symbol = expr.op == Op::logical_and ? '&' : '|';
-  const bool is_eager = is_cheap(expr.operands[1]) && !effects.of(expr.operands[1]).needs_guard();
+  Expr rest = expr.operands[1];
+  rewrite(rest, [](Expr& part) {  // By now an element is only a name for a value that is at hand.
+    if (part.op == Op::element) part = zero(part.type);
+  });
+  const bool is_eager = is_cheap(rest) && !effects.of(rest).needs_guard();
   return fmt::format("bool({} {} {})", expression(expr.operands[0], element),
                      std::string(is_eager ? 1 : 2, symbol),
                      expression(expr.operands[1], element));
