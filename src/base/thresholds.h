@@ -1,5 +1,6 @@
 // Sizes at which Tessel changes its way of doing something. Every way must give the right answer at
-// every size, so tests set TESSEL_LOW_THRESHOLDS to make small programs take the paths of large ones.
+// every size, so tests set TESSEL_LOW_THRESHOLDS to make small programs take the paths of large
+// ones.
 #pragma once
 
 #include <cstdlib>

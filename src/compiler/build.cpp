@@ -8,7 +8,6 @@
 #include <future>
 
 #include "base/embedded.h"
-#include "base/thresholds.h"
 #include "base/encoding.h"
 #include "base/errors.h"
 #include "base/file.h"
@@ -16,6 +15,7 @@
 #include "base/own_folder.h"
 #include "base/process.h"
 #include "base/processor.h"
+#include "base/thresholds.h"
 #include "base/version.h"
 #include "compiler/compiler.h"
 #include "compiler/kernel_cache.h"

@@ -14,7 +14,8 @@ namespace {
 /// short stops at this share of its tile, unless it is still small.
 const std::int64_t kListedShare = 8, kAlwaysListed = threshold<std::int64_t>(1 << 20, 8);
 /// Nonzeros are few if they are this share of an array. A small one would gain nothing.
-const std::int64_t kFewShare = threshold<std::int64_t>(32, 2), kLeastSize = threshold<std::int64_t>(1 << 16, 2);
+const std::int64_t kFewShare = threshold<std::int64_t>(32, 2),
+                   kLeastSize = threshold<std::int64_t>(1 << 16, 2);
 
 sparse::Updates no_updates(Worker& worker, const dense::Box& swept, bool adds) {
   return {adds, swept.size(), std::vector<sparse::UpdateList>(worker.team.own_tiles().size())};

@@ -4,9 +4,9 @@
 
 #include <utility>
 
-#include "base/thresholds.h"
 #include "base/errors.h"
 #include "base/hash.h"
+#include "base/thresholds.h"
 #include "runtime/appender.h"
 #include "runtime/file_steps.h"
 #include "runtime/snapshot.h"

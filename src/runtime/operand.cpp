@@ -88,7 +88,8 @@ void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, con
     reach_ = array.layout().tiles() == 1 ? Reach::own : Reach::anywhere;
   } else if (is_produced || setting.partition.whole().empty() || !stand_in_.empty()) {
     reach_ = Reach::own;
-  } else if (!is_table_ && !writes_ && (is_too_far(indices, array.region()) || is_scattered(setting, array))) {
+  } else if (!is_table_ && !writes_ &&
+             (is_too_far(indices, array.region()) || is_scattered(setting, array))) {
     reach_ = Reach::scattered;
     picked_ = PickedCells(operand, indices, array.region());
   } else if (spread_ || is_packed_ || is_snapshot_ || setting.partition.overlaps() ||

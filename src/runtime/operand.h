@@ -99,14 +99,15 @@ class BoundOperand {
   void find_view(TileView& share, const dense::Patch& storage) const;
 
   // A view's cells are the array's positions. But an operand may fall between the indices
-  // of a strided array; its copy is then spread out, and its cells are indices, counted from the first.
+  // of a strided array; its copy is then spread out, and its cells are indices, counted from the
+  // first.
   dense::Affine cells_;
   bool spread_ = false;
   dense::Region region_;  // The array's, moved to start at 0 so that no box of cells overflows.
   Border border_ = Border::none;
   dense::Point below_{}, above_{};  // The further cells read around each one.
   bool writes_ = false, is_table_ = false, is_packed_ = false, is_snapshot_ = false;
-  bool skips_outside_ = false;  // A masked store touches nothing outside its array.
+  bool skips_outside_ = false;            // A masked store touches nothing outside its array.
   Bytes stand_in_;                        // For the elements of a table that has none.
   const BoundOperand* lender_ = nullptr;  // Whose copies it uses, if not its own.
 

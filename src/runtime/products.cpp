@@ -1,7 +1,7 @@
 #include "runtime/products.h"
 
-#include "base/thresholds.h"
 #include "base/errors.h"
+#include "base/thresholds.h"
 #include "comm/collectives/setup.h"
 #include "data/sparse/convert.h"
 #include "runtime/worker.h"

@@ -2,9 +2,9 @@
 
 #include <utility>
 
-#include "base/thresholds.h"
 #include "base/errors.h"
 #include "base/overloaded.h"
+#include "base/thresholds.h"
 
 namespace tessel::runtime {
 namespace {

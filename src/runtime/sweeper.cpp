@@ -76,7 +76,8 @@ void Sweeper::find_arrays() {
 /// A dense copy lasts and is quicker to read. It is made if it takes no more memory than the
 /// entries or the sweep's results do, within a small factor. Either way gives the same bits.
 bool Sweeper::is_better_expanded(std::size_t access) {
-  const std::int64_t kSmallTile = threshold<std::int64_t>(1 << 18, 2), kMostCellsPerEntry = threshold<std::int64_t>(16, 2);
+  const std::int64_t kSmallTile = threshold<std::int64_t>(1 << 18, 2),
+                     kMostCellsPerEntry = threshold<std::int64_t>(16, 2);
   // So many would take minutes at best. The copy is then refused, with a message that has the cure.
   constexpr std::int64_t kMostVisits = std::int64_t{1} << 38;
   const Instance& array = *arrays_[access];

@@ -78,8 +78,7 @@ template <class Sweep, class Array>
 inline bool can_look_up(int64_t tiles, const Sweep& sweep, int64_t followed, const Array& array,
                         int64_t anywhere, int64_t always_affordable) {
   constexpr int kRank = sizeof sweep / sizeof(Range);
-  constexpr double kMostWaste = 2, kLastIsCutLate = 8,
-                   kLargestShare = 1 << 20;
+  constexpr double kMostWaste = 2, kLastIsCutLate = 8, kLargestShare = 1 << 20;
   double extents[kRank];
   for (int d = 0; d < kRank; ++d) extents[d] = axis(sweep, d).count;
   for (int64_t cut = 1; cut < tiles; cut *= 2) {

@@ -107,7 +107,8 @@ class Reader : public Scanner {
 
   bool read(kernel::Range& range) {
     std::int64_t low = 0, high = 0, step = 1;
-    if (!take_number(low) || !take("..") || !take_number(high) || kernel::is_too_long(low, high)) return false;
+    if (!take_number(low) || !take("..") || !take_number(high) || kernel::is_too_long(low, high))
+      return false;
     if (take("by") && !(take_number(step) && step > 0)) return false;
     range = kernel::range_by(kernel::range_make(low, high), step);
     return true;

@@ -77,7 +77,8 @@ class PlanWriter {
         write_scalars({next, end});
       }
       for (const auto last = std::max(end, next + 1); next != last; ++next)
-        if (settles_traps(program_, writer_.effects, *next)) plan_.steps.items.back().settles_traps = true;
+        if (settles_traps(program_, writer_.effects, *next))
+          plan_.steps.items.back().settles_traps = true;
     }
   }
 

@@ -55,7 +55,8 @@ class LineWriter {
     Effects effects = writer_.effects.of(use_.declaration);
     for (const Expr& input : lines_.inputs) effects.merge(writer_.effects.of(input));
     const std::string body = fmt::format(
-        "using InputChecker = tk::{};\nusing State = {};\nconst tk::View states = *block->states;\nint64_t failures = 0;\n"
+        "using InputChecker = tk::{};\nusing State = {};\nconst tk::View states = "
+        "*block->states;\nint64_t failures = 0;\n"
         "InputChecker k{{context}};\n{}{}{}"
         "if (failures | k.failures) context->trap->check = tk::kSomeInputFailed;\n",
         effects.may_do_harm() ? "SpeculativeAloud" : "Speculative",

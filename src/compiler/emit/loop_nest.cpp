@@ -288,7 +288,8 @@ class NestWriter {
 bool may_speculate_stores(Writer& writer, const loops::Nest& nest) {
   bool truncates = false, is_masked = false;
   for (const loops::Instruction& instruction : nest.per_index) {
-    for (const Expr* value : values_of(instruction)) truncates |= writer.effects.of(*value).truncates;
+    for (const Expr* value : values_of(instruction))
+      truncates |= writer.effects.of(*value).truncates;
     is_masked |= instruction.mask && instruction.as<loops::Store>();
   }
   return truncates && !is_masked;
@@ -297,9 +298,11 @@ bool may_speculate_stores(Writer& writer, const loops::Nest& nest) {
 bool may_do_harm(Writer& writer, const loops::Nest& nest) {
   bool found = false;
   for_each_instruction(nest, [&](const loops::Instruction& instruction) {
-    for (const Expr* value : values_of(instruction)) found |= writer.effects.of(*value).may_do_harm();
+    for (const Expr* value : values_of(instruction))
+      found |= writer.effects.of(*value).may_do_harm();
     if (const auto* accumulate = instruction.as<loops::Accumulate>())
-      found |= writer.effects.of(writer.program.reductions[accumulate->reduction].declaration).may_do_harm();
+      found |= writer.effects.of(writer.program.reductions[accumulate->reduction].declaration)
+                   .may_do_harm();
   });
   return found;
 }

@@ -81,8 +81,7 @@ std::string Writer::lazy(const Expr& expr, const ElementName& element) {
   });
   const bool is_eager = is_cheap(rest) && !effects.of(rest).needs_guard();
   return fmt::format("bool({} {} {})", expression(expr.operands[0], element),
-                     std::string(is_eager ? 1 : 2, symbol),
-                     expression(expr.operands[1], element));
+                     std::string(is_eager ? 1 : 2, symbol), expression(expr.operands[1], element));
 }
 
 std::string Writer::expression(const Expr& expr, const ElementName& element) {
@@ -191,9 +190,10 @@ std::string Writer::extern_caller(const Expr& call) {
         "int64_t room) {{\n{}}});\n",
         bad_count, bad_position, size_of(*function.entry), body);
   }
-  define(fmt::format("template <class K> static inline {} {}(K& k{}) {{\n"
-                     "if (k.must_stop()) return {{}};\n{}}}\n", type(call.type),
-                     name, head, body));
+  define(
+      fmt::format("template <class K> static inline {} {}(K& k{}) {{\n"
+                  "if (k.must_stop()) return {{}};\n{}}}\n",
+                  type(call.type), name, head, body));
   return name;
 }
 

@@ -121,7 +121,8 @@ class Verifier {
 
   void check_types(const Traversal& traversal) {
     for (const Expr* value : values_of(traversal)) check_types(*value);
-    for (const Traversal::Inner& inner : traversal.inners) check_inputs(inner.reduction, inner.inputs);
+    for (const Traversal::Inner& inner : traversal.inners)
+      check_inputs(inner.reduction, inner.inputs);
     if (traversal.reduction) return check_inputs(*traversal.reduction, traversal.inputs);
     require_type(traversal.inputs[0], traversal.target->type, "a store");
   }
@@ -159,15 +160,18 @@ class Verifier {
         require_type(operands[0], Type::boolean(), "a condition");
         return require_operands(expr.type, 1);
       case Op::call:
-        return check_arguments(operands, program_.source.functions[tree::FunctionId(expr.id)].parameters);
+        return check_arguments(operands,
+                               program_.source.functions[tree::FunctionId(expr.id)].parameters);
       case Op::small_element:
         require_type(expr, operands[0].type.fields.at(0), "an element");
-        require(std::uint64_t(constant_of(operands[1]).value_or(0)) < std::uint64_t(operands[0].type.length) ||
+        require(std::uint64_t(constant_of(operands[1]).value_or(0)) <
+                        std::uint64_t(operands[0].type.length) ||
                     operands[1].op != Op::literal,
                 "a subscript is outside its small array, and has no check");
         return require_operands(Type::integer(), 1);
       case Op::element:
-        if (!is_table(expr)) require_type(expr, program_.arrays[array_of(expr)].info.element, "an element");
+        if (!is_table(expr))
+          require_type(expr, program_.arrays[array_of(expr)].info.element, "an element");
         return require_operands(Type::integer());
       default:
         return;

@@ -74,9 +74,9 @@ class InputFinder {
         (expr.op != Op::call && node_count(expr) < kLeastNodes))
       return false;
     const Effects effects = EffectAnalysis(builder_.program).of(expr);
-    return !effects.needs_guard() && std::ranges::all_of(effects.variables.read, [&](VariableId id) {
-      return known_.contains(id);
-    });
+    return !effects.needs_guard() &&
+           std::ranges::all_of(effects.variables.read,
+                               [&](VariableId id) { return known_.contains(id); });
   }
 
   void move(Expr& expr) {
@@ -289,7 +289,8 @@ std::optional<Expr> lower_with_guarded_finalize(Builder& builder, const Expr& ex
                                                 const Site& site) {
   const bool is_whole = !uses(expr, site.space.indices);
   const Expr guard = is_whole ? uniform_guard(site) : site.guard;
-  if (constant_of(guard) == 1 || !finalize_needs_guard(builder, expr.reduce[0])) return std::nullopt;
+  if (constant_of(guard) == 1 || !finalize_needs_guard(builder, expr.reduce[0]))
+    return std::nullopt;
 
   auto [states, finalize] = split_off_finalize(builder, expr);
   finalize.operands.insert(finalize.operands.begin(), lower_reduce(builder, states, site));

@@ -48,8 +48,8 @@ void reduce_at_owners(Builder& builder, ReductionId id);
 /// The same use of a reduction, with its mask as one more input. It is not yet lowered.
 Expr with_mask_as_input(Builder& builder, Expr expr);
 
-/// A `finalize` that needs a guard must not run where the site's guard leaves its result unwanted. If
-/// that is a danger, reduces only as far as the states, and finalizes them under the guard.
+/// A `finalize` that needs a guard must not run where the site's guard leaves its result unwanted.
+/// If that is a danger, reduces only as far as the states, and finalizes them under the guard.
 std::optional<Expr> lower_with_guarded_finalize(Builder& builder, const Expr& expr,
                                                 const Site& site);
 

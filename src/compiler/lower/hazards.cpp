@@ -255,11 +255,10 @@ Expr is_not_zero(const Expr& value, Signs signs) {
 }
 
 bool is_safe_anywhere(const Builder& builder, const Expr& hazard) {
-  return !needs_guard(builder.program, hazard) &&
-         !contains(hazard, [&](const Expr& part) {
-           return part.op == Op::reduce &&
-                  (part.reduce[0].form != tree::Reduce::Form::fold || !has_plain_subscripts(part));
-         });
+  return !needs_guard(builder.program, hazard) && !contains(hazard, [&](const Expr& part) {
+    return part.op == Op::reduce &&
+           (part.reduce[0].form != tree::Reduce::Form::fold || !has_plain_subscripts(part));
+  });
 }
 
 bool may_stray(const Builder& builder, const Expr& expr, const Space& space) {

@@ -54,8 +54,7 @@ ArrayId emit_matrix(Builder& builder, const Space& space, int row_rank, const Ex
 std::optional<NestedJoin> nest_join(Builder& builder, const Expr& sum,
                                     std::span<const VariableId> outer) {
   const tree::Domain& domain = sum.reduce[0].domain;
-  if (domain.indices.size() < 2 || !is_plain_sum(builder, sum) ||
-      needs_guard(builder.program, sum))
+  if (domain.indices.size() < 2 || !is_plain_sum(builder, sum) || needs_guard(builder.program, sum))
     return std::nullopt;
   const Indices all = joined(outer, domain.indices),
                 bound = bound_by(builder, sum.reduce[0].inputs[0], all);
@@ -112,8 +111,7 @@ Shortcut match_matrix_product(Builder& builder, const Expr& sum, const Space& sp
                               const Expr& result, std::optional<Wanted> wanted) {
   const tree::Reduce& reduce = sum.reduce[0];
   if (!is_plain_sum(builder, sum) || !reduce.domain.mask.empty() ||
-      !(sum.type.is_float() || sum.type.is_integer()) ||
-      needs_guard(builder.program, sum))
+      !(sum.type.is_float() || sum.type.is_integer()) || needs_guard(builder.program, sum))
     return {};
   const auto kept = std::span(space.indices).first(result.operands.size());
   for (std::size_t split = 1; split < kept.size(); ++split) {

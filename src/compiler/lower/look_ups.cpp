@@ -88,7 +88,8 @@ class ComputedReads {
   void replace(Expr& expr, const Expr& guard, Way way) {
     for (std::size_t i = 0; i < expr.operands.size(); ++i) {
       if (!contains(expr.operands[i], is_computed)) continue;
-      replace(expr.operands[i], way == Way::in_place ? guard : guard_of_operand(expr, i, guard), way);
+      replace(expr.operands[i], way == Way::in_place ? guard : guard_of_operand(expr, i, guard),
+              way);
     }
     if (!is_computed(expr)) return;
     const Expr element = unmarked(expr);

@@ -247,7 +247,8 @@ std::optional<Pattern> pattern_by_trial(const Builder& builder, const Expr& expr
   };
   Expr at_zeros = expr;
   put_zeros(at_zeros);
-  if (is_empty(pattern) || !follows_fewer(at_zeros, indices) || needs_guard(builder.program, at_zeros) ||
+  if (is_empty(pattern) || !follows_fewer(at_zeros, indices) ||
+      needs_guard(builder.program, at_zeros) ||
       !(expr.type.is_scalar() || is_short_vector(expr.type)))
     return std::nullopt;
   pattern.hazards = {is_not_zero(at_zeros, signs)};

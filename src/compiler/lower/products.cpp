@@ -142,8 +142,7 @@ class ProductLowering {
     if (same(expr, match_.element) || real_constant(expr)) return true;
     const bool of_vector = uses(expr, summed_.indices), of_scale = uses(expr, kept_);
     if (of_vector && of_scale) {
-      if (expr.op == Op::element || expr.op == Op::reduce ||
-          needs_guard(builder_.program, expr))
+      if (expr.op == Op::element || expr.op == Op::reduce || needs_guard(builder_.program, expr))
         return false;
       for (std::size_t i = 0; i < expr.operands.size(); ++i)
         if (!find_parts(expr.operands[i], guards || (is_lazy(expr) && i > 0))) return false;

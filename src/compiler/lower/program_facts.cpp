@@ -4,6 +4,7 @@
 #include <type_traits>
 
 #include "base/overloaded.h"
+#include "base/thresholds.h"
 #include "compiler/ir/expressions.h"
 
 namespace tessel::lower {
@@ -63,7 +64,7 @@ ProgramFacts::ProgramFacts(const tree::Program& program) : program_(program) {
 /// next twice, so one that gets too many is made a procedure.
 std::size_t ProgramFacts::count_inlined(tree::FunctionId function,
                                         std::map<tree::FunctionId, std::size_t>& known) {
-  constexpr std::size_t kMostInlined = 500;
+  const std::size_t kMostInlined = threshold<std::size_t>(500, 1);
   if (is_procedure(function)) return 1;
   if (known.contains(function)) return known[function];
   std::size_t count = 1;

@@ -35,7 +35,8 @@ ReducePattern::ReducePattern(Builder& builder, const Expr& expr, const Site& out
     return uses(expr, {&index, 1}) || !uses(outer.guard, {&index, 1});
   });
   is_possible_ = reduce_.form <= Form::keyed && indices_.size() <= kernel::kMaxRank &&
-                 (!may_stray_ || guard_suits) && !(is_guarded && needs_guard(builder.program, expr));
+                 (!may_stray_ || guard_suits) &&
+                 !(is_guarded && needs_guard(builder.program, expr));
   space_.indices = indices_;
   if (is_possible_) find_pattern();
 }
@@ -64,7 +65,8 @@ Expr ReducePattern::operands_are_sparse() const {
 
 Expr ReducePattern::has_few_terms(const tree::Domain& window) const {
   // A listed term takes some hundred times as long as a dense one, and eight results' memory.
-  const std::int64_t kTimeOfTerm = threshold<std::int64_t>(256, 2), kMemoryOfTerm = threshold<std::int64_t>(8, 1);
+  const std::int64_t kTimeOfTerm = threshold<std::int64_t>(256, 2),
+                     kMemoryOfTerm = threshold<std::int64_t>(8, 1);
   const Expr memory =
       times_size(builder_, integer(kMemoryOfTerm), lower_space(builder_, window).region);
   const Expr cost = builtin(Builtin::max, memory.type, {memory, as_real(integer(kTimeOfTerm))});

@@ -1,8 +1,8 @@
 // Chooses what a dense reduction sends between processes: its tiles' states, its rows' states or
 // its elements, whichever are the fewest bytes.
 
-#include "compiler/lower/derived_reductions.h"
 #include "base/thresholds.h"
+#include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/inner_reductions.h"
 #include "compiler/lower/loop_order.h"
 #include "compiler/lower/queries.h"

@@ -5,8 +5,8 @@
 #include <numeric>
 #include <ranges>
 
-#include "compiler/ir/effects.h"
 #include "base/thresholds.h"
+#include "compiler/ir/effects.h"
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/ir/walk.h"
 #include "compiler/lower/derived_reductions.h"
@@ -67,7 +67,7 @@ class ReduceLowering {
 
   void begin(const tree::Reduce& written) {
     id_ = add_use(written, expr_.span);
-    site_.guard = kept_.empty()                 ? uniform_guard(outer_)
+    site_.guard = kept_.empty()                ? uniform_guard(outer_)
                   : reduce_.form == Form::fold ? outer_.guard
                                                : guard_of_line();
     if (reduce_.form != Form::keyed && (reduce_.form != Form::fold || !kept_.empty()))
@@ -96,7 +96,8 @@ class ReduceLowering {
     if (along.empty()) return is_wanted;
     count.domain.region = builder_.read(builder_.product(along).variable);
     count.inputs = {apply(Op::convert, Type::integer(), {is_wanted})};
-    const Expr wanted{.op = Op::reduce, .type = Type::integer(), .span = expr_.span, .reduce = {count}};
+    const Expr wanted{
+        .op = Op::reduce, .type = Type::integer(), .span = expr_.span, .reduce = {count}};
     return negation(equal(lower_as_one_sweep(builder_, wanted, {outer_.space}), integer(0)));
   }
 
@@ -303,7 +304,8 @@ class ReduceLowering {
   /// A bool: whether sending the elements to their keys' owners takes fewer bytes than sending a
   /// state for every key from every tile. Nothing, if states are too small for it to matter.
   std::optional<Expr> elements_are_fewer_bytes(const Region& keys) {
-    const std::size_t kLargeState = threshold<std::size_t>(256, 16), kLeastGain = threshold<std::size_t>(16, 1);
+    const std::size_t kLargeState = threshold<std::size_t>(256, 16),
+                      kLeastGain = threshold<std::size_t>(16, 1);
     const std::size_t state = size_of(builder_.program.source.variables[declaration().state].type);
     std::size_t record = 0;
     for (const Expr& input : inputs_) record += size_of(input.type);

@@ -102,8 +102,7 @@ std::vector<int> keys_along_rows(const Builder& builder, const tree::Reduce& red
   std::vector<int> changing;
   // Under a mask a row may have no elements, and then its key must not fail.
   const auto needs_elements = [&](const Expr& key) {
-    return !reduce.domain.mask.empty() &&
-           (names_array(key) || needs_guard(builder.program, key));
+    return !reduce.domain.mask.empty() && (names_array(key) || needs_guard(builder.program, key));
   };
   for (int k = 0; k < std::ssize(reduce.keys); ++k)
     if (needs_elements(reduce.keys[k]) ||

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "compiler/ir/affine.h"
 #include "base/thresholds.h"
+#include "compiler/ir/affine.h"
 #include "compiler/ir/effects.h"
 #include "compiler/lower/patterns.h"
 #include "compiler/lower/sparse_zeros.h"

@@ -12,7 +12,8 @@ namespace {
 using namespace ir;
 
 /// Smaller states are combined whole, and smaller results are given to everyone.
-const std::size_t kSplitFromBytes = threshold<std::size_t>(1024, 16), kSpreadFromBytes = threshold<std::size_t>(64 << 10, 32);
+const std::size_t kSplitFromBytes = threshold<std::size_t>(1024, 16),
+                  kSpreadFromBytes = threshold<std::size_t>(64 << 10, 32);
 
 using Code = std::optional<tree::Block>;  // None, if it could not be derived.
 
@@ -130,7 +131,8 @@ class Narrowing {
         if (is_wide_field(expr)) fields.insert(expr.id);
         whole_uses += (expr.op == Op::variable && uses(expr, wide_)) - is_wide_field(expr);
       });
-      if (whole_uses > 0 || leaks({stmt}, wide_[0]) || (as<tree::Declare>(stmt) && !fields.empty())) return {};
+      if (whole_uses > 0 || leaks({stmt}, wide_[0]) || (as<tree::Declare>(stmt) && !fields.empty()))
+        return {};
       if (fields.size() <= 1) {
         if (fields.empty() || fields.contains(number)) kept.push_back(stmt);
         continue;

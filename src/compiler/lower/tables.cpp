@@ -199,8 +199,7 @@ Table::Table(const Builder& builder, ArrayId array,
   for (std::size_t a = 0; a < subscripts.size(); ++a) {
     const auto affine = subscripts[a] ? affine_in(*subscripts[a], space.indices) : std::nullopt;
     // An offset is evaluated before the sweep, where no guard could protect it.
-    if (!affine || affine->dimensions().size() > 1 ||
-        needs_guard(builder.program, *subscripts[a]))
+    if (!affine || affine->dimensions().size() > 1 || needs_guard(builder.program, *subscripts[a]))
       continue;
     const int d = affine->dimensions().empty() ? -1 : affine->dimensions()[0];
     if (d >= 0 && (!affine->factors[d].is(1) || taken.contains(d))) continue;
@@ -299,8 +298,9 @@ Expr Table::read_with_border(const Builder& builder, Expr view, const Expr& elem
         {count},
         0,
         "this index is outside " + builder.program.quoted_as_written(element) + ", which is empty"};
-    operands.push_back(
-        after(has_any, followed_[a] ? integer(0) : builtin(kFolds.at(border), Type::integer(), range_and_index)));
+    operands.push_back(after(
+        has_any,
+        followed_[a] ? integer(0) : builtin(kFolds.at(border), Type::integer(), range_and_index)));
   }
   return builtin(border == Border::constant ? Builtin::look_up_or : Builtin::look_up, element.type,
                  operands);

@@ -121,7 +121,8 @@ class Arrangement {
     return overwritten_by(program_, task, sweep_.region) && !effects_[i].needs_guard() &&
            can_pass_between_stages(*target_of(task)) &&
            std::ranges::all_of(elements_read(task), is_plain) &&
-           !contains(std::get<Store>(task.work).value, [](const Expr& part) { return part.op == Op::call; });
+           !contains(std::get<Store>(task.work).value,
+                     [](const Expr& part) { return part.op == Op::call; });
   }
 
   /// The tasks to compute redundantly on ghosts, so that their readers need no seam; and all the

@@ -79,7 +79,8 @@ class LoopAnalysis {
         !std::holds_alternative<tree::Declare>(scalar->code.node))
       return false;
     const Effects effects = analysis_.of(writer);
-    return !effects.needs_guard() && !effects.variables.read.contains(id) && reads_invariants(effects);
+    return !effects.needs_guard() && !effects.variables.read.contains(id) &&
+           reads_invariants(effects);
   }
 
   bool stores_invariant_subscripts(const Statement& first, const Statement& second) {

@@ -89,8 +89,7 @@ class Rotation {
     const Effects own = effects_.of(*tail);
     const bool simple =
         !contains(std::get<Store>(sweep->tasks[0].work).value, [&](const Expr& part) {
-          return part.op == Op::call ||
-                 (part.op == Op::variable && !is_small(part.type)) ||
+          return part.op == Op::call || (part.op == Op::variable && !is_small(part.type)) ||
                  (part.op == Op::element && (program_.arrays[array_of(part)].product ||
                                              !is_aligned(program_, part, sweep->region)));
         });

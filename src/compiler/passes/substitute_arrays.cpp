@@ -127,9 +127,12 @@ class Substitution {
         const bool clash = clashes(*user, store.value, *work < 1);
         if (clash && (needed_later || !can_store_aside(*user, store.target))) break;
         const bool is_part = *work < 1 || !same_placement(program_, *user, source);
-        if (is_part && (clash || takes_product || is_anchored || !can_take_part(*user, source, array))) break;
+        if (is_part &&
+            (clash || takes_product || is_anchored || !can_take_part(*user, source, array)))
+          break;
         users.push_back({&statement, clash,
-                         is_part ? unchecked_reads(user->tasks[0], array) : std::vector<Expr>(), *work});
+                         is_part ? unchecked_reads(user->tasks[0], array) : std::vector<Expr>(),
+                         *work});
         still_needed = needed_later;
       }
       if (effects.arrays.written.contains(array) || conflict(inputs, effects)) break;

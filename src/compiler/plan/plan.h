@@ -288,7 +288,7 @@ struct Step {
                Fail, Measure, Read, Write, TestPattern, ListPattern, Assemble, Clear, Traversal,
                MultiplyMatrices>
       action;
-  std::vector<Span> spans;  // The statements whose work it does.
+  std::vector<Span> spans;     // The statements whose work it does.
   bool settles_traps = false;  // It could hang or call out on the values that stand in after one.
 };
 

@@ -64,8 +64,8 @@ Region Region::at(const void* ranges, int rank) {
 }
 
 bool Region::operator==(const Region& other) const {
-  return std::ranges::equal(std::span(ranges).first(rank), std::span(other.ranges).first(other.rank),
-                            kernel::range_equal);
+  return std::ranges::equal(std::span(ranges).first(rank),
+                            std::span(other.ranges).first(other.rank), kernel::range_equal);
 }
 
 Region Region::of(std::initializer_list<std::int64_t> extents) {

@@ -4,10 +4,10 @@
 #include <cstring>
 #include <numeric>
 
-#include "base/thresholds.h"
 #include "base/copying.h"
 #include "base/errors.h"
 #include "base/kernel/subscripts.h"
+#include "base/thresholds.h"
 #include "comm/collectives/setup.h"
 #include "data/dense/transfer.h"
 

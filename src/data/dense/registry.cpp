@@ -1,7 +1,7 @@
 #include "data/dense/registry.h"
 
-#include "base/thresholds.h"
 #include "base/errors.h"
+#include "base/thresholds.h"
 
 namespace tessel::dense {
 namespace {

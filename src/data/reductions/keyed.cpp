@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
-#include "base/thresholds.h"
 #include "base/copying.h"
+#include "base/thresholds.h"
 #include "comm/collectives/routes.h"
 #include "data/reductions/table.h"
 
