@@ -32,7 +32,7 @@ tessel_components(
   cluster/launch
   tools/report tools/resident tools/cli tools/library)
 
-if(TESSEL_FUZZ)
+if(TESSEL_FUZZ OR TESSEL_TESTS)
   add_subdirectory(tests/fuzz)
 endif()
 

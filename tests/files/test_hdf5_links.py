@@ -190,3 +190,25 @@ def test_an_extern_library_may_hold_the_same_dataset_open(tessel, tmp_path, lock
         read x from "model.h5"
         print sum(x)""")
     assert tessel("run", program, "-n", 2, env={"HDF5_USE_FILE_LOCKING": locking}).stdout.split() == ["8", "4999950000"]
+
+
+def test_a_source_that_the_disk_fails_to_read_is_not_taken_for_missing(tessel, tmp_path):
+    virtual(tmp_path / "x.h5", plain(tmp_path / "part.h5"))
+    build_library(tmp_path / "flaky.so", """#include <errno.h>
+        #include <stdio.h>
+        #include <stdlib.h>
+        #include <string.h>
+        #include <sys/syscall.h>
+        long readlink(const char*, char*, size_t), syscall(long, ...);
+        long pread(int file, void* bytes, size_t count, long at) {
+          static int reads;
+          char link[64], name[4096] = "";
+          sprintf(link, "/proc/self/fd/%d", file);
+          readlink(link, name, sizeof name - 1);
+          if (strstr(name, "part.h5") && at == 0 && ++reads >= atoi(getenv("FIRST_TO_FAIL"))) return errno = EIO, -1;
+          return syscall(SYS_pread64, file, bytes, count, at);
+        }""")
+    program = tessel.write("input x: [0..6, 0..8] f64\nprint sum(x)")
+    for first in range(1, 9):
+        result = tessel("run", program, env={"LD_PRELOAD": str(tmp_path / "flaky.so"), "FIRST_TO_FAIL": str(first)}, status=None)
+        assert (result.returncode, result.stdout) in [(75, ""), (0, f"{ARRAY.sum():.0f}\n")]

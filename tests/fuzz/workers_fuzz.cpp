@@ -1,7 +1,5 @@
 // Every format of the workers' own that carries a length or a count gives parts that lie inside the
 // message, or an error. Each part is read in full, so that the sanitizers see one that does not.
-#include <fuzzer/FuzzedDataProvider.h>
-
 #include <array>
 #include <cstdlib>
 
@@ -55,9 +53,10 @@ void pieces(const Bytes& message, std::size_t bytes) {
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  FuzzedDataProvider input(data, size);
-  const int kind = input.ConsumeIntegralInRange(0, 3), number = input.ConsumeIntegralInRange(0, 24);
-  const auto message = [&] { return input.ConsumeRemainingBytes<std::byte>(); };
+  if (size < 2) return 0;
+  const int kind = data[0] % 4, number = data[1] % 25;
+  const auto rest = std::as_bytes(std::span(data + 2, size - 2));
+  const auto message = [&] { return std::vector<std::byte>(rest.begin(), rest.end()); };
   try {
     if (kind == 0) routed_parcels(message(), number);
     if (kind == 1) two_images(message(), number);

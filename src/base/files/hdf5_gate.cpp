@@ -100,6 +100,19 @@ int open_for_library(const char* path, int flags, ...) {
   return -1;
 }
 
+/// The library takes a source that it fails to read for one that is missing.
+ssize_t read_for_library(int file, void* into, std::size_t bytes, off_t offset) {
+  const ssize_t done = TEMP_FAILURE_RETRY(pread(file, into, bytes, offset));
+  if (done >= 0 || errno == EINVAL) return done;  // That comes of a damaged address.
+  try {
+    throw_errno("cannot read an HDF5 file");
+  } catch (const WorldError&) {
+    note_refusal();
+  }
+  errno = EIO;
+  return -1;
+}
+
 /// The value of a variable of the library's, in which a leading ${ORIGIN} is the file's directory.
 std::string prefix_from(const char* variable, const fs::path& directory) {
   constexpr std::string_view kOrigin = "${ORIGIN}";
@@ -159,6 +172,7 @@ bool redirect(void* library, const std::set<std::string_view>& names, void* repl
 }  // namespace
 
 void install(void* library) {
+  redirect(library, {"pread", "pread64"}, reinterpret_cast<void*>(read_for_library));
   if (!redirect(library, {"open", "open64", "__open_2", "__open64_2"},
                 reinterpret_cast<void*>(open_for_library)))
     throw Malformed("this build of the HDF5 library cannot be kept from opening other files");

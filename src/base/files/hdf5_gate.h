@@ -37,8 +37,8 @@ std::vector<std::string>& places_searched();
 
 /// Keeps the exception in flight, which cannot pass through the library.
 void note_refusal();
-/// Throws why the library was last denied a file, if it was. It takes some denials for an absence,
-/// and reads a fill value instead.
+/// Throws why the library was denied a file, or could not read one. It takes some such failures for
+/// an absence, and reads a fill value instead.
 void throw_if_refused();
 
 }  // namespace tessel::files::hdf5_gate

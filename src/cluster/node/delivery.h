@@ -24,8 +24,32 @@
 
 namespace tessel::node {
 
-struct Heading;
-struct Answer;
+/// The sender's first frame. Only the job's own keys open a connection, so it is of this job.
+struct Heading {
+  enum class Verb {
+    claim,       // Do you see `fence` beside the file?
+    fetch,       // Send me the version `write.previous`.
+    fetch_base,  // Send me what `write` is to build on.
+    put,         // `bytes` follow.
+  };
+  Verb verb = Verb::put;
+  job::Tenure tenure;
+  job::Write write;
+  std::string fence, file_name;  // The latter is where the sender's links lead.
+  std::int64_t bytes = 0, delivery = 0;
+  std::uint64_t base_seen = 0;
+  TESSEL_FIELDS(verb, tenure, write, fence, file_name, bytes, delivery, base_seen)
+};
+
+/// The receiver's first frame. If it is to a fetch, `bytes` follow.
+struct Answer {
+  enum class Kind { yes, no, trouble, mistake, changed };
+  Kind kind = Kind::yes;
+  std::string text;
+  std::int64_t bytes = 0;
+  std::uint64_t seen = 0;  // The hash of the submitter's file, which need not be the base.
+  TESSEL_FIELDS(kind, text, bytes, seen)
+};
 
 /// Rank 0's end.
 class Sender final : public job::Outlet {
