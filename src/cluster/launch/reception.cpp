@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "base/files/temporary.h"
 #include "cluster/node/job_directory.h"
 
 namespace tessel::launch {
@@ -78,6 +79,8 @@ Reception::Reception(const Request& request)
       // Workers then need the submitter's own word.
     }
   }
+  files::Temporary::mark_all(name_,
+                             name_);  // Whoever takes over must be able to remove its drafts.
   receiver_.emplace(node::JobDirectory(request.job_folder), host,
                     net::PortRange{ports.front(), ports.front()});
 }
