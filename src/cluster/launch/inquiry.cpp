@@ -41,13 +41,13 @@ class Inquiry {
     return status_;
   }
 
-  bool stop() {
+  StopAnswer stop() {
     constexpr int kMostInVain = 15;  // That outlasts an election.
     for (int in_vain = 0; in_vain < kMostInVain && ask();) {
       if (coordinator_.empty()) {
-        if (stopped_ && !has_job_) break;
+        if (answer_ != StopAnswer::none && !has_job_) break;
         ++in_vain;
-        std::this_thread::sleep_for(stopped_ ? 300ms : 1000ms);
+        std::this_thread::sleep_for(answer_ == StopAnswer::none ? 1000ms : 300ms);
         continue;
       }
       in_vain = 0;
@@ -57,11 +57,17 @@ class Inquiry {
       loop_.run();
       stopping_ = false;
     }
-    return stopped_ || directory_.has_ended() || directory_.new_dismissal();
+    if (const auto outcome = directory_.new_dismissal()) note(*outcome);
+    return answer_ == StopAnswer::none && directory_.has_ended() ? StopAnswer::confirmed : answer_;
   }
 
  private:
   static constexpr std::size_t kBatch = 8;
+
+  void note(const protocol::Outcome& outcome) {
+    const bool is_sure = !outcome.message.starts_with(protocol::kUnconfirmedStop);
+    answer_ = std::max(answer_, is_sure ? StopAnswer::confirmed : StopAnswer::unconfirmed);
+  }
 
   void ask_more(std::size_t at_once) {
     while (awaited_.size() < at_once && !unasked_.empty()) {
@@ -88,8 +94,8 @@ class Inquiry {
           has_job_ |= !hint.from_client && hint.has_job;
           if (!hint.coordinator.empty()) unasked_.insert(unasked_.begin(), hint.coordinator);
         },
-        [&](protocol::End&) {
-          stopped_ = true;
+        [&](protocol::End& end) {
+          note(end.outcome);
           if (stopping_) loop_.stop();
         },
         [](auto&) {});
@@ -114,7 +120,8 @@ class Inquiry {
   net::Wait deadline_;
   std::optional<protocol::Status> status_;
   Peer coordinator_;
-  bool node_answered_ = false, has_job_ = false, stopping_ = false, stopped_ = false;
+  bool node_answered_ = false, has_job_ = false, stopping_ = false;
+  StopAnswer answer_ = StopAnswer::none;
 };
 
 }  // namespace
@@ -123,6 +130,6 @@ std::optional<protocol::Status> ask_status(const node::JobFolder& folder) {
   return Inquiry(folder).ask();
 }
 
-bool stop_job(const node::JobFolder& folder) { return Inquiry(folder).stop(); }
+StopAnswer stop_job(const node::JobFolder& folder) { return Inquiry(folder).stop(); }
 
 }  // namespace tessel::launch

@@ -14,7 +14,8 @@ namespace tessel::launch {
 std::optional<protocol::Status> ask_status(const node::JobFolder& folder);
 
 /// Asks the job to save and stop, and waits until it has. The wish is repeated to each coordinator
-/// until no node is left. False if none has confirmed it.
-bool stop_job(const node::JobFolder& folder);
+/// until no node is left.
+enum class StopAnswer { none, unconfirmed, confirmed };
+StopAnswer stop_job(const node::JobFolder& folder);
 
 }  // namespace tessel::launch

@@ -120,8 +120,16 @@ std::string status_text(const Json& status) {
 
 std::string stop(const fs::path& job_directory) {
   const Ledger ledger = Ledger::find(job_directory);
-  const bool stopped = has_had_nodes(ledger) && stop_job(ledger.folder());
-  if (!stopped && !ledger.has_keeper()) return stop_unheard(ledger);
+  const StopAnswer answer = has_had_nodes(ledger) ? stop_job(ledger.folder()) : StopAnswer::none;
+  const bool stopped = answer == StopAnswer::confirmed;
+  if (!stopped && !ledger.has_keeper()) {
+    const std::string words = stop_unheard(ledger);
+    if (answer == StopAnswer::none) return words;
+    throw WorldError(
+        fmt::format("{}: too few of its machines have confirmed the stop, and any "
+                    "that are out of reach may still run",
+                    protocol::kUnconfirmedStop));
+  }
   if (!stopped) ledger.give(KeeperOrder::stop);
   for (int tries = 0; ledger.has_keeper(); ++tries) {
     if (tries == 3000) throw WorldError("the job has not stopped yet; see `tessel status`");
@@ -129,6 +137,10 @@ std::string stop(const fs::path& job_directory) {
   }
   const RunState run = ledger.state().value_or(RunState{});
   if (run.state == JobState::finished) return "the job has finished";
+  if (run.reason.starts_with(protocol::kUnconfirmedStop)) {
+    if (!stopped) throw WorldError(run.reason);
+    return "stopped; the same `tessel run` resumes the job";
+  }
   return run.ended ? run.reason : "stopped; the same `tessel run` resumes the job";
 }
 

@@ -26,7 +26,7 @@ Coordinator::Coordinator(Messenger& messenger, Takeover takeover)
   occasion_ = takeover.predecessor             ? Occasion::succession
               : record && record->revision > 0 ? Occasion::restart
                                                : Occasion::first_start;
-  if (record) adopted_ = record->epoch;
+  record_ = record;
   clients_.note(takeover.saved);
   note_archive(job_.archived);
   if (takeover.predecessor && takeover.predecessor->failure) {

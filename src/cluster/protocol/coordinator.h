@@ -102,7 +102,9 @@ class Coordinator {
   struct Halting {
     Outcome outcome;
     std::set<Peer> unanswered, holders;  // The latter are those that have not halted.
-    std::vector<std::pair<checkpoint::Configuration, int>> votes_lacking;
+    bool ends_an_epoch = false;          // Otherwise it is a stop between two.
+    std::vector<std::pair<checkpoint::Configuration, std::size_t>>
+        halted;                           // Of each configuration.
     std::optional<std::int64_t> ceiling;  // For the outcome, once enough have halted.
     Ticks waited = 0;
   };
@@ -196,9 +198,11 @@ class Coordinator {
 
   // ending.cpp
   void stop();
+  void halt_and_stop();
   void finish(Outcome outcome);
   void hear(Halting& phase, const Peer& peer, const Message& message);
   void tick(Halting& phase);
+  bool confirms_stop(const Halting& phase) const;
   void announce(Outcome outcome);
   bool needs_these_disks(const Outcome& outcome) const;
   void tick(Ending& phase);
@@ -225,7 +229,7 @@ class Coordinator {
   std::uint32_t term_;
   Epoch epoch_;  // Being prepared, or led.
   std::uint32_t highest_promised_;
-  Epoch adopted_;  // The last that it has led, or else that of its own machine's record.
+  std::optional<Record> record_;  // The latest that it knows of.
   Epoch accepted_by_client_;
   std::optional<CheckpointId> ceiling_;  // As in the last client's `Memory`.
 
@@ -247,6 +251,7 @@ class Coordinator {
   std::set<CheckpointId> damaged_;
   Consent consent_;
   Ticks consent_since_ = 0;
+  std::optional<Ticks> stopping_since_;  // From then on it leads no new epoch.
   std::optional<Pause> pause_;
   Ticks paused_for_ = 0;  // In all, since the job last got further.
 };

@@ -6,6 +6,9 @@
 // machine takes part in a later epoch only if a client agrees, which one that has heard the end
 // does not. So the client then knows the last that can have been saved: the outcome's ceiling.
 //
+// A stop is confirmed once half of the voters have halted. If they do not, the rest may have gone
+// on under another coordinator, so this one keeps trying for a while, and then says so.
+//
 // An end that no client has recorded is a pause: only these machines have the last lines, and the
 // checkpoint to repeat them from.
 #include <fmt/format.h>
@@ -19,12 +22,17 @@ namespace tessel::protocol {
 
 void Coordinator::stop() {
   if (ending() && clients_.empty()) return dismiss();
+  if (!stopping_since_) stopping_since_ = now_;
   if (is_over()) return;
   if (Leading* phase = leading()) {
     phase->stopping = true;
     phase->leader.stop();
     if (!phase->leader.stopped()) return;
   }
+  halt_and_stop();
+}
+
+void Coordinator::halt_and_stop() {
   std::string message = "the job was stopped with nothing saved";
   if (const std::int64_t saved = clients_.saved(); saved > 0) {
     message = fmt::format(
@@ -35,39 +43,58 @@ void Coordinator::stop() {
 
 void Coordinator::finish(Outcome outcome) {
   outcome.saved = clients_.witnessed();
-  outcome.epoch = adopted_;
-  const bool may_be_resumed = leader() && job_.saves;
+  if (leader()) record_ = leader()->record();
+  if (record_) outcome.epoch = record_->epoch;
+  const bool halts = job_.saves && (leader() || outcome.stopped);
   for (const auto& [peer, follower] : followers_)
-    messenger_.send(peer, Halt{may_be_resumed ? epoch_ : Epoch{}});
-  if (!may_be_resumed) return announce(std::move(outcome));
+    messenger_.send(peer, Halt{halts ? epoch_ : Epoch{}});
+  if (!halts) return announce(std::move(outcome));
 
-  Halting phase{std::move(outcome)};
+  Halting phase{.outcome = std::move(outcome), .ends_an_epoch = leader() != nullptr};
   for (const auto& [peer, follower] : followers_) {
-    if (leader()->has_seat(peer)) phase.unanswered.insert(peer);
-    if (leader()->is_holder(peer)) phase.holders.insert(peer);
+    if (!leader() || leader()->has_seat(peer)) phase.unanswered.insert(peer);
+    if (leader() && leader()->is_holder(peer)) phase.holders.insert(peer);
   }
-  for (const checkpoint::Configuration& voters : leader()->record().configurations)
-    phase.votes_lacking.emplace_back(voters, voters.size() / 2 + 1);
-  if (const Record& record = leader()->record(); record.revision > 0)
-    phase.ceiling = record.checkpoint.iteration;
+  if (record_ && record_->generation >= clients_.generation()) {
+    for (const checkpoint::Configuration& voters : record_->configurations)
+      phase.halted.emplace_back(voters, 0);
+  }
+  if (leader() && record_->revision > 0) phase.ceiling = record_->checkpoint.iteration;
   phase_ = std::move(phase);
 }
 
 void Coordinator::hear(Halting& phase, const Peer& peer, const Message& message) {
   if (!std::holds_alternative<Halted>(message) || phase.unanswered.erase(peer) == 0) return;
   phase.holders.erase(peer);
-  for (auto& [voters, count] : phase.votes_lacking)
-    count -= voters.contains(followers_.at(peer).profile.store);
-  std::erase_if(phase.votes_lacking, [](const auto& lack) { return lack.second == 0; });
-  if (!phase.holders.empty() || !phase.votes_lacking.empty()) return;
+  for (auto& [voters, count] : phase.halted)
+    count += voters.contains(followers_.at(peer).profile.store);
+  const auto is_majority = [](const auto& one) { return 2 * one.second > one.first.size(); };
+  if (!phase.ends_an_epoch || !phase.holders.empty() ||
+      !std::ranges::all_of(phase.halted, is_majority))
+    return;
   phase.outcome.ceiling = phase.ceiling;
   announce(std::move(phase.outcome));
 }
 
-/// If too few have halted, the job has not finished. Any other end stands, since nothing is
-/// expected of its outputs.
+/// Whether no epoch can begin now without a client.
+bool Coordinator::confirms_stop(const Halting& phase) const {
+  if (ceiling_ || clients_.generation() == 0) return true;
+  const auto is_half = [](const auto& one) { return 2 * one.second >= one.first.size(); };
+  return !phase.halted.empty() && std::ranges::all_of(phase.halted, is_half);
+}
+
+/// If too few have halted, the job has not finished or stopped. Any other end stands, since nothing
+/// is expected of its outputs.
 void Coordinator::tick(Halting& phase) {
   if (!phase.unanswered.empty() && ++phase.waited < ticks::silence) return;
+  if (phase.outcome.stopped && !confirms_stop(phase)) {
+    // A job that is paused has waited for the others already.
+    if (!pause_ && now_ - *stopping_since_ < ticks::confirmation) return prepare_anew();
+    phase.outcome.message = fmt::format(
+        "{}: too few of its machines have confirmed the stop, and any that are out of "
+        "reach may still run; the same command resumes it",
+        kUnconfirmedStop);
+  }
   if (phase.outcome.status != ExitStatus::done) return announce(std::move(phase.outcome));
   clients_.tell({Event::Kind::failed, iteration_, "a machine was lost as the job finished"});
   prepare_anew();

@@ -22,7 +22,7 @@ void Coordinator::lead(Choice choice) {
   // Nobody knows how long an earlier run had gone without archiving.
   if (occasion_ <= Occasion::restart && from > 0 && !job_.archived_at(from))
     archiving_.age = job_.archive_period_s * ticks::second;
-  adopted_ = epoch_;
+  record_ = choice.record;
   arrivals_.expected = 0;
   term_ = epoch_.number + 2;  // Above any that a node of this epoch can stand with.
   phase_.emplace<Leading>(messenger_, clients_, job_, archiving_, std::move(choice), now_);
@@ -53,6 +53,7 @@ void Coordinator::tick(Leading& phase) {
   const bool awaits_client = phase.leader.awaits_client();
   if (awaits_client && clients_.empty() && now_ - phase.since >= ticks::vote) return prepare_anew();
   phase.leader.tick();
+  record_ = phase.leader.record();
   note_progress(phase);
   if (leading() && !awaits_client) watch_for_stall(phase);
   if (leading() && now_ % ticks::second == 0) watch_for_stragglers(phase);
@@ -208,10 +209,9 @@ void Coordinator::end_epoch(const std::string& what) {
   // An attempt to leave a pause that fails is no news.
   if (!pause_) clients_.tell({Event::Kind::failed, iteration_, what});
   occasion_ = Occasion::recovery;
-  const bool stopping = leading()->stopping;
+  if (job_.saves) return prepare_anew();
   phase_ = Preparing{};
-  if (stopping) return stop();
-  if (job_.saves) return prepare();
+  if (stopping_since_) return stop();
   finish({.status = ExitStatus::try_later,
           .message = what + ". Checkpoints are off, so the job must be run again from the start"});
 }

@@ -35,12 +35,21 @@ void Coordinator::hear(Preparing& phase, const Peer& peer, Message message) {
     followers_.at(peer).profile.store = promise->store;
     if (promise->record && !promise->record->awaits_client)
       clients_.note({.generation = promise->record->generation});
+    const auto& record = promise->record;
+    if (record && record->generation >= clients_.generation() &&
+        (!record_ || record_->generation < clients_.generation() ||
+         record->version() > record_->version()))
+      record_ = record;
     phase.promises[peer] = std::move(*promise);
   }
   if (phase.unanswered.empty()) try_to_lead(phase);
 }
 
 void Coordinator::tick(Preparing& phase) {
+  if (stopping_since_) {
+    if (now_ - phase.since >= ticks::call) halt_and_stop();
+    return;
+  }
   try_to_lead(phase);
   if (preparing()) tend_pause(phase);
   if (preparing() && pause_ && now_ - phase.since >= ticks::retry) retry(phase);
@@ -80,7 +89,7 @@ int Coordinator::suspicion_of(const Follower& follower) const {
 }
 
 void Coordinator::try_to_lead(Preparing& phase, bool client_agrees) {
-  if (phase.resting || !has_waited_enough(phase)) return;
+  if (stopping_since_ || phase.resting || !has_waited_enough(phase)) return;
   std::vector<Candidate> candidates;
   for (const auto& [peer, promise] : phase.promises) {
     const Follower& follower = followers_.at(peer);

@@ -62,6 +62,9 @@ struct Event {
   TESSEL_FIELDS(kind, iteration, text, processes, machines, saved, at_stake, machine, resource)
 };
 
+/// How the message of a stop begins if machines that are out of reach may be going on.
+inline constexpr char kUnconfirmedStop[] = "the job is perhaps not stopped yet";
+
 struct Outcome {
   ExitStatus status = ExitStatus::done;
   std::string message;   // A whole explanation, unless it is done.

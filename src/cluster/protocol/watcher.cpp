@@ -329,10 +329,12 @@ void Watcher::tick_alone() {
                   "stopped before any machine had answered; the same command resumes the job",
                   true});
     if (alone_for_ >= ticks::confirmation) {
-      return end({ExitStatus::try_later,
-                  "no machine has confirmed the stop, so any that are out of reach may still run; "
-                  "the same command resumes the job",
-                  true});
+      return end(
+          {ExitStatus::try_later,
+           std::string(kUnconfirmedStop) +
+               ": no machine has confirmed the stop, so any that are out of reach may still run; "
+               "the same command resumes the job",
+           true});
     }
   }
   if (!job_.saves && has_worked_ && alone_for_ >= ticks::recent) {

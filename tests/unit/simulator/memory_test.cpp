@@ -153,6 +153,35 @@ TEST_F(Memory, AStopReachesTheSuccessorOfAFrozenCoordinator) {
   EXPECT_THAT(cluster.outcome->message, HasSubstr("was stopped with iteration"));
 }
 
+/// The coordinator and the client are cut off from a majority, just before a stop.
+class Minority : public testing::Test, protected Rehearsal {
+ protected:
+  Minority() : Rehearsal(2, 3) {
+    await(Kind::saved);
+    const int lone = coordinator();
+    for (int host = 0; host < 5; ++host) {
+      if (host == lone) continue;
+      cluster.network.cut(host, lone, Network::Cut::drops);
+      cluster.network.cut(host, Cluster::kClientHost, Network::Cut::drops);
+    }
+    cluster.client->watcher.stop();
+  }
+  std::string message() {
+    while (!cluster.outcome) run_for(10ms);
+    return cluster.outcome->message;
+  }
+};
+
+TEST_F(Minority, CannotConfirmAStop) { EXPECT_THAT(message(), HasSubstr("not stopped yet")); }
+
+TEST_F(Minority, KeepsTheWishUntilTheOthersAreBack) {
+  run_for(9s);
+  cluster.network.mend_all();
+  EXPECT_THAT(message(), HasSubstr("was stopped with iteration"));
+  run_for(200ms);
+  EXPECT_LE(std::ranges::count_if(cluster.hosts, &Cluster::Host::up), 2);
+}
+
 TEST_F(Memory, MachinesThatWereGivenUpGiveWayHoweverFarTheyHaveCome) {
   ASSERT_TRUE(await(Kind::saved));
   for (int i = 0; i < 3; ++i) cluster.add_host();

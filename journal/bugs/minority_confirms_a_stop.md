@@ -1,0 +1,14 @@
+# A coordinator without a majority confirmed a stop
+
+**Showed.** The coordinator and the submitter were cut off from three of four machines, and the job was stopped. The command said that it had
+been, while the three elected another coordinator and computed on.
+
+**Cause.** Any end but success stood, however few machines had halted, and a stop between epochs halted none.
+
+**Fix.** A stop always halts, and is confirmed only once half of the voters have, so that no epoch can begin without a client. Until then the
+coordinator leads nothing and keeps trying, and the client may find a better one. After 15 s, or at once in a pause, the message says that the job
+is perhaps not stopped yet, and `tessel stop` ends with 75.
+
+**Cost.** Stopping a job that has lost more than half of its machines takes up to 20 s, and is never confirmed.
+
+**Test.** `Minority` in `tests/unit/simulator/memory_test.cpp`.
