@@ -130,7 +130,8 @@ std::string stop(const fs::path& job_directory) {
                     "that are out of reach may still run",
                     protocol::kUnconfirmedStop));
   }
-  if (!stopped) ledger.give(KeeperOrder::stop);
+  // It may not have found the coordinator that obeyed.
+  if (ledger.has_keeper()) ledger.give(KeeperOrder::stop);
   for (int tries = 0; ledger.has_keeper(); ++tries) {
     if (tries == 3000) throw WorldError("the job has not stopped yet; see `tessel status`");
     std::this_thread::sleep_for(std::chrono::milliseconds(20));

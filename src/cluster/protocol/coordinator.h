@@ -102,7 +102,8 @@ class Coordinator {
   struct Halting {
     Outcome outcome;
     std::set<Peer> unanswered, holders;  // The latter are those that have not halted.
-    bool ends_an_epoch = false;          // Otherwise it is a stop between two.
+    int answers = 0;
+    bool ends_an_epoch = false;  // Otherwise it is a stop between two.
     std::vector<std::pair<checkpoint::Configuration, std::size_t>>
         halted;                           // Of each configuration.
     std::optional<std::int64_t> ceiling;  // For the outcome, once enough have halted.

@@ -66,6 +66,7 @@ void Coordinator::finish(Outcome outcome) {
 void Coordinator::hear(Halting& phase, const Peer& peer, const Message& message) {
   if (!std::holds_alternative<Halted>(message) || phase.unanswered.erase(peer) == 0) return;
   phase.holders.erase(peer);
+  ++phase.answers;
   for (auto& [voters, count] : phase.halted)
     count += voters.contains(followers_.at(peer).profile.store);
   const auto is_majority = [](const auto& one) { return 2 * one.second > one.first.size(); };
@@ -76,9 +77,10 @@ void Coordinator::hear(Halting& phase, const Peer& peer, const Message& message)
   announce(std::move(phase.outcome));
 }
 
-/// Whether no epoch can begin now without a client.
+/// Whether no epoch can begin now without a client, or no machine is missing that could begin one.
 bool Coordinator::confirms_stop(const Halting& phase) const {
   if (ceiling_ || clients_.generation() == 0) return true;
+  if (phase.answers >= job_.machines + job_.spares) return true;
   const auto is_half = [](const auto& one) { return 2 * one.second >= one.first.size(); };
   return !phase.halted.empty() && std::ranges::all_of(phase.halted, is_half);
 }
