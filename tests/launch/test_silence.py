@@ -1,6 +1,7 @@
 """Silence is not death, and one machine's trouble is not the job's."""
 
 import signal
+import time
 
 import numpy as np
 import pytest
@@ -53,6 +54,7 @@ def test_a_paused_job_is_told_to_stop(held):
     other = next(one["name"] for one in held.tessel.status("job")["machines"] if not one["coordinator"])
     held.signal_nodes(signal.SIGSTOP, other)
     wait_until(lambda: held.events("paused"), "the pause")
+    time.sleep(6)  # However long it has lasted.
     run.signal(signal.SIGINT)
     assert "was stopped with iteration" in run.wait(75).stderr
     held.signal_nodes(signal.SIGCONT)
