@@ -1,5 +1,6 @@
 """Silence is not death, and one machine's trouble is not the job's."""
 
+import shutil
 import signal
 import time
 
@@ -74,6 +75,23 @@ def test_machines_that_missed_a_stop_can_do_no_harm(held, tessel, has_keeper):
     held.signal_nodes(signal.SIGCONT)
     held.wait_until_gone()
     assert np.load(held.out / "latest.npy")[0] == 600
+
+
+def test_a_keeper_that_missed_a_stop_does_not_wait_for_the_machines(held, tessel):
+    run = held.submit(*JOINING)
+    wait_until(lambda: "waiting for" in run.stderr, "the invitation")
+    for part in "keys", "addresses":
+        shutil.copytree(held.job / part, held.directory / "copy" / part)
+    options = ["--scratch", "scratch/%n", "--simulated", "--allow-memory-scratch", "--interface", "lo"]
+    nodes = [tessel.start("node", "--join", "copy", "--name", name, *options) for name in "ab"]
+    held.run_to(120)
+    send(held.keepers(), signal.SIGSTOP)
+    stop = tessel.start("stop", "job")
+    for node in nodes:
+        node.wait(None)
+    send(held.keepers(), signal.SIGCONT)
+    run.wait(75, timeout=120)
+    assert "stopped" in stop.wait().stderr
 
 
 def test_a_job_without_checkpoints_is_never_started_twice(held, tessel):
