@@ -4,7 +4,7 @@
 
 **Cause.** It compared the gradient only with the first, which a poor guess makes huge.
 
-**Fix.** The value must also have settled: for three steps it is level, or so near zero that the gradient puts that zero close by; or no step helps. A test of the value's fall alone was tried, and stopped in the valley when a constant was added.
+**Fix.** The value must also have settled: for three steps, the gradient is too slight to change it over the size of x, or puts a zero of it close by. That test is looser once steps no longer help. A test of the value's fall alone was tried, and stopped in the valley when a constant was added.
 
 **Cost.** Some more evaluations, most at loose tolerances.
 

@@ -74,6 +74,11 @@ def test_from_zeros_it_finds_the_scale_of_the_unknowns(tessel, unit):
     assert np.allclose(minimise(tessel, start=np.zeros(12), unit=unit)[0], 1)
 
 
+def test_a_valley_too_narrow_for_its_floats_is_no_minimum(tessel):
+    bounds = (np.full(2, -np.inf), np.full(2, np.inf))
+    minimise(tessel, bounds, np.array([3, 1e8]), tolerance=1e-8, limit=50, saying=("stalled", "did not converge"))
+
+
 def test_single_precision(tessel):
     assert np.allclose(minimise(tessel, type="f32", tolerance=1e-5)[0], 1, atol=1e-3)
     assert np.allclose(

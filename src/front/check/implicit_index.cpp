@@ -23,12 +23,13 @@ bool uses(const Expr& expr, VariableId index) {
 }
 
 /// How well an index suits a dimension of an array.
-enum class Fit { none, bounds, name, name_and_bounds };
+enum class Fit { other_name, none, bounds, name, name_and_bounds };
 
 Fit fit(const Dimension& one, const Dimension& other) {
   const bool same_bounds = one.bounds == other.bounds;
   if (one.name && one.name == other.name) return same_bounds ? Fit::name_and_bounds : Fit::name;
-  return same_bounds ? Fit::bounds : Fit::none;
+  if (same_bounds) return Fit::bounds;
+  return one.name && other.name ? Fit::other_name : Fit::none;
 }
 
 Fit fit(const Context& context, const Dimension& dimension, VariableId index) {
@@ -116,7 +117,7 @@ std::optional<Fit> fit_outside(const Context& context, const Domain& reduction, 
       const Fit found = fit(context, read.dimensions[d], index);
       const bool in_place = position.size() == read.indices.size() && position[d] == index;
       if (!has(read.indices, index) && (found >= Fit::name || in_place))
-        best = std::max(best.value_or(Fit::none), found);
+        best = std::max(best.value_or(found), found);
     }
   }
   return best;
@@ -257,7 +258,7 @@ void refuse_second_reading(const Context& context, const Domain& reduction, Doma
       if (rival && reduction.has_key &&
           (own >= Fit::name || *rival < Fit::name || !context.variables[index].dimension.name))
         rival.reset();
-      twofold += rival && (*rival > Fit::none || own == Fit::none);
+      twofold += rival && (*rival > Fit::none || own <= Fit::none);
       if (rival && *rival > own)
         loans.push_back({index, read.dimensions[d].name, read.span});
       else
