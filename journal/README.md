@@ -7,7 +7,7 @@ Start with [where the main job stands](the-main-job.md).
 | Entry | Outcome |
 |---|---|
 | [The language and its checker](language-and-checker.md) | A small checked tree, which the interpreter and the compiler share |
-| [Testing the language](testing-the-language.md) | Random programs hold the compiler to an interpreter |
+| [Testing the language](testing-the-language.md), also [with low thresholds](random-tests-with-low-thresholds.md) | Random programs hold the compiler to an interpreter |
 | [Elementary functions](elementary-functions.md) | The same bits on every processor. *Partly overturned* |
 | [Kernels and a plan](kernels-and-plan.md) | Generated loops, and a plan as data that a worker walks |
 | [Tiles and layouts](tiles-and-layouts.md), [blocks and slabs](blocks-and-slabs.md) | Bits depend on the tile count alone |

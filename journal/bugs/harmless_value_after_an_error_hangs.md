@@ -4,7 +4,7 @@
 
 **Cause.** A trap is only noted, and the kernel goes on. Only loops that could themselves fail looked for one, and only in their own kernel.
 
-**Fix.** Every loop of unknown length, recursive call and `extern` call gives up once there is a trap, also one of an earlier kernel of the sweep. A step that `may_do_harm()` is not fused with an earlier one that can fail, and waits until all workers know of any trap (`Step::settles_traps`). Operations on ranges never divide by a stride of 0.
+**Fix.** Every loop of unknown length, recursive call and `extern` call gives up once there is a trap, also one of an earlier kernel of the sweep. A step that `may_do_harm()` is not fused with an earlier one that can fail, and waits until all workers know of any trap (`Step::settles_traps`). A loop that has no rounds settles its traps every 256 iterations. Operations on ranges never divide by a stride of 0.
 
 **Cost.** One more round before such a step, if an earlier one could have failed since the last round. So two reductions whose steps both loop without a bound and can fail take two passes. Kernels that both loop so and make checks use branches for their checks. The plan's encoding has one more field.
 

@@ -126,6 +126,9 @@ void Executor::execute(const plan::Iteration& iteration) {
   if (!progress.pass(is_left ? outer_trip_start : iteration.marks)) return;
   if (iteration.marks == outer_trip)
     progress.passes = {progress.iterations, progress.iterations - progress.passes.last_end};
+  // A loop that has no rounds would otherwise run to its end before anyone heard of a trap.
+  constexpr std::int64_t kMostUnsettled = 256;
+  if (progress.iterations % kMostUnsettled == 0) worker_.traps.settle();
   worker_.host.end_iteration(
       progress.iterations, [this, &iteration] { return take_snapshot(worker_, iteration); },
       [this] { worker_.team.endpoint().progress(); });

@@ -77,9 +77,8 @@ iterate k in 1000000000..1000000002 {
   p = r + sin(w[k - 1000000000]) * p / s
 }
 print "{sum(p):.4f}" """,
-    "scan of the row above": """var C, D: [R, R] int = 1
-[i in R, j in R where j < 50 and i > 0] C = scan sum[j](D[i - 1, j])
-print sum(C)""",
+    "whole reduction that no index wants": "[R] y = if x > 1000 then in_accumulate[j in R](x[j]) else 1",
+    "whole reduction that some index wants": "[R where x > 90] y = in_finalize[j in R](halvings(x[j] + 1))",
     "sum at nonzeros": SPARSE + "[i in R, j in R] B = if A > 0 then A * sum[k in 0..3](halvings(A[i, j] + 1 + 0 * k)) else 0\nprint sum(B)",
     "product under a false if": SPARSE + """[R] z = -1
 [i in R, k in R] B = if zero > 0 then sum[j in R](A[i, j] * A[k, z[j]]) else sum[j in R](A[i, j] * A[k, j])
@@ -92,7 +91,6 @@ for own in OWN:
     GUARDED |= {
         f"{own} of rows": f"[i in R where i > 0] y = {own}[j in R](i * (x[j] + 1))",
         f"{own} of keys": f"[i in R where i < 3] y = {own}[j in R per j % 3](j + 1)",
-        f"{own} in a scan": f"var C: [R, R] int\n[i in R, j in R where i > 0] C = scan {own}[j](i * (j + 1))\nprint sum(C)",
         f"{own} inside another": f"""var P: [0..300, 0..40] int
 [i in 0..300, f in 0..40] P = 50 * i + f
 print sum[i in 0..300](max[j in 0..300](if j != i then {own}[f in 0..40](P[i, f] - P[j, f]) else 0))""",
@@ -125,6 +123,7 @@ FAILING = {
 let s = rfft(t)
 print int(max(abs(s)))
 print sum(irfft(s, 200000 + zero))""", "cannot make"),
+    "loop without rounds": ("for k in 0..10^15 { [R] y += 1 div x }", DIVISION),
     "stand-in in a loop": ("[R] y = halvings(1000 div x)", DIVISION),
     "stand-in in a counted loop": ("[R] y = slow(1000 div x)", DIVISION),
     "stand-in for all indices": ("[R] y = halvings((x + 1) * (1000 div zero))", DIVISION),

@@ -10,7 +10,6 @@
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/ir/walk.h"
 #include "compiler/lower/derived_reductions.h"
-#include "compiler/lower/hazards.h"
 #include "compiler/lower/inner_reductions.h"
 #include "compiler/lower/loop_order.h"
 #include "compiler/lower/patterns.h"
@@ -67,38 +66,12 @@ class ReduceLowering {
 
   void begin(const tree::Reduce& written) {
     id_ = add_use(written, expr_.span);
-    site_.guard = kept_.empty()                ? uniform_guard(outer_)
-                  : reduce_.form == Form::fold ? outer_.guard
-                                               : guard_of_line();
+    site_.guard =
+        reduce_.form == Form::fold && !kept_.empty() ? outer_.guard : uniform_guard(outer_);
     if (reduce_.form != Form::keyed && (reduce_.form != Form::fold || !kept_.empty()))
       site_.guard = both(site_.guard, has_results_);
     site_ = masked(builder_, site_, written.domain);
     for (const Expr& input : written.inputs) inputs_.push_back(lower_value(builder_, input, site_));
-  }
-
-  /// A line of a scan is wanted if any of its results is. That is worth finding out only if an
-  /// unwanted line could do harm.
-  Expr guard_of_line() {
-    const Expr uniform = uniform_guard(outer_);
-    if (same(uniform, outer_.guard) ||
-        !(needs_guard(builder_.program, expr_) || may_stray(builder_, expr_, outer_.space)))
-      return uniform;
-    const ArrayId mask = builder_.materialise("a mask", outer_.space, outer_.guard);
-    Expr is_wanted = builder_.at_index(mask, outer_.space);
-    tree::Reduce count{.reduction = builder_.count};
-    std::vector<std::pair<Region, int>> along;
-    for (int d = 0; d < outer_.space.region.rank(); ++d) {
-      if (std::ranges::count(site_.space.indices, outer_.space.indices[d])) continue;
-      along.emplace_back(outer_.space.region, d);
-      is_wanted.operands[d] =
-          builder_.read(count.domain.indices.emplace_back(builder_.new_local("", Type::integer())));
-    }
-    if (along.empty()) return is_wanted;
-    count.domain.region = builder_.read(builder_.product(along).variable);
-    count.inputs = {apply(Op::convert, Type::integer(), {is_wanted})};
-    const Expr wanted{
-        .op = Op::reduce, .type = Type::integer(), .span = expr_.span, .reduce = {count}};
-    return negation(equal(lower_as_one_sweep(builder_, wanted, {outer_.space}), integer(0)));
   }
 
   /// For all but a whole reduction in lanes, whose loop applies the mask itself.
@@ -382,9 +355,20 @@ class ReduceLowering {
   std::vector<Expr> inputs_;
 };
 
+/// A reduction that all indices share is computed once, under the uniform part of their guard. Its
+/// error may then be reported needlessly; but if it could do harm, that part must say if it is
+/// wanted.
+Site with_exact_guard(Builder& builder, const Expr& expr, const Site& site) {
+  if (uses(expr, site.space.indices) || same(uniform_guard(site), site.guard) ||
+      !EffectAnalysis(builder.program).of(expr).may_do_harm())
+    return site;
+  return {site.space, both(lower_guard_anywhere(builder, site), site.guard)};
+}
+
 }  // namespace
 
-Expr lower_reduce(Builder& builder, const Expr& expr, const Site& site) {
+Expr lower_reduce(Builder& builder, const Expr& expr, const Site& outer) {
+  const Site site = with_exact_guard(builder, expr, outer);
   if (auto guarded = lower_with_guarded_finalize(builder, expr, site)) return std::move(*guarded);
   if (auto product = lower_plain_product(builder, expr, site)) return std::move(*product);
   if (auto terms = written_out(builder, expr, site)) return lower_value(builder, *terms, site);
