@@ -22,6 +22,15 @@ def mapped_code(pids):
     return set(re.findall(r" r-xp .*? (/\S+)", maps))
 
 
+def loaded_for_hdf5(shell, tessel):
+    """By the loader's own log, since HDF5's sandbox is too brief to be caught. It gets these variables only along with LD_PRELOAD."""
+    program = shell.write("var y: [0..100] f64 = 1\noutput y", "brief.tsl")
+    shell.start_other(*AS_USER, "env", "LD_PRELOAD=", "LD_DEBUG=files", f"LD_DEBUG_OUTPUT={shell.directory}/loader",
+                      tessel, "run", program, "--interpret", "--bind", "y=y.h5").wait()
+    logs = [path.read_text().rpartition("initialize program:")[2] for path in shell.directory.glob("loader.*")]
+    return {os.path.realpath(path) for log in logs if "libhdf5" in log for path in re.findall(r"calling init: (/\S+)", log)}
+
+
 @pytest.fixture(scope="module")
 def packages():
     with tempfile.TemporaryDirectory(prefix="tessel-packages-") as directory:
@@ -65,7 +74,8 @@ def test_it_runs_from_a_home_directory_with_its_own_libraries(home, packages, in
             for k in 0..200 { [0..100] x = exp(-x) }
             output x
             iterate while sum(x) > 0 { x += 1 }""")
-        job = shell.start_other(*tessel, "run", program, "-n", 6, "--simulate-machines", 3, "--job", "job", "--bind", "x=x.h5")
+        job = shell.start_other(*tessel, "run", program, "-n", 6, "--simulate-machines", 3, "--job", "job", "--bind", "x=x.h5",
+                                env={"TESSEL_RDMA": "posix", "UCX_POSIX_ERROR_HANDLING": "y"})  # UCX is loaded only then.
         wait_until(lambda: (home / "x.h5").exists() and "tessel-worker" in shell.processes().values(), "the output", 120)
         loaded = mapped_code(shell.processes())
         shell.start_other(*tessel, "stop", "job").wait()
@@ -73,6 +83,7 @@ def test_it_runs_from_a_home_directory_with_its_own_libraries(home, packages, in
 
         with h5py.File(home / "x.h5") as file:
             np.testing.assert_allclose(file["x"][:], 0.5671432904097838)
+        loaded |= loaded_for_hdf5(shell, prefix / "bin/tessel")
         own = " ".join(path for path in loaded if path.startswith(str(prefix)))
         assert all(name in own for name in ["libhdf5", "libucp", "libsleef"])
         assert not [path for path in loaded if path not in own and not re.search(from_the_system, path)]
