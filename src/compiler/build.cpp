@@ -109,6 +109,8 @@ std::string plan_name(const tree::Program& program, Options options, const Words
                {version(), encoding::encode(options), encoding::encode(program.fixed_settings),
                 encoding::encode(program.subnormals), encoding::encode(has_low_thresholds())});
   for (const SourceFile& file : program.sources) parts.insert(parts.end(), {file.name, file.text});
+  // The plan holds their whole paths, which depend on the directory that the job starts in.
+  for (const tree::Extern& function : program.externs) parts.push_back(function.library);
   const std::string all = encoding::encode(parts);
   return fmt::format("{:016x}{:016x}.plan", hash_text(all, 0), hash_text(all, 1));
 }

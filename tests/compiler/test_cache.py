@@ -94,3 +94,13 @@ def test_kernels_are_not_built_where_others_could_swap_them(cache, tmp_path):
     spy.chmod(0o755)
     cache.tessel("run", cache.program, env={"TMPDIR": str(cache.parent / "open"), "TESSEL_CXX": str(spy)})
     assert str(cache.parent) not in (tmp_path / "words").read_text()
+
+
+def test_a_cached_plan_does_not_call_the_library_of_another_directory(tessel):
+    for number in 1, 2:
+        tessel.directory = tessel.directory / "deeper"
+        tessel.directory.mkdir()
+        source = tessel.write(f"long own(long n) {{ return {number}; }}", "own.c")
+        tessel.start_other("gcc", "-shared", "-fPIC", source, "-o", "own.so").wait()
+        tessel.write('extern fn own(n: int) -> int from "./own.so"\nprint own(0)')
+        assert tessel("run", "program.tsl", "-n", 1).stdout == f"{number}\n"
