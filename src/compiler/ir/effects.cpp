@@ -255,6 +255,15 @@ const Effects& EffectAnalysis::of(tree::ReductionId id) {
   return reductions_[id] = std::move(effects);
 }
 
+void EffectAnalysis::trust_library_reductions() {
+  const tree::Program& source = program_.source;
+  for (const tree::ReductionId id : source.reductions.ids()) {
+    if (!source.sources[source.reductions[id].span.file].library) continue;
+    of(id);
+    reductions_[id].can_fail = reductions_[id].may_not_end = false;
+  }
+}
+
 std::vector<std::pair<VariableId, Expr>> definitions(const Program& program) {
   EffectAnalysis analysis(program);
   std::map<VariableId, int> writers;

@@ -56,6 +56,10 @@ class EffectAnalysis {
  public:
   explicit EffectAnalysis(const Program& program) : program_(program) {}
 
+  /// Takes it on trust, from now on, that the steps of the library's reductions end and keep their
+  /// subscripts inside, whatever the elements. That is so, but a heap's loops do not show it.
+  void trust_library_reductions();
+
   Effects of(const Statement& statement);
   Effects of(const Task& task, const Region& region);
 

@@ -20,6 +20,7 @@ void optimise(ir::Program& program, bool fuse, const Observer& observer) {
   run(keep_subscripts, "keep_subscripts");
   run(choose_layouts, "choose_layouts");
   if (fuse) {
+    run(hoist_tests, "hoist_tests");
     // Temporaries go first, or the scheduler would compute them early and have to store them.
     run(substitute_arrays, "substitute_arrays");
     run(drop_dead_stores, "drop_dead_stores");

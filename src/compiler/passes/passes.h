@@ -24,6 +24,10 @@ void keep_subscripts(ir::Program& program);
 /// other layout just before its first use. It runs before any pass that moves or removes a use.
 void choose_layouts(ir::Program& program);
 
+/// Moves a whole reduction from behind `and`, `or` or a test that leaves, to beside the reduction
+/// in that test, so that they can share a round.
+void hoist_tests(ir::Program& program);
+
 /// Computes an array's elements where they are used, if it is used once, or if recomputing it
 /// costs less than a trip to memory; and only those that are used, if that is at a stride. Leaves
 /// the original store for `drop_dead_stores`.

@@ -7,6 +7,7 @@
 #include "base/copying.h"
 #include "base/errors.h"
 #include "base/radix_sort.h"
+#include "base/types/values.h"
 #include "comm/collectives/setup.h"
 #include "comm/transport/message_reader.h"
 #include "data/sparse/key_ranges.h"
@@ -80,13 +81,17 @@ UpdateList joined(std::vector<UpdateList> lists, std::size_t bytes, std::size_t 
   return all;
 }
 
-/// This worker's old entries and updates, by position, and then in the program's order.
-UpdateList by_position(Sorted& old, Updates updates, std::size_t stamp_bytes) {
-  const std::size_t bytes = size_of(old.element);
+/// This worker's updates and old entries, a list for each tile of each.
+std::vector<UpdateList> with_old_entries(Sorted& old, Updates updates) {
   for (EntryList& tile : old.tiles)
     if (!tile.empty())
       updates.tiles.push_back(as_stores(std::move(tile), old.shape.column_region().size()));
-  UpdateList list = joined(std::move(updates.tiles), bytes, stamp_bytes);
+  return std::move(updates.tiles);
+}
+
+/// All the lists as one, by position, and then in the program's order.
+UpdateList by_position(std::vector<UpdateList> lists, std::size_t bytes, std::size_t stamp_bytes) {
+  UpdateList list = joined(std::move(lists), bytes, stamp_bytes);
   radix_sort(list.positions, list.values.data(), stamp_bytes + bytes);
   return list;
 }
@@ -131,7 +136,7 @@ Sorted apply_stores(collectives::Team& team, Sorted old, Updates updates, Zeros 
   const Type element = old.element;
   const std::size_t bytes = size_of(element), stamp_bytes = team.size() == 1 ? 0 : sizeof(Stamp);
   const Merge merge = keeping_last(stamp_bytes, bytes);
-  UpdateList list = by_position(old, std::move(updates), stamp_bytes);
+  UpdateList list = by_position(with_old_entries(old, std::move(updates)), bytes, stamp_bytes);
   EntryList entries = with_size(stamp_bytes + bytes, [&](auto size) {
     return as_entries(std::move(list), old.shape.column_region().size(), size, &merge);
   });
@@ -150,26 +155,61 @@ Sorted apply_stores(collectives::Team& team, Sorted old, Updates updates, Zeros 
   return without_zeros(team, std::move(sorted), zeros);
 }
 
-template <class Number>
+template <class Total>
 struct Update {
   Stamp stamp;
-  Number value;
+  Total value;
 };
+
+/// Terms that cancel leave even a -0 as it is, as only adding -0 does.
+template <class Total>
+Total without_effect_if_zero(Total total) {
+  return -(Total() - total);
+}
+
+/// A tile's list with its values as Totals, and with one term for each element that a statement
+/// adds to. Summing by tiles, and not by workers, keeps the bits the same on any number of those.
+template <class Number, class Total>
+UpdateList with_terms_summed(const UpdateList& list) {
+  UpdateList summed;
+  LargeVector<std::int64_t> positions;
+  LargeVector<Total> values;
+  std::size_t begin = 0;
+  for (auto run = list.runs.begin(); run != list.runs.end(); ++run) {
+    const bool adds = run->sum != UpdateList::Run::kStores;
+    while (adds && run + 1 != list.runs.end() && run[1].sum == run->sum) ++run;
+    positions.assign(list.positions.begin() + begin, list.positions.begin() + run->end);
+    values.resize(positions.size());
+    for (Total& value : values) value = from_bytes<Number>(&list.values[begin++ * sizeof(Number)]);
+    if (adds) radix_sort(positions, reinterpret_cast<std::byte*>(values.data()), sizeof(Total));
+    std::size_t kept = 0;
+    for (std::size_t i = 0; i < positions.size(); ++i) {
+      if (adds && kept > 0 && positions[kept - 1] == positions[i]) {
+        values[kept - 1] = without_effect_if_zero(values[kept - 1] + values[i]);
+        continue;
+      }
+      positions[kept] = positions[i];
+      values[kept++] = values[i];
+    }
+    extend<std::int64_t>(summed.positions, std::span(positions).first(kept));
+    extend<std::byte>(summed.values, std::as_bytes(std::span(values).first(kept)));
+    summed.runs.push_back({run->first_turn, run->end_turn, summed.positions.size(), run->sum});
+  }
+  return summed;
+}
 
 /// What an element is after all its updates, which are in order.
 template <class Number, class Total>
-Number outcome(std::span<const Update<Number>> updates, ZeroTest is_unstored) {
+Number outcome(std::span<const Update<Total>> updates, ZeroTest is_unstored) {
   Number element{};
   for (auto next = updates.begin(); next != updates.end();) {
-    const auto [stamp, value] = *next++;
+    auto [stamp, total] = *next++;
     if (stamp % 2 == 0) {
-      element = value;
-    } else if (next == updates.end() || next->stamp != stamp) {
-      element += value;
+      element = Number(total);
     } else {
-      Total total = value;
-      while (next != updates.end() && next->stamp == stamp) total += Total(next++->value);
-      element -= Number() - Number(total);  // Terms that cancel leave a -0 as it is.
+      while (next != updates.end() && next->stamp == stamp)
+        total = without_effect_if_zero(total + next++->value);
+      element += Number(total);
     }
     if (is_unstored && is_unstored(reinterpret_cast<const std::byte*>(&element), sizeof element))
       element = Number();
@@ -178,10 +218,10 @@ Number outcome(std::span<const Update<Number>> updates, ZeroTest is_unstored) {
 }
 
 /// Leaves one value, without a stamp, for each position of a sorted list.
-template <class Number, class Total = Number>
+template <class Number, class Total>
 void settle(UpdateList& list, ZeroTest is_unstored) {
-  constexpr std::size_t kRecord = sizeof(Stamp) + sizeof(Number);
-  std::vector<Update<Number>> updates;
+  constexpr std::size_t kRecord = sizeof(Stamp) + sizeof(Total);
+  std::vector<Update<Total>> updates;
   std::size_t kept = 0;
   for (std::size_t i = 0; i < list.positions.size(); ++kept) {
     const std::int64_t position = list.positions[kept] = list.positions[i];
@@ -190,8 +230,8 @@ void settle(UpdateList& list, ZeroTest is_unstored) {
       std::memcpy(&stamp, &list.values[i * kRecord], sizeof stamp);
       std::memcpy(&value, &list.values[i * kRecord + sizeof stamp], sizeof value);
     }
-    if (!std::ranges::is_sorted(updates, {}, &Update<Number>::stamp))
-      std::ranges::stable_sort(updates, {}, &Update<Number>::stamp);
+    if (!std::ranges::is_sorted(updates, {}, &Update<Total>::stamp))
+      std::ranges::stable_sort(updates, {}, &Update<Total>::stamp);
     const Number element = outcome<Number, Total>(updates, is_unstored);
     std::memcpy(&list.values[kept * sizeof element], &element, sizeof element);
   }
@@ -199,31 +239,34 @@ void settle(UpdateList& list, ZeroTest is_unstored) {
   list.values.resize(kept * sizeof(Number));
 }
 
-/// Integers are unsigned here, so that they wrap.
-auto settler_for(const Type& element) {
-  using Complex = std::complex<double>;
-  if (element.is_integer())
-    return size_of(element) == 8 ? settle<std::uint64_t> : settle<std::uint32_t>;
-  if (element.is_float()) return size_of(element) == 8 ? settle<double> : settle<float, double>;
-  TESSEL_CHECK(element.is_complex(), "only numbers are added to a sparse array");
-  return size_of(element) == 16 ? settle<Complex> : settle<std::complex<float>, Complex>;
-}
-
-/// All of an element's updates go to one worker as they are. Summing some of them first would make
-/// their order depend on the workers.
+/// Every tile's updates of an element go to one worker, which takes them in order.
+template <class Number, class Total = Number>
 Sorted apply_sums(collectives::Team& team, Sorted old, Updates updates, Zeros zeros) {
   const std::int64_t columns = old.shape.column_region().size();
-  const std::size_t bytes = size_of(old.element), record = sizeof(Stamp) + bytes;
-  UpdateList list = by_position(old, std::move(updates), sizeof(Stamp));
+  const std::size_t record = sizeof(Stamp) + sizeof(Total);
+  std::vector<UpdateList> lists = with_old_entries(old, std::move(updates));
+  for (UpdateList& list : lists) list = with_terms_summed<Number, Total>(list);
+  UpdateList list = by_position(std::move(lists), sizeof(Total), sizeof(Stamp));
   if (const std::int64_t count = collectives::sum_of_all(team, std::ssize(list.positions));
       team.size() > 1 && count > 0) {
     list = as_stores(
         split_by_key(team, as_entries(std::move(list), columns, record, nullptr), count), columns);
     radix_sort(list.positions, list.values.data(), record);
   }
-  settler_for(old.element)(list, zero_test(old.element, zeros));
+  settle<Number, Total>(list, zero_test(old.element, zeros));
   return sort_entries(team, old.shape, old.element,
-                      as_entries(std::move(list), columns, bytes, nullptr), {}, zeros);
+                      as_entries(std::move(list), columns, sizeof(Number), nullptr), {}, zeros);
+}
+
+/// Integers are unsigned here, so that they wrap.
+auto way_to_add(const Type& element) {
+  using Complex = std::complex<double>;
+  if (element.is_integer())
+    return size_of(element) == 8 ? apply_sums<std::uint64_t> : apply_sums<std::uint32_t>;
+  if (element.is_float())
+    return size_of(element) == 8 ? apply_sums<double> : apply_sums<float, double>;
+  TESSEL_CHECK(element.is_complex(), "only numbers are added to a sparse array");
+  return size_of(element) == 16 ? apply_sums<Complex> : apply_sums<std::complex<float>, Complex>;
 }
 
 }  // namespace
@@ -294,7 +337,7 @@ void Updates::add_tile_from(std::span<const std::byte> image, std::size_t elemen
 }
 
 Sorted apply_updates(collectives::Team& team, Sorted old, Updates updates, Zeros zeros) {
-  const auto apply = updates.adds ? apply_sums : apply_stores;
+  const auto apply = updates.adds ? way_to_add(old.element) : apply_stores;
   return apply(team, std::move(old), std::move(updates), zeros);
 }
 

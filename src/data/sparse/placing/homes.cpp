@@ -23,6 +23,9 @@ constexpr double kTolerance = 1.35;
 constexpr double kFullness = 1.1;
 /// A tile's nonzeros over the mean, when they are evened out by themselves.
 constexpr double kEvenness = 1.2;
+/// And the most that it may have in any case. The price of a cell is only a guess, so a tile with
+/// few cells is not left with all the nonzeros.
+constexpr double kMostOverMean = 6;
 
 /// How many entries a worker has at the positions of a tile.
 struct Holding {
@@ -93,7 +96,9 @@ Level least_level(Team& team, std::span<const Load> loads, std::int64_t needed, 
 bool set_quotas(Team& team, std::span<Load> loads, std::int64_t total, double all_sweeps) {
   const int tiles = team.tiles();
   const double mean = (all_sweeps + double(total)) / tiles;
+  const double most = kMostOverMean * total / tiles;
   const bool is_overloaded = std::ranges::any_of(loads, [&](const Load& load) {
+    if (load.count > most + kExchangeCost) return true;
     return load.count > kEvenness * total / tiles + kExchangeCost &&
            load.sweeps + load.count > kTolerance * mean + kExchangeCost;
   });
@@ -101,7 +106,7 @@ bool set_quotas(Team& team, std::span<Load> loads, std::int64_t total, double al
 
   // Raises the level of work until there is room for all. Where nonzeros are a fair part of the
   // work, they are also kept even by themselves, for the sake of programs that only multiply.
-  const double cap = 4.0 * total >= all_sweeps ? kEvenness * total / tiles : total;
+  const double cap = 4.0 * total >= all_sweeps ? kEvenness * total / tiles : most;
   const auto quota = [&](const Load& load, double level) {
     return std::int64_t(std::ceil(std::clamp(level - load.sweeps, 0.0, cap)));
   };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 #include <map>
+#include <unordered_map>
 
 #include "comm/scatter/one_off.h"
 #include "comm/transport/message_reader.h"
@@ -136,10 +137,28 @@ struct Wanted {
   }
 };
 
+/// What is asked of one worker: each key once, however many places want its value.
+struct Request {
+  void add(Key key, void* place) {
+    const auto [known, is_new] = numbers.try_emplace(key, keys.size());
+    if (is_new) keys.push_back(key);
+    places.emplace_back(place, known->second);
+  }
+
+  struct Hash {
+    std::size_t operator()(Key key) const {
+      return std::size_t(key.row) * 0x9e3779b97f4a7c15 + key.column;
+    }
+  };
+  std::vector<Key> keys;
+  std::unordered_map<Key, std::size_t, Hash> numbers;  // Among `keys`.
+  std::vector<std::pair<void*, std::size_t>> places;   // Each with its key's number.
+};
+
 /// Takes the `steps` of a search that are left. It stores nothing for a key that nobody could have.
 void ask_for_values(Team& team, OwnEntries& own, std::size_t bytes, std::span<const Holders> steps,
                     const Wanted& wanted) {
-  std::map<Rank, Wanted> by_holder;
+  std::map<Rank, Request> by_holder;
   for (auto place = wanted.places.begin(); const Key key : wanted.keys) {
     const auto holder = std::ranges::lower_bound(steps[0], key, {}, &KeyRange::back);
     if (holder != steps[0].end() && holder->front <= key)
@@ -161,8 +180,10 @@ void ask_for_values(Team& team, OwnEntries& own, std::size_t bytes, std::span<co
   });
   for (const auto& [rank, answer] : requests) {
     transport::MessageReader values(answer, "the answer to a look-up");
-    for (void* place : by_holder[rank].places)
-      std::memcpy(place, values.take_bytes(bytes).data(), bytes);
+    const Request& request = by_holder[rank];
+    const std::span<const std::byte> all = values.take_bytes(request.keys.size(), bytes);
+    for (const auto& [place, number] : request.places)
+      std::memcpy(place, all.data() + number * bytes, bytes);
     values.expect(values.is_done());
   }
 }

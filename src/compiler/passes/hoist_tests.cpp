@@ -1,0 +1,115 @@
+// A convergence test is usually written with `and`, `or` or one `if ... break` after another:
+//
+//   a = norm(r); Round; if a > tol { b = max(r); Round; ... }
+//
+// Nothing is fused across a branch, so each reduction takes a round. Computed whether or not it is
+// wanted, `b` shares the pass and the round of `a`.
+#include <algorithm>
+#include <ranges>
+
+#include "compiler/ir/effects.h"
+#include "compiler/ir/walk.h"
+#include "compiler/passes/passes.h"
+
+namespace tessel::passes {
+namespace {
+
+using namespace ir;
+
+class Hoister {
+ public:
+  explicit Hoister(const Program& program) : program_(program), effects_(program) {
+    effects_.trust_library_reductions();
+  }
+
+  /// From the back, so that what has passed one test goes on to pass the one before.
+  void hoist_in(Block& block) {
+    for (std::size_t at = block.size(); at-- > 0;) {
+      If* const test = block[at].as<If>();
+      if (!test || test->asks != If::Asks::the_program) continue;
+      const Sweep* const companion = reduction_before(std::span(block).first(at));
+      if (!companion) continue;
+
+      Block moved;
+      if (only_leaves(*test)) take_reductions(block, at + 1, *companion, moved);
+      for (Block* branch : {&test->then, &test->otherwise})
+        if (only_computes(*branch)) take_reductions(*branch, 0, *companion, moved);
+      block.insert(block.begin() + at, moved.begin(), moved.end());
+    }
+  }
+
+ private:
+  /// Whether control comes out of it only if it has done nothing.
+  static bool only_leaves(const If& test) {
+    const auto leaves = [](const Block& branch) {
+      return !branch.empty() && (branch.back().as<Exit>() || branch.back().as<Return>());
+    };
+    return (test.then.empty() && leaves(test.otherwise)) ||
+           (test.otherwise.empty() && leaves(test.then));
+  }
+
+  bool is_whole_reduction(const Statement& statement) const {
+    const auto* sweep = statement.as<Sweep>();
+    return sweep && std::ranges::all_of(sweep->tasks, [&](const Task& task) {
+             const auto* fold = std::get_if<Fold>(&task.work);
+             return fold && program_.reductions[fold->reduction].form == Reduction::Form::whole;
+           });
+  }
+
+  /// As the operand of `and` does. A branch that also prints or stores may be rare, and its
+  /// reductions dear.
+  bool only_computes(const Statement& statement) const {
+    if (const auto* test = statement.as<If>())
+      return only_computes(test->then) && only_computes(test->otherwise);
+    return statement.as<Scalar>() || statement.as<Round>() || is_whole_reduction(statement);
+  }
+  bool only_computes(const Block& block) const {
+    return std::ranges::all_of(block, [&](const Statement& each) { return only_computes(each); });
+  }
+
+  /// The last one, if only the computing of a condition lies after it.
+  const Sweep* reduction_before(std::span<const Statement> statements) const {
+    for (const Statement& statement : statements | std::views::reverse) {
+      if (is_whole_reduction(statement)) return statement.as<Sweep>();
+      if (!only_computes(statement)) break;
+    }
+    return nullptr;
+  }
+
+  /// Whether it sets only names of its own, and does no harm where the program would not run it.
+  bool may_run_unasked(const Statement& statement, const Sweep& companion) {
+    const auto* scalar = statement.as<Scalar>();
+    const bool is_of_its_kind = scalar ? std::holds_alternative<tree::Declare>(scalar->code.node)
+                                : is_whole_reduction(statement)
+                                    ? same_placement(program_, *statement.as<Sweep>(), companion)
+                                    : statement.as<Round>() != nullptr;
+    if (!is_of_its_kind) return false;
+    const Effects effects = effects_.of(statement);
+    return !effects.needs_guard() && !effects.settles && effects.arrays.written.empty();
+  }
+
+  /// Moves the statements from `first` on, up to the last round that leaves no reduction under way.
+  void take_reductions(Block& block, std::size_t first, const Sweep& companion, Block& moved) {
+    std::size_t end = first;
+    std::ptrdiff_t under_way = 0;
+    for (std::size_t at = first; at < block.size() && may_run_unasked(block[at], companion); ++at) {
+      if (const auto* sweep = block[at].as<Sweep>()) under_way += sweep->tasks.size();
+      const auto* round = block[at].as<Round>();
+      if (round && (under_way -= round->reductions.size()) == 0) end = at + 1;
+    }
+    moved.insert(moved.end(), block.begin() + first, block.begin() + end);
+    block.erase(block.begin() + first, block.begin() + end);
+  }
+
+  const Program& program_;
+  EffectAnalysis effects_;
+};
+
+}  // namespace
+
+void hoist_tests(Program& program) {
+  Hoister hoister(program);
+  for_each_block(program, [&](Block& block) { hoister.hoist_in(block); });
+}
+
+}  // namespace tessel::passes

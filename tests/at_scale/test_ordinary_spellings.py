@@ -1,0 +1,235 @@
+"""Ordinary spellings must not fail at scale: by a round for each reduction, by all landing on one process, or by dense storage.
+
+Each is judged by counts of rounds, bytes or nonzeros. `journal/bugs/` has a file for each name that is given to `still_open`.
+"""
+
+import numpy as np
+import pytest
+import scipy.sparse
+
+from support import events_in
+
+MB = 1e6
+
+
+def still_open(bug):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{bug}.md")
+
+
+@pytest.fixture
+def run(tessel):
+    """Gives what a program printed, and its `finished` event."""
+
+    def run_text(text, *options, **how):
+        printed = tessel("run", tessel.write(text), "--events", "events", *options, **how).stdout.strip()
+        return printed, events_in(tessel.directory / "events", "finished")[-1]
+
+    return run_text
+
+
+# Neighbouring reductions share a round.
+
+TESTS = ["norm(r)", "max_abs(r)", "min_at(r).value", "bottom_k(2)(r)[1].value"]
+
+
+@pytest.mark.parametrize("condition, test", [
+    ("while " + " and ".join(f"{one} > 1e-9" for one in TESTS), ""),
+    ("", "if " + " or ".join(f"{one} < 1e-9" for one in TESTS) + " { break }"),
+    ("", "\n".join(f"if {one} < 1e-9 {{ break }}" for one in TESTS))], ids=["and", "or", "four ifs"])
+def test_a_convergence_test_takes_one_round(run, condition, test):
+    text = f"var r: [0..4000] f64\n[i in 0..4000] r = 1 + random(1, i)\niterate k in 0..100 {condition} {{\nr *= 0.999\n{test}\n}}"
+    finished = run(text, "-n", 4)[1]
+    assert finished["iterations"] == 100 and finished["rounds"] <= 110
+
+
+@pytest.mark.parametrize("test", ["if min(d) > 0 and sum(12 div d) > 0 { print 1 }", "if min(d) == 0 { break }\nprint sum(12 div d)",
+                                  "if min(d) > 0 and slow(d) > 0 { print 1 }", "if max(d) < 4 and sum(d[d + 1]) > 0 { print 1 }"])
+def test_a_reduction_that_its_test_protects_stays_behind_it(run, test):
+    assert run("""
+        reduction slow(x: int) commutative {
+          state { steps: int }
+          accumulate { var left = 100; while left > 0 { left -= x; steps += 1 } }
+          combine(right) { steps += right.steps }
+          finalize { return steps }
+        }
+        var d: [0..9] int
+        [i in 0..9] d = i
+        iterate k in 0..3 {""" + f"\n{test}\n}}", "-n", 2)[0] == ""
+
+
+@still_open("large_states_take_a_round_each")
+def test_large_histograms_share_a_round(run):
+    assert run("""
+        param n = 400000
+        var r: [0..n] f64
+        [i in 0..n] r = 1 + random(1, i)
+        iterate k in 0..100 {
+          r *= 0.999
+          let a = histogram(2000, 0, 2)(r); let b = histogram(2000, 0, 3)(r); let c = histogram(2000, 0, 4)(r); let d = histogram(2000, 0, 5)(r)
+          if a[0] + b[0] + c[0] + d[0] < 0 { break }
+        }""", "-n", 4)[1]["rounds"] <= 110
+
+
+@still_open("sparse_reductions_never_share_a_round")
+def test_reductions_over_nonzeros_share_a_round(run):
+    assert run("""
+        region Cells = [0..4000]
+        var observed: sparse [Cells] f64
+        [k in 0..100] observed[k * k % 4000] = 1
+        var e: [Cells] f64
+        [i in Cells] e = 1 + i % 7
+        var total = 0.0
+        iterate k in 0..100 {
+          e = 0.999 * e
+          total += norm[nonzero(observed)](e) + max_abs[nonzero(observed)](e) + min_at[nonzero(observed)](e).value + mean[nonzero(observed)](e)
+        }
+        print total""", "-n", 4)[1]["rounds"] <= 110
+
+
+# Partial results are combined locally, and never land on one process.
+
+SAMPLES = """
+    region Samples = [0..4_000_000]
+    var a, b, v: [Samples] int
+    [i in Samples] {
+      a = if random(2, i) < 0.9 then 77 else random_int(3, i, 3000)
+      b = if random(2, i) < 0.9 then 5 else random_int(4, i, 3000)
+    }
+    var h: [0..3000, 0..3000] int
+"""
+
+
+def test_a_common_bucket_is_added_up_before_it_is_sent(run):
+    printed, finished = run(SAMPLES + "[Samples] h[a, b] += 1\nprint sum(h)", "-n", 8)
+    assert printed == "4000000" and finished["max_received_bytes"] < 12 * MB
+
+
+@still_open("histograms_of_sparse_columns_land_on_one_root")
+def test_histograms_of_sparse_columns_are_not_gathered(run, tmp_path):
+    random = np.random.default_rng(0)
+    places = random.integers(0, 2_000_000, 200_000), random.integers(0, 2, 200_000)
+    scipy.sparse.save_npz(tmp_path / "A.npz", scipy.sparse.csr_matrix((random.random(200_000), places), shape=(2_000_000, 2)))
+    assert run("""
+        region Rays = [0..?]
+        region Phases = [0..?]
+        input A: [Rays, Phases] f64
+        var h: [Phases] int[500_000]
+        [j in Phases] h = histogram(500_000, 0, 1)[i in Rays](A[i, j])
+        print sum[j in Phases](h[j][0])""", "-n", 32)[1]["max_received_bytes"] < 40 * MB
+
+
+@still_open("hot_key_sends_all_elements_to_one_process")
+def test_the_elements_of_a_common_key_are_not_gathered(run):
+    assert run("""
+        region Picks = [0..8_000_000]
+        region Stations = [0..10_000]
+        var residual: [Picks] f64
+        var station: [Picks] int
+        [p in Picks] { residual = random(1, p); station = if random(2, p) < 0.9 then 77 else random_int(3, p, 10_000) }
+        var worst: [Stations] (value: f64, index: int)[16]
+        [Stations] worst = top_k(16)[Picks per station](residual)
+        print worst[77][0].index""", "-n", 64)[1]["max_received_bytes"] < 25 * MB
+
+
+# Nonzeros are balanced, and a process gets only the entries that it needs.
+
+
+def test_crowded_rays_are_shared_out(run, tmp_path):
+    random = np.random.default_rng(0)
+    places = random.integers(0, 50_000, 1_600_000), random.integers(0, 20_000, 1_600_000)
+    scipy.sparse.save_npz(tmp_path / "A.npz", scipy.sparse.csr_matrix((np.ones(1_600_000), places), shape=(50_000, 16_000_000)), compressed=False)
+    assert run("""
+        region Rays = [0..?]
+        region Cells = [0..?]
+        input A: [Rays, Cells] f64
+        var m: [Cells] f64
+        var e: [Rays] f64
+        iterate k in 0..3 {
+          [i in Rays] e = 1 - sum[c in Cells](A[i, c] * m[c])
+          [c in Cells] m += 1e-6 * sum[i in Rays](A[i, c] * e[i])
+          print norm(e)
+        }""", "-n", 4, "--tiles", 32)[1]["nonzero_imbalance"] < 8
+
+
+@still_open("row_loop_ships_the_whole_vector")
+def test_a_loop_over_compressed_rows_gets_only_its_entries(run):
+    assert run("""
+        param n = 1200000
+        region R = [0..n]
+        var x, y: [R] f64
+        var start: [0..n + 1] int
+        var column: [0..3 * n] int
+        var value: [0..3 * n] f64 = 2
+        [i in R] x = random(1, i)
+        [i in 0..n + 1] start = 3 * i
+        [e in 0..3 * n] column = (e div 3 + 7 * (e % 3)) % n
+        iterate k in 0..20 {
+          [i in R] { var s = 0.0; for e in start[i]..start[i + 1] { s += value[e] * x[column[e]] }; y = s }
+          x = y / max(y)
+        }
+        print sum(x)""", "-n", 8)[1]["max_received_bytes"] < 5 * 8 * 1200000
+
+
+def test_a_much_read_entry_is_asked_for_once(run):
+    text = SAMPLES + "[k in 0..3000] h[k * k % 3000, k] = k + 1\nh[77, 5] = 1\n[Samples] v = h[a, b]\nprint sum(v)"
+    printed, finished = run(text, "-n", 8)
+    assert finished["max_received_bytes"] < 12 * MB
+    assert printed == run(text.replace("var h:", "var h: dense"), "-n", 2)[0]
+
+
+# Sparse data is stored sparsely, however it is declared and built.
+
+PRODUCT = "region R = [0..1000000]\nvar x, y: [R] f64 = 1\nvar A: [R, R] f64 {}\n[i in R] y = sum[j in R](A[i, j] * x[j])\nprint sum(y)"
+
+
+@still_open("sparse_data_declared_dense_is_refused")
+@pytest.mark.parametrize("build, total", [
+    ("= 0\n[i in 0..1000] A[i, i] = 2", "2000"),
+    ("\n[i in 0..1000] A[i, i] = 2\n[i in 0..3, j in 0..3] A[i, j] = 2", "2012"),
+    ("\nfor i in 0..1000 { A[i, i] = 2 }", "2000"),
+    ("\nfor i in 0..1000 { [j in i..i + 3] A[i, j] = 2 }", "6000"),
+    ("\n[R, R] A = sum[e in 0..1000 per (e, 2 * e)](1.0)", "1000")], ids=["from zero", "a block", "by elements", "by rows", "by key"])
+def test_a_matrix_is_sparse_however_it_is_built(run, build, total):
+    assert run(PRODUCT.format(build), "-n", 2)[0] == total
+
+
+@still_open("band_by_formula_visits_every_index")
+def test_a_band_visits_only_its_indices(run):
+    """A visit to all 10^12 would never end, so the processor time is capped."""
+    band = "\n[i in R, j in R where abs(i - j) <= 1] A = 2"
+    assert run(PRODUCT.format(band), "-n", 2, prefix=["prlimit", "--cpu=40"])[0] == "5999996"
+
+
+@still_open("small_store_makes_a_declared_sparse_array_dense")
+@pytest.mark.parametrize("text, total", [
+    ("var K: sparse [0..10^6, 0..10^6] f64\nfor e in 0..5 { [i in 0..2, j in 0..2] K[e + i, e + j] += 1 }", "20"),
+    ("var K: sparse [0..10^6, 0..10^6] f64\n[0..3, 0..3] K = 1", "9"),
+    ("var K: sparse [0..10^12] f64\nK[3] = 1", "1")], ids=["element matrices", "a block", "an element"])
+def test_a_small_store_leaves_a_sparse_array_sparse(run, text, total):
+    assert run(text + "\nprint sum(K)", "-n", 2)[0] == total
+
+
+@still_open("scattered_field_declared_dense_is_refused")
+def test_a_stencil_in_a_loop_leaves_a_vast_field_sparse(run):
+    assert run("""
+        region Earth = [0..30001, 0..20003, 0..1999]
+        var energy: [Earth] int border 0
+        [h in 0..5000] energy[unflatten(h * 1999 * 115001 + 9, Earth)] += h % 7
+        for k in 0..2 { energy = energy + energy@(0, 0, 1) }
+        print sum(energy)""", "-n", 2)[0] == str(4 * sum(h % 7 for h in range(5000)))
+
+
+@still_open("product_with_a_vast_sparse_vector_is_refused")
+def test_a_product_with_a_vast_sparse_vector_needs_no_more_tiles(run):
+    assert run("""
+        region Earth = [0..3001, 0..2003, 0..1999]
+        var seeds: sparse [Earth] int
+        var slow: [Earth] int border 0
+        var L: [0..50, Earth] int
+        var t: [0..50] int
+        [h in 0..5000] seeds[unflatten(h * 2400007, Earth)] += h % 7
+        [h in 0..5000] L[h % 50, unflatten(h * 2400007, Earth)] += 2
+        slow = seeds
+        for k in 0..2 { slow = slow + slow@(0, 1, 0) }
+        [p in 0..50] t = sum[c in Earth](L[p, c] * slow[c])
+        print sum(t)""", "-n", 2)[0] == str(sum(2 * (h % 7) for h in range(5000)))
