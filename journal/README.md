@@ -75,3 +75,8 @@ Start with [where the main job stands](the-main-job.md).
 | [Old systems](old-systems.md) | A wheel and a tarball that start on an older glibc |
 | [Libraries](libraries.md) | `asio::ssl`, Highway, FFTW and pocketfft were built with; only the first is used |
 | [The size of the source](the-size-of-the-source.md) | It was not to grow, and grew by over a quarter. The design's counts, and a newcomer's trial |
+
+## The last round: fix what is broken
+| Entry | Outcome |
+|---|---|
+| [The bugs, by cause](bugs/README.md) | One file for each, and why the old tests missed each kind |

@@ -7,8 +7,7 @@ whose statement has no indices.
 empty along another.
 
 **Fix.** The interpreter makes the passes of scans and reductions by key before the statement. Compiled code masks a reduction by whether the
-dimensions that it does not use have any index. `tests/random/compare.py` keeps its excuse for empty regions, since the manual lets a part that is one
-value fail there.
+dimensions that it does not use have any index. The excuse for empty axes has left `tests/random/compare.py`.
 
 **Cost.** A mask that is one value on such reductions. `no_keys.tsl` now runs in the interpreter too.
 
