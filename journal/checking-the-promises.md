@@ -6,6 +6,34 @@ commands. Its checks came from the documents. The code was read later, only to a
 
 ## The latest result
 
+A review then found 238 bugs that this harness had missed, and froze [a list of 70 promises](../tests/promises/PROMISES.md), of which 54 were broken. While they were being fixed, someone who wrote none of Tessel
+repeated the check against that list on each new build, on fresh seeds and under load. `pc` is the reviewers' harness (real disks, `node --join`, sshd and Slurm; seeds from 100000), and `tp` is ours (from 1000000).
+
+| Runs (of those, struck) | `pc` | `tp` | `aimed.py` | 1,000 processes |
+|---|---|---|---|---|
+| While the large fixes landed, `222dac1` to `160ea78` | 936 (936) | 515 (504) | 24 (24) | none |
+| After them, `e8b5255` to `e8b5255` | 54 (54) | 16 (16) | none | 1 (1) |
+| Of those, on **`e8b5255`** | 54 (54) | 16 (16) | none | 1 (1) |
+
+No run had a wrong byte or line, lost an announced save, or lost more than 50 iterations unasked. Of the 238 reproducers 228 pass on `160ea78`; the other ten are open bugs of scale.
+
+| | Finding | Seeds | Now |
+|---|---|---|---|
+| 23 | A coordinator that was cut off with the submitter **confirmed a stop, and the majority computed on** | `pc` 100058 | [Fixed](bugs/minority_confirms_a_stop.md) |
+| 24 | `status` still listed two spares that had been cut off for 2 s. Another rack was lost as they came back, one came more than a second late, and for one epoch a rack had both copies. The run said so | `tp` 1000034 | **Open**; nothing was lost |
+| 25 | Two messages had new words, which `pc` did not know for fair ends | `pc` 100010, 100181 | Reworded |
+| 26 | `tessel stop` reached a new coordinator before the keeper did. The nodes left, and **both commands waited out `--pause-limit`** | `pc` 100267, 100612, 100649 | Fixed: the keeper is always told |
+| 27 | A frozen worker that woke after the end left an empty hidden file among the pieces | `tp` 1000338 | **Open** |
+| 28 | What a client learnt from the nodes' note of a stop was taken for synced, and never written. **A job that was then moved to its archive paused**, and asked for `--accept-older` | `pc` 200001 | **Open** |
+| 29 | A link to a machine that had come back broke 11 s after its cut began, which cost one retry. Perhaps a dial from that time expired, and `Mesh::lose` dropped the good link with it | `tp` 1000503 | **Open** |
+
+**The harnesses were wrong too.** `probe.c` did not see `renameat` and `unlinkat`, which the fixes had begun to use, so its power cuts removed a synced `job.json`; it sees them now.
+`pc` raises a false alarm if four commands are attached under ssh, since it then gives no fifth to restart a host, and if a command is given as a failed job ends, since it starts no nodes for that rerun.
+
+**Changes to fault tests, checkers and the simulator's referee** since `7604032` were all read, and none is less strict.
+
+## The result before the review
+
 Two more checkers, who wrote none of Tessel, repeated the check: first on `d93bed6`, and after the fix of finding 18 all over again on **`edaa153`**, with fresh seeds.
 A run counts as struck if a fault was put in place before `finished`.
 
