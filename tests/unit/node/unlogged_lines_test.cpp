@@ -36,7 +36,18 @@ TEST(UnloggedLines, EveryLineThatIsNotLoggedComesBackInOrder) {
     ASSERT_EQ(std::ssize(back), back.back() - back.front() + 1);
     ASSERT_TRUE(std::ranges::is_sorted(back));
   }
-  EXPECT_TRUE(carry(first, 3000, second).empty());
+}
+
+TEST(UnloggedLines, OfTheLoggedOnesOnlyTheLatestAreKept) {
+  constexpr std::int64_t kLines = 10000, kLogged = 9000;
+  const std::string text(1000, 'x');
+  UnloggedLines first, second;
+  for (std::int64_t number = 0; number < kLines; ++number) first.note_line({number, text});
+  EXPECT_EQ(std::ssize(carry(first, 0, second)), kLines);
+  const std::vector<std::int64_t> back = carry(first, kLogged, second);
+  EXPECT_EQ(back.back(), kLines - 1);
+  EXPECT_LE(back.size() * text.size(), protocol::kKeptLogBytes);
+  EXPECT_GE(back.size() * text.size(), protocol::kKeptLogBytes * 0.9);
 }
 
 }  // namespace

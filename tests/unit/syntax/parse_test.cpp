@@ -50,7 +50,8 @@ TEST(Parse, WordsOfTheGrammarCanBeNames) {
   const Parsed parsed(
       "var input, region, of: int\ninput = 1; region += of; output = scan; read[0] = 1");
   EXPECT_TRUE(parsed.diagnostics.empty());
-  EXPECT_EQ(parsed.block.size(), 7u);
+  ASSERT_EQ(parsed.block.size(), 5u);
+  EXPECT_EQ(std::get<Declare>(parsed.block[0].node).patterns().size(), 3u);
 }
 
 TEST(Parse, KeepsTheStatementsAroundAMistake) {

@@ -96,9 +96,9 @@ Level least_level(Team& team, std::span<const Load> loads, std::int64_t needed, 
 bool set_quotas(Team& team, std::span<Load> loads, std::int64_t total, double all_sweeps) {
   const int tiles = team.tiles();
   const double mean = (all_sweeps + double(total)) / tiles;
-  const double most = kMostOverMean * total / tiles;
+  const double most = kMostOverMean * total / tiles + kExchangeCost;
   const bool is_overloaded = std::ranges::any_of(loads, [&](const Load& load) {
-    if (load.count > most + kExchangeCost) return true;
+    if (load.count > most) return true;
     return load.count > kEvenness * total / tiles + kExchangeCost &&
            load.sweeps + load.count > kTolerance * mean + kExchangeCost;
   });
