@@ -131,3 +131,27 @@ def test_an_archive_that_hangs_holds_up_neither_a_recovery_nor_the_nodes_end(job
         node.process.terminate()
     for node in job.nodes.values():
         node.wait(75)
+
+
+def test_an_archive_that_was_emptied_to_make_room_is_used_again(job):
+    job.start(options=ARCHIVE)
+    shutil.rmtree(job.directory / "archive")
+    wait_until(lambda: list(job.directory.glob("archive/*")), "the job's folder", 60)
+    saved = stop(job)
+    shutil.rmtree(job.directory / "scratch")
+    job.restart()
+    assert job.wait_for("resumed")["iteration"] == saved
+    job.finish()
+
+
+def test_workers_that_hang_as_they_load_from_the_archive_are_replaced(job):
+    stop(job.start(spares=0, options=[*ARCHIVE, "--pause-limit", 15]))
+    shutil.rmtree(job.directory / "scratch")
+    job.node_environment = {"LD_PRELOAD": f"{library(job.tessel, 'hanging.so', HANGING)} {job.program.saboteur}"}
+    hanging = job.tessel.write("", "hanging")
+    job.restart()
+    wait_until((job.directory / "hung").exists, "the archive to hang")
+    hanging.unlink()
+    job.wait_for("resumed")
+    assert "archive" in job.events("failed")[0]["what"]
+    job.finish(may_pause=True)

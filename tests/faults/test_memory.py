@@ -1,5 +1,6 @@
 """What the submitter remembers, and what may not be said or done before it has."""
 
+import json
 import os
 import shutil
 import signal
@@ -157,6 +158,39 @@ def test_a_stop_that_no_client_heard_proves_the_archive_too(job):
     move_to_other_machines(job)
     assert job.wait_for("resumed")["iteration"] == saved
     job.finish()
+
+
+def test_that_proof_outlasts_a_command_that_is_stopped_before_it_begins(job):
+    job.start(options=["--archive", "archive"])
+    kill_submitter(job)
+    get_to(job, announced(job) + 100)
+    job.tessel("stop", "job")
+    job.wait_until_gone()
+    saved = job.status()["saved"]
+    job.submit()
+    job.start_node("m0")  # Too few to begin, but it leaves its own word of the end.
+    wait_until(lambda: job.status()["machines"], "a coordinator")
+    job.tessel("stop", "job")
+    job.wait_until_gone()
+    move_to_other_machines(job)
+    assert next_turn(job) == "started"
+    assert job.wait_for("resumed")["iteration"] == saved
+
+
+@pytest.mark.parametrize("was_stopped", [False, True])
+def test_a_lost_memory_does_not_prove_that_nothing_more_was_saved(job, was_stopped):
+    job.start(spares=0, options=["--archive", "archive"])
+    if was_stopped:
+        job.tessel("stop", "job")
+        job.wait_until_gone()
+        job.restart()
+    later = announced(job) + 100
+    wait_until(lambda: json.loads((job.directory / "job/state.json").read_text())["saved"] > later, "more saves")
+    job.kill_everything()
+    (job.directory / "job/witness").unlink()
+    shutil.rmtree(job.directory / "scratch")
+    job.restart()
+    assert next_turn(job) == "paused"
 
 
 def test_the_nodes_stay_until_the_end_is_recorded(job, spoil):

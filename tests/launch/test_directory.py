@@ -112,3 +112,24 @@ def test_a_removed_job_leaves_the_next_one_alone(held, tessel, options, removal)
     held.wait_until_gone()
     assert np.load(held.out / "latest.npy")[0] == np.load(held.out / "u.npy")[0] == 600
     assert (held.job / "log").read_text() == printed(2) and (held.job / "state.json").read_text() == state
+
+
+def test_an_old_copy_of_the_directory_is_not_shut_out_by_the_jobs_later_writers(held):
+    def begin_on_new_machines():
+        held.kill_everything()
+        shutil.rmtree(held.job / "scratch")
+        (held.directory / "trace").write_text("")
+        return held.submit(*SIMULATED, "--accept-older", "--pause-limit", 15)
+
+    held.submit(*SIMULATED)
+    held.run_to(20)
+    held.kill_everything()
+    shutil.copytree(held.job, held.directory / "earlier")
+    for _ in range(2):
+        begin_on_new_machines()
+        held.run_to(20)
+    held.kill_everything()
+    shutil.rmtree(held.job)
+    (held.directory / "earlier").rename(held.job)
+    held.allow()
+    assert begin_on_new_machines().wait().stdout == printed()

@@ -139,7 +139,7 @@ Parcel Stager::stage(std::int64_t iteration, const job::Snapshot& snapshot) {
 }
 
 Parcel Stager::load(const CheckpointId& checkpoint, TileRun tiles,
-                    const std::vector<Origin>& origins) {
+                    const std::vector<Origin>& origins, const std::function<void()>& after_each_part) {
   Origins copies(checkpoint, origins);
   Parcel parcel{checkpoint.iteration};
   for (int tile = tiles.begin; tile < tiles.end; ++tile) {
@@ -165,6 +165,7 @@ Parcel Stager::load(const CheckpointId& checkpoint, TileRun tiles,
              theirs[place].bytes == part.bytes &&
              reader.read_part(theirs[place], memory_.bytes().subspan(part.offset));
     });
+    after_each_part();
   }
   return parcel;
 }

@@ -7,6 +7,8 @@
 #include "base/encoding.h"
 #include "base/hash.h"
 #include "cluster/checkpoint/archive.h"
+#include "cluster/launch/ledger.h"
+#include "cluster/launch/reception.h"
 
 namespace tessel::launch {
 namespace {
@@ -35,40 +37,57 @@ std::string page_of(const Entry& entry, std::uint64_t serial) {
 struct Found {
   protocol::Memory memory;
   std::uint64_t serial = 0;
+  bool is_whole = false;  // Neither missing nor damaged.
 };
 
 Found read_witness(const node::JobDirectory& directory) {
   std::optional<std::string> pages = directory.folder()->read(kWitness);
   if (!pages) return {};
   pages->resize(2 * kPageBytes);
-  Found found;
-  bool is_intact = true;
+  Found found{.is_whole = true};
   for (const std::size_t offset : {std::size_t{0}, kPageBytes}) {
     Header header;
     std::memcpy(&header, pages->data() + offset, sizeof header);
     const std::string value = pages->substr(offset + sizeof header, header.bytes);
     const auto entry = encoding::decode<Entry>(value);
     if (!entry || header.hash != hash_text(value, header.serial)) {
-      is_intact = false;
+      found.is_whole = false;
     } else if (entry->job_name == directory.job_name() && header.serial > found.serial) {
-      found = {entry->memory, header.serial};
+      found = {entry->memory, header.serial, found.is_whole};
     }
   }
   // The lost page may have accepted an epoch.
-  if (!is_intact) found.memory.ceiling.reset();
+  if (!found.is_whole) found.memory.ceiling.reset();
   return found;
 }
 
-/// A coordinator may have ended the job while no client listened.
-protocol::Memory with_last_end(protocol::Memory memory, const node::JobDirectory& directory) {
+/// Adds what the rest of the directory proves, since the witness may be old, damaged or gone.
+protocol::Memory completed(const Found& found, const node::JobDirectory& directory,
+                           const job::Tenure& writer) {
+  protocol::Memory memory = found.memory;
+  // A coordinator may have ended the job while no client listened.
   if (const auto outcome = directory.earlier_dismissal()) memory.note_end(*outcome);
+  // A new generation must outrank whoever has written outputs.
+  memory.witnessed.include({.generation = writer.generation});
+  if (writer.generation == memory.witnessed.generation) memory.note_running(writer.epoch);
+  if (found.is_whole) return memory;
+  const std::int64_t announced = Ledger(directory.folder()).state().value_or(RunState{}).saved;
+  if (announced > memory.witnessed.iteration) {
+    memory.witnessed.include({announced, 0, std::max(memory.witnessed.generation, 1U)});
+    memory.ceiling.reset();
+  }
   return memory;
+}
+
+/// No node makes it, so one that lacks it does not share the archive.
+void make_jobs_folder(const std::string& archive) {
+  if (!OwnFolder::find(archive)) sync_ancestors(OwnFolder::make(archive).path());
 }
 
 }  // namespace
 
 protocol::Memory recall_memory(const node::JobDirectory& directory) {
-  return with_last_end(read_witness(directory).memory, directory);
+  return completed(read_witness(directory), directory, {});
 }
 
 Desk::Desk(net::Loop& loop, const node::JobDirectory& directory, const protocol::JobTerms& job)
@@ -85,8 +104,23 @@ Desk::Desk(net::Loop& loop, const node::JobDirectory& directory, const protocol:
     directory.folder()->sync();
   }
   const Found found = read_witness(directory);
-  memory_ = with_last_end(found.memory, directory);
   serial_ = found.serial;
+  memory_ = completed(found, directory, latest_writer(directory.folder(), directory.job_name()));
+  if (memory_ != found.memory) write(memory_);
+  if (!archive_.empty()) timer_ = loop.every(std::chrono::seconds(2), [this] { tend_archive(); });
+}
+
+/// A user may empty the archive to make room, and the machines must go on using it.
+void Desk::tend_archive() {
+  if (directory_.is_lost() || std::exchange(is_tending_, true)) return;
+  errands_.run([this, path = archive_](const net::Errands::Post& post) {
+    try {
+      make_jobs_folder(path);
+    } catch (const std::exception&) {
+      // The machines say so when they come to write there.
+    }
+    post([this] { is_tending_ = false; });
+  });
 }
 
 void Desk::remember(const protocol::Memory& memory, std::function<void(std::string)> then) {
@@ -117,7 +151,7 @@ void Desk::list_archive(
     std::function<void(std::vector<protocol::CheckpointId>, std::string)> then) {
   errands_.run([then, path = archive_, tiles = tiles_](const net::Errands::Post& post) {
     try {
-      if (!OwnFolder::find(path)) sync_ancestors(OwnFolder::make(path).path());
+      make_jobs_folder(path);
       post([then, whole = checkpoint::Archive(path, tiles).whole()] { then(whole, ""); });
     } catch (const std::exception& error) {
       post([then, text = std::string(error.what())] { then({}, text); });

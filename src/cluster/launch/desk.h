@@ -19,16 +19,17 @@ class Desk final : public protocol::Desk {
  public:
   Desk(net::Loop& loop, const node::JobDirectory& directory, const protocol::JobTerms& job);
 
-  /// As it was found.
+  /// As it was found. That much is synced.
   const protocol::Memory& memory() const { return memory_; }
 
   void remember(const protocol::Memory& memory, std::function<void(std::string)> then) override;
-  /// It makes the job's folder there too. No node does, so one that lacks it does not share it.
+  /// It makes the job's folder there too.
   void list_archive(
       std::function<void(std::vector<protocol::CheckpointId>, std::string)> then) override;
 
  private:
   void write(const protocol::Memory& memory);
+  void tend_archive();
 
   const node::JobDirectory& directory_;
   bool saves_;  // If not, there is nothing to remember.
@@ -36,6 +37,8 @@ class Desk final : public protocol::Desk {
   int tiles_;
   protocol::Memory memory_;
   std::uint64_t serial_ = 0;  // Of the last page that was synced, or 0 if the file must be made.
+  bool is_tending_ = false;
+  net::Wait timer_;
   net::Errands errands_;
   net::BackgroundThread writer_;
 };

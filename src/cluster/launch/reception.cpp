@@ -98,21 +98,35 @@ void Reception::close(const job::Summary& summary) {
   shut_out_writers(request_.job_folder, name_, std::move(places));
 }
 
+job::Tenure latest_writer(const node::JobFolder& folder, const std::string& job,
+                          std::set<std::string> places) {
+  const node::OutputPlaces list(folder);
+  job::Tenure latest = list.latest_writer();
+  places.merge(list.all({}));
+  for (const std::string& place : places) {
+    try {
+      latest = std::max(latest, files::Fences(job).latest_in(place));
+    } catch (const WorldError&) {
+      // The other places know as much, or nearly.
+    }
+  }
+  return latest;
+}
+
 void shut_out_writers(const node::JobFolder& folder, const std::string& job,
                       std::set<std::string> places) {
   const node::OutputPlaces list(folder);
   const files::Fences fences(job);
   places.merge(list.all({}));
   for (const std::string& place : places) fences.unsign(place);
-  for (const std::string& place : places) {
-    try {
-      if (const job::Tenure writer = fences.latest_in(place); writer > list.latest_writer())
-        list.set_latest_writer(writer);
-    } catch (const WorldError&) {
-      // The job's end must still shut out whoever has a fence there.
-    }
-    fences.clear(place);
+  try {
+    if (const job::Tenure writer = latest_writer(folder, job, places);
+        writer > list.latest_writer())
+      list.set_latest_writer(writer);
+  } catch (const WorldError&) {
+    // The job's end must still shut out whoever has a fence.
   }
+  for (const std::string& place : places) fences.clear(place);
 }
 
 }  // namespace tessel::launch

@@ -39,6 +39,10 @@ class Reception {
   std::optional<node::Receiver> receiver_;
 };
 
+/// The highest rank with which the job of that name is known to have written an output.
+job::Tenure latest_writer(const node::JobFolder& folder, const std::string& job,
+                          std::set<std::string> places = {});
+
 /// Removes the signs, fences and drafts of the job with that name, in `places` and wherever else it
 /// is known to have written, so that none of its workers can publish an output any more.
 void shut_out_writers(const node::JobFolder& folder, const std::string& job,

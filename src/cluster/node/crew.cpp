@@ -189,6 +189,7 @@ void Crew::tick() {
   epoch_->gauges.tick(epoch_->board && epoch_->job.saves &&
                       epoch_->board->gate().holds(iteration()));
   watch_disk();
+  if (epoch_) watch_archive();
 }
 
 protocol::Peer Crew::next_to_time() {
@@ -212,6 +213,19 @@ void Crew::watch_disk() {
   disk_silence_ = 0;
   fail(Kind::disk, fmt::format("the disk of {} has not answered for {} s", setting_.store.string(),
                                kPatienceSeconds));
+}
+
+void Crew::watch_archive() {
+  namespace ticks = protocol::ticks;
+  std::uint64_t reads = 0;
+  for (int index = 0; index < count(); ++index) reads += epoch_->board->vitals(index).archive_reads;
+  const bool stuck = std::exchange(epoch_->archive_reads, reads) == reads && reads > 0;
+  epoch_->archive_silence = stuck ? epoch_->archive_silence + 1 : 0;
+  const auto limit = std::clamp<std::int64_t>(epoch_->job.pause_limit_s * ticks::second,
+                                              ticks::stall, ticks::archive);
+  if (epoch_->archive_silence != limit) return;
+  fail(Kind::trouble, fmt::format("the archive {} has not answered for {} s", epoch_->job.archive,
+                                  limit / ticks::second));
 }
 
 std::int64_t Crew::iteration() {

@@ -67,6 +67,8 @@ class Crew final : public protocol::Crew {
     protocol::PrintedLines lines;
     std::optional<says::Failed> mistake;  // It waits for the lines that come before it.
     net::Wait coming_failure;
+    std::uint64_t archive_reads = 0;  // At the last tick.
+    int archive_silence = 0;
   };
 
   WorkerOrder order_for(const checkpoint::CheckpointId& from, const protocol::Begin& begin) const;
@@ -76,6 +78,7 @@ class Crew final : public protocol::Crew {
   void flush_lines();
   void fail(protocol::Fault::Kind kind, std::string text);
   void watch_disk();
+  void watch_archive();
   collectives::Run ranks() const { return epoch_->roster.ranks_of(epoch_->seat); }
   int count() const { return epoch_->workers ? ranks().size() : 0; }  // Of workers that run.
   int rank_of(int index) const { return ranks().begin + index; }

@@ -32,6 +32,7 @@ class Board {
     std::atomic<int> awaited_rank;
     std::atomic<std::uint64_t> parcel_bytes;  // Of the encoded `Staged`, until that is taken.
     std::atomic<std::uint32_t> bell;          // Of the lane with this worker's number.
+    std::atomic<std::uint32_t> archive_reads;  // Rises while it loads from there, and is else 0.
 
     void note_waiting(int rank = -1);
     bool is_waiting() const;

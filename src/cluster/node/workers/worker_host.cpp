@@ -70,10 +70,15 @@ checkpoint::Parcel WorkerHost::load(checkpoint::TileRun tiles) {
   } catch (const WorldError&) {
     if (order_.archive.empty()) throw;
   }
+  auto& reads = board_.vitals(index_).archive_reads;
+  ++reads;
   // That is this machine's trouble, and no reason to give the checkpoint up.
   if (order_.is_archived && !OwnFolder::find(order_.archive))
     throw WorldError("it does not see the archive " + order_.archive);
-  return stager_.load(order_.from, tiles, origins(/*with_archive=*/true));
+  checkpoint::Parcel parcel =
+      stager_.load(order_.from, tiles, origins(/*with_archive=*/true), [&] { ++reads; });
+  reads = 0;
+  return parcel;
 }
 
 void WorkerHost::load_checkpoint() {
