@@ -48,6 +48,16 @@ int listen(int socket, int backlog) {
   return syscall(SYS_listen, socket, backlog);
 }
 """
+# While the file `hang` exists, the job's directory does not say whether the job has ended.
+HUNG_DIRECTORY = r"""
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int openat(int folder, const char* path, int flags, int mode) {
+  while (!strcmp(path, "ended") && access("HERE/hang", F_OK) == 0) usleep(10000);
+  return syscall(SYS_openat, folder, path, flags, mode);
+}
+"""
 
 
 @pytest.fixture
@@ -235,6 +245,17 @@ def test_status_never_says_less_than_was_announced(job):
     shutil.rmtree(job.scratch("m0"))
     job.start_node("m0")
     assert wait_until(lambda: (now := job.status())["state"] == "waiting" and now, "the node")["saved"] >= saved
+
+
+def test_status_does_not_hold_up_machines_on_which_the_directory_hangs(job):
+    job.node_environment = {"LD_PRELOAD": f"{library(job.tessel, 'hung.so', HUNG_DIRECTORY)} {job.program.saboteur}"}
+    job.start()
+    hang = job.tessel.write("", "hang")
+    assert len(job.machines()) == 3
+    get_to(job, job.status()["saved"] + 100)
+    hang.unlink()
+    job.finish()
+    assert not job.events("failed")
 
 
 def test_what_was_given_up_is_not_called_saved_by_the_next_client(job):

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <map>
 #include <random>
 #include <thread>
 
@@ -163,16 +164,22 @@ class Node {
 
   void hear(const protocol::Peer& from, protocol::Message message) {
     if (status_) return;
-    // Whoever runs the job again must not take a node of the last run for a live one.
-    if (std::holds_alternative<protocol::StatusRequest>(message)) {
-      heed(directory_.has_ended(), directory_.new_dismissal());
-      if (status_) return;
-    }
+    if (std::holds_alternative<protocol::StatusRequest>(message)) return tell_status(from);
     if (const auto* ping = std::get_if<protocol::Ping>(&message);
         ping && ping->answer && ping->sent_ns)
       return crew_.note_round_trip(std::chrono::nanoseconds(now_ns() - ping->sent_ns));
     machine_.receive(from, std::move(message));
     leave_if_ended();
+  }
+
+  /// Whoever runs the job again must not take a node of the last run for a live one. So it looks at
+  /// the directory first, unless that hangs.
+  void tell_status(const protocol::Peer& asker) {
+    const auto answer = [this, asker] {
+      if (askers_.erase(asker) > 0 && !status_) machine_.receive(asker, protocol::StatusRequest{});
+    };
+    askers_[asker] = loop_.after(1s, answer);
+    heed_directory(answer);
   }
 
   void time_a_round_trip() {
@@ -191,18 +198,21 @@ class Node {
     mark_reader_.run([this, leads, led]() -> net::Callback {
       if (leads && !directory_.is_lost()) directory_.beat();
       if (led && !leads) directory_.stop_beating();
-      return [this, ended = directory_.has_ended(), dismissal = directory_.new_dismissal()] {
-        reading_mark_ = false;
-        heed(ended, dismissal);
-      };
+      return nullptr;
     });
+    heed_directory([this] { reading_mark_ = false; });
   }
 
   /// What the job's directory says of the end. Only a client's word needs no judging.
-  void heed(bool has_ended, const std::optional<protocol::Outcome>& dismissal) {
-    if (dismissal) machine_.saw_dismissal(*dismissal);
-    leave_if_ended();
-    if (has_ended) leave(ExitStatus::done);
+  void heed_directory(net::Callback then) {
+    mark_reader_.run([this, then]() -> net::Callback {
+      return [this, then, ended = directory_.has_ended(), dismissal = directory_.new_dismissal()] {
+        if (dismissal) machine_.saw_dismissal(*dismissal);
+        leave_if_ended();
+        if (ended) leave(ExitStatus::done);
+        then();
+      };
+    });
   }
 
   void leave_if_ended() {
@@ -249,6 +259,7 @@ class Node {
   std::int64_t ticks_ = 0;
   std::optional<ExitStatus> status_;
   std::vector<net::Wait> waits_;
+  std::map<protocol::Peer, net::Wait> askers_;  // For the status, until they are answered.
 };
 
 }  // namespace
