@@ -1,5 +1,6 @@
 """Status 0 means that the submitter has this job's outputs, whatever its machines share and whichever of them wake up."""
 
+import json
 import os
 import shutil
 import signal
@@ -83,6 +84,54 @@ def test_what_was_written_without_the_submitter_is_checked_at_the_end(machines):
     machines.submit()
     machines.pace.release(119)
     assert "u.npy here is not what it wrote" in machines.finish(75).stderr
+
+
+@pytest.mark.parametrize("commands", [1, 2])
+def test_so_is_what_arrived_before_the_submitters_disk_was_put_back(machines, commands):
+    for name in "ab":
+        machines.own_folder(name)
+    machines.write('var u: [0..100] f64\niterate k in 0..400 { u += 1 + held(k); if k == 70 { write u to "u.npy" } }')
+    machines.pace.hold(69, 200, 399)
+    machines.submit()
+    machines.join("ab")
+    machines.pace.wait_for(69)
+    machines.kill_submitter()
+    job, earlier = machines.directory / "job", machines.directory / "earlier"
+    shutil.copytree(job, earlier)
+    machines.submit()
+    machines.pace.release(69)
+    machines.pace.wait_for(200)
+    machines.kill_submitter()
+    (machines.data / "u.npy").unlink()
+    shutil.rmtree(job)
+    earlier.rename(job)
+    machines.submit()
+    machines.pace.release(200)
+    machines.pace.wait_for(399)
+    if commands == 2:
+        wait_until(lambda: json.loads((job / "state.json").read_text())["saved"] > 300, "a late save")
+        machines.kill_submitter()
+        machines.submit()
+    machines.pace.release(399)
+    assert "u.npy here is not what it wrote" in machines.finish(75).stderr
+
+
+def test_an_output_that_was_seen_to_arrive_may_be_moved_away_between_runs(machines):
+    machines.write('var u: [0..100] f64\niterate k in 0..300 { u += 1 + held(k); if k % 100 == 10 { write u to "{k}.npy" } }')
+    machines.pace.hold(100, 299)
+    machines.submit()
+    machines.join("ab")
+    machines.pace.wait_for(100)
+    machines.tessel("stop", "job")
+    machines.finish(75)
+    machines.pace.release(100)
+    machines.submit()
+    machines.join("ab")
+    machines.pace.wait_for(299)
+    for name in "10.npy", "110.npy", "210.npy":
+        (machines.data / name).unlink()
+    machines.pace.release(299)
+    machines.finish()
 
 
 def test_no_worker_goes_on_before_an_output_has_arrived(machines):

@@ -139,7 +139,8 @@ Parcel Stager::stage(std::int64_t iteration, const job::Snapshot& snapshot) {
 }
 
 Parcel Stager::load(const CheckpointId& checkpoint, TileRun tiles,
-                    const std::vector<Origin>& origins, const std::function<void()>& after_each_part) {
+                    const std::vector<Origin>& origins,
+                    const std::function<void()>& after_each_part) {
   Origins copies(checkpoint, origins);
   Parcel parcel{checkpoint.iteration};
   for (int tile = tiles.begin; tile < tiles.end; ++tile) {

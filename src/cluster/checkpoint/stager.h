@@ -33,8 +33,9 @@ class Stager {
 
   /// Reads and checks `tiles`, each part from the first of `origins` that has it intact. The parcel
   /// is ready to be saved again. Throws `Damaged`, or a WorldError if a copy was out of reach.
-  Parcel load(const CheckpointId& checkpoint, TileRun tiles, const std::vector<Origin>& origins,
- const std::function<void()>& after_each_part = [] {});
+  Parcel load(
+      const CheckpointId& checkpoint, TileRun tiles, const std::vector<Origin>& origins,
+      const std::function<void()>& after_each_part = [] {});
   /// What `load` has read. It is valid until the next `stage`.
   std::vector<job::SavedImage> images(const Parcel& loaded, TileRun tiles);
 

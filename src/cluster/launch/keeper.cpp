@@ -7,7 +7,9 @@
 
 #include <csignal>
 
+#include "cluster/launch/blind_spots.h"
 #include "cluster/launch/client.h"
+#include "cluster/launch/desk.h"
 #include "cluster/launch/fleet.h"
 #include "cluster/launch/inquiry.h"
 #include "cluster/launch/job_files.h"
@@ -48,6 +50,10 @@ class Keeper {
     const Machines& machines = request_.machines;
     const auto live = live_status(ledger_);
     attached_ = live.has_value();
+    if (earlier_) {
+      known_save_ = recall_memory(node::JobDirectory(ledger_.folder())).witnessed.iteration;
+      blind_spots_.begin_at(known_save_);
+    }
     reception_.emplace(request_);
     client_.emplace(loop_, request_, *reception_,
                     protocol::Watcher::Told{synced_lines_, ledger_.last_told_save()}, handlers());
@@ -127,6 +133,7 @@ class Keeper {
                   if (event.kind == protocol::Event::Kind::started) progress(0, 0);
                   if (event.kind == protocol::Event::Kind::saved) wants_revival_ = false;
                   if (event.kind == protocol::Event::Kind::paused) revive();
+                  end_blind_spot(event);
                   writer_.note_stake(event);
                   writer_.event(to_event(event, request_.job.tiles));
                 },
@@ -136,10 +143,23 @@ class Keeper {
             .on_lost_lines = [this](std::int64_t count) { writer_.lost_lines(count); },
             .record_end =
                 [this](const Outcome& outcome) {
-                  return !ended_ && inputs_.list_all() && writer_.record_end(outcome);
+                  return !ended_ && inputs_.list_all() && writer_.record_end(marked(outcome));
                 },
             .on_other_terms = [this] { refuse(); },
             .on_inputs = std::bind_front(&HeardInputs::hear, &inputs_)};
+  }
+
+  void end_blind_spot(const protocol::Event& event) {
+    using enum protocol::Event::Kind;
+    if (event.kind == started || event.kind == resumed) blind_spots_.end_at(event.iteration);
+    // Only a coordinator that is at work knows the last save.
+    if (event.kind == saved && last_heard_ && event.iteration > known_save_)
+      blind_spots_.end_at(event.iteration + protocol::kMaxUnsavedIterations + 1);
+  }
+
+  Outcome marked(Outcome outcome) const {
+    blind_spots_.mark(outcome.summary);
+    return outcome;
   }
 
   void progress(std::int64_t iteration, std::int64_t saved) {
@@ -244,7 +264,7 @@ class Keeper {
   void end(const Outcome& outcome) {
     if (std::exchange(ended_, true)) return;
     if (reception_) reception_->leave();
-    writer_.end(outcome);
+    writer_.end(marked(outcome));
     // Nodes that never got the job cannot hear that it has been stopped.
     if (outcome.stopped && !last_heard_) fleet_.signal(SIGTERM);
     const auto give_up = [this] {
@@ -261,6 +281,8 @@ class Keeper {
   const std::optional<Json>& earlier_;
   Ledger ledger_;
   HeardInputs inputs_{ledger_};
+  BlindSpots blind_spots_{ledger_.folder()};
+  std::int64_t known_save_ = 0;  // To the directory, as this keeper found it.
   LedgerWriter& writer_;
   std::int64_t synced_lines_;
   std::optional<net::Clock::time_point> last_heard_;

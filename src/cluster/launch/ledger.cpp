@@ -20,11 +20,11 @@ constexpr const char* kOrderFiles[] = {"order.leave", "order.stop", "order.accep
                                        "order.revive"};
 
 // What a job writes in its directory. An empty `lock` is never written to.
-constexpr const char* kJobsFiles[] = {"program.tsl", "log",          "log.length",  "events.jsonl",
-                                      "state.json",  "summary.json", "inputs",      "keys",
-                                      "addresses",   "nodes",        "witness",     "dismissal",
-                                      "last_word",   "ended",        "client.port", "output.port",
-                                      "printed",     "pulse",        "places",      "writer"};
+constexpr const char* kJobsFiles[] = {
+    "program.tsl", "log",    "log.length",       "events.jsonl", "state.json", "summary.json",
+    "inputs",      "keys",   "addresses",        "nodes",        "witness",    "dismissal",
+    "last_word",   "ended",  "client.port",      "output.port",  "printed",    "pulse",
+    "places",      "writer", Ledger::kBlindSpots};
 
 /// By its path, since opening a folder for a job already changes who may write to it.
 bool is_present(const fs::path& path) {
@@ -205,7 +205,8 @@ bool Ledger::has_whole_log() const {
 
 void Ledger::clear() const {
   inputs().clear();
-  for (const char* name : {"state.json", "summary.json", kLogLength, kPrinted, kLog, kEvents})
+  for (const char* name :
+       {"state.json", "summary.json", kLogLength, kPrinted, kLog, kEvents, kBlindSpots})
     folder_->remove(name);
 }
 

@@ -9,6 +9,7 @@
 //   state.json     how far the latest run has come
 //   summary.json   a finished job's figures and description, until a later run starts its workers
 //   *.port         see reception.h
+//   blind_spots    see blind_spots.h
 //   nodes/         what the nodes and their launchers wrote to standard error
 //   lock           see below
 //   order.*        an order for the keeper, from any machine that shares the directory
@@ -67,7 +68,7 @@ bool is_named(const OwnFolder& folder, const char* name, const FileDescriptor& f
 class Ledger {
  public:
   static constexpr char kPrinted[] = "printed", kLog[] = "log", kLogLength[] = "log.length",
-                        kEvents[] = "events.jsonl";
+                        kEvents[] = "events.jsonl", kBlindSpots[] = "blind_spots";
 
   explicit Ledger(node::JobFolder folder) : folder_(std::move(folder)) {}
   /// Makes the directory if need be. One that is not a job's, but has a file with the name of one

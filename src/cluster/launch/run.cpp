@@ -34,8 +34,8 @@ void forget_machines(const Ledger& ledger, Renaming renaming) {
   if (folder.has("places") && folder.has("keys"))
     shut_out_writers(ledger.folder(), node::JobDirectory(ledger.folder()).job_name());
   // The witness first, since it would hold a new job to the old one's saves.
-  for (const char* name :
-       {"witness", "dismissal", "last_word", "ended", "pulse", "places", "writer"})
+  for (const char* name : {"witness", "dismissal", "last_word", "ended", "pulse", "places",
+                           "writer", Ledger::kBlindSpots})
     folder.remove(name);
   folder.sync();
   if (renaming == Renaming::by_restart && folder.has("keys")) {

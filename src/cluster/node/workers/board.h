@@ -30,8 +30,8 @@ class Board {
     std::atomic<std::int64_t> iteration;
     std::atomic<std::int64_t> last_waiting_ns;  // When it last found itself in a long wait.
     std::atomic<int> awaited_rank;
-    std::atomic<std::uint64_t> parcel_bytes;  // Of the encoded `Staged`, until that is taken.
-    std::atomic<std::uint32_t> bell;          // Of the lane with this worker's number.
+    std::atomic<std::uint64_t> parcel_bytes;   // Of the encoded `Staged`, until that is taken.
+    std::atomic<std::uint32_t> bell;           // Of the lane with this worker's number.
     std::atomic<std::uint32_t> archive_reads;  // Rises while it loads from there, and is else 0.
 
     void note_waiting(int rank = -1);

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <vector>
+
+#include "base/job/job.h"
+#include "cluster/node/job_folder.h"
+
+namespace tessel::launch {
+
+/// The runs of iterations whose outputs this copy of the job's directory did not see arrive.
+///
+/// An earlier keeper may have confirmed them, but its disk may since have been put back to an
+/// earlier day, outputs and all. So each keeper notes the run from the last save that the directory
+/// knows to where it finds the job. Other outputs are not read again, and the user may move them.
+class BlindSpots {
+ public:
+  explicit BlindSpots(node::JobFolder folder);
+
+  /// The run is endless until `end_at`, also for the next keeper.
+  void begin_at(std::int64_t iteration);
+  /// This keeper sees all that is written from that iteration on.
+  void end_at(std::int64_t iteration);
+  /// Marks the outputs in them as unconfirmed.
+  void mark(job::Summary& summary) const;
+
+ private:
+  static constexpr std::int64_t kEndless = std::numeric_limits<std::int64_t>::max();
+  struct Run {
+    std::int64_t begin = 0, end = kEndless;
+  };
+  void write() const;
+
+  node::JobFolder folder_;
+  std::vector<Run> runs_;
+  bool has_begun_ = false;  // The last run is this keeper's.
+};
+
+}  // namespace tessel::launch
