@@ -7,6 +7,6 @@
 **Fix.** All arguments meet, as in a sum; only an `inout` array decides outright. An array that is converted for a parameter also keeps its border and
 `sparse` now, as the manual says.
 
-**Cost.** An `f32` array with a named `f64` for the same `T` is now computed in `f64`, through a copy.
+**Cost.** The narrower array is copied. For single values, see `named_scale_widens_a_generic_function.md`.
 
 **Test.** `tests/language/functions/types_meet.tsl`.

@@ -4,9 +4,9 @@
 
 **Cause.** These statements dropped the prefix before they were checked.
 
-**Fix.** They are refused under a prefix: it is not clear whether the file would have the shape of the part or of the array. So is a call that changes
+**Fix.** They are refused under a prefix that is not their array's region: it is not clear whether the file would have the shape of the part or of the array. So is a call that changes
 an array over another region than the prefix's.
 
-**Cost.** A `write` inside a block must move out of it.
+**Cost.** A `write` inside such a block must move out of it.
 
 **Test.** `tests/diagnostics/prefixes.tsl`.

@@ -7,7 +7,7 @@ mask too.
 
 **Fix.** It counts too. `how_it_obeys` in `check/statements.cpp` says for every kind of statement, with no default, whether it can stand under a mask.
 
-**Cost.** Those statements are refused under a masked prefix, as `not-uniform`, like under an `if` that differs by element. That includes a `print` of
-one value, which used to run whatever the mask. Three recorded diagnostics changed their words.
+**Cost.** Those statements are refused under a masked prefix, as `not-uniform`, like under an `if` that differs by element. For `print`, see
+`print_under_a_masked_prefix_is_refused.md`. Three recorded diagnostics changed their words.
 
 **Test.** `tests/diagnostics/prefixes.tsl`.

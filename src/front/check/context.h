@@ -168,6 +168,7 @@ struct Routine {
   std::optional<Region> result_region;
   ArrayId first_array;  // Earlier arrays are not its own.
   int masks = 0;        // How many masks, and `if`s and loops that differ by element, are around.
+  int prefix_masks = 0;  // How many of those are a prefix's own.
   LoopFacts* loop = nullptr;  // The innermost.
   /// While the result's type is being inferred: a stand-in for the value of each `return` so far.
   std::optional<std::vector<Expr>> returned;

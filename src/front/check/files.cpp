@@ -131,10 +131,12 @@ void check_input(Context& context, const syntax::Declare& input, Span span) {
 }
 
 void check_output(Context& context, const syntax::Output& output, Span span) {
+  Temporarily domains(context.domains, {});
   emit(context, tree::Write{array_to_write(context, output.value), {output.name.text}}, span);
 }
 
 void check_transfer(Context& context, const syntax::Transfer& transfer, Span span) {
+  Temporarily domains(context.domains, {});
   if (transfer.write)
     return emit(context,
                 tree::Write{array_to_write(context, transfer.array), file_of(context, transfer)},

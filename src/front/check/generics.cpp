@@ -10,16 +10,20 @@ namespace {
 
 using Kind = syntax::TypeExpr::Kind;
 
+using Samples = std::map<std::string, Expr>;  // For each generic, the widest so far.
+
+/// What an argument's type is a sample of.
+enum class Given { value, array, inout_array };
+
 class Deduction {
  public:
   Deduction(Context& context, const Signature& signature, CallBinding& binding)
       : context_(context), signature_(signature), binding_(binding) {}
 
-  /// An `inout` array decides a type outright. Other arguments meet as they would in a sum.
-  void from_type(const syntax::TypeExpr& pattern, const Expr& sample, bool outright) {
+  void from_type(const syntax::TypeExpr& pattern, const Expr& sample, Given given) {
     const Type& type = sample.type;
     if (pattern.kind == Kind::name && is_open(pattern.name))
-      return offer(pattern.name, sample, outright);
+      return offer(pattern.name, sample, given);
     const bool small = pattern.kind == Kind::small && type.kind == Type::Kind::small;
     if (small && pattern.extent->kind == Syntax::Kind::name && is_open(pattern.extent->text)) {
       decide(pattern.extent->text, integer(type.length));
@@ -28,7 +32,7 @@ class Deduction {
     if (small || (pattern.kind == Kind::tuple && type.kind == Type::Kind::tuple &&
                   pattern.parts.size() == type.fields.size()))
       for (std::size_t i = 0; i < pattern.parts.size(); ++i)
-        from_type(pattern.parts[i], {Op::variable, type.fields[i]}, outright);
+        from_type(pattern.parts[i], {Op::variable, type.fields[i]}, given);
   }
 
   void from_region(std::size_t parameter, const Syntax& bracket, const Region& region,
@@ -50,7 +54,11 @@ class Deduction {
   }
 
   void finish(Span use, bool trial) {
-    for (const auto& [name, sample] : samples_) decide(name, sample.type);
+    // A single value, such as a tolerance, does not widen arrays of floats.
+    for (const auto& [name, array] : of_arrays_)
+      if (!array.type.is_integer() && converts_implicitly(of_all_.at(name).type, array.type))
+        decide(name, array.type);
+    for (const auto& [name, sample] : of_all_) decide(name, sample.type);
     for (const syntax::Name& generic : signature_.generics) {
       if (trial) decide(generic.text, Type::real());
       if (is_open(generic.text))
@@ -75,10 +83,15 @@ class Deduction {
     binding_.generics.try_emplace(name, Symbol{std::move(entity), signature_.name.span});
   }
 
-  void offer(const std::string& name, const Expr& value, bool outright) {
-    if (outright) return decide(name, value.type);
-    Expr& widest = samples_.try_emplace(name, value).first->second;
-    widest = meet(widest, value).value_or(widest);
+  /// An `inout` array decides a type outright. Other arguments meet as they would in a sum.
+  void offer(const std::string& name, const Expr& value, Given given) {
+    if (given == Given::inout_array) return decide(name, value.type);
+    auto add_to = [&](Samples& samples) {
+      Expr& widest = samples.try_emplace(name, value).first->second;
+      widest = meet(widest, value).value_or(widest);
+    };
+    add_to(of_all_);
+    if (given == Given::array) add_to(of_arrays_);
   }
 
   static Region part_of(const Region& region, int first, int rank) {
@@ -127,7 +140,7 @@ class Deduction {
   Context& context_;
   const Signature& signature_;
   CallBinding& binding_;
-  std::map<std::string, Expr> samples_;
+  Samples of_all_, of_arrays_;
 };
 
 }  // namespace
@@ -144,12 +157,12 @@ void deduce_generics(Context& context, const Signature& signature, const Argumen
       // A number fills the array, if earlier arguments have said over what region.
       if (const Expr* filling = std::get_if<Expr>(&argument.entity);
           filling && !region && deduction.knows_region(*type.extent)) {
-        deduction.from_type(type.parts[0], *filling, false);
+        deduction.from_type(type.parts[0], *filling, Given::value);
         continue;
       }
       if (!region) as_array(context, argument.entity, argument.span);
       deduction.from_type(type.parts[0], {Op::variable, element_type(context, argument)},
-                          signature.parameters[i]->inout);
+                          signature.parameters[i]->inout ? Given::inout_array : Given::array);
       deduction.from_region(i, *type.extent, *region, argument.span);
     } else if (const Expr* value = std::get_if<Expr>(&argument.entity)) {
       if (type.kind == Kind::small && value->type.kind != Type::Kind::small)
@@ -158,7 +171,7 @@ void deduce_generics(Context& context, const Signature& signature, const Argumen
             .label(value->op == Op::element ? "this is a distributed array"
                                             : "this is " + a_value_of(value->type))
             .help("a short part of a distributed array is one, as in `a[i, 0..16]`");
-      deduction.from_type(type, *value, false);
+      deduction.from_type(type, *value, Given::value);
     }
   }
   deduction.finish(use, trial);

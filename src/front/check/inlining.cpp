@@ -14,7 +14,7 @@ namespace {
 
 bool is_plain_let(const syntax::Stmt& statement) {
   const auto* declare = std::get_if<syntax::Declare>(&statement.node);
-  return declare && declare->kind == syntax::Declare::Kind::let && declare->sharers.empty() &&
+  return declare && declare->kind == syntax::Declare::Kind::let &&
          (!declare->type || declare->type->kind != syntax::TypeExpr::Kind::array);
 }
 
@@ -58,7 +58,7 @@ std::optional<Expr> substitute(Context& context, const syntax::Function& functio
     const auto& let = std::get<syntax::Declare>(statement.node);
     Expr value = check_value(context, *let.value);
     if (let.type) value = coerce(context, std::move(value), check_type(context, *let.type), "this");
-    name_parts(context, let.pattern, std::move(value));
+    for (const Syntax* pattern : let.patterns()) name_parts(context, *pattern, value);
   }
   Expr value = coerce(context, check_value(context, *last->value), *result.type, "the result");
   return with_source(bounded(std::move(value)), Expr::Source::passed);

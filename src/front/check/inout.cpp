@@ -1,11 +1,14 @@
 #include "front/check/inout.h"
 
 #include <algorithm>
+#include <map>
 
 #include "front/check/calls.h"
+#include "front/check/conversions.h"
 #include "front/check/effects.h"
 #include "front/check/facts.h"
 #include "front/check/places.h"
+#include "front/check/reduction_uses.h"
 #include "front/check/statements.h"
 #include "front/check/stores.h"
 
@@ -26,6 +29,41 @@ bool names(const Context& context, tree::FunctionId function, const Expr& root,
       found |= names(context, call->function, root, seen);
   });
   return found;
+}
+
+/// Whether two values of one type differ anywhere. A NaN does not differ from a NaN.
+Expr differ(Context& context, const Expr& one, const Expr& other) {
+  const Type& type = one.type;
+  const auto compare_pair = [&](std::vector<Expr> pair) {
+    const Expr &x = pair[0], &y = pair[1];
+    if (!type.is_composite()) {
+      const Expr are_nan = both(compare(Op::not_equal, x, x), compare(Op::not_equal, y, y));
+      return both(compare(Op::not_equal, x, y), negation(are_nan));
+    }
+    const Expr found = define(context, {"", one.span}, boolean(false), Origin::variable);
+    const auto visit = [&](const Expr& x_part, const Expr& y_part) {
+      Expr either = compare(Op::logical_or, found, differ(context, x_part, y_part));
+      emit(context, tree::Assign{found, std::move(either)}, one.span);
+    };
+    if (type.kind == Type::Kind::small)
+      emit_loop(
+          context, type.length, [&](const Expr& k) { visit(element_of(x, k), element_of(y, k)); },
+          one.span);
+    else
+      for (std::size_t i = 0; i < type.fields.size(); ++i) visit(field_of(x, i), field_of(y, i));
+    return found;
+  };
+  return share(context, {one, other}, compare_pair, type.is_composite());
+}
+
+void stop_if_lost(Context& context, Expr is_lost, Span target) {
+  if (!context.domains.empty())
+    is_lost = fold_with_library(context, "any", context.domains.back(), {is_lost}, target);
+  emit_assertion(
+      context, negation(std::move(is_lost)),
+      {{fmt::format("the change to {} is lost, since another `inout` argument is the same element",
+                    quote(context, target))}},
+      target);
 }
 
 }  // namespace
@@ -128,9 +166,18 @@ std::optional<Expr> assign_inouts(Context& context, const std::vector<Expr>& tar
                                   bool has_result, Span span) {
   const bool is_tuple = targets.size() + has_result > 1;
   if (is_tuple) outcome = hold(context, std::move(outcome));
+  // Of the targets that a later one may overwrite: whether the call has changed them.
+  std::map<std::size_t, Expr> changed;
+  for (std::size_t i = 0; i < targets.size(); ++i)
+    if (std::any_of(targets.begin() + i + 1, targets.end(),
+                    [&](const Expr& later) { return may_overlap(targets[i], later); }))
+      changed[i] = hold(context, differ(context, targets[i], field_of(outcome, i)));
   for (std::size_t i = 0; i < targets.size(); ++i)
     assign(context, targets[i].span, targets[i], std::nullopt,
            is_tuple ? field_of(outcome, i) : outcome, span);
+  for (const auto& [i, is_changed] : changed)
+    stop_if_lost(context, both(is_changed, differ(context, targets[i], field_of(outcome, i))),
+                 targets[i].span);
   return has_result ? std::optional(field_of(outcome, targets.size())) : std::nullopt;
 }
 

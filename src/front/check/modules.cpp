@@ -50,6 +50,17 @@ SourceFile imported_source(const Context& context, const syntax::Name& name) {
       .note("a path starts from the folder of the file that imports it");
 }
 
+/// What the user's files among the module's imports declare at their top level.
+syntax::Words imported_values(const Module& module) {
+  syntax::Words names;
+  for (const Module* other : module.imports)
+    for (const syntax::Stmt& statement : other->syntax)
+      if (const auto* declare = std::get_if<syntax::Declare>(&statement.node);
+          declare && !other->is_library)
+        for (const Syntax* pattern : declare->patterns()) names.insert(pattern->text);
+  return names;
+}
+
 class Loader {
  public:
   explicit Loader(Context& context) : context_(context) {}
@@ -68,15 +79,17 @@ class Loader {
     module.is_library = source.library;
     const bool needs_preludes =
         !source.library || !std::ranges::count(kPreludes, fs::path(source.name).stem().string());
-    module.syntax =
-        syntax::parse(context_.program.sources, context_.program.sources.add(std::move(source)),
-                      context_.diagnostics);
+    const FileId file = context_.program.sources.add(std::move(source));
+    module.syntax = syntax::parse(context_.program.sources, file, context_.diagnostics);
     for (const syntax::Stmt& statement : module.syntax) {
       if (const auto* node = std::get_if<syntax::Import>(&statement.node))
         add_import(module, *node);
       if (std::holds_alternative<syntax::FlushSubnormals>(statement.node))
         context_.program.subnormals = Subnormals::flushed;
     }
+    // Only now can `n // k` be seen to look like a division by an imported `k`.
+    if (const auto values = imported_values(module); !values.empty() && context_.diagnostics.empty())
+      module.syntax = syntax::parse(context_.program.sources, file, context_.diagnostics, values);
     if (needs_preludes) add_preludes(module);
     put_users_files_first(module.imports);
     order.push_back(&module);

@@ -56,6 +56,7 @@ void check_prefixed(Context& context, const syntax::Prefixed& prefixed) {
   Pushed domain(context.domains);
   check_domain(context, prefixed.domain);
   Temporarily masks(context.routine.masks, context.routine.masks + !domain->mask.empty());
+  Temporarily own_masks(context.routine.prefix_masks, int(!domain->mask.empty()));
   const bool is_block = !is_one_store(prefixed.body);
   if (is_block) domain->region = settle(context, *domain->region, span);
 

@@ -45,6 +45,19 @@ std::vector<const Expr*> path_to(const Expr& place) {
   return path;
 }
 
+/// Whether one is the other or a part of it, if subscripts are the same when `equal` says so.
+bool overlap_if(const Expr& one, const Expr& other,
+                const std::function<bool(const Expr&, const Expr&)>& equal) {
+  auto same_step = [&](const Expr* x, const Expr* y) {
+    return x->op == y->op && x->id == y->id &&
+           std::ranges::equal(std::span(x->operands).subspan(is_part(*x)),
+                              std::span(y->operands).subspan(is_part(*y)), equal);
+  };
+  const auto first = path_to(one), second = path_to(other);
+  const auto [x, y] = std::ranges::mismatch(first, second, same_step);
+  return x == first.end() || y == second.end();
+}
+
 }  // namespace
 
 const Syntax* name_of_place(const Context& context, const Syntax& written) {
@@ -102,17 +115,15 @@ void hold_subscripts(Context& context, Expr& place, const std::function<bool(con
 }
 
 bool overlap(Context& context, const Expr& one, const Expr& other) {
-  auto equal = [&](const Expr& x, const Expr& y) {
+  return overlap_if(one, other, [&](const Expr& x, const Expr& y) {
     return reads_alike(x, y) || value_numbers(context, x) == value_numbers(context, y);
-  };
-  auto same_step = [&](const Expr* x, const Expr* y) {
-    return x->op == y->op && x->id == y->id &&
-           std::ranges::equal(std::span(x->operands).subspan(is_part(*x)),
-                              std::span(y->operands).subspan(is_part(*y)), equal);
-  };
-  const auto first = path_to(one), second = path_to(other);
-  const auto [x, y] = std::ranges::mismatch(first, second, same_step);
-  return x == first.end() || y == second.end();
+  });
+}
+
+bool may_overlap(const Expr& one, const Expr& other) {
+  return overlap_if(one, other, [](const Expr& x, const Expr& y) {
+    return !integer_literal(x) || !integer_literal(y) || integer_literal(x) == integer_literal(y);
+  });
 }
 
 }  // namespace tessel::check

@@ -24,7 +24,9 @@ Expr check_place(Context& context, const Syntax& written);
 /// Evaluates now those of a place's subscripts that pass `test`.
 void hold_subscripts(Context& context, Expr& place, const std::function<bool(const Expr&)>& test);
 
-/// Whether one is evidently the other, or a part of it. `swap(v[i], v[j])` is left to the user.
+/// Whether one is evidently the other, or a part of it.
 bool overlap(Context& context, const Expr& one, const Expr& other);
+/// Whether it might turn out so, as in `swap(v[i], v[j])`.
+bool may_overlap(const Expr& one, const Expr& other);
 
 }  // namespace tessel::check

@@ -29,10 +29,14 @@ void check_if(Context& context, const syntax::If& branch, Span span) {
 }
 
 void check_print(Context& context, const syntax::Print& print, Span span) {
+  // What a mask leaves of an array has no shape to be shown in.
+  const bool is_masked = context.routine.masks > 0;
+  const auto arrays = is_masked ? ArraysInText::refused : ArraysInText::shown;
+  Temporarily domains(context.domains, is_masked ? std::deque<Domain>() : context.domains);
   tree::Text text;
   for (const Syntax& value : print.values) {
     if (&value != &print.values[0]) text.push_back({" "});
-    for (tree::TextPiece& piece : check_text(context, value, ArraysInText::shown))
+    for (tree::TextPiece& piece : check_text(context, value, arrays))
       text.push_back(std::move(piece));
   }
   emit(context, tree::Print{std::move(text)}, span);
@@ -64,8 +68,8 @@ void check_assert(Context& context, const syntax::Assert& assertion, Span span) 
 /// How a statement obeys a prefix.
 enum class Obeys {
   at_each_index,  // So it also obeys a mask.
+  if_anywhere,    // It happens once, unless the prefix's mask holds nowhere.
   once,           // It happens for all indices or for none, so it cannot stand under a mask.
-  never,          // It takes arrays whole.
 };
 
 /// There is no default here, so a new kind of statement has to say.
@@ -79,57 +83,52 @@ Obeys how_it_obeys(const Context& context, const syntax::Stmt& statement) {
       // These two are refused later if their loop is outside the prefix that masks them.
       [](const Break&) { return at_each_index; }, [](const Continue&) { return at_each_index; },
       [&](const Evaluate& node) {
-        return changes_values(context, node.call) ? at_each_index : once;
+        return changes_values(context, node.call) ? at_each_index : if_anywhere;
       },
       [](const Prefixed&) { return once; }, [](const Return&) { return once; },
-      [](const Print&) { return once; }, [](const Output&) { return never; },
-      [](const Transfer&) { return never; },
+      [](const Print&) { return if_anywhere; }, [](const Output&) { return once; },
+      [](const Transfer&) { return once; },
       // These are refused anywhere but at the top level.
       [](const Function&) { return once; }, [](const Reduction&) { return once; },
       [](const Record&) { return once; }, [](const Import&) { return once; },
       [](const FlushSubnormals&) { return once; });
 }
 
-void require_obedience(const Context& context, const syntax::Stmt& statement) {
-  const Obeys obeys = how_it_obeys(context, statement);
-  if (obeys != Obeys::at_each_index && context.routine.masks > 0)
-    throw Mistake("not-uniform", statement.span,
-                  "this cannot happen for some elements and not for others")
-        .note(
-            "it is under a mask, or inside an `if` or a loop that differs from element to element")
-        .help(
-            "test `any[Grid](...)` outside the prefix, or put work that branches for each element "
-            "in a `fn` of scalars");
-  if (obeys == Obeys::never && !context.domains.empty())
-    throw Mistake("misplaced", statement.span, "a file holds a whole array, so it takes no prefix")
-        .help("move this out of the prefix; for a part, go through an array over that part");
+[[noreturn]] void refuse_under_mask(Span span) {
+  throw Mistake("not-uniform", span, "this cannot happen for some elements and not for others")
+      .note("it is under a mask, or inside an `if` or a loop that differs from element to element")
+      .help(
+          "test `any[Grid](...)` outside the prefix, or put work that branches for each element "
+          "in a `fn` of scalars");
 }
 
-/// A call is made once, on whole arrays. Under a prefix it may change only those that the prefix
-/// covers exactly.
-void check_evaluate(Context& context, const syntax::Evaluate& evaluate, Span span) {
-  const std::size_t emitted = context.out->size();
-  check_call_statement(context, evaluate.call);
-  if (context.domains.empty()) return;
+/// Calls and files take arrays whole. So under a prefix, that must be exactly what it covers.
+void require_whole_arrays(Context& context, const tree::Block& block, Span span) {
   const ValueNumbers prefix = value_numbers(context, context.domains.back().region->box);
-  for (const tree::Stmt& made : std::span(*context.out).subspan(emitted)) {
+  const auto is_covered = [&](ArrayId array) { return context.arrays[array].numbers == prefix; };
+  for (const tree::Stmt& made : block) {
+    const auto* read = std::get_if<tree::Read>(&made.node);
+    const auto* write = std::get_if<tree::Write>(&made.node);
+    if ((read && !is_covered(read->array)) || (write && !is_covered(write->array)))
+      throw Mistake("misplaced", span, "a file holds a whole array, so it takes no prefix")
+          .help("move this out of the prefix; for a part, go through an array over that part");
     if (!std::holds_alternative<tree::Call>(made.node)) continue;
-    for (ArrayId array : changes_of(context, {&made, 1}).arrays)
-      if (context.arrays[array].numbers != prefix)
+    for (ArrayId array : changes_of(context, {&made, 1}).arrays) {
+      if (context.routine.masks > 0) refuse_under_mask(span);
+      if (!is_covered(array))
         throw Mistake("misplaced", span, "this call would change all of `{}`, whatever the prefix",
                       context.program.arrays[array].name)
             .help("move it out of the prefix, or pass the region to the function");
+    }
   }
 }
 
 void dispatch(Context& context, const syntax::Stmt& statement) {
   const Span span = statement.span;
-  const auto depth = deeper(context, span);
-  require_obedience(context, statement);
   match(
       statement.node, [&](const syntax::Declare& node) { check_declare(context, node, span); },
       [&](const syntax::Assign& node) { check_assign(context, node, span); },
-      [&](const syntax::Evaluate& node) { check_evaluate(context, node, span); },
+      [&](const syntax::Evaluate& node) { check_call_statement(context, node.call); },
       [&](const syntax::Prefixed& node) { check_prefixed(context, node); },
       [&](const syntax::If& node) { check_if(context, node, span); },
       [&](const syntax::Loop& node) { check_loop(context, node, span); },
@@ -155,6 +154,23 @@ void dispatch(Context& context, const syntax::Stmt& statement) {
       });
 }
 
+void obey_prefix(Context& context, const syntax::Stmt& statement) {
+  const Span span = statement.span;
+  const Obeys obeys = how_it_obeys(context, statement);
+  const int allowed_masks = obeys == Obeys::if_anywhere ? context.routine.prefix_masks : 0;
+  if (obeys != Obeys::at_each_index && context.routine.masks > allowed_masks)
+    refuse_under_mask(span);
+  tree::Block block = collect(context, [&] { dispatch(context, statement); });
+  if (std::holds_alternative<syntax::Evaluate>(statement.node) ||
+      std::holds_alternative<syntax::Transfer>(statement.node) ||
+      std::holds_alternative<syntax::Output>(statement.node))
+    require_whole_arrays(context, block, span);
+  if (obeys == Obeys::at_each_index || context.routine.masks == 0)
+    return append(context, std::move(block));
+  Expr anywhere = fold_with_library(context, "any", context.domains.back(), {boolean(true)}, span);
+  emit(context, tree::If{std::move(anywhere), std::move(block)}, span);
+}
+
 }  // namespace
 
 Expr check_condition(Context& context, const Syntax& written) {
@@ -167,7 +183,8 @@ void check_statement(Context& context, const syntax::Stmt& statement) {
     return;
   }
   try {
-    dispatch(context, statement);
+    const auto depth = deeper(context, statement.span);
+    (context.domains.empty() ? dispatch : obey_prefix)(context, statement);
   } catch (Mistake& mistake) {
     report(context, std::move(mistake), statement.span);
     if (const auto* declare = std::get_if<syntax::Declare>(&statement.node))

@@ -56,15 +56,15 @@ bool separates(const Context& context, const Expr& subscript, VariableId index) 
   return false;
 }
 
-/// `number`, in the type in which it meets a `field` of the target.
-Expr meet_field(Context& context, const Expr& number, const Type& field, std::string_view what) {
-  const bool suits = converts_implicitly(number.type, field);
-  return coerce(context, number, suits ? *common_type({Op::variable, field}, number) : field, what);
+/// `term`, in the type in which it meets the `target`, or a field of it. Only totals are narrowed.
+Expr meet_target(Context& context, const Expr& term, const Type& target, std::string_view what) {
+  const bool suits = converts_implicitly(term.type, target);
+  return coerce(context, term, suits ? *common_type({Op::variable, target}, term) : target, what);
 }
 
 Expr copy_to_fields(Context& context, const Expr& number, const Type& type, std::string_view what) {
   spend(context, node_count(number), number.span);
-  if (!type.is_composite()) return meet_field(context, number, type, what);
+  if (!type.is_composite()) return meet_target(context, number, type, what);
   Expr whole{type.kind == Type::Kind::small ? Op::fill_small : Op::make_tuple, type, number.span};
   whole.type.name.clear();
   for (Type& part : whole.type.fields)
@@ -95,7 +95,7 @@ void scatter(Context& context, const Domain& domain, Expr target, Expr value,
   if (value.type.is_number() && target.type.is_composite())
     value = for_every_field(context, value, target.type, what);
   else if (value.type.is_number() || !target.type.is_number())
-    value = coerce(context, std::move(value), target.type, what);
+    value = meet_target(context, value, target.type, what);
   Expr total =
       fold_with_library(context, adds ? "sum" : "product", domain, list(std::move(value)), span);
   make_keyed(context, total, std::move(target.operands), all);

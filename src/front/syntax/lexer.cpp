@@ -31,8 +31,8 @@ bool ends_operand(const Token& token) {
 }
 
 /// Whether the tokens of a comment could follow Python's `//`: operands and operators in turn,
-/// with no word that is neither called nor among the `names` that the file uses.
-bool reads_as_divisor(std::span<const Token> tokens, const std::set<std::string_view>& names) {
+/// with no word that is neither called nor among the `names` that could be meant.
+bool reads_as_divisor(std::span<const Token> tokens, const Words& names) {
   bool after_operand = false;
   for (std::size_t i = 0; tokens[i].kind != Kind::end; ++i) {
     const Token& token = tokens[i];
@@ -57,14 +57,14 @@ bool ends_in_constant(std::span<const Token> tokens) {
 
 class Lexer {
  public:
-  /// `names` are all those that the file uses.
-  Lexer(std::string_view text, Span within, Comments comments,
-        std::set<std::string_view> names = {})
+  Lexer(std::string_view text, Span within, Comments comments, Words imported = {},
+        Words everywhere = {})
       : text_(text.substr(0, within.end)),
         file_(within.file),
         at_(within.begin),
         comments_(comments),
-        names_(std::move(names)) {
+        at_top_level_(std::move(imported)),
+        in_functions_(std::move(everywhere)) {
     if (text_.substr(at_).starts_with(kByteOrderMark)) at_ += kByteOrderMark.size();
   }
 
@@ -76,6 +76,7 @@ class Lexer {
       const std::uint32_t begin = at_;
       const Kind kind = scan(!tokens.empty() && tokens.back().text == ".");
       tokens.push_back({kind, text_.substr(begin, at_ - begin), {file_, begin, at_}, starts_line});
+      note(tokens.back());
     } while (tokens.back().kind != Kind::end);
     return tokens;
   }
@@ -87,6 +88,15 @@ class Lexer {
   template <class Test>
   void skip_while(Test test) {
     while (at_ < text_.size() && test(text_[at_])) ++at_;
+  }
+
+  void note(const Token& token) {
+    if (token.kind == Kind::name)
+      for (Words* names : {&so_far_, &at_top_level_}) names->insert(token.text);
+    const bool is_in_margin = token.span.begin == 0 || text_[token.span.begin - 1] == '\n';
+    if (braces_ == 0 && is_in_margin && token.text != "{") is_in_function_ = false;
+    is_in_function_ |= token.text == "fn" || token.text == "reduction";
+    braces_ += (token.text == "{") - (token.text == "}");
   }
 
   /// The `//` of `n // 2`, if one comes next. As a comment it would silently leave `n` whole.
@@ -102,10 +112,11 @@ class Lexer {
     const std::string_view line = rest.substr(0, rest.find('\n'));
     const std::uint32_t length = std::min(line.size(), line.find("//"));
     const std::vector<Token> comment = Lexer(line, {file_, 0, length}, comments_).run();
-    // Bare numbers may be another value for a constant.
-    const bool is_remark =
-        ends_in_constant(before) && !std::ranges::count(comment, Kind::name, &Token::kind);
-    if (is_remark || !reads_as_divisor(comment, names_)) return {};
+    // After a constant, bare numbers may be another value for it, and new words its unit.
+    const bool is_constant = ends_in_constant(before);
+    if (is_constant && !std::ranges::count(comment, Kind::name, &Token::kind)) return {};
+    const Words& names = is_constant ? so_far_ : is_in_function_ ? in_functions_ : at_top_level_;
+    if (!reads_as_divisor(comment, names)) return {};
     return slashes;
   }
 
@@ -183,16 +194,19 @@ class Lexer {
   FileId file_;
   std::uint32_t at_;
   Comments comments_;
-  std::set<std::string_view> names_;
+  // The names that a divisor might use. Only a function can use those that come later.
+  Words so_far_, at_top_level_, in_functions_;
+  bool is_in_function_ = false;
+  int braces_ = 0;
 };
 
 }  // namespace
 
-std::vector<Token> tokenize(std::string_view text, Span within, Comments comments) {
-  std::set<std::string_view> names;
+std::vector<Token> tokenize(std::string_view text, Span within, Comments comments, const Words& imported) {
+  Words names = imported;
   for (const Token& token : Lexer(text, within, comments).run())
     if (token.kind == Kind::name) names.insert(token.text);
-  return Lexer(text, within, comments, std::move(names)).run();
+  return Lexer(text, within, comments, imported, std::move(names)).run();
 }
 
 std::size_t end_of_hole(std::string_view text, std::size_t open) {

@@ -1,6 +1,7 @@
 // Text to tokens.
 #pragma once
 
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -30,9 +31,12 @@ struct Token {
 
 enum class Comments { allowed, none };  // A `{hole}` in text has none.
 
-/// The tokens in the part `within` of a file's `text`, and then one of kind `end`.
+using Words = std::set<std::string_view>;
+
+/// The tokens in the part `within` of a file's `text`, and then one of kind `end`. The names of
+/// `imported` values help to tell Python's `n // k` from a comment.
 std::vector<Token> tokenize(std::string_view text, Span within,
-                            Comments comments = Comments::allowed);
+                            Comments comments = Comments::allowed, const Words& imported = {});
 
 /// Where the `{...}` hole that opens at `open` in a string's `text` closes, or npos.
 std::size_t end_of_hole(std::string_view text, std::size_t open);

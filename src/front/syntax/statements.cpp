@@ -166,9 +166,9 @@ bool returns_value(const Block& block) {
   });
 }
 
-Block parse(const Sources& sources, FileId file, Diagnostics& diagnostics) {
+Block parse(const Sources& sources, FileId file, Diagnostics& diagnostics, const Words& imported) {
   const std::string& text = sources[file].text;
-  Cursor in(text, {file, 0, std::uint32_t(text.size())});
+  Cursor in(text, {file, 0, std::uint32_t(text.size())}, Comments::allowed, 0, imported);
   Block block;
   while (!in.at_end()) parse_or_skip(in, block, diagnostics);
   return block;
