@@ -27,3 +27,9 @@ def test_imports_start_from_the_real_folder_behind_a_link(tessel):
     tessel.write("let speed = 1500", "home/lib/constants.tsl")
     (tessel.directory / "home/run").symlink_to("../project/run")
     assert tessel("run", "home/run/main.tsl").stdout == "6000\n"
+
+
+def test_a_long_chain_of_functions_whose_results_widen(tessel):
+    links = (f"fn f{n + 1}(x: f64) {{ if x < 0 {{ return 0 }}; return f{n}(x) }}\n" for n in range(25))
+    program = tessel.write("fn f0(x: f64) = x\n" + "".join(links) + "print f25(0.5), f25(-1)")
+    assert tessel("run", program).stdout == "0.5 0\n"

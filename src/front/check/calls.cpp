@@ -53,13 +53,15 @@ Expr construct(Context& context, RecordName record, const Syntax& call) {
 }
 
 /// What the caller calls the dimensions of a result: those that it passed keep their names.
-std::vector<DimensionName> names_of_result(FunctionName function, const CallBinding& binding,
+std::vector<DimensionName> names_of_result(const Context& context, FunctionName function,
+                                           const CallBinding& binding,
                                            const Instantiation& instance) {
   const std::vector<DimensionName>& own = instance.own_names;
   const auto passed = passed_names(binding, *function.syntax, binding.names.scopes.back());
   std::vector<DimensionName> names = instance.result.value_or(Result{}).names;
   for (DimensionName& name : names)
-    if (const auto found = std::ranges::find(own, name); found != own.end())
+    if (const auto found = std::ranges::find(own, context.dimensions[name].origin);
+        found != own.end())
       name = passed[found - own.begin()];
   return names;
 }
@@ -108,7 +110,7 @@ Outcome emit_call(Context& context, FunctionName function, const CallBinding& bi
   if (type) call.result = new_variable(context, {"", span}, *type, Origin::constant);
   emit(context, call, span);
   return {type ? std::optional(read_variable(context, *call.result)) : std::nullopt,
-          call.result_array, names_of_result(function, binding, instance)};
+          call.result_array, names_of_result(context, function, binding, instance)};
 }
 
 bool differs_by_element(const Context& context, const CallBinding& binding) {
@@ -140,7 +142,7 @@ Outcome call_declared(Context& context, FunctionName function, const CallBinding
   if (!type) throw Mistake();  // It is unfinished, and will be refused for calling itself.
   return {call_pure(context, tree::FunctionId(instance->id), *type, values_of(binding),
                     arrays_of(binding), span),
-          std::nullopt, names_of_result(function, binding, *instance)};
+          std::nullopt, names_of_result(context, function, binding, *instance)};
 }
 
 /// Where a call stands. Only as a statement can it change values that differ by element.

@@ -53,7 +53,13 @@ using ValueNumbers = std::vector<int>;
 /// What an index runs over, or one dimension of an array.
 struct Dimension {
   DimensionName name = 0;
-  int bounds = 0;  // A value number.
+  int bounds = 0;                 // A value number.
+  DimensionName declaration = 0;  // `name`, or that of a part or a shift which keeps `name`.
+};
+
+struct DimensionFacts {
+  std::string text;          // As messages give it.
+  DimensionName origin = 0;  // Itself; but that of `Line` for `region Inner = shrink(Line, 1)`.
 };
 
 struct VariableFacts {
@@ -166,8 +172,8 @@ struct Routine {
   std::string name;
   std::optional<Result> result;  // Unknown until the first `return`, if it was not declared.
   std::optional<Region> result_region;
-  ArrayId first_array;  // Earlier arrays are not its own.
-  int masks = 0;        // How many masks, and `if`s and loops that differ by element, are around.
+  ArrayId first_array;   // Earlier arrays are not its own.
+  int masks = 0;         // How many masks, and `if`s and loops that differ by element, are around.
   int prefix_masks = 0;  // How many of those are a prefix's own.
   LoopFacts* loop = nullptr;  // The innermost.
   /// While the result's type is being inferred: a stand-in for the value of each `return` so far.
@@ -205,7 +211,7 @@ struct Context {
            int>
       numbering;
   int last_number = 0;
-  std::vector<std::string> dimension_names;  // As messages give them.
+  std::vector<DimensionFacts> dimensions{1};  // By DimensionName.
   std::multimap<InstanceKey, Instantiation> functions, reductions;
   std::set<InstanceKey> known_impure;
   /// For each `?`, the input that gives its size, once one does.

@@ -137,9 +137,11 @@ void take_place(Context& context, Domain& domain, VariableId index, VariableId n
   if (!outer) return;
   domain.namesakes.emplace_back(index, namesake);
   const std::size_t d = std::ranges::find(domain.indices, index) - domain.indices.begin();
-  if (!domain.region->name(d))
-    context.variables[index].dimension.name = domain.region->names[d] =
-        context.variables[namesake].dimension.name;
+  if (domain.region->name(d)) return;
+  const Dimension taken = context.variables[namesake].dimension;
+  Dimension& own = context.variables[index].dimension;
+  own = {taken.name, own.bounds, taken.declaration};
+  domain.region->names[d] = taken.declaration;
 }
 
 std::vector<VariableId> with_namesakes(const Domain& domain, std::vector<VariableId> position) {

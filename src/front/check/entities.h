@@ -19,7 +19,7 @@ using tree::VariableId;
 
 /// The declaration that a dimension comes from: `region Rows = [0..n]` makes one, and
 /// `region Grid = [0..n, 0..m]` two. It is kept by products, parts and shifts of that region.
-/// Counts from 1 in Context::dimension_names; a range that is just written out has 0.
+/// Counts from 1 in Context::dimensions; a range that is just written out has 0.
 using DimensionName = int;
 
 struct Region {

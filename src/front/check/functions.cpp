@@ -232,10 +232,18 @@ void return_value(Context& context, Entity entity, Span span) {
     routine.result = {.type = value.type,
                       .names = region ? region->names : std::vector<DimensionName>()};
   infer_result(routine, value);
-  emit(context,
-       tree::Return{coerce(context, std::move(value), *routine.result->type,
-                           fmt::format("the result of `{}`", routine.name))},
-       span);
+  // While the type is being inferred, the value waits for it.
+  if (!routine.returned || !converts_implicitly(value.type, *routine.result->type))
+    value = coerce(context, std::move(value), *routine.result->type,
+                   fmt::format("the result of `{}`", routine.name));
+  emit(context, tree::Return{std::move(value)}, span);
+}
+
+void convert_results(Context& context, tree::Block& body, const Type& type) {
+  for_each_statement(body, [&](tree::Stmt& statement) {
+    if (auto* result = std::get_if<tree::Return>(&statement.node); result && result->value)
+      result->value = convert(context, std::move(*result->value), type);
+  });
 }
 
 }  // namespace
@@ -303,10 +311,13 @@ tree::Block check_body(Context& context, const syntax::Block& body, Span name) {
   if (!context.routine.result) context.routine.returned.emplace();
   tree::Block block = check_block(context, body);
   const auto met = std::exchange(context.routine.returned, {}).value_or(std::vector<Expr>());
-  if (context.failures == failures &&
-      std::ranges::any_of(met, [&](const Expr& one) { return one.type != met.back().type; })) {
-    before.roll_back(context);  // The earlier `return`s gave another type.
-    block = check_block(context, body);
+  if (context.failures == failures && !met.empty()) {
+    if (context.routine.result->rank == 0) {
+      convert_results(context, block, met.back().type);
+    } else if (met.front().type != met.back().type) {
+      before.roll_back(context);  // The earlier `return`s filled arrays of another type.
+      block = check_block(context, body);
+    }
   }
   const bool sound = context.failures == failures;
   if (!context.routine.result && !sound) throw Mistake();

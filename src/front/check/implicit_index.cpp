@@ -23,11 +23,14 @@ bool uses(const Expr& expr, VariableId index) {
 }
 
 /// How well an index suits a dimension of an array.
-enum class Fit { other_name, none, bounds, name, name_and_bounds };
+enum class Fit { other_name, none, bounds, name, name_and_bounds, declaration };
 
 Fit fit(const Dimension& one, const Dimension& other) {
   const bool same_bounds = one.bounds == other.bounds;
-  if (one.name && one.name == other.name) return same_bounds ? Fit::name_and_bounds : Fit::name;
+  if (one.name && one.name == other.name) {
+    if (!same_bounds) return Fit::name;
+    return one.declaration == other.declaration ? Fit::declaration : Fit::name_and_bounds;
+  }
   if (same_bounds) return Fit::bounds;
   return one.name && other.name ? Fit::other_name : Fit::none;
 }
@@ -60,7 +63,7 @@ std::vector<Indices> candidates(const Context& context, Domains domains, Indices
 Indices match_by_names(const Context& context, Domains domains, const Dimensions& array) {
   std::map<std::size_t, VariableId> matched;
   for (Indices free : candidates(context, domains)) {
-    for (const Fit wanted : {Fit::name_and_bounds, Fit::name}) {
+    for (const Fit wanted : {Fit::declaration, Fit::name_and_bounds, Fit::name}) {
       std::vector<std::pair<std::size_t, VariableId>> pairs;
       for (std::size_t d = 0; d < array.size(); ++d)
         for (VariableId index : free)
@@ -99,7 +102,7 @@ void require_in_order(const Context& context, const Dimensions& array, const Dim
       if (fit(array[own], wanted[other]) >
           std::max({Fit::bounds, fit(array[own], wanted[own]), fit(array[other], wanted[other])}))
         throw Mistake("region-order", span, "{} has {} as its dimension {}, but here that is {}",
-                      quote(context, span), context.dimension_names[array[own].name - 1], own,
+                      quote(context, span), context.dimensions[array[own].declaration].text, own,
                       other)
             .help("name the indices and give it subscripts, as in `[i in X, j in Y] a = b[j, i]`");
 }

@@ -158,8 +158,9 @@ Entity intersect(const BuiltinCall& call) {
   for (int d = 0; d < rank_of(first); ++d) {
     ranges.push_back(
         builtin(Builtin::range_meet, Type::region(1), list(axis(first, d), axis(second, d))));
-    const bool names_differ = one.name(d) && other.name(d) && one.name(d) != other.name(d);
-    names.push_back(names_differ ? 0 : std::max(one.name(d), other.name(d)));
+    const DimensionName x = call.context.dimensions[one.name(d)].origin,
+                        y = call.context.dimensions[other.name(d)].origin;
+    names.push_back(x && y && x != y ? 0 : std::max(x, y));
   }
   return Region::whole(product(std::move(ranges)), std::move(names));
 }

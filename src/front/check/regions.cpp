@@ -169,8 +169,13 @@ Region name_region(Context& context, const syntax::Name& name, Region region) {
   require_fixed(context, region, name.span);
   if (!name.text.empty()) {
     std::vector<DimensionName> names = new_names(context, name.text, region.rank());
-    for (int d = 0; d < region.rank(); ++d)
-      if (region.name(d)) names[d] = region.name(d);
+    for (int d = 0; d < region.rank(); ++d) {
+      if (!region.name(d)) continue;
+      if (is_cheap(axis(region.box, d)))  // It is another region's dimension, as it stands.
+        names[d] = region.name(d);
+      else
+        context.dimensions[names[d]].origin = context.dimensions[region.name(d)].origin;
+    }
     region.names = std::move(names);
   }
   if (region.box.op == Op::variable && is_stable(context, region.box)) return region;
@@ -189,9 +194,10 @@ Region name_region(Context& context, const syntax::Name& name, Region region) {
 std::vector<DimensionName> new_names(Context& context, const std::string& name, int rank) {
   std::vector<DimensionName> names;
   for (int d = 0; d < rank; ++d) {
-    context.dimension_names.push_back(rank == 1 ? fmt::format("`{}`", name)
-                                                : fmt::format("`axis({}, {})`", name, d));
-    names.push_back(context.dimension_names.size());
+    names.push_back(context.dimensions.size());
+    context.dimensions.push_back(
+        {rank == 1 ? fmt::format("`{}`", name) : fmt::format("`axis({}, {})`", name, d),
+         names.back()});
   }
   return names;
 }
@@ -204,8 +210,10 @@ std::vector<DimensionName> names_of(const Region& region, int first, int count) 
 
 std::vector<Dimension> dimensions_of(Context& context, const Region& region) {
   std::vector<Dimension> dimensions;
-  for (int bounds : value_numbers(context, region.box))
-    dimensions.push_back({region.name(dimensions.size()), bounds});
+  for (int bounds : value_numbers(context, region.box)) {
+    const DimensionName name = region.name(dimensions.size());
+    dimensions.push_back({context.dimensions[name].origin, bounds, name});
+  }
   return dimensions;
 }
 

@@ -19,7 +19,8 @@ struct SyntaxError {
 
 class Cursor {
  public:
-  Cursor(std::string_view text, Span within, Comments comments = Comments::allowed, int depth = 0, const Words& imported = {})
+  Cursor(std::string_view text, Span within, Comments comments = Comments::allowed, int depth = 0,
+         const Words& imported = {})
       : text_(text), tokens_(tokenize(text, within, comments, imported)), depth_(depth) {}
 
   const Token& peek(std::size_t ahead = 0) const;

@@ -202,7 +202,8 @@ class Lexer {
 
 }  // namespace
 
-std::vector<Token> tokenize(std::string_view text, Span within, Comments comments, const Words& imported) {
+std::vector<Token> tokenize(std::string_view text, Span within, Comments comments,
+                            const Words& imported) {
   Words names = imported;
   for (const Token& token : Lexer(text, within, comments).run())
     if (token.kind == Kind::name) names.insert(token.text);

@@ -10,8 +10,8 @@ namespace tessel::syntax {
 
 /// Parses one file. A statement with a mistake adds one diagnostic and is left out.
 /// `imported` is as for `tokenize`.
-[[nodiscard]] Block parse(const Sources& sources, FileId file,
-                          std::vector<Diagnostic>& diagnostics, const Words& imported = {});
+[[nodiscard]] Block parse(const Sources& sources, FileId file, std::vector<Diagnostic>& diagnostics,
+                          const Words& imported = {});
 
 /// Whether some `return` in a function's body has a value.
 bool returns_value(const Block& block);
