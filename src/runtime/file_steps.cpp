@@ -88,6 +88,15 @@ files::Declared describe(const plan::Array& array, files::Shape shape) {
 
 std::string name_of(const std::string& path) { return std::filesystem::path(path).filename(); }
 
+/// How the name of the file ends whatever the values in its path, or nothing if those decide that.
+std::string ending_of(const plan::File& file) {
+  std::string pattern;
+  for (const plan::TextPiece& piece : file.path) pattern += piece.literal + (piece.value ? "*" : "");
+  const std::string path = files::locate(pattern).path;
+  const bool is_known = files::has_known_ending(path) && path.find(':') == path.npos;
+  return is_known ? path.substr(path.rfind('.')) : "";
+}
+
 /// Whether `file` might have the name of `other`, in whatever directory and whatever the values in
 /// its path.
 bool may_name(const Worker& worker, const plan::File& file, const files::Location& other) {
@@ -97,6 +106,7 @@ bool may_name(const Worker& worker, const plan::File& file, const files::Locatio
   for (const plan::TextPiece& piece : file.path) {
     known += piece.literal;
     if (!piece.value) continue;
+    if (!name.ends_with(ending_of(file))) return false;
     const auto has_slash = [](const plan::TextPiece& any) {
       return any.literal.find('/') != std::string::npos ||
              (any.value && any.type.kind == Type::Kind::string);
@@ -111,13 +121,6 @@ bool may_be_read(const Worker& worker, const files::Location& location) {
   return std::ranges::any_of(worker.plan.steps, [&](const plan::Step& step) {
     const auto* read = std::get_if<plan::Read>(&step.action);
     return read && may_name(worker, read->file, location);
-  });
-}
-
-bool may_be_written(const Worker& worker, const files::Location& location) {
-  return std::ranges::any_of(worker.plan.steps, [&](const plan::Step& step) {
-    const auto* write = std::get_if<plan::Write>(&step.action);
-    return write && may_name(worker, write->file, location);
   });
 }
 
@@ -226,8 +229,7 @@ void read_input(Worker& worker, Instance& instance, const files::Location& locat
   const double bytes =
       double(instance.region.size()) * size_of(worker.plan.arrays[instance.declared_as].element);
   read_into(worker, instance, worker.inputs.open(location, called, bytes), worker.host.saves());
-  // Without originals, nobody could tell the job's own changes from others'.
-  if (!worker.host.saves() && !may_be_written(worker, location)) worker.inputs.report();
+  if (!worker.host.saves()) worker.inputs.report();
   worker.inputs.close();
   if (worker.host.saves()) instance.origin = {location, instance.version()};
 }
@@ -255,6 +257,7 @@ void run_step(Worker& worker, const plan::Write& write) {
     return worker.caller->write(*name, instance, declared);
   files::DraftOptions options;
   on_rank_0(worker, [&] {
+    worker.inputs.report_write(location.path);
     options = worker.written.begin_write(location.path, may_be_read(worker, location),
                                          worker.inputs.all(), worker.progress.iterations);
   });

@@ -6,11 +6,13 @@ import shutil
 import signal
 import stat
 import subprocess
+import time
 
 import h5py
 import numpy as np
 import pytest
 from machines import Pace, machines  # noqa: F401
+from test_changed_files import build_library
 
 from support import files_in, wait_until
 
@@ -351,3 +353,142 @@ def test_the_next_job_removes_the_marks_of_one_that_was_cut_off(machines):
     machines.join("ab")
     machines.finish()
     assert os.listdir(machines.data) == ["u.npy"]
+
+
+# A draft is not synced while the file `hold-1000` exists in the folder $PACE.
+SLOW_DISK = r"""
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int file) {
+  char link[64], name[4096] = "", hold[4096], reached[4096];
+  sprintf(link, "/proc/self/fd/%d", file);
+  sprintf(hold, "%s/hold-1000", getenv("PACE"));
+  sprintf(reached, "%s/reached-1000", getenv("PACE"));
+  if (readlink(link, name, sizeof name - 1) > 0 && strstr(name, "/.u.") && strstr(name, ".partial-"))
+    while (close(creat(reached, 0600)), access(hold, F_OK) == 0) usleep(1000);
+  return syscall(SYS_fsync, file);
+}
+"""
+
+
+def slow_disk(machines):
+    build_library(machines.directory / "slow.so", SLOW_DISK)
+    machines.pace.hold(1000)
+    return ["env", f"LD_PRELOAD={machines.directory}/slow.so", f"PACE={machines.pace.folder}"]
+
+
+def test_a_delivery_waits_for_the_submitters_disk_however_slow(machines):
+    for name in "ab":
+        machines.own_folder(name)
+    machines.write(COUNTING)
+    machines.submit("--checkpoint", "off", prefix=slow_disk(machines))
+    machines.join("ab")
+    machines.pace.wait_for(1000)
+    time.sleep(33)  # Longer than a sender looks for a submitter that is away.
+    machines.pace.release(1000)
+    machines.finish()
+    assert np.load(machines.data / "u.npy")[0] == 120
+
+
+def test_a_dataset_that_is_added_during_a_delivery_is_kept(machines):
+    for name in "ab":
+        machines.own_folder(name)
+    machines.write(COUNTING.replace("output u", 'write u to "u.h5"'))
+    machines.submit()
+    machines.join("ab", prefix=slow_disk(machines))
+    machines.pace.wait_for(1000)
+    add_picks(machines.data / "u.h5")
+    machines.pace.release(1000)
+    machines.finish()
+    assert datasets(machines.data / "u.h5") == {"picks": 7, "u": 120}
+
+
+def test_a_file_that_h5py_is_writing_is_fetched_when_it_has_finished(machines):
+    for name in "ab":
+        machines.own_folder(name)
+    machines.write(COUNTING.replace("output u", 'write u to "u.h5"'))
+    machines.pace.hold(119)
+    run = machines.submit()
+    machines.join("ab")
+    machines.pace.wait_for(119)
+    with h5py.File(machines.data / "u.h5", "w", libver="latest") as file:
+        file["picks"] = [7.0]
+        machines.pace.release(119)
+        wait_until(lambda: list(machines.data.glob(".u.h5.partial-*")) or run.process.poll() is not None, "the write")
+    machines.finish()
+    assert datasets(machines.data / "u.h5") == {"picks": 7, "u": 120}
+
+
+@pytest.mark.parametrize("is_shared", [True, False])
+def test_a_folder_of_outputs_may_be_taken_away_during_the_run(machines, is_shared):
+    for name in "ab" * (not is_shared):
+        machines.own_folder(name)
+    machines.write('var u: [0..100] f64\niterate k in 0..30 { u += 1 + held(k); if k % 10 == 9 { write u to "steps/{k}.npy" } }')
+    machines.pace.hold(15)
+    machines.submit("--checkpoint", "off")
+    machines.join("ab")
+    machines.pace.wait_for(15)
+    shutil.rmtree(machines.data / "steps")
+    machines.pace.release(15)
+    machines.finish()
+    assert sorted(os.listdir(machines.data / "steps")) == ["19.npy", "29.npy"]
+
+
+def test_an_input_that_only_the_machines_have_keeps_its_datasets_when_the_job_adds_one(machines):
+    for name in "ab":
+        add_picks(machines.own_folder(name) / "u.h5")
+    machines.write('input picks: [0..1] f64 from "u.h5"\n' + COUNTING.replace("output u", 'write u to "u.h5"'))
+    machines.submit()
+    machines.join("ab")
+    machines.finish()
+    assert datasets(machines.data / "u.h5") == {"picks": 7, "u": 120}
+
+
+def test_others_may_add_to_a_file_that_no_reading_with_a_value_in_its_path_could_mean(machines):
+    (machines.data / "shots").mkdir()
+    np.save(machines.data / "shots" / "0.npy", np.ones(100))
+    machines.write("""var u, w: [0..100] f64
+        iterate k in 0..120 { read w from "shots/{k - k}.npy"; u += w + held(k); if k % 2 == 0 { write u to "u.h5" } }""")
+    machines.pace.hold(75, 77)
+    machines.submit()
+    machines.join("ab")
+    machines.pace.wait_for(75)
+    add_picks(machines.data / "u.h5")
+    machines.pace.release(75)
+    machines.pace.wait_for(77)
+    os.kill(machines.first()["workers"][0]["pid"], signal.SIGKILL)
+    machines.pace.release(77)
+    machines.finish()
+    assert datasets(machines.data / "u.h5") == {"picks": 7, "u": 119}
+
+
+def test_a_machine_that_slept_through_the_end_delivers_nothing_to_a_run_from_the_start(machines):
+    options = ["--machines", 1, "--spares", 2]
+    for name in "abcd":
+        machines.own_folder(name)
+    machines.write('var u: [0..100] f64\niterate k in 0..300 { u += 1 + held(k); if k == 60 or k == 160 { write u to "u.npy" } }')
+    machines.pace.hold(60)
+    machines.submit(*options)
+    machines.join("abc")
+    machines.pace.wait_for(60)
+    wait_until(lambda: (now := machines.tessel.status("job"))["state"] == "running" and len(now["machines"]) == 3, "the spares")
+    (machines.pace.folder / "reached-60").unlink()
+    machines.pace.wait_for(60)
+    sleeper = machines.first()
+    os.killpg(sleeper["pid"], signal.SIGSTOP)
+    del machines.nodes[sleeper["name"]]
+    machines.pace.release(60)
+    machines.finish()
+
+    (machines.data / "u.npy").unlink()
+    run = machines.submit(*options)
+    (machines.pace.folder / "reached-62").unlink()
+    workers = {worker["pid"] for worker in sleeper["workers"]}
+    for pid in workers:
+        os.kill(pid, signal.SIGCONT)
+    wait_until(lambda: machines.pace.has_reached(62) or workers <= machines.pace.workers_that_left(), "its write")
+    assert "from the start" in run.stderr and not (machines.data / "u.npy").exists()

@@ -2,7 +2,11 @@
 
 import os
 import re
+import shutil
 import signal
+import subprocess
+import tempfile
+from pathlib import Path
 
 import h5py
 import numpy as np
@@ -183,3 +187,89 @@ def test_a_program_is_the_same_however_its_path_is_spelt(tessel):
     tessel.write("var u: [0..100] f64\niterate k in 0..120 { u += 1 }\nprint mean(u)")
     for path in "program.tsl", "./program.tsl":
         assert tessel("run", path, "-n", 2, "--simulate-machines", 2, "--job", "job").stdout == "120\n"
+
+
+def attach(machines, k, *options, status=0):
+    machines.run.signal(signal.SIGKILL)
+    run = machines.start(*options)
+    wait_until(lambda: run.process.poll() is not None or "attached" in run.stderr, "its answer")
+    machines.pace.release(k)
+    return run.wait(status)
+
+
+def test_a_submitter_that_had_no_copy_of_an_input_attaches_after_the_job_has_written_one(machines):
+    for name in "ab":
+        np.save(machines.own_folder(name) / "w.npy", np.ones(100))
+    (machines.data / "notes").touch()
+    run_to(machines, 110, REFINING)
+    attach(machines, 110)
+    assert np.load(machines.data / "w.npy")[0] == 121
+
+
+@pytest.mark.parametrize("way", ["itself", "link", "format", "external link"])
+def test_a_job_without_checkpoints_is_not_blamed_for_its_own_writes(machines, way):
+    target = {"link": "model.npy", "external link": "model.h5"}.get(way, "w.npy")
+    if way in ("format", "external link"):
+        with h5py.File(machines.data / "w.h5", "w") as file:
+            file["w"] = np.ones(100) if way == "format" else h5py.ExternalLink(target, "w")
+    if way == "external link":
+        with h5py.File(machines.data / target, "w") as file:
+            file["w"] = np.ones(100)
+    if way == "link":
+        np.save(machines.data / target, np.ones(100))
+        (machines.data / "w.npy").symlink_to(target)
+    run_to(machines, 110, REFINING.replace("w.npy", target), "--checkpoint", "off")
+    wait_until((machines.directory / "job" / "inputs").exists, "the news of the input")
+    wait_until(lambda: (machines.directory / "job" / "inputs").read_text().count(";") >= 3, "that of the library and the write")
+    attach(machines, 110, "--checkpoint", "off")
+
+
+@pytest.mark.parametrize("change", [None, "w.npy", "pacer.so"])
+@pytest.mark.parametrize("program, at", [(ADDING, 110), (REFINING, 10)], ids=["kept", "yet to be replaced"])
+def test_attaching_to_a_run_on_one_machine_checks_its_inputs_too(machines, program, at, change):
+    np.save(machines.data / "w.npy", np.ones(100))
+    machines.write(program)
+    machines.pace.hold(at)
+    command = ["run", "program.tsl", "-n", 2, "--job", "job", "--input", "data", "--output", "data"]
+    machines.tessel.start(*command, env={"PACE": str(machines.pace.folder)})
+    machines.pace.wait_for(at)
+    if change == "w.npy":
+        move_in(machines.data / "w.npy", 2.0)
+    if change == "pacer.so":
+        (machines.directory / "new.so").write_bytes((machines.directory / change).read_bytes() + b"new")
+        (machines.directory / "new.so").replace(machines.directory / change)
+    run = machines.tessel.start(*command)
+    wait_until(lambda: run.process.poll() is not None or "attached" in run.stderr, "its answer")
+    machines.pace.release(at)
+    assert (f"{change} has changed" in run.wait(75 if change else 0).stderr) == bool(change)
+
+
+@pytest.mark.parametrize("mode", ["g+w", "775"])
+def test_a_job_goes_on_when_its_directory_is_opened_to_the_group(machines, mode):
+    run_to(machines, 70, REFINING)
+    subprocess.run(["chmod", "-R", mode, machines.data], check=True)
+    resume(machines, 70)
+    assert np.load(machines.data / "w.npy")[0] == 121
+
+
+@pytest.fixture(params=["/var/tmp", pytest.param("/dev/shm", marks=pytest.mark.xfail(strict=True, reason="tmpfs dates no write through a mapping"))])
+def folder(request):
+    kind = subprocess.run(["stat", "-f", "-c", "%T", request.param], capture_output=True, text=True).stdout.strip()
+    if (kind == "tmpfs") != (request.param == "/dev/shm"):
+        pytest.skip(f"{request.param} is {kind} here")
+    path = Path(tempfile.mkdtemp(dir=request.param))
+    yield path
+    shutil.rmtree(path)
+
+
+def test_a_change_through_a_mapping_is_noticed_between_small_readings_of_a_large_file(machines, folder):
+    with h5py.File(folder / "survey.h5", "w") as file:
+        file["rest"], file["w"] = np.zeros(1 << 20), np.ones(100)
+        offset = file["w"].id.get_offset()
+    w = np.memmap(folder / "survey.h5", "f8", "r+", offset, 100)
+    w[:] = 1
+    run_to(machines, 10, f'var w, m: [0..100] f64\niterate k in 0..30 {{ read w from "{folder}/survey.h5"; m += w + held(k) }}\nprint mean(m)')
+    w[:] = 1000
+    machines.pace.release(10)
+    wait_until(lambda: machines.run.process.poll() is not None, "the end")
+    assert "survey.h5 has changed" in machines.run.wait(None).stderr

@@ -150,3 +150,12 @@ def test_what_was_written_is_read_back_by_any_spelling(tessel, tmp_path, way):
     np.save(tmp_path / "m.npy", np.zeros(2))
     program = tessel.write('var m: [0..2] f64 = 1\nwrite m to "m.npy"\nread m from "./m.npy"\nprint m')
     assert tessel("run", program, *way, "--output", "out").stdout == "[1 1]\n"
+
+
+@WAYS
+@pytest.mark.parametrize("statement", ["output m", 'write m to "m.npy"'])
+def test_a_write_protected_output_is_refused_before_the_work(tessel, tmp_path, way, statement):
+    np.save(tmp_path / "m.npy", np.zeros(4))
+    os.chmod(tmp_path / "m.npy", 0o444)
+    result = tessel("run", tessel.write(f'var m: [0..4] f64\nprint "at work"\n{statement}'), *way, status=1)
+    assert "write-protected" in result.stderr and result.stdout == ""

@@ -47,9 +47,12 @@ std::pair<std::uint64_t, std::uint64_t> mount_of(const std::string& directory) {
 
 }  // namespace
 
+bool has_fallen(const std::string& fence) {
+  return !fence.empty() && !FileDescriptor(open(fence.c_str(), O_RDONLY | O_CLOEXEC));
+}
+
 void expect_unfenced(const std::string& fence) {
-  if (!fence.empty() && !FileDescriptor(open(fence.c_str(), O_RDONLY | O_CLOEXEC)))
-    throw Superseded();
+  if (has_fallen(fence)) throw Superseded();
 }
 
 std::string Fences::put_up(const std::string& directory, const job::Tenure& tenure) const {

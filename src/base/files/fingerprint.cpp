@@ -5,6 +5,7 @@
 #include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -42,6 +43,11 @@ Stamp stamp_of(const std::string& path) {
                                 status.st_mtim.tv_sec,       status.st_mtim.tv_nsec,
                                 status.st_ctim.tv_sec,       status.st_ctim.tv_nsec};
   return {hash_bytes(std::as_bytes(std::span(facts)), disk_of(file, status)), status.st_size};
+}
+
+void watch_mappings(const std::string& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  if (file) fdatasync(file.get());
 }
 
 std::uint64_t hash_share(const std::string& path, Share share) {
@@ -106,6 +112,7 @@ void expect_unchanged(const job::Input& input, const Originals& originals,
   expect_same_file(input, originals, outputs);
   const std::string path = originals.as_found(input.path);
   if (stamp_of(path).value == 0 || hash_share(input, path) == input.hash) return;
+  if (originals.is_made_by_job(input.path)) return;
   // A job that is running may have replaced it meanwhile.
   if (originals.as_found(input.path) != path) return expect_unchanged(input, originals, outputs);
   throw Changed(input);

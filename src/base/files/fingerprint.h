@@ -21,6 +21,9 @@ struct Stamp {
   std::int64_t bytes = 0;
 };
 Stamp stamp_of(const std::string& path);
+/// Makes the next write through a mapping on this machine change the stamp, unless the file system
+/// is in memory: Linux dates only the first write to a page since that was written back.
+void watch_mappings(const std::string& path);
 
 /// One share of the hash of a file's bytes. The shares' sum, modulo 2^64, is the hash, whatever
 /// their count.
@@ -44,7 +47,7 @@ std::vector<std::string> linked_files(const Location& location);
 void expect_same_file(const job::Input& input, const Originals& originals,
                       const std::vector<std::string>& outputs = {});
 
-/// Does both, in one process. A file that is gone has not changed.
+/// Does both, in one process. A file that is gone, or was never here, has not changed.
 void expect_unchanged(const job::Input& input, const Originals& originals,
                       const std::vector<std::string>& outputs);
 

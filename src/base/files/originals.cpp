@@ -46,12 +46,21 @@ void copy_privately(const std::string& from, const std::string& to) {
   }
 }
 
-/// Another user may have linked a file of ours here that he can write to.
+/// The date of every record. A write changes it, and only the file's owner can put it back. It is
+/// late, so that nothing takes a record for stale.
+constexpr timespec kSeal{.tv_sec = 2'145'000'000};
+
+/// Another user may have linked a file of ours here that he can write to. But the seal shows
+/// that he has not, as after a `chmod -R` of the directory.
 std::optional<FileDescriptor> open_record(const std::string& path, int flags) {
   std::optional<FileDescriptor> file = open_own_file(path, flags);
   struct stat status;
-  if (file && (fstat(file->get(), &status) < 0 || (status.st_mode & (S_IWGRP | S_IWOTH))))
+  if (!file) return file;
+  if (fstat(file->get(), &status) < 0) throw_errno("cannot examine " + path);
+  if (!(status.st_mode & (S_IWGRP | S_IWOTH))) return file;
+  if (status.st_mtim.tv_sec != kSeal.tv_sec)
     throw Untrusted("others can write to " + path + ", so it is not used");
+  fchmod(file->get(), S_IRUSR | S_IWUSR);
   return file;
 }
 
@@ -124,6 +133,8 @@ void Originals::add_to_record(const std::string& entry, const std::string& line)
       open_record(record_path(entry), O_WRONLY | O_CREAT | O_APPEND);
   if (!file) throw WorldError("the directory of " + entry + " was removed");
   file->write('\0' + line + " ;\n");  // The zero ends any line that was torn.
+  const timespec dates[] = {{.tv_nsec = UTIME_OMIT}, kSeal};
+  futimens(file->get(), dates);
   file->sync();
 }
 

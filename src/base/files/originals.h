@@ -8,7 +8,7 @@
 //   .tessel-JOB-record-NAME       names the original, and lists the hash of each write
 //
 // They are on the submitter's disk, and not in a checkpoint, so they hold however far back the job
-// goes. A record counts only if nobody but this user can have written it, and the other files only
+// goes. A record counts only if nobody but this user has written it, and the other files only
 // if a record or a checkpoint has their names, which cannot be guessed.
 #pragma once
 

@@ -233,6 +233,8 @@ void Temporary::create_named() {
 
 Temporary::~Temporary() { unlink(hidden_.c_str()); }
 
+void Temporary::expect_allowed(const std::string& path) { expect_replaceable(target_of(path)); }
+
 void Temporary::remove_earlier(const std::string& path) {
   const std::string target = target_of(path);
   remove_prefixed(fs::path(directory_of(target)) / hidden_prefix(target));

@@ -30,6 +30,9 @@ class Temporary {
   Temporary(const Temporary&) = delete;
   ~Temporary();
 
+  /// Throws what the constructor would of the old file, and makes nothing.
+  static void expect_allowed(const std::string& path);
+
   /// Removes those that were left by a crash, or belong to a worker that has been replaced.
   static void remove_earlier(const std::string& path);
 

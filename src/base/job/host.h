@@ -67,6 +67,8 @@ class Host {
   /// lines are printed from inputs that no checkpoint knows.
   virtual void read_input(const Input& /*input*/) {}
   virtual Inputs known_inputs() { return {}; }
+  /// Whether a later command could attach to the job, and would compare those inputs with its own.
+  virtual bool lists_inputs() const { return saves(); }
 
   /// Rank 0 reports a file of the job's own that is no longer as the restored state had it. A host
   /// that may go back further can then reject this checkpoint.
@@ -84,7 +86,7 @@ class Host {
   /// This worker's machine, for messages.
   virtual std::string machine() const { return "this machine"; }
 
-  /// Whether the job is ever saved. If not, inputs need not be hashed.
+  /// Whether the job is ever saved.
   virtual bool saves() const = 0;
 
   /// The worker is about to run its first step, with `iteration` iterations complete.

@@ -29,6 +29,7 @@ struct Input {
     file,
     linked_dataset,  // Of HDF5, with values in other files. So it is the values that are hashed.
     library,         // Of an `extern fn`, or one that such a library needs.
+    overwritten,     // By a job that keeps no originals, so this path tells nothing any more.
   };
   Kind kind = Kind::file;
   std::string path;

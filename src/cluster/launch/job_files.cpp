@@ -1,5 +1,7 @@
 #include "cluster/launch/job_files.h"
 
+#include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "base/files/fingerprint.h"
@@ -14,6 +16,10 @@ bool is_system_library(const job::Input& input) {
          (input.path.starts_with("/lib") || input.path.starts_with("/usr/lib"));
 }
 
+std::size_t count_overwritten(const job::Inputs& inputs) {
+  return std::ranges::count(inputs | std::views::values, job::Input::Kind::overwritten, &job::Input::kind);
+}
+
 }  // namespace
 
 void require_unchanged_inputs(const Ledger& ledger, bool has_results) {
@@ -21,15 +27,23 @@ void require_unchanged_inputs(const Ledger& ledger, bool has_results) {
   if (inputs.empty()) return;
   const files::Originals originals(
       ledger.folder()->has("keys") ? node::JobDirectory(ledger.folder()).job_name() : "");
-  const std::vector<std::string> outputs = ledger.summary().value_or(job::Summary{}).outputs;
+  std::vector<std::string> outputs = ledger.summary().value_or(job::Summary{}).outputs;
   std::set<std::string> left_out;
   if (has_results)
     for (const std::string& path : outputs) left_out.insert(files::entry_of(path));
+  for (const auto& [name, input] : inputs) {
+    if (input.kind != job::Input::Kind::overwritten) continue;
+    outputs.push_back(input.path);
+    left_out.insert(files::entry_of(input.path));
+  }
   try {
     for (const auto& [name, input] : inputs)
       if (!is_system_library(input) && !left_out.contains(files::entry_of(input.path)))
         files::expect_unchanged(input, originals, outputs);
   } catch (const UserError& change) {
+    // A job that is running may have overwritten it meanwhile.
+    if (count_overwritten(ledger.inputs().read()) > count_overwritten(inputs))
+      return require_unchanged_inputs(ledger, has_results);
     throw Refusal(change.what());
   }
 }

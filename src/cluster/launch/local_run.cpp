@@ -24,13 +24,21 @@ constexpr char kRemoved[] = "the job's directory has been removed, so the job is
 /// One machine cannot save anything, so its workers' host only passes reports on.
 class LocalHost final : public job::Host {
  public:
-  LocalHost(int rank, int channel, job::Caller* caller, std::function<bool()> is_removed)
-      : rank_(rank), channel_(channel), caller_(caller), is_removed_(std::move(is_removed)) {}
+  LocalHost(int rank, int channel, job::Caller* caller, std::filesystem::path directory, std::function<bool()> is_removed)
+      : rank_(rank), channel_(channel), caller_(caller), directory_(std::move(directory)), is_removed_(std::move(is_removed)) {}
 
   std::optional<std::vector<job::SavedImage>> restore() override { return std::nullopt; }
   bool saves() const override { return false; }
   void running(std::int64_t) override {}
   job::Caller* caller() override { return caller_; }
+
+  bool lists_inputs() const override { return !directory_.empty() && !caller_; }
+
+  void read_input(const job::Input& input) override try {
+    Ledger::find(directory_).inputs().add(input);
+  } catch (const std::runtime_error&) {
+    // The command attends to trouble with its directory.
+  }
 
   void expect_wanted() const override {
     if (is_removed_()) throw WorldError(kRemoved);
@@ -71,6 +79,7 @@ class LocalHost final : public job::Host {
   int rank_, channel_;
   std::int64_t line_before_error_ = -1;
   job::Caller* caller_;
+  std::filesystem::path directory_;  // The job's, if it has one.
   std::function<bool()> is_removed_;
   std::chrono::steady_clock::time_point next_report_;
 };
@@ -130,7 +139,7 @@ class LocalRun {
     const auto caller = caller_.pid ? caller_.connect(std::move(start.shared)) : nullptr;
     transport::Endpoint endpoint(memory_, transport::Placement::even(job_.processes),
                                  Rank(start.index));
-    LocalHost host(start.index, start.channel.get(), caller.get(), [this] { return is_removed(); });
+    LocalHost host(start.index, start.channel.get(), caller.get(), directory_, [this] { return is_removed(); });
     try {
       runtime::run(job_, endpoint, host);
     } catch (const UserError& error) {

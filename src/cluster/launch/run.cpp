@@ -222,6 +222,8 @@ class Visit {
 
   void attach(const Json& running) {
     settle(request_, running, Approach::attach);
+    // Neither originals nor any news tell which inputs such a job has overwritten, until it ends.
+    if (lock_ && !request_.saves() && !ledger_.folder()->has("pulse")) return;
     if (!viewer_) require_unchanged_inputs(ledger_, /*has_results=*/false);
     has_attached_ |= !viewer_;
   }

@@ -43,11 +43,12 @@ Answer answer_to(const std::runtime_error& error) {
 
 }  // namespace
 
-/// One exchange with the submitter. Its calls block, and throw `NoAnswer`.
+/// One exchange with the submitter. Its calls block, and throw `NoAnswer`. Without `patience` they
+/// last as long as the connection, which the kernel ends if the submitter's machine falls silent.
 class Sender::Call {
  public:
   Call(const net::Security& security, const std::string& address, const Heading& heading,
-       net::Clock::duration patience)
+       std::optional<net::Clock::duration> patience)
       : connection_(net::connect(loop_, security, net::Address::parse(address))),
         patience_(patience) {
     connection_->handle(
@@ -70,10 +71,8 @@ class Sender::Call {
   }
 
   /// Throws the submitter's error, if it reports one.
-  Answer answer(net::Clock::duration time_for_its_disk = {}) {
-    patience_ += time_for_its_disk;
+  Answer answer() {
     const auto answer = encoding::decode<Answer>(receive());
-    patience_ -= time_for_its_disk;
     if (!answer) throw NoAnswer("its answer is malformed");
     if (answer->kind == Kind::changed) throw files::Changed(answer->text);
     if (answer->kind == Kind::mistake) throw UserError(answer->text);
@@ -91,8 +90,8 @@ class Sender::Call {
 
  private:
   void wait(const std::function<bool()>& done) {
-    const net::Wait deadline =
-        loop_.after(patience_, [] { throw NoAnswer("it stopped answering"); });
+    net::Wait deadline;
+    if (patience_) deadline = loop_.after(*patience_, [] { throw NoAnswer("it stopped answering"); });
     for (; !done(); loop_.run()) {
       if (trouble_) throw NoAnswer(*trouble_);
     }
@@ -100,7 +99,7 @@ class Sender::Call {
 
   net::Loop loop_;
   std::unique_ptr<net::Connection> connection_;
-  net::Clock::duration patience_;
+  std::optional<net::Clock::duration> patience_;
   std::list<std::string> frames_;
   std::optional<std::string> trouble_;
   bool reached_ = false;
@@ -115,9 +114,10 @@ Sender::Sender(const job::Job& job, const job::Tenure& tenure, const JobDirector
       has_ended_(std::move(has_ended)),
       fences_(job.name) {}
 
-std::optional<Answer> Sender::try_once(const Heading& heading, const Exchange& exchange,
-                                       net::Clock::duration patience) {
-  const auto give_up = net::Clock::now() + patience;
+std::optional<Answer> Sender::try_once(Heading heading, const Exchange& exchange,
+                                       std::optional<net::Clock::duration> patience) {
+  const auto give_up = net::Clock::now() + patience.value_or(kPatience);
+  heading.job = job_.name;
   trouble_.clear();
   for (const std::string& address : job_.submitter.addresses) {
     Call call(directory_.security(), address, heading, patience);
@@ -128,7 +128,8 @@ std::optional<Answer> Sender::try_once(const Heading& heading, const Exchange& e
     } catch (const NoAnswer& error) {
       if (call.reached() || trouble_.empty()) trouble_ = error.what();
     }
-    if (call.reached() || net::Clock::now() >= give_up) break;
+    was_reached_ = call.reached();
+    if (was_reached_ || net::Clock::now() >= give_up) break;
   }
   is_unanswered_ = true;
   return std::nullopt;
@@ -136,9 +137,11 @@ std::optional<Answer> Sender::try_once(const Heading& heading, const Exchange& e
 
 /// Giving up only ends the epoch. A later one makes the write again.
 Answer Sender::keep_trying(const Heading& heading, const Exchange& exchange) {
-  for (const auto give_up = net::Clock::now() + kPatience; net::Clock::now() < give_up;
+  for (auto give_up = net::Clock::now() + kPatience; net::Clock::now() < give_up;
        std::this_thread::sleep_for(500ms)) {
-    if (const auto answer = try_once(heading, exchange, kPatience)) return *answer;
+    const auto start = net::Clock::now();
+    if (const auto answer = try_once(heading, exchange)) return *answer;
+    if (was_reached_) give_up += net::Clock::now() - start;  // That was work, and not absence.
   }
   throw WorldError(fmt::format(
       "cannot send {} to the submitter at {}, whose directory this machine does not share: {}",
@@ -168,8 +171,8 @@ std::optional<std::string> Sender::claim(const std::string& path) {
   const std::string directory = directory_of(files::entry_of(path));
   std::error_code ignored;
   const std::string way = (fs::is_symlink(path, ignored) ? path : directory_of(path) + "/") + '\0';
-  if (const auto known = claims_.find(way + directory); known != claims_.end())
-    return known->second;
+  const auto known = claims_.find(way + directory);
+  if (known != claims_.end() && !files::has_fallen(known->second.value_or(""))) return known->second;
 
   OutputPlaces(directory_.folder()).add(directory);
   std::optional<std::string> fence = fences_.put_up(directory, tenure_);
@@ -191,7 +194,7 @@ std::optional<std::string> Sender::claim(const std::string& path) {
 
 Answer Sender::download(const Heading& heading, const std::string& into) {
   return keep_trying(heading, [&](Call& call) {
-    const Answer answer = call.answer(10min);
+    const Answer answer = call.answer();
     unlink(into.c_str());
     if (answer.kind == Kind::no) return answer;
     const FileDescriptor copy = FileDescriptor::open(into, O_WRONLY | O_CREAT | O_EXCL, 0600);
@@ -223,7 +226,7 @@ bool Sender::deliver(const job::Write& write, const std::string& from) {
                         .base_seen = base_seen_};
   const auto send = [&](Call& call) {
     call.send(file);
-    return call.answer(heading.bytes / (5 << 20) * 1s);
+    return call.answer();
   };
   return keep_trying(heading, send).kind == Kind::yes;
 }
@@ -232,6 +235,7 @@ struct Receiver::Transfer {
   std::unique_ptr<net::Connection> connection;
   std::optional<Heading> heading;
   std::optional<files::Temporary> incoming;
+  std::optional<files::Temporary> turn;  // Keeps other writers from a base while it is sent.
   FileDescriptor outgoing;
   std::int64_t bytes = 0;
   bool is_answered = false;
@@ -244,9 +248,9 @@ struct Receiver::Transfer {
 };
 
 Receiver::Receiver(const JobDirectory& directory, const std::string& host, net::PortRange ports)
-    : places_(directory.folder()),
-      fences_(directory.job_name()),
-      originals_(directory.job_name()),
+    : job_(directory.job_name()), places_(directory.folder()),
+      fences_(job_),
+      originals_(job_),
       latest_(places_.latest_writer()),
       listener_(loop_, directory.security(), host, ports,
                 [this](auto connection) { accept(std::move(connection)); }),
@@ -294,6 +298,7 @@ void Receiver::take(Transfer& transfer, const std::string& frame) {
 
 /// Refuses an earlier sender, also after a restart, and an attempt that its sender has given up.
 void Receiver::admit(const Heading& heading) {
+  if (heading.job != job_) throw files::Superseded();
   files::expect_not_before(heading.tenure, latest_);
   if (heading.tenure != latest_) {
     places_.set_latest_writer(heading.tenure);
@@ -309,7 +314,7 @@ void Receiver::admit(const Heading& heading) {
 const std::string& Receiver::fence_for(const Heading& heading) {
   const std::string directory = directory_of(files::entry_of(heading.write.path));
   Fence& own = own_fences_[directory];
-  if (own.path.empty() || own.tenure != heading.tenure) {
+  if (own.path.empty() || own.tenure != heading.tenure || files::has_fallen(own.path)) {
     places_.add(directory);
     const std::string path = fences_.put_up(directory, heading.tenure);
     fences_.take_over(directory, heading.tenure);
@@ -348,7 +353,7 @@ void Receiver::begin(Transfer& transfer) {
   Answer answer;
   std::string path = write.path;
   if (heading.verb == Verb::fetch_base) {
-    files::Temporary(path, /*anonymous=*/true);  // Refuses what may not be replaced.
+    transfer.turn.emplace(path, /*anonymous=*/false).lock();
     answer.seen = files::hash_of(path);
     path = originals_.prepare(write);
   } else if (!write.previous.name.empty()) {

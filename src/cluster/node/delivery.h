@@ -24,7 +24,7 @@
 
 namespace tessel::node {
 
-/// The sender's first frame. Only the job's own keys open a connection, so it is of this job.
+/// The sender's first frame.
 struct Heading {
   enum class Verb {
     claim,       // Do you see `fence` beside the file?
@@ -38,7 +38,8 @@ struct Heading {
   std::string fence, file_name;  // The latter is where the sender's links lead.
   std::int64_t bytes = 0, delivery = 0;
   std::uint64_t base_seen = 0;
-  TESSEL_FIELDS(verb, tenure, write, fence, file_name, bytes, delivery, base_seen)
+  std::string job;  // Its name. One that runs again from the start has the same keys.
+  TESSEL_FIELDS(verb, tenure, write, fence, file_name, bytes, delivery, base_seen, job)
 };
 
 /// The receiver's first frame. If it is to a fetch, `bytes` follow.
@@ -71,8 +72,8 @@ class Sender final : public job::Outlet {
 
   bool is_shared(const std::string& path, const std::string& fence);
   Answer download(const Heading& heading, const std::string& into);
-  std::optional<Answer> try_once(const Heading& heading, const Exchange& exchange,
-                                 net::Clock::duration patience);
+  std::optional<Answer> try_once(Heading heading, const Exchange& exchange,
+                                 std::optional<net::Clock::duration> patience = {});
   Answer keep_trying(const Heading& heading, const Exchange& exchange);
 
   const job::Job& job_;
@@ -84,6 +85,7 @@ class Sender final : public job::Outlet {
   std::uint64_t base_seen_ = 0;
   std::int64_t deliveries_ = 0;
   bool is_unanswered_ = false;  // The last question.
+  bool was_reached_ = false;    // By it.
   bool has_trusted_a_sign_ = false;
   std::string trouble_;
 };
@@ -109,6 +111,7 @@ class Receiver {
   void begin(Transfer& transfer);
   bool publish(Transfer& transfer);
 
+  std::string job_;
   OutputPlaces places_;
   files::Fences fences_;
   files::Originals originals_;

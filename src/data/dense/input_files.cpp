@@ -47,7 +47,13 @@ InputFiles::Stamps InputFiles::stamps_of(const std::function<std::string()>& pat
 
 void InputFiles::start(job::Inputs saved, Libraries libraries) {
   libraries_ = std::move(libraries);
-  if (!host_.saves()) return;
+  if (!host_.saves()) {
+    if (!host_.lists_inputs() || team_.rank() != 0) return;
+    for (const auto& [name, path] : libraries_)
+      if (const std::uint64_t hash = files::hash_of(path))
+        host_.read_input({.kind = Kind::library, .path = path, .called = name, .hash = hash});
+    return;
+  }
   using Known = std::pair<job::Inputs, Libraries>;
   const std::string bytes = from_rank_0(team_, [&] {
     job::Inputs known = host_.known_inputs();
@@ -79,7 +85,7 @@ void InputFiles::start(job::Inputs saved, Libraries libraries) {
 
 files::Location InputFiles::open(const files::Location& location, const std::string& called,
                                  double bytes) {
-  if (!host_.saves() && team_.endpoint().placement().machines() == 1) return location;
+  if (!host_.lists_inputs() && team_.endpoint().placement().machines() == 1) return location;
   job::Input input{.path = location.path, .called = called};
   files::Location original = location;
   together(team_, [&] {
@@ -102,7 +108,27 @@ void InputFiles::report() {
   open_->hash =
       stamps.common ? hash_as_one(*open_, open_path_) : hash_each_copy(*open_, open_path_);
   inputs_.emplace(open_->name(), *open_);
-  if (team_.rank() == 0) host_.read_input(*open_);
+  together(team_, [&] {
+    if (team_.rank() != 0) return;
+    host_.read_input(*open_);
+    names_reported_.insert(open_->called);
+    reported_.emplace(files::entry_of(open_path_), open_path_);
+    if (open_->kind != Kind::linked_dataset) return;
+    for (const std::string& file : files::linked_files({open_path_, open_->dataset, open_->array}))
+      reported_.emplace(files::entry_of(file), open_path_);
+  });
+}
+
+void InputFiles::report_write(const std::string& path) {
+  if (reported_.empty()) return;
+  const auto report = [&](const std::string& changing) {
+    const job::Input news{.kind = Kind::overwritten, .path = changing};
+    if (inputs_.emplace(news.name(), news).second) host_.read_input(news);
+  };
+  const std::string entry = files::entry_of(path);
+  for (auto [each, end] = reported_.equal_range(entry); each != end; ++each) report(each->second);
+  for (const std::filesystem::path name : {path, entry})
+    if (names_reported_.contains(name.stem())) report(path);
 }
 
 void InputFiles::close() {
@@ -145,6 +171,9 @@ void InputFiles::check(const job::Input& input, double bytes) {
   // Whoever needs a file that is gone will say so.
   if (stamps.sum == 0 || !(host_.saves() || are_copies)) return;
 
+  together(team_, [&] {
+    if (host_.saves() && team_.endpoint().seat() == 0) files::watch_mappings(path);
+  });
   job::Input seen = input;
   seen.hash = are_copies ? hash_each_copy(input, path) : hash_as_one(input, path);
   if (!host_.saves()) return;

@@ -38,6 +38,8 @@ class InputFiles {
   /// A job that is never saved needs no hashes itself, but a command that attaches to it does. This
   /// reports one for the input that was opened last, unless that has been done.
   void report();
+  /// For rank 0 of such a job, before each write, lest that command blame it on somebody else.
+  void report_write(const std::string& path);
   /// To be called after each reading. Throws a WorldError if the file was changed in between.
   void close();
 
@@ -66,6 +68,8 @@ class InputFiles {
   std::map<std::string, Check> checks_;  // By name.
   std::map<std::string, bool> linked_;
   std::set<std::string> opened_;  // The paths that rank 0 has found to lead where they should.
+  std::multimap<std::string, std::string> reported_;  // Inputs' paths, by the files that hold them.
+  std::set<std::string> names_reported_;              // As in job::Input::called.
   std::optional<job::Input> open_;
   std::string open_path_;
 };

@@ -88,9 +88,9 @@ bool WrittenFiles::is_from_lost_iterations(const std::string& path) const {
 }
 
 void WrittenFiles::note_input(const files::Location& location) {
+  read_.emplace(files::entry_of(location.path), location.path);
   if (!host_.saves()) return;
   state_.read.insert(location.path);
-  read_.emplace(files::entry_of(location.path), location.path);
   note_links(location, originals_.as_found(location.path));
 }
 
@@ -138,6 +138,12 @@ files::DraftOptions WrittenFiles::begin_write(const std::string& path, bool may_
 
   if (!fence_) {
     if (write_.merges) host_.outlet()->fetch_base(write_, private_path(path));
+    // The submitter need not have a copy of an input, but its other datasets must be kept.
+    if (write_.merges && read_.contains(entry) && !numbers_.contains(entry) && !fs::exists(private_path(path)) && fs::exists(path)) {
+      files::Temporary base(private_path(path), /*anonymous=*/false);
+      base.copy(path);
+      base.publish();
+    }
     return {.instead = private_path(path)};
   }
   files::expect_unfenced(*fence_);
@@ -147,8 +153,8 @@ files::DraftOptions WrittenFiles::begin_write(const std::string& path, bool may_
 
 std::string WrittenFiles::before_publishing(const std::string& draft) {
   if (host_.saves()) write_.next.hash = files::hash_share(draft);
-  claim(write_.path);               // The job may have ended meanwhile.
   files::expect_unfenced(*fence_);  // Whoever takes over after this will remove the draft.
+  claim(write_.path);               // The job may have ended meanwhile.
   if (!write_.merges) originals_.prepare(write_);
   return originals_.announce(write_);
 }

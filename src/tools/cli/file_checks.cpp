@@ -11,6 +11,7 @@
 #include "base/file.h"
 #include "base/files/originals.h"
 #include "base/files/reader.h"
+#include "base/files/temporary.h"
 #include "front/tree/walk.h"
 
 namespace tessel::cli {
@@ -90,7 +91,19 @@ void require_writable_outputs(const tree::Program& program, const std::string& d
   for (const std::string& name : names_of<tree::Write>(program)) {
     const files::Location output = files::place_output(name, directory, bindings);
     files::format_of(output);
-    require_writable(std::filesystem::absolute(output.path));
+    require_writable(std::filesystem::absolute(files::target_of(output.path)));
+  }
+}
+
+void require_replaceable_outputs(const tree::Program& program, const job::Job& job) {
+  for (const tree::Stmt& statement : program.main) {
+    const auto* write = std::get_if<tree::Write>(&statement.node);
+    if (!write) continue;
+    const tree::File& file = write->file;
+    if (!file.name.empty() && !job.pieces)
+      files::Temporary::expect_allowed(files::place_output(file.name, job.output_directory, job.bindings).path);
+    if (file.name.empty() && file.path.size() == 1 && !file.path[0].value)
+      files::Temporary::expect_allowed(files::locate(file.path[0].literal, job.output_directory).path);
   }
 }
 

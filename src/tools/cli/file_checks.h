@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/files/location.h"
+#include "base/job/job.h"
 #include "compiler/lower/lower.h"
 #include "front/tree/program.h"
 
@@ -17,6 +18,10 @@ void require_bound_names(const tree::Program& program, const files::Bindings& bi
 
 void require_writable_outputs(const tree::Program& program, const std::string& directory,
                               const files::Bindings& bindings);
+
+/// Refuses now what a long run would otherwise be refused at its end: a file that it is sure to
+/// write, and may not replace.
+void require_replaceable_outputs(const tree::Program& program, const job::Job& job);
 
 /// The directories that the program writes in, as far as its text tells.
 std::set<std::string> known_output_places(const tree::Program& program,

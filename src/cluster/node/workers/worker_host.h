@@ -26,6 +26,7 @@ class WorkerHost final : public job::Host {
   std::optional<std::vector<job::SavedImage>> restore() override { return images_; }
   void read_input(const job::Input& input) override;
   job::Inputs known_inputs() override;
+  bool lists_inputs() const override { return true; }
   void lacks(const std::string& path) override;
   bool may_go_back() const override { return order_.accept_older; }
   job::Outlet* outlet() override;
