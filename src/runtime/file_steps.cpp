@@ -50,7 +50,7 @@ FileToRead choose_file(Worker& worker, const plan::File& file) {
                                  [&](auto& path) { return written.is_from_lost_iterations(path); });
   }
   if (written.has_written(location.path)) {
-    const std::string own = written.begin_read(location.path);
+    const std::string own = written.begin_read(location);
     written.note_links(location, own);
     location.path = own;
     return {location, false};

@@ -492,3 +492,48 @@ def test_a_machine_that_slept_through_the_end_delivers_nothing_to_a_run_from_the
         os.kill(pid, signal.SIGCONT)
     wait_until(lambda: machines.pace.has_reached(62) or workers <= machines.pace.workers_that_left(), "its write")
     assert "from the start" in run.stderr and not (machines.data / "u.npy").exists()
+
+
+READING_BACK = """var u, last: [0..100] f64
+    iterate k in 0..120 {
+      u += 1 + held(k)
+      if k % 2 == 1 { read last from "u.h5:u"; u = last + 1 } else { write u to "u.h5" }
+    }"""
+
+
+@pytest.mark.parametrize("is_own_changed", [False, True])
+@pytest.mark.parametrize("is_shared", [True, False])
+def test_a_job_reads_its_dataset_back_whatever_is_added_beside_it(machines, is_shared, is_own_changed):
+    if not is_shared:
+        (machines.directory / "view-b" / "data").unlink()
+        (machines.directory / "view-b" / "data").symlink_to(machines.own_folder("a"))
+    machines.write(READING_BACK)
+    machines.pace.hold(75)
+    machines.submit()
+    machines.join("ab")
+    machines.pace.wait_for(75)
+    add_picks(machines.data / "u.h5")
+    if is_own_changed:
+        with h5py.File(machines.data / "u.h5", "a") as file:
+            file["u"][0] = 5
+    machines.pace.release(75)
+    if is_own_changed:
+        assert "u.h5 has changed since the job wrote it" in machines.run.wait(75).stderr
+    else:
+        machines.finish()
+        assert datasets(machines.data / "u.h5") == {"picks": 7, "u": 119}
+
+
+@pytest.mark.xfail(strict=True, reason="a recovery cannot undo lost writes to an HDF5 file and keep what others added")
+def test_a_job_that_reads_back_recovers_although_others_have_added_to_its_file(machines):
+    machines.write(READING_BACK)
+    machines.pace.hold(3, 5)
+    machines.submit()
+    machines.join("ab")
+    machines.pace.wait_for(3)
+    by_another_run(machines)
+    machines.pace.release(3)
+    machines.pace.wait_for(5)
+    os.kill(machines.first()["workers"][0]["pid"], signal.SIGKILL)
+    machines.pace.release(5)
+    machines.run.wait()

@@ -209,8 +209,6 @@ Answer Sender::download(const Heading& heading, const std::string& into) {
 
 void Sender::fetch(const std::string& path, const job::Version& version, const std::string& into) {
   download({Verb::fetch, tenure_, {.path = path, .previous = version}}, into);
-  if (!version.name.empty() && files::hash_of(into) != version.hash)
-    throw files::Changed::since_written(path);
 }
 
 void Sender::fetch_base(const job::Write& write, const std::string& into) {

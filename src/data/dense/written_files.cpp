@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "base/errors.h"
@@ -15,6 +16,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::int64_t kBeyondAnyRecovery = 100;  // Iterations: twice what a job may lose.
+
+std::string full_name(const std::string& dataset) { return (fs::path("/") / dataset).lexically_normal(); }
 
 }  // namespace
 
@@ -37,8 +40,11 @@ void WrittenFiles::restore(State state, std::int64_t iteration) {
     if (!host_.may_go_back() &&
         files::Originals::find_version(file.path, file.version.name).empty())
       continue;
+    std::vector<std::string> datasets;
+    for (const auto& [dataset, part] : file.contents)
+      if (!dataset.empty()) datasets.push_back(dataset);
     try {
-      begin_read(file.path);
+      find_intact(file, datasets);
       end_read();
     } catch (const files::Changed&) {
       host_.lacks(file.path);
@@ -47,12 +53,19 @@ void WrittenFiles::restore(State state, std::int64_t iteration) {
   }
 }
 
-/// It is hashed once by these workers, and again if its stamp changes.
-bool WrittenFiles::is_intact(const File& file, const std::string& kept) {
+/// It is hashed once by these workers, and again if its stamp changes. A version is a link, so it
+/// also gets what others add to an HDF5 file in place. Then the `datasets` that are wanted decide.
+bool WrittenFiles::is_intact(const File& file, const std::string& kept, const std::vector<std::string>& datasets) {
   const std::uint64_t stamp = files::stamp_of(kept).value;
-  if (stamps_[file.path] != stamp && files::hash_of(kept) != file.version.hash) return false;
-  stamps_[file.path] = stamp;
-  return true;
+  if (stamp == 0) return false;
+  if (stamps_[file.path] == stamp || files::hash_of(kept) == file.version.hash) {
+    stamps_[file.path] = stamp;
+    return true;
+  }
+  return !datasets.empty() && std::ranges::all_of(datasets, [&](const std::string& dataset) {
+    const auto own = file.contents.find(dataset);
+    return own != file.contents.end() && files::hash_of_dataset(kept, dataset) == own->second.hash;
+  });
 }
 
 std::optional<std::string> WrittenFiles::claim(const std::string& path) {
@@ -66,21 +79,24 @@ std::string WrittenFiles::private_path(const std::string& path) {
   return folder_->path() / fs::path(path).filename();
 }
 
-std::string WrittenFiles::begin_read(const std::string& path) {
-  const File& file = state_.files[numbers_.at(files::entry_of(path))];
+std::string WrittenFiles::begin_read(const files::Location& location) {
+  const File& file = state_.files[numbers_.at(files::entry_of(location.path))];
   if (host_.saves() && file.version.name.empty())
     throw UserError(fmt::format(
         "cannot read {}: it is a link to {}, which the job wrote. Use one name for both, so that "
         "the file is kept for a recovery",
-        path, file.path));
-  const std::string kept = files::Originals::find_version(path, file.version.name);
-  if (!kept.empty() && is_intact(file, kept)) return kept;
-  if (!claim(file.path)) {
-    host_.outlet()->fetch(file.path, file.version, private_path(path));
-    return private_path(path);
-  }
-  if (host_.saves()) throw files::Changed::since_written(path);
-  return path;
+        location.path, file.path));
+  return find_intact(file, {full_name(location.dataset.empty() ? location.name : location.dataset)});
+}
+
+std::string WrittenFiles::find_intact(const File& file, const std::vector<std::string>& datasets) {
+  const std::string kept = files::Originals::find_version(file.path, file.version.name);
+  if (is_intact(file, kept, datasets)) return kept;
+  const bool is_shared = claim(file.path).has_value();
+  const std::string path = is_shared ? file.path : private_path(file.path);
+  if (!is_shared) host_.outlet()->fetch(file.path, file.version, path);
+  if (!host_.saves() || (!is_shared && is_intact(file, path, datasets))) return path;
+  throw files::Changed::since_written(file.path);
 }
 
 bool WrittenFiles::is_from_lost_iterations(const std::string& path) const {
@@ -190,7 +206,7 @@ void WrittenFiles::note_contents(File& file, const std::string& dataset, bool is
                    .is_in_pieces = is_in_pieces,
                    .is_unconfirmed = is_unconfirmed && !is_in_pieces};
   if (!dataset.empty()) {
-    part.dataset = (fs::path("/") / dataset).lexically_normal();
+    part.dataset = full_name(dataset);
     const std::string whole = fence_ ? files::Originals::find_version(file.path, file.version.name)
                                      : private_path(write_.path);
     if (!is_in_pieces) part.hash = files::hash_of_dataset(whole, dataset).value_or(0);

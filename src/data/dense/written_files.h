@@ -55,7 +55,7 @@ class WrittenFiles {
     return !numbers_.empty() && numbers_.contains(files::entry_of(path));
   }
   /// Where to read what the job wrote to that file, until `end_read`.
-  std::string begin_read(const std::string& path);
+  std::string begin_read(const files::Location& location);
   void end_read() { folder_.reset(); }
 
   /// Whether the file is there only because lost iterations wrote it.
@@ -77,7 +77,8 @@ class WrittenFiles {
   void summarise(job::Summary& summary) const;
 
  private:
-  bool is_intact(const File& file, const std::string& kept);
+  std::string find_intact(const File& file, const std::vector<std::string>& datasets);
+  bool is_intact(const File& file, const std::string& kept, const std::vector<std::string>& datasets);
   std::optional<std::string> claim(const std::string& path);
   std::string private_path(const std::string& path);
   std::string before_publishing(const std::string& draft);
