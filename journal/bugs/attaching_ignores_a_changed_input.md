@@ -8,6 +8,6 @@
 job was running does so before it reports success. The job itself is left running.
 
 **Cost** Attaching reads every input once, in one process. It is also refused if the submitter has a different file at an input's path than the
-machines have; removing that one mends it. On several machines, a job without checkpoints now hashes too, but not the inputs that it may replace; a run on one machine hashes nothing, so it has no list to compare.
+machines have; removing that one mends it. A job without checkpoints now hashes too (`attaching_to_an_unsaved_job_misjudges_inputs.md`).
 
 **Test** `tests/files/test_inputs_by_contents.py`, `test_a_command_that_attaches_is_refused_if_an_input_has_changed`.

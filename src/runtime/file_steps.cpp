@@ -91,7 +91,8 @@ std::string name_of(const std::string& path) { return std::filesystem::path(path
 /// How the name of the file ends whatever the values in its path, or nothing if those decide that.
 std::string ending_of(const plan::File& file) {
   std::string pattern;
-  for (const plan::TextPiece& piece : file.path) pattern += piece.literal + (piece.value ? "*" : "");
+  for (const plan::TextPiece& piece : file.path)
+    pattern += piece.literal + (piece.value ? "*" : "");
   const std::string path = files::locate(pattern).path;
   const bool is_known = files::has_known_ending(path) && path.find(':') == path.npos;
   return is_known ? path.substr(path.rfind('.')) : "";

@@ -26,8 +26,7 @@ inline void expect_not_before(const job::Tenure& writer, const job::Tenure& late
   if (writer < latest) throw Superseded();
 }
 
-/// Whether `fence` is given, and gone. Its writer may put up another, as it did the first, since
-/// the user may merely have removed the directory.
+/// Whether `fence` is given, and gone.
 bool has_fallen(const std::string& fence);
 /// Throws `Superseded` if so.
 void expect_unfenced(const std::string& fence);

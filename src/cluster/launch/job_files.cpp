@@ -17,7 +17,8 @@ bool is_system_library(const job::Input& input) {
 }
 
 std::size_t count_overwritten(const job::Inputs& inputs) {
-  return std::ranges::count(inputs | std::views::values, job::Input::Kind::overwritten, &job::Input::kind);
+  return std::ranges::count(inputs | std::views::values, job::Input::Kind::overwritten,
+                            &job::Input::kind);
 }
 
 }  // namespace

@@ -24,8 +24,13 @@ constexpr char kRemoved[] = "the job's directory has been removed, so the job is
 /// One machine cannot save anything, so its workers' host only passes reports on.
 class LocalHost final : public job::Host {
  public:
-  LocalHost(int rank, int channel, job::Caller* caller, std::filesystem::path directory, std::function<bool()> is_removed)
-      : rank_(rank), channel_(channel), caller_(caller), directory_(std::move(directory)), is_removed_(std::move(is_removed)) {}
+  LocalHost(int rank, int channel, job::Caller* caller, std::filesystem::path directory,
+            std::function<bool()> is_removed)
+      : rank_(rank),
+        channel_(channel),
+        caller_(caller),
+        directory_(std::move(directory)),
+        is_removed_(std::move(is_removed)) {}
 
   std::optional<std::vector<job::SavedImage>> restore() override { return std::nullopt; }
   bool saves() const override { return false; }
@@ -139,7 +144,8 @@ class LocalRun {
     const auto caller = caller_.pid ? caller_.connect(std::move(start.shared)) : nullptr;
     transport::Endpoint endpoint(memory_, transport::Placement::even(job_.processes),
                                  Rank(start.index));
-    LocalHost host(start.index, start.channel.get(), caller.get(), directory_, [this] { return is_removed(); });
+    LocalHost host(start.index, start.channel.get(), caller.get(), directory_,
+                   [this] { return is_removed(); });
     try {
       runtime::run(job_, endpoint, host);
     } catch (const UserError& error) {

@@ -34,6 +34,12 @@ struct NoAnswer : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// The user may have removed the directory. A job that is saved gets a new fence with its next
+/// epoch, but any other has no later workers, and must put it up again as it did the first.
+bool needs_mending(const std::string& fence, const job::Tenure& tenure) {
+  return tenure == job::Tenure{} && files::has_fallen(fence);
+}
+
 Answer answer_to(const std::runtime_error& error) {
   return {dynamic_cast<const files::Changed*>(&error) ? Kind::changed
           : dynamic_cast<const UserError*>(&error)    ? Kind::mistake
@@ -91,7 +97,8 @@ class Sender::Call {
  private:
   void wait(const std::function<bool()>& done) {
     net::Wait deadline;
-    if (patience_) deadline = loop_.after(*patience_, [] { throw NoAnswer("it stopped answering"); });
+    if (patience_)
+      deadline = loop_.after(*patience_, [] { throw NoAnswer("it stopped answering"); });
     for (; !done(); loop_.run()) {
       if (trouble_) throw NoAnswer(*trouble_);
     }
@@ -172,7 +179,8 @@ std::optional<std::string> Sender::claim(const std::string& path) {
   std::error_code ignored;
   const std::string way = (fs::is_symlink(path, ignored) ? path : directory_of(path) + "/") + '\0';
   const auto known = claims_.find(way + directory);
-  if (known != claims_.end() && !files::has_fallen(known->second.value_or(""))) return known->second;
+  if (known != claims_.end() && !needs_mending(known->second.value_or(""), tenure_))
+    return known->second;
 
   OutputPlaces(directory_.folder()).add(directory);
   std::optional<std::string> fence = fences_.put_up(directory, tenure_);
@@ -246,7 +254,8 @@ struct Receiver::Transfer {
 };
 
 Receiver::Receiver(const JobDirectory& directory, const std::string& host, net::PortRange ports)
-    : job_(directory.job_name()), places_(directory.folder()),
+    : job_(directory.job_name()),
+      places_(directory.folder()),
       fences_(job_),
       originals_(job_),
       latest_(places_.latest_writer()),
@@ -312,7 +321,7 @@ void Receiver::admit(const Heading& heading) {
 const std::string& Receiver::fence_for(const Heading& heading) {
   const std::string directory = directory_of(files::entry_of(heading.write.path));
   Fence& own = own_fences_[directory];
-  if (own.path.empty() || own.tenure != heading.tenure || files::has_fallen(own.path)) {
+  if (own.path.empty() || own.tenure != heading.tenure || needs_mending(own.path, own.tenure)) {
     places_.add(directory);
     const std::string path = fences_.put_up(directory, heading.tenure);
     fences_.take_over(directory, heading.tenure);

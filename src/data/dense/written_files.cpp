@@ -17,7 +17,9 @@ namespace fs = std::filesystem;
 
 constexpr std::int64_t kBeyondAnyRecovery = 100;  // Iterations: twice what a job may lose.
 
-std::string full_name(const std::string& dataset) { return (fs::path("/") / dataset).lexically_normal(); }
+std::string full_name(const std::string& dataset) {
+  return (fs::path("/") / dataset).lexically_normal();
+}
 
 }  // namespace
 
@@ -55,7 +57,8 @@ void WrittenFiles::restore(State state, std::int64_t iteration) {
 
 /// It is hashed once by these workers, and again if its stamp changes. A version is a link, so it
 /// also gets what others add to an HDF5 file in place. Then the `datasets` that are wanted decide.
-bool WrittenFiles::is_intact(const File& file, const std::string& kept, const std::vector<std::string>& datasets) {
+bool WrittenFiles::is_intact(const File& file, const std::string& kept,
+                             const std::vector<std::string>& datasets) {
   const std::uint64_t stamp = files::stamp_of(kept).value;
   if (stamp == 0) return false;
   if (stamps_[file.path] == stamp || files::hash_of(kept) == file.version.hash) {
@@ -86,7 +89,8 @@ std::string WrittenFiles::begin_read(const files::Location& location) {
         "cannot read {}: it is a link to {}, which the job wrote. Use one name for both, so that "
         "the file is kept for a recovery",
         location.path, file.path));
-  return find_intact(file, {full_name(location.dataset.empty() ? location.name : location.dataset)});
+  return find_intact(file,
+                     {full_name(location.dataset.empty() ? location.name : location.dataset)});
 }
 
 std::string WrittenFiles::find_intact(const File& file, const std::vector<std::string>& datasets) {
@@ -155,7 +159,8 @@ files::DraftOptions WrittenFiles::begin_write(const std::string& path, bool may_
   if (!fence_) {
     if (write_.merges) host_.outlet()->fetch_base(write_, private_path(path));
     // The submitter need not have a copy of an input, but its other datasets must be kept.
-    if (write_.merges && read_.contains(entry) && !numbers_.contains(entry) && !fs::exists(private_path(path)) && fs::exists(path)) {
+    if (write_.merges && read_.contains(entry) && !numbers_.contains(entry) &&
+        !fs::exists(private_path(path)) && fs::exists(path)) {
       files::Temporary base(private_path(path), /*anonymous=*/false);
       base.copy(path);
       base.publish();

@@ -78,7 +78,8 @@ class WrittenFiles {
 
  private:
   std::string find_intact(const File& file, const std::vector<std::string>& datasets);
-  bool is_intact(const File& file, const std::string& kept, const std::vector<std::string>& datasets);
+  bool is_intact(const File& file, const std::string& kept,
+                 const std::vector<std::string>& datasets);
   std::optional<std::string> claim(const std::string& path);
   std::string private_path(const std::string& path);
   std::string before_publishing(const std::string& draft);

@@ -101,9 +101,11 @@ void require_replaceable_outputs(const tree::Program& program, const job::Job& j
     if (!write) continue;
     const tree::File& file = write->file;
     if (!file.name.empty() && !job.pieces)
-      files::Temporary::expect_allowed(files::place_output(file.name, job.output_directory, job.bindings).path);
+      files::Temporary::expect_allowed(
+          files::place_output(file.name, job.output_directory, job.bindings).path);
     if (file.name.empty() && file.path.size() == 1 && !file.path[0].value)
-      files::Temporary::expect_allowed(files::locate(file.path[0].literal, job.output_directory).path);
+      files::Temporary::expect_allowed(
+          files::locate(file.path[0].literal, job.output_directory).path);
   }
 }
 

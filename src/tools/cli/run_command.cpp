@@ -132,7 +132,8 @@ ExitStatus run_program(RunOptions options) {
   const job::Job& job = options.request.job;
   // A job that has begun may be past those writes.
   const std::filesystem::path& directory = options.request.job_directory;
-  if (directory.empty() || !launch::Ledger::is_in(directory)) require_replaceable_outputs(program.tree, job);
+  if (directory.empty() || !launch::Ledger::is_in(directory))
+    require_replaceable_outputs(program.tree, job);
   if (!options.interpret) return conclude(compile_and_run(options, program), job);
   return watching_externs(program.tree, [&] {
     return conclude(interpret_program(options.request, program.tree), job);
