@@ -10,4 +10,7 @@ make a job repeat itself whose user had moved early snapshots away.
 
 **Cost.** Two or three small syncs for each resume or attachment. Outputs that are put back while the job's directory is not are taken for the user's doing; running the finished job again notices them.
 
+**Still open,** for want of time: a job that ends with the program's error has no list of its outputs, so those are not checked. Its status is 1.
+`test_a_job_that_ends_with_an_error_names_an_output_that_an_old_disk_lacks` is expected to fail.
+
 **Test.** `test_so_is_what_arrived_before_the_submitters_disk_was_put_back` in `tests/files/test_deliveries.py`, and the test after it.

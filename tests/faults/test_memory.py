@@ -306,6 +306,17 @@ def test_a_stop_outlives_the_coordinator_that_was_told(job, spoil, fault):
     wait_until(lambda: set(job.living()) <= {coordinator}, "the nodes to leave")
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/new_machines_confirm_a_stop.md")
+def test_a_full_set_of_new_machines_cannot_confirm_a_stop(job):
+    job.start(spares=0)
+    for name in "m0", "m1":
+        job.freeze(name)
+    for name in "m2", "m3":
+        job.start_node(name)
+    wait_until(lambda: {one["name"] for one in job.status()["machines"]} == {"m2", "m3"}, "the new machines")
+    assert "may still run" in job.tessel("stop", "job", status=None).stderr
+
+
 def test_a_command_that_attaches_is_told_of_the_pause(job):
     job.start(spares=0).kill(job.followers()[0])
     job.wait_for("paused")

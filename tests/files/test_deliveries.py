@@ -88,11 +88,11 @@ def test_what_was_written_without_the_submitter_is_checked_at_the_end(machines):
     assert "u.npy here is not what it wrote" in machines.finish(75).stderr
 
 
-@pytest.mark.parametrize("commands", [1, 2])
-def test_so_is_what_arrived_before_the_submitters_disk_was_put_back(machines, commands):
+def put_back_the_submitters_disk(machines, ending=""):
+    """To before u.npy arrived. Returns when the job, attached again, waits in its last iteration."""
     for name in "ab":
         machines.own_folder(name)
-    machines.write('var u: [0..100] f64\niterate k in 0..400 { u += 1 + held(k); if k == 70 { write u to "u.npy" } }')
+    machines.write('var u: [0..100] f64\niterate k in 0..400 { u += 1 + held(k); if k == 70 { write u to "u.npy" } }\n' + ending)
     machines.pace.hold(69, 200, 399)
     machines.submit()
     machines.join("ab")
@@ -110,8 +110,13 @@ def test_so_is_what_arrived_before_the_submitters_disk_was_put_back(machines, co
     machines.submit()
     machines.pace.release(200)
     machines.pace.wait_for(399)
+
+
+@pytest.mark.parametrize("commands", [1, 2])
+def test_so_is_what_arrived_before_the_submitters_disk_was_put_back(machines, commands):
+    put_back_the_submitters_disk(machines)
     if commands == 2:
-        wait_until(lambda: json.loads((job / "state.json").read_text())["saved"] > 300, "a late save")
+        wait_until(lambda: json.loads((machines.directory / "job/state.json").read_text())["saved"] > 300, "a late save")
         machines.kill_submitter()
         machines.submit()
     machines.pace.release(399)
@@ -134,6 +139,13 @@ def test_an_output_that_was_seen_to_arrive_may_be_moved_away_between_runs(machin
         (machines.data / name).unlink()
     machines.pace.release(299)
     machines.finish()
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/old_submitter_disk_loses_an_output.md")
+def test_a_job_that_ends_with_an_error_names_an_output_that_an_old_disk_lacks(machines):
+    put_back_the_submitters_disk(machines, "assert sum(u) < 0")
+    machines.pace.release(399)
+    assert "u.npy" in machines.finish(1).stderr or (machines.data / "u.npy").exists()
 
 
 def test_no_worker_goes_on_before_an_output_has_arrived(machines):
