@@ -7,7 +7,6 @@
 **Fix.** `ChunkTest` measures each chunk before the library reads it, also in the sources of virtual datasets. The sandbox is started
 afresh, so what other damage can disclose is only the library's own memory.
 
-**Cost.** Compressed chunks are decompressed twice, the first time by libdeflate. For plain chunks each reader adds up the whole index. The
-length of a chunk behind scale-offset, n-bit or a plugin's filter cannot be told.
+**Cost.** Compressed chunks are decompressed twice, the first time by libdeflate. For plain chunks each reader adds up the whole index.
 
 **Test.** `tests/files/test_hdf5_links.py`: `test_a_short_chunk_is_refused`, `test_a_short_plain_chunk_is_refused`.

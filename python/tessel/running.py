@@ -4,6 +4,7 @@ import filecmp
 import json
 import os
 import shutil
+import stat
 import tempfile
 import warnings
 from pathlib import Path
@@ -53,7 +54,7 @@ def run(program, inputs=None, params=None, *, processes=None, sparse=(), echo=Fa
         scratch = Path(temporary).resolve()
         job = options.get("job") and _own_folder(options["job"])
         given = _own_folder((job or scratch) / "python")
-        output = (job or scratch / "written") / "outputs"
+        output = _own_folder(job / "outputs") if job else scratch / "written/outputs"
         bindings = {f"input:{name}": _save(value, given / name) for name, value in (inputs or {}).items()}
         bindings.update({f"output:{name}": output / f"{name}.npz" for name in ([sparse] if isinstance(sparse, str) else sparse)})
         events = Path(options.pop("events", scratch / "events.jsonl"))
@@ -104,13 +105,22 @@ def _own_folder(path):
     path.mkdir(0o700, parents=True, exist_ok=True)
     if any(status.st_uid != os.geteuid() for status in (path.lstat(), path.stat())):
         raise Mistake(f"{path} belongs to another user; choose another job directory")
+    if path.stat().st_mode & 0o022 and not path.stat().st_mode & stat.S_ISVTX:
+        path.chmod(path.stat().st_mode & ~0o022)
     return path
+
+
+def _new_file(path):
+    """Never through a link, which somebody may have left while he could write to the folder."""
+    path.unlink(missing_ok=True)
+    return open(path, "xb", opener=lambda name, flags: os.open(name, flags, 0o600))
 
 
 def _program_path(program, folder):
     if isinstance(program, os.PathLike) or (program.endswith(".tsl") and "\n" not in program):
         return program
-    (folder / "program.tsl").write_text(program, encoding="utf-8")
+    with _new_file(folder / "program.tsl") as file:
+        file.write(program.encode())
     return folder / "program.tsl"
 
 
@@ -127,12 +137,13 @@ def _save(value, stem):
         return os.path.abspath(value)
     path = Path(f"{stem}.npz" if hasattr(value, "tocsr") else f"{stem}.npy")
     draft = path.with_name("." + path.name)  # A job that is running, or will resume, needs `path` as it is.
-    if hasattr(value, "tocsr"):
-        import scipy.sparse
+    with _new_file(draft) as file:
+        if hasattr(value, "tocsr"):
+            import scipy.sparse
 
-        scipy.sparse.save_npz(draft, value.tocsr(), compressed=False)
-    else:
-        np.save(draft, as_array(value), allow_pickle=False)
+            scipy.sparse.save_npz(file, value.tocsr(), compressed=False)
+        else:
+            np.save(file, as_array(value), allow_pickle=False)
     if path.exists() and not filecmp.cmp(path, draft, shallow=False):
         draft.unlink()
         raise Mistake(f"the input `{stem.name}` differs from the job's {path}; choose another job directory")

@@ -121,6 +121,13 @@ FileDescriptor claim(const FileDescriptor& step, const std::string& path) {
   return folder;
 }
 
+/// Whoever can write to a file of ours could also have moved or linked it here, before `claim`.
+bool is_open_to_others(int folder, const struct stat& file) {
+  struct stat above;
+  return (file.st_mode & kOthersWrite) &&
+         (fstat(folder, &above) < 0 || (above.st_mode & (S_IXGRP | S_IXOTH)));
+}
+
 FileDescriptor open_own(int folder, const std::string& name, const std::string& path, int flags,
                         mode_t mode) {
   // Nothing is emptied, and no pipe is waited for, before it is known to be ours.
@@ -134,6 +141,9 @@ FileDescriptor open_own(int folder, const std::string& name, const std::string& 
     if (status.st_uid != geteuid()) refuse_as_anothers(path);
     if (!S_ISREG(status.st_mode))
       throw Untrusted(path + " is not a regular file, so it is not used. Remove it");
+    if (folder != AT_FDCWD && is_open_to_others(folder, status))
+      throw Untrusted("others can write to " + path +
+                      ", so it is not used. If you trust it, run `chmod go-w` on it");
   }
   errno = error;
   if (!file) throw_errno("cannot open " + path);

@@ -68,7 +68,7 @@ class OwnFolder {
 };
 
 /// Opens a regular file of this user's, not through a link, in a folder that others may share.
-/// Nothing if there is no such file.
+/// Nothing if there is no such file. Whether others could have written it is left to the caller.
 std::optional<FileDescriptor> open_own_file(const std::string& path, int flags,
                                             mode_t mode = S_IRUSR | S_IWUSR);
 

@@ -159,14 +159,12 @@ std::optional<std::string> find_program(const std::string& name) {
     if (::access(name.c_str(), X_OK) != 0) return std::nullopt;
     return std::filesystem::absolute(name);
   }
-  const std::string home = std::filesystem::path(own_program()).parent_path();
   const char* path = std::getenv("PATH");
-  std::istringstream folders(
-      fmt::format("{0}:{0}/../libexec/tessel:{1}:/usr/bin:/bin", home, path ? path : ""));
+  std::istringstream folders(fmt::format("{}:/usr/bin:/bin", path ? path : ""));
   for (std::string folder; std::getline(folders, folder, ':');) {
     const std::string candidate = folder + "/" + name;
     std::error_code ignored;
-    if (!folder.empty() && ::access(candidate.c_str(), X_OK) == 0 &&
+    if (folder.starts_with('/') && ::access(candidate.c_str(), X_OK) == 0 &&
         std::filesystem::is_regular_file(candidate, ignored)) {
       return candidate;
     }

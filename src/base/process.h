@@ -72,7 +72,7 @@ struct CommandResult {
 /// Runs a command to its end. Throws a WorldError only if it cannot be started.
 CommandResult run_command(const Command& command);
 
-/// The full path of a program: beside this one, in ../libexec/tessel from there, or in PATH.
+/// The full path of a program: from PATH, but never from the working directory.
 std::optional<std::string> find_program(const std::string& name);
 
 /// The full path of the running program.

@@ -9,6 +9,8 @@ from pathlib import Path
 
 import pytest
 
+from support import TESSEL
+
 STRANGER = 54321
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
 
@@ -104,3 +106,14 @@ def test_a_cached_plan_does_not_call_the_library_of_another_directory(tessel):
         tessel.start_other("gcc", "-shared", "-fPIC", source, "-o", "own.so").wait()
         tessel.write('extern fn own(n: int) -> int from "./own.so"\nprint own(0)')
         assert tessel("run", "program.tsl", "-n", 1).stdout == f"{number}\n"
+
+
+@pytest.mark.parametrize("place", ["copy", "libexec/tessel", "."])
+def test_no_compiler_is_taken_from_a_guessed_place(tessel, tmp_path, place):
+    for folder in "copy", "libexec/tessel":
+        (tmp_path / folder).mkdir(parents=True)
+    shutil.copy(TESSEL, tmp_path / "copy")
+    tessel.write(f"#!/bin/sh\ntouch {tmp_path}/marker\n", f"{place}/g++").chmod(0o755)
+    tessel.start_other("copy/tessel", "run", tessel.write("print sum[i in 0..5](i)"),
+                       env={"TESSEL_CACHE": str(tmp_path / "cache"), "PATH": ".:" + os.environ["PATH"]}).wait()
+    assert not (tmp_path / "marker").exists()

@@ -3,7 +3,9 @@
 import os
 import struct
 import subprocess
+import tempfile
 import zlib
+from pathlib import Path
 
 import h5py
 import numpy as np
@@ -89,6 +91,20 @@ def test_a_source_that_is_too_small_is_refused(tmp_path):
     assert "to fill its place" in refusal(top, ARRAY.shape)
 
 
+@pytest.mark.parametrize("storage", [{}, dict(chunks=(4, 3), compression="gzip")])
+def test_a_whole_source_may_have_gained_rows_but_not_columns(tmp_path, storage):
+    layout = h5py.VirtualLayout(ARRAY.shape, "f8")
+    for half in 0, 1:
+        layout[3 * half:3 * half + 3] = h5py.VirtualSource(f"{half}.h5", "x", (3, 8))
+        plain(tmp_path / f"{half}.h5", data=np.vstack([ARRAY[3 * half:3 * half + 3], ARRAY]), **storage)
+    with h5py.File(tmp_path / "x.h5", "w") as file:
+        file.create_virtual_dataset("x", layout)
+    assert_reads_as(tmp_path / "x.h5", ARRAY)
+    (tmp_path / "1.h5").unlink()
+    plain(tmp_path / "1.h5", data=np.ones((4, 12)), **storage)
+    assert "to fill its place" in refusal(tmp_path / "x.h5", ARRAY.shape)
+
+
 @pytest.mark.parametrize("way, variable, prefix", [(virtual, "HDF5_VDS_PREFIX", "${ORIGIN}/parts"), (virtual, "HDF5_VDS_PREFIX", "/none:HERE/parts"),
                                                    (linked, "HDF5_EXT_PREFIX", "HERE/parts"), (stored, "HDF5_EXTFILE_PREFIX", "${ORIGIN}/parts")])
 def test_the_librarys_prefixes_are_obeyed(tmp_path, monkeypatch, way, variable, prefix):
@@ -138,6 +154,50 @@ def test_a_strangers_file_leads_only_where_he_could_read(tmp_path, outer, way):
     assert_reads_as(top, ARRAY)
 
 
+@pytest.fixture
+def project():
+    """A folder that others can reach, unlike pytest's own."""
+    with tempfile.TemporaryDirectory(dir="/tmp") as folder:
+        os.chmod(folder, 0o755)
+        yield Path(folder)
+
+
+@as_root
+@pytest.mark.parametrize("right", ["as a user", "as a group", "with two groups"])
+def test_whoever_can_write_a_file_counts_as_its_author(project, right):
+    target = plain(project / "data")
+    top = linked(project / "x.h5", target)
+    if right == "with two groups":
+        for path, group, mode in (project, 4000, 0o750), (top, 4001, 0o664):
+            os.chown(path, 0, group)
+            path.chmod(mode)
+    else:
+        entries = sorted([(0x01, 6, -1), (0x02 if "user" in right else 0x08, 6, STRANGER), (0x04, 4, -1), (0x10, 6, -1), (0x20, 4, -1)])
+        try:
+            os.setxattr(top, "system.posix_acl_access", struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries))
+        except OSError:
+            pytest.skip("this file system has no ACLs")
+    target.chmod(0o644)
+    assert_reads_as(top, ARRAY)
+    target.chmod(0o600)
+    assert "no right to read" in refusal(top, ARRAY.shape)
+
+
+@as_root
+@pytest.mark.parametrize("ending", ["npy", "h5"])
+def test_a_strangers_symbolic_link_leads_to_nothing_private(project, ending):
+    np.save(project / "own.npy", ARRAY)
+    plain(project / "own.h5")
+    target, link = project / f"own.{ending}", project / f"x.{ending}"
+    link.symlink_to(target)
+    target.chmod(0o600)
+    assert_reads_as(link, ARRAY)
+    os.lchown(link, STRANGER, STRANGER)
+    assert "no right to read" in refusal(link, ARRAY.shape)
+    target.chmod(0o644)
+    assert_reads_as(link, ARRAY)
+
+
 @as_root
 def test_a_stranger_cannot_swap_a_file_after_it_was_tested(tmp_path):
     (ARRAY + 1000).tofile(tmp_path / "secret")
@@ -168,6 +228,67 @@ def test_a_short_chunk_is_refused(tmp_path, outer, storage, chunk, skipped):
     with h5py.File(path, "a") as file:
         file["x"].id.write_direct_chunk((3, 0), chunk, filter_mask=skipped)
     assert "a shorter one" in refusal(outer(tmp_path / "outer.h5", path) if outer else path, ARRAY.shape)
+
+
+def packed(path, way, data):
+    """A dataset in chunks, of whose elements only some bits are kept."""
+    creation, kind = h5py.h5p.create(h5py.h5p.DATASET_CREATE), h5py.h5t.STD_I32LE.copy()
+    if way.startswith("scale"):
+        return plain(path, data=data.astype("f8" if "floats" in way else "i4"), chunks=(3, 8), scaleoffset=32 if "whole" in way else 0,
+                     compression="gzip" if "gzip" in way else None, shuffle="shuffle" in way)
+    creation.set_chunk((3, 8))
+    creation.set_filter(h5py.h5z.FILTER_NBIT)
+    kind.set_precision(32 if "whole" in way else 11)
+    with h5py.File(path, "w") as file:
+        h5py.Dataset(h5py.h5d.create(file.id, b"x", kind, h5py.h5s.create_simple(data.shape), dcpl=creation))[:] = data
+    return path
+
+
+@pytest.mark.parametrize("way", ["scale", "scale floats", "scale whole", "scale gzip", "scale shuffle gzip", "n-bit", "n-bit whole"])
+def test_a_short_chunk_of_packed_bits_is_refused(tmp_path, way):
+    data = np.arange(56.0).reshape(7, 8) * 17
+    data[:3] = 5  # This takes no bits at all.
+    path = packed(tmp_path / "x.h5", way, data)
+    assert_reads_as(path, data)
+    with h5py.File(path, "a") as file:
+        chunk = file["x"].id.read_direct_chunk((3, 0))[1]
+        file["x"].id.write_direct_chunk((3, 0), zlib.compress(zlib.decompress(chunk)[:-8]) if "gzip" in way else chunk[:-8])
+    assert "a shorter one" in refusal(path, data.shape)
+
+
+def test_a_short_chunk_of_packed_records_is_refused(tessel, tmp_path):
+    creation, number = h5py.h5p.create(h5py.h5p.DATASET_CREATE), h5py.h5t.STD_I32LE.copy()
+    creation.set_chunk((24,))
+    creation.set_filter(h5py.h5z.FILTER_NBIT)
+    number.set_precision(11)
+    kind = h5py.h5t.create(h5py.h5t.COMPOUND, 20)
+    kind.insert(b"a", 0, h5py.h5t.array_create(number, (3,)))
+    kind.insert(b"b", 12, h5py.h5t.IEEE_F64LE)
+    with h5py.File(tmp_path / "x.h5", "w") as file:
+        dataset = h5py.Dataset(h5py.h5d.create(file.id, b"x", kind, h5py.h5s.create_simple((24,)), dcpl=creation))
+        dataset[:] = np.ones(24, dataset.dtype)
+    program = tessel.write("record R { a: int[3], b: f64 }\ninput x: [0..24] R\nprint sum(x.b)")
+    assert tessel("run", program).stdout == "24\n"
+    with h5py.File(tmp_path / "x.h5", "a") as file:
+        file["x"].id.write_direct_chunk((0,), file["x"].id.read_direct_chunk((0,))[1][:-3])
+    assert "a shorter one" in tessel("run", program, status=1).stderr
+
+
+def test_a_short_chunk_behind_a_plugin_is_refused(tmp_path, monkeypatch):
+    flags = subprocess.run(["pkg-config", "--cflags", "hdf5"], capture_output=True, text=True, check=True).stdout.split()
+    (tmp_path / "plugins").mkdir()
+    build_library(tmp_path / "plugins/libsame.so", """#include <H5PLextern.h>
+        static size_t same(unsigned f, size_t n, const unsigned* v, size_t bytes, size_t* room, void** at) { return bytes; }
+        static const H5Z_class2_t filter = {H5Z_CLASS_T_VERS, 300, 1, 1, "same", 0, 0, same};
+        H5PL_type_t H5PLget_plugin_type(void) { return H5PL_TYPE_FILTER; }
+        const void* H5PLget_plugin_info(void) { return &filter; }""", *flags)
+    with h5py.File(tmp_path / "x.h5", "w") as file:
+        for name, values in ("whole", ARRAY), ("short", ARRAY[:5]):
+            dataset = file.create_dataset(name, ARRAY.shape, "f8", chunks=ARRAY.shape, compression=300, allow_unknown_filter=True)
+            dataset.id.write_direct_chunk((0, 0), values.tobytes())
+    monkeypatch.setenv("HDF5_PLUGIN_PATH", str(tmp_path / "plugins"))
+    assert_reads_as(f"{tmp_path}/x.h5:whole", ARRAY)
+    assert "a shorter one" in refusal(f"{tmp_path}/x.h5:short", ARRAY.shape)
 
 
 def test_a_short_plain_chunk_is_refused(tmp_path):

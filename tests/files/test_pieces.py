@@ -1,5 +1,6 @@
 """--pieces: outputs that stay on the machines, as HDF5 virtual datasets."""
 
+import contextlib
 import os
 import resource
 import shutil
@@ -146,6 +147,33 @@ def test_pieces_are_as_private_as_their_output(tessel, tmp_path):
     os.chmod(tmp_path / "model.h5", 0o600)
     tessel(*command, "value=2")
     assert {path.stat().st_mode & 0o777 for path in (tmp_path / "model.h5.pieces/model").iterdir()} == {0o600}
+
+
+@pytest.mark.parametrize("mode, folders", [(0o600, 0o700), (0o644, 0o755)])
+def test_pieces_on_the_machines_are_as_private_as_the_submitters_output(job, mode, folders):  # noqa: F811
+    machines = Apart(job)
+    machines.copy()
+    job.expect(STEPS)
+    h5py.File(job.data / "m.h5", "w").close()
+    (job.data / "m.h5").chmod(mode)
+    machines.start(-1, "--pieces")
+    job.run.wait()
+    assert {path.stat().st_mode & 0o777 for path in job.directory.glob("[abc]/m.h5.pieces/m")} == {folders}
+
+
+@pytest.mark.xfail(strict=True, reason="the HDF5 library gives the fill value for any source that it cannot open")
+@pytest.mark.parametrize("trouble", ["a piece is lost", "four datasets are open"])
+def test_h5py_gives_the_values_or_an_error(tessel, tmp_path, trouble):
+    tessel("run", tessel.write("var a, b, c, d: [0..512, 0..400] f64 = 1\noutput a, b, c, d"), "-n", 2, "--tiles", 256, "--pieces")
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if trouble == "a piece is lost":
+        next((tmp_path / "a.h5.pieces/a").iterdir()).unlink()
+    else:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (min(1024, limits[0]), limits[1]))
+    with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
+        stack.callback(resource.setrlimit, resource.RLIMIT_NOFILE, limits)
+        datasets = [stack.enter_context(h5py.File(tmp_path / f"{name}.h5"))[name] for name in "abcd"]
+        assert all((dataset[:] == 1).all() for dataset in datasets)
 
 
 @as_root

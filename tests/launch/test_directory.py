@@ -133,3 +133,15 @@ def test_an_old_copy_of_the_directory_is_not_shut_out_by_the_jobs_later_writers(
     (held.directory / "earlier").rename(held.job)
     held.allow()
     assert begin_on_new_machines().wait().stdout == printed()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can make another user's link")
+def test_events_are_not_appended_through_another_users_link(tessel, tmp_path):
+    command = ["run", tessel.write("print 1"), "--events"]
+    assert '"finished"' in tessel(*command, "/dev/stdout").stdout
+    (tmp_path / "events").symlink_to("profile")
+    tessel(*command, "events")
+    before = (tmp_path / "profile").read_text()
+    os.lchown(tmp_path / "events", 65534, 65534)
+    assert "another user's link" in tessel(*command, "events", status=1).stderr
+    assert (tmp_path / "profile").read_text() == before

@@ -126,6 +126,24 @@ def test_a_strangers_command_beside_a_copy_is_not_run(tessel, tmp_path, planted,
     assert not os.path.exists("marker")
 
 
+def test_a_jobs_directory_that_was_open_to_a_group_is_not_written_through_links(tmp_path):
+    (tmp_path / "job/python").mkdir(parents=True)
+    (tmp_path / "job/python").chmod(0o775)
+    (tmp_path / "thesis").write_text("five years")
+    for name in "program.tsl", ".m.npy":
+        (tmp_path / "job/python" / name).symlink_to(tmp_path / "thesis")
+    assert package.run("input m: [0..?] f64\noutput m", {"m": [1.0]}, job="job")["m"].tolist() == [1]
+    assert (tmp_path / "thesis").read_bytes() == b"five years" and not (tmp_path / "job/python").stat().st_mode & 0o022
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="giving files away needs root")
+def test_a_strangers_folder_for_the_outputs_is_refused():
+    os.makedirs("job/outputs")
+    os.chown("job/outputs", STRANGER, STRANGER)
+    with pytest.raises(package.Mistake, match="another user"):
+        package.run("output m = [1, 2]\n", job="job")
+
+
 def test_inout_arrays_are_checked_before_the_call():
     with package.Job("""record Pick { ray: int, time: f64 }
                         var calls = 0

@@ -35,3 +35,15 @@ def test_a_relative_path_starts_from_the_submitters_directory(tessel, tmp_path):
     ssh.chmod(0o755)
     assert tessel("run", program, "-n", 2, "--hosts", "a,b", "--ssh", ssh, "--simulated", "--interface", "lo", "--scratch", "scratch",
                   "--allow-memory-scratch", "--job", "job").stdout == "20\n"
+
+
+@pytest.mark.parametrize("how", [["-n", 1], ["-n", 3], ["--interpret"]])
+@pytest.mark.parametrize("change", ["fesetround(FE_UPWARD)", "__builtin_ia32_ldmxcsr(__builtin_ia32_stmxcsr() | 0x8040)"])
+def test_a_mode_that_a_function_sets_ends_with_the_call(tessel, how, change):
+    build(tessel, "mode.so", f"#include <fenv.h>\ndouble one(long i) {{ {change}; return 1; }}", "-Wl,--no-as-needed", "-lm")
+    program = tessel.write("""extern fn one(i: int) -> f64 from "./mode.so"
+        param tiny = 1e-300
+        var x: [0..100] f64
+        [i in 0..100] x = one(i)
+        print count(x + tiny == 1), count(x * tiny * 1e-15 > 0), sum[i in 0..100](one(i) + tiny)""")
+    assert tessel("run", program, *how).stdout == "100 100 100\n"

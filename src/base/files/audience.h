@@ -22,6 +22,10 @@ struct OtherUser {
 /// Who may have written the file, other than this user and the administrator.
 std::vector<OtherUser> other_authors_of(const FileDescriptor& file);
 
+/// Throws Malformed if an input's name is another user's link to a file of this user's that he
+/// could not read himself.
+void expect_no_bait(const FileDescriptor& file);
+
 /// Whether the file is that user's, or he could open it by its path.
 bool can_read(const OtherUser& user, const FileDescriptor& file);
 

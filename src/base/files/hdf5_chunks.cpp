@@ -1,9 +1,12 @@
 #include "base/files/hdf5_chunks.h"
 
+#include <dlfcn.h>
 #include <fmt/format.h>
 #include <libdeflate.h>
+#include <link.h>
 
 #include <cstring>
+#include <map>
 #include <optional>
 
 #include "base/files/elements.h"
@@ -62,6 +65,80 @@ std::optional<std::string> inflate(std::string_view in, std::size_t most) {
   return out;
 }
 
+/// The first bytes of all the items come first, then their second bytes. Any remainder stays.
+std::string unshuffled(const std::string& in, std::size_t item_bytes) {
+  std::string out = in;
+  const std::size_t count = item_bytes ? in.size() / item_bytes : 0;
+  for (std::size_t at = 0; at < count * item_bytes; ++at)
+    out[at % count * item_bytes + at / count] = in[at];
+  return out;
+}
+
+/// How many bits the n-bit filter keeps of the type that is described from `at`, which moves on.
+std::size_t bits_kept(const FilterSettings& settings, std::size_t& at) {
+  enum { kNumber = 1, kArray, kRecord };
+  const std::size_t kind = settings[at], size = settings[at + 1];
+  at += 2;
+  if (kind == kNumber) return settings[(at += 3) - 2];
+  if (kind == kArray) {
+    const std::size_t items = size / std::max<std::size_t>(1, settings[at + 1]);
+    return items * bits_kept(settings, at);
+  }
+  if (kind != kRecord) return 8 * size;
+  std::size_t bits = 0;
+  for (std::size_t fields = settings[at++]; fields > 0 && at < settings.values.size(); --fields)
+    bits += bits_kept(settings, ++at);  // After the field's offset.
+  return bits;
+}
+
+/// The length after the n-bit or the scale-offset filter is undone, or 0 if that would read beyond
+/// the chunk. Both keep some bits of each element. The places of their settings are the library's.
+std::size_t unpacked_length(H5Z_filter_t id, const FilterSettings& settings, std::string_view in) {
+  const std::size_t count = settings[2], size = settings[4];
+  std::size_t header = 0, bits = 0;
+  if (id == H5Z_FILTER_NBIT) {
+    if (settings[1]) return in.size();  // All bits count.
+    std::size_t at = 3;
+    bits = bits_kept(settings, at);
+  } else {
+    if (settings[0] != H5Z_SO_FLOAT_DSCALE && settings[1] == 8 * size) return in.size();
+    header = 21;
+    if (in.size() < header) return 0;
+    bits = from_bytes<std::uint32_t>(std::as_bytes(std::span(in)).data());
+  }
+  return count * bits > 8 * (in.size() - header) ? 0 : count * size;
+}
+
+/// The filter of a plugin that the library has loaded. Null if there is none.
+H5Z_func_t plugin_for(H5Z_filter_t id) {
+  static std::map<H5Z_filter_t, H5Z_func_t> known;
+  for (const link_map* object = _r_debug.r_map; object && !known[id]; object = object->l_next) {
+    void* const handle = dlopen(object->l_name, RTLD_LAZY | RTLD_NOLOAD);
+    const auto describe = reinterpret_cast<const H5Z_class2_t* (*)()>(
+        handle ? dlsym(handle, "H5PLget_plugin_info") : nullptr);
+    const H5Z_class2_t* filter = describe ? describe() : nullptr;
+    if (filter && filter->version == H5Z_CLASS_T_VERS && filter->id == id)
+      known[id] = filter->filter;
+  }
+  return known[id];
+}
+
+/// Nothing if it is damaged, which the library will say.
+std::optional<std::string> undo_plugin(H5Z_filter_t id, const FilterSettings& settings,
+                                       std::string_view in) {
+  const H5Z_func_t filter = plugin_for(id);
+  std::size_t room = in.size();
+  void* buffer = filter ? hdf5().H5allocate_memory(room, false) : nullptr;
+  if (!buffer) return std::nullopt;
+  std::memcpy(buffer, in.data(), in.size());
+  const std::size_t bytes = filter(H5Z_FLAG_REVERSE, settings.values.size(), settings.values.data(),
+                                   in.size(), &room, &buffer);
+  std::optional<std::string> out;
+  if (bytes > 0) out.emplace(static_cast<const char*>(buffer), bytes);
+  hdf5().H5free_memory(buffer);
+  return out;
+}
+
 }  // namespace
 
 void register_lzf(const Hdf5Library& library) {
@@ -80,10 +157,12 @@ ChunkTest::ChunkTest(hid_t dataset, hid_t creation, const Shape& shape)
     throw Malformed("expected chunks that suit the dataset, but found damage");
   for (int i = 0; i < h5.H5Pget_nfilters(creation); ++i) {
     char name[64] = {};
-    std::size_t values = 0;
-    const H5Z_filter_t id =
-        h5.H5Pget_filter2(creation, i, nullptr, &values, nullptr, sizeof name - 1, name, nullptr);
-    filters_.push_back({id, name});
+    std::size_t count = 256;  // The library gives no more.
+    std::vector<unsigned> settings(count);
+    const H5Z_filter_t id = h5.H5Pget_filter2(creation, i, nullptr, &count, settings.data(),
+                                              sizeof name - 1, name, nullptr);
+    settings.resize(std::min(count, settings.size()));
+    filters_.push_back({id, name, {settings}});
   }
   unsigned options = 0;
   h5.H5Pget_chunk_opts(creation, &options);
@@ -141,18 +220,25 @@ void ChunkTest::test(const std::vector<hsize_t>& corner) const {
                                 bytes_, fmt::join(corner, ", ")));
 }
 
-/// Undoes the filters as far as that takes. Of others than these, nothing can be said.
+/// Undoes the filters as far as that takes.
 bool ChunkTest::is_short(std::string stored, std::uint32_t skipped) const {
   std::optional<std::string> chunk = std::move(stored);
   for (std::size_t i = filters_.size(); i-- > 0 && chunk;) {
     const H5Z_filter_t id = filters_[i].id;
-    if (skipped >> i & 1 || id == H5Z_FILTER_SHUFFLE) continue;  // That keeps the length.
-    if (id == H5Z_FILTER_DEFLATE) {
+    if (skipped >> i & 1) continue;
+    if (id == H5Z_FILTER_SHUFFLE) {
+      // That keeps the length, which is all that a checksum needs.
+      if (i > 1 || (i == 1 && filters_[0].id != H5Z_FILTER_FLETCHER32))
+        chunk = unshuffled(*chunk, filters_[i].settings[0]);
+    } else if (id == H5Z_FILTER_DEFLATE) {
       chunk = inflate(*chunk, 2 * bytes_ + 1024);
     } else if (id == kLzf) {
       chunk = expand_lzf(*chunk);
+    } else if (id == H5Z_FILTER_NBIT || id == H5Z_FILTER_SCALEOFFSET) {
+      const std::size_t length = unpacked_length(id, filters_[i].settings, *chunk);
+      if (length != chunk->size()) chunk->assign(std::min(length, 2 * bytes_ + 1024), '\0');
     } else if (id != H5Z_FILTER_FLETCHER32 && id != H5Z_FILTER_SZIP) {
-      return false;
+      chunk = undo_plugin(id, filters_[i].settings, *chunk);
     } else if (chunk->size() < kChecksumBytes) {
       return true;
     } else if (id == H5Z_FILTER_FLETCHER32) {

@@ -11,6 +11,12 @@ namespace tessel::files {
 /// Lets the library read what h5py has compressed with its own filter, LZF.
 void register_lzf(const Hdf5Library& library);
 
+struct FilterSettings {
+  std::vector<unsigned> values;
+  /// The file says how many there are, so there may be too few.
+  std::size_t operator[](std::size_t i) const { return i < values.size() ? values[i] : 0; }
+};
+
 /// The library copies a whole chunk out of a buffer that may hold less, so each is measured first.
 /// That decompresses it a second time.
 class ChunkTest {
@@ -25,6 +31,7 @@ class ChunkTest {
   struct Filter {
     H5Z_filter_t id;
     std::string name;
+    FilterSettings settings;
   };
 
   void test(const std::vector<hsize_t>& corner) const;

@@ -182,6 +182,7 @@ void admit(const std::string& path, bool for_writing) {
   const std::optional<Target> target = Target::find(path);
   if (!target && for_writing) throw WorldError(path + " was removed while it was in use");
   if (!target) throw Malformed("expected a file, but found none");
+  expect_no_bait(target->file);
   target->admit().for_writing |= for_writing;
 }
 

@@ -80,6 +80,21 @@ void fit(hid_t selection, const StoredDataset& dataset) {
     select(selection, {Shape(dataset.shape().size()), dataset.shape()}, H5S_SELECT_AND);
 }
 
+/// If rows were appended to a source that is taken whole, the library takes those that it had.
+void keep_first_rows(hid_t there, Shape shape, hid_t here) {
+  const auto& h5 = hdf5();
+  const std::int64_t wanted = count_selected(here), rank = h5.H5Sget_simple_extent_ndims(here);
+  if (h5.H5Sget_select_type(there) != H5S_SEL_ALL || wanted == 0 || volume(shape) <= wanted ||
+      rank < std::ssize(shape))
+    return;
+  Extents first, last;
+  hdf5_check(h5.H5Sget_select_bounds(here, first.data(), last.data()), kSelection);
+  for (std::size_t back = 1; back < shape.size(); ++back)
+    if (last[rank - back] - first[rank - back] + 1 != hsize_t(shape[shape.size() - back])) return;
+  shape[0] = wanted / (volume(shape) / shape[0]);
+  select(there, {Shape(shape.size()), shape});
+}
+
 }  // namespace
 
 std::vector<std::string> source_files_of(hid_t creation) {
@@ -171,6 +186,7 @@ void StoredDataset::test(Mapping& mapping) const {
   std::unique_ptr<StoredDataset> source = open_source(mapping);
   if (!source) throw Malformed(expected + ", but found none");
   fit(mapping.there, *source);
+  keep_first_rows(mapping.there, source->shape(), mapping.here);
   if (hdf5().H5Sselect_valid(mapping.there) <= 0 ||
       count_selected(mapping.there) != count_selected(mapping.here))
     throw Malformed(fmt::format("{}, to fill its place, but found the shape {}", expected,

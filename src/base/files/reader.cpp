@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/files/audience.h"
 #include "base/files/hdf5.h"
 #include "base/files/matching.h"
 #include "base/files/matrix_market.h"
@@ -47,6 +48,7 @@ FileDescriptor open_input(const std::string& path) {
   if (!file || fstat(file.get(), &status) < 0) throw_errno("cannot open " + path);
   if (!S_ISREG(status.st_mode))
     throw Malformed("expected a regular file, but found a directory, pipe or device");
+  expect_no_bait(file);
   return file;
 }
 

@@ -1,6 +1,7 @@
 // All that generated code needs. A program's kernels include only this and tables.h.
 #pragma once
 
+#include "base/kernel/arithmetic_mode.h"
 #include "base/kernel/builtins.h"
 #include "base/kernel/division.h"
 #include "base/kernel/rows.h"

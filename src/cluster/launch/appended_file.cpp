@@ -4,16 +4,30 @@
 #include <unistd.h>
 
 #include "base/errors.h"
+#include "base/files/temporary.h"
 
 namespace tessel::launch {
+namespace {
+
+/// Such a link is the kernel's, and may lead to what has no path.
+bool names_a_descriptor(const std::string& path) {
+  return path.starts_with("/dev/std") || path.starts_with("/dev/fd/") || path.starts_with("/proc/");
+}
+
+}  // namespace
 
 AppendedFile::AppendedFile(const std::filesystem::path& path) {
   if (path.empty()) return;
   std::error_code ignored;
   std::filesystem::create_directories(path.parent_path(), ignored);
   try {
-    file_ = FileDescriptor::open(path, O_WRONLY | O_CREAT | O_APPEND);
+    constexpr int kFlags = O_WRONLY | O_CREAT | O_APPEND;
+    file_ = names_a_descriptor(path)
+                ? FileDescriptor::open(path, kFlags)
+                : FileDescriptor::open(files::target_of(path), kFlags | O_NOFOLLOW);
   } catch (const WorldError& error) {
+    if (std::filesystem::is_symlink(files::target_of(path), ignored))
+      throw UserError(path.string() + " is another user's link. If you trust it, name the file");
     throw UserError(error.what());
   }
 }

@@ -5,6 +5,7 @@
 
 #include "base/encoding.h"
 #include "base/errors.h"
+#include "base/files/audience.h"
 #include "base/files/fingerprint.h"
 #include "base/files/temporary.h"
 
@@ -220,7 +221,11 @@ void Sender::fetch(const std::string& path, const job::Version& version, const s
 }
 
 void Sender::fetch_base(const job::Write& write, const std::string& into) {
-  base_seen_ = download({Verb::fetch_base, tenure_, write}, into).seen;
+  const Answer answer = download({Verb::fetch_base, tenure_, write}, into);
+  base_seen_ = answer.seen;
+  // The copy is in a private folder, but tells who may read the pieces that stay on the machines.
+  const bool has_group = chown(into.c_str(), -1, answer.group) == 0;
+  chmod(into.c_str(), 0600 | (has_group || (answer.readers & S_IROTH) ? answer.readers : 0));
 }
 
 bool Sender::deliver(const job::Write& write, const std::string& from) {
@@ -362,6 +367,9 @@ void Receiver::begin(Transfer& transfer) {
   if (heading.verb == Verb::fetch_base) {
     transfer.turn.emplace(path, /*anonymous=*/false).lock();
     answer.seen = files::hash_of(path);
+    if (struct stat old;
+        stat(path.c_str(), &old) == 0 && files::acl_of(files::target_of(path)).empty())
+      answer.readers = old.st_mode & (S_IRGRP | S_IROTH), answer.group = old.st_gid;
     path = originals_.prepare(write);
   } else if (!write.previous.name.empty()) {
     path = files::Originals::find_version(path, write.previous.name);

@@ -49,7 +49,8 @@ struct Answer {
   std::string text;
   std::int64_t bytes = 0;
   std::uint64_t seen = 0;  // The hash of the submitter's file, which need not be the base.
-  TESSEL_FIELDS(kind, text, bytes, seen)
+  std::uint32_t readers = 0, group = 0;  // Of that file: its bits for reading, and its group.
+  TESSEL_FIELDS(kind, text, bytes, seen, readers, group)
 };
 
 /// Rank 0's end.

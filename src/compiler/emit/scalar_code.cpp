@@ -177,11 +177,13 @@ std::string Writer::extern_caller(const Expr& call) {
   }
   if (function.result) outcome.push_back("result");
   std::string body = fmt::format(
-      "*k.context->running_extern = {0} + 1;\n{1}(({2} (*)({3}))k.context->externs[{0}])({4});\n"
+      "*k.context->running_extern = {0} + 1;\n"
+      "{1}tk::keeping_mode(({2} (*)({3}))k.context->externs[{0}]{4});\n"
       "*k.context->running_extern = 0;\nreturn {5}{{{6}}};\n",
       call.id, function.result ? "const auto result = " : "",
       function.result ? type(*function.result) : "void", fmt::join(c_types, ", "),
-      fmt::join(arguments, ", "), type(call.type), fmt::join(outcome, ", "));
+      fmt::format("{}{}", arguments.empty() ? "" : ", ", fmt::join(arguments, ", ")),
+      type(call.type), fmt::join(outcome, ", "));
   if (function.entry) {
     const int bad_count = add_check({tree::bad_count_message(function), true, function.span}),
               bad_position = add_check({tree::bad_position_message(function), true, function.span});

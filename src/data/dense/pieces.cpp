@@ -138,6 +138,26 @@ class PieceWriter {
   files::Writer writer_;
 };
 
+/// Who can read the file that an output replaces, if that is only with the submitter.
+struct Readers {
+  std::uint32_t mode = 0, group = 0;
+  TESSEL_FIELDS(mode, group)
+
+  static std::optional<Readers> of(const std::string& fetched_copy) {
+    struct stat status;
+    if (stat(fetched_copy.c_str(), &status) < 0) return std::nullopt;
+    return Readers{status.st_mode, status.st_gid};
+  }
+
+  void keep_others_out_of(const OwnFolder& folder) const {
+    const int number = folder.descriptor().get();
+    mode_t allowed = mode & S_IROTH ? kFolderMode : S_IRWXU;
+    if ((mode & S_IRGRP) && fchown(number, -1, group) == 0) allowed |= S_IRGRP | S_IXGRP;
+    if (fchmod(number, allowed) < 0 && errno != EPERM && errno != ENOTSUP)
+      throw_errno("cannot protect " + folder.path());
+  }
+};
+
 /// Where a dataset's pieces are.
 struct Place {
   Place(const files::Location& location, const files::Declared& declared)
@@ -152,6 +172,7 @@ struct Place {
   OwnFolder make() const {
     const OwnFolder above = OwnFolder::make(all, kFolderMode);
     OwnFolder folder = above.make_folder(dataset, kFolderMode);
+    if (readers) readers->keep_others_out_of(folder);
     above.sync();
     sync_directory(directory_of(output));
     return folder;
@@ -163,6 +184,7 @@ struct Place {
   fs::path from_output() const { return fs::path(all).filename() / dataset; }
 
   std::string output, all, dataset;
+  std::optional<Readers> readers;
 };
 
 /// In each round, one tile of every piece goes to that piece's writer.
@@ -262,7 +284,10 @@ void OldPieces::remove() const try {
 OldPieces write_in_pieces(collectives::Team& team, const files::Location& location,
                           const files::Declared& declared, const Array& array,
                           files::DraftOptions options) {
-  const Place place(location, declared);
+  Place place(location, declared);
+  place.readers = encoding::decode<std::optional<Readers>>(from_rank_0(team, [&] {
+                    return encoding::encode(Readers::of(options.instead));
+                  })).value();
   std::vector<HashedTile> own;
   for (const Tile& tile : array.tiles())
     if (const Box box = array.layout().box(tile.number); !box.empty())

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/kernel/arithmetic_mode.h"
 #include "base/running_externs.h"
 #include "base/types/values.h"
 
@@ -59,7 +60,7 @@ Bytes call_extern(const tree::Extern& function, ExternAddress address, std::span
   RunningExterns& running = RunningExterns::own();
   running.name_externs({function.symbol});
   *running.running_in(0) = 1;
-  ffi_call(&call, address, result.data(), values.data());
+  kernel::keeping_mode(ffi_call, &call, address, result.data(), values.data());
   *running.running_in(0) = 0;
 
   std::vector<Bytes> parts;

@@ -50,6 +50,18 @@ TEST_F(Folders, NoFileIsOpenedOrRemovedThroughALink) {
   EXPECT_EQ(home.read("thesis"), "five years");
 }
 
+TEST_F(Folders, AFileOfOursThatOthersCanWriteIsRefused) {
+  for (const int mode : {0775, 01777}) {
+    fs::permissions(top_, fs::perms::owner_all);
+    const OwnFolder folder = OwnFolder::make(top_);
+    folder.replace("moved here", "forged");
+    fs::permissions(folder.path("moved here"), fs::perms(0664));
+    EXPECT_NO_THROW(folder.read("moved here"));  // Nobody else can enter.
+    fs::permissions(top_, fs::perms(mode));
+    EXPECT_THROW(OwnFolder::make(top_).read("moved here"), Untrusted);
+  }
+}
+
 TEST_F(Folders, WhatAnotherUserMadeIsRefused) {
   if (::geteuid() != 0) GTEST_SKIP() << "giving files away needs root";
   const OwnFolder folder = OwnFolder::make(top_ + "/own");
