@@ -112,7 +112,9 @@ std::size_t unpacked_length(H5Z_filter_t id, const FilterSettings& settings, std
 /// The filter of a plugin that the library has loaded. Null if there is none.
 H5Z_func_t plugin_for(H5Z_filter_t id) {
   static std::map<H5Z_filter_t, H5Z_func_t> known;
-  for (const link_map* object = _r_debug.r_map; object && !known[id]; object = object->l_next) {
+  link_map* object = nullptr;
+  dlinfo(dlopen(nullptr, RTLD_LAZY), RTLD_DI_LINKMAP, &object);
+  for (; object && !known[id]; object = object->l_next) {
     void* const handle = dlopen(object->l_name, RTLD_LAZY | RTLD_NOLOAD);
     const auto describe = reinterpret_cast<const H5Z_class2_t* (*)()>(
         handle ? dlsym(handle, "H5PLget_plugin_info") : nullptr);
