@@ -7,6 +7,7 @@ archive. `OwnFolder` read it.
 
 **Fix.** `OwnFolder` refuses a file that others can write, unless nobody else can enter its folder.
 
-**Cost.** After `chmod -R g+w` a job's files are refused until that is undone, as its keys already were.
+**Cost.** After `chmod -R 775` a job cannot be resumed until that is undone, as was already so for its keys. A first version judged each file as it was
+opened, which ended a running job's command after such a `chmod`; so a folder is judged once, when it is opened.
 
 **Test.** `Folders.AFileOfOursThatOthersCanWriteIsRefused` in `tests/unit/base/own_folder_test.cpp`.

@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <climits>
 #include <cstdio>
@@ -121,15 +122,8 @@ FileDescriptor claim(const FileDescriptor& step, const std::string& path) {
   return folder;
 }
 
-/// Whoever can write to a file of ours could also have moved or linked it here, before `claim`.
-bool is_open_to_others(int folder, const struct stat& file) {
-  struct stat above;
-  return (file.st_mode & kOthersWrite) &&
-         (fstat(folder, &above) < 0 || (above.st_mode & (S_IXGRP | S_IXOTH)));
-}
-
 FileDescriptor open_own(int folder, const std::string& name, const std::string& path, int flags,
-                        mode_t mode) {
+                        mode_t mode, bool is_suspect) {
   // Nothing is emptied, and no pipe is waited for, before it is known to be ours.
   const int careful = (flags & ~O_TRUNC) | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC;
   FileDescriptor file(TEMP_FAILURE_RETRY(openat(folder, name.c_str(), careful, mode)), path);
@@ -141,9 +135,9 @@ FileDescriptor open_own(int folder, const std::string& name, const std::string& 
     if (status.st_uid != geteuid()) refuse_as_anothers(path);
     if (!S_ISREG(status.st_mode))
       throw Untrusted(path + " is not a regular file, so it is not used. Remove it");
-    if (folder != AT_FDCWD && is_open_to_others(folder, status))
+    if (is_suspect && (status.st_mode & kOthersWrite))
       throw Untrusted("others can write to " + path +
-                      ", so it is not used. If you trust it, run `chmod go-w` on it");
+                      ", so it is not used. If you trust them, run `chmod -R go=` on its folder");
   }
   errno = error;
   if (!file) throw_errno("cannot open " + path);
@@ -180,7 +174,25 @@ void remove_in(int folder, const std::string& name, const std::string& path) {
     throw_errno("cannot remove " + path);
 }
 
+/// Whoever can write to a file of ours could have moved or linked it into a folder, until `claim`
+/// closed that. This is asked only then, so that a later `chmod -R` does not end a running job.
+bool may_hold_forgeries(const FileDescriptor& folder) {
+  constexpr mode_t kOthersEnter = S_IXGRP | S_IXOTH;
+  const mode_t mode = status_of(folder).st_mode;
+  if (!(mode & kOthersEnter)) return false;
+  if (mode & kOthersWrite) return true;  // It is sticky.
+  return std::ranges::any_of(names_in(folder.get(), folder.name()), [&](const std::string& name) {
+    struct stat entry;
+    if (fstatat(folder.get(), name.c_str(), &entry, AT_SYMLINK_NOFOLLOW) < 0)
+      return errno != ENOENT;
+    return (entry.st_mode & (S_ISDIR(entry.st_mode) ? kOthersEnter : kOthersWrite)) != 0;
+  });
+}
+
 }  // namespace
+
+OwnFolder::OwnFolder(FileDescriptor folder, bool is_suspect)
+    : folder_(std::move(folder)), is_suspect_(is_suspect && may_hold_forgeries(folder_)) {}
 
 OwnFolder OwnFolder::make(const std::string& path, mode_t mode) {
   FileDescriptor folder = claim(Walk(mode).follow(AT_FDCWD, {}, path), path);
@@ -197,23 +209,23 @@ std::optional<OwnFolder> OwnFolder::find(const std::string& path) {
 OwnFolder OwnFolder::make_folder(const std::string& name, mode_t mode) const {
   FileDescriptor folder = claim(Walk(mode).follow(folder_.get(), path(), name), path(name));
   if (!folder) throw_absent(path(name));
-  return OwnFolder(std::move(folder));
+  return OwnFolder(std::move(folder), is_suspect_);
 }
 
 std::optional<OwnFolder> OwnFolder::find_folder(const std::string& name) const {
   FileDescriptor folder = claim(Walk(std::nullopt).follow(folder_.get(), path(), name), path(name));
   if (!folder) return std::nullopt;
-  return OwnFolder(std::move(folder));
+  return OwnFolder(std::move(folder), is_suspect_);
 }
 
 FileDescriptor OwnFolder::open(const std::string& name, int flags, mode_t mode) const {
-  FileDescriptor file = open_own(folder_.get(), name, path(name), flags, mode);
+  FileDescriptor file = open_own(folder_.get(), name, path(name), flags, mode, is_suspect_);
   if (!file) throw_absent(path(name));
   return file;
 }
 
 std::optional<FileDescriptor> OwnFolder::open_if_present(const std::string& name, int flags) const {
-  FileDescriptor file = open_own(folder_.get(), name, path(name), flags & ~O_CREAT, 0);
+  FileDescriptor file = open_own(folder_.get(), name, path(name), flags & ~O_CREAT, 0, is_suspect_);
   if (!file) return std::nullopt;
   return file;
 }
@@ -271,7 +283,7 @@ bool OwnFolder::is_at_its_path() const {
 }
 
 std::optional<FileDescriptor> open_own_file(const std::string& path, int flags, mode_t mode) {
-  FileDescriptor file = open_own(AT_FDCWD, path, path, flags, mode);
+  FileDescriptor file = open_own(AT_FDCWD, path, path, flags, mode, /*is_suspect=*/false);
   if (!file) return std::nullopt;
   return file;
 }

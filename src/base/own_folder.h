@@ -62,9 +62,10 @@ class OwnFolder {
   bool is_at_its_path() const;
 
  private:
-  explicit OwnFolder(FileDescriptor folder) : folder_(std::move(folder)) {}
+  explicit OwnFolder(FileDescriptor folder, bool is_suspect = true);
 
   FileDescriptor folder_;
+  bool is_suspect_;  // Then a file in it that others can write is refused.
 };
 
 /// Opens a regular file of this user's, not through a link, in a folder that others may share.

@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import stat
+import subprocess
 
 import numpy as np
 import pytest
@@ -145,3 +146,14 @@ def test_events_are_not_appended_through_another_users_link(tessel, tmp_path):
     os.lchown(tmp_path / "events", 65534, 65534)
     assert "another user's link" in tessel(*command, "events", status=1).stderr
     assert (tmp_path / "profile").read_text() == before
+
+
+@pytest.mark.parametrize("is_made_by_the_user", [False, True])
+def test_a_running_job_survives_the_opening_of_its_project_to_a_group(held, tmp_path_factory, is_made_by_the_user):
+    if is_made_by_the_user:
+        held.job.mkdir(0o755)
+    run = held.submit(*SIMULATED, "--archive", "archive", "--scratch", tmp_path_factory.mktemp("scratch"))
+    held.run_to(60)
+    subprocess.run(["chmod", "-R", "775", held.directory], check=False)  # Drafts come and go.
+    held.allow()
+    assert run.wait().stdout == printed()

@@ -56,8 +56,10 @@ TEST_F(Folders, AFileOfOursThatOthersCanWriteIsRefused) {
     const OwnFolder folder = OwnFolder::make(top_);
     folder.replace("moved here", "forged");
     fs::permissions(folder.path("moved here"), fs::perms(0664));
-    EXPECT_NO_THROW(folder.read("moved here"));  // Nobody else can enter.
+    EXPECT_NO_THROW(OwnFolder::make(top_).read("moved here"));  // Nobody else can enter.
     fs::permissions(top_, fs::perms(mode));
+    EXPECT_NO_THROW(folder.read("moved here"));  // It was safe when it was opened.
+    EXPECT_THROW(OwnFolder::make(top_).read("moved here"), Untrusted);
     EXPECT_THROW(OwnFolder::make(top_).read("moved here"), Untrusted);
   }
 }
