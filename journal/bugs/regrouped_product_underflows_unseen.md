@@ -4,12 +4,9 @@
 
 **Cause.** Tiny products were sought only if the matrix had an entry over 2^52, since they could not be told from plain zeros.
 
-**Fix.** `multiply_first`, which has both factors, feeds a mark for a product that overflowed or that underflowed to zero (`kernel/range_marks.h`).
-The job stops if the largest entry could have brought an underflow back into range. If `w` or `u` is a scalar, nothing is regrouped any more, so the
-answer is as written.
+**Fix.** Nothing is regrouped any more. The vector holds both `w` and `u`, or the kernel holds the one that is a scalar, and each term is computed as written.
 
-**Cost.** One more look at the vector in each regrouped product, and one more multiplication for each entry with a scalar. A job whose `w * u` is
-subnormal, with entries over 1, may now stop; the message says what to write.
+**Cost.** One more multiplication for each entry, and twice the bytes for that vector. The last bits of such sums have changed. A first attempt kept the regrouping
+and stopped the job when `w * u` left the range: see `fading_product_stops_the_job`.
 
-**Test.** `tests/sparse/test_as_if_dense.py`: `test_an_underflow_that_an_entry_would_have_prevented_is_an_error`,
-`test_a_product_with_a_scalar_is_computed_as_written`.
+**Test.** `tests/sparse/test_as_if_dense.py`: `test_three_factors_overflow_and_underflow_as_written`, `test_a_product_with_a_scalar_is_computed_as_written`.

@@ -4,7 +4,7 @@
 
 **Cause.** The test saw only the product of the two factors.
 
-**Fix.** See [regrouped_product_underflows_unseen](regrouped_product_underflows_unseen.md): true zeros and infinities get no mark.
+**Fix.** See [regrouped_product_underflows_unseen](regrouped_product_underflows_unseen.md): the term is computed as written.
 
 **Cost.** As there.
 

@@ -7,8 +7,8 @@
 **Fix.** `lower/strays.cpp` is a query's last test. The subscripts' bounds usually settle it. Otherwise those outside are counted, and if there is one
 the statement visits every index and meets the error.
 
-**Cost.** A key that is read from an array costs a pass over that, and a round. One that follows all the indices and has no plain bounds, as `label[i]
-* 3 + label[j]`, is now evaluated at every index; `clamp` or `%` around it spares that.
+**Cost.** A key that is read from an array costs a pass over that, and a round. One that follows all the indices and has no plain bounds is evaluated at every
+index, if there are at most 2^30: see `keyed_sum_of_a_vast_array_never_ends`.
 
 **Test.** `tests/sparse/test_as_if_dense.py`: `test_a_key_or_store_outside_is_an_error_at_a_zero_too`,
 `test_keys_that_stay_inside_leave_a_vast_array_unvisited`.

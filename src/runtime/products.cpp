@@ -45,7 +45,7 @@ BoundProduct::BoundProduct(Worker& worker, const plan::Product& planned,
     : product(std::move(matrix), planned.transposed, arithmetic_of(worker, planned)) {
   if (planned.inspected)
     non_finite.emplace(product, planned.transposed, *planned.inspected, planned.lanes,
-                       planned.is_regrouped);
+                       planned.factors);
   if (planned.fusion) fused = worker.kernels.product_kernel(planned.fusion->kernel);
 }
 
@@ -116,19 +116,15 @@ BoundProduct& Products::begin_feed(plan::ProductId id, const dense::Layout& layo
 bool Products::check_vector(const plan::Product& planned, sparse::NonFinite& non_finite) {
   const double kSmallMatrix = threshold<double>(1 << 20, 8);
   Progress& progress = worker_.progress;
-  const auto stop_if = [&](bool fails, int check) {
-    if (fails) worker_.traps.note({.moment = progress.moment, .details = {.check = check}});
-    worker_.traps.suspect();
-  };
-  const sparse::NonFinite::Found found = non_finite.found();
   non_finite.skip();
-  if (planned.is_regrouped) stop_if(found.left_range, planned.leaves_range);
   Instance& matrix = worker_.instances[planned.matrix];
   if (!matrix.is_sparse() || worker_.plan.arrays[matrix.declared_as].storage == Storage::sparse)
     return false;
   if (planned.repeats && worker_.team.tiles() > 1 && matrix.sparse->shape().size() > kSmallMatrix &&
       progress.iterations > 0 && !progress.products_met_nan) {
-    stop_if(found.any, planned.meets_zeros);
+    if (non_finite.has_found_any())
+      worker_.traps.note({.moment = progress.moment, .details = {.check = planned.meets_zeros}});
+    worker_.traps.suspect();
     return false;
   }
   const bool spreads = non_finite.prepare(worker_.team, for_each_tile_);

@@ -43,7 +43,8 @@ def test_a_convergence_test_takes_one_round(run, condition, test):
 
 
 @pytest.mark.parametrize("test", ["if min(d) > 0 and sum(12 div d) > 0 { print 1 }", "if min(d) == 0 { break }\nprint sum(12 div d)",
-                                  "if min(d) > 0 and slow(d) > 0 { print 1 }", "if max(d) < 4 and sum(d[d + 1]) > 0 { print 1 }"])
+                                  "if min(d) > 0 and slow(d) > 0 { print 1 }", "if max(d) < 4 and sum(d[d + 1]) > 0 { print 1 }",
+                                  "if max(d) < 4 and quantile_of(4, 0.5)(f64(d)) > 0 { print 1 }"])
 def test_a_reduction_that_its_test_protects_stays_behind_it(run, test):
     assert run("""
         reduction slow(x: int) commutative {
@@ -55,6 +56,14 @@ def test_a_reduction_that_its_test_protects_stays_behind_it(run, test):
         var d: [0..9] int
         [i in 0..9] d = i
         iterate k in 0..3 {""" + f"\n{test}\n}}", "-n", 2)[0] == ""
+
+
+def test_a_vast_reduction_does_not_join_a_narrow_one_unasked(run):
+    assert run("""
+        region R = [0..1000000]
+        let near = sum[i in R, j in R where abs(i - j) <= 1](f64(i - j))
+        print near > 5 and sum[i in R, j in R](sin(f64(i * j))) > 0
+        """, "-n", 2)[0] == "false\n"
 
 
 @still_open("large_states_take_a_round_each")

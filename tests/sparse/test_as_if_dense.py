@@ -200,10 +200,14 @@ print "{{y[5]:.6e}}"
 UNDERFLOWS = [(4e15, 2.7e-162, ""), (4e15, 5e-156, "flush subnormals"), (1000, 1e-155, "flush subnormals")]
 
 
-@pytest.mark.parametrize("entry, factor, mode", UNDERFLOWS)
-def test_an_underflow_that_an_entry_would_have_prevented_is_an_error(tessel, entry, factor, mode):
-    program = three_factors(entry, factor, factor, mode=mode).replace("STORAGE", "")
-    assert "underflowed" in tessel("run", tessel.write(program), "-n", 2, status=1).stderr
+@pytest.mark.parametrize("entry, w, u, mode", [*((entry, factor, factor, mode) for entry, factor, mode in UNDERFLOWS),
+                                               (2, 1e-5, 1e-303, ""), (1e200, 1e200, 1e-200, ""), (1e-200, 1e200, 1e200, "")])
+def test_three_factors_overflow_and_underflow_as_written(tessel, entry, w, u, mode):
+    check(tessel, three_factors(entry, w, u, mode=mode), f"{entry * w * u:.6e}\n", ["", "sparse"])
+
+
+def test_a_product_may_fade_to_nothing(tessel):
+    check(tessel, three_factors(2, 1e-5, 1e-305, mode="flush subnormals"), "0.000000e+00\n", [""])
 
 
 @pytest.mark.parametrize("entry, factor, mode", [*UNDERFLOWS, (1e-200, 1e200, "")])
@@ -244,6 +248,37 @@ def test_a_key_or_store_outside_is_an_error_at_a_zero_too(tessel, statement):
     for storage in "", "sparse", "dense":
         program = STRAYS.replace("STORAGE", storage).replace("STATEMENT", statement)
         assert "outside" in tessel("run", tessel.write(program), "-n", 2, status=1).stderr
+
+
+VAST = """
+region R = [0..1000000]
+var A, B: [R, R] f64
+[i in R] A[i, i] = 1
+var label: [R] int
+var x: [R] f64
+[i in R] { label = i % 3; x = i / 1000000 }
+var h: [0..9] f64
+"""
+
+
+@pytest.mark.parametrize("mask, key", [("true", "label[i] * 3 + label[j]"), ("true", "int(8 * abs(x[i] - x[j]))"),
+                                       ("x[i] < 2 and label[j] < 3", "(i >> 19) * 4 + (j & 3)")])
+def test_no_key_makes_a_sum_visit_a_vast_array(tessel, mask, key):
+    program = VAST + f"[0..9] h = sum[i in R, j in R where {mask} per {key}](A)\nprint sum(h)"
+    assert tessel("run", tessel.write(program), "-n", 2).stdout == "1000000\n"
+
+
+@pytest.mark.parametrize("statement", ["[0..9] h = sum[i in R, j in R per j div 100000](A)",
+                                       "[0..9] h = sum[i in R, j in R per label[i] * 4 + label[j]](A)",
+                                       "[i in R, j in 0..1000001] B[i, j] = A[i, j - 1] * 2"])
+def test_a_key_or_store_outside_a_vast_array_is_reported_without_a_visit(tessel, statement):
+    program = VAST.replace("f64", "f64 border 0", 1) + statement + "\nprint sum(h) + sum(B)"
+    assert "outside" in tessel("run", tessel.write(program), "-n", 2, status=1).stderr
+
+
+@pytest.mark.xfail(strict=True, reason="stray_key_at_a_zero_of_a_vast_array")
+def test_any_key_outside_is_an_error_at_a_zero_of_a_vast_array(tessel):
+    tessel("run", tessel.write(VAST + "[0..9] h = sum[i in R, j in R per int(20 * abs(x[i] - x[j]))](A)\nprint sum(h)"), status=1)
 
 
 def test_keys_that_stay_inside_leave_a_vast_array_unvisited(tessel):

@@ -101,9 +101,11 @@ def test_a_nan_that_comes_later_is_an_error_with_a_cure(tessel):
 
 
 @pytest.mark.parametrize("factor, scale", [(1e200, 1e-200), (1e-200, 1e200)])
-def test_a_regrouping_that_leaves_the_range_is_an_error_with_a_cure(tessel, factor, scale):
-    _, result = run_loop(tessel, 1, factor, "-n", 2, weight=factor, term="A[i, j] * w[i] * x[i]", scale=scale, status=1)
-    assert "parentheses" in result.stderr
+def test_three_factors_are_multiplied_as_written(tessel, factor, scale):
+    matrix, _ = run_loop(tessel, 1, factor, "-n", 2, weight=factor, term="A[i, j] * w[i] * x[i]", scale=scale)
+    x = np.ones(2000)
+    x[[7, 1500]] = factor
+    np.testing.assert_allclose(np.load(tessel.directory / "out/z.npy"), (matrix.toarray().T * scale * factor * x).sum(1), rtol=1e-13)
 
 
 def test_a_vast_array_whose_zeros_meet_a_nan_is_an_error_with_a_cure(tessel):

@@ -1,7 +1,6 @@
 // Builtins that only the compiler writes: for subscripts, borders and sparse zeros.
 #pragma once
 
-#include "base/kernel/range_marks.h"
 #include "base/kernel/ranges.h"
 
 namespace tessel::kernel {
@@ -22,15 +21,6 @@ template <Number T>
 inline T multiply_sparse(T x, T y, bool x_is_sparse, bool y_is_sparse) {
   const T product = multiply(x, y);
   return (x_is_sparse & (x == T{})) | (y_is_sparse & (y == T{})) ? T{} : product;
-}
-
-/// x * y, or one of range_marks.h. Any other zero is +0.
-inline double multiply_first(double x, double y, bool x_is_sparse) {
-  const double product = multiply_sparse(x, y, x_is_sparse, false);
-  const bool overflows = is_inf(product) & is_finite(x) & is_finite(y);
-  const uint64_t zero = (x != 0) & (y != 0) ? kUnderflowMark : 0;
-  const uint64_t bits = product == 0 ? zero : bit_cast<uint64_t>(product);
-  return bit_cast<double>(overflows ? kOverflowMark : bits);
 }
 
 /// An array that is declared `sparse` holds no negative zero.

@@ -114,13 +114,6 @@ class ProductWriter {
 
   void add_checks(plan::Product& product) {
     const std::string matrix = quoted(program_.arrays[product.matrix].info);
-    if (product.is_regrouped)
-      product.leaves_range =
-          writer_.add_check({"the two factors beside " + matrix +
-                                 " are multiplied first here, and that has overflowed or may have "
-                                 "underflowed. If it is meant, put them in "
-                                 "parentheses; if not, multiply the term by 1.0",
-                             false, product.span});
     product.meets_zeros = writer_.add_check(
         {"this product has met a NaN or an infinity, which would spread through the zeros of " +
              matrix +

@@ -235,7 +235,13 @@ Expr can_be_counted(const Builder& builder, const Expr& use, const Region& regio
   return can;
 }
 
-Expr lower_count(Builder& builder, Expr count, const Region& region, const Site& site) {
+Expr has_at_most(const Builder& builder, const Region& region, std::int64_t indices) {
+  return apply(Op::less_equal, Type::boolean(),
+               {times_size(builder, integer(1), region), as_real(integer(indices))});
+}
+
+Expr lower_count(Builder& builder, Expr count, const Region& region, const Site& site,
+                 std::optional<std::int64_t> most_visits) {
   const std::vector<VariableId> indices = count.reduce[0].domain.indices;
   std::vector<VariableId> all = site.space.indices, visited;
   all.insert(all.end(), indices.begin(), indices.end());
@@ -271,14 +277,24 @@ Expr lower_count(Builder& builder, Expr count, const Region& region, const Site&
         apply(Op::divide, Type::integer(), {minus(last, run.first), integer(found->period)});
     count.reduce[0].inputs = {multiply(count.reduce[0].inputs[0], add(steps, integer(1)))};
   }
-  const Expr runs = builder.read(builder.product(dimensions).variable);
+  const Region all_runs = builder.product(dimensions);
+  const Expr runs = builder.read(all_runs.variable);
   for (Expr* use : {&count, ending ? &*ending : &count}) {
     use->reduce[0].domain.indices = visited;
     use->reduce[0].domain.region = runs;
   }
-  return multiply(ending ? lower_overlaps(builder, count, *ending, *sloping_key, site)
-                         : lower_dense_reduce(builder, count, site),
-                  builder.read(builder.hold(copies)));
+  const auto lowered = [&] {
+    return multiply(ending ? lower_overlaps(builder, count, *ending, *sloping_key, site)
+                           : lower_dense_reduce(builder, count, site),
+                    builder.read(builder.hold(copies)));
+  };
+  if (!most_visits) return lowered();
+  const VariableId total = builder.new_variable("", Type::integer());
+  builder.assign(total, integer(0));
+  builder.emit(If{builder.hold(has_at_most(builder, all_runs, *most_visits)),
+                  builder.collect([&] { builder.assign(total, lowered()); }),
+                  {}});
+  return builder.read(total);
 }
 
 }  // namespace tessel::lower

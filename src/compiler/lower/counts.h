@@ -12,8 +12,13 @@ Expr count_of_elements(Builder& builder, Expr expr);
 /// might overflow.
 Expr can_be_counted(const Builder& builder, const Expr& use, const Region& region);
 
+/// A bool.
+Expr has_at_most(const Builder& builder, const Region& region, std::int64_t indices);
+
 /// Lowers such a count over a `region` that is not empty. It need not loop over an index that the
 /// mask and keys do not use, nor over one that the mask only compares with bounds, as in `i != j`.
-Expr lower_count(Builder& builder, Expr count, const Region& region, const Site& site);
+/// A single count that would take more than `most_visits` is left at 0.
+Expr lower_count(Builder& builder, Expr count, const Region& region, const Site& site,
+                 std::optional<std::int64_t> most_visits = {});
 
 }  // namespace tessel::lower

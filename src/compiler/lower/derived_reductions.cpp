@@ -1,6 +1,7 @@
 #include "compiler/lower/derived_reductions.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "compiler/ir/effects.h"
 #include "compiler/ir/reduction_traits.h"
@@ -149,6 +150,21 @@ tree::ReductionId declare_sum(tree::Program& program, std::string name, Span spa
   sum.combine = adding(field(read(program, sum.right), 0));
   sum.finalize = {{tree::Return{total}}};
   return program.reductions.add(std::move(sum));
+}
+
+tree::ReductionId declare_extreme(tree::Program& program, Builtin which, Span span) {
+  using Limits = std::numeric_limits<std::int64_t>;
+  const bool is_min = which == Builtin::min;
+  const tree::ReductionId id = declare_sum(program, is_min ? "min" : "max", span, Type::integer());
+  tree::Reduction& steps = program.reductions[id];
+  const Expr best = field(read(program, steps.state), 0);
+  const auto taking = [&](Expr other) {
+    return tree::Block{{tree::Assign{best, builtin(which, best.type, {best, std::move(other)})}}};
+  };
+  steps.identity = {{tree::Assign{best, integer(is_min ? Limits::max() : Limits::min())}}};
+  steps.accumulate = taking(read(program, steps.inputs[0]));
+  steps.combine = taking(field(read(program, steps.right), 0));
+  return id;
 }
 
 std::size_t state_bytes(const Builder& builder, const tree::Reduce& reduce) {

@@ -57,11 +57,10 @@ class ProductLowering {
   }
 
   /// Takes the term as `entry` times the vector, where `entry` holds the operator's element.
-  bool take_plain(Expr entry, Expr vector, bool is_regrouped) {
+  bool take_plain(Expr entry, Expr vector) {
     if (uses(vector, kept_)) return false;
     if (!expr_.type.is_integer()) product_.info.inspected = expr_.type;
     is_plain_ = true;
-    product_.info.is_regrouped = is_regrouped;
     product_.inputs = {apply(Op::multiply, expr_.type, {std::move(entry), vector})};
     vector_ = {std::move(vector)};
     return true;
@@ -83,6 +82,17 @@ class ProductLowering {
     rewrite(product_.inputs[0], [&](Expr& part) {
       if (same(part, vector)) part = vector_[0];
     });
+    return true;
+  }
+
+  /// Takes the term as it is written, with both its other factors in the vector. Their product in
+  /// their place could overflow or underflow where the term does not, or the other way round.
+  bool take_both(const std::vector<Expr>& factors) {
+    if (uses(factors[0], kept_) || uses(factors[1], kept_)) return false;
+    vector_ = factors;
+    product_.info.inspected = expr_.type;
+    product_.info.factors = 2;
+    product_.inputs = expr_.reduce[0].inputs;
     return true;
   }
 
@@ -329,10 +339,10 @@ bool may_vanish(const Expr& entry) {
   return entry.op == Op::convert && is_double(entry.operands[0].type) && !is_double(entry.type);
 }
 
-/// A loop cannot afford a round for a test, so there A * w * x is taken as A * (w * x), and the
-/// operator stops the job if that leaves the range. It rarely could in f64.
-bool may_regroup(const Builder& builder, const OperatorMatch& match,
-                 const std::vector<Expr>& others) {
+/// A loop cannot afford a round to test the factors of A * w * x, so there the operator inspects
+/// them.
+bool suits_three_factors(const Builder& builder, const OperatorMatch& match,
+                         const std::vector<Expr>& others) {
   return builder.loop_depth > 0 && others.size() == 2 && others[0].type == Type::real() &&
          match.element.type.is_float() &&
          (builder.may_be_sparse.contains(match.matrix) || builder.inputs.contains(match.matrix));
@@ -353,7 +363,7 @@ std::optional<Expr> lower_plain_product(Builder& builder, const Expr& expr, cons
     return constant_of(is_sparse_factor(builder, factor)) == 0;
   };
   if (!match || !std::ranges::all_of(others, is_ordinary) ||
-      (others.size() > 1 && !may_regroup(builder, *match, others)))
+      (others.size() > 1 && !suits_three_factors(builder, *match, others)))
     return std::nullopt;
   // And by all its entries, though a zero of a `sparse` array wins against an infinity.
   if (may_vanish(entry) && !is_ordinary(entry)) return std::nullopt;
@@ -361,16 +371,12 @@ std::optional<Expr> lower_plain_product(Builder& builder, const Expr& expr, cons
   if (others.empty() && expr.type.is_complex()) return std::nullopt;
   ProductLowering product(builder, expr, site, summed, *match);
   if (!product.suits()) return std::nullopt;
-  if (others.size() == 2 &&
-      (product.take_scaled(others[0], others[1]) || product.take_scaled(others[1], others[0])))
-    return product.emit();
-  const Expr vector =
-      others.empty() ? apply(Op::convert, expr.type, {integer(1)})
-      : others.size() == 1
-          ? others[0]
-          : builtin(Builtin::multiply_first, expr.type,
-                    {others[0], others[1], is_declared_sparse(builder, match->matrix)});
-  if (!product.take_plain(entry, vector, others.size() > 1)) return std::nullopt;
+  if (others.empty()) others = {apply(Op::convert, expr.type, {integer(1)})};
+  const bool is_taken = others.size() == 1 ? product.take_plain(entry, others[0])
+                                           : product.take_scaled(others[0], others[1]) ||
+                                                 product.take_scaled(others[1], others[0]) ||
+                                                 product.take_both(others);
+  if (!is_taken) return std::nullopt;
   return product.emit();
 }
 

@@ -4,11 +4,15 @@
 #include <ranges>
 
 #include "compiler/lower/counts.h"
+#include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/hazards.h"
 #include "compiler/lower/patterns.h"
 
 namespace tessel::lower {
 namespace {
+
+/// A second or so. A statement on a vast array must not take for ever to rule out a mistake.
+constexpr std::int64_t kMostVisits = std::int64_t{1} << 30;
 
 Expr less(Expr left, Expr right) { return apply(Op::less, Type::boolean(), {left, right}); }
 Expr of_integers(Builtin function, std::vector<Expr> operands) {
@@ -63,12 +67,51 @@ class Intervals {
                           : std::nullopt;
     }
     if (x.op == Op::negate) return find(apply(Op::subtract, x.type, {integer(0), x.operands[0]}));
+    if (x.op == Op::element || x.op == Op::convert) return of_values(x);
     if (x.builtin != Builtin::abs) return at_corners(x);
     const auto inside = of(x.operands[0]);
     if (!inside) return std::nullopt;
     require_below(*inside, kLargestTerm);
     return spanning({integer(0), of_integers(Builtin::abs, {inside->low}),
                      of_integers(Builtin::abs, {inside->high})});
+  }
+
+  /// Looks at all the values of what follows only some indices, such as `label[i]`.
+  std::optional<Interval> of_values(const Expr& x) {
+    if (!follows_fewer(x, space_.indices) || !is_safe_anywhere(builder_, x) ||
+        contains(x, [&](const Expr& part) {
+          for (std::size_t d = 0; part.op == Op::element && d < part.operands.size(); ++d)
+            if (!builder_.runs_over_axis(space_, part, d)) return true;
+          return part.op == Op::reduce;
+        }))
+      return std::nullopt;
+    tree::Domain domain;
+    std::vector<std::pair<Region, int>> dimensions;
+    for (int d = 0; d < space_.region.rank(); ++d) {
+      if (!uses(x, {&space_.indices[d], 1})) continue;
+      domain.indices.push_back(space_.indices[d]);
+      dimensions.emplace_back(space_.region, d);
+    }
+    const Region region = builder_.product(dimensions);
+    domain.region = builder_.read(region.variable);
+    const VariableId low = builder_.new_variable("", x.type),
+                     high = builder_.new_variable("", x.type);
+    const auto look = [&] {
+      for (const auto& [end, which] :
+           {std::pair(low, Builtin::min), std::pair(high, Builtin::max)}) {
+        Expr extreme{.op = Op::reduce, .type = x.type, .span = builder_.span};
+        extreme.reduce = {
+            {.reduction = declare_extreme(builder_.program.source, which, builder_.span),
+             .domain = domain,
+             .inputs = {x}}};
+        builder_.assign(end, lower_value(builder_, extreme));
+      }
+    };
+    for (const VariableId end : {low, high}) builder_.assign(end, integer(0));
+    const VariableId is_modest = builder_.hold(has_at_most(builder_, region, kMostVisits));
+    builder_.emit(If{is_modest, builder_.collect(look), {}});
+    require(builder_.read(is_modest));
+    return Interval{builder_.read(low), builder_.read(high)};
   }
 
   /// For an operation that only rises or only falls with each operand, while the other stays.
@@ -134,12 +177,17 @@ void require_none(Builder& builder, const Space& space, const Expr& flag, Variab
   const auto note = [&](const Expr& total) {
     builder.assign(none, both(builder.read(none), equal(total, integer(0))));
   };
-  const auto visit = [&] { note(lower_value(builder, count)); };
+  const auto visit = [&] {
+    builder.emit(If{builder.hold(has_at_most(builder, space.region, kMostVisits)),
+                    builder.collect([&] { note(lower_value(builder, count)); }),
+                    {}});
+  };
   if (reads_sparse(builder, flag) ||
       contains(flag, [](const Expr& part) { return part.op == Op::reduce; }))
     return visit();
-  builder.emit(If{builder.hold(can_be_counted(builder, count, space.region)),
-                  builder.collect([&] { note(lower_count(builder, count, space.region, {})); }),
+  builder.emit(If{builder.hold(can_be_counted(builder, count, space.region)), builder.collect([&] {
+                    note(lower_count(builder, count, space.region, {}, kMostVisits));
+                  }),
                   builder.collect(visit)});
 }
 
@@ -149,12 +197,14 @@ Expr lower_stays_inside(Builder& builder, const Space& space, const std::vector<
                         const std::vector<Expr>& subscripts, const Region& target) {
   const VariableId stays = builder.new_variable("", Type::boolean());
   builder.assign(stays, boolean(true));
+  bool is_looked_for = false;
   for (int d = 0; d < target.rank(); ++d) {
     const Expr &subscript = subscripts[d], range = axis(builder.program, target, d);
     const auto is_its_axis = [&](int own) {
       return is_variable(subscript, space.indices[own]) && space.region.axes[own] == target.axes[d];
     };
     if (std::ranges::any_of(std::views::iota(0, space.region.rank()), is_its_axis)) continue;
+    is_looked_for = true;
     // Comparisons are quicker to count.
     const std::vector<Expr> outsides =
         target.axes[d].unit_stride
@@ -169,6 +219,14 @@ Expr lower_stays_inside(Builder& builder, const Space& space, const std::vector<
     const VariableId is_shown = builder.hold(is_bounded_by(builder, space, subscript, range));
     builder.emit(If{is_shown, {}, builder.collect(count)});
   }
+  if (!is_looked_for) return boolean(true);
+  const auto fail = [&] {
+    builder.emit(
+        Fail{{{"at some index, a key or the element to be stored to is outside its region"}}});
+  };
+  const Expr is_in_reach = has_at_most(builder, space.region, kMostVisits);
+  builder.emit(
+      If{builder.hold(either(builder.read(stays), is_in_reach)), {}, builder.collect(fail)});
   return builder.read(stays);
 }
 

@@ -85,7 +85,9 @@ class Hoister {
                                     : statement.as<Round>() != nullptr;
     if (!is_of_its_kind) return false;
     const Effects effects = effects_.of(statement);
-    return !effects.needs_guard() && !effects.settles && effects.arrays.written.empty();
+    // Without an array, the region may be vast, and only the companion's mask make that cheap.
+    return !effects.needs_guard() && !effects.trusts_sizes && !effects.settles &&
+           effects.arrays.written.empty();
   }
 
   /// Moves the statements from `first` on, up to the last round that leaves no reduction under way.

@@ -35,8 +35,8 @@ std::set<ProductId> candidates(const Program& program) {
   std::set<ProductId> found;
   for (const auto& [id, count] : feeds) {
     const plan::Product& info = program.products[id].info;
-    if (count == 1 && info.inspected == Type::real() && info.lanes == 1 && !info.is_regrouped &&
-        !info.fusion && is_entry_times_element(program.products[id]))
+    if (count == 1 && info.inspected == Type::real() && info.lanes == 1 && !info.fusion &&
+        is_entry_times_element(program.products[id]))
       found.insert(id);
   }
   for (const Product& product : program.products)

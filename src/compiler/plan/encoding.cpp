@@ -55,8 +55,7 @@ TESSEL_MEMBERS(Reduction, name, commutative, state_bytes, result_bytes, input_by
                strands, at_owners, exact, result_is_state, can_fail, result, span)
 TESSEL_MEMBERS(Product::Fusion, back, operands, kernel)
 TESSEL_MEMBERS(Product, matrix, transposed, reduction, lanes, vector_bytes, along, across, scales,
-               sums_doubles, fusion, inspected, repeats, is_regrouped, meets_zeros, leaves_range,
-               span)
+               sums_doubles, fusion, inspected, factors, repeats, meets_zeros, span)
 TESSEL_MEMBERS(Check::Value, at, type, format)
 TESSEL_MEMBERS(Check, message, has_bounds, span, values)
 TESSEL_MEMBERS(TextPiece, literal, slot, type, format)

@@ -103,9 +103,9 @@ struct Product {
 
   /// If nothing has tested its hazards, the type of the numbers in x, which it inspects itself.
   std::optional<Type> inspected;
-  bool repeats = false;                   // It is in a loop, where it must not cost a round.
-  bool is_regrouped = false;              // A * w * x is taken as A * (w * x).
-  int meets_zeros = 0, leaves_range = 0;  // Checks, numbered as in a kernel::Trap.
+  int factors = 1;       // How many of those an element of x has in each lane: two for A * w * u.
+  bool repeats = false;  // It is in a loop, where it must not cost a round.
+  int meets_zeros = 0;   // A check, numbered as in a kernel::Trap.
   Span span;
 };
 

@@ -5,7 +5,6 @@
 #include <cmath>
 #include <limits>
 
-#include "base/kernel/range_marks.h"
 #include "comm/collectives/setup.h"
 
 namespace tessel::sparse {
@@ -33,19 +32,6 @@ bool all_finite(std::span<const Real> reals) {
   return !(any & kSign);
 }
 
-/// Whether any has overflowed, or has underflowed though `largest` times it might not have.
-bool leaves_range(std::span<const double> marked, double largest) {
-  constexpr double kLeastNormal = std::numeric_limits<double>::min();
-  const volatile double least = std::numeric_limits<double>::denorm_min();
-  const bool flushes = least == 0;
-  const double most_lost = flushes ? kLeastNormal : least;
-  return std::ranges::any_of(marked, [&](double x) {
-    const auto bits = std::bit_cast<std::uint64_t>(x);
-    if (std::abs(x) >= kLeastNormal || bits == 0) return false;
-    return bits == kernel::kOverflowMark || (std::abs(x) + most_lost) * largest > kLeastNormal;
-  });
-}
-
 template <kernel::Direction kDirection>
 void add_elements(const kernel::Context*, const kernel::ProductCall* call) {
   const auto steps = kernel::product_steps<char, double, double>(
@@ -57,12 +43,12 @@ void add_elements(const kernel::Context*, const kernel::ProductCall* call) {
 }  // namespace
 
 NonFinite::NonFinite(const Product& product, bool transposed, const Type& number, int lanes,
-                     bool has_marks)
+                     int factors)
     : product_(product),
       transposed_(transposed),
-      has_marks_(has_marks),
       lane_count_(lanes),
       parts_(number.is_complex() ? 2 : 1),
+      fed_parts_(parts_ * factors),
       real_bytes_(size_of(number) / parts_),
       tiles_(product.matrix()->shards().size()) {}
 
@@ -71,28 +57,22 @@ void NonFinite::forget() { std::ranges::fill(tiles_, Tile{}); }
 template <class Real>
 void NonFinite::inspect(Tile& own, std::int64_t block, std::span<const Real> reals) const {
   if (all_finite(reals)) return;
-  own.found.any = true;
   std::vector<char>& flags = own.flags[block];
-  flags.resize(reals.size() / parts_);
-  for (std::size_t i = 0; i < reals.size(); ++i) flags[i / parts_] |= !std::isfinite(reals[i]);
+  flags.resize(reals.size() / fed_parts_);
+  for (std::size_t i = 0; i < reals.size(); ++i) flags[i / fed_parts_] |= !std::isfinite(reals[i]);
 }
 
 void NonFinite::inspect(int tile, std::int64_t block, const char* column) {
-  const std::size_t count = product_.fed_side().owners[tile].sizes[block] * lane_count_ * parts_;
-  if (has_marks_)
-    tiles_[tile].found.left_range |= leaves_range({reinterpret_cast<const double*>(column), count},
-                                                  product_.matrix()->counts().largest);
+  const std::size_t count =
+      product_.fed_side().owners[tile].sizes[block] * lane_count_ * fed_parts_;
   if (real_bytes_ == sizeof(float))
     inspect(tiles_[tile], block, std::span(reinterpret_cast<const float*>(column), count));
   else
     inspect(tiles_[tile], block, std::span(reinterpret_cast<const double*>(column), count));
 }
 
-NonFinite::Found NonFinite::found() const {
-  Found all;
-  for (const auto& [own, flags] : tiles_)
-    all = {all.any || own.any, all.left_range || own.left_range};
-  return all;
+bool NonFinite::has_found_any() const {
+  return std::ranges::any_of(tiles_, [](const Tile& own) { return !own.flags.empty(); });
 }
 
 bool NonFinite::prepare(collectives::Team& team, const ForEachTile& for_each_tile) {

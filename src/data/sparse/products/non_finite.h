@@ -14,21 +14,15 @@ namespace tessel::sparse {
 /// elements. How many they meet is a second product, which ignores the matrix's values.
 class NonFinite {
  public:
-  /// An element of the vector, or of the result, is `lanes` numbers of this type. A vector that
-  /// `has_marks` is of doubles, as kernel/range_marks.h says.
-  NonFinite(const Product& product, bool transposed, const Type& number, int lanes, bool has_marks);
+  /// An element of the result is `lanes` numbers of this type. The vector has `factors` for each.
+  NonFinite(const Product& product, bool transposed, const Type& number, int lanes, int factors);
 
   /// Starts on a new vector.
   void forget();
   /// Looks at a block of it. Different tiles may do so at once.
   void inspect(int tile, std::int64_t block, const char* column);
-  /// What this worker has seen.
-  struct Found {
-    bool any = false;
-    /// An element has overflowed, or has underflowed where an entry might have made up for that.
-    bool left_range = false;
-  };
-  Found found() const;
+  /// On this worker.
+  bool has_found_any() const;
 
   /// Finds which results must be NaN, and returns whether the vector has any cause. Collective.
   bool prepare(collectives::Team& team, const ForEachTile& for_each_tile);
@@ -38,7 +32,6 @@ class NonFinite {
 
  private:
   struct Tile {
-    Found found;
     std::map<std::int64_t, std::vector<char>> flags;  // By block, for each number.
   };
   struct Lane {
@@ -51,8 +44,9 @@ class NonFinite {
   std::unique_ptr<Product> count_met(int lane, const ForEachTile& for_each_tile) const;
 
   const Product& product_;
-  bool transposed_, has_marks_;
-  int lane_count_, parts_;  // A complex number has two.
+  bool transposed_;
+  int lane_count_;
+  int parts_, fed_parts_;  // The reals of one lane of the result, and of the vector.
   std::size_t real_bytes_;
   std::vector<Tile> tiles_;
   std::vector<Lane> lanes_;

@@ -13,22 +13,6 @@ namespace {
 
 using collectives::Team;
 
-template <class Real>
-double largest_of(const Sorted& matrix) {
-  Real largest = 0;
-  for (const EntryList& list : matrix.tiles)
-    for (const Real value : std::span(reinterpret_cast<const Real*>(list.value(0)), list.size()))
-      largest = std::max(largest, std::abs(value));
-  return largest;
-}
-
-/// On this worker.
-double largest_entry(const Sorted& matrix) {
-  if (!matrix.element.is_float()) return 0;
-  return size_of(matrix.element) == sizeof(float) ? largest_of<float>(matrix)
-                                                  : largest_of<double>(matrix);
-}
-
 std::vector<std::int64_t> positions_in(const dense::Box& block, const dense::Box& whole) {
   std::vector<std::int64_t> positions;
   dense::for_each_row(block, [&](const dense::Point& first) {
@@ -75,7 +59,6 @@ std::string describe_layout(const dense::Layout& layout) {
 Operator::Operator(Team& team, Sorted matrix, dense::Registry& registry,
                    std::optional<Policy> forced)
     : element_bytes_(size_of(matrix.element)) {
-  const double largest = largest_entry(matrix);
   NonzeroPlacement placement = place(team, matrix, registry, forced);
   policy_ = placement.policy;
   estimates_ = placement.estimates;
@@ -93,11 +76,11 @@ Operator::Operator(Team& team, Sorted matrix, dense::Registry& registry,
   }
   rows_ = SidePlan(team, placement.rows, std::move(rows), sizeof(double));
   columns_ = SidePlan(team, placement.columns, std::move(columns), sizeof(double));
-  count(team, largest);
+  count(team);
 }
 
-void Operator::count(Team& team, double largest) {
-  Counts own{.remote_slots = rows_.remote_slots + columns_.remote_slots, .largest = largest};
+void Operator::count(Team& team) {
+  Counts own{.remote_slots = rows_.remote_slots + columns_.remote_slots};
   for (std::size_t i = 0; const Shard& shard : shards_) {
     own.formats = own.formats + shard.counts();
     own.fullest_tile = std::max(own.fullest_tile, shard.counts().nonzeros());
@@ -107,13 +90,9 @@ void Operator::count(Team& team, double largest) {
     ++i;
   }
   counts_ = collectives::combine_all(team, own, [](const Counts& a, const Counts& b) {
-    return Counts{a.formats + b.formats,
-                  std::max(a.fullest_tile, b.fullest_tile),
-                  a.displaced + b.displaced,
-                  a.in_cut_rows + b.in_cut_rows,
-                  a.slots + b.slots,
-                  a.remote_slots + b.remote_slots,
-                  std::max(a.largest, b.largest)};
+    return Counts{a.formats + b.formats,     std::max(a.fullest_tile, b.fullest_tile),
+                  a.displaced + b.displaced, a.in_cut_rows + b.in_cut_rows,
+                  a.slots + b.slots,         a.remote_slots + b.remote_slots};
   });
 }
 

@@ -16,7 +16,6 @@ class Operator {
   struct Counts {
     FormatCounts formats;
     std::int64_t fullest_tile = 0, displaced = 0, in_cut_rows = 0, slots = 0, remote_slots = 0;
-    double largest = 0;  // Of the entries' magnitudes, if they are floats.
   };
 
   /// Collective.
@@ -39,7 +38,7 @@ class Operator {
   EntryList entries(collectives::Team& team) const;
 
  private:
-  void count(collectives::Team& team, double largest);
+  void count(collectives::Team& team);
 
   std::size_t element_bytes_;
   Policy policy_;
