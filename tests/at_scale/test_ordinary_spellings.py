@@ -63,7 +63,7 @@ def test_a_vast_reduction_does_not_join_a_narrow_one_unasked(run):
         region R = [0..1000000]
         let near = sum[i in R, j in R where abs(i - j) <= 1](f64(i - j))
         print near > 5 and sum[i in R, j in R](sin(f64(i * j))) > 0
-        """, "-n", 2)[0] == "false\n"
+        """, "-n", 2)[0] == "false"
 
 
 @still_open("large_states_take_a_round_each")

@@ -48,6 +48,15 @@ A[1, 2] = 7; A[5, 7] = -1; A[9, 3] = 5; A[4, 0] = 2
 
 GUARDED = {
     "offset": "[i in R] y = if zero > 0 then x[i + halvings(zero)] else 1",
+    "bound of a reduction": "[i in R] y = if zero > 0 then sum[j in 0..40 div zero](x[j] + i) else 1",
+    "bound that no index wants": "[i in R where x < 0] y = sum[j in 0..halvings(zero)](j)",
+    "bound that some index wants": "[i in R where x > 90] y = sum[j in 0..halvings(zero + 8)](j + i)",
+    "parameter of a reduction": """reduction scaled(by: int)(x: int) commutative {
+  state { total: int }
+  accumulate { total += by * x }
+  combine(right) { total += right.total }
+}
+[i in R] y = if zero > 0 then scaled(halvings(zero))[j in R](x[j] + i) else 1""",
     "counted offset": "[i in R] y = if zero > 0 then x[i + slow(zero)] else 1",
     "offset of a table": "[i in R, j in 0..3] y[i] += if zero > 0 then x[x[j] + halvings(zero)] else 1",
     "invariant of a loop": "for k in 0..3 {\n if zero > 0 { let m = halvings(zero); [i in 0..m] y[x[i]] = k }\n y += 1\n}",
@@ -112,6 +121,9 @@ FAILING = {
     "assert before a counted loop": (ASSERT + "[R] y = slow(x)", ASSERTED),
     "assert before scalar code": (ASSERT + "let h = halvings(zero)\nprint h + sum(x)", ASSERTED),
     "assert before a vast region": (ASSERT + "print sum[i in 0..10^15 + zero](i * i % 7)", ASSERTED),
+    "assert in a function before a vast region": ("""fn checked(n: int) -> int { assert n > 0, "must be positive"; return n }
+let m = checked(zero)
+print sum[i in 0..10^15 + zero](i * i % 7) + m""", ASSERTED),
     "assert in a block": ("""[i in R] {
   var n = x
   assert n > 0, "must be positive"

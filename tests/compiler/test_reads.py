@@ -81,11 +81,17 @@ print a, b, c, a[first + 1], sum[i in R, j in R](a[i] * b[j])""")
 
 @pytest.mark.parametrize("use", [
     "print count[intersect(0..10, int(low)..int(high))](true)",
+    "print count[intersect(0..10, grow(4..5, int(high)))](true)",
     "for k in -1..int(high) { if k > 3 { break } }",
     "fn f(k: int) -> int = size(k..int(high))\nprint sum[i in -2..2](f(i))",
 ])
 def test_a_range_that_cannot_be_counted_is_an_error(means_the_same, use):
     means_the_same(f"param low = -inf, high = inf\n{use}", "2^63 indices or more")
+
+
+def test_shrinking_without_limit_leaves_nothing(tessel):
+    program = tessel.write("param high = inf\nprint size(shrink(4..5, int(high))), size(shrink(-10..-4, int(high)))")
+    assert tessel("run", program).stdout == "0 0\n"
 
 
 @pytest.mark.parametrize("rows", ["0..n + 1 by 2", "5..5 + n"])

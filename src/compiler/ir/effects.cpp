@@ -3,7 +3,6 @@
 #include "compiler/ir/effects.h"
 
 #include <algorithm>
-#include <array>
 
 #include "base/kernel/ranges.h"
 #include "compiler/ir/constants.h"
@@ -85,22 +84,6 @@ void add_callees(const tree::Program& source, tree::FunctionId caller,
     if (part.op == Op::call && callees.emplace(part.id).second)
       add_callees(source, tree::FunctionId(part.id), callees);
   });
-}
-
-/// Whether the code has an `assert`, or calls a function that does.
-bool has_assert(const tree::Program& source, const tree::Block& code) {
-  std::set<tree::FunctionId> callees;
-  walk(code, [&](const Expr& part) {
-    if (part.op == Op::call && callees.emplace(part.id).second)
-      add_callees(source, tree::FunctionId(part.id), callees);
-  });
-  bool found = false;
-  const auto look = [&](const tree::Stmt& stmt) {
-    found |= std::holds_alternative<tree::Fail>(stmt.node);
-  };
-  for_each_statement(code, look);
-  for (const tree::FunctionId id : callees) for_each_statement(source.functions[id].body, look);
-  return found;
 }
 
 }  // namespace
@@ -199,7 +182,7 @@ Effects EffectAnalysis::of(const Product& described, bool with_fusion) {
 /// Adds the effects of one statement, without its expressions and the statements inside it.
 void EffectAnalysis::add_control(Effects& effects, const tree::Stmt& stmt) const {
   constexpr std::int64_t kFewTrips = 1 << 20;
-  effects.can_fail |= std::holds_alternative<tree::Fail>(stmt.node);
+  if (std::holds_alternative<tree::Fail>(stmt.node)) effects.can_fail = effects.asserts = true;
   effects.has_open_loop |= std::holds_alternative<tree::Break>(stmt.node);
   const auto* loop = std::get_if<tree::Loop>(&stmt.node);
   if (!loop) return;
@@ -275,13 +258,7 @@ const Effects& EffectAnalysis::of(tree::ReductionId id) {
 void EffectAnalysis::trust_library_reductions() {
   const tree::Program& source = program_.source;
   for (const tree::ReductionId id : source.reductions.ids()) {
-    const tree::Reduction& steps = source.reductions[id];
-    if (!source.sources[steps.span.file].library ||
-        std::ranges::any_of(
-            std::array{&steps.identity, &steps.accumulate, &steps.combine, &steps.finalize},
-            [&](const tree::Block* step) { return has_assert(source, *step); }))
-      continue;
-    of(id);
+    if (!source.sources[source.reductions[id].span.file].library || of(id).asserts) continue;
     reductions_[id].can_fail = reductions_[id].may_not_end = false;
   }
 }

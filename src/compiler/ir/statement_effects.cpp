@@ -303,6 +303,8 @@ Effects EffectAnalysis::of(const Statement& statement) {
         effects.visible = true;
       });
 
+  // One that fails in a kernel is reported only later, so it protects nothing by coming first.
+  effects.asserts &= statement.as<Scalar>() || statement.as<Fail>() || statement.as<Print>();
   for (const Region& region : regions_laid_out(program_, statement, effects.arrays))
     effects.layouts.read.insert(region.axes);
   for (const Block* block : blocks_of(statement))

@@ -365,9 +365,37 @@ Site with_exact_guard(Builder& builder, const Expr& expr, const Site& site) {
   return {site.space, both(lower_guard_anywhere(builder, site), site.guard)};
 }
 
+/// A reduction's bounds and parameters are computed once, before any guard is. So those that need
+/// one become zeros if the reduction is not wanted.
+Expr with_guarded_settings(Builder& builder, Expr expr, const Site& site) {
+  if (!site.is_guarded()) return expr;
+  EffectAnalysis analysis(builder.program);
+  const auto guard = [&](const auto& self, Expr& setting) -> void {
+    if (setting.type.kind == Type::Kind::region) {
+      for (Expr& operand : setting.operands) self(self, operand);
+    } else if (const Effects effects = analysis.of(setting);
+               effects.needs_guard() && !is_table(setting)) {
+      const Expr is_wanted =
+          effects.may_do_harm() ? lower_guard_anywhere(builder, site) : uniform_guard(site);
+      if (constant_of(is_wanted) != 1) setting = select(is_wanted, setting, zero(setting.type));
+    }
+  };
+  tree::Reduce& use = expr.reduce[0];
+  if (use.form == Form::fold || use.form == Form::keyed) guard(guard, use.domain.region);
+  // These steps run even so, and might not bear a zero.
+  const tree::Reduction steps = builder.program.source.reductions[use.reduction];
+  Effects unguarded = analysis.of(steps.identity);
+  unguarded.merge(analysis.of(steps.combine));
+  for (std::size_t k = 0; k < use.parameters.size(); ++k)
+    if (!unguarded.needs_guard() || !unguarded.variables.has(steps.parameters[k]))
+      guard(guard, use.parameters[k]);
+  return expr;
+}
+
 }  // namespace
 
-Expr lower_reduce(Builder& builder, const Expr& expr, const Site& outer) {
+Expr lower_reduce(Builder& builder, const Expr& written, const Site& outer) {
+  const Expr expr = with_guarded_settings(builder, written, outer);
   const Site site = with_exact_guard(builder, expr, outer);
   if (auto guarded = lower_with_guarded_finalize(builder, expr, site)) return std::move(*guarded);
   if (auto product = lower_plain_product(builder, expr, site)) return std::move(*product);

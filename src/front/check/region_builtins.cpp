@@ -129,6 +129,18 @@ Expr grown(const Context& context, const Expr& along, const Expr& count) {
   return builtin(Builtin::range_by, Type::region(1), {all, measure(Builtin::range_stride, along)});
 }
 
+/// Bounds must not wrap. A vast width is an error, and one that shrinks just leaves nothing.
+Expr bounded_width(Context& context, Expr width, Span span) {
+  constexpr std::int64_t kVast = std::int64_t{1} << 62;
+  if (const auto known = launch_constant(context, width)) {
+    if (-kVast <= *known && *known < kVast) return width;
+    fix_settings(context);
+  }
+  return within(builtin(Builtin::max, Type::integer(), list(std::move(width), integer(-kVast))),
+                integer(-kVast), integer(kVast),
+                "this width would give a range 2^63 indices or more", span);
+}
+
 /// `sign` is 1 for `grow`, and -1 for `shrink`.
 template <int sign>
 Entity grow(const BuiltinCall& call) {
@@ -140,9 +152,10 @@ Entity grow(const BuiltinCall& call) {
   for (int d = 0; d < rank_of(box); ++d) {
     spend(call.context, node_count(counts[d]), call.span);
     if (sign < 0) counts[d] = on_integers(Op::subtract, integer(0), std::move(counts[d]));
-    ranges.push_back(integer_literal(counts[d]) == 0
-                         ? axis(box, d)
-                         : grown(call.context, axis(box, d), counts[d]));
+    ranges.push_back(
+        integer_literal(counts[d]) == 0
+            ? axis(box, d)
+            : grown(call.context, axis(box, d), bounded_width(call.context, counts[d], call.span)));
   }
   return Region::whole(product(std::move(ranges)), region.names);
 }

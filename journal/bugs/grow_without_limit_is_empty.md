@@ -1,0 +1,11 @@
+# `grow` without a limit gave nothing
+
+**Showed.** `intersect(R, grow(S, int(inf)))` was silently empty, and `shrink(S, int(inf))` could have indices.
+
+**Cause.** The new bounds wrapped.
+
+**Fix.** A width of 2^62 or more is an error for `grow`, and leaves nothing for `shrink`. The distances of `at` and `of` still wrap, as any sum of integers does.
+
+**Cost.** One check, where the width is not known at launch.
+
+**Test.** `tests/compiler/test_reads.py`: `test_a_range_that_cannot_be_counted_is_an_error`, `test_shrinking_without_limit_leaves_nothing`.
