@@ -49,6 +49,8 @@ A[1, 2] = 7; A[5, 7] = -1; A[9, 3] = 5; A[4, 0] = 2
 GUARDED = {
     "offset": "[i in R] y = if zero > 0 then x[i + halvings(zero)] else 1",
     "bound of a reduction": "[i in R] y = if zero > 0 then sum[j in 0..40 div zero](x[j] + i) else 1",
+    "bounds of two reductions": "[i in R] y = if zero > 0 then sum[j in 0..40 div zero](x[j] + i) + max[j in 0..40 div zero](x[j] + i) else 1",
+    "bound of an inner reduction": "[i in R] y = max[j in R](if zero > 0 then sum[k in 0..40 div zero](x[k] * i * j) else 1)",
     "bound that no index wants": "[i in R where x < 0] y = sum[j in 0..halvings(zero)](j)",
     "bound that some index wants": "[i in R where x > 90] y = sum[j in 0..halvings(zero + 8)](j + i)",
     "parameter of a reduction": """reduction scaled(by: int)(x: int) commutative {

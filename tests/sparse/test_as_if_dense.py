@@ -206,6 +206,11 @@ def test_three_factors_overflow_and_underflow_as_written(tessel, entry, w, u, mo
     check(tessel, three_factors(entry, w, u, mode=mode), f"{entry * w * u:.6e}\n", ["", "sparse"])
 
 
+@pytest.mark.parametrize("term", ["A[i, c] * u[i] * max(w)", "s * A[i, c] * (u[i] + min(w) - 2)"])
+def test_a_factor_may_hold_a_reduction(tessel, term):
+    check(tessel, three_factors(3, 2, 5, term), "3.000000e+01\n", [""])
+
+
 def test_a_product_may_fade_to_nothing(tessel):
     check(tessel, three_factors(2, 1e-5, 1e-305, mode="flush subnormals"), "0.000000e+00\n", [""])
 

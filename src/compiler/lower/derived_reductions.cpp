@@ -294,6 +294,30 @@ void reduce_at_owners(Builder& builder, ReductionId id) {
   redeclare(builder, builder.program.reductions[id], std::move(recording));
 }
 
+std::vector<Expr*> settings_to_guard(const Builder& builder, tree::Reduce& use) {
+  EffectAnalysis analysis(builder.program);
+  std::vector<Expr*> found;
+  const auto search = [&](const auto& self, Expr& setting) -> void {
+    if (setting.type.kind == Type::Kind::region)
+      for (Expr& operand : setting.operands) self(self, operand);
+    else if (!is_table(setting) && analysis.of(setting).needs_guard())
+      found.push_back(&setting);
+  };
+  if (use.form <= tree::Reduce::Form::keyed) search(search, use.domain.region);
+  // These steps run under any guard, and might not bear a zero.
+  const tree::Reduction& steps = builder.program.source.reductions[use.reduction];
+  Effects unguarded = analysis.of(steps.identity);
+  unguarded.merge(analysis.of(steps.combine));
+  for (std::size_t k = 0; k < use.parameters.size(); ++k)
+    if (!unguarded.needs_guard() || !unguarded.variables.has(steps.parameters[k]))
+      search(search, use.parameters[k]);
+  return found;
+}
+
+bool has_settings_to_guard(const Builder& builder, tree::Reduce use) {
+  return !settings_to_guard(builder, use).empty();
+}
+
 bool finalize_needs_guard(const Builder& builder, const tree::Reduce& use) {
   const tree::Block& step = builder.program.source.reductions[use.reduction].finalize;
   Effects effects = EffectAnalysis(builder.program).of(step);

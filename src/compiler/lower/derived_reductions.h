@@ -56,6 +56,10 @@ Expr with_mask_as_input(Builder& builder, Expr expr);
 std::optional<Expr> lower_with_guarded_finalize(Builder& builder, const Expr& expr,
                                                 const Site& site);
 
+/// The bounds and parameters that need a guard, and may be zeros where it is false.
+std::vector<Expr*> settings_to_guard(const Builder& builder, tree::Reduce& use);
+bool has_settings_to_guard(const Builder& builder, tree::Reduce use);
+
 bool finalize_needs_guard(const Builder& builder, const tree::Reduce& use);
 
 }  // namespace tessel::lower

@@ -36,7 +36,7 @@ class Finder {
 
  private:
   bool take(Expr& expr, bool is_sure) {
-    if (!suits(expr)) return false;
+    if (!suits(expr) || (!is_sure && has_settings_to_guard(builder_, expr.reduce[0]))) return false;
     const Space own = lower_space(builder_, expr.reduce[0].domain);
     if (found.all.empty()) found.space = own;
     if (own.region.axes != found.space.region.axes) return false;

@@ -21,6 +21,10 @@ namespace {
 /// as three single products, so fewer than three go one by one.
 constexpr int kMostLanes = 8, kLeastForLanes = 3;
 
+bool has_reduction(const Expr& expr) {
+  return contains(expr, [](const Expr& part) { return part.op == Op::reduce; });
+}
+
 /// One reduction on its way to being a Product.
 class ProductLowering {
  public:
@@ -46,9 +50,6 @@ class ProductLowering {
   /// One row's sum is not worth a whole product, and several vectors at once repay one only in a
   /// loop.
   bool suits() const {
-    const auto has_reduction = [](const Expr& input) {
-      return contains(input, [](const Expr& e) { return e.op == Op::reduce; });
-    };
     return !kept_.empty() && !may_read_border(builder_, match_, site_.space) &&
            (batch_.empty() ||
             (batch_.size() == 1 && builder_.loop_depth > 0 && !site_.is_guarded() &&
@@ -160,7 +161,7 @@ class ProductLowering {
     }
     const bool is_uniform = !of_vector && !uses(expr, site_.space.indices);
     if (is_uniform && !names_array(expr)) return true;
-    if (contains(expr, [](const Expr& part) { return part.op == Op::reduce; })) return false;
+    if (has_reduction(expr)) return false;
     if ((guards || (of_scale && site_.is_guarded())) && may_fail(expr)) return false;
     std::vector<Expr>& parts = of_scale ? scale_ : vector_;
     if (std::ranges::none_of(parts, [&](const Expr& known) { return same(known, expr); }))
@@ -343,7 +344,8 @@ bool may_vanish(const Expr& entry) {
 /// them.
 bool suits_three_factors(const Builder& builder, const OperatorMatch& match,
                          const std::vector<Expr>& others) {
-  return builder.loop_depth > 0 && others.size() == 2 && others[0].type == Type::real() &&
+  return builder.loop_depth > 0 && others.size() == 2 &&
+         std::ranges::none_of(others, has_reduction) && others[0].type == Type::real() &&
          match.element.type.is_float() &&
          (builder.may_be_sparse.contains(match.matrix) || builder.inputs.contains(match.matrix));
 }

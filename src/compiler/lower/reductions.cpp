@@ -369,26 +369,12 @@ Site with_exact_guard(Builder& builder, const Expr& expr, const Site& site) {
 /// one become zeros if the reduction is not wanted.
 Expr with_guarded_settings(Builder& builder, Expr expr, const Site& site) {
   if (!site.is_guarded()) return expr;
-  EffectAnalysis analysis(builder.program);
-  const auto guard = [&](const auto& self, Expr& setting) -> void {
-    if (setting.type.kind == Type::Kind::region) {
-      for (Expr& operand : setting.operands) self(self, operand);
-    } else if (const Effects effects = analysis.of(setting);
-               effects.needs_guard() && !is_table(setting)) {
-      const Expr is_wanted =
-          effects.may_do_harm() ? lower_guard_anywhere(builder, site) : uniform_guard(site);
-      if (constant_of(is_wanted) != 1) setting = select(is_wanted, setting, zero(setting.type));
-    }
-  };
-  tree::Reduce& use = expr.reduce[0];
-  if (use.form == Form::fold || use.form == Form::keyed) guard(guard, use.domain.region);
-  // These steps run even so, and might not bear a zero.
-  const tree::Reduction steps = builder.program.source.reductions[use.reduction];
-  Effects unguarded = analysis.of(steps.identity);
-  unguarded.merge(analysis.of(steps.combine));
-  for (std::size_t k = 0; k < use.parameters.size(); ++k)
-    if (!unguarded.needs_guard() || !unguarded.variables.has(steps.parameters[k]))
-      guard(guard, use.parameters[k]);
+  for (Expr* setting : settings_to_guard(builder, expr.reduce[0])) {
+    const Expr is_wanted = EffectAnalysis(builder.program).of(*setting).may_do_harm()
+                               ? lower_guard_anywhere(builder, site)
+                               : uniform_guard(site);
+    if (constant_of(is_wanted) != 1) *setting = select(is_wanted, *setting, zero(setting->type));
+  }
   return expr;
 }
 

@@ -88,6 +88,9 @@ void lower_sibling_reductions(Builder& builder, Expr& expr, const Site& site) {
   constexpr std::size_t kMostStateBytes = 96;  // So that their lanes stay in registers.
   std::vector<Expr*> candidates, siblings;
   find_candidates(builder, expr, site, candidates);
+  if (site.is_guarded())
+    std::erase_if(candidates,
+                  [&](const Expr* use) { return has_settings_to_guard(builder, use->reduce[0]); });
   const tree::Program& source = builder.program.source;
   Type states = Type::tuple({});
   for (Expr* candidate : candidates) {
