@@ -116,6 +116,18 @@ def test_nothing_leaves_its_guard(means_the_same, name):
     means_the_same(f"{PRELUDE}{GUARDED[name]}\nprint sum(y)")
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/identity_runs_outside_its_if.md")
+def test_an_identity_does_not_leave_its_guard(means_the_same):
+    means_the_same(PRELUDE + """reduction scaled(by: int)(x: int) commutative {
+  state { total: int }
+  identity { assert by > 0 }
+  accumulate { total += by * x }
+  combine(right) { total += right.total }
+}
+[i in R] y = if zero > 0 then scaled(zero)[j in R](x[j] + i) else 1
+print sum(y)""")
+
+
 DIVISION, ASSERTED = "division by zero", "must be positive"
 ASSERT = 'assert min(x) > 0, "must be positive"\n'
 FAILING = {

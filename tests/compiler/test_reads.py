@@ -89,6 +89,12 @@ def test_a_range_that_cannot_be_counted_is_an_error(means_the_same, use):
     means_the_same(f"param low = -inf, high = inf\n{use}", "2^63 indices or more")
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/region_moved_without_limit_wraps.md")
+@pytest.mark.parametrize("region", ["(0..10) at int(high)", "int(high) of (0..10)"])
+def test_a_region_beyond_the_greatest_int_is_an_error(tessel, region):
+    tessel("run", tessel.write(f"param high = inf\nprint {region}"), status=1)
+
+
 def test_shrinking_without_limit_leaves_nothing(tessel):
     program = tessel.write("param high = inf\nprint size(shrink(4..5, int(high))), size(shrink(-10..-4, int(high)))")
     assert tessel("run", program).stdout == "0 0\n"
