@@ -16,3 +16,7 @@ three times each. Tessel's seconds for the whole command, every run:
 
 Only `grid`'s medians differ by more than the runs do. Its saves are the largest, and [are no longer made smaller by guesses](bugs/nan_makes_a_checkpoint_unreadable_elsewhere.md), which is the likely cause.
 These runs have two simulated machines with TCP between them, so they include [the checksums of messages](bugs/garbled_message_changes_the_answer.md). Those were not timed alone.
+
+## The everyday programs
+`bench/everyday/versus.py -n 1 --repeats 1`, with 7604032 and 2117b2f in turn, three times each. All checksums were right. The geometric mean over plain C++ was 1.14, 1.12 and 1.15 before, and
+1.13, 1.15 and 1.15 after. Single programs vary too much in such runs to compare, but the worst, `locate_events`, was worse in all three: 4.06, 3.97 and 4.30 before, and 5.13, 4.70 and 5.06 after.
