@@ -12,25 +12,30 @@ repeated the check against that list on each new build, on fresh seeds and under
 | Runs (of those, struck) | `pc` | `tp` | `aimed.py` | 1,000 processes |
 |---|---|---|---|---|
 | While the large fixes landed, `222dac1` to `160ea78` | 936 (936) | 515 (504) | 24 (24) | none |
-| After them, `e8b5255` to `e8b5255` | 54 (54) | 16 (16) | none | 1 (1) |
-| Of those, on **`e8b5255`** | 54 (54) | 16 (16) | none | 1 (1) |
+| After them, `e8b5255` to `2cdc9ed` | 958 (958) | 582 (562) | 20 (20) | 3 (3) |
+| Of those, on **`e4864cf` and `2cdc9ed`** | 225 (225) | 193 (185) | none | 1 (1) |
 
-No run had a wrong byte or line, lost an announced save, or lost more than 50 iterations unasked. Of the 238 reproducers 228 pass on `160ea78`; the other ten are open bugs of scale.
+`e4864cf` and `2cdc9ed` are the same program. Some `pc` runs were aimed at stops, disks or amnesia, and 88 had harsher faults of our own (finding 30). But for that finding, no run had a wrong byte or line, lost an announced save,
+or lost more than 50 iterations unasked. Of the 238 reproducers 228 pass. The other ten are open bugs of scale, and one that passes accepts a note in the manual for a fix (P27).
 
 | | Finding | Seeds | Now |
 |---|---|---|---|
 | 23 | A coordinator that was cut off with the submitter **confirmed a stop, and the majority computed on** | `pc` 100058 | [Fixed](bugs/minority_confirms_a_stop.md) |
 | 24 | `status` still listed two spares that had been cut off for 2 s. Another rack was lost as they came back, one came more than a second late, and for one epoch a rack had both copies. The run said so | `tp` 1000034 | **Open**; nothing was lost |
 | 25 | Two messages had new words, which `pc` did not know for fair ends | `pc` 100010, 100181 | Reworded |
-| 26 | `tessel stop` reached a new coordinator before the keeper did. The nodes left, and **both commands waited out `--pause-limit`** | `pc` 100267, 100612, 100649 | Fixed: the keeper is always told |
+| 26 | `tessel stop` reached a new coordinator before the keeper did. The nodes left, and **both commands waited out `--pause-limit`** | `pc` 100267, 100612, 100649 | [Fixed](bugs/keeper_misses_a_confirmed_stop.md) |
 | 27 | A frozen worker that woke after the end left an empty hidden file among the pieces | `tp` 1000338 | **Open** |
-| 28 | What a client learnt from the nodes' note of a stop was taken for synced, and never written. **A job that was then moved to its archive paused**, and asked for `--accept-older` | `pc` 200001 | **Open** |
+| 28 | What a client learnt from the nodes' note of a stop was taken for synced, and never written. **A job that was then moved to its archive paused**, and asked for `--accept-older` | `pc` 200001 | [Fixed](bugs/proof_of_a_stop_is_forgotten.md) |
 | 29 | A link to a machine that had come back broke 11 s after its cut began, which cost one retry. Perhaps a dial from that time expired, and `Mesh::lose` dropped the good link with it | `tp` 1000503 | **Open** |
+| 30 | **The submitter came back with an old disk, and the job ended with status 0 and an old or missing output** | `pc`, changed to roll back that disk too: 310002, 310009 | [Fixed](bugs/old_submitter_disk_loses_an_output.md), unless the job ends with the program's error. Also **open**: until a machine answers, such a submitter's `status` and first `saved` give its old save |
+| 31 | A rack with a majority was cut off and went on alone, with both copies on its three machines. The command got the end when the link came back, but never the warning | `tp` 1000893 | The manual allows it (X18), but `two_copies` does not |
 
 **The harnesses were wrong too.** `probe.c` did not see `renameat` and `unlinkat`, which the fixes had begun to use, so its power cuts removed a synced `job.json`; it sees them now.
-`pc` raises a false alarm if four commands are attached under ssh, since it then gives no fifth to restart a host, and if a command is given as a failed job ends, since it starts no nodes for that rerun.
+`pc` raises a false alarm if four commands are attached under ssh, since it then gives no fifth to restart a host, and if a command is given as a failed job ends, since it does not see that rerun through.
 
-**Changes to fault tests, checkers and the simulator's referee** since `7604032` were all read, and none is less strict.
+**Changes to fault tests, checkers and the simulator's referee** since `7604032` were all read, and none is less strict. In the manual, one exception that stood for a fix [became a known bug](bugs/recurrence_in_one_pass_is_never_saved.md) again.
+
+**Not covered:** separate machines, times to notice a failure, and speed. Findings 24, 27 and 29 were each seen once, and have no test.
 
 ## The result before the review
 
