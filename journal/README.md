@@ -80,4 +80,4 @@ Start with [where the main job stands](the-main-job.md).
 | Entry | Outcome |
 |---|---|
 | [The bugs, by cause](bugs/README.md) | One file for each, and why the old tests missed each kind |
-| [What the fixes cost](what-the-fixes-cost.md) | The main job takes 0.76 of MPI's time, up from 0.71 |
+| [What the fixes cost](what-the-fixes-cost.md) | The main job takes 0.76 of MPI's time, up from 0.71, and somewhat more since |

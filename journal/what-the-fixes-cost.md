@@ -17,6 +17,18 @@ three times each. Tessel's seconds for the whole command, every run:
 Only `grid`'s medians differ by more than the runs do. Its saves are the largest, and [are no longer made smaller by guesses](bugs/nan_makes_a_checkpoint_unreadable_elsewhere.md), which is the likely cause.
 These runs have two simulated machines with TCP between them, so they include [the checksums of messages](bugs/garbled_message_changes_the_answer.md). Those were not timed alone.
 
+### Once `A * w * u` is multiplied as written
+[That fix](bugs/fading_product_stops_the_job.md) came later, and is in the main job's inner loop. The same command for two shapes, with 7604032 and 2cdc9ed in turn, on a disturbed host:
+
+| | Before | After |
+|---|---|---|
+| `rays` | 4.68, 3.94, 4.28 | none, 3.94, 4.80 |
+| `skew` | 3.40, 2.59, 2.58 | none, 2.85, 4.54 |
+| Over MPI's, geometric mean of the two | 0.81, 0.81, 0.82 | none, 0.85, 0.92 |
+
+The first run after gave no figure: it was cut off at 70 s, where the others took about 50, while the host withheld 95 processor-seconds. That is the likely cause, but a stall was not ruled out.
+In the one quiet pair `rays` was unchanged and `skew` 10% slower. This needs measuring again, with `grid` and `latency`.
+
 ## The everyday programs
 `bench/everyday/versus.py -n 1 --repeats 1`, with 7604032 and 2117b2f in turn, three times each. All checksums were right. The geometric mean over plain C++ was 1.14, 1.12 and 1.15 before, and
 1.13, 1.15 and 1.15 after. Single programs vary too much in such runs to compare, but the worst, `locate_events`, was worse in all three: 4.06, 3.97 and 4.30 before, and 5.13, 4.70 and 5.06 after.
