@@ -11,7 +11,7 @@ directory or the command line, and their checkers excused what the manual admitt
 |---|---|---|
 | Something was announced, acknowledged or removed before what it rests on was synced | `cluster/protocol/watcher`, `cluster/launch/desk` | [checkpoint is cleared before the end is recorded](checkpoint_is_cleared_before_the_end_is_recorded.md), [dead client is taken to have heard the end](dead_client_is_taken_to_have_heard_the_end.md), [end is lost while out of touch](end_is_lost_while_out_of_touch.md), [failed sync of the log is trusted](failed_sync_of_the_log_is_trusted.md), [full job directory forgets saves](full_job_directory_forgets_saves.md), [given up iteration is still called saved](given_up_iteration_is_still_called_saved.md), [old job directory leaves a hole in the log](old_job_directory_leaves_a_hole_in_the_log.md), [power cut forgets announced saves](power_cut_forgets_announced_saves.md), [saved checkpoint is pruned for an unread archive](saved_checkpoint_is_pruned_for_an_unread_archive.md), [status says nothing is saved](status_says_nothing_is_saved.md), [unnamed job deletes lines that never got out](unnamed_job_deletes_lines_that_never_got_out.md) |
 | An epoch began from the wrong checkpoint | `cluster/protocol/choice` | [accept older ignores the archive](accept_older_ignores_the_archive.md), [archive is taken for the latest save](archive_is_taken_for_the_latest_save.md), [lost witness restarts the job](lost_witness_restarts_the_job.md), [older archived checkpoint is passed over](older_archived_checkpoint_is_passed_over.md), [partition before first save makes two jobs](partition_before_first_save_makes_two_jobs.md), [proof of a stop is forgotten](proof_of_a_stop_is_forgotten.md), [run from the start resumes instead](run_from_the_start_resumes_instead.md) |
-| Nothing said whose it was | `cluster/launch/identity`, `base/job/tenure.h` | [attaching ignores output and archive](attaching_ignores_output_and_archive.md), [checkpoint of other parameters is resumed](checkpoint_of_other_parameters_is_resumed.md), [fence misses a machine that shares](fence_misses_a_machine_that_shares.md), [given up machines overwrite an output](given_up_machines_overwrite_an_output.md), [interrupted rerun unfinishes a job](interrupted_rerun_unfinishes_a_job.md), [job directory overwrites user files](job_directory_overwrites_user_files.md), [job without checkpoints is run twice](job_without_checkpoints_is_run_twice.md), [joined nodes ignore the jobs ports](joined_nodes_ignore_the_jobs_ports.md), [old coordinator ends a later run](old_coordinator_ends_a_later_run.md), [removed job goes on and spoils the new one](removed_job_goes_on_and_spoils_the_new_one.md), [resized job keeps its old layout](resized_job_keeps_its_old_layout.md), [resume with another output directory splits the results](resume_with_another_output_directory_splits_the_results.md), [sleeper delivers to a new run](sleeper_delivers_to_a_new_run.md), [slow viewer shows the next jobs answer](slow_viewer_shows_the_next_jobs_answer.md), [two commands after a crash end one](two_commands_after_a_crash_end_one.md), [woken machine sends an old output](woken_machine_sends_an_old_output.md) |
+| Nothing said whose it was | `cluster/launch/identity`, `base/job/tenure.h` | [attaching ignores output and archive](attaching_ignores_output_and_archive.md), [checkpoint of other parameters is resumed](checkpoint_of_other_parameters_is_resumed.md), [fence misses a machine that shares](fence_misses_a_machine_that_shares.md), [given up machines overwrite an output](given_up_machines_overwrite_an_output.md), [interrupted rerun unfinishes a job](interrupted_rerun_unfinishes_a_job.md), [job directory overwrites user files](job_directory_overwrites_user_files.md), [job without checkpoints is run twice](job_without_checkpoints_is_run_twice.md), [joined nodes ignore the jobs ports](joined_nodes_ignore_the_jobs_ports.md), [lingering stop ends the next run](lingering_stop_ends_the_next_run.md), [old coordinator ends a later run](old_coordinator_ends_a_later_run.md), [removed job goes on and spoils the new one](removed_job_goes_on_and_spoils_the_new_one.md), [resized job keeps its old layout](resized_job_keeps_its_old_layout.md), [resume with another output directory splits the results](resume_with_another_output_directory_splits_the_results.md), [sleeper delivers to a new run](sleeper_delivers_to_a_new_run.md), [slow viewer shows the next jobs answer](slow_viewer_shows_the_next_jobs_answer.md), [two commands after a crash end one](two_commands_after_a_crash_end_one.md), [woken machine sends an old output](woken_machine_sends_an_old_output.md) |
 | Silence was taken for death, or an error for absence | `cluster/launch/keeper`, `base/own_folder.h` | [attaching hides a pause](attaching_hides_a_pause.md), [closed terminal ends a local job](closed_terminal_ends_a_local_job.md), [command waits for ever on a frozen keeper](command_waits_for_ever_on_a_frozen_keeper.md), [cut off submitter ends a healthy job](cut_off_submitter_ends_a_healthy_job.md), [error cuts off an earlier output](error_cuts_off_an_earlier_output.md), [keeper misses a confirmed stop](keeper_misses_a_confirmed_stop.md), [lines before an error are lost](lines_before_an_error_are_lost.md), [minority confirms a stop](minority_confirms_a_stop.md), [new machines confirm a stop](new_machines_confirm_a_stop.md) **(open)**, [one failed open forgets the job](one_failed_open_forgets_the_job.md), [rebooted ssh host is not restarted](rebooted_ssh_host_is_not_restarted.md), [second command kills a job it cannot reach](second_command_kills_a_job_it_cannot_reach.md), [silent node is called a mistake](silent_node_is_called_a_mistake.md), [stop is lost with the coordinator](stop_is_lost_with_the_coordinator.md), [stopped job runs on](stopped_job_runs_on.md), [unnamed job is deleted over a missing file](unnamed_job_is_deleted_over_a_missing_file.md) |
 | Status 0 did not mean that the submitter had the outputs and the lines | `cluster/launch/reception`, `cluster/launch/job_files` | [copied directory is taken for shared](copied_directory_is_taken_for_shared.md), [deleted datasets come back](deleted_datasets_come_back.md), [delivered file lacks the inputs datasets](delivered_file_lacks_the_inputs_datasets.md), [finished job vouches for anothers output](finished_job_vouches_for_anothers_output.md), [long printed line crashes](long_printed_line_crashes.md), [lost piece is not written again](lost_piece_is_not_written_again.md), [moved log swallows the printed lines](moved_log_swallows_the_printed_lines.md), [moved output directory is read from the start](moved_output_directory_is_read_from_the_start.md), [old submitter disk loses an output](old_submitter_disk_loses_an_output.md) **(open)**, [output left on a machine](output_left_on_a_machine.md), [slow delivery never finishes](slow_delivery_never_finishes.md) |
 | An input was known by less than its contents | `base/files/fingerprint` | [attaching ignores a changed input](attaching_ignores_a_changed_input.md), [attaching to an unsaved job misjudges inputs](attaching_to_an_unsaved_job_misjudges_inputs.md), [changed input mixes two answers](changed_input_mixes_two_answers.md), [chmod makes the job forget its originals](chmod_makes_the_job_forget_its_originals.md), [differing copies of an input are mixed](differing_copies_of_an_input_are_mixed.md), [input changed through a mapping](input_changed_through_a_mapping.md), [libraries with one file name](libraries_with_one_file_name.md), [mapped write between small readings](mapped_write_between_small_readings.md) **(open)**, [new file over a replaced input is ignored](new_file_over_a_replaced_input_is_ignored.md), [new input in another format is ignored](new_input_in_another_format_is_ignored.md), [resume is refused when a file comes or goes](resume_is_refused_when_a_file_comes_or_goes.md), [submitter without an input is refused](submitter_without_an_input_is_refused.md) |

@@ -1,6 +1,8 @@
 """Too few machines or copies: the job pauses, says why, and goes on when they return."""
 
 import shutil
+import signal
+from contextlib import suppress
 
 from support import wait_until
 
@@ -97,3 +99,23 @@ def test_a_killed_job_goes_back_to_its_archive_on_request(integer_job):
     job.restart("--accept-older")
     assert job.wait_for("resumed")["iteration"] > 0
     job.finish(goes_back=True)
+
+
+def test_a_stop_that_lingers_leaves_the_next_run_alone(integer_job):
+    job = integer_job.start(spares=2)
+    spare = next(one["name"] for one in job.machines() if not one["workers"] and not one["coordinator"])
+    job.freeze(spare)  # The stop waits for its answer.
+    stop = job.tessel.start("stop", "job")
+    job.client.wait(status=75)
+    with suppress(ProcessLookupError):
+        stop.signal(signal.SIGSTOP)
+    job.kill(spare)
+    for node in job.nodes.values():
+        node.wait(status=None)
+    job.seen = len(job.events())
+    job.restart()
+    job.wait_for_recovery()
+    with suppress(ProcessLookupError):
+        stop.signal(signal.SIGCONT)
+    stop.wait()
+    job.finish(may_pause=True)

@@ -1,5 +1,6 @@
 #include "cluster/launch/inquiry.h"
 
+#include <algorithm>
 #include <limits>
 #include <set>
 #include <thread>
@@ -43,7 +44,11 @@ class Inquiry {
 
   StopAnswer stop() {
     constexpr int kMostInVain = 15;  // That outlasts an election.
+    const std::vector<Peer> of_this_run =
+        directory_.addresses(std::numeric_limits<std::size_t>::max());
     for (int in_vain = 0; in_vain < kMostInVain && ask();) {
+      // Once this run is over, whoever else answers may belong to the next.
+      if (is_over() && !std::ranges::count(of_this_run, coordinator_)) break;
       if (coordinator_.empty()) {
         if (answer_ != StopAnswer::none && !has_job_) break;
         ++in_vain;
@@ -67,6 +72,11 @@ class Inquiry {
   void note(const protocol::Outcome& outcome) {
     const bool is_sure = !outcome.message.starts_with(protocol::kUnconfirmedStop);
     answer_ = std::max(answer_, is_sure ? StopAnswer::confirmed : StopAnswer::unconfirmed);
+  }
+
+  bool is_over() {
+    if (const auto outcome = directory_.new_dismissal()) note(*outcome);
+    return answer_ == StopAnswer::confirmed || directory_.has_ended();
   }
 
   void ask_more(std::size_t at_once) {

@@ -120,8 +120,12 @@ std::string status_text(const Json& status) {
 
 std::string stop(const fs::path& job_directory) {
   const Ledger ledger = Ledger::find(job_directory);
-  const StopAnswer answer = has_had_nodes(ledger) ? stop_job(ledger.folder()) : StopAnswer::none;
+  std::optional<node::JobDirectory> directory;
+  if (has_had_nodes(ledger)) directory.emplace(ledger.folder());
+  const StopAnswer answer = directory ? stop_job(ledger.folder()) : StopAnswer::none;
   const bool stopped = answer == StopAnswer::confirmed;
+  // A keeper that has marked the end needs no order, and one that stays is the next run's.
+  const bool is_marked = stopped && directory->has_ended();
   if (!stopped && !ledger.has_keeper()) {
     const std::string words = stop_unheard(ledger);
     if (answer == StopAnswer::none) return words;
@@ -131,8 +135,10 @@ std::string stop(const fs::path& job_directory) {
                     protocol::kUnconfirmedStop));
   }
   // It may not have found the coordinator that obeyed.
-  if (ledger.has_keeper()) ledger.give(KeeperOrder::stop);
+  if (!is_marked && ledger.has_keeper()) ledger.give(KeeperOrder::stop);
   for (int tries = 0; ledger.has_keeper(); ++tries) {
+    if (tries >= 500 && stopped && directory->has_ended())
+      return "stopped; the same `tessel run` resumes the job";
     if (tries == 3000) throw WorldError("the job has not stopped yet; see `tessel status`");
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }

@@ -1,0 +1,12 @@
+# A lingering `tessel stop` ended the next run
+
+**Showed.** Once, in a full test run under load: a command that was given just after a stop was stopped too.
+
+**Cause.** A regression of [repeating a stop](stop_is_lost_with_the_coordinator.md): the command went on until no node answered, and so found the next run's.
+
+**Fix.** Once a stop is confirmed or the end is marked, it is repeated only to nodes that were there when it began, and no keeper is given an order after the
+mark.
+
+**Cost.** If the next run has already begun, the stop waits 10 s before it returns. A new node that has an old one's very address can still be taken for it.
+
+**Test.** `test_a_stop_that_lingers_leaves_the_next_run_alone` in `tests/faults/test_shortages.py`.
