@@ -26,8 +26,17 @@ These runs have two simulated machines with TCP between them, so they include [t
 | `skew` | 3.40, 2.59, 2.58 | none, 2.85, 4.54 |
 | Over MPI's, geometric mean of the two | 0.81, 0.81, 0.82 | none, 0.85, 0.92 |
 
-The first run after gave no figure: it was cut off at 70 s, where the others took about 50, while the host withheld 95 processor-seconds. That is the likely cause, but a stall was not ruled out.
-In the one quiet pair `rays` was unchanged and `skew` 10% slower. This needs measuring again, with `grid` and `latency`.
+The first run after gave no figure: it was cut off at 70 s, where the others took about 50, while the host withheld 95 processor-seconds. That is the likely cause.
+
+So all four were measured again, with 7604032 and cb75c4c in turn, four times each. No run stalled. The host was disturbed during the first two pairs, most in the first.
+
+| | Before | After | The last two pairs, after over before |
+|---|---|---|---|
+| `grid` | 9.27, 26.12, 7.76, 7.87 | 8.70, 9.11, 8.62, 8.67 | 1.11 |
+| `rays` | 9.35, 4.93, 4.51, 3.93 | 9.62, 4.01, 3.96, 4.15 | 0.96 |
+| `latency` | 0.65, 0.34, 0.31, 0.30 | 0.40, 0.32, 0.32, 0.29 | 1.00 |
+| `skew` | 3.29, 2.56, 3.24, 2.53 | 5.81, 3.06, 3.06, 2.95 | 1.04, but 1.17 between the best runs |
+| Over MPI's, geometric mean | 0.68, 0.89, 0.73, 0.74 | 0.97, 0.77, 0.77, 0.75 | 1.03 |
 
 ## The everyday programs
 `bench/everyday/versus.py -n 1 --repeats 1`, with 7604032 and 2117b2f in turn, three times each. All checksums were right. The geometric mean over plain C++ was 1.14, 1.12 and 1.15 before, and
