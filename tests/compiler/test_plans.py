@@ -5,7 +5,7 @@ import re
 
 import pytest
 
-from support import ROOT, events_in
+from support import ROOT, SANITIZED, events_in
 
 GRID = """
 param n = 20
@@ -285,7 +285,7 @@ x[5, 5] = 2
 print sum(x@(0, -lag) * x@(lag, 0))""")
     tessel("run", program, "-n", 1, "--set", "lag=100", "--events", "events")
     (finished,) = events_in(tessel.directory / "events", "finished")
-    assert finished["peak_memory_bytes"] < 1.9 * 8 * 5000**2
+    assert SANITIZED or finished["peak_memory_bytes"] < 1.9 * 8 * 5000**2
 
 
 def test_the_main_job_takes_no_slow_path(tessel):
