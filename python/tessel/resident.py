@@ -63,7 +63,7 @@ class Job:
             words += ["--set", f"{name}={spelling(value)}"]
         inputs = dict(inputs or {})
         for name in [name for name, value in inputs.items() if isinstance(value, (str, os.PathLike))]:
-            words += ["--bind", f"input:{name}={os.path.abspath(inputs.pop(name))}"]
+            words += ["--bind", f"input:{name}={Path(inputs.pop(name)).absolute()}"]
         words = (ctypes.c_char_p * (len(words) + 1))(*(os.fsencode(str(word)) for word in words))
         with tempfile.TemporaryDirectory(prefix="tessel-") as folder:
             self._request(self._library.tessel_begin_start, _program_path(program, Path(folder)), inputs, words)

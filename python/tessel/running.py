@@ -134,7 +134,7 @@ def _flags(options):
 
 def _save(value, stem):
     if isinstance(value, (str, os.PathLike)):
-        return os.path.abspath(value)
+        return Path(value).absolute()  # Not `abspath`, for which "link/.." is not where it leads.
     path = Path(f"{stem}.npz" if hasattr(value, "tocsr") else f"{stem}.npy")
     draft = path.with_name("." + path.name)  # A job that is running, or will resume, needs `path` as it is.
     with _new_file(draft) as file:

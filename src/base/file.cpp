@@ -6,7 +6,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
+#include <climits>
 #include <cstdio>
 
 #include "base/errors.h"
@@ -125,13 +128,49 @@ std::string directory_of(const std::string& path) {
   return parent.empty() ? "." : parent.string();
 }
 
-std::vector<std::filesystem::path> paths_in(const std::filesystem::path& directory) {
+bool is_absence(int error) {
+  return std::ranges::count(std::array{ENOENT, ENOTDIR, EACCES, ELOOP, ENAMETOOLONG}, error) > 0;
+}
+
+bool is_trouble(int error) {
+  // Not EINVAL or EOVERFLOW, which a damaged address gives.
+  constexpr std::array kTroubles{ENOSPC, EDQUOT,    EFBIG,    EIO,       ESTALE, EROFS,
+                                 ENOMEM, ETIMEDOUT, ENOTCONN, ESHUTDOWN, EINTR,  EAGAIN,
+                                 EACCES, EPERM,     ENOENT,   ENFILE,    EMFILE};
+  return std::ranges::count(kTroubles, error) > 0;
+}
+
+std::optional<struct stat> status_if_present(const std::string& path, LastLink link) {
+  struct stat status;
+  const auto examine = link == LastLink::followed ? stat : lstat;
+  if (TEMP_FAILURE_RETRY(examine(path.c_str(), &status)) == 0) return status;
+  if (!is_absence(errno)) throw_errno("cannot examine " + path);
+  return std::nullopt;
+}
+
+std::optional<std::string> link_if_present(const std::string& path) {
+  char target[PATH_MAX];
+  const ssize_t length = TEMP_FAILURE_RETRY(readlink(path.c_str(), target, sizeof target));
+  if (length >= 0) return std::string(target, length);
+  if (errno != EINVAL && !is_absence(errno)) throw_errno("cannot examine " + path);
+  return std::nullopt;
+}
+
+std::vector<std::filesystem::path> all_paths_in(const std::filesystem::path& directory) {
   std::vector<std::filesystem::path> paths;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
        entry.increment(error))
     paths.push_back(entry->path());
+  if (error && !is_absence(error.value()))
+    throw WorldError(fmt::format("cannot list {}: {}", directory.string(), error.message()));
   return paths;
+}
+
+std::vector<std::filesystem::path> paths_in(const std::filesystem::path& directory) try {
+  return all_paths_in(directory);
+} catch (const WorldError&) {
+  return {};
 }
 
 void write_file_atomically(const std::string& path, std::string_view contents,

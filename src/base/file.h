@@ -1,6 +1,8 @@
 // Files and descriptors. Whatever fails throws a WorldError that names the file.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
@@ -67,8 +69,22 @@ void sync_ancestors(const std::string& directory);
 /// The directory that holds `path`: "." for a bare name.
 std::string directory_of(const std::string& path);
 
-/// What a directory holds, in no order, as far as it can be read. So nothing may be removed or
-/// forgotten because it is not listed here; `OwnFolder::names` is for that.
+/// Whether an errno says that a path leads to nothing that this user can reach. Any other, such as
+/// a file server's, says nothing of what is there.
+bool is_absence(int error);
+/// Whether an errno is the disk's or the system's, and no fault of what a file holds.
+bool is_trouble(int error);
+
+enum class LastLink { followed, kept };
+/// As stat(2) or lstat(2). Nothing only for an absence.
+std::optional<struct stat> status_if_present(const std::string& path,
+                                             LastLink link = LastLink::followed);
+/// Likewise. Nothing also if `path` is no symbolic link.
+std::optional<std::string> link_if_present(const std::string& path);
+
+/// All that a directory holds, in no order. Nothing for an absence.
+std::vector<std::filesystem::path> all_paths_in(const std::filesystem::path& directory);
+/// Nothing if that fails. Only for tidying up, and for hints.
 std::vector<std::filesystem::path> paths_in(const std::filesystem::path& directory);
 
 enum class Durability {

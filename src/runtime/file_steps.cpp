@@ -7,6 +7,7 @@
 
 #include "base/encoding.h"
 #include "base/errors.h"
+#include "base/file.h"
 #include "base/files/hdf5.h"
 #include "base/files/reader.h"
 #include "comm/collectives/setup.h"
@@ -71,7 +72,7 @@ FileToRead file_to_read(Worker& worker, const plan::File& file) {
   const FileToRead chosen = encoding::decode<FileToRead>(bytes).value();
   if (chosen.is_input) return chosen;
   dense::together(worker.team, [&] {
-    if (access(chosen.location.path.c_str(), F_OK) == 0) return;
+    if (status_if_present(chosen.location.path)) return;
     throw UserError(fmt::format(
         "cannot read back {}, which the job wrote: it is not on {}. A program that reads its own "
         "files needs an output directory that all the machines share",
@@ -98,11 +99,14 @@ std::string ending_of(const plan::File& file) {
   return is_known ? path.substr(path.rfind('.')) : "";
 }
 
-/// Whether `file` might have the name of `other`, in whatever directory and whatever the values in
-/// its path.
+/// Whether `file`, which is read, might have the name of `other`, in whatever directory and
+/// whatever the values in its path.
 bool may_name(const Worker& worker, const plan::File& file, const files::Location& other) {
   const std::string name = name_of(other.path);
-  if (!file.name.empty() && name.starts_with(file.name + ".")) return true;
+  if (!file.name.empty()) {
+    const std::optional<std::string> bound = files::bound_input(worker.job.bindings, file.name);
+    return bound ? name == name_of(files::locate(*bound).path) : name.starts_with(file.name + ".");
+  }
   std::string known;  // How the path starts.
   for (const plan::TextPiece& piece : file.path) {
     known += piece.literal;

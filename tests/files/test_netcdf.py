@@ -178,3 +178,18 @@ def test_integers_keep_their_mark_for_missing_values(tmp_path):
     path = write(tmp_path / "x.nc", np.ma.masked_equal([[1, 2]], 2), "i2", fill_value=-9)
     copy(path, f"{path}:heat", [1, 2], "int")
     assert contents(path)[1]["heat"][2] == [[1, None]]
+
+
+@pytest.mark.parametrize("name", ["depth", "line/depth"])
+@pytest.mark.parametrize("length", [2, 3])
+def test_a_variable_may_have_the_name_of_a_dimension_that_is_not_its_own(tmp_path, name, length):
+    with netCDF4.Dataset(tmp_path / "x.nc", "w") as file:
+        group = file.createGroup("line") if "/" in name else file
+        group.createDimension("depth", 3)
+        group.createDimension("station", length)
+        group.createVariable("depth", "f8", ["station"])[:] = np.arange(length)
+    assert_reads_as(f"{tmp_path}/x.nc:{name}", np.arange(float(length)))
+    np.save(tmp_path / "new.npy", np.full(length, 7.0))
+    copy(tmp_path / "new.npy", f"{tmp_path}/x.nc:{name}", [length])
+    with netCDF4.Dataset(tmp_path / "x.nc") as file:
+        assert file[name].dimensions == ("station",) and file[name][:].tolist() == [7] * length

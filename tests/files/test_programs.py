@@ -170,3 +170,19 @@ def test_trace_headers_fill_records_and_cubes(tessel, tmp_path, how):
         input lines: [0..?, 0..?] int from "a.sgy:xline"
         print headers[5], shape(lines), lines[1, 1]""")
     assert tessel("run", program, *how).stdout == "Header{iline = 2, CROSSLINE_3D = 3, dt = 2000} (2, 3) 2\n"
+
+
+@pytest.mark.parametrize("element, path, problem", [
+    ("f64", "x.bin", "NumPy's name for its type"), ("f64", "x.bin:float32", "expected an array of float32"),
+    ("f64", "x.bin:float64,fortran", "row-major"), ("f64", "x.npz:x", "only an HDF5 file"),
+    ("c64", "x.sgy", "SEG-Y holds real numbers"), ("f64[2]", "x.mtx", "a sparse matrix holds numbers")])
+@pytest.mark.parametrize("is_bound", [False, True])
+def test_a_format_that_cannot_hold_an_output_is_refused_before_the_work(tessel, element, path, problem, is_bound):
+    program = tessel.write(f'var x: [0..2, 0..3] {element}\nprint "weeks of work"\n' + ("output x" if is_bound else f'write x to "{path}"'))
+    result = tessel("run", program, *["--bind", f"x={path}"] * is_bound, status=1)
+    assert problem in result.stderr and result.stdout == ""
+
+
+def test_a_job_that_saves_may_bind_an_input_to_a_file_that_it_writes_first(tessel):
+    program = tessel.write("var first: [0..4] f64 = 2\noutput first\ninput second: [0..4] f64\nprint sum(second)")
+    assert tessel("run", program, "-n", 2, "--simulate-machines", 2, "--bind", "input:second=first.npy").stdout == "8\n"

@@ -132,3 +132,12 @@ def test_a_dimension_for_each_region(tmp_path):
 def test_a_sample_is_not_rounded_to_infinity(tmp_path):
     np.save(tmp_path / "x.npy", [1e300])
     assert "too large" in refusal(tmp_path / "x.npy", [1], target=tmp_path / "x.sgy")
+
+
+@pytest.mark.parametrize("places", [[(1, 1), (1, 1), (1, 2), (1, 3), (1, 3), (1, 2)], [(1, 1), (1, 1), (2, 1), (3, 1), (3, 1), (2, 1)]])
+def test_a_single_line_whose_gathers_are_mixed_is_no_cube(tmp_path, places):
+    segyio.tools.from_array(str(tmp_path / "x.sgy"), random_array((6, 4), "f4"))
+    with segyio.open(tmp_path / "x.sgy", "r+", ignore_geometry=True) as file:
+        for trace, (inline, crossline) in enumerate(places):
+            file.header[trace] = {segyio.su.iline: inline, segyio.su.xline: crossline, segyio.su.offset: trace % 2}
+    assert "expected the traces of a cube" in refusal(tmp_path / "x.sgy", [None] * 4, "f32")

@@ -194,3 +194,14 @@ def test_a_copy_of_a_job_outlives_the_original():
     gc.collect()
     with job:
         assert job.one() == 1
+
+
+def test_a_path_through_a_link_and_up_means_what_it_does_to_numpy(tmp_path):
+    (tmp_path / "survey/latest").mkdir(parents=True)
+    (tmp_path / "link").symlink_to("survey/latest")
+    np.save(tmp_path / "survey/x.npy", [1.0])
+    np.save(tmp_path / "x.npy", [2.0])
+    program, inputs = "input x: [0..1] f64\noutput y = x", {"x": tmp_path / "link/../x.npy"}
+    assert package.run(program, inputs, processes=1)["y"] == 1
+    with package.Job(program, inputs, processes=1) as job:
+        assert job.outputs["y"] == 1

@@ -253,3 +253,75 @@ def test_fortran_keeps_its_order_of_indices_and_hears_of_mistakes(tessel):
     result = tessel.start_other("./a.out").wait(1)
     assert result.stdout.split() == "call 1 T 1 T 1 6 0 0 12 3 0 T".split() and "no function or input `missing`" in result.stderr
     wait_until(lambda: not tessel.processes(), "the workers to end")
+
+
+def run_caller(tessel, compiler, name, source, *more):
+    prefix = TESSEL.parents[1]
+    tessel.write("""
+        fn same<R>(x: [R] f64) = x
+        fn dense<R, C>(A: [R, C] f64) -> [R, C] f64 = A
+        fn whole<R>(x: [R] int) = x""", "same.tsl")
+    subprocess.run([compiler, "-Wall", "-Werror", "-I", prefix / "include", *more, tessel.write(source, name), "-L", prefix / "lib",
+                    f"-Wl,-rpath,{prefix}/lib", "-ltessel"], cwd=tessel.directory, check=True)
+    return tessel.start_other("./a.out").wait().stdout.split()
+
+
+def test_fortran_may_pass_a_section_under_an_associated_name(tessel):
+    assert run_caller(tessel, "gfortran", "sections.f90", """
+        program sections
+          use tessel
+          type(tessel_job) :: job
+          real(8) :: m(2, 3), back(2, 3), square(3, 3)
+          integer :: i, places(2, 3)
+          m = reshape([(i, i = 1, 6)], shape(m))
+          places = reshape([1, 3, 2, 2, 3, 1], shape(places))
+          back = 0
+          job = tessel_new()
+          call tessel_start(job, "same.tsl", "-n 1")
+          associate (row => m(2, :), result => back(1, :), rows => places(1, :), columns => places(2, :))
+            call tessel_put(job, "x", row)
+            call tessel_call(job, "same")
+            call tessel_get(job, "return", result)
+            call tessel_put_sparse(job, "A", tessel_coo, 3, 3, rows, columns, row)
+          end associate
+          call tessel_call(job, "dense")
+          call tessel_get(job, "return", square)
+          print *, nint(back), nint(square)
+          call tessel_free(job)
+        end program
+        """, TESSEL.parents[1] / "include/tessel.f90") == "2 0 4 0 6 0  0 0 6 0 4 0 2 0 0".split()
+
+
+def test_what_c_is_refused_changes_nothing(tessel):
+    assert run_caller(tessel, "gcc", "refused.c", r"""
+        #include <stdint.h>
+        #include <stdio.h>
+        #include <tessel.h>
+        #define TWO(array, type) (tessel_array){array, type, 1, {2}}
+        int main(void) {
+          double large[] = {1, 1e300}, wide[] = {7, 7}, values[] = {2, 3}, others[] = {8, 9}, square[4];
+          int64_t odd[] = {1, 9007199254740993}, places[] = {0, 1};
+          float narrow[] = {7, 7};
+          int32_t small[] = {7, 7};
+          tessel_job* job = tessel_new();
+          tessel_start(job, "same.tsl", (const char*[]){"-n", "1", NULL});
+          tessel_put(job, "x", &TWO(large, TESSEL_F64));
+          tessel_call(job, "same");
+          printf("%d ", tessel_get(job, "return", &TWO(narrow, TESSEL_F32)));
+          tessel_put(job, "x", &TWO(odd, TESSEL_I64));
+          tessel_call(job, "whole");
+          printf("%d ", tessel_get(job, "return", &TWO(wide, TESSEL_F64)));
+          printf("%d ", tessel_get(job, "return", &TWO(small, TESSEL_I32)));
+          printf("%g %g %d\n", narrow[0], wide[0], small[0]);
+
+          tessel_sparse matrix = {TESSEL_COO, 2, 2, TWO(values, TESSEL_F64), TWO(places, TESSEL_I64), TWO(places, TESSEL_I64)};
+          tessel_put_sparse(job, "A", &matrix);
+          matrix.values.data = others;
+          matrix.columns.data = NULL;
+          printf("%d ", tessel_put_sparse(job, "A", &matrix));
+          tessel_call(job, "dense");
+          tessel_get(job, "return", &(tessel_array){square, TESSEL_F64, 2, {2, 2}});
+          printf("%g %g\n", square[0], square[3]);
+          tessel_free(job);
+        }
+        """) == "1 1 1 7 7 7  1 2 3".split()

@@ -20,22 +20,17 @@ std::multimap<job::Tenure, std::string> fences_in(const std::string& job,
                                                   const std::string& directory) {
   const std::string start = hidden_prefix(job, "") + "fence-";
   std::multimap<job::Tenure, std::string> fences;
-  std::error_code error;
-  for (fs::directory_iterator each(directory, error), end; !error && each != end;
-       each.increment(error)) {
-    const std::string name = each->path().filename();
+  for (const fs::path& path : all_paths_in(directory)) {
+    const std::string name = path.filename();
     job::Tenure tenure;
-    struct stat status;
-    if (name.starts_with(start) &&
+    if (!name.starts_with(start) ||
         std::sscanf(&name[start.size()], "%u-%u-%u-", &tenure.generation, &tenure.epoch,
-                    &tenure.tag) == 3 &&
-        lstat(each->path().c_str(), &status) == 0 && status.st_uid == geteuid())
-      fences.emplace(tenure, each->path());
+                    &tenure.tag) != 3)
+      continue;
+    const std::optional<struct stat> status = status_if_present(path, LastLink::kept);
+    if (status && status->st_uid == geteuid()) fences.emplace(tenure, path);
   }
-  // Nobody can have put a fence where there is no directory, or none that can be listed.
-  for (const int lasting : {0, ENOENT, ENOTDIR, EACCES})
-    if (error.value() == lasting) return fences;
-  throw WorldError(fmt::format("cannot list {}: {}", directory, error.message()));
+  return fences;
 }
 
 /// Zeros if there is no such directory.

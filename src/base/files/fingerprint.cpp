@@ -34,8 +34,7 @@ std::uint64_t disk_of(const FileDescriptor& file, const struct stat& status) {
 Stamp stamp_of(const std::string& path) {
   // By a descriptor, because only opening a file makes NFS ask its server.
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  for (const int lasting : {ENOENT, ENOTDIR, EACCES, ELOOP, ENAMETOOLONG, ENXIO})
-    if (!file && errno == lasting) return {};
+  if (!file && (is_absence(errno) || errno == ENXIO)) return {};
   struct stat status;
   if (!file || fstat(file.get(), &status) < 0) throw_errno("cannot examine " + path);
   if (!S_ISREG(status.st_mode)) return {};

@@ -85,6 +85,7 @@ std::vector<std::string> datasets_in(hid_t file, bool with_scales) {
 Hdf5Id open_dataset(const Location& location) {
   const Hdf5Id file = open_file(location.path);
   std::string name = location.dataset.empty() ? location.name : location.dataset;
+  if (is_netcdf(location)) name = stored_name(file, name);
   if (std::optional<Hdf5Id> dataset = find_dataset(file, name)) return std::move(*dataset);
   if (hdf5_gate::places_searched().empty()) {
     name = choose_dataset(location, datasets_in(file, !location.dataset.empty()));

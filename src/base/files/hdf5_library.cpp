@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/errors.h"
+#include "base/file.h"
 #include "base/files/elements.h"
 #include "base/files/hdf5_chunks.h"
 #include "base/files/hdf5_gate.h"
@@ -46,10 +47,10 @@ herr_t note_failure(unsigned depth, const H5E_error2_t* error, void* data) {
   Failure& failure = *static_cast<Failure*>(data);
   const std::string_view text = error->desc ? error->desc : "";
   if (depth == 0 && !text.empty()) failure.reason = text;
-  // Not EINVAL or EOVERFLOW, which a damaged address gives.
-  for (const int number : {ENOSPC, EDQUOT, EFBIG, EIO, ESTALE, EROFS, ENOMEM, ETIMEDOUT, ENOTCONN,
-                           ESHUTDOWN, EINTR, EAGAIN, EACCES, EPERM, ENOENT, ENFILE, EMFILE})
-    if (text.find(fmt::format("errno = {},", number)) != text.npos) failure.disk_error = number;
+  constexpr std::string_view kLabel = "errno = ";
+  if (const std::size_t at = text.rfind(kLabel); at != text.npos)
+    if (const int number = std::atoi(&text[at] + kLabel.size()); is_trouble(number))
+      failure.disk_error = number;
   return 0;
 }
 

@@ -109,7 +109,6 @@ class Placing {
         creation_(undated(*hdf5().H5P_CLS_DATASET_CREATE_ID_g)) {}
 
   std::optional<std::int64_t> run() {
-    expect_groups_within(file_, name_);
     if (std::optional<Hdf5Id> old = take_over()) {
       const Hdf5Id space(hdf5().H5Dget_space(*old));
       if (has_dimensions(*old)) keep_dimensions(*old, space);
@@ -301,8 +300,10 @@ class Placing {
 
 }  // namespace
 
-std::optional<std::int64_t> place_dataset(const PlaceDataset& request) {
+std::optional<std::int64_t> place_dataset(PlaceDataset request) {
   Hdf5Id file = open_draft(request.draft);
+  expect_groups_within(file, request.name);
+  if (request.is_netcdf) request.name = stored_name(file, request.name);
   const std::optional<std::int64_t> offset = Placing(file, request).run();
   hdf5_check(hdf5().H5Fflush(file, H5F_SCOPE_LOCAL), "to write the file");
   hdf5_check(hdf5().H5Fclose(file.release()), "to write the file");

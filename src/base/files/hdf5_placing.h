@@ -8,6 +8,6 @@
 
 namespace tessel::files {
 
-std::optional<std::int64_t> place_dataset(const PlaceDataset& request);
+std::optional<std::int64_t> place_dataset(PlaceDataset request);
 
 }  // namespace tessel::files

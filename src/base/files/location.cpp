@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "base/file.h"
 
 namespace tessel::files {
 namespace {
@@ -55,8 +56,7 @@ std::vector<std::string> files_named(const std::string& name, const std::string&
     if (format == Format::raw) continue;  // It cannot be read without being told its type.
     for (const auto change : {::tolower, ::toupper}) {
       const std::string path = stem.string() + with_case(std::string(ending), change);
-      std::error_code ignored;
-      if (!fs::exists(path, ignored)) continue;
+      if (!status_if_present(path)) continue;
       found.push_back(path);
       break;
     }

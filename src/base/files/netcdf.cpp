@@ -151,6 +151,14 @@ bool is_bare_dimension(hid_t dataset) {
       .starts_with("This is a netCDF dimension but not a netCDF variable");
 }
 
+std::string stored_name(hid_t file, const std::string& variable) {
+  const std::optional<Hdf5Id> plain = find_dataset(file, variable);
+  if (!plain || !is_bare_dimension(*plain)) return variable;
+  const std::string other =
+      std::string(variable).insert(variable.rfind('/') + 1, "_nc4_non_coord_");
+  return find_dataset(file, other) ? other : variable;
+}
+
 bool has_dimensions(hid_t dataset) {
   return has_attribute(dataset, "DIMENSION_LIST") || is_dimension(dataset);
 }

@@ -30,6 +30,8 @@ bool is_unsigned(hid_t variable);
 
 /// Whether the dataset only gives a dimension its length, and so holds no values.
 bool is_bare_dimension(hid_t dataset);
+/// The dataset that holds a variable. It has another name if a dimension has the variable's.
+std::string stored_name(hid_t file, const std::string& variable);
 
 /// Whether it has named dimensions, or is one. Plain HDF5 has these too, as dimension scales.
 bool has_dimensions(hid_t dataset);

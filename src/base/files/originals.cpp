@@ -76,16 +76,27 @@ Changed Changed::since_written(const std::string& path) {
 std::string entry_of(const std::string& path) {
   constexpr int kMostLinks = 40;  // As in Linux, which then reports the loop.
   fs::path whole = fs::absolute(path);
+  for (int links = 0; links < kMostLinks; ++links) {
+    const std::optional<std::string> link = link_if_present(whole);
+    if (!link) break;
+    whole = whole.parent_path() / *link;
+  }
   std::error_code error;
-  for (int links = 0; links < kMostLinks && fs::is_symlink(whole, error); ++links)
-    whole = whole.parent_path() / fs::read_symlink(whole, error);
   const fs::path directory = fs::weakly_canonical(whole.parent_path(), error);
+  if (error && !is_absence(error.value()))
+    throw WorldError(fmt::format("cannot examine {}: {}", path, error.message()));
   return error ? whole.lexically_normal() : directory / whole.filename();
 }
 
 std::set<std::string> directories_of(const std::vector<std::string>& paths) {
   std::set<std::string> directories;
-  for (const std::string& path : paths) directories.insert(directory_of(entry_of(path)));
+  for (const std::string& path : paths) {
+    try {
+      directories.insert(directory_of(entry_of(path)));
+    } catch (const WorldError&) {
+      directories.insert(directory_of(path));
+    }
+  }
   return directories;
 }
 
@@ -167,8 +178,7 @@ std::string Originals::new_name(const std::string& path, const std::string& tag)
 
 std::string Originals::find_version(const std::string& path, const std::string& name) {
   const std::string version = beside(entry_of(path), name);
-  std::error_code error;
-  return !name.empty() && !fs::is_symlink(version, error) && stamp_of(version).value ? version : "";
+  return !name.empty() && !link_if_present(version) && stamp_of(version).value ? version : "";
 }
 
 Originals::Record Originals::keep_original(const job::Write& write, std::uint64_t hash) const {

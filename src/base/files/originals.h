@@ -33,10 +33,11 @@ struct Changed : UserError {
   static Changed since_written(const std::string& path);
 };
 
-/// The file that `path` leads to, spelt alike however it was reached. It need not exist.
+/// The file that `path` leads to, spelt alike however it was reached. It need not exist. Throws
+/// a WorldError if the disk will not say.
 std::string entry_of(const std::string& path);
 
-/// Those in which these paths' files lie.
+/// Those in which these paths' files lie, as far as that can be told. For tidying up.
 std::set<std::string> directories_of(const std::vector<std::string>& paths);
 
 /// How the paths of all of a job's hidden files in `directory` start.

@@ -43,12 +43,15 @@ Number sample_type(int format, bool big_endian) {
 /// (lines, traces in a line, offsets), or nothing if the traces are not a regular cube.
 Shape geometry(segy_file* segy, int traces, long start, int trace_bytes) {
   int sorting = 0, offsets = 0, inlines = 0, crosslines = 0;
+  errno = 0;
   if (segy_sorting(segy, SEGY_TR_INLINE, SEGY_TR_CROSSLINE, SEGY_TR_OFFSET, &sorting, start,
                    trace_bytes) ||
       segy_offsets(segy, SEGY_TR_INLINE, SEGY_TR_CROSSLINE, traces, &offsets, start, trace_bytes) ||
       segy_lines_count(segy, SEGY_TR_INLINE, SEGY_TR_CROSSLINE, sorting, offsets, &inlines,
-                       &crosslines, start, trace_bytes))
+                       &crosslines, start, trace_bytes)) {
+    if (is_trouble(errno)) throw_errno("cannot read the headers of a SEG-Y file");
     return {};
+  }
   // A single line is sorted both ways, so it keeps the usual order.
   if (sorting == SEGY_CROSSLINE_SORTING && inlines > 1 && crosslines > 1)
     std::swap(inlines, crosslines);
@@ -195,11 +198,11 @@ class SegySource : public StridedSource {
     if (!cube_.empty()) {
       const std::int64_t place = trace / cube_[2];
       const Lines &line = edges_[0][place / cube_[1]], &along = edges_[1][place % cube_[1]];
-      const int slow = edges_[0].front()[0] != edges_[0].back()[0]   ? 0
-                       : edges_[0].front()[1] != edges_[0].back()[1] ? 1
-                                                                     : -1;
-      if (slow >= 0 && cube_[1] > 1 &&
-          (header.lines[slow] != line[slow] || header.lines[1 - slow] != along[1 - slow]))
+      // A number that tells the lines apart is its line's, and any other is as in the first line.
+      const auto expected = [&](int k) {
+        return (edges_[0].front()[k] != edges_[0].back()[k] ? line : along)[k];
+      };
+      if (header.lines != Lines{expected(0), expected(1)})
         throw Malformed(fmt::format(
             "expected the traces of a cube, but found inline {} and crossline {} in trace {}. "
             "Declare it as traces by samples",
@@ -268,15 +271,21 @@ std::unique_ptr<DenseSource> open_segy(FileDescriptor file, const Declared& arra
   return source;
 }
 
+void SegyWriter::expect_writable(const Declared& array) {
+  const Shape& shape = array.shape;
+  if ((!array.element.is_float() && !array.element.is_integer()) || shape.empty() ||
+      shape.size() > 4)
+    throw Malformed(
+        fmt::format("SEG-Y holds real numbers in up to 4 dimensions, but this array is {} in {}",
+                    to_string(array.element), shape.size()));
+  if (shape.back() > INT16_MAX || volume(shape) == 0 || volume(shape) / shape.back() > INT32_MAX)
+    throw Malformed(fmt::format(
+        "SEG-Y holds one or more traces of 1 to {} samples, but this array has the shape {}",
+        INT16_MAX, to_string(shape)));
+}
+
 SegyWriter::SegyWriter(const Declared& array) : array_(array) {
   const Shape& shape = array.shape;
-  const bool has_type = array.element.is_float() || array.element.is_integer();
-  if (!has_type || shape.empty() || shape.size() > 4 || shape.back() > INT16_MAX ||
-      volume(shape) == 0 || volume(shape) / shape.back() > INT32_MAX)
-    throw Malformed(fmt::format(
-        "SEG-Y holds real numbers in up to 4 dimensions, in one or more traces of 1 to {} samples, "
-        "but this array is {} with the shape {}",
-        INT16_MAX, to_string(array.element), to_string(shape)));
   format_ = array.element.is_float() ? SEGY_IEEE_FLOAT_4_BYTE : SEGY_SIGNED_INTEGER_4_BYTE;
   samples_ = shape.back();
   traces_ = volume(shape) / samples_;

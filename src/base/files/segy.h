@@ -15,6 +15,7 @@ std::unique_ptr<DenseSource> open_segy(FileDescriptor file, const Declared& arra
 class SegyWriter {
  public:
   /// Throws Malformed if the format cannot hold the array.
+  static void expect_writable(const Declared& array);
   explicit SegyWriter(const Declared& array);
 
   /// Gives an empty file its size, and its text and binary headers.

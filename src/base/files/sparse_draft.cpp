@@ -10,11 +10,14 @@
 
 namespace tessel::files {
 
-SparseDraft::SparseDraft(const Declared& array, std::int64_t entries)
-    : array_(array), entries_(entries) {
+void SparseDraft::expect_writable(const Declared& array) {
   if (element_of(array.element).is_record())
     throw Malformed(fmt::format("a sparse matrix holds numbers, but this array is of {}. Use .npy",
                                 to_string(array.element)));
+}
+
+SparseDraft::SparseDraft(const Declared& array, std::int64_t entries)
+    : array_(array), entries_(entries) {
   const auto add = [&](std::string name, const Type& type) {
     const std::int64_t start = columns_.empty() ? 0 : columns_.back().offset_of(entries);
     columns_.push_back({name, npy_header(type, {entries}), start, std::int64_t(size_of(type))});

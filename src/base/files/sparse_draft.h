@@ -9,6 +9,8 @@ namespace tessel::files {
 
 class SparseDraft {
  public:
+  /// Throws Malformed if the formats cannot hold the array.
+  static void expect_writable(const Declared& array);
   SparseDraft(const Declared& array, std::int64_t entries);
 
   void start(const FileDescriptor& draft) const;

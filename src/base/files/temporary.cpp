@@ -142,7 +142,7 @@ class Rivals {
         own_(fs::path(own).filename()) {}
 
   std::vector<fs::path> list() const {
-    std::vector<fs::path> paths = paths_in(directory_);
+    std::vector<fs::path> paths = all_paths_in(directory_);
     std::erase_if(paths, [&](const fs::path& path) {
       return !path.filename().string().starts_with(prefix_) || path.filename() == own_;
     });
@@ -193,9 +193,10 @@ std::string target_of(const std::string& path) {
   for (int links = 0; links < kMostLinks; ++links) {
     // Through one descriptor, so that the link which is read is the one which was tested.
     const FileDescriptor link(open(target.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    if (!link && is_absence(errno)) break;
     struct stat status;
-    if (fstat(link.get(), &status) < 0 || !S_ISLNK(status.st_mode) || !has_trusted_owner(status))
-      break;
+    if (!link || fstat(link.get(), &status) < 0) throw_errno("cannot examine " + target.string());
+    if (!S_ISLNK(status.st_mode) || !has_trusted_owner(status)) break;
     char text[PATH_MAX];
     const ssize_t length = readlinkat(link.get(), "", text, sizeof text);
     if (length < 0) throw_errno("cannot read the link " + target.string());

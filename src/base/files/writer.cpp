@@ -32,6 +32,15 @@ std::uint64_t kernel_id() {
   return id;
 }
 
+void expect_writable(const Location& location, const Declared& array) {
+  const Format format = format_of(location);
+  if (format == Format::raw) return expect_writable(RawLayout(location.dataset), array);
+  if (!location.dataset.empty() && format != Format::hdf5)
+    throw Malformed("only an HDF5 file can be given a dataset's name");
+  if (format == Format::segy) SegyWriter::expect_writable(array);
+  if (lists_entries(format)) SparseDraft::expect_writable(array);
+}
+
 /// Returns where the elements start, or nothing if they need a file of their own.
 std::optional<std::int64_t> start_file(const Temporary& draft, const Location& location,
                                        const Declared& array, const DraftOptions& options) {
@@ -49,7 +58,6 @@ std::optional<std::int64_t> start_file(const Temporary& draft, const Location& l
     return start_hdf5(draft.path(), location, array, options.pieces);
   }
   if (format == Format::raw) {
-    expect_writable(RawLayout(location.dataset), array);
     draft.file().resize(bytes);
     return 0;
   }
@@ -65,15 +73,19 @@ std::optional<std::int64_t> start_file(const Temporary& draft, const Location& l
 
 }  // namespace
 
+void expect_format_to_hold(const Location& location, const Type& element, int rank) {
+  naming(location,
+         [&] { expect_writable(location, {.element = element, .shape = Shape(rank, 1)}); });
+}
+
 Draft::Draft(Location location, Declared array, DraftOptions options)
     : location_(std::move(location)),
       array_(std::move(array)),
       path_(options.instead.empty() ? location_.path : options.instead),
       before_publishing_(options.before_publishing) {
   naming(location_, [&] {
+    expect_writable(location_, array_);
     const bool is_hdf5 = format_of(location_) == Format::hdf5;
-    if (!location_.dataset.empty() && !is_hdf5 && format_of(location_) != Format::raw)
-      throw Malformed("only an HDF5 file can be given a dataset's name");
     if (options.removes_earlier && !is_hdf5) Temporary::remove_earlier(path_);
     // The HDF5 library opens only files that have names.
     file_ =

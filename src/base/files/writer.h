@@ -51,6 +51,9 @@ struct DraftOptions {
   std::string permissions_of;
 };
 
+/// Throws a UserError if the output's format can hold no such array, whatever its extents.
+void expect_format_to_hold(const Location& location, const Type& element, int rank);
+
 /// A hidden file beside the output, at first all zeros. Unless it is published, it is removed.
 ///
 /// No two drafts share a name, and each removes the earlier drafts of its output. So a worker that

@@ -33,6 +33,7 @@ class MemberBytes : public ByteSource {
   bool seeks_cheaply() const override { return status_.comp_method == ZIP_CM_STORE; }
 
   void read_at(std::int64_t offset, std::span<std::byte> into) override {
+    errno = 0;
     if (offset != position_) seek(offset);
     read(into);
     std::byte beyond;  // libzip tests the checksum when it is asked for more than there is.
@@ -40,7 +41,9 @@ class MemberBytes : public ByteSource {
   }
 
  private:
+  /// libzip may take a failed read for the end of the file, so only errno tells.
   [[noreturn]] void fail() const {
+    if (is_trouble(errno)) throw_errno(fmt::format("cannot read {} in an archive", status_.name));
     zip_error_t* error = file_ ? zip_file_get_error(file_.get()) : zip_get_error(archive_.get());
     throw Malformed(fmt::format(
         "expected {} bytes in its member {}, but found damage: {}", size(), status_.name,
@@ -48,6 +51,7 @@ class MemberBytes : public ByteSource {
   }
 
   void rewind() {
+    errno = 0;
     file_.reset(zip_fopen_index(archive_.get(), status_.index, 0));
     if (!file_) fail();
     position_ = 0;
@@ -99,7 +103,9 @@ bool add_member(zip* archive, const ZipMember& member, const std::string& stretc
 
 ZipArchive::ZipArchive(FileDescriptor file) {
   int code = 0;
+  errno = 0;
   zip* opened = zip_fdopen(file.get(), 0, &code);
+  if (!opened && is_trouble(errno)) throw_errno("cannot read " + file.name());
   if (!opened)
     throw Malformed(
         fmt::format("expected a whole .npz archive, but found {} bytes that are truncated or "

@@ -144,9 +144,9 @@ struct Readers {
   TESSEL_FIELDS(mode, group)
 
   static std::optional<Readers> of(const std::string& fetched_copy) {
-    struct stat status;
-    if (stat(fetched_copy.c_str(), &status) < 0) return std::nullopt;
-    return Readers{status.st_mode, status.st_gid};
+    const std::optional<struct stat> status = status_if_present(fetched_copy);
+    if (!status) return std::nullopt;
+    return Readers{status->st_mode, status->st_gid};
   }
 
   void keep_others_out_of(const OwnFolder& folder) const {
@@ -247,30 +247,30 @@ OldPieces others_in(const Place& place, const std::vector<Piece>& pieces) {
 
 /// The pieces that are still named: in the draft, by a dataset that the user renamed to keep it, or
 /// in a copy or an original of the output beside it. Nothing if that cannot be told.
-std::optional<std::set<std::string>> pieces_in_use(const Place& place, const std::string& draft) {
+std::optional<std::set<std::string>> pieces_in_use(const Place& place,
+                                                   const std::string& draft) try {
   const std::string own_name = fs::path(place.output).filename();
   std::vector<std::string> files{draft};
-  for (const fs::path& path : paths_in(directory_of(place.output))) {
+  for (const fs::path& path : all_paths_in(directory_of(place.output))) {
     const std::string name = path.filename();
     const bool is_tessels = name.find(".partial-") != name.npos ||
                             (name.starts_with(".tessel-") && name.find("-original-") == name.npos);
     const bool may_be_copy =
         name.find(own_name) != name.npos ||
         (files::has_known_ending(name) && files::format_of({name}) == files::Format::hdf5);
-    struct stat status;
-    if (may_be_copy && !is_tessels && name != own_name && lstat(path.c_str(), &status) == 0 &&
-        S_ISREG(status.st_mode) && access(path.c_str(), R_OK) == 0)
+    if (!may_be_copy || is_tessels || name == own_name) continue;
+    const std::optional<struct stat> status = status_if_present(path, LastLink::kept);
+    if (status && S_ISREG(status->st_mode) &&
+        (access(path.c_str(), R_OK) == 0 || !is_absence(errno)))
       files.push_back(path);
   }
-  try {
-    std::set<std::string> names;
-    for (const std::string& source : files::pieces_named_in(files))
-      if (fs::path(source).parent_path().string().ends_with(place.from_output().string()))
-        names.insert(fs::path(source).filename());
-    return names;
-  } catch (const std::runtime_error&) {
-    return std::nullopt;
-  }
+  std::set<std::string> names;
+  for (const std::string& source : files::pieces_named_in(files))
+    if (fs::path(source).parent_path().string().ends_with(place.from_output().string()))
+      names.insert(fs::path(source).filename());
+  return names;
+} catch (const std::runtime_error&) {
+  return std::nullopt;
 }
 
 }  // namespace

@@ -160,7 +160,7 @@ files::DraftOptions WrittenFiles::begin_write(const std::string& path, bool may_
     if (write_.merges) host_.outlet()->fetch_base(write_, private_path(path));
     // The submitter need not have a copy of an input, but its other datasets must be kept.
     if (write_.merges && read_.contains(entry) && !numbers_.contains(entry) &&
-        !fs::exists(private_path(path)) && fs::exists(path)) {
+        !status_if_present(private_path(path)) && status_if_present(path)) {
       files::Temporary base(private_path(path), /*anonymous=*/false);
       base.copy(path);
       base.publish();

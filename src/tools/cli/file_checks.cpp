@@ -12,6 +12,7 @@
 #include "base/files/originals.h"
 #include "base/files/reader.h"
 #include "base/files/temporary.h"
+#include "base/files/writer.h"
 #include "front/tree/walk.h"
 
 namespace tessel::cli {
@@ -31,6 +32,8 @@ std::set<std::string> names_of(const tree::Program& program) {
 void require_writable(const std::filesystem::path& file) {
   for (auto directory = file.parent_path(); access((directory / "").c_str(), W_OK) != 0;
        directory = directory.parent_path()) {
+    if (!is_absence(errno) && errno != EROFS && errno != EPERM)
+      throw_errno("cannot write " + file.string());
     if (errno != ENOENT)
       throw UserError(fmt::format("cannot write {}: {}. Choose another place with --output DIR",
                                   file.string(), std::strerror(errno)));
@@ -100,12 +103,14 @@ void require_replaceable_outputs(const tree::Program& program, const job::Job& j
     const auto* write = std::get_if<tree::Write>(&statement.node);
     if (!write) continue;
     const tree::File& file = write->file;
-    if (!file.name.empty() && !job.pieces)
-      files::Temporary::expect_allowed(
-          files::place_output(file.name, job.output_directory, job.bindings).path);
-    if (file.name.empty() && file.path.size() == 1 && !file.path[0].value)
-      files::Temporary::expect_allowed(
-          files::locate(file.path[0].literal, job.output_directory).path);
+    const bool is_named = !file.name.empty();
+    if (!is_named && (file.path.size() != 1 || file.path[0].value)) continue;
+    const files::Location output =
+        is_named ? files::place_output(file.name, job.output_directory, job.bindings)
+                 : files::locate(file.path[0].literal, job.output_directory);
+    const tree::Array& array = program.arrays[write->array];
+    files::expect_format_to_hold(output, array.element, array.rank);
+    if (!is_named || !job.pieces) files::Temporary::expect_allowed(output.path);
   }
 }
 

@@ -20,7 +20,7 @@ void require_writable_outputs(const tree::Program& program, const std::string& d
                               const files::Bindings& bindings);
 
 /// Refuses now what a long run would otherwise be refused at its end: a file that it is sure to
-/// write, and may not replace.
+/// write, and may not replace, or whose format cannot hold the array.
 void require_replaceable_outputs(const tree::Program& program, const job::Job& job);
 
 /// The directories that the program writes in, as far as its text tells.

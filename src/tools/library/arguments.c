@@ -151,9 +151,13 @@ tessel_status tessel_put_sparse(tessel_job* job, const char* name, const tessel_
   const tessel_array shape = {.data = counts, .type = TESSEL_I64, .rank = 1, .shape = {2}};
   const tessel_array format = {
       .data = (void*)parts[0], .type = TESSEL_OTHER, .item_bytes = 3, .description = "'|S3'"};
+  const int64_t start = job->arguments_end;
   tessel_status status = put_member(job, name, "/shape", &shape, 0);
   if (!status) status = put_member(job, name, "/data", &matrix->values, 0);
   if (!status) status = put_member(job, name, parts[1], &matrix->rows, matrix->first_index);
   if (!status) status = put_member(job, name, parts[2], &matrix->columns, matrix->first_index);
-  return status ? status : put_member(job, name, "/format", &format, 0);
+  if (!status) status = put_member(job, name, "/format", &format, 0);
+  // Some of its parts would mix with the rest of an earlier matrix of that name.
+  if (status && job->arguments_end != start) end_list(job, start);
+  return status;
 }

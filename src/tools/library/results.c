@@ -1,5 +1,6 @@
 // Finds results in the memory that the workers wrote, and copies them out.
 #include <complex.h>
+#include <math.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -94,13 +95,21 @@ static Wide load(tessel_type type, const char* from) {
   }
 }
 
-/// Returns 0 for an integer that does not fit.
-static int store(tessel_type type, Wide value, char* to) {
+static void store(tessel_type type, Wide value, char* to) {
   union Number n = {.c128 = value};
   if (type == TESSEL_F32 || type == TESSEL_C64) n.c64 = value;  // The real part comes first.
   if (type == TESSEL_I64 || type == TESSEL_I32) n.i64 = value;  // And so do the low bytes.
   memcpy(to, &n, kNumberTypes[type].bytes);
-  return type != TESSEL_I32 || n.i64 == n.i32;
+}
+
+/// An integer must stay as it is. Any other number may be rounded, but not to an infinity.
+static int survives(tessel_type from, Wide value, tessel_type to) {
+  char stored[sizeof(union Number)];
+  store(to, value, stored);
+  const Wide after = load(to, stored);
+  if (kNumberTypes[from].kind == 'i') return after == value;
+  return !isinf(creall(after)) == !isinf(creall(value)) &&
+         !isinf(cimagl(after)) == !isinf(cimagl(value));
 }
 
 static int may_convert(const tessel_array* from, const tessel_array* to) {
@@ -143,16 +152,21 @@ tessel_status tessel_get(tessel_job* job, const char* name, const tessel_array* 
     memcpy(into->data, from->data, size * item);
     return TESSEL_OK;
   }
+  const int64_t count = is_dense ? size : result.entries;
+  for (int64_t i = 0; i < count && !same_type; ++i)
+    if (!survives(from->type, load(from->type, (const char*)from->data + i * result.step),
+                  into->type))
+      return fail(job, TESSEL_MISTAKE, "`%s` has a value that the array's type cannot hold", name);
   if (!is_dense) memset(into->data, 0, size * item);
-  for (int64_t i = 0; i < (is_dense ? size : result.entries); ++i) {
+  for (int64_t i = 0; i < count; ++i) {
     const int64_t position =
         is_dense ? i : result.rows[i] * (size / result.row_count) + result.columns[i];
     const char* value = (const char*)from->data + i * result.step;
     char* place = (char*)into->data + place_in(into, position) * item;
     if (same_type)
       memcpy(place, value, item);
-    else if (!store(into->type, load(from->type, value), place))
-      return fail(job, TESSEL_MISTAKE, "`%s` has a value that 32 bits cannot hold", name);
+    else
+      store(into->type, load(from->type, value), place);
   }
   return TESSEL_OK;
 }

@@ -159,12 +159,42 @@ contains
     array%shape(:size(extents)) = extents
   end function
 
+  ! gfortran 12 takes the name in `associate (row => a(i, :))` for contiguous, and passes it unpacked even to a
+  ! `contiguous` dummy. But a bind(c) procedure looks at the strides itself, and packs what it must.
+  integer(c_int) function put_packed(job, name, x, type) bind(c, name="")
+    type(c_ptr), value :: job
+    character(kind=c_char), intent(in) :: name(*)
+    type(*), intent(in), contiguous, target :: x(..)
+    integer(c_int), value :: type
+    put_packed = c_put(job, name, array_at(c_loc(x), type, shape(x, c_int64_t)))
+  end function
+
+  integer(c_int) function get_packed(job, name, x, type) bind(c, name="")
+    type(c_ptr), value :: job
+    character(kind=c_char), intent(in) :: name(*)
+    type(*), intent(inout), contiguous, target :: x(..)
+    integer(c_int), value :: type
+    get_packed = c_get(job, name, array_at(c_loc(x), type, shape(x, c_int64_t)))
+  end function
+
+  integer(c_int) function put_packed_sparse(job, name, format, row_count, column_count, rows, columns, values, type) &
+      bind(c, name="")
+    type(c_ptr), value :: job
+    character(kind=c_char), intent(in) :: name(*)
+    integer(c_int), value :: format, row_count, column_count, type
+    integer(c_int32_t), intent(in), contiguous, target :: rows(:), columns(:)
+    type(*), intent(in), contiguous, target :: values(:)
+    put_packed_sparse = c_put_sparse(job, name, c_sparse(format, row_count, column_count, &
+      array_at(c_loc(values), type, shape(values, c_int64_t)), array_at(c_loc(rows), i32, shape(rows, c_int64_t)), &
+      array_at(c_loc(columns), i32, shape(columns, c_int64_t)), 1))
+  end function
+
   subroutine put_f64(job, name, x, status)
     type(tessel_job), intent(in) :: job
     character(*), intent(in) :: name
     real(c_double), intent(in), contiguous, target :: x(..)
     integer, intent(out), optional :: status
-    call finish(job, c_put(job%handle, trim(name) // c_null_char, array_at(c_loc(x), f64, shape(x, c_int64_t))), status)
+    call finish(job, put_packed(job%handle, trim(name) // c_null_char, x, f64), status)
   end subroutine
 
   subroutine put_f32(job, name, x, status)
@@ -172,7 +202,7 @@ contains
     character(*), intent(in) :: name
     real(c_float), intent(in), contiguous, target :: x(..)
     integer, intent(out), optional :: status
-    call finish(job, c_put(job%handle, trim(name) // c_null_char, array_at(c_loc(x), f32, shape(x, c_int64_t))), status)
+    call finish(job, put_packed(job%handle, trim(name) // c_null_char, x, f32), status)
   end subroutine
 
   subroutine put_i64(job, name, x, status)
@@ -180,7 +210,7 @@ contains
     character(*), intent(in) :: name
     integer(c_int64_t), intent(in), contiguous, target :: x(..)
     integer, intent(out), optional :: status
-    call finish(job, c_put(job%handle, trim(name) // c_null_char, array_at(c_loc(x), i64, shape(x, c_int64_t))), status)
+    call finish(job, put_packed(job%handle, trim(name) // c_null_char, x, i64), status)
   end subroutine
 
   subroutine put_i32(job, name, x, status)
@@ -188,7 +218,7 @@ contains
     character(*), intent(in) :: name
     integer(c_int32_t), intent(in), contiguous, target :: x(..)
     integer, intent(out), optional :: status
-    call finish(job, c_put(job%handle, trim(name) // c_null_char, array_at(c_loc(x), i32, shape(x, c_int64_t))), status)
+    call finish(job, put_packed(job%handle, trim(name) // c_null_char, x, i32), status)
   end subroutine
 
   subroutine put_c128(job, name, x, status)
@@ -196,7 +226,7 @@ contains
     character(*), intent(in) :: name
     complex(c_double_complex), intent(in), contiguous, target :: x(..)
     integer, intent(out), optional :: status
-    call finish(job, c_put(job%handle, trim(name) // c_null_char, array_at(c_loc(x), c128, shape(x, c_int64_t))), status)
+    call finish(job, put_packed(job%handle, trim(name) // c_null_char, x, c128), status)
   end subroutine
 
   subroutine put_c64(job, name, x, status)
@@ -204,7 +234,7 @@ contains
     character(*), intent(in) :: name
     complex(c_float_complex), intent(in), contiguous, target :: x(..)
     integer, intent(out), optional :: status
-    call finish(job, c_put(job%handle, trim(name) // c_null_char, array_at(c_loc(x), c64, shape(x, c_int64_t))), status)
+    call finish(job, put_packed(job%handle, trim(name) // c_null_char, x, c64), status)
   end subroutine
 
   subroutine get_f64(job, name, x, status)
@@ -212,7 +242,7 @@ contains
     character(*), intent(in) :: name
     real(c_double), intent(inout), contiguous, target :: x(..)
     integer, intent(out), optional :: status
-    call finish(job, c_get(job%handle, trim(name) // c_null_char, array_at(c_loc(x), f64, shape(x, c_int64_t))), status)
+    call finish(job, get_packed(job%handle, trim(name) // c_null_char, x, f64), status)
   end subroutine
 
   subroutine get_f32(job, name, x, status)
@@ -220,7 +250,7 @@ contains
     character(*), intent(in) :: name
     real(c_float), intent(inout), contiguous, target :: x(..)
     integer, intent(out), optional :: status
-    call finish(job, c_get(job%handle, trim(name) // c_null_char, array_at(c_loc(x), f32, shape(x, c_int64_t))), status)
+    call finish(job, get_packed(job%handle, trim(name) // c_null_char, x, f32), status)
   end subroutine
 
   subroutine get_i64(job, name, x, status)
@@ -228,7 +258,7 @@ contains
     character(*), intent(in) :: name
     integer(c_int64_t), intent(inout), contiguous, target :: x(..)
     integer, intent(out), optional :: status
-    call finish(job, c_get(job%handle, trim(name) // c_null_char, array_at(c_loc(x), i64, shape(x, c_int64_t))), status)
+    call finish(job, get_packed(job%handle, trim(name) // c_null_char, x, i64), status)
   end subroutine
 
   subroutine get_i32(job, name, x, status)
@@ -236,7 +266,7 @@ contains
     character(*), intent(in) :: name
     integer(c_int32_t), intent(inout), contiguous, target :: x(..)
     integer, intent(out), optional :: status
-    call finish(job, c_get(job%handle, trim(name) // c_null_char, array_at(c_loc(x), i32, shape(x, c_int64_t))), status)
+    call finish(job, get_packed(job%handle, trim(name) // c_null_char, x, i32), status)
   end subroutine
 
   subroutine get_c128(job, name, x, status)
@@ -244,7 +274,7 @@ contains
     character(*), intent(in) :: name
     complex(c_double_complex), intent(inout), contiguous, target :: x(..)
     integer, intent(out), optional :: status
-    call finish(job, c_get(job%handle, trim(name) // c_null_char, array_at(c_loc(x), c128, shape(x, c_int64_t))), status)
+    call finish(job, get_packed(job%handle, trim(name) // c_null_char, x, c128), status)
   end subroutine
 
   subroutine get_c64(job, name, x, status)
@@ -252,7 +282,7 @@ contains
     character(*), intent(in) :: name
     complex(c_float_complex), intent(inout), contiguous, target :: x(..)
     integer, intent(out), optional :: status
-    call finish(job, c_get(job%handle, trim(name) // c_null_char, array_at(c_loc(x), c64, shape(x, c_int64_t))), status)
+    call finish(job, get_packed(job%handle, trim(name) // c_null_char, x, c64), status)
   end subroutine
 
   subroutine get_logical(job, name, x, status)
@@ -270,24 +300,22 @@ contains
     type(tessel_job), intent(in) :: job
     character(*), intent(in) :: name
     integer(c_int), intent(in) :: format, row_count, column_count
-    integer(c_int32_t), intent(in), contiguous, target :: rows(:), columns(:)
-    real(c_double), intent(in), contiguous, target :: values(:)
+    integer(c_int32_t), intent(in) :: rows(:), columns(:)
+    real(c_double), intent(in) :: values(:)
     integer, intent(out), optional :: status
-    call finish(job, c_put_sparse(job%handle, trim(name) // c_null_char, c_sparse(format, row_count, column_count, &
-      array_at(c_loc(values), f64, shape(values, c_int64_t)), array_at(c_loc(rows), i32, shape(rows, c_int64_t)), &
-      array_at(c_loc(columns), i32, shape(columns, c_int64_t)), 1)), status)
+    call finish(job, put_packed_sparse(job%handle, trim(name) // c_null_char, format, row_count, column_count, &
+      rows, columns, values, f64), status)
   end subroutine
 
   subroutine put_sparse_f32(job, name, format, row_count, column_count, rows, columns, values, status)
     type(tessel_job), intent(in) :: job
     character(*), intent(in) :: name
     integer(c_int), intent(in) :: format, row_count, column_count
-    integer(c_int32_t), intent(in), contiguous, target :: rows(:), columns(:)
-    real(c_float), intent(in), contiguous, target :: values(:)
+    integer(c_int32_t), intent(in) :: rows(:), columns(:)
+    real(c_float), intent(in) :: values(:)
     integer, intent(out), optional :: status
-    call finish(job, c_put_sparse(job%handle, trim(name) // c_null_char, c_sparse(format, row_count, column_count, &
-      array_at(c_loc(values), f32, shape(values, c_int64_t)), array_at(c_loc(rows), i32, shape(rows, c_int64_t)), &
-      array_at(c_loc(columns), i32, shape(columns, c_int64_t)), 1)), status)
+    call finish(job, put_packed_sparse(job%handle, trim(name) // c_null_char, format, row_count, column_count, &
+      rows, columns, values, f32), status)
   end subroutine
 
 end module

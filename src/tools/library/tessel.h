@@ -100,7 +100,8 @@ tessel_status tessel_call(tessel_job* job, const char* name);
  * that ran. A record's fields are also there by themselves, as in "return.iterations".
  *
  * This copies one into an array of its shape, or of one dimension and its size, which is filled in
- * row-major order. Numbers are converted, but never to a kind that might not hold them. */
+ * row-major order. Numbers are converted, but never to a kind that might not hold them. An integer
+ * that would change, or a number that would overflow, is refused, and the array is left alone. */
 tessel_status tessel_get(tessel_job* job, const char* name, const tessel_array* into);
 
 /* A result where it lies. A single value has the shape (1). */
