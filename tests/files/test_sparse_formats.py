@@ -1,5 +1,7 @@
 """.npz and Matrix Market files, against SciPy."""
 
+import zipfile
+
 import numpy as np
 import pytest
 import scipy.io
@@ -147,3 +149,16 @@ def test_matrix_market_in_single_precision(tmp_path, element):
     assert_reads_as(tmp_path / "A.mtx", scipy.io.mmread(tmp_path / "A.mtx").toarray().astype(DTYPES[element]), element)
     scipy.io.mmwrite(tmp_path / "A.mtx", sp.coo_matrix(values))
     assert "holds exactly" in refusal(tmp_path / "A.mtx", values.shape, element)
+
+
+@pytest.mark.filterwarnings("ignore:Duplicate name")
+def test_of_two_members_with_one_name_the_later_counts(tmp_path):
+    np.savez(tmp_path / "x.npz", x=np.ones(4))
+    with zipfile.ZipFile(tmp_path / "x.npz", "a") as archive, archive.open("x.npy", "w") as member:
+        np.save(member, np.arange(4.0))
+    assert_reads_as(f"{tmp_path}/x.npz:x", np.load(tmp_path / "x.npz")["x"])
+
+
+def test_arrays_called_format_and_shape_make_no_sparse_matrix(tessel, tmp_path):
+    np.savez(tmp_path / "x.npz", x=np.ones(4), format=2, shape=[2, 2])
+    assert tessel("run", tessel.write("input x: [0..?] f64\nprint sum(x)")).stdout == "4\n"

@@ -260,7 +260,9 @@ def run_caller(tessel, compiler, name, source, *more):
     tessel.write("""
         fn same<R>(x: [R] f64) = x
         fn dense<R, C>(A: [R, C] f64) -> [R, C] f64 = A
-        fn whole<R>(x: [R] int) = x""", "same.tsl")
+        fn whole<R>(x: [R] int) = x
+        record Place { x: f64, y: f64 }
+        fn place() = Place(1, 2)""", "same.tsl")
     subprocess.run([compiler, "-Wall", "-Werror", "-I", prefix / "include", *more, tessel.write(source, name), "-L", prefix / "lib",
                     f"-Wl,-rpath,{prefix}/lib", "-ltessel"], cwd=tessel.directory, check=True)
     return tessel.start_other("./a.out").wait().stdout.split()
@@ -325,3 +327,22 @@ def test_what_c_is_refused_changes_nothing(tessel):
           tessel_free(job);
         }
         """) == "1 1 1 7 7 7  1 2 3".split()
+
+
+def test_c_does_not_get_a_record_as_one_with_other_fields(tessel):
+    assert run_caller(tessel, "gcc", "records.c", r"""
+        #include <stdio.h>
+        #include <tessel.h>
+        int main(void) {
+          const char* const descriptions[] = {"[('y', '<f8'), ('x', '<f8')]", "[('x', '<i8'), ('y', '<i8')]", "[('x','f8'),('y','f8')]", NULL};
+          tessel_job* job = tessel_new();
+          tessel_start(job, "same.tsl", (const char*[]){"-n", "1", NULL});
+          tessel_call(job, "place");
+          for (int i = 0; i < 4; ++i) {
+            double fields[2] = {0};
+            const int status = tessel_get(job, "return", &(tessel_array){fields, TESSEL_OTHER, .item_bytes = 16, .description = descriptions[i]});
+            printf("%d %g ", status, fields[1]);
+          }
+          tessel_free(job);
+        }
+        """) == "1 0  1 0  0 2  0 2".split()

@@ -253,7 +253,7 @@ std::unique_ptr<Source> open_npz(FileDescriptor file, const Location& location) 
   for (const std::string& member : archive.members())
     if (member.ends_with(".npy")) names.push_back(member.substr(0, member.size() - 4));
   const auto has = [&](const std::string& name) { return std::ranges::count(names, name) > 0; };
-  if (location.dataset.empty() && has("format") && has("shape"))
+  if (location.dataset.empty() && has("format") && has("shape") && has("data"))
     return open_scipy_matrix([&](const std::string& name) { return archive.open(name + ".npy"); });
   return open_npy(archive.open(choose_dataset(location, names) + ".npy"));
 }

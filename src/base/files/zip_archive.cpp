@@ -113,18 +113,21 @@ ZipArchive::ZipArchive(FileDescriptor file) {
                     file.size(), zip_message(code)));
   file.release();  // libzip has closed it.
   zip_.reset(opened, zip_discard);
+  // Of two members with one name Python takes the later, and libzip the earlier.
+  for (zip_int64_t i = 0; i < zip_get_num_entries(opened, 0); ++i)
+    if (const char* name = zip_get_name(opened, i, 0)) indices_[name] = i;
 }
 
 std::vector<std::string> ZipArchive::members() const {
   std::vector<std::string> names;
-  for (zip_int64_t i = 0; i < zip_get_num_entries(zip_.get(), 0); ++i)
-    if (const char* name = zip_get_name(zip_.get(), i, 0)) names.push_back(name);
+  for (const auto& [name, index] : indices_) names.push_back(name);
   return names;
 }
 
 std::unique_ptr<ByteSource> ZipArchive::open(const std::string& member) const {
   zip_stat_t status;
-  if (zip_stat(zip_.get(), member.c_str(), 0, &status) != 0)
+  const auto found = indices_.find(member);
+  if (found == indices_.end() || zip_stat_index(zip_.get(), found->second, 0, &status) != 0)
     throw Malformed(fmt::format("expected a member {}, but found none", member));
   if (status.size >> 62) throw Malformed(fmt::format("the size of {} is damaged", member));
   return std::make_unique<MemberBytes>(zip_, status);

@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include <map>
+
 #include "base/files/source.h"
 
 struct zip;
@@ -26,6 +28,7 @@ class ZipArchive {
 
  private:
   std::shared_ptr<zip> zip_;
+  std::map<std::string, std::int64_t> indices_;
 };
 
 /// A member to be written: `text`, or if that is empty, a stretch of some file.

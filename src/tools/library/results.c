@@ -112,10 +112,22 @@ static int survives(tessel_type from, Wide value, tessel_type to) {
          !isinf(cimagl(after)) == !isinf(cimagl(value));
 }
 
+/// Whether two of NumPy's descriptions differ only in spaces, quotes and marks for the native
+/// order.
+static int describe_alike(const char* one, const char* other) {
+  static const char kIgnored[] = " '\"<=|";
+  for (;; ++one, ++other) {
+    one += strspn(one, kIgnored);
+    other += strspn(other, kIgnored);
+    if (*one != *other || !*one) return *one == *other;
+  }
+}
+
 static int may_convert(const tessel_array* from, const tessel_array* to) {
   static const char kKinds[] = "bifc";
   if (from->type == TESSEL_OTHER || to->type == TESSEL_OTHER)
-    return from->type == to->type && from->item_bytes == to->item_bytes;
+    return from->type == to->type && from->item_bytes == to->item_bytes &&
+           (!to->description || describe_alike(from->description, to->description));
   return strchr(kKinds, kNumberTypes[from->type].kind) <=
          strchr(kKinds, kNumberTypes[to->type].kind);
 }

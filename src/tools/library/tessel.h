@@ -101,7 +101,8 @@ tessel_status tessel_call(tessel_job* job, const char* name);
  *
  * This copies one into an array of its shape, or of one dimension and its size, which is filled in
  * row-major order. Numbers are converted, but never to a kind that might not hold them. An integer
- * that would change, or a number that would overflow, is refused, and the array is left alone. */
+ * that would change, or a number that would overflow, is refused, and the array is left alone.
+ * Records are not converted: if the array has a description, it must be the result's. */
 tessel_status tessel_get(tessel_job* job, const char* name, const tessel_array* into);
 
 /* A result where it lies. A single value has the shape (1). */
