@@ -36,6 +36,7 @@ doubles, falling back to a checked rerun beyond 2^52; but hashes are that large 
 GCC 12 turns `double(int(x))` into `trunc(x)` when nothing may trap, so `f64(0 div -3)` of 32-bit integers came out as -0. Random seed 252 found it.
 
 ## Recurrences
+Only a loop inside an `iterate` runs so, since [any other must be saved as it goes](bugs/recurrence_in_one_pass_is_never_saved.md).
 Eight rows go side by side, since one row alone waits for each step's result. With a row count that GCC could not see, it did not vectorise across them: 1.19 of the twin,
 against 0.85 with a fixed eight and a remainder. A short-term over long-term average, with three divisions a step, gained little over the column sweeps (0.22 s against 0.24),
 which already vectorised across 2,000 rows that fitted the cache.

@@ -4,7 +4,7 @@
 
 **Cause.** The new bounds wrapped.
 
-**Fix.** A width of 2^62 or more is an error for `grow`, and leaves nothing for `shrink`. The distances of `at` and `of` still wrap, as any sum of integers does.
+**Fix.** A width of 2^62 or more is an error for `grow`, and leaves nothing for `shrink`. [`at` and `of`](region_moved_without_limit_wraps.md) came later.
 
 **Cost.** One check, where the width is not known at launch.
 

@@ -1,12 +1,11 @@
-# A recurrence in one pass has no iterations
+# A recurrence in one pass had no iterations
 
-**Still open.** The reproducer accepts a sentence in the manual, and the manual now has one. But that is no fix.
+**Showed.** `for t in 1..301 { [r in Traces] y[r, t] = ... }` made no iterations, so a crash lost all its trips.
 
-**Showed.** `for t in 1..301 { [r in Traces] y[r, t] = ... }` makes no iterations, so a crash loses all its trips. That is one pass over its arrays, as in any statement.
+**Cause.** The loop moved inside one sweep, so no trip was complete before the last.
 
-**Cause.** The loop moves inside one sweep, so no trip is complete before the last.
+**Fix.** A loop whose trips count stays a loop, whether or not the job saves. Only one inside an `iterate` still runs as one pass. Stretches of 50 trips were not tried: they could still lose 100.
 
-**To try.** Two changes were thought through, and neither was built. Stretches of 50 trips could still lose 100. Keeping the loop only in jobs that save would settle
-other layouts, and so make bits depend on checkpoints, unless both versions first settle the same ones.
+**Cost.** Outside an `iterate`, a two-pole filter along 5,000 traces of 2,000 samples takes ten times as long (0.17 s against 0.017 s), and `explain` warns of it.
 
-**Test.** `test_every_trip_is_an_iteration_and_can_be_resumed_from[a recurrence in one pass]` in `tests/faults/test_saved_state.py`, which is expected to fail.
+**Test.** `test_every_trip_is_an_iteration_and_can_be_resumed_from[a recurrence in one pass]` in `tests/faults/test_saved_state.py`.

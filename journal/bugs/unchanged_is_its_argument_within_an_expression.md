@@ -1,11 +1,11 @@
-# Open: within an expression, `unchanged(x)` is `x` itself
+# Within an expression, `unchanged(x)` was `x` itself
 
-**Showed.** In `y = unchanged(x) + bump()` it sees what `bump` does to `x`, and it keeps the border of `x`. A function of the user's that returns its argument does neither.
+**Showed.** In `y = unchanged(x) + bump()` it saw what `bump` did to `x`. It also kept the border of `x`, and the word `sparse`.
 
 **Cause.** It is built in, so that a solver without a preconditioner copies nothing.
 
-**Fix.** None yet; not tried. A copy would cost every solver one or two passes an iteration.
+**Fix.** It gives a copy, as any function does. Only where the library calls it is the copy left out, since the solvers cannot tell.
 
-**Cost.** None.
+**Cost.** That copy, in a solver of the user's own that takes `unchanged`.
 
-**Test.** `tests/language/test_known_issues.py`, expected to fail.
+**Test.** `tests/language/test_calls.py`: `test_unchanged_gives_a_copy_within_an_expression`.

@@ -1,11 +1,11 @@
-# Open: a function that is written out in place does not evaluate what it does not use
+# A function that was written out in place did not evaluate what it did not use
 
-**Showed.** `first(i, x[i + 9])` reports no error for each element if `first` ignores its second argument; called once, it does. The values are right.
+**Showed.** `first(i, x[i + 9])` reported no error for each element if `first` ignored its second argument, or used it only under an `if`; called once, it did. So with its `let`s.
 
-**Cause.** Arguments and `let`s are put where their names are used, and nowhere else.
+**Cause.** Arguments and `let`s were put where their names are used, and nowhere else.
 
-**Fix.** None yet; not tried.
+**Fix.** `front/check/evaluations` adds those of their parts that could fail, unless the formula is sure to evaluate them.
 
-**Cost.** None.
+**Cost.** Those parts may be evaluated twice. Programs that relied on the missed errors now stop.
 
-**Test.** `tests/language/test_known_issues.py`, expected to fail.
+**Test.** `tests/language/test_calls.py`: `test_every_argument_and_let_is_evaluated`.

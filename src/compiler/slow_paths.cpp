@@ -292,7 +292,8 @@ class Pricer {
           kFarElement * count, task.span,
           "this goes down the columns of " + quoted(named.info) + ", whose elements lie far apart",
           "put the dimension that varies fastest last; or, in a loop along rows that do not read "
-          "one another, leave only plain parallel statements");
+          "one another, leave only plain parallel statements, and put that loop inside an "
+          "`iterate`");
     if (named.region.axes == sweep.region.axes && is_copied_shift(named, subscripts))
       waste(
           2 * traffic(named), task.span,

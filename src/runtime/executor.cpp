@@ -176,6 +176,10 @@ void Executor::execute(const plan::Prepare& prepare) {
 }
 
 void Executor::execute(const plan::Sweep& sweep) {
+  // An error should not wait for a long sweep, beside which a round costs nothing.
+  constexpr std::int64_t kLong = std::int64_t{1} << 28;
+  const auto visits = dense::checked_size(worker_.frame.region(sweep.region, sweep.rank));
+  if (!visits || *visits / worker_.team.tiles() > kLong) worker_.traps.settle();
   if (const auto* lines = std::get_if<plan::Lines>(&sweep.stages[0].actions[0])) {
     std::unique_ptr<LineSweeper>& kept = kept_[current_].line_sweeper;
     if (!kept) kept = std::make_unique<LineSweeper>(worker_, sweep, *lines);

@@ -116,16 +116,35 @@ def test_nothing_leaves_its_guard(means_the_same, name):
     means_the_same(f"{PRELUDE}{GUARDED[name]}\nprint sum(y)")
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/identity_runs_outside_its_if.md")
-def test_an_identity_does_not_leave_its_guard(means_the_same):
-    means_the_same(PRELUDE + """reduction scaled(by: int)(x: int) commutative {
-  state { total: int }
-  identity { assert by > 0 }
-  accumulate { total += by * x }
-  combine(right) { total += right.total }
-}
+SCALED = """reduction scaled(by: int)(x: int) commutative {{
+  state {{ total: int }}
+  identity {{ {} }}
+  accumulate {{ total += by * x }}
+  combine(right) {{ {}; total += right.total }}
+}}
+"""
+
+
+@pytest.mark.parametrize("steps", [("assert by > 0", ""), ("total = 0 * halvings(zero)", ""), ("", "assert by > 0")])
+def test_an_identity_does_not_leave_its_guard(means_the_same, steps):
+    means_the_same(PRELUDE + SCALED.format(*steps) + SPARSE + """
 [i in R] y = if zero > 0 then scaled(zero)[j in R](x[j] + i) else 1
+[i in R] y += if x[i] < 0 then scaled(zero)[j in R](x[j] + i) else 1
+[i in R where x[i] < 0] y += scaled(zero)[j in R](x[j])
+[i in R where zero > 0] y += scaled(zero)[j in R per j % 3](x[j])
+[i in R where zero > 0] y += scan scaled(zero)(x)
+[i in R where x[i] < 0] y += scaled(zero)[j in R](int(A[i, j]))
+[i in R where x[i] < 0] y += scaled(zero)[d in 0..2](x[i] + d)
+[i in R where x[i] < 0] y += max[j in R](scaled(zero)[k in 0..40](x[i] + x[j] + k))
+[i in 0..zero] y += scaled(zero)[j in R](x[j] + i)
 print sum(y)""")
+
+
+@pytest.mark.parametrize("by, error", [("zero + 2", None), ("zero", "must be positive")])
+def test_an_identity_runs_where_it_is_wanted(means_the_same, by, error):
+    means_the_same(PRELUDE + SCALED.format('assert by > 0, "must be positive"', "") + f"""
+[i in R where i == 77] y = scaled({by})[j in R](x[j] + i)
+print sum(y)""", error)
 
 
 DIVISION, ASSERTED = "division by zero", "must be positive"
@@ -138,6 +157,8 @@ FAILING = {
     "assert in a function before a vast region": ("""fn checked(n: int) -> int { assert n > 0, "must be positive"; return n }
 let m = checked(zero)
 print sum[i in 0..10^15 + zero](i * i % 7) + m""", ASSERTED),
+    "division before a vast region": ("[R] y = 1000 div x\nprint sum[i in 0..10^15](i * i % 7) + sum(y)", DIVISION),
+    "scalar division before a vast region": ("let n = 1000 div zero\nprint sum[i in 0..10^15](i * i % 7) + n", DIVISION),
     "assert in a block": ("""[i in R] {
   var n = x
   assert n > 0, "must be positive"

@@ -89,10 +89,21 @@ def test_a_range_that_cannot_be_counted_is_an_error(means_the_same, use):
     means_the_same(f"param low = -inf, high = inf\n{use}", "2^63 indices or more")
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/region_moved_without_limit_wraps.md")
-@pytest.mark.parametrize("region", ["(0..10) at int(high)", "int(high) of (0..10)"])
-def test_a_region_beyond_the_greatest_int_is_an_error(tessel, region):
-    tessel("run", tessel.write(f"param high = inf\nprint {region}"), status=1)
+@pytest.mark.parametrize("region", [
+    "(0..10) at int(high)", "int(high) of (0..10)", "(-5..10) at int(-high)", "int(-high) of (0..10)",
+    "(0..int(high)) at 5", "1 of (0..int(high))", "[0..3, 0..10] at (1, 9223372036854775800)",
+    "grow(5..int(high), 1)", "grow(int(-high)..-5, 1)", "grow(0..10 by 2^40, 2^30)",
+])
+def test_a_region_beyond_the_greatest_int_is_an_error(means_the_same, region):
+    means_the_same(f"param high = inf\nprint {region}", "the least or the greatest `int`")
+
+
+def test_a_region_may_reach_the_greatest_int(tessel):
+    program = tessel.write("""param most = 9223372036854775807
+print most - high((0..10) at most - 10), size((most - 10) of (0..10)) - most, size((5..most) at -5) - most
+print size(grow(5..most - 1, 1)) - most, stride((0..10 by 4) by 2^62 + 1) == most""")
+    for options in (["--interpret"], []):
+        assert tessel("run", program, *options).stdout == "0 -10 -5\n-4 true\n"
 
 
 def test_shrinking_without_limit_leaves_nothing(tessel):

@@ -205,8 +205,7 @@ def test_a_checkpoint_with_nans_is_restored_by_other_kernels(tessel, tmp_path):
        var u: [0..10] f64
        cycle(u, 120)""",
     "var y: [0..100, 0..121] f64 = 1\niterate t in 1..121 { [r in 0..100] y[r, t] = 1 + 0.9 * y[r, t - 1] }\nprint sum(y)",
-    pytest.param("var y: [0..100, 0..121] f64 = 1\nfor t in 1..121 { [r in 0..100] y[r, t] = 1 + 0.9 * y[r, t - 1] }\nprint sum(y)",
-                 marks=pytest.mark.xfail(strict=True, reason="journal/bugs/recurrence_in_one_pass_is_never_saved.md")),
+    "var y: [0..100, 0..121] f64 = 1\nfor t in 1..121 { [r in 0..100] y[r, t] = 1 + 0.9 * y[r, t - 1] }\nprint sum(y)",
 ], ids=["only files", "left by return", "a recurrence", "a recurrence in one pass"])
 def test_every_trip_is_an_iteration_and_can_be_resumed_from(tessel, tmp_path, text):
     command = ["run", tessel.write(text), *MACHINES, "--scratch", "disks"]

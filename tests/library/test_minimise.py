@@ -6,7 +6,7 @@ from scipy import optimize
 
 PROGRAM = """
 import solvers
-param gain = 1.0, unit = 1.0, tolerance = 1e-10, limit = 2000, sign = 1.0, cliff = inf
+param gain = 1.0, unit = 1.0, tolerance = 1e-10, limit = 2000, sign = 1.0, cliff = inf, offset = 0.0
 region Line = [0..?]
 input x: [Line] TYPE border 0
 input lower, upper: [Line] TYPE
@@ -18,7 +18,7 @@ fn valley(scaled: [Line] TYPE, inout gradient: [Line] TYPE) -> f64 {
   var bend, miss: [Line] f64 border 0
   [0..size(Line) - 1] { bend = v@1 - v^2; miss = 1 - v }
   gradient = sign * (gain / unit) * (200 * bend@-1 - 400 * v * bend - 2 * miss)
-  return if max_abs(v) > cliff then nan else gain * sum(100 * bend^2 + miss^2)
+  return if max_abs(v) > cliff then nan else offset + gain * sum(100 * bend^2 + miss^2)
 }
 let least = lbfgs(valley, x, tolerance, limit, lower, upper)
 print least.converged, least.value, least.evaluations
@@ -102,3 +102,10 @@ def test_it_says_why_it_failed_and_never_goes_uphill(tessel):
 def test_a_poor_guess_does_not_loosen_the_test(tessel, start):
     bounds = (np.full(2, -np.inf), np.full(2, np.inf))
     assert np.allclose(minimise(tessel, bounds, np.array(start, float), tolerance=1e-8)[0], 1, atol=1e-2)
+
+
+@pytest.mark.parametrize("offset", [1e6, -1e9, 1e12])
+@pytest.mark.parametrize("start", [(-120, 100), (-1200, 1000), (1e4, 1e4)])
+def test_a_constant_in_the_value_does_not_loosen_the_test(tessel, start, offset):
+    bounds = (np.full(2, -np.inf), np.full(2, np.inf))
+    assert np.allclose(minimise(tessel, bounds, np.array(start, float), tolerance=1e-8, offset=offset)[0], 1, atol=1e-4)

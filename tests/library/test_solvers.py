@@ -235,3 +235,18 @@ def test_a_system_without_a_solution_is_left_no_worse(tessel, solver, kind):
     if solver in ("lsqr", "lsmr"):
         assert found.reason == STALLED and found.largest < 100
     assert found.residual <= found.first * (1e4 if found.reason == LIMIT and solver == "cg" else 1)
+
+
+@pytest.mark.parametrize("dtype", [float, complex])
+def test_bicgstab_gains_even_if_its_residual_is_up_at_the_limit(tessel, dtype):
+    matrix = (2 * np.eye(100) - 0.1 * np.eye(100, k=1) - 1.9 * np.eye(100, k=-1)).astype(dtype)
+    right = np.ones(100, dtype)
+    x, _, _, residual = solve(tessel, "bicgstab(apply, b, x, limit = 2)", matrix, right, "did not converge")
+    assert residual == pytest.approx(np.linalg.norm(matrix @ x - right)) and residual < 0.999 * np.linalg.norm(right)
+
+
+def test_cg_at_its_limit_has_less_error_though_its_residual_is_up(tessel):
+    matrix, right = 2 * np.eye(100) - np.eye(100, k=1) - np.eye(100, k=-1), np.ones(100)
+    x, _, _, residual = solve(tessel, "cg(apply, b, x, limit = 5)", matrix, right, "did not converge")
+    answer = np.linalg.solve(matrix, right)
+    assert residual > np.linalg.norm(right) and np.linalg.norm(x - answer) < np.linalg.norm(answer)

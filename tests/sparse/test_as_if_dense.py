@@ -1,5 +1,7 @@
 """A sparse array gives the dense answer and the dense errors, and totals are 64 bits wide on every path."""
 
+import subprocess
+
 import numpy as np
 import pytest
 import scipy.sparse as sparse
@@ -128,6 +130,32 @@ var G: [Cells, Cells] f32
 print G[0, 0]
 """
     check(tessel, program, "1000\n")
+
+
+@pytest.mark.parametrize("kind", ["f32", "c64"])
+def test_entries_that_a_file_repeats_have_a_wide_total(tessel, kind):
+    values = np.ones(2004, np.float32)
+    values[:2], values[-2:] = 2**24, -(2**24)
+    sparse.save_npz(tessel.directory / "A", sparse.coo_matrix((values, (np.arange(2004) % 2, np.zeros(2004, int))), shape=(50, 50)))
+    program = f"input A: STORAGE [0..50, 0..50] {kind}\nprint real(A[0, 0]), real(A[1, 0])"
+    check(tessel, program, "1000 1000\n")
+    assert tessel("run", tessel.write(program.replace("STORAGE", "")), "--interpret").stdout == "1000 1000\n"
+
+
+def test_entries_that_a_row_repeats_have_a_wide_total(tessel):
+    source = tessel.write("""#include <stdint.h>
+int64_t row(int64_t r, int64_t* positions, float* values, int64_t room) {
+  for (int64_t i = 0; i < 1002 && i < room; ++i) positions[i] = r, values[i] = i == 0 ? 0x1p24 : i == 1001 ? -0x1p24 : 1;
+  return 1002;
+}""", "row.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", tessel.directory / "row.so", source], check=True)
+    program = """region R = [0..50]
+extern fn row(r: int) -> [R] f32 from "./row.so"
+var A: STORAGE [R, R] f32
+[r in R] A[r, R] = row(r)
+print A[0, 0], A[49, 49]"""
+    check(tessel, program, "1000 1000\n")
+    assert tessel("run", tessel.write(program.replace("STORAGE", "")), "--interpret").stdout == "1000 1000\n"
 
 
 def test_a_sum_over_a_chain_keeps_wide_totals(tessel):

@@ -150,7 +150,7 @@ struct Reader::Opened {
     for_each_run(box.count, strides.data(), bytes, out, [&](std::byte* first, std::int64_t count) {
       std::memset(first, 0, count * bytes);
     });
-    const Adder add = adder_of(array.element);
+    Adder add(array.element);
     const EntryVisitor visit = [&](const Entries& entries) {
       for (std::size_t i = 0; i < entries.size(); ++i)
         if (const auto at = offset_in(array, box, strides, entries.rows[i], entries.columns[i]))

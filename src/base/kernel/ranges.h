@@ -48,8 +48,10 @@ inline bool range_equal(Range x, Range y) {
 /// Every `step`th index, from the first. A step below 1 counts as 1.
 inline Range range_by(Range range, int64_t step) {
   step = max(step, int64_t(1));
+  // A stride that no int can hold leaves at most one index, so the greatest serves as well.
+  const int64_t stride = range_stride(range);
   return {range.first, range.count / step + (range.count % step != 0),
-          max(multiply(range.stride, step), int64_t(1))};
+          step > INT64_MAX / stride ? INT64_MAX : stride * step};
 }
 
 /// `range at distance`: moved.

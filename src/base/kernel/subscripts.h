@@ -11,6 +11,16 @@ inline Value after(const Check&, const Value& value) {
   return value;
 }
 
+/// These only mark a value for the compiler; see tree/sparseness.h.
+template <class Value>
+inline Value as_plain(const Value& value) {
+  return value;
+}
+template <class Value>
+inline Value as_sparse(const Value& value) {
+  return value;
+}
+
 template <class Check, class Value>
 inline Value checked_in_kernel(const Check&, const Value& element) {
   return element;

@@ -4,17 +4,24 @@
 
 namespace tessel {
 
-Adder adder_of(const Type& scalar) {
-  return with_scalar(scalar, []<class T>(T) -> Adder {
-    return [](std::byte* sum, const std::byte* term) {
-      if constexpr (std::is_same_v<T, bool>) {
-        *sum |= *term;
-      } else {
-        const T total = kernel::add(from_bytes<T>(sum), from_bytes<T>(term));
-        std::memcpy(sum, &total, sizeof total);
-      }
-    };
-  });
+Adder::Adder(const Type& scalar)
+    : add_(with_scalar(scalar, []<class Number>(Number) { return &Adder::add<Number>; })) {}
+
+template <class Number>
+void Adder::add(std::byte* sum, const std::byte* term) {
+  using kernel::c128, kernel::convert;
+  const Number old = from_bytes<Number>(sum), more = from_bytes<Number>(term);
+  Number result;
+  if constexpr (std::is_same_v<Number, bool>)
+    result = old || more;
+  else
+    result = kernel::add(old, more);
+  if constexpr (std::is_same_v<Number, float> || std::is_same_v<Number, kernel::c64>)
+    if (old != Number{} || totals_.contains(sum)) {
+      c128& total = totals_.try_emplace(sum, convert<c128>(old)).first->second;
+      result = convert<Number>(total = kernel::add(total, convert<c128>(more)));
+    }
+  std::memcpy(sum, &result, sizeof result);
 }
 
 }  // namespace tessel

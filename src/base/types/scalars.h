@@ -1,6 +1,8 @@
 // From a scalar type that is known only at run time to the C++ type that stands for it.
 #pragma once
 
+#include <map>
+
 #include "base/errors.h"
 #include "base/kernel/scalar.h"
 #include "base/types/type.h"
@@ -21,8 +23,22 @@ auto with_scalar(const Type& type, Visit visit) {
   return visit(kernel::c128{});
 }
 
-/// Adds the scalar at `term` to that at `sum`. Integers wrap, and bools are joined by `or`.
-using Adder = void (*)(std::byte* sum, const std::byte* term);
-Adder adder_of(const Type& scalar);
+/// Adds up the entries that are listed for one element. Integers wrap, and bools are joined by
+/// `or`. The total of `f32`s or `c64`s is kept in 64 bits, and the element holds it rounded.
+class Adder {
+ public:
+  explicit Adder(const Type& scalar);
+
+  void operator()(std::byte* sum, const std::byte* term) { (this->*add_)(sum, term); }
+  /// Says that the elements so far get no more terms, which frees their totals.
+  void finish() { totals_.clear(); }
+
+ private:
+  template <class Number>
+  void add(std::byte* sum, const std::byte* term);
+
+  void (Adder::*add_)(std::byte*, const std::byte*);
+  std::map<const std::byte*, kernel::c128> totals_;  // Only of elements with several terms.
+};
 
 }  // namespace tessel

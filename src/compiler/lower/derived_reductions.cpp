@@ -304,18 +304,42 @@ std::vector<Expr*> settings_to_guard(const Builder& builder, tree::Reduce& use) 
       found.push_back(&setting);
   };
   if (use.form <= tree::Reduce::Form::keyed) search(search, use.domain.region);
-  // These steps run under any guard, and might not bear a zero.
-  const tree::Reduction& steps = builder.program.source.reductions[use.reduction];
-  Effects unguarded = analysis.of(steps.identity);
-  unguarded.merge(analysis.of(steps.combine));
-  for (std::size_t k = 0; k < use.parameters.size(); ++k)
-    if (!unguarded.needs_guard() || !unguarded.variables.has(steps.parameters[k]))
-      search(search, use.parameters[k]);
+  for (Expr& parameter : use.parameters) search(search, parameter);
   return found;
 }
 
+bool states_need_guard(const Builder& builder, const tree::Reduce& use) {
+  const tree::Reduction& steps = builder.program.source.reductions[use.reduction];
+  if (steps.can_be_switched_off) return false;
+  EffectAnalysis analysis(builder.program);
+  Effects effects = analysis.of(steps.identity);
+  // By the laws `combine` bears two identities, unless its surroundings are wrong.
+  Effects of_combine = analysis.of(steps.combine);
+  for (const VariableId state : {steps.state, steps.right}) of_combine.forget(state);
+  if (!of_combine.variables.read.empty()) effects.merge(of_combine);
+  effects.trusts_subscripts = false;  // They are the steps' own.
+  const bool is_trusted = builder.program.source.sources[steps.span.file].library;
+  return is_trusted ? effects.asserts : effects.needs_guard();
+}
+
+Expr with_switch(Builder& builder, Expr expr, Expr is_on) {
+  tree::Reduce& use = expr.reduce[0];
+  tree::Reduction steps = builder.program.source.reductions[use.reduction];
+  steps.can_be_switched_off = true;
+  use.parameters.push_back(std::move(is_on));
+  const VariableId parameter =
+      steps.parameters.emplace_back(builder.new_local("", Type::boolean()));
+  const tree::Stmt skip{tree::If{negation(builder.read(parameter)), {{tree::Return{}}}},
+                        steps.span};
+  for (tree::Block* step : {&steps.identity, &steps.accumulate, &steps.combine})
+    step->insert(step->begin(), skip);
+  if (auto& run = steps.accumulate_run) run->body.insert(run->body.begin(), skip);
+  use.reduction = builder.program.source.reductions.add(std::move(steps));
+  return expr;
+}
+
 bool has_settings_to_guard(const Builder& builder, tree::Reduce use) {
-  return !settings_to_guard(builder, use).empty();
+  return states_need_guard(builder, use) || !settings_to_guard(builder, use).empty();
 }
 
 bool finalize_needs_guard(const Builder& builder, const tree::Reduce& use) {

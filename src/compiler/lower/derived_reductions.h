@@ -58,7 +58,13 @@ std::optional<Expr> lower_with_guarded_finalize(Builder& builder, const Expr& ex
 
 /// The bounds and parameters that need a guard, and may be zeros where it is false.
 std::vector<Expr*> settings_to_guard(const Builder& builder, tree::Reduce& use);
+/// Whether there are any, or the states need a guard.
 bool has_settings_to_guard(const Builder& builder, tree::Reduce use);
+
+/// States are made and combined even where no result is wanted. This says if that could go wrong.
+bool states_need_guard(const Builder& builder, const tree::Reduce& use);
+/// The same use of a reduction, whose steps before `finalize` do nothing unless `is_on`.
+Expr with_switch(Builder& builder, Expr expr, Expr is_on);
 
 bool finalize_needs_guard(const Builder& builder, const tree::Reduce& use);
 

@@ -185,13 +185,14 @@ bool follows_fewer(const Expr& expr, std::span<const VariableId> indices) {
   });
 }
 
+Hazards of_errors(const Builder& builder, const Expr& value, std::span<const VariableId> indices) {
+  if (is_safe_anywhere(builder, value) && has_plain_subscripts(value)) return std::vector<Expr>();
+  return follows_fewer(value, indices) ? Hazards({after(value, boolean(false))}) : std::nullopt;
+}
+
 Hazards of_factor(const Builder& builder, const Expr& factor, std::span<const VariableId> indices,
                   Signs signs) {
-  if (factor.type.is_integer()) {  // Only an error could be missed.
-    if (is_safe_anywhere(builder, factor) && has_plain_subscripts(factor))
-      return std::vector<Expr>();
-    return follows_fewer(factor, indices) ? Hazards({after(factor, boolean(false))}) : std::nullopt;
-  }
+  if (factor.type.is_integer()) return of_errors(builder, factor, indices);
   Bounds bounds(builder, indices);
   if (!bounds.require_below(factor, exponent_range(factor.type))) return std::nullopt;
   if (signs == Signs::ignored || real_constant(factor) > 0.0 || is_sum_of_squares(factor))

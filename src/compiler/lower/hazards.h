@@ -18,6 +18,8 @@ enum class Signs { ignored, kept };
 /// Nothing if there is no cheap test.
 using Hazards = std::optional<std::vector<Expr>>;
 
+/// The hazards under which leaving out a value would miss an error.
+Hazards of_errors(const Builder& builder, const Expr& value, std::span<const VariableId> indices);
 /// The hazards under which zero times the factor, or zero over the divisor, would not be zero.
 Hazards of_factor(const Builder& builder, const Expr& factor, std::span<const VariableId> indices,
                   Signs signs);

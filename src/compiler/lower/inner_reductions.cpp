@@ -60,7 +60,8 @@ class Finder {
     const auto has_reduce = [](const Expr& value) { return contains(value, is_reduce); };
     return use.form == tree::Reduce::Form::fold && std::ranges::all_of(space_.indices, is_used) &&
            std::ranges::none_of(values_of(use), has_reduce) && !names_array(use.domain.region) &&
-           !written_out(builder_, expr, {space_}) && !finalize_needs_guard(builder_, use);
+           !written_out(builder_, expr, {space_}) && !finalize_needs_guard(builder_, use) &&
+           !states_need_guard(builder_, use);
   }
 
   bool may_read_outside(const Expr& expr, const Space& all) const {

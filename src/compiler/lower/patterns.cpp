@@ -7,6 +7,7 @@
 #include "compiler/ir/effects.h"
 #include "compiler/lower/sparse_zeros.h"
 #include "compiler/lower/values.h"
+#include "front/tree/sparseness.h"
 #include "front/tree/walk.h"
 
 namespace tessel::lower {
@@ -110,7 +111,10 @@ std::optional<Pattern> of_builtin(const Builder& builder, const Expr& call,
   if (call.builtin == Builtin::abs ||
       (call.builtin == Builtin::without_zero_sign && constant_of(call.operands[1]) == 1))
     return of(0, Signs::ignored);
-  if (call.builtin == Builtin::without_zero_sign) return of(0, signs);
+  if (call.builtin == Builtin::without_zero_sign || tree::is_sparseness_mark(call))
+    return of(0, signs);
+  if (call.builtin == Builtin::after)
+    return unless(of_errors(builder, call.operands[0], indices), of(1, signs));
   if (call.builtin == Builtin::min || call.builtin == Builtin::max ||
       call.builtin == Builtin::complex)
     return in_either(of(0, signs), of(1, signs));

@@ -3,7 +3,8 @@
 //   for t in 0..nt { [r in Traces] y[r, t] = x[r, t] + 0.9 * y[r, t - 1] }
 //
 // As written, that is a sweep down a column for each t. But no row depends on another, so the loop
-// can move inside one sweep over [Traces, 0..nt], which then reads memory in order.
+// can move inside one sweep over [Traces, 0..nt], which then reads memory in order. No trip is
+// complete before the last, so this is only for loops whose trips are not iterations.
 
 #include "compiler/ir/affine.h"
 #include "compiler/ir/effects.h"
@@ -65,7 +66,7 @@ class Interchange {
         if (!anchor && is_along_rows(*element)) anchor = *element;
       }
     }
-    // Without an array along it, the loop steps in time: it vectorises across rows, and is saved.
+    // Without an array along it, the loop steps in time: it vectorises across rows.
     if (!anchor) return std::nullopt;
     for (Task& task : tasks_) {
       for (const Expr* element : named_by(task)) widen_ghosts(*element, *anchor);
@@ -167,8 +168,7 @@ bool has_only_straight_code(const tree::Loop& loop) {
 
 std::optional<VariableId> StatementLowering::lower_recurrence(const tree::Loop& loop,
                                                               const Expr& range) {
-  if (loop.iterate || !loop.counter || loop.condition || !has_only_straight_code(loop))
-    return std::nullopt;
+  if (!loop.counter || loop.condition || !has_only_straight_code(loop)) return std::nullopt;
   // The loop's names stand for other things here than in the version that keeps the loop.
   const Activation before = *current_;
   const Span span = builder_.span;

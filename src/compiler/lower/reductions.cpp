@@ -378,9 +378,26 @@ Expr with_guarded_settings(Builder& builder, Expr expr, const Site& site) {
   return expr;
 }
 
+/// A bool: whether the reduction runs at all. A scan or one by key does, even if its statement then
+/// stores none of its results.
+Expr lower_is_wanted(Builder& builder, Form form, const Site& site) {
+  if (form != Form::fold) return uniform_guard(site);
+  Expr is_wanted = lower_guard_anywhere(builder, site);
+  for (int d = 0; d < std::ssize(site.space.indices); ++d)
+    is_wanted = both(is_wanted, apply(Op::less, Type::boolean(),
+                                      {integer(0), builder.count_of(site.space.region, d)}));
+  return builder.read(builder.hold(std::move(is_wanted)));
+}
+
 }  // namespace
 
 Expr lower_reduce(Builder& builder, const Expr& written, const Site& outer) {
+  if ((outer.is_guarded() || uses(written, outer.space.indices)) &&
+      states_need_guard(builder, written.reduce[0])) {
+    const Expr is_wanted = lower_is_wanted(builder, written.reduce[0].form, outer);
+    return lower_reduce(builder, with_switch(builder, written, is_wanted),
+                        {outer.space, both(is_wanted, outer.guard)});
+  }
   const Expr expr = with_guarded_settings(builder, written, outer);
   const Site site = with_exact_guard(builder, expr, outer);
   if (auto guarded = lower_with_guarded_finalize(builder, expr, site)) return std::move(*guarded);
@@ -399,7 +416,8 @@ std::optional<Expr> lower_spread_element(Builder& builder, const Expr& expr, con
   const Expr& whole = *read.base;
   if (whole.op != Op::reduce || whole.reduce[0].form != Form::fold ||
       uses(whole, site.space.indices) || reads_sparse(builder, whole) ||
-      std::ranges::any_of(read.subscripts, names_array))
+      std::ranges::any_of(read.subscripts, names_array) ||
+      (site.is_guarded() && has_settings_to_guard(builder, whole.reduce[0])))
     return std::nullopt;
   const auto strand = spreadable_result(builder.program.source, whole.reduce[0].reduction);
   if (!strand || strand->shape.size() != read.subscripts.size()) return std::nullopt;

@@ -12,8 +12,9 @@ Expr is_declared_sparse(const Builder& builder, ArrayId id) {
 }
 
 Expr is_sparse_factor(const Builder& builder, const Expr& factor) {
-  Expr any = boolean(false);
-  for (const Expr* element : tree::elements_named(factor))
+  const tree::Named named(factor);
+  Expr any = boolean(named.is_marked_sparse);
+  for (const Expr* element : named.elements)
     any = either(std::move(any), is_declared_sparse(builder, array_of(*element)));
   return any;
 }

@@ -293,6 +293,7 @@ void StatementLowering::lower_loop(const tree::Stmt& stmt, const tree::Loop& loo
   const Expr range =
       loop.counter ? builder_.read(builder_.hold(value(loop.counter->range))) : Expr();
   const auto trips = [&] { lower_trips(stmt, loop, range); };
+  if (marks_of(stmt, loop)) return trips();  // One pass would have no trip to save after.
   if (const std::optional<VariableId> done = lower_recurrence(loop, range))
     return builder_.emit(If{*done, {}, builder_.collect(trips), If::Asks::if_rows_are_whole});
   trips();

@@ -149,11 +149,14 @@ class CallOfTables {
   /// elements into look-ups, which no longer name their arrays.
   void mark_sparse_factors(Expr& product, const Scope& scope) const {
     if (product.op != Op::multiply || product.type.is_integer()) return;
-    Expr is_sparse[] = {boolean(false), boolean(false)};
-    for (int side : {0, 1})
-      for (const Expr* element : tree::elements_named(product.operands[side]))
+    Expr is_sparse[2];
+    for (int side : {0, 1}) {
+      const tree::Named named(product.operands[side]);
+      is_sparse[side] = boolean(named.is_marked_sparse);
+      for (const Expr* element : named.elements)
         is_sparse[side] =
             either(is_sparse[side], is_declared_sparse(builder_, scope.array(*element)));
+    }
     product = marked_product(std::move(product.operands[0]), std::move(product.operands[1]),
                              is_sparse[0], is_sparse[1]);
   }

@@ -68,7 +68,7 @@ class Scheduler {
   }
 
   /// The statements that wait only for light ones, or if they are sweeps, for the open sweep.
-  std::vector<std::size_t> ready() const {
+  std::vector<std::size_t> runnable() const {
     std::vector<bool> can_run(nodes_.size());
     std::vector<std::size_t> found;
     for (std::size_t i = 0; i < nodes_.size(); ++i) {
@@ -77,9 +77,21 @@ class Scheduler {
                      if (nodes_[j].state == State::in_open_sweep) return !is_light(node);
                      return nodes_[j].state == State::done || (can_run[j] && is_light(nodes_[j]));
                    });
-      if (can_run[i] && !is_light(node)) found.push_back(i);
+      if (can_run[i]) found.push_back(i);
     }
     return found;
+  }
+
+  std::vector<std::size_t> ready() const {
+    std::vector<std::size_t> found = runnable();
+    std::erase_if(found, [&](std::size_t i) { return is_light(nodes_[i]); });
+    return found;
+  }
+
+  /// An error in scalar code should not wait for a later sweep, which may take any time.
+  void emit_checks_before(std::size_t sweep) {
+    for (std::size_t i : runnable())
+      if (i < sweep && nodes_[i].statement.as<Scalar>() && nodes_[i].effects.can_fail) emit(i);
   }
 
   std::optional<std::size_t> choose() const {
@@ -137,6 +149,7 @@ class Scheduler {
   }
 
   void emit_sweep(std::size_t first) {
+    if (nodes_[first].effects.trusts_sizes) emit_checks_before(first);
     emit_needs(first);
     nodes_[first].state = State::in_open_sweep;
     Sweep& sweep = *nodes_[first].statement.as<Sweep>();

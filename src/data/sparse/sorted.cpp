@@ -104,7 +104,12 @@ std::int64_t Sorted::longest_whole_row(int tiles) const {
 }
 
 Merge adding(const Type& element) {
-  if (element.is_scalar()) return adder_of(element);
+  if (element.is_scalar())
+    return [add = Adder(element), last = static_cast<std::byte*>(nullptr)](
+               std::byte* earlier, const std::byte* later) mutable {
+      if (std::exchange(last, earlier) != earlier) add.finish();
+      add(earlier, later);
+    };
   return [bytes = size_of(element)](std::byte* earlier, const std::byte* later) {
     std::memcpy(earlier, later, bytes);
   };

@@ -25,7 +25,7 @@ struct Sorted {
 
 /// Folds a later value for a key into the earlier one.
 using Merge = std::function<void(std::byte* earlier, const std::byte* later)>;
-/// Adds numbers, and takes the `or` of booleans. Of other types the later value wins.
+/// Adds scalars as Adder does, and serves one sort. Of other types the later value wins.
 Merge adding(const Type& element);
 
 /// Takes entries held anywhere. Those with one key are merged in the order of their holders' ranks

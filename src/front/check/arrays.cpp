@@ -246,16 +246,20 @@ void fill_array(Context& context, ArrayId array, ArrayExpr whole) {
         whole.span);
 }
 
+ArrayId copy_of(Context& context, ArrayExpr whole) {
+  const ArrayId array = declare_array(context, {"", whole.span}, element_type(context, whole),
+                                      *region_of(context, whole));
+  fill_array(context, array, std::move(whole));
+  context.arrays[array].access = ArrayFacts::Access::constant;
+  return array;
+}
+
 ArrayId to_array(Context& context, ArrayExpr whole) {
   const auto region = region_of(context, whole);
   if (!region || std::holds_alternative<ArrayView>(whole.entity))
     if (const ArrayView view = as_array(context, whole.entity, whole.span); !view.shape)
       return view.id;
-  const ArrayId array =
-      declare_array(context, {"", whole.span}, element_type(context, whole), *region);
-  fill_array(context, array, std::move(whole));
-  context.arrays[array].access = ArrayFacts::Access::constant;
-  return array;
+  return copy_of(context, std::move(whole));
 }
 
 void require_same_region(Context& context, const Expr& found, const Expr& wanted,

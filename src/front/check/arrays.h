@@ -57,7 +57,9 @@ void require_over(Context& context, const ArrayExpr& whole, const Region& region
 /// Stores `whole` in `array`, at every index of the array.
 void fill_array(Context& context, ArrayId array, ArrayExpr whole);
 
-/// The array that `whole` names, or else a new, constant one that holds it.
+/// A new, constant array that holds `whole`, which must have a region.
+ArrayId copy_of(Context& context, ArrayExpr whole);
+/// The array that `whole` names, or else such a copy.
 ArrayId to_array(Context& context, ArrayExpr whole);
 
 /// Stops the program with "`what` is over ..., but must be over ..." if the two differ.

@@ -176,7 +176,8 @@ std::optional<Entity> call_function(Context& context, FunctionName function, con
   }
   if (outcome.value && outcome.value->type.kind == Type::Kind::region)
     return Region::whole(with_span(*outcome.value, call.span), outcome.names);
-  return outcome.value;
+  if (!outcome.value) return std::nullopt;
+  return as_result_of(context, binding, std::move(*outcome.value));
 }
 
 std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands stands) {

@@ -19,7 +19,8 @@ ValueNumbers fresh_numbers(Context& context, const Type& type) {
 bool reads_state(const Context& context, const Expr& expr) {
   if (expr.op == Op::variable)
     return context.variables[VariableId(expr.id)].origin == Origin::variable;
-  return expr.op == Op::element || expr.op == Op::reduce || expr.op == Op::call;
+  return expr.op == Op::element || expr.op == Op::reduce || expr.op == Op::call ||
+         expr.builtin == Builtin::as_sparse;  // A name for it must not stand for its formula.
 }
 
 /// Bounds are kept only while they are small, so that arithmetic on them cannot overflow.

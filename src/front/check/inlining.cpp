@@ -4,10 +4,12 @@
 
 #include "front/check/conversions.h"
 #include "front/check/effects.h"
+#include "front/check/evaluations.h"
 #include "front/check/expressions.h"
 #include "front/check/names.h"
 #include "front/check/statements.h"
 #include "front/check/types.h"
+#include "front/tree/sparseness.h"
 
 namespace tessel::check {
 namespace {
@@ -18,22 +20,46 @@ bool is_plain_let(const syntax::Stmt& statement) {
          (!declare->type || declare->type->kind != syntax::TypeExpr::Kind::array);
 }
 
-Expr bounded(Expr value) {
-  constexpr std::size_t kMostNodes =
-      2000;  // Also bounds its height, which later stages recurse on.
-  if (node_count(value) > kMostNodes)
+constexpr std::size_t kMostNodes = 2000;  // Also bounds its height, which later stages recurse on.
+
+Expr bounded(Expr value, std::size_t most_nodes = kMostNodes) {
+  if (node_count(value) > most_nodes)
     throw Mistake("too-complex", value.span,
                   "this formula is too long to write out for each element")
         .help("store some of its parts in arrays first");
   return value;
 }
 
-void name_parts(Context& context, const Syntax& pattern, Expr value) {
+bool names_sparse(const Context& context, const Expr& value) {
+  const tree::Named named(value);
+  return named.is_marked_sparse || std::ranges::any_of(named.elements, [&](const Expr* element) {
+           return context.program.arrays[ArrayId(element->id)].storage == Storage::sparse;
+         });
+}
+
+Expr marked(Builtin mark, Expr value) {
+  const Type type = value.type;
+  return builtin(mark, type, list(std::move(value)));
+}
+
+/// The formula, to stand where a call that is made once has a variable.
+Expr as_variable(const Context& context, Expr value) {
+  if (value.op == Op::make_tuple) {
+    for (Expr& field : value.operands) field = as_variable(context, std::move(field));
+    return value;
+  }
+  return names_sparse(context, value) ? marked(Builtin::as_plain, std::move(value)) : value;
+}
+
+void name_parts(Context& context, const Syntax& pattern, Expr value, Evaluations& evaluations) {
+  if (pattern.kind == Syntax::Kind::name || (value.op != Op::make_tuple && !is_cheap(value)))
+    evaluations.require(value);
   if (pattern.kind == Syntax::Kind::name)
-    return declare(context, name_of(pattern), bounded(std::move(value)));
+    return declare(context, name_of(pattern), as_variable(context, bounded(std::move(value))));
   std::vector<Expr> fields = take_apart(context, pattern, std::move(value));
   for (std::size_t i = 0; i < fields.size(); ++i)
-    name_parts(context, pattern.operands[i], std::move(fields[i]));
+    if (pattern.operands[i].text != "_")
+      name_parts(context, pattern.operands[i], std::move(fields[i]), evaluations);
 }
 
 std::optional<Expr> substitute(Context& context, const syntax::Function& function,
@@ -45,6 +71,8 @@ std::optional<Expr> substitute(Context& context, const syntax::Function& functio
   const auto* last = std::get_if<syntax::Return>(&function.body.back().node);
   if (!last || !last->value || !std::ranges::all_of(lets, is_plain_let)) return std::nullopt;
 
+  Evaluations evaluations(context);
+  for (Expr& argument : values_of(binding)) evaluations.require(std::move(argument));
   Temporarily names(context.names, names_as_declared(context, function, binding));
   Temporarily inlined(context.routine.is_inlined, true);
   Temporarily domains(context.domains, {});
@@ -52,16 +80,18 @@ std::optional<Expr> substitute(Context& context, const syntax::Function& functio
     if (const auto symbol = context.names.scopes.back().find(parameter.name.text);
         symbol != context.names.scopes.back().end())
       if (Expr* value = std::get_if<Expr>(&symbol->second.entity))
-        *value = with_source(bounded(std::move(*value)), Expr::Source::passed);
+        *value =
+            as_variable(context, with_source(bounded(std::move(*value)), Expr::Source::passed));
   Pushed scope(context.names.scopes);
   for (const syntax::Stmt& statement : lets) {
     const auto& let = std::get<syntax::Declare>(statement.node);
     Expr value = check_value(context, *let.value);
     if (let.type) value = coerce(context, std::move(value), check_type(context, *let.type), "this");
-    for (const Syntax* pattern : let.patterns()) name_parts(context, *pattern, value);
+    for (const Syntax* pattern : let.patterns()) name_parts(context, *pattern, value, evaluations);
   }
   Expr value = coerce(context, check_value(context, *last->value), *result.type, "the result");
-  return with_source(bounded(std::move(value)), Expr::Source::passed);
+  value = with_source(bounded(std::move(value)), Expr::Source::passed);
+  return bounded(evaluations.ensure_in(std::move(value)), 2 * kMostNodes);
 }
 
 }  // namespace
@@ -73,8 +103,8 @@ std::optional<Expr> inline_call(Context& context, const syntax::Function& functi
   try {
     before = collect(context, [&] { formula = substitute(context, function, binding, result); });
   } catch (const Mistake& mistake) {
-    // These come from knowing the arguments, so the function can still be called for each element.
-    for (const char* code : {"region-uses-index", "out-of-range", "bad-step"})
+    // These come from writing it out, so the function can still be called for each element.
+    for (const char* code : {"region-uses-index", "out-of-range", "bad-step", "too-complex"})
       if (mistake.diagnostic.code == code) return std::nullopt;
     throw;
   }
@@ -83,7 +113,15 @@ std::optional<Expr> inline_call(Context& context, const syntax::Function& functi
   if (!formula || !changes.arrays.empty() || !changes.variables.empty() || changes.may_be_more)
     return std::nullopt;
   append(context, std::move(before));
-  return formula;
+  return as_variable(context, std::move(*formula));
+}
+
+Expr as_result_of(const Context& context, const CallBinding& binding, Expr result) {
+  const auto is_sparse = [&](const Expr& argument) { return names_sparse(context, argument); };
+  if (result.type.kind == Type::Kind::region || is_sparse(result) ||
+      std::ranges::none_of(values_of(binding), is_sparse))
+    return result;
+  return marked(Builtin::as_sparse, std::move(result));
 }
 
 }  // namespace tessel::check

@@ -11,4 +11,8 @@ namespace tessel::check {
 std::optional<Expr> inline_call(Context& context, const syntax::Function& function,
                                 const CallBinding& binding, const Result& result);
 
+/// A call names the elements that its arguments do (tree/sparseness.h), whether what gives its
+/// `result` is a call, a formula or a variable.
+Expr as_result_of(const Context& context, const CallBinding& binding, Expr result);
+
 }  // namespace tessel::check

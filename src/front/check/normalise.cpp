@@ -3,12 +3,25 @@
 #include <map>
 #include <set>
 
+#include "front/tree/sparseness.h"
 #include "front/tree/walk.h"
 
 namespace tessel::check {
 namespace {
 
 using Renaming = std::map<std::uint32_t, std::uint32_t>;
+
+/// A mark matters only in a factor. Elsewhere it would just hide a formula's shape from the
+/// compiler.
+void drop_idle_marks(tree::Expr& expr, bool is_in_factor) {
+  while (!is_in_factor && tree::is_sparseness_mark(expr))
+    expr = tree::Expr(std::move(expr.operands[0]));
+  const bool hides_operands =
+      expr.op == tree::Op::element || expr.op == tree::Op::reduce || tree::is_sparseness_mark(expr);
+  for_each_child(expr, [&](tree::Expr& child) {
+    drop_idle_marks(child, expr.op == tree::Op::multiply || (is_in_factor && !hides_operands));
+  });
+}
 
 class Normaliser {
  public:
@@ -21,7 +34,10 @@ class Normaliser {
         claim(store->domain, renaming);
       if (auto* assemble = std::get_if<tree::Assemble>(&statement.node))
         claim(assemble->domain, renaming);
-      for_each_expression(statement, [&](tree::Expr& expr) { normalise(expr, renaming); });
+      for_each_expression(statement, [&](tree::Expr& expr) {
+        normalise(expr, renaming);
+        drop_idle_marks(expr, false);
+      });
     });
   }
 

@@ -9,7 +9,7 @@
 namespace tessel::check {
 
 /// The name under a place as it is written, or null if `written` is a computed value. Only the text
-/// can tell, since `k + 0` and `unchanged(k)` are checked as `k`.
+/// can tell, since `k + 0` and `int(k)` are checked as `k`.
 const Syntax* name_of_place(const Context& context, const Syntax& written);
 
 /// Arrays that the checker makes to hold a computed value are constant, so no store to one is lost.

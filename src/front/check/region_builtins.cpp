@@ -152,10 +152,10 @@ Entity grow(const BuiltinCall& call) {
   for (int d = 0; d < rank_of(box); ++d) {
     spend(call.context, node_count(counts[d]), call.span);
     if (sign < 0) counts[d] = on_integers(Op::subtract, integer(0), std::move(counts[d]));
-    ranges.push_back(
-        integer_literal(counts[d]) == 0
-            ? axis(box, d)
-            : grown(call.context, axis(box, d), bounded_width(call.context, counts[d], call.span)));
+    Expr& along = ranges.emplace_back(axis(box, d));
+    if (integer_literal(counts[d]) == 0) continue;
+    const Expr width = bounded_width(call.context, counts[d], call.span);
+    along = grown(call.context, along, checked_growth(call.context, along, width, call.span));
   }
   return Region::whole(product(std::move(ranges)), region.names);
 }
@@ -220,6 +220,16 @@ Entity reshape(const BuiltinCall& call) {
   return ArrayView{array, shape, seen.names};
 }
 
+/// Gives a copy, as any function does. It is built in to spare the library's solvers that copy:
+/// they use the result at once, and never its border.
+Entity unchanged(const BuiltinCall& call) {
+  Context& context = call.context;
+  if (context.program.sources[call.span.file].library)
+    return check_entity(context, call.arguments[0]);
+  ArrayExpr whole = check_whole(context, call.arguments[0]);
+  return region_of(context, whole) ? ArrayView{copy_of(context, std::move(whole))} : whole.entity;
+}
+
 Entity nonzero(const BuiltinCall& call) {
   const ArrayExpr whole = check_whole(call.context, call.arguments[0]);
   const ArrayId array = to_array(call.context, whole);
@@ -253,9 +263,7 @@ void add_region_builtins(BuiltinRules& rules) {
   rules["flatten"] = {2, 2, to_position};
   rules["unflatten"] = {2, 2, to_index};
   rules["reshape"] = {2, 2, reshape};
-  // A function in Tessel would have to copy.
-  rules["unchanged"] = {
-      1, 1, [](const BuiltinCall& call) { return check_entity(call.context, call.arguments[0]); }};
+  rules["unchanged"] = {1, 1, unchanged};
   rules["nonzero"] = {1, 1, nonzero};
 }
 

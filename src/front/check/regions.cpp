@@ -59,7 +59,53 @@ Expr checked_step(Expr step, Span span) {
                 span);
 }
 
+/// Whether the bounds of a range stay far from the ends of `int`, if they move by `distance`.
+bool evidently_has_room(const Context& context, const Expr& range, const Expr& distance) {
+  const auto is_moderate = [&](const Expr& value) {
+    constexpr std::int64_t kVast = std::int64_t{1} << 61;
+    const auto known = launch_constant(context, value);
+    return known ? -kVast < *known && *known < kVast : bounds_of(context, value).has_value();
+  };
+  const Expr origin = origin_of_range(context, range);
+  return origin.op == Op::range && std::ranges::all_of(origin.operands, is_moderate) &&
+         is_moderate(distance);
+}
+
+/// How far the bounds of a range may move: down by `below`, and up by less than `above`.
+struct Room {
+  explicit Room(const Expr& range) {
+    const Expr most = integer(INT64_MAX);
+    const Expr first = on_range(
+        Builtin::clamp, {on_range(Builtin::range_first, {range}), integer(-INT64_MAX), integer(0)});
+    const Expr end = on_range(Builtin::max, {on_range(Builtin::range_end, {range}), integer(1)});
+    below = on_integers(Op::add, most, first);
+    above = on_integers(Op::subtract, most, on_integers(Op::subtract, end, integer(1)));
+  }
+  Expr below, above;
+};
+
+constexpr char kHasNoRoom[] = "this would take a region beyond the least or the greatest `int`";
+
+Expr checked_distance(Context& context, const Expr& range, Expr distance, Span span) {
+  if (evidently_has_room(context, range, distance)) return distance;
+  spend(context, 2 * node_count(range), span);
+  const Room room(range);
+  return within(std::move(distance), on_integers(Op::subtract, integer(0), room.below), room.above,
+                kHasNoRoom, span);
+}
+
 }  // namespace
+
+Expr checked_growth(Context& context, const Expr& range, Expr width, Span span) {
+  if (launch_constant(context, width).value_or(1) <= 0 || evidently_has_room(context, range, width))
+    return width;
+  spend(context, 3 * node_count(range), span);
+  const Room room(range);
+  const Expr strides = on_integers(Op::divide, on_range(Builtin::min, {room.below, room.above}),
+                                   on_range(Builtin::range_stride, {range}));
+  return within(std::move(width), integer(INT64_MIN), on_range(Builtin::max, {strides, integer(1)}),
+                kHasNoRoom, span);
+}
 
 Region check_region_operator(Context& context, const Syntax& written) {
   if (written.op == Operator::range) return check_range(context, written);
@@ -78,6 +124,8 @@ Region check_region_operator(Context& context, const Syntax& written) {
       continue;
     }
     if (is_step) amounts[d] = checked_step(std::move(amounts[d]), amount.span);
+    if (written.op == Operator::at || written.op == Operator::of)
+      amounts[d] = checked_distance(context, axis(box, d), std::move(amounts[d]), amount.span);
     ranges.push_back(builtin(builtin_of(*written.op), Type::region(1),
                              list(axis(box, d), std::move(amounts[d]))));
   }

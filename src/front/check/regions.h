@@ -7,6 +7,9 @@ namespace tessel::check {
 
 Region check_region_operator(Context& context, const Syntax& written);
 
+/// `width`, which fails if a range that grows by so many indices would leave the `int`s.
+Expr checked_growth(Context& context, const Expr& range, Expr width, Span span);
+
 Region as_region(const Context& context, Entity entity, Span span);
 Region check_region(Context& context, const Syntax& written);
 

@@ -133,6 +133,8 @@ Bytes Interpreter::assemble(const Expr& expr) {
 
 Bytes Interpreter::arithmetic(const Expr& expr) {
   const std::vector<Bytes> operands = evaluate_all(expr.operands);
+  if (expr.builtin == tree::Builtin::after || tree::is_sparseness_mark(expr))
+    return operands.back();
   // The one departure from IEEE: a zero of a sparse array is zero even times a NaN.
   for (std::size_t i = 0; expr.op == Op::multiply && i < operands.size(); ++i)
     if (is_zero(expr.type, operands[i]) && is_sparse(expr.operands[i]))
@@ -141,9 +143,10 @@ Bytes Interpreter::arithmetic(const Expr& expr) {
 }
 
 bool Interpreter::is_sparse(const Expr& factor) {
-  return std::ranges::any_of(tree::elements_named(factor), [&](const Expr* element) {
-    return array(tree::ArrayId(element->id))->storage == Storage::sparse;
-  });
+  const tree::Named named(factor);
+  return named.is_marked_sparse || std::ranges::any_of(named.elements, [&](const Expr* element) {
+           return array(tree::ArrayId(element->id))->storage == Storage::sparse;
+         });
 }
 
 Bytes Interpreter::checked(const Expr& expr) {

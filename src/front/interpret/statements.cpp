@@ -182,7 +182,7 @@ Flow Interpreter::run(const tree::Assemble& stmt, Span) {
   Array& target = *array(stmt.array);
   const tree::Extern& function = program_.externs[stmt.row.id];
   const Region rows = to_region(evaluate(stmt.domain.region));
-  const Adder add = adder_of(*function.entry);
+  Adder add(*function.entry);
   std::int64_t room = 0;
   for_each_index(stmt.domain, [&](const Index& index) {
     std::vector<Bytes> arguments = arguments_of(stmt.row);

@@ -19,8 +19,10 @@ enum class Builtin : std::uint8_t {
   // Functions of ranges, in kernel/ranges.h.
   range_first, range_count, range_stride, range_last, range_end, range_index, range_position,
   range_contains, range_equal, range_by, range_at, range_of, range_in, range_meet,
+  // These give their last operand, of any type. See kernel/subscripts.h and sparseness.h.
+  after, as_plain, as_sparse,
   // Only lowering makes the rest, so the interpreter never meets them.
-  after, checked_in_kernel, tile_count, multiply_sparse, without_zero_sign, clamp_index, wrap_index, reflect_index,
+  checked_in_kernel, tile_count, multiply_sparse, without_zero_sign, clamp_index, wrap_index, reflect_index,
   clamp_position, wrap_position, reflect_position, position_if_on_stride, look_up, look_up_or,
   look_up_at_float, can_look_up, computed,
 };
@@ -116,6 +118,8 @@ inline constexpr BuiltinInfo kBuiltins[] = {
     {Builtin::range_in, "range_in"},
     {Builtin::range_meet, "range_meet"},
     {Builtin::after, "after"},
+    {Builtin::as_plain, "as_plain", kKeepsBound},
+    {Builtin::as_sparse, "as_sparse", kKeepsBound},
     {Builtin::checked_in_kernel, "checked_in_kernel"},
     {Builtin::tile_count, "tile_count"},
     {Builtin::multiply_sparse, "multiply_sparse"},

@@ -211,6 +211,7 @@ struct Reduction {
     Block body;
   };
   std::optional<Run> accumulate_run;
+  bool can_be_switched_off = false;  // By a parameter that lowering has added.
 };
 
 /// A C function. It gets a bool or a real number by value, and a pointer to anything else: to a

@@ -11,13 +11,28 @@
 
 namespace tessel::tree {
 
-/// The elements that a factor names, leaving out its subscripts and reductions.
-inline std::vector<const Expr*> elements_named(const Expr& factor) {
-  if (factor.op == Op::element) return {&factor};
-  std::vector<const Expr*> named;
-  for (const Expr& operand : factor.operands)
-    for (const Expr* element : elements_named(operand)) named.push_back(element);
-  return named;
+/// A factor is judged as it was written, though the checker puts formulas in the places of
+/// parameters and calls. Where that would change the verdict, it marks the formula.
+inline bool is_sparseness_mark(const Expr& expr) {
+  return expr.builtin == Builtin::as_plain || expr.builtin == Builtin::as_sparse;
 }
+
+/// What a factor names, leaving out its subscripts and reductions.
+struct Named {
+  explicit Named(const Expr& factor) { add(factor); }
+
+  std::vector<const Expr*> elements;
+  bool is_marked_sparse = false;
+
+ private:
+  void add(const Expr& part) {
+    if (is_sparseness_mark(part))
+      is_marked_sparse |= part.builtin == Builtin::as_sparse;
+    else if (part.op != Op::element)
+      for (const Expr& operand : part.operands) add(operand);
+    else if (!is_table(part))
+      elements.push_back(&part);
+  }
+};
 
 }  // namespace tessel::tree
