@@ -50,8 +50,7 @@ def run(program, inputs=None, params=None, *, processes=None, sparse=(), echo=Fa
             raise TypeError(f"an array is passed as inputs={{{name!r}: ...}}")
     if options.get("pieces") and not options.get("job"):
         raise TypeError("an output in pieces stays in its files, so it needs job=DIRECTORY")
-    with tempfile.TemporaryDirectory(prefix="tessel-", dir=workspace) as temporary:
-        scratch = Path(temporary).resolve()
+    with _scratch(workspace) as scratch:
         job = options.get("job") and _own_folder(options["job"])
         given = _own_folder((job or scratch) / "python")
         output = _own_folder(job / "outputs") if job else scratch / "written/outputs"
@@ -98,6 +97,21 @@ def names(program):
     """The program's "inputs" and "parameters", also those of the files that it imports."""
     with tempfile.TemporaryDirectory(prefix="tessel-") as folder:
         return json.loads(call(["check", _program_path(program, Path(folder)), "--names"])[0])
+
+
+@contextlib.contextmanager
+def _scratch(workspace):
+    """A temporary directory. It stays if the program wrote anything there that has not been rescued."""
+    scratch = Path(tempfile.mkdtemp(prefix="tessel-", dir=workspace)).resolve()
+    try:
+        yield scratch
+    finally:
+        shutil.rmtree(scratch / "python", ignore_errors=True)
+        (scratch / "events.jsonl").unlink(missing_ok=True)
+        if _stamps(scratch):
+            warnings.warn(f"the program wrote files that could not be returned, which are kept in {scratch}")
+        else:
+            shutil.rmtree(scratch)
 
 
 def _own_folder(path):
@@ -164,27 +178,39 @@ def _load(paths, output):
         stem, ending = os.path.splitext(name)
         if ending not in (".npy", ".npz") or stem in outputs or name.startswith("../"):
             files[name] = path
-        elif ending == ".npy":
-            outputs[stem] = np.load(path)
-        else:
-            import scipy.sparse
-
-            outputs[stem] = scipy.sparse.load_npz(path).tocsr()
+            continue
+        try:
+            outputs[stem] = np.load(path) if ending == ".npy" else _load_matrix(path)
+        except (MemoryError, ImportError, ValueError) as error:
+            warnings.warn(f"cannot load {name}, so it is among the `files`: {error}")
+            files[name] = path
     return outputs, files
+
+
+def _load_matrix(path):
+    import scipy.sparse
+
+    return scipy.sparse.load_npz(path).tocsr()
 
 
 def _rescue(output, workspace):
     """As `_load`, from a directory that is about to be removed. So the other files move to a new one."""
-    outputs, files = _load(_stamps(output.parent), output)
-    if not files:
-        return outputs, files
+    written = _stamps(output.parent)
+    outputs, files = _load(written, output)
+    if files:
+        _keep(files, workspace)
+    for path in written:
+        path.unlink(missing_ok=True)
+    return outputs, files
+
+
+def _keep(files, workspace):
     kept = Path(tempfile.mkdtemp(prefix="tessel-files-", dir=workspace or ".")).resolve()
     for name, path in files.items():
         files[name] = kept / (name[3:] if name.startswith("../") else name)
         files[name].parent.mkdir(parents=True, exist_ok=True)
         shutil.move(path, files[name])
-    warnings.warn(f"the program wrote {', '.join(files)}, which is kept in {kept}", stacklevel=3)
-    return outputs, files
+    warnings.warn(f"the program wrote {', '.join(files)}, which is kept in {kept}", stacklevel=4)
 
 
 def _stop_jobs_in(output):

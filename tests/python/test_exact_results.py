@@ -1,6 +1,7 @@
 """A caller gets exactly this call's results, a refused call changes nothing, and nothing written is thrown away."""
 
 import collections
+import contextlib
 import copy
 import gc
 import math
@@ -205,3 +206,25 @@ def test_a_path_through_a_link_and_up_means_what_it_does_to_numpy(tmp_path):
     assert package.run(program, inputs, processes=1)["y"] == 1
     with package.Job(program, inputs, processes=1) as job:
         assert job.outputs["y"] == 1
+
+
+def test_an_output_that_does_not_fit_in_memory_is_kept_as_a_file(monkeypatch):
+    def lack_memory(path):
+        raise MemoryError
+
+    with monkeypatch.context() as patch, pytest.warns(UserWarning, match="kept in"):
+        patch.setattr(np, "load", lack_memory)
+        result = package.run("var m: [0..3] f64 = 7\noutput m", processes=1)
+    assert np.load(result.files["m.npy"]).tolist() == [7] * 3
+
+
+@pytest.mark.parametrize("path, failing", [("m.npy", "numpy.load"), ("m.sgy", "shutil.move"), ("../../m.npy", None)])
+def test_what_could_not_be_rescued_stays_where_it_was_written(tmp_path, monkeypatch, path, failing):
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    if failing:
+        monkeypatch.setattr(failing, interrupt)
+    with pytest.warns(UserWarning, match="could not be returned"), contextlib.suppress(KeyboardInterrupt):
+        package.run(f'var m: [0..3] f64 = 7\nwrite m to "{path}"', processes=1, workspace=tmp_path)
+    assert len(list(tmp_path.rglob("m.*"))) == 1
