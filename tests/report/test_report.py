@@ -135,3 +135,14 @@ def test_a_large_array_of_tiny_values_is_not_drawn_as_zeros(tessel):
     tessel("run", tessel.write("var faint: [0..400, 0..400] f64 = 1e-60\noutput faint"), "--job", "job", "--output", "out")
     with open(tessel("report", "job").stdout.strip()) as page:
         assert base64.b64encode(np.full(3, 1e-60).tobytes()).decode() in page.read()
+
+
+def test_the_page_replaces_a_file_as_an_output_does(tessel, tmp_path):
+    tessel("run", tessel.write('print "confidential"'), "--job", "job")
+    (tmp_path / "private.html").touch(0o600)
+    (tmp_path / "link.html").symlink_to("private.html")
+    tessel("report", "job", "-o", "link.html")
+    assert (tmp_path / "link.html").is_symlink() and "confidential" in (tmp_path / "private.html").read_text()
+    assert (tmp_path / "private.html").stat().st_mode & 0o777 == 0o600
+    os.mkfifo(tmp_path / "pipe")
+    assert "not a regular file" in tessel("report", "job", "-o", "pipe", status=1).stderr

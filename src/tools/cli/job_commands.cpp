@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/file.h"
+#include "base/files/temporary.h"
 #include "base/version.h"
 #include "cluster/checkpoint/verify.h"
 #include "cluster/launch/launchers.h"
@@ -101,7 +102,10 @@ ExitStatus stop_job(const DirectoryOptions& options) {
 ExitStatus write_report(const ReportOptions& options) {
   const std::string path =
       full_path(options.page.empty() ? options.directory + "/report.html" : options.page);
-  write_file_atomically(path, report::page_of(options.directory), Durability::cached);
+  const std::string page = report::page_of(options.directory);
+  files::Temporary file(path, /*anonymous=*/true);
+  file.file().write(page);
+  file.publish();
   fmt::print("{}\n", path);
   return ExitStatus::done;
 }
