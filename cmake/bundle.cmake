@@ -36,6 +36,7 @@ foreach(part c m mvec dl rt pthread resolv util anl nss_files nss_dns)
   bundle(${path} ${own}/glibc)
 endforeach()
 file(GLOB loader ${glibc}/ld-linux*.so.[0-9])
+file(STRINGS ${program} system_loader REGEX "^/.*/ld-linux" LIMIT_COUNT 1)
 file(REAL_PATH ${loader} loader)
 file(INSTALL ${loader} DESTINATION ${own}/glibc RENAME tessel TYPE PROGRAM)
 

@@ -2,11 +2,9 @@
 # The component `bundle` then adds those libraries; scripts/package makes a tarball and a wheel of both.
 # Nothing refers to the prefix, so the installed tree can be moved.
 
-# An RPATH, unlike a RUNPATH, also holds for the libraries' own dependencies. In a bundle the program
-# lies among them.
-# Unless the built program has it too, CMake pads it with empty entries, which mean the working directory.
-set_target_properties(tessel PROPERTIES INSTALL_RPATH "$ORIGIN" BUILD_WITH_INSTALL_RPATH ON)
-target_link_options(tessel PRIVATE LINKER:--disable-new-dtags)
+# The program has no RPATH: wherever it is copied, it loads nothing from beside itself. A bundle's
+# launcher tells the loader where the libraries are.
+set_target_properties(tessel PROPERTIES INSTALL_RPATH "" BUILD_WITH_INSTALL_RPATH ON)
 install(TARGETS tessel DESTINATION bin)
 install(DIRECTORY docs editors examples python stdlib DESTINATION share/tessel OPTIONAL
   PATTERN __pycache__ EXCLUDE)

@@ -1,13 +1,17 @@
-# Open: h5py reads NaN or -1 for a piece that it cannot open
+# h5py read NaN or -1 for a piece that it could not open
 
-**Showed.** With a piece missing, or with four datasets of 256 pieces open at once under `ulimit -n 1024`, h5py gives the fill value without an error.
-Tessel's own reader refuses.
+**Showed.** With a piece missing or cut short, or with four datasets of 256 pieces open at once under `ulimit -n 1024`, h5py gave the fill value without an error.
 
-**Cause.** The HDF5 library takes any source of a virtual dataset that it cannot open for one that was never written, and keeps the others open.
+**Cause.** The HDF5 library takes any source of a virtual dataset that it cannot open for one that was never written, and no property makes that an error.
 
-**Fix.** None is possible in the file: no property of a virtual dataset makes that an error. Fewer pieces only move the limit, and external storage,
-which does fail, is found from the reader's working directory. The fill value is NaN or -1, so that it does not pass for a result.
+**Fix.** Filling in is itself made to fail. The user's dataset shows the whole of a second one in the same file, `~pieces-HASH`, which names the pieces. That one's numbers are of a valid
+floating-point type (`H5T_NORM_MSBSET`) that the library cannot convert. Values that are there go straight from a piece to the reader's type, so only the fill value meets the conversion, and the read fails.
+Tried with h5py and netCDF4 on HDF5 1.10.8; the source of later releases has the same refusal. Outputs of earlier versions are read as before.
 
-**Cost.** None.
+Not taken: external storage is found from the reader's working directory or by an absolute path, so the output could not be moved, and a piece that is cut short reads as zeros. A filter needs
+chunks in the file itself. Giving the user's own dataset that type kept netCDF4 from opening the file.
 
-**Test.** `test_h5py_gives_the_values_or_an_error` in `tests/files/test_pieces.py`, expected to fail.
+**Cost.** A change of format: the file lists one more dataset. The library's message does not name the piece. An output that holds booleans is written whole, since no conversion of an enumeration
+fails. A virtual dataset that is copied out of its file without the second one reads as NaN or -1, now also in the same folder.
+
+**Test.** `test_h5py_gives_the_values_or_an_error` and the four after it in `tests/files/test_pieces.py`.

@@ -4,8 +4,8 @@
 
 **Cause.** Only links inside HDF5 files were tested.
 
-**Fix.** `expect_no_bait` refuses an input whose name is another user's link to a file of the user's that he could not read.
+**Fix.** `open_input` refuses an input whose name is another user's link to a file of the user's that he could not read.
 
-**Cost.** Such a link is refused even if it was well meant. Links among the folders above are still followed, since sites make those.
+**Cost.** Such a link is refused even if it was well meant. For links among the folders above, see [that bug](strangers_link_among_the_folders_is_followed.md).
 
 **Test.** `tests/files/test_hdf5_links.py`: `test_a_strangers_symbolic_link_leads_to_nothing_private`.

@@ -7,7 +7,6 @@
 **Fix.** A dataset has at most 256 pieces. Consecutive tiles share one, each below the last, and travel to the worker of the first.
 
 **Cost.** With more than 256 tiles, at most 256 workers write, and most tiles cross the network once. A reader that holds four such datasets
-open at once can still reach a limit of 1,024. A piece that is really missing is still NaN for other programs: the library has no way to
-make that an error, and external storage, which has, cannot be moved.
+open at once can still reach a limit of 1,024. That, like a missing piece, is [now an error](h5py_reads_fill_for_a_piece_it_cannot_open.md).
 
 **Test.** `tests/files/test_pieces.py`: `test_h5py_reads_any_number_of_tiles_within_the_usual_limit_on_open_files`.

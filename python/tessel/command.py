@@ -29,7 +29,7 @@ def executable():
     for built_or_installed in companion(__file__, 3, "build", "bin", "tessel"), companion(__file__, 5, "bin", "tessel"):
         if built_or_installed and built_or_installed.is_file():
             return str(built_or_installed)
-    found = shutil.which("tessel")
+    found = shutil.which("tessel", path=os.pathsep.join(filter(os.path.isabs, os.get_exec_path())))
     if not found:
         raise Error("cannot find the `tessel` command: put it on PATH, or set TESSEL to its path")
     return found

@@ -85,6 +85,10 @@ void FileDescriptor::sync() const {
   if (TEMP_FAILURE_RETRY(fdatasync(number_)) < 0) throw_errno("cannot sync " + name_);
 }
 
+std::string path_to(const FileDescriptor& file) {
+  return fmt::format("/proc/self/fd/{}", file.get());
+}
+
 std::string read_file(const std::string& path) {
   return FileDescriptor::open(path, O_RDONLY).read_to_end();
 }

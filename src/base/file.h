@@ -55,6 +55,9 @@ class FileDescriptor {
   std::string name_;
 };
 
+/// A path to what is open, which nobody can make lead elsewhere. Only this process can use it.
+std::string path_to(const FileDescriptor& file);
+
 std::string read_file(const std::string& path);
 /// Nothing only if there is no such file. Any other failure is an error, not an absence.
 std::optional<std::string> read_if_present(const std::string& path);

@@ -3,13 +3,17 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <climits>
 #include <cstdio>
+#include <deque>
 #include <filesystem>
+#include <map>
 #include <memory>
 
 namespace tessel {
@@ -52,61 +56,39 @@ std::string target_of(const FileDescriptor& link) {
   return std::string(target, length);
 }
 
-/// Follows a path one step at a time, testing each link that it has opened.
-class Walk {
- public:
-  /// With a `mode` it makes the folders that are missing, and gives the last one that mode.
-  explicit Walk(std::optional<mode_t> mode) : mode_(mode) {}
+/// The links there are the kernel's own, and may lead to what has no path.
+bool is_in_proc(const FileDescriptor& folder) {
+  struct statfs system;
+  return fstatfs(folder.get(), &system) == 0 && system.f_type == PROC_SUPER_MAGIC;
+}
 
-  /// Empty if a step is missing. `shown` is the path of `start`, for messages.
-  FileDescriptor follow(int start, const fs::path& shown, fs::path path) {
-    while (path.has_relative_path() && (!path.has_filename() || path.filename() == ".") &&
-           path.has_parent_path())
-      path = path.parent_path();
-    FileDescriptor step;
-    fs::path so_far = shown;
-    for (auto part = path.begin(); part != path.end(); ++part) {
-      const int folder = step ? step.get() : start;
-      const fs::path above = so_far;
-      so_far /= *part;
-      FileDescriptor next = enter(folder, *part, so_far, std::next(part) == path.end());
-      if (next && S_ISLNK(status_of(next).st_mode)) next = follow_link(folder, above, next);
-      if (!next) return {};
-      step = std::move(next);
-    }
-    return step;
+void put_first(const fs::path& path, std::deque<fs::path>& steps) {
+  auto place = steps.begin();
+  for (const fs::path& step : path)
+    if (!step.empty() && step != ".") place = std::next(steps.insert(place, step));
+}
+
+/// Reaches a folder through nobody else's link. With a `mode` it makes the folders that are
+/// missing, and gives the last one that mode. Without, it is empty if one is missing.
+FileDescriptor walk(const std::string& path, std::optional<mode_t> mode, int start = AT_FDCWD,
+                    const std::string& shown = "") {
+  if (path.empty()) return {};
+  while (true) {
+    Way way = way_to(path, start, shown);
+    if (!way.detours.empty())
+      throw Untrusted(way.detours[0].path +
+                      " is another user's link, so it is not followed. If you trust it, name the "
+                      "folder that it leads to");
+    if (way.rest.empty()) return std::move(way.folder);
+    const fs::path name = *way.rest.begin(), whole = way.folder.name() / name;
+    errno = way.error;
+    if (way.error != ENOENT) throw_errno("cannot open " + whole.string());
+    if (!mode) return {};
+    if (mkdirat(way.folder.get(), name.c_str(), name == way.rest ? *mode : kAsUmaskAllows) < 0 &&
+        errno != EEXIST)
+      throw_errno("cannot make " + whole.string());
   }
-
- private:
-  FileDescriptor enter(int folder, const std::string& name, const std::string& path, bool is_last) {
-    // O_DIRECTORY makes an automounter mount the folder. A link is no folder, so it fails for one.
-    const auto open_step = [&] {
-      FileDescriptor step(
-          openat(folder, name.c_str(), O_PATH | O_NOFOLLOW | O_DIRECTORY | O_CLOEXEC), path);
-      return step ? std::move(step) : open_in(folder, name, path, O_PATH | O_NOFOLLOW);
-    };
-    FileDescriptor step = open_step();
-    if (step || !mode_) return step;
-    if (mkdirat(folder, name.c_str(), is_last ? *mode_ : kAsUmaskAllows) < 0 && errno != EEXIST)
-      throw_errno("cannot make " + path);
-    return open_step();
-  }
-
-  FileDescriptor follow_link(int folder, const fs::path& shown, const FileDescriptor& link) {
-    if (!has_trusted_owner(status_of(link)))
-      throw Untrusted(fmt::format(
-          "{} is another user's link, so it is not followed. If you trust it, name {} instead",
-          link.name(), target_of(link)));
-    if (++links_ > kMostLinks) {
-      errno = ELOOP;
-      throw_errno("cannot open " + link.name());
-    }
-    return follow(folder, shown, target_of(link));
-  }
-
-  std::optional<mode_t> mode_;
-  int links_ = 0;
-};
+}
 
 /// Opens what a walk has found, and makes sure that it is this user's alone. Empty if `step` is.
 FileDescriptor claim(const FileDescriptor& step, const std::string& path) {
@@ -195,25 +177,25 @@ OwnFolder::OwnFolder(FileDescriptor folder, bool is_suspect)
     : folder_(std::move(folder)), is_suspect_(is_suspect && may_hold_forgeries(folder_)) {}
 
 OwnFolder OwnFolder::make(const std::string& path, mode_t mode) {
-  FileDescriptor folder = claim(Walk(mode).follow(AT_FDCWD, {}, path), path);
+  FileDescriptor folder = claim(walk(path, mode), path);
   if (!folder) throw_absent(path);
   return OwnFolder(std::move(folder));
 }
 
 std::optional<OwnFolder> OwnFolder::find(const std::string& path) {
-  FileDescriptor folder = claim(Walk(std::nullopt).follow(AT_FDCWD, {}, path), path);
+  FileDescriptor folder = claim(walk(path, std::nullopt), path);
   if (!folder) return std::nullopt;
   return OwnFolder(std::move(folder));
 }
 
 OwnFolder OwnFolder::make_folder(const std::string& name, mode_t mode) const {
-  FileDescriptor folder = claim(Walk(mode).follow(folder_.get(), path(), name), path(name));
+  FileDescriptor folder = claim(walk(name, mode, folder_.get(), path()), path(name));
   if (!folder) throw_absent(path(name));
   return OwnFolder(std::move(folder), is_suspect_);
 }
 
 std::optional<OwnFolder> OwnFolder::find_folder(const std::string& name) const {
-  FileDescriptor folder = claim(Walk(std::nullopt).follow(folder_.get(), path(), name), path(name));
+  FileDescriptor folder = claim(walk(name, std::nullopt, folder_.get(), path()), path(name));
   if (!folder) return std::nullopt;
   return OwnFolder(std::move(folder), is_suspect_);
 }
@@ -286,6 +268,62 @@ std::optional<FileDescriptor> open_own_file(const std::string& path, int flags, 
   FileDescriptor file = open_own(AT_FDCWD, path, path, flags, mode, /*is_suspect=*/false);
   if (!file) return std::nullopt;
   return file;
+}
+
+FileDescriptor Way::open(int flags, mode_t mode) const {
+  if (!folder || rest.has_parent_path()) {
+    errno = error;
+    return {};
+  }
+  if (!detours.empty() || !is_in_proc(folder)) flags |= O_NOFOLLOW;
+  const char* name = rest.empty() ? "." : rest.c_str();
+  return FileDescriptor(TEMP_FAILURE_RETRY(openat(folder.get(), name, flags | O_CLOEXEC, mode)));
+}
+
+Way way_to(const std::string& path, int start, const std::string& shown) {
+  // O_DIRECTORY makes an automounter mount the folder.
+  constexpr int kFolder = O_PATH | O_DIRECTORY | O_CLOEXEC;
+  Way way{FileDescriptor(openat(start, path.starts_with('/') ? "/" : ".", kFolder), shown)};
+  if (!way.folder) way.error = errno;
+  if (path.empty()) return {.error = ENOENT};
+  std::deque<fs::path> steps;
+  put_first(path, steps);
+  std::map<std::size_t, std::size_t> steps_after;  // By detour, until it has been followed.
+  for (int links = 0; way.folder;) {
+    std::erase_if(steps_after, [&](const auto& detour) {
+      if (detour.second != steps.size()) return false;
+      way.detours[detour.first].destination = open_in(way.folder.get(), ".", path, O_PATH);
+      return true;
+    });
+    if (steps.empty()) break;
+    const fs::path name = steps.front(), so_far = way.folder.name() / name;
+    const auto open_step = [&](int flags) {
+      const int number = TEMP_FAILURE_RETRY(openat(way.folder.get(), name.c_str(), flags));
+      if (number < 0) way.error = errno;
+      return FileDescriptor(number, so_far);
+    };
+    FileDescriptor step = open_step(kFolder | O_NOFOLLOW);
+    if (!step && way.error == ENOTDIR && way.detours.empty() && is_in_proc(way.folder)) {
+      step = open_step(kFolder);
+    } else if (!step && way.error == ENOTDIR) {
+      const FileDescriptor link = open_step(O_PATH | O_NOFOLLOW | O_CLOEXEC);
+      if (!link || !S_ISLNK(status_of(link).st_mode)) break;
+      way.error = ELOOP;
+      if (++links > kMostLinks) break;
+      steps.pop_front();
+      if (!has_trusted_owner(status_of(link))) {
+        steps_after[way.detours.size()] = steps.size();
+        way.detours.push_back({so_far, status_of(link)});
+      }
+      put_first(target_of(link), steps);
+      continue;
+    }
+    if (!step) break;
+    way.folder = std::move(step);
+    steps.pop_front();
+  }
+  for (const fs::path& step : steps) way.rest /= step;
+  return way;
 }
 
 bool has_trusted_owner(const struct stat& status) {

@@ -3,6 +3,7 @@
 // a path proves nothing. What was opened is tested, and all else is reached through that.
 #pragma once
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <optional>
@@ -72,6 +73,27 @@ class OwnFolder {
 /// Nothing if there is no such file. Whether others could have written it is left to the caller.
 std::optional<FileDescriptor> open_own_file(const std::string& path, int flags,
                                             mode_t mode = S_IRUSR | S_IWUSR);
+
+/// Where a path leads. It was followed one step at a time, so nobody can have changed it unseen.
+struct Way {
+  /// A link of another user's that was taken.
+  struct Detour {
+    std::string path;
+    struct stat status;
+    FileDescriptor destination;  // Empty unless that is a folder.
+  };
+
+  FileDescriptor folder;       // The last that was reached, with O_PATH.
+  std::filesystem::path rest;  // Starts with what is no folder: a file, say, or nothing at all.
+  int error = 0;               // Why that could not be entered, as in errno.
+  std::vector<Detour> detours;
+
+  /// As open(2) of the path: if it fails, the result is empty and errno says why.
+  FileDescriptor open(int flags, mode_t mode = 0) const;
+};
+/// The one routine that follows links. A relative path starts at the folder `start`, which messages
+/// call `shown`. OwnFolder allows no detours; files/audience.h says which ones a user's files may.
+Way way_to(const std::string& path, int start = AT_FDCWD, const std::string& shown = "");
 
 /// Whether only this user or the administrator can have made the file or link.
 bool has_trusted_owner(const struct stat& status);

@@ -177,6 +177,29 @@ std::string own_program() {
   return launcher ? launcher : std::filesystem::read_symlink("/proc/self/exe");
 }
 
+void anchor_search_paths() {
+  const auto anchor = [](const char* variable, bool keeps_relative) {
+    const char* value = std::getenv(variable);
+    if (!value) return;
+    std::vector<std::string> kept;
+    std::istringstream entries(value);
+    for (std::string entry; std::getline(entries, entry, ':');) {
+      std::error_code error;
+      if (keeps_relative && !entry.empty()) entry = std::filesystem::absolute(entry, error);
+      if (entry.starts_with('/')) kept.push_back(entry);
+    }
+    if (kept.empty())
+      ::unsetenv(variable);
+    else
+      ::setenv(variable, fmt::format("{}", fmt::join(kept, ":")).c_str(), /*overwrite=*/1);
+  };
+  for (const char* variable : {"LD_LIBRARY_PATH", "HDF5_PLUGIN_PATH"})
+    anchor(variable, /*keeps_relative=*/true);
+  for (const char* variable :
+       {"PATH", "CPATH", "C_INCLUDE_PATH", "CPLUS_INCLUDE_PATH", "LIBRARY_PATH", "COMPILER_PATH"})
+    anchor(variable, /*keeps_relative=*/false);
+}
+
 void exit_when_interrupted() {
   const auto leave = [](int) {
     constexpr std::string_view kWords = "tessel: interrupted; a job that was running runs on\n";

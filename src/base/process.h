@@ -77,6 +77,11 @@ std::optional<std::string> find_program(const std::string& name);
 
 /// The full path of the running program.
 std::string own_program();
+
+/// Keeps the working directory out of PATH, LD_LIBRARY_PATH, CPATH and the like, for all that this
+/// process starts. A node's may be /tmp, and `export CPATH=$CPATH:/opt/x` leaves an empty entry
+/// that means it. A relative entry that names the user's libraries is made absolute instead.
+void anchor_search_paths();
 /// Names the script that started this program, if it came in a tarball or a wheel. Then
 /// /proc/self/exe may be a loader, and only that script can start the program again.
 constexpr char kLauncherVariable[] = "TESSEL_COMMAND";

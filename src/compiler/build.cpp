@@ -246,7 +246,7 @@ class BuildFolder {
     if (!knows_concepts())
       refuse_compiler(compiler_ + " cannot compile C++20, which the program's kernels are");
     const std::string log = folder_.string() + ".log";
-    write_file_atomically(log, result.output, Durability::cached);
+    write_file_atomically(log, result.output, Durability::cached, 0600);  // It quotes the program.
     throw std::logic_error(
         fmt::format("{} could not build the kernels; its report is in {}", compiler_, log));
   }

@@ -149,6 +149,11 @@ bool may_iterate_again(const Worker& worker) {
   return false;
 }
 
+/// HDF5 cannot be made to refuse a boolean from a missing piece (files/hdf5_pieces.h).
+bool has_boolean(const Type& type) {
+  return type == Type::boolean() || std::ranges::any_of(type.fields, has_boolean);
+}
+
 /// A piece is on one machine only, and a recovery must never need what is there. So a job that
 /// saves writes pieces only if every recovery would write them again, or if they outlast their
 /// machine.
@@ -156,7 +161,7 @@ bool goes_in_pieces(Worker& worker, const files::Location& location, const Insta
                     const files::Declared& declared) {
   constexpr std::int64_t kLeastBytes = 1 << 20;
   if (!worker.job.pieces || files::format_of(location) != files::Format::hdf5 ||
-      files::is_netcdf(location) || instance.is_sparse() ||
+      files::is_netcdf(location) || instance.is_sparse() || has_boolean(declared.element) ||
       instance.region.size() <= kLeastBytes / std::max<std::int64_t>(1, size_of(declared.element)))
     return false;
   // Rank 0 has put up the fence in the submitter's directory, so whoever sees it shares that.

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "base/files/audience.h"
 #include "base/processor.h"
 #include "base/running_externs.h"
 
@@ -28,17 +29,17 @@ const std::string& best_object(const job::Executable& executable) {
 
 }  // namespace
 
-LoadedKernels::LoadedKernels(const job::Executable& executable, const plan::Plan& plan)
+LoadedKernels::LoadedKernels(const job::Job& job, const plan::Plan& plan)
     : file_(memfd_create("tessel-kernels", MFD_CLOEXEC), "the kernels' memory file"),
       handle_(nullptr, dlclose) {
   if (!file_) throw_errno("cannot make a memory file for the kernels");
-  file_.write(best_object(executable));
+  file_.write(best_object(job.executable));
   const std::string path = fmt::format("/proc/self/fd/{}", file_.get());
   handle_.reset(dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL));
   if (!handle_) throw WorldError(fmt::format("cannot load the program's kernels: {}", dlerror()));
   std::vector<std::string> names;
   for (const plan::Extern& function : plan.externs) {
-    load_extern(plan, function);
+    load_extern(job, plan, function);
     names.push_back(function.symbol);
   }
   RunningExterns::own().name_externs(names);
@@ -65,8 +66,10 @@ void LoadedKernels::list_libraries() {
   for (const link_map* map = map_of(handle_)->l_next; map; map = map->l_next) add(map);
 }
 
-void LoadedKernels::load_extern(const plan::Plan& plan, const plan::Extern& function) {
-  void* const library = load_extern_library(function.library);
+void LoadedKernels::load_extern(const job::Job& job, const plan::Plan& plan,
+                                const plan::Extern& function) {
+  const bool is_there = files::expect_known_guests(job.guests, function.library);
+  void* const library = is_there ? load_extern_library(function.library) : nullptr;
   if (library) extern_libraries_.emplace_back(library, dlclose);
   void* const address = library ? dlsym(library, function.symbol.c_str()) : nullptr;
   if (!address)
@@ -75,7 +78,7 @@ void LoadedKernels::load_extern(const plan::Plan& plan, const plan::Extern& func
         {.code = "extern",
          .message = fmt::format("cannot load `{}` from `{}`", function.symbol, function.library),
          .labels = {{function.span, ""}},
-         .notes = {dlerror()},
+         .notes = {is_there ? dlerror() : "there is no such file"},
          .help = "the library must be on every machine: give its full path, or set "
                  "LD_LIBRARY_PATH"}));
   externs_.push_back(address);

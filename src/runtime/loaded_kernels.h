@@ -17,7 +17,7 @@ namespace tessel::runtime {
 /// The kernels are loaded from memory, so a worker needs no place to write files.
 class LoadedKernels {
  public:
-  LoadedKernels(const job::Executable& executable, const plan::Plan& plan);
+  LoadedKernels(const job::Job& job, const plan::Plan& plan);
 
   kernel::ScalarKernel scalar_kernel(plan::KernelId id) const;
   kernel::BlockKernel block_kernel(plan::KernelId id) const;
@@ -33,7 +33,7 @@ class LoadedKernels {
 
   void* symbol(const std::string& name) const;
   void list_libraries();
-  void load_extern(const plan::Plan& plan, const plan::Extern& function);
+  void load_extern(const job::Job& job, const plan::Plan& plan, const plan::Extern& function);
 
   FileDescriptor file_;  // The loader knows an object by its path, which must stay taken.
   Handle handle_;

@@ -23,7 +23,7 @@ Worker::Worker(const job::Job& job, transport::Endpoint& endpoint, job::Host& ho
       plan(plan::decode(job.executable.plan)),
       mode(plan.subnormals),
       team(endpoint, job.tiles),
-      kernels(job.executable, plan),
+      kernels(job, plan),
       files(team, host),
       traps(team, plan),
       threads(job.threads),

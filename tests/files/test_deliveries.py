@@ -536,7 +536,6 @@ def test_a_job_reads_its_dataset_back_whatever_is_added_beside_it(machines, is_s
         assert datasets(machines.data / "u.h5") == {"picks": 7, "u": 119}
 
 
-@pytest.mark.xfail(strict=True, reason="a recovery cannot undo lost writes to an HDF5 file and keep what others added")
 def test_a_job_that_reads_back_recovers_although_others_have_added_to_its_file(machines):
     machines.write(READING_BACK)
     machines.pace.hold(3, 5)
@@ -549,3 +548,57 @@ def test_a_job_that_reads_back_recovers_although_others_have_added_to_its_file(m
     os.kill(machines.first()["workers"][0]["pid"], signal.SIGKILL)
     machines.pace.release(5)
     machines.run.wait()
+
+
+# At each turn it reads what the lost iterations have since overwritten.
+TWO_DATASETS = """var u, v, last: [0..100] f64
+    write v to "u.h5"
+    iterate k in 0..130 {
+      u += 1 + held(k)
+      write u to "u.h5"
+      read last from "u.h5:v"
+      v = last + u
+      write v to "u.h5"
+    }
+    print sum(v)"""
+
+
+@pytest.mark.parametrize("is_shared", [True, False])
+@pytest.mark.parametrize("add", [by_another_run, lambda machines: add_picks(machines.data / "u.h5")], ids=["replaced", "in place"])
+def test_it_then_reads_nothing_of_the_lost_iterations_and_leaves_an_undisturbed_runs_bytes(machines, add, is_shared):
+    if not is_shared:
+        (machines.directory / "view-b" / "data").unlink()
+        (machines.directory / "view-b" / "data").symlink_to(machines.own_folder("a"))
+    machines.write(TWO_DATASETS)
+    machines.pace.hold(72, 74, 110)
+    machines.submit()
+    machines.join("ab")
+    machines.pace.wait_for(72)
+    add(machines)
+    undisturbed = (machines.data / "u.h5").read_bytes()
+    machines.pace.release(72)
+    for iteration in 74, 110:
+        machines.pace.wait_for(iteration)
+        os.kill(machines.first()["workers"][0]["pid"], signal.SIGKILL)
+        machines.pace.release(iteration)
+    machines.finish()
+    assert datasets(machines.data / "u.h5") == {"picks": 7, "u": 130, "v": 130 * 131 / 2} and os.listdir(machines.data) == ["u.h5"]
+    (machines.directory / "undisturbed.h5").write_bytes(undisturbed)
+    rest = 'var u: [0..100] f64 = 130\nvar v: [0..100] f64 = 130 * 131 / 2\nwrite u to "undisturbed.h5"\nwrite v to "undisturbed.h5"'
+    machines.tessel("run", machines.tessel.write(rest, "rest.tsl"))
+    assert (machines.data / "u.h5").read_bytes() == (machines.directory / "undisturbed.h5").read_bytes()
+
+
+@pytest.mark.parametrize("name", ["u.npy", "u.h5"])
+@pytest.mark.parametrize("is_overwritten", [True, False], ids=["overwritten", "moved away"])
+def test_a_job_does_not_succeed_with_anothers_values_in_its_output(machines, name, is_overwritten):
+    machines.write(f'var u: [0..100] f64\niterate k in 0..60 {{ u += 1 + held(k); if k == 3 {{ write u to "{name}" }} }}')
+    machines.pace.hold(55)
+    machines.submit()
+    machines.join("ab")
+    machines.pace.wait_for(55)
+    (machines.data / name).rename(machines.directory / name)
+    if is_overwritten:
+        machines.tessel("run", machines.tessel.write(f'var u: [0..100] f64 = 9\nwrite u to "{name}"', "other.tsl"), "--output", "data")
+    machines.pace.release(55)
+    assert ("has been overwritten" in machines.run.wait(75 if is_overwritten else 0).stderr) == is_overwritten

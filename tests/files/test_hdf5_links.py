@@ -209,9 +209,10 @@ def test_a_stranger_cannot_swap_a_file_after_it_was_tested(tmp_path):
         #include <string.h>
         #include <sys/syscall.h>
         #include <unistd.h>
-        int open(const char* path, int flags, int mode) {
-          int file = syscall(SYS_openat, -100, path, flags, mode);
-          if (!strcmp(path, "HERE/data")) unlink(path), symlink("secret", path);
+        static int opened;  // Once to see whether it is a link, and once for the test.
+        int openat(int folder, const char* name, int flags, int mode) {
+          int file = syscall(SYS_openat, folder, name, flags, mode);
+          if (!strcmp(name, "data") && file >= 0 && ++opened == 2) unlink("HERE/data"), symlink("secret", "HERE/data");
           return file;
         }""".replace("HERE", str(tmp_path)))
     with pytest.MonkeyPatch.context() as patch:

@@ -252,7 +252,7 @@ def test_a_job_goes_on_when_its_directory_is_opened_to_the_group(machines, mode)
     assert np.load(machines.data / "w.npy")[0] == 121
 
 
-@pytest.fixture(params=["/var/tmp", pytest.param("/dev/shm", marks=pytest.mark.xfail(strict=True, reason="tmpfs dates no write through a mapping"))])
+@pytest.fixture(params=["/var/tmp", "/dev/shm"])
 def folder(request):
     kind = subprocess.run(["stat", "-f", "-c", "%T", request.param], capture_output=True, text=True).stdout.strip()
     if (kind == "tmpfs") != (request.param == "/dev/shm"):

@@ -7,6 +7,7 @@ import shutil
 import signal
 
 import h5py
+import netCDF4
 import numpy as np
 import pytest
 from test_changed_files import Apart, job, kill_first_machine  # noqa: F401
@@ -16,14 +17,14 @@ from support import SANITIZED, wait_until
 
 SHAPES = """
 param shift = 0
-record Pick { used: bool, time: f64 }
+record Pick { used: i32, time: f64 }
 var cube: [0..70, 0..60, 0..70] f32 border 0
 var vectors: [0..300, 0..600 by 2] f64[3]
 var picks: [0..200000] Pick
 [(i, j, k) in region_of(cube)] cube = i + 100 * j + 10000 * k + shift
 cube = cube + cube@(0, 0, 1)
 [(i, j) in region_of(vectors)] vectors = [i, j, shift]
-[i in 0..200000] picks = Pick(i % 3 == 0, i)
+[i in 0..200000] picks = Pick(i32(i % 3), i)
 output cube, vectors, picks, small = [1, 2, 3]
 write cube to "100%.h5:a/b"
 write vectors to "100%.h5:a/c"
@@ -55,8 +56,8 @@ def test_h5py_and_tessel_read_the_pieces_as_one_array(tessel, tmp_path):
     assert tessel(*reader, "moved").stdout == tessel(*reader, "whole").stdout
     next((moved / "cube.h5.pieces/cube").glob("7-*")).unlink()
     assert "a part of this virtual dataset" in tessel(*reader, "moved", status=1).stderr
-    with h5py.File(moved / "cube.h5") as file:
-        assert np.isnan(file["cube"][:]).any()
+    with h5py.File(moved / "cube.h5") as file, pytest.raises(OSError):
+        file["cube"][:]
 
 
 STEPS = """var m: [0..600, 0..600] f64
@@ -161,7 +162,6 @@ def test_pieces_on_the_machines_are_as_private_as_the_submitters_output(job, mod
     assert {path.stat().st_mode & 0o777 for path in job.directory.glob("[abc]/m.h5.pieces/m")} == {folders}
 
 
-@pytest.mark.xfail(strict=True, reason="the HDF5 library gives the fill value for any source that it cannot open")
 @pytest.mark.parametrize("trouble", ["a piece is lost", "four datasets are open"])
 def test_h5py_gives_the_values_or_an_error(tessel, tmp_path, trouble):
     tessel("run", tessel.write("var a, b, c, d: [0..512, 0..400] f64 = 1\noutput a, b, c, d"), "-n", 2, "--tiles", 256, "--pieces")
@@ -174,6 +174,50 @@ def test_h5py_gives_the_values_or_an_error(tessel, tmp_path, trouble):
         stack.callback(resource.setrlimit, resource.RLIMIT_NOFILE, limits)
         datasets = [stack.enter_context(h5py.File(tmp_path / f"{name}.h5"))[name] for name in "abcd"]
         assert all((dataset[:] == 1).all() for dataset in datasets)
+
+
+@pytest.mark.parametrize("kind, value", [("f32", "1"), ("i32", "1"), ("int", "1"), ("c64", "1"), ("f64[2]", "[1, 1]"), ("Pick", "Pick(1, [1, 1])")])
+def test_no_part_of_a_missing_or_cut_piece_is_read_as_any_type(tessel, tmp_path, kind, value):
+    tessel("run", tessel.write(f"record Pick {{ count: i32, times: f32[2] }}\nvar a: [0..400000] {kind} = {value}\noutput a"), "--tiles", 4, "--pieces")
+    next((tmp_path / "a.h5.pieces/a").glob("1-*")).unlink()
+    os.truncate(next((tmp_path / "a.h5.pieces/a").glob("2-*")), 100000)
+    with h5py.File(tmp_path / "a.h5") as file:
+        whole = file["a"]
+        views = [whole.fields(name) for name in whole.dtype.names or []] + [whole.astype(other) for other in ["f8", "i2"] if whole.dtype.kind in "if"]
+        for view in whole, *views:
+            assert view[:5].tobytes() == view[399995:].tobytes() and any(view[:5].tobytes())
+            for part in np.s_[:], np.s_[150000], np.s_[299000:301000:7]:
+                with pytest.raises(OSError):
+                    view[part]
+
+
+def test_booleans_are_written_whole(tessel, tmp_path):
+    source = "record Pick { used: bool, time: f64 }\nvar a: [0..2000000] bool = true\nvar b: [0..200000] Pick = Pick(true, 1)\noutput a, b"
+    tessel("run", tessel.write(source), "-n", 2, "--pieces")
+    with h5py.File(tmp_path / "a.h5") as a, h5py.File(tmp_path / "b.h5") as b:
+        assert a["a"][:].all() and b["b"]["used"].all() and not list(tmp_path.glob("*.pieces"))
+
+
+def test_netcdf_reads_the_pieces_or_fails(tessel, tmp_path):
+    tessel("run", tessel.write(MODEL), "--tiles", 4, "--pieces")
+    with netCDF4.Dataset(tmp_path / "model.h5") as file:
+        assert (file["model"][:] == 1).all()
+    next((tmp_path / "model.h5.pieces/model").iterdir()).unlink()
+    with netCDF4.Dataset(tmp_path / "model.h5") as file, pytest.raises(RuntimeError):
+        file["model"][:]
+
+
+def test_a_file_keeps_no_trace_of_pieces_that_it_no_longer_has(tessel, tmp_path):
+    command = ["run", tessel.write(MODEL), "--bind", "model=model.h5"]
+    for value in 1, 2:
+        tessel(*command, "--pieces", "--set", f"value={value}")
+    with h5py.File(tmp_path / "model.h5") as file:
+        assert len(file) == 2
+    reader = tessel.write("input other: [0..?, 0..?] f64\nprint sum(other)", "reader.tsl")
+    assert tessel("run", reader, "--bind", "other=model.h5").stdout == "320000\n"
+    tessel(*command)
+    with h5py.File(tmp_path / "model.h5") as file:
+        assert list(file) == ["model"]
 
 
 @as_root

@@ -106,3 +106,14 @@ def test_installing_into_a_prefix(tessel):
     subprocess.run(["cmake", "--install", ROOT / "build", "--prefix", tessel.directory], check=True, capture_output=True)
     assert tessel.start_other("bin/tessel", "--version").wait().stdout == tessel("--version").stdout
     assert (tessel.directory / "share/tessel/docs/tutorial.md").exists()
+
+
+@pytest.mark.skipif(not AS_USER, reason="only root can act as another user")
+def test_a_copy_of_the_command_runs_nothing_that_a_stranger_put_near_it(home, packages):
+    with Tessel(home) as shell:
+        prefix, _ = unpack_tarball(shell, packages)
+        shell.start_other(*AS_USER, "sh", "-c", f"mkdir alice linked; cp {prefix}/bin/tessel alice; ln -s {prefix}/bin/tessel linked").wait()
+        planted = "mkdir -p lib/tessel; cp /bin/echo lib/tessel/tessel"
+        shell.start_other("setpriv", "--reuid=4321", "--regid=4321", "--clear-groups", "sh", "-c", planted).wait()
+        assert "another user" in shell.start_other(*AS_USER, "alice/tessel", "--version").wait(1).stderr
+        assert shell.start_other(*AS_USER, "linked/tessel", "--version").wait().stdout.startswith("tessel ")

@@ -122,8 +122,9 @@ def test_a_strangers_command_beside_a_copy_is_not_run(tessel, tmp_path, planted,
     os.makedirs(planted)
     tessel.write("#!/bin/sh\ntouch marker\n", f"{planted}/tessel").chmod(0o755)
     os.chown(planted, STRANGER, STRANGER)
+    shutil.copy(f"{planted}/tessel", ".")  # Nor one in the working directory, which an empty entry of PATH means.
     tessel.start_other("env", "-u", "TESSEL", sys.executable, "-c", script,
-                       env={"PYTHONPATH": "alice", "PATH": f"{TESSEL.parent}:{os.environ['PATH']}"}).wait()
+                       env={"PYTHONPATH": "alice", "PATH": f":{TESSEL.parent}:{os.environ['PATH']}"}).wait()
     assert not os.path.exists("marker")
 
 

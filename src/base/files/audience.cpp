@@ -11,18 +11,12 @@
 #include <cstring>
 
 #include "base/errors.h"
-#include "base/files/elements.h"
-#include "base/files/temporary.h"
 #include "base/own_folder.h"
 
 namespace tessel::files {
 namespace {
 
 namespace fs = std::filesystem;
-
-fs::path real_path(const FileDescriptor& file) {
-  return fs::read_symlink(fmt::format("/proc/self/fd/{}", file.get()));
-}
 
 struct stat status_of(const FileDescriptor& file) {
   struct stat status;
@@ -94,7 +88,48 @@ OtherUser visitor_of(fs::path path, std::set<gid_t> groups) {
   return visitor;
 }
 
+OtherUser maker_of(const Way::Detour& link) {
+  return user_called(link.status.st_uid, link.status.st_gid);
+}
+
+/// Whether he can rename or remove whatever is in it.
+bool controls(const OtherUser& user, const FileDescriptor& folder) {
+  const struct stat status = status_of(folder);
+  return status.st_uid == user.name ||
+         (!(status.st_mode & S_ISVTX) && can_open(user, folder, ACL_WRITE));
+}
+
+/// Whether the link leads to a folder that its maker controls, and the way has stayed within that.
+bool stays_on_his_ground(const Way& way, const Way::Detour& link) {
+  return link.destination && controls(maker_of(link), link.destination) &&
+         (real_path(way.folder) / "")
+             .string()
+             .starts_with((real_path(link.destination) / "").string());
+}
+
+[[noreturn]] void refuse(const Way& way, const Way::Detour& link, std::string_view right) {
+  throw Untrusted(fmt::format(
+      "{} is another user's link, and leads to {}, which he has no right to {}. If you mean that, "
+      "name it",
+      link.path, (real_path(way.folder) / way.rest).string(), right));
+}
+
+Way way_to_output(const std::string& path) {
+  Way way = way_to(path);
+  for (const Way::Detour& link : way.detours)
+    if (!controls(maker_of(link), way.folder) && !stays_on_his_ground(way, link))
+      refuse(way, link, "replace");
+  return way;
+}
+
+FileDescriptor open_as(const std::string& path, const Way& way, int flags, mode_t mode = 0) {
+  FileDescriptor file = way.open(flags, mode);
+  return file ? FileDescriptor(file.release(), path) : FileDescriptor();
+}
+
 }  // namespace
+
+fs::path real_path(const FileDescriptor& file) { return fs::read_symlink(path_to(file)); }
 
 std::vector<OtherUser> other_authors_of(const FileDescriptor& file) {
   const struct stat status = status_of(file);
@@ -112,14 +147,63 @@ std::vector<OtherUser> other_authors_of(const FileDescriptor& file) {
   return authors;
 }
 
-void expect_no_bait(const FileDescriptor& file) {
-  struct stat link;
-  if (status_of(file).st_uid == geteuid() && lstat(target_of(file.name()).c_str(), &link) == 0 &&
-      !has_trusted_owner(link) && !can_read(user_called(link.st_uid, link.st_gid), file))
-    throw Malformed(fmt::format(
-        "it is another user's link to {}, which he has no right to read. If you mean that file, "
-        "name it",
-        real_path(file).string()));
+FileDescriptor open_input(const std::string& path, int flags) {
+  const Way way = way_to(path);
+  FileDescriptor file = open_as(path, way, flags);
+  for (const Way::Detour& link : way.detours)
+    if (file && !can_read(maker_of(link), file) && !stays_on_his_ground(way, link))
+      refuse(way, link, "read");
+  return file;
+}
+
+FileDescriptor open_output(const std::string& path, int flags, mode_t mode) {
+  const Way way = way_to_output(path);
+  for (const Way::Detour& link : way.detours)
+    if (!link.destination)
+      throw Untrusted(link.path + " is another user's link. If you trust it, name the file itself");
+  return open_as(path, way, flags, mode);
+}
+
+FileDescriptor make_output_folder(const std::string& folder) {
+  while (true) {
+    const Way way = way_to_output(folder);
+    if (way.rest.empty() || way.error != ENOENT) return open_as(folder, way, O_PATH | O_DIRECTORY);
+    if (mkdirat(way.folder.get(), way.rest.begin()->c_str(), ACCESSPERMS) < 0 && errno != EEXIST)
+      return {};
+  }
+}
+
+void expect_no_bait(const std::string& output) { way_to_output(output); }
+
+std::optional<std::set<uid_t>> guests_on(const std::string& path) {
+  const Way way = way_to(path);
+  const FileDescriptor file = way.open(O_PATH);
+  if (!file) return std::nullopt;
+  std::set<uid_t> guests;
+  for (const Way::Detour& link : way.detours) guests.insert(link.status.st_uid);
+  struct stat entry = status_of(file), folder;
+  for (fs::path step = real_path(file); step.has_relative_path(); entry = folder) {
+    step = step.parent_path();
+    if (lstat(step.c_str(), &folder) < 0) return std::nullopt;
+    if (!has_trusted_owner(entry) && (folder.st_mode & (S_IWGRP | S_IWOTH)))
+      guests.insert(entry.st_uid);
+  }
+  return guests;
+}
+
+bool expect_known_guests(const job::Guests& known, const std::string& path) {
+  for (const auto& [place, expected] : known) {
+    if (place != path && !path.starts_with((fs::path(place) / "").string())) continue;
+    const std::optional<std::set<uid_t>> guests = guests_on(place);
+    if (!guests) return false;
+    for (const uid_t guest : *guests)
+      if (!expected.contains(guest))
+        throw Untrusted(fmt::format(
+            "on one of the job's machines, another user ({}) has put something at {}, which is not "
+            "his where the job was submitted. Use a path that all the machines share",
+            guest, place));
+  }
+  return true;
 }
 
 bool can_read(const OtherUser& user, const FileDescriptor& file) {

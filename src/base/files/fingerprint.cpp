@@ -29,6 +29,12 @@ std::uint64_t disk_of(const FileDescriptor& file, const struct stat& status) {
   return hash_text(kernel, status.st_dev);
 }
 
+bool is_in_memory(const FileDescriptor& file) {
+  constexpr long kKinds[] = {TMPFS_MAGIC, RAMFS_MAGIC, HUGETLBFS_MAGIC};
+  struct statfs system;
+  return fstatfs(file.get(), &system) == 0 && std::ranges::count(kKinds, system.f_type) > 0;
+}
+
 }  // namespace
 
 Stamp stamp_of(const std::string& path) {
@@ -41,12 +47,21 @@ Stamp stamp_of(const std::string& path) {
   const std::int64_t facts[] = {std::int64_t(status.st_ino), status.st_size,
                                 status.st_mtim.tv_sec,       status.st_mtim.tv_nsec,
                                 status.st_ctim.tv_sec,       status.st_ctim.tv_nsec};
-  return {hash_bytes(std::as_bytes(std::span(facts)), disk_of(file, status)), status.st_size};
+  return {hash_bytes(std::as_bytes(std::span(facts)), disk_of(file, status)), status.st_size,
+          is_in_memory(file)};
 }
 
 void watch_mappings(const std::string& path) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
   if (file) fdatasync(file.get());
+}
+
+void date_mapped_writes(const std::string& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  if (file)
+    sync_file_range(
+        file.get(), 0, 0,
+        SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
 }
 
 std::uint64_t hash_share(const std::string& path, Share share) {
@@ -115,6 +130,14 @@ void expect_unchanged(const job::Input& input, const Originals& originals,
   // A job that is running may have replaced it meanwhile.
   if (originals.as_found(input.path) != path) return expect_unchanged(input, originals, outputs);
   throw Changed(input);
+}
+
+bool is_overwritten(const job::Output& output) {
+  if (output.is_in_pieces) return false;
+  const std::uint64_t hash = output.dataset.empty()
+                                 ? hash_of(output.path)
+                                 : hash_of_dataset(output.path, output.dataset).value_or(0);
+  return hash != 0 && hash != output.hash;
 }
 
 bool stands(const job::Output& output) {

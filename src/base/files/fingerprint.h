@@ -19,11 +19,14 @@ struct Stamp {
   /// file, but not with those made through a mapping or within one tick of the clock.
   std::uint64_t value = 0;
   std::int64_t bytes = 0;
+  bool is_in_memory = false;  // Then no write through a mapping can be made to change it.
 };
 Stamp stamp_of(const std::string& path);
 /// Makes the next write through a mapping on this machine change the stamp, unless the file system
 /// is in memory: Linux dates only the first write to a page since that was written back.
 void watch_mappings(const std::string& path);
+/// For the file systems that date such a write only when it is written back. Free if there is none.
+void date_mapped_writes(const std::string& path);
 
 /// One share of the hash of a file's bytes. The shares' sum, modulo 2^64, is the hash, whatever
 /// their count.
@@ -53,5 +56,7 @@ void expect_unchanged(const job::Input& input, const Originals& originals,
 
 /// Whether the file still holds what a job wrote to it, and has all its pieces.
 bool stands(const job::Output& output);
+/// Whether it holds other values instead. A file or dataset that has been taken away does not.
+bool is_overwritten(const job::Output& output);
 
 }  // namespace tessel::files

@@ -6,6 +6,7 @@
 
 #include "base/files/hdf5_gate.h"
 #include "base/files/hdf5_objects.h"
+#include "base/files/hdf5_pieces.h"
 #include "base/files/sandbox.h"
 #include "base/files/source.h"
 
@@ -71,6 +72,7 @@ Hdf5Id open_file(const std::string& path) {
 std::vector<std::string> datasets_in(hid_t file, bool with_scales) {
   std::vector<std::string> names = links_in(file, /*only_hard=*/false);
   std::erase_if(names, [&](const std::string& name) {
+    if (names_pieces(name)) return true;
     try {
       const std::optional<Hdf5Id> dataset = find_dataset(file, name);
       return !dataset || (!with_scales && has_attribute(*dataset, "REFERENCE_LIST"));

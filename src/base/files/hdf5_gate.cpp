@@ -53,8 +53,8 @@ struct Target {
   FileDescriptor file;
   struct stat status;
 
-  static std::optional<Target> find(const std::string& path) {
-    Target target{FileDescriptor(open(path.c_str(), O_PATH | O_CLOEXEC), path)};
+  static std::optional<Target> find(const std::string& path, bool for_writing = false) {
+    Target target{for_writing ? open_output(path, O_PATH) : open_input(path, O_PATH)};
     for (const int absent : {ENOENT, ENOTDIR, EACCES, ELOOP, ENAMETOOLONG})
       if (!target.file && errno == absent) return std::nullopt;
     if (!target.file || fstat(target.file.get(), &target.status) < 0) cannot_open(path);
@@ -84,8 +84,8 @@ int open_admitted(const std::string& path, int flags) {
       ((flags & O_ACCMODE) != O_RDONLY && !admitted->second.for_writing))
     throw Malformed(fmt::format("it leads to {}, which is not the file that was expected", path));
   state().opened[path].insert(admitted->second.authors.begin(), admitted->second.authors.end());
-  const int number = open(fmt::format("/proc/self/fd/{}", target->file.get()).c_str(),
-                          (flags & ~(O_CREAT | O_EXCL)) | O_NONBLOCK);
+  const int number =
+      open(path_to(target->file).c_str(), (flags & ~(O_CREAT | O_EXCL)) | O_NONBLOCK);
   if (number < 0) cannot_open(path);
   return number;
 }
@@ -179,10 +179,9 @@ void install(void* library) {
 }
 
 void admit(const std::string& path, bool for_writing) {
-  const std::optional<Target> target = Target::find(path);
+  const std::optional<Target> target = Target::find(path, for_writing);
   if (!target && for_writing) throw WorldError(path + " was removed while it was in use");
   if (!target) throw Malformed("expected a file, but found none");
-  expect_no_bait(target->file);
   target->admit().for_writing |= for_writing;
 }
 

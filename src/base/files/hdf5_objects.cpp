@@ -70,6 +70,12 @@ void visit_references_in(hid_t object, const ReferenceVisitor& visit) {
 
 }  // namespace
 
+Hdf5Id undated(hid_t list_class) {
+  Hdf5Id list(hdf5().H5Pcreate(list_class));
+  hdf5().H5Pset_obj_track_times(list, false);
+  return list;
+}
+
 bool has_attribute(hid_t object, const char* name) {
   return hdf5_check(hdf5().H5Aexists(object, name), kSound) > 0;
 }

@@ -15,6 +15,9 @@ struct Hdf5Attribute {
   Bytes value;  // What has no fixed length is pointed to, and lasts as long as the process.
 };
 
+/// A list of properties for making an object that does not note when.
+Hdf5Id undated(hid_t list_class);
+
 bool has_attribute(hid_t object, const char* name);
 Hdf5Attribute read_attribute(hid_t object, const std::string& name);
 /// In the order in which they were made, if the file knows it.

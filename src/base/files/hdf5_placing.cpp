@@ -10,13 +10,16 @@
 #include "base/files/hdf5.h"
 #include "base/files/hdf5_gate.h"
 #include "base/files/hdf5_objects.h"
+#include "base/files/hdf5_pieces.h"
 #include "base/files/netcdf.h"
+#include "base/files/temporary.h"
 #include "base/types/values.h"
 
 namespace tessel::files {
 namespace {
 
-Hdf5Id packed_type(const Type& type);
+/// With a `number`, that stands for every number in the type.
+Hdf5Id packed_type(const Type& type, std::optional<hid_t> number = std::nullopt);
 
 Hdf5Id boolean_type() {
   Hdf5Id type(hdf5().H5Tenum_create(*hdf5().H5T_STD_I8LE_g));
@@ -25,44 +28,42 @@ Hdf5Id boolean_type() {
   return type;
 }
 
-Hdf5Id compound_type(const Type& tuple) {
-  Hdf5Id type(hdf5().H5Tcreate(H5T_COMPOUND, packed_bytes(element_of(tuple))));
-  std::size_t offset = 0;
-  for (std::size_t i = 0; i < tuple.fields.size(); ++i) {
-    hdf5().H5Tinsert(type, field_name(tuple, i).c_str(), offset, packed_type(tuple.fields[i]));
-    offset += packed_bytes(element_of(tuple.fields[i]));
+Hdf5Id compound_type(const Type& tuple, std::optional<hid_t> number) {
+  std::vector<Hdf5Id> fields;
+  std::size_t bytes = 0, offset = 0;
+  for (const Type& field : tuple.fields)
+    bytes += hdf5().H5Tget_size(fields.emplace_back(packed_type(field, number)));
+  Hdf5Id type(hdf5().H5Tcreate(H5T_COMPOUND, bytes));
+  for (std::size_t i = 0; i < fields.size(); ++i) {
+    hdf5().H5Tinsert(type, field_name(tuple, i).c_str(), offset, fields[i]);
+    offset += hdf5().H5Tget_size(fields[i]);
   }
   return type;
 }
 
-Hdf5Id packed_type(const Type& type) {
+Hdf5Id packed_type(const Type& type, std::optional<hid_t> number) {
   using Kind = Type::Kind;
   const auto& h5 = hdf5();
   if (type.kind == Kind::boolean) return boolean_type();
+  if (number && (type.is_integer() || type.is_float())) return Hdf5Id(h5.H5Tcopy(*number));
   if (type.is_integer())
     return Hdf5Id(h5.H5Tcopy(type.kind == Kind::i32 ? *h5.H5T_STD_I32LE_g : *h5.H5T_STD_I64LE_g));
   if (type.is_float())
     return Hdf5Id(h5.H5Tcopy(type.kind == Kind::f32 ? *h5.H5T_IEEE_F32LE_g : *h5.H5T_IEEE_F64LE_g));
   if (type.is_complex()) {
     const Type part{type.kind == Kind::c64 ? Kind::f32 : Kind::f64};
-    return compound_type({.fields = {part, part}, .field_names = {"r", "i"}});
+    return compound_type({.fields = {part, part}, .field_names = {"r", "i"}}, number);
   }
-  if (type.kind != Kind::small) return compound_type(type);
+  if (type.kind != Kind::small) return compound_type(type, number);
   const hsize_t length = type.length;
-  return Hdf5Id(h5.H5Tarray_create2(packed_type(type.fields[0]), 1, &length));
-}
-
-Hdf5Id undated(hid_t list_class) {
-  Hdf5Id list(hdf5().H5Pcreate(list_class));
-  hdf5().H5Pset_obj_track_times(list, false);
-  return list;
+  return Hdf5Id(h5.H5Tarray_create2(packed_type(type.fields[0], number), 1, &length));
 }
 
 /// Other datasets are the user's data, so an existing file is added to, never replaced.
-Hdf5Id open_draft(const std::string& draft) {
+Hdf5Id open_for_adding(const std::string& draft) {
   const auto& h5 = hdf5();
   hdf5_gate::admit(draft, /*for_writing=*/true);
-  if (FileDescriptor::open(draft, O_RDONLY).size() == 0)
+  if (open_draft(draft, O_RDONLY).size() == 0)
     return Hdf5Id(h5.H5Fcreate(draft.c_str(), kHdf5Truncate, undated(*h5.H5P_CLS_FILE_CREATE_ID_g),
                                hdf5_file_access()));
   return Hdf5Id(h5.H5Fopen(draft.c_str(), kHdf5ReadWrite, hdf5_file_access()),
@@ -228,7 +229,10 @@ class Placing {
     const Hdf5Id links(h5.H5Pcreate(*h5.H5P_CLS_LINK_CREATE_ID_g));
     h5.H5Pset_create_intermediate_group(links, true);
     if (!request_.pieces.empty()) {
-      map_pieces();
+      // Only a copy that has been taken out of its file gives this: NaN, or -1.
+      const Bytes all_ones(h5.H5Tget_size(type_), std::byte{0xff});
+      h5.H5Pset_fill_value(creation_, type_, all_ones.data());
+      map_pieces(file_, request_, packed_type(request_.item, unconvertible_number()), creation_);
     } else if (!can_grow()) {
       h5.H5Pset_alloc_time(creation_, H5D_ALLOC_TIME_EARLY);
       h5.H5Pset_fill_time(creation_, H5D_FILL_TIME_NEVER);
@@ -238,37 +242,12 @@ class Placing {
                   "to create the dataset " + request_.name);
   }
 
-  void map_pieces() const {
-    const auto& h5 = hdf5();
-    // Other programs read a missing piece as the fill value, so that should not look like a result.
-    const Bytes all_ones(h5.H5Tget_size(type_), std::byte{0xff});  // NaN, or -1.
-    if (request_.item.kind != Type::Kind::boolean)
-      h5.H5Pset_fill_value(creation_, type_, all_ones.data());
-    for (const Piece& piece : request_.pieces) {
-      // Small arrays' dimensions are whole.
-      Box here{Shape(request_.shape.size()), request_.shape};
-      Shape stored = request_.shape;
-      std::ranges::copy(piece.box.count, here.count.begin());
-      std::ranges::copy(piece.shape, stored.begin());
-      Box there = here;
-      std::ranges::copy(piece.box.begin, here.begin.begin());
-      there.begin[0] = piece.first_row;
-      const Hdf5Id whole = make_space(request_.shape), part = make_space(stored);
-      select(whole, here);
-      select(part, there);
-      std::string pattern;
-      for (const char letter : piece.path) pattern.append(letter == '%' ? 2 : 1, letter);
-      hdf5_check(h5.H5Pset_virtual(creation_, whole, pattern.c_str(), kPieceDataset, part),
-                 "to name a piece");
-    }
-  }
-
   /// Gives the new dataset its values if they are at hand, and otherwise says where they go.
   std::optional<std::int64_t> fill(const Hdf5Id& dataset) const {
     if (!request_.pieces.empty()) return 0;
     if (!can_grow()) return offset_of(dataset, bytes_).value();
     const auto& h5 = hdf5();
-    const FileDescriptor values = FileDescriptor::open(request_.values, O_RDONLY);
+    const FileDescriptor values = open_draft(request_.values, O_RDONLY);
     const Hdf5Id space(h5.H5Dget_space(dataset));
     const std::int64_t item = h5.H5Tget_size(type_), step = 1 + (8 << 20) / item;
     const std::int64_t count = volume(request_.shape);
@@ -301,10 +280,11 @@ class Placing {
 }  // namespace
 
 std::optional<std::int64_t> place_dataset(PlaceDataset request) {
-  Hdf5Id file = open_draft(request.draft);
+  Hdf5Id file = open_for_adding(request.draft);
   expect_groups_within(file, request.name);
   if (request.is_netcdf) request.name = stored_name(file, request.name);
   const std::optional<std::int64_t> offset = Placing(file, request).run();
+  remove_unshown_pieces(file);
   hdf5_check(hdf5().H5Fflush(file, H5F_SCOPE_LOCAL), "to write the file");
   hdf5_check(hdf5().H5Fclose(file.release()), "to write the file");
   // What cannot be opened again must not take the place of the user's file.

@@ -104,6 +104,13 @@ std::vector<std::string> source_files_of(hid_t creation) {
   return files;
 }
 
+std::set<std::string> source_datasets_of(hid_t creation) {
+  std::set<std::string> datasets;
+  for (std::size_t i = 0, count = count_mappings(creation); i < count; ++i)
+    datasets.insert(name_from(hdf5().H5Pget_virtual_dsetname, creation, i));
+  return datasets;
+}
+
 StoredDataset::StoredDataset(Hdf5Id dataset, int depth)
     : dataset_(std::move(dataset)), creation_(hdf5().H5Dget_create_plist(dataset_)), depth_(depth) {
   if (depth > kDeepest)

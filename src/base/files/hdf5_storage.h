@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/files/hdf5_chunks.h"
@@ -13,6 +14,7 @@ namespace tessel::files {
 
 /// The names in a virtual dataset's mappings, as they are stored. None for any other dataset.
 std::vector<std::string> source_files_of(hid_t creation);
+std::set<std::string> source_datasets_of(hid_t creation);
 
 /// An open dataset, and through it its sources at any depth. All of this throws Malformed.
 class StoredDataset {

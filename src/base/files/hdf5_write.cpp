@@ -3,6 +3,7 @@
 
 #include "base/files/hdf5.h"
 #include "base/files/hdf5_requests.h"
+#include "base/files/temporary.h"
 
 namespace tessel::files {
 namespace {
@@ -35,7 +36,7 @@ std::optional<std::int64_t> start_hdf5(const std::string& draft, const Location&
   const auto offset = Hdf5Process().ask_for<std::optional<std::int64_t>>(request);
   const std::int64_t bytes = volume(array.shape) * packed_bytes(element_of(array.element));
   if (offset && bytes > 0 && pieces.empty())
-    fill_with_zeros(FileDescriptor::open(draft, O_WRONLY), *offset, bytes);
+    fill_with_zeros(open_draft(draft, O_WRONLY), *offset, bytes);
   return offset;
 }
 

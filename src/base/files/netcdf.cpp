@@ -11,6 +11,8 @@
 namespace tessel::files {
 namespace {
 
+constexpr char kBareDimension[] = "This is a netCDF dimension but not a netCDF variable";
+
 using Kind = Number::Kind;
 using Stored = NetcdfPacking::Stored;
 using Numbers = std::vector<Stored>;
@@ -147,8 +149,12 @@ bool is_unsigned(hid_t variable) {
 }
 
 bool is_bare_dimension(hid_t dataset) {
-  return read_text(dataset, "NAME")
-      .starts_with("This is a netCDF dimension but not a netCDF variable");
+  return read_text(dataset, "NAME").starts_with(kBareDimension);
+}
+
+void mark_as_bare_dimension(hid_t dataset) {
+  write_text(dataset, "CLASS", "DIMENSION_SCALE");
+  write_text(dataset, "NAME", kBareDimension + std::string("."));
 }
 
 std::string stored_name(hid_t file, const std::string& variable) {

@@ -30,6 +30,7 @@ bool is_unsigned(hid_t variable);
 
 /// Whether the dataset only gives a dimension its length, and so holds no values.
 bool is_bare_dimension(hid_t dataset);
+void mark_as_bare_dimension(hid_t dataset);
 /// The dataset that holds a variable. It has another name if a dimension has the variable's.
 std::string stored_name(hid_t file, const std::string& variable);
 

@@ -201,16 +201,22 @@ Originals::Record Originals::keep_original(const job::Write& write, std::uint64_
   return *record;
 }
 
-std::string Originals::prepare(const job::Write& write) const {
-  if (write.next.name.empty()) return write.path;
+job::Base Originals::prepare(const job::Write& write) const {
+  if (write.next.name.empty()) return {write.path};
   const std::string entry = entry_of(write.path);
   const std::optional<Record> earlier = record_of(entry);
-  if (earlier && !write.merges && !write.is_input) return write.path;
+  if (earlier && !write.merges && !write.is_input) return {write.path};
   const std::uint64_t now = hash_of(entry);
   const Record record = earlier ? *earlier : keep_original(write, now);
   const bool is_first = write.previous.name.empty();
   const job::Version& last = is_first ? record.original : write.previous;
-  if (now == last.hash) return write.path;
+  const std::string kept = find_version(write.path, last.name);
+  const auto last_version = [&] {
+    if (kept.empty() && !last.name.empty()) throw Changed::since_written(write.path);
+    return kept;
+  };
+  if (write.is_only_a_version) return {last_version()};
+  if (now == last.hash) return {write.path};
 
   // The job keeps its own copy of what it may read, so that may be removed, or the old one put
   // back.
@@ -218,29 +224,26 @@ std::string Originals::prepare(const job::Write& write) const {
                            (now == 0 && write.may_be_read);
   const bool is_anothers = !is_harmless && !record.has_written(now);
   if (is_anothers && write.is_input) throw Changed(job::Input{.path = write.path});
-  if (!write.merges) return write.path;
+  if (!write.merges) return {write.path};
 
   const auto newest = record.writes.rbegin(), oldest = record.writes.rend();
   const std::vector<std::uint64_t> since(newest,
                                          is_first ? oldest : std::find(newest, oldest, last.hash));
   const auto by_others = std::ranges::count(since, kByAnother);
   if (is_anothers || (by_others > 0 && !(is_harmless && write.may_be_read))) {
-    // What lost iterations wrote will be written again, but must not be read before that.
-    if (write.may_be_read && by_others < std::ssize(since))
-      throw Changed::since_written(write.path);
+    const bool is_ahead = write.may_be_read && by_others < std::ssize(since);
+    if (is_ahead) last_version();  // Better to fail before anything is changed.
     if (is_anothers) add_to_record(entry, fmt::format("then {} \"\"", kByAnother));
-    return write.path;
+    return {write.path, is_ahead};
   }
-  const std::string kept = find_version(write.path, last.name);
-  if (!kept.empty() || last.name.empty()) return kept;
-  if (write.may_be_read) throw Changed::since_written(write.path);
-  return write.path;
+  if (!write.may_be_read && kept.empty() && !last.name.empty()) return {write.path};
+  return {last_version()};
 }
 
 std::string Originals::announce(const job::Write& write) const {
   if (write.next.name.empty()) return "";
   const std::string entry = entry_of(write.path);
-  add_to_record(entry, fmt::format("then {} \"\"", write.next.hash));
+  if (!write.is_only_a_version) add_to_record(entry, fmt::format("then {} \"\"", write.next.hash));
   return beside(entry, write.next.name);
 }
 

@@ -62,10 +62,10 @@ class Originals {
 
   // A write calls these three in turn. They do nothing if it keeps no version.
 
-  /// Keeps the original, and returns the file that a write which merges is to build on, or nothing.
+  /// Keeps the original, and returns the file that a write which merges is to build on.
   /// That is the file as it is now, unless lost iterations were the last to change it. Throws
   /// `Changed` rather than replace an input that somebody else has changed.
-  std::string prepare(const job::Write& write) const;
+  job::Base prepare(const job::Write& write) const;
   /// Comes just before the rename. Returns the second name that the file is to have.
   std::string announce(const job::Write& write) const;
   static void remove_obsolete(const job::Write& write);

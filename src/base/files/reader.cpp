@@ -17,6 +17,7 @@
 #include "base/files/raw.h"
 #include "base/files/segy.h"
 #include "base/files/zip_archive.h"
+#include "base/own_folder.h"
 #include "base/types/scalars.h"
 #include "base/types/subnormals.h"
 
@@ -38,9 +39,9 @@ auto naming(const Location& location, const Declared& array, Action action) {
   }
 }
 
-FileDescriptor open_input(const std::string& path) {
+FileDescriptor open_regular(const std::string& path) try {
   // Without O_NONBLOCK, opening a pipe would wait for ever.
-  FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK), path);
+  FileDescriptor file = open_input(path, O_RDONLY | O_NONBLOCK);
   if (!file && (errno == ENOENT || errno == ENOTDIR))
     throw Malformed("expected a file, but found none");
   if (!file && errno == EACCES) throw Malformed("permission to read it was denied");
@@ -48,8 +49,9 @@ FileDescriptor open_input(const std::string& path) {
   if (!file || fstat(file.get(), &status) < 0) throw_errno("cannot open " + path);
   if (!S_ISREG(status.st_mode))
     throw Malformed("expected a regular file, but found a directory, pipe or device");
-  expect_no_bait(file);
   return file;
+} catch (const Untrusted& refusal) {
+  throw Malformed(refusal.what());
 }
 
 bool is_netcdf_3(const FileDescriptor& file) {
@@ -62,7 +64,7 @@ std::unique_ptr<Source> open_source(const Location& location, const Declared& ar
   const Format format = format_of(location);
   if (!location.dataset.empty() && (format == Format::npy || format == Format::matrix_market))
     throw Malformed("a file of this format holds only one array, which has no name");
-  FileDescriptor file = format == Format::memory ? FileDescriptor() : open_input(location.path);
+  FileDescriptor file = format == Format::memory ? FileDescriptor() : open_regular(location.path);
   switch (format) {
     case Format::memory:
       return open_argument(location.memory, location.name);
@@ -248,7 +250,7 @@ Description describe(const Location& location) {
 std::uint32_t checksum_share(const Location& location, Share share) {
   if (format_of(location) != Format::npz) return 0;
   return naming(location, {},
-                [&] { return ZipArchive(open_input(location.path)).checksum_share(share); });
+                [&] { return ZipArchive(open_regular(location.path)).checksum_share(share); });
 }
 
 void expect_intact(const Location& location, std::uint32_t all_shares) {

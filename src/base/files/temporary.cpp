@@ -31,8 +31,10 @@ using Clock = std::chrono::steady_clock;
 // Until it is told otherwise, a process is a job of its own.
 std::string process_job = unique_suffix(), process_mark = process_job;
 
+std::string name_of(const std::string& path) { return fs::path(path).filename(); }
+
 std::string hidden_prefix(const std::string& target) {
-  return fmt::format(".{}.partial-", fs::path(target).filename().string());
+  return fmt::format(".{}.partial-", name_of(target));
 }
 
 [[noreturn]] void refuse(const std::string& target, std::string_view why) {
@@ -205,17 +207,23 @@ std::string target_of(const std::string& path) {
   return target;
 }
 
+FileDescriptor open_draft(const std::string& path, int flags) {
+  FileDescriptor file = open_output(path, flags | O_NONBLOCK);
+  if (!file) throw_errno("cannot open " + path);
+  return file;
+}
+
 Temporary::Temporary(const std::string& path, bool anonymous, const std::string& permissions_of)
     : target_(target_of(path)),
       model_(!permissions_of.empty() && status_of(permissions_of) ? permissions_of : target_) {
   const fs::path directory = fs::absolute(directory_of(target_));
-  std::error_code error;
-  if (fs::create_directories(directory, error); error) cannot_write(target_, error.value());
+  folder_ = make_output_folder(directory);
+  if (!folder_) cannot_write(target_, errno);
   old_ = expect_replaceable(target_);
   hidden_ = directory / (hidden_prefix(target_) + process_mark + unique_suffix());
 
   if (anonymous) {
-    file_ = FileDescriptor(open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, first_mode()),
+    file_ = FileDescriptor(openat(folder_.get(), ".", O_TMPFILE | O_RDWR | O_CLOEXEC, first_mode()),
                            target_);
     path_ = fmt::format("/proc/{}/fd/{}", getpid(), file_.get());
     if (file_ && access(path_.c_str(), W_OK) == 0) return;
@@ -223,21 +231,31 @@ Temporary::Temporary(const std::string& path, bool anonymous, const std::string&
   create_named();
 }
 
+/// Whatever has since been done to the folders on its path.
+std::string Temporary::in_folder(const std::string& path) const {
+  return path_to(folder_) + "/" + name_of(path);
+}
+
 void Temporary::create_named() {
   path_ = hidden_;
-  const int number = open(path_.c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, first_mode());
+  const int number =
+      open(in_folder(hidden_).c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, first_mode());
   if (number < 0) cannot_write(target_, errno);
   file_ = FileDescriptor(number, target_);
   struct flock lock = sign_of_life();
   fcntl(number, F_OFD_SETLK, &lock);
 }
 
-Temporary::~Temporary() { unlink(hidden_.c_str()); }
+Temporary::~Temporary() { unlink(in_folder(hidden_).c_str()); }
 
-void Temporary::expect_allowed(const std::string& path) { expect_replaceable(target_of(path)); }
+void Temporary::expect_allowed(const std::string& path) {
+  expect_no_bait(directory_of(target_of(path)));
+  expect_replaceable(target_of(path));
+}
 
 void Temporary::remove_earlier(const std::string& path) {
   const std::string target = target_of(path);
+  expect_no_bait(directory_of(target));
   remove_prefixed(fs::path(directory_of(target)) / hidden_prefix(target));
 }
 
@@ -278,43 +296,54 @@ void Temporary::lock() {
 }
 
 void Temporary::copy(const std::string& from) const {
-  const FileDescriptor source(open(from.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC), from);
+  const FileDescriptor source = open_input(from, O_RDONLY | O_NONBLOCK);
   if (!source && errno != ENOENT) throw_errno("cannot copy " + from);
   if (source) copy_contents(source, file_);
 }
 
 bool Temporary::link_as(const std::string& name) const {
-  return linkat(AT_FDCWD, path_.c_str(), AT_FDCWD, name.c_str(), AT_SYMLINK_FOLLOW) == 0;
+  const int follow = path_ == hidden_ ? 0 : AT_SYMLINK_FOLLOW;
+  return linkat(AT_FDCWD, path_.c_str(), AT_FDCWD, in_folder(name).c_str(), follow) == 0;
 }
 
 /// A link cannot replace a file, but a rename can.
 void Temporary::link_as_second(const std::string& second_name) const {
   const std::string twin = hidden_ + "-twin";
   if (!link_as(twin)) {  // Some file systems have no links.
-    const FileDescriptor source = FileDescriptor::open(path_, O_RDONLY);
+    const FileDescriptor source = open_draft(path_, O_RDONLY);
     const FileDescriptor copy = FileDescriptor::open(twin, O_WRONLY | O_CREAT | O_EXCL, 0600);
     copy_contents(source, copy);
     copy.sync();
   }
-  if (std::rename(twin.c_str(), second_name.c_str()) < 0)
+  if (std::rename(in_folder(twin).c_str(), in_folder(second_name).c_str()) < 0)
     throw_errno("cannot write " + second_name);
 }
 
-void Temporary::publish(const std::string& second_name) {
+void Temporary::complete(const std::string& second_name) {
   // By name, because a library may have put another file in our descriptor's place.
-  const FileDescriptor finished = FileDescriptor::open(path_, O_RDONLY);
+  const FileDescriptor finished = open_draft(path_, O_RDONLY);
   const std::optional<struct stat> now = expect_replaceable(model_);
   if (now || old_) inherit_permissions(finished, model_, now ? *now : *old_);
   // Not only the contents, as `sync` does, but the permissions too.
   if (TEMP_FAILURE_RETRY(fsync(finished.get())) < 0) throw_errno("cannot write " + target_);
   if (!second_name.empty()) link_as_second(second_name);
+}
+
+void Temporary::keep_as(const std::string& second_name) {
+  complete(second_name);
+  sync_directory(directory_of(target_));
+}
+
+void Temporary::publish(const std::string& second_name) {
+  complete(second_name);
   if (is_locked_ && !is_unchanged(old_, status_of(target_)))
     throw WorldError(fmt::format(
         "cannot write {}: another program changed it meanwhile, and it is left as it is", target_));
 
   const bool named = path_ == hidden_;
   if (named || !link_as(target_)) {
-    if ((!named && !link_as(hidden_)) || std::rename(hidden_.c_str(), target_.c_str()) < 0)
+    if ((!named && !link_as(hidden_)) ||
+        std::rename(in_folder(hidden_).c_str(), in_folder(target_).c_str()) < 0)
       throw_errno("cannot write " + target_);
   }
   old_file_.close();
@@ -330,8 +359,7 @@ void Temporary::publish(const std::string& second_name) {
 
 PrivateFolder::PrivateFolder(const std::string& path) {
   const fs::path directory = fs::absolute(directory_of(target_of(path)));
-  std::error_code error;
-  if (fs::create_directories(directory, error); error) cannot_write(path, error.value());
+  if (!make_output_folder(directory)) cannot_write(path, errno);
   path_ = directory / (".partial-" + process_mark + unique_suffix());
   if (mkdir(path_.c_str(), S_IRWXU) < 0) cannot_write(path, errno);
 }

@@ -19,6 +19,10 @@ namespace tessel::files {
 /// another user's link, through which nothing is written.
 std::string target_of(const std::string& path);
 
+/// Opens a Temporary's file by its path. In a folder that a group shares, a colleague could have
+/// put a link in its place.
+FileDescriptor open_draft(const std::string& path, int flags);
+
 /// A file that will become the target of `path`, or else vanish. Until then only this user can read
 /// it, if there is an old file; then it has that file's mode, group and ACL.
 class Temporary {
@@ -55,15 +59,20 @@ class Temporary {
   /// When this returns, the contents and the name would survive a power cut. If `second_name` is
   /// given, the file has that path too, and has it first.
   void publish(const std::string& second_name = "");
+  /// The same, but it gets only that second name, and the target stays as it is.
+  void keep_as(const std::string& second_name);
 
  private:
   mode_t first_mode() const { return old_ || model_ != target_ ? 0600 : 0666; }
+  std::string in_folder(const std::string& path) const;
   void create_named();
+  void complete(const std::string& second_name);
   void link_as_second(const std::string& second_name) const;
   bool link_as(const std::string& name) const;
 
   std::string target_, hidden_, path_;
-  std::string model_;  // Whose permissions it gets.
+  std::string model_;      // Whose permissions it gets.
+  FileDescriptor folder_;  // The target's, as it was tested.
   FileDescriptor file_;
   std::optional<struct stat> old_;  // The target, as last seen.
   bool is_locked_ = false;

@@ -62,7 +62,7 @@ std::optional<std::int64_t> start_file(const Temporary& draft, const Location& l
     return 0;
   }
   if (format == Format::segy) {
-    SegyWriter(array).start(draft.path());
+    SegyWriter(array).start(path_to(draft.file()));
     return 0;
   }
   const std::string header = npy_header(array.element, array.shape);
@@ -82,7 +82,8 @@ Draft::Draft(Location location, Declared array, DraftOptions options)
     : location_(std::move(location)),
       array_(std::move(array)),
       path_(options.instead.empty() ? location_.path : options.instead),
-      before_publishing_(options.before_publishing) {
+      before_publishing_(options.before_publishing),
+      keeps_target_(options.keeps_target) {
   naming(location_, [&] {
     expect_writable(location_, array_);
     const bool is_hdf5 = format_of(location_) == Format::hdf5;
@@ -111,14 +112,15 @@ void Draft::publish() {
   if (values_)
     naming(location_, [&] { finish_hdf5(file_->path(), location_, array_, values_->path()); });
   const auto publish = [&](Temporary& whole) {
-    whole.publish(before_publishing_ ? before_publishing_(whole.path()) : "");
+    const std::string second_name = before_publishing_ ? before_publishing_(whole.path()) : "";
+    keeps_target_ ? whole.keep_as(second_name) : whole.publish(second_name);
   };
   const Format format = format_of(location_);
   if (!lists_entries(format)) return publish(*file_);
   const SparseDraft list(array_, address_.entries);
   Temporary finished(path_, /*anonymous=*/false);
   if (format == Format::npz)
-    list.copy_to_npz(file_->path(), finished.path());
+    list.copy_to_npz(path_to(file_->file()), finished.path());
   else
     list.copy_to_matrix_market(file_->file(), finished.file());
   FileDescriptor::open(file_->path(), O_RDONLY);  // Fails if a later draft has removed this one.
@@ -130,7 +132,7 @@ Writer::Writer(const Location& location, Declared array, const DraftAddress& dra
       format_(format_of(location)),
       array_(std::move(array)),
       share_(share),
-      file_(FileDescriptor::open(draft.path, O_WRONLY).release(), location.path),
+      file_(open_draft(draft.path, O_WRONLY).release(), location.path),
       data_offset_(draft.data_offset),
       entries_(draft.entries),
       is_beside_maker_(draft.kernel == kernel_id()),

@@ -49,6 +49,7 @@ struct DraftOptions {
   std::vector<Piece> pieces;
   /// See Temporary.
   std::string permissions_of;
+  bool keeps_target = false;  // The file gets only the name that `before_publishing` returns.
 };
 
 /// Throws a UserError if the output's format can hold no such array, whatever its extents.
@@ -77,6 +78,7 @@ class Draft {
   Declared array_;
   std::string path_;
   std::function<std::string(const std::string&)> before_publishing_;
+  bool keeps_target_;
   std::unique_ptr<Temporary> file_;
   std::unique_ptr<Temporary> values_;  // What Writers fill, if that cannot be `file_`.
   DraftAddress address_;

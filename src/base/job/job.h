@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,9 @@ struct Submitter {
   std::vector<std::string> addresses;  // One of them takes output files, most likely the first.
   TESSEL_FIELDS(addresses)
 };
+
+/// For the paths of a job's libraries and inputs, `files::guests_on` as the submitter found them.
+using Guests = std::map<std::string, std::set<std::uint32_t>>;
 
 /// Something that a job has read, and that must not change while the job lives.
 struct Input {
@@ -93,8 +97,9 @@ struct Job {
   std::string name;         // No other job has it. Empty for a run on one machine.
   Inputs inputs;            // What the submitter knows that earlier runs of the job have read.
   std::uint64_t terms = 0;  // A hash of all that makes it this job, which its checkpoints hold.
+  Guests guests;
   TESSEL_FIELDS(executable, parameters, input_directory, output_directory, bindings, processes,
-                tiles, threads, profile, pieces, survey, submitter, name, inputs, terms)
+                tiles, threads, profile, pieces, survey, submitter, name, inputs, terms, guests)
 };
 
 /// The cost of one step of the plan.

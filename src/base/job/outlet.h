@@ -31,7 +31,18 @@ struct Write {
   std::uint64_t input_hash = 0;  // Of the whole file, if the job has read it so.
   Version previous, next;        // The job's last write to it, if any, and this one.
   std::vector<OldVersion> obsolete;
-  TESSEL_FIELDS(path, merges, may_be_read, is_input, input_hash, previous, next, obsolete)
+  /// It makes `next` out of `previous`, and leaves the file itself alone. See Base::is_ahead.
+  bool is_only_a_version = false;
+  TESSEL_FIELDS(path, merges, may_be_read, is_input, input_hash, previous, next, obsolete,
+                is_only_a_version)
+};
+
+/// What a write that merges builds on.
+struct Base {
+  std::string path;  // Empty for nothing.
+  /// It has both what others added, which must be kept, and what lost iterations wrote, which the
+  /// job must not read yet. So the write is made once more, to a version that has neither.
+  bool is_ahead = false;
 };
 
 /// Any of these throws a WorldError if later workers have taken over, or if it needs the submitter
@@ -49,8 +60,8 @@ class Outlet {
 
   /// Copies a version that the submitter keeps, or the file itself if that has no name.
   virtual void fetch(const std::string& path, const Version& version, const std::string& into) = 0;
-  /// Copies what a write that merges is to build on, if there is anything.
-  virtual void fetch_base(const Write& write, const std::string& into) = 0;
+  /// Copies what a write that merges is to build on, if there is anything. Returns Base::is_ahead.
+  [[nodiscard]] virtual bool fetch_base(const Write& write, const std::string& into) = 0;
   /// Returns once the submitter has synced it. False if the file there has changed since
   /// `fetch_base`, so that the write must be made again.
   virtual bool deliver(const Write& write, const std::string& from) = 0;

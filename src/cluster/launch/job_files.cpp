@@ -61,6 +61,12 @@ LostOutputs lost_outputs(const job::Summary& summary) {
 
 void require_arrived_outputs(const job::Summary& summary) {
   for (const job::Output& output : summary.contents) {
+    if (!output.is_unconfirmed && output.iteration < summary.iterations &&
+        files::is_overwritten(output))
+      throw Refusal("the job has finished, but " +
+                    to_string(files::Location{output.path, output.dataset}) +
+                    " has been overwritten since the job wrote it. Its other results stand. The "
+                    "same command computes that again");
     if (!output.is_unconfirmed || files::stands(output)) continue;
     throw Refusal("the job has finished, but " + output.path +
                   " here is not what it wrote while this machine was out of its reach. The same "

@@ -21,7 +21,8 @@ enum class LostOutputs {
 };
 LostOutputs lost_outputs(const job::Summary& summary);
 
-/// Throws a Refusal unless this machine has the outputs that the job wrote while it was away.
+/// Throws a Refusal unless this machine has the outputs that the job wrote while it was away, or
+/// if somebody has overwritten one while the job ran on.
 void require_arrived_outputs(const job::Summary& summary);
 
 /// Lists the inputs of which the keeper hears.

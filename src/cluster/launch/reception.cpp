@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "base/files/audience.h"
 #include "base/files/temporary.h"
 #include "cluster/node/job_directory.h"
 
@@ -64,8 +65,9 @@ Reception::Reception(const Request& request)
   const std::vector<std::uint16_t> ports = lasting_ports(request, "output");
   for (std::uint16_t port : ports) submitter_.addresses.push_back(net::Address{host, port}.text());
 
-  std::error_code ignored;  // A program that writes nothing needs no directory to write in.
-  fs::create_directories(request.job.output_directory, ignored);
+  // A program that writes nothing needs no directory to write in, so this may fail.
+  files::make_output_folder(request.job.output_directory);
+  std::error_code ignored;
   for (const std::string& place : request.output_places) places_.add(place);
   places_.add(request.job.output_directory);
   // The last end removed the fences, and a sign must not let in workers that those had shut out.

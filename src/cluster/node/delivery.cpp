@@ -183,6 +183,7 @@ std::optional<std::string> Sender::claim(const std::string& path) {
   if (known != claims_.end() && !needs_mending(known->second.value_or(""), tenure_))
     return known->second;
 
+  files::expect_no_bait(path);
   OutputPlaces(directory_.folder()).add(directory);
   std::optional<std::string> fence = fences_.put_up(directory, tenure_);
   try {
@@ -220,12 +221,13 @@ void Sender::fetch(const std::string& path, const job::Version& version, const s
   download({Verb::fetch, tenure_, {.path = path, .previous = version}}, into);
 }
 
-void Sender::fetch_base(const job::Write& write, const std::string& into) {
+bool Sender::fetch_base(const job::Write& write, const std::string& into) {
   const Answer answer = download({Verb::fetch_base, tenure_, write}, into);
   base_seen_ = answer.seen;
   // The copy is in a private folder, but tells who may read the pieces that stay on the machines.
   const bool has_group = chown(into.c_str(), -1, answer.group) == 0;
   chmod(into.c_str(), 0600 | (has_group || (answer.readers & S_IROTH) ? answer.readers : 0));
+  return answer.is_ahead;
 }
 
 bool Sender::deliver(const job::Write& write, const std::string& from) {
@@ -354,6 +356,7 @@ void Receiver::begin(Transfer& transfer) {
   const Heading& heading = *transfer.heading;
   const job::Write& write = heading.write;
   admit(heading);
+  files::expect_no_bait(write.path);
   if (heading.verb == Verb::claim)
     return transfer.answer({sees_fence(heading) ? Kind::yes : Kind::no});
   fence_for(heading);
@@ -370,13 +373,14 @@ void Receiver::begin(Transfer& transfer) {
     if (struct stat old;
         stat(path.c_str(), &old) == 0 && files::acl_of(files::target_of(path)).empty())
       answer.readers = old.st_mode & (S_IRGRP | S_IROTH), answer.group = old.st_gid;
-    path = originals_.prepare(write);
+    const job::Base base = originals_.prepare(write);
+    path = base.path;
+    answer.is_ahead = base.is_ahead;
   } else if (!write.previous.name.empty()) {
     path = files::Originals::find_version(path, write.previous.name);
   }
-  const int number = open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
-  if (number < 0 && errno != ENOENT) throw_errno("cannot read " + path);
-  transfer.outgoing = FileDescriptor(number, path);
+  transfer.outgoing = files::open_input(path, O_RDONLY | O_NONBLOCK);
+  if (!transfer.outgoing && errno != ENOENT) throw_errno("cannot read " + path);
   if (transfer.outgoing)
     answer.bytes = transfer.outgoing.size();
   else
@@ -396,7 +400,9 @@ bool Receiver::publish(Transfer& transfer) {
     originals_.prepare(write);
   }
   fence_for(heading);
-  transfer.incoming->publish(originals_.announce(write));
+  const std::string version = originals_.announce(write);
+  write.is_only_a_version ? transfer.incoming->keep_as(version)
+                          : transfer.incoming->publish(version);
   files::Originals::remove_obsolete(write);
   return true;
 }

@@ -6,6 +6,7 @@
 
 #include "base/encoding.h"
 #include "base/errors.h"
+#include "base/files/audience.h"
 #include "base/files/fingerprint.h"
 #include "comm/collectives/setup.h"
 #include "data/dense/array_files.h"
@@ -33,16 +34,17 @@ struct InputFiles::Stamps {
   std::uint64_t common = 0;  // 0 unless all see the same file.
   std::uint64_t sum = 0;     // 0 if no worker finds it.
   std::int64_t bytes = 0;
+  bool is_in_memory = false;  // On any machine.
 };
 
 InputFiles::Stamps InputFiles::stamps_of(const std::function<std::string()>& path) {
   files::Stamp own;
   together(team_, [&] { own = files::stamp_of(path()); });
-  return collectives::combine_all(team_, Stamps{own.value, own.value, own.bytes},
-                                  [](Stamps a, Stamps b) {
-                                    return Stamps{a.common == b.common ? a.common : 0,
-                                                  a.sum + b.sum, std::max(a.bytes, b.bytes)};
-                                  });
+  return collectives::combine_all(
+      team_, Stamps{own.value, own.value, own.bytes, own.is_in_memory}, [](Stamps a, Stamps b) {
+        return Stamps{a.common == b.common ? a.common : 0, a.sum + b.sum,
+                      std::max(a.bytes, b.bytes), a.is_in_memory || b.is_in_memory};
+      });
 }
 
 void InputFiles::start(job::Inputs saved, Libraries libraries) {
@@ -85,6 +87,10 @@ void InputFiles::start(job::Inputs saved, Libraries libraries) {
 
 files::Location InputFiles::open(const files::Location& location, const std::string& called,
                                  double bytes) {
+  if (!guests_.empty())
+    together(team_, [&] {
+      if (team_.endpoint().seat() == 0) files::expect_known_guests(guests_, location.path);
+    });
   if (!host_.lists_inputs() && team_.endpoint().placement().machines() == 1) return location;
   job::Input input{.path = location.path, .called = called};
   files::Location original = location;
@@ -134,9 +140,13 @@ void InputFiles::report_write(const std::string& path) {
 void InputFiles::close() {
   const std::optional<job::Input> input = std::exchange(open_, std::nullopt);
   if (!input || !host_.saves()) return;
-  const Check& last = checks_[input->name()];
-  if (stamps_of([&] { return open_path_; }).sum != last.stamps)
+  const Stamps stamps = stamps_of([&] {
+    if (team_.endpoint().seat() == 0) files::date_mapped_writes(open_path_);
+    return open_path_;
+  });
+  if (stamps.sum != checks_[input->name()].stamps)
     throw WorldError(open_path_ + " was changed while the job read it");
+  if (stamps.is_in_memory) compare(*input, open_path_, stamps);
 }
 
 std::string InputFiles::path_here(const job::Input& input) const {
@@ -157,28 +167,30 @@ bool InputFiles::is_linked(const files::Location& location) {
 }
 
 void InputFiles::check(const job::Input& input, double bytes) {
-  const std::string name = input.name();
   std::string path;
   const Stamps stamps = stamps_of([&] { return path = path_here(input); });
-  Check& last = checks_[name];
-  const bool is_due = host_.saves() && last.bytes_read_since > 0 &&
+  Check& last = checks_[input.name()];
+  // One in memory is hashed after every reading instead.
+  const bool is_due = host_.saves() && last.bytes_read_since > 0 && !stamps.is_in_memory &&
                       (input.kind == Kind::linked_dataset ||
                        last.bytes_read_since >= kShareReadPerHash * stamps.bytes);
   last.bytes_read_since += bytes;
   if (last.stamps == stamps.sum && !is_due) return;
   last = {stamps.sum, bytes};
-  const bool are_copies = stamps.common == 0;
   // Whoever needs a file that is gone will say so.
-  if (stamps.sum == 0 || !(host_.saves() || are_copies)) return;
+  if (stamps.sum != 0 && (host_.saves() || stamps.common == 0)) compare(input, path, stamps);
+}
 
+/// Hashes the input, which must be as the job first found it.
+void InputFiles::compare(const job::Input& input, const std::string& path, const Stamps& stamps) {
   together(team_, [&] {
     if (host_.saves() && team_.endpoint().seat() == 0) files::watch_mappings(path);
   });
   job::Input seen = input;
-  seen.hash = are_copies ? hash_each_copy(input, path) : hash_as_one(input, path);
+  seen.hash = stamps.common ? hash_as_one(input, path) : hash_each_copy(input, path);
   if (!host_.saves()) return;
   if (const job::Input* earlier = job::contradiction(inputs_, seen)) throw files::Changed(*earlier);
-  if (inputs_.emplace(name, seen).second && team_.rank() == 0) host_.read_input(seen);
+  if (inputs_.emplace(input.name(), seen).second && team_.rank() == 0) host_.read_input(seen);
 }
 
 std::uint64_t InputFiles::hash_as_one(const job::Input& input, const std::string& path) {

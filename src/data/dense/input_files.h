@@ -25,7 +25,7 @@ class InputFiles {
   using Libraries = std::map<std::string, std::string>;
 
   InputFiles(collectives::Team& team, const job::Job& job, job::Host& host)
-      : team_(team), host_(host), originals_(job.name) {}
+      : team_(team), host_(host), guests_(job.guests), originals_(job.name) {}
 
   /// Comes first. Throws `files::Changed` if anything has changed that the job is known to have
   /// read: before the checkpoint that lists `saved`, or after it.
@@ -57,11 +57,13 @@ class InputFiles {
   Stamps stamps_of(const std::function<std::string()>& path);
   bool is_linked(const files::Location& location);
   void check(const job::Input& input, double bytes);
+  void compare(const job::Input& input, const std::string& path, const Stamps& stamps);
   std::uint64_t hash_as_one(const job::Input& input, const std::string& path);
   std::uint64_t hash_each_copy(const job::Input& input, const std::string& path);
 
   collectives::Team& team_;
   job::Host& host_;
+  job::Guests guests_;
   files::Originals originals_;
   Libraries libraries_;
   job::Inputs inputs_;

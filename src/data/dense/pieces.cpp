@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/encoding.h"
+#include "base/files/audience.h"
 #include "base/files/hdf5.h"
 #include "base/files/temporary.h"
 #include "base/hash.h"
@@ -170,7 +171,7 @@ struct Place {
   }
 
   OwnFolder make() const {
-    const OwnFolder above = OwnFolder::make(all, kFolderMode);
+    const OwnFolder above = OwnFolder::make(direct_path(), kFolderMode);
     OwnFolder folder = above.make_folder(dataset, kFolderMode);
     if (readers) readers->keep_others_out_of(folder);
     above.sync();
@@ -178,8 +179,15 @@ struct Place {
     return folder;
   }
   std::optional<OwnFolder> find() const {
-    const std::optional<OwnFolder> above = OwnFolder::find(all);
+    if (access(all.c_str(), F_OK) < 0 && errno == ENOENT) return std::nullopt;
+    const std::optional<OwnFolder> above = OwnFolder::find(direct_path());
     return above ? above->find_folder(dataset) : std::nullopt;
+  }
+  /// Of `all`, without the links that an output's path may have.
+  fs::path direct_path() const {
+    const FileDescriptor folder = files::make_output_folder(directory_of(all));
+    if (!folder) throw_errno("cannot make " + directory_of(all));
+    return files::real_path(folder) / fs::path(all).filename();
   }
   fs::path from_output() const { return fs::path(all).filename() / dataset; }
 

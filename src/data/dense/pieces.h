@@ -24,7 +24,7 @@ struct OldPieces {
 ///   model.h5
 ///   model.h5.pieces/DATASET/TILE-HASH.h5
 ///
-/// The HDF5 library holds every piece open, and takes one that it cannot open for missing. So there
+/// The HDF5 library holds every piece open, and a reader fails if it cannot open one. So there
 /// are at most 256: with more tiles, consecutive ones share a piece, each below the last, and the
 /// first one's worker writes it.
 ///

@@ -140,7 +140,10 @@ files::DraftOptions WrittenFiles::begin_write(const std::string& path, bool may_
   write_ = {.path = path,
             .merges = files::format_of({path}) == files::Format::hdf5,
             .may_be_read = may_be_read || read_.contains(entry),
-            .is_input = read_.contains(entry)};
+            .is_input = read_.contains(entry),
+            .is_only_a_version = !ahead_.empty()};
+  is_ahead_ = false;
+  if (!ahead_.empty()) write_.obsolete.push_back({path, ahead_});
   if (write_.is_input && inputs.contains(read_.at(entry)))
     write_.input_hash = inputs.at(read_.at(entry)).hash;
   // The name is new in each replay, so a worker that was replaced never removes its successor's.
@@ -157,7 +160,7 @@ files::DraftOptions WrittenFiles::begin_write(const std::string& path, bool may_
     write_.obsolete.push_back(old->second);
 
   if (!fence_) {
-    if (write_.merges) host_.outlet()->fetch_base(write_, private_path(path));
+    if (write_.merges) is_ahead_ = host_.outlet()->fetch_base(write_, private_path(path));
     // The submitter need not have a copy of an input, but its other datasets must be kept.
     if (write_.merges && read_.contains(entry) && !numbers_.contains(entry) &&
         !status_if_present(private_path(path)) && status_if_present(path)) {
@@ -168,8 +171,14 @@ files::DraftOptions WrittenFiles::begin_write(const std::string& path, bool may_
     return {.instead = private_path(path)};
   }
   files::expect_unfenced(*fence_);
-  return {.earlier_contents = [this] { return originals_.prepare(write_); },
-          .before_publishing = std::bind_front(&WrittenFiles::before_publishing, this)};
+  const auto earlier_contents = [this] {
+    const job::Base base = originals_.prepare(write_);
+    is_ahead_ = base.is_ahead;
+    return base.path;
+  };
+  return {.earlier_contents = earlier_contents,
+          .before_publishing = std::bind_front(&WrittenFiles::before_publishing, this),
+          .keeps_target = write_.is_only_a_version};
 }
 
 std::string WrittenFiles::before_publishing(const std::string& draft) {
@@ -181,12 +190,15 @@ std::string WrittenFiles::before_publishing(const std::string& draft) {
 }
 
 bool WrittenFiles::end_write(const std::string& dataset, bool is_in_pieces) {
+  if (is_ahead_) write_.obsolete.clear();  // The previous version is still to be built on.
   if (fence_) {
     files::Originals::remove_obsolete(write_);
   } else {
     write_.next.hash = files::hash_share(private_path(write_.path));
     if (!host_.outlet()->deliver(write_, private_path(write_.path))) return false;
   }
+  ahead_ = is_ahead_ ? write_.next.name : "";
+  if (is_ahead_) return false;
   const auto [place, is_first] =
       numbers_.emplace(files::entry_of(write_.path), state_.files.size());
   File& file =

@@ -99,6 +99,8 @@ class WrittenFiles {
 
   // The write or reading in progress.
   job::Write write_;
+  bool is_ahead_ = false;  // As in job::Base.
+  std::string ahead_;      // The version that such a write left, until it has been made once more.
   std::int64_t iteration_ = 0;
   std::optional<std::string> fence_;
   std::optional<files::PrivateFolder> folder_;

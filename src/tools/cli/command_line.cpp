@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -295,6 +296,9 @@ void complain(ExitStatus status, std::string message) {
 ExitStatus run(int count, char** words) {
   if (count == 2 && std::string_view(words[1]) == node::kZygoteWord) node::run_as_zygote();
   if (count > 1 && std::string_view(words[1]) == "run") exit_when_interrupted();
+  anchor_search_paths();
+  // A bundle is started through the loader, whose name `ps` would show.
+  if (std::getenv(kLauncherVariable)) ::prctl(PR_SET_NAME, "tessel");
   // hwloc's plugins find graphics cards and such, and take longer to load than all of Tessel.
   ::setenv("HWLOC_PLUGINS_PATH", "/nonexistent", /*overwrite=*/0);
   // If a standard stream is closed, some file of ours would take its place and be printed into.

@@ -3,12 +3,14 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstring>
 #include <filesystem>
 #include <set>
 
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/files/audience.h"
 #include "base/files/originals.h"
 #include "base/files/reader.h"
 #include "base/files/temporary.h"
@@ -126,6 +128,30 @@ std::set<std::string> known_output_places(const tree::Program& program,
     places.insert(directory_of(files::entry_of(path)));
   });
   return places;
+}
+
+job::Guests guests_of_files(const tree::Program& program, const job::Job& job) {
+  job::Guests all;
+  const auto add = [&](const std::string& path) {
+    if (const auto guests = files::guests_on(path)) all[path] = *guests;
+  };
+  for (const tree::Extern& function : program.externs) {
+    if (!function.library.starts_with('/')) continue;
+    all[function.library];  // One that is only on the machines has none.
+    add(function.library);
+  }
+  tree::for_each_node<tree::Read>(program, [&](const tree::Read& read, Span) {
+    const tree::File& file = read.file;
+    if (file.name.empty()) {
+      const std::string start = files::locate(file.path[0].literal, job.input_directory).path;
+      add(file.path[0].value ? directory_of(start) : start);
+    } else if (const auto bound = files::bound_input(job.bindings, file.name)) {
+      add(files::locate(*bound).path);
+    } else {
+      std::ranges::for_each(files::files_named(file.name, job.input_directory), add);
+    }
+  });
+  return all;
 }
 
 void require_directory(const std::string& option, const std::string& path) {

@@ -28,6 +28,8 @@ std::set<std::string> known_output_places(const tree::Program& program,
                                           const std::string& directory,
                                           const files::Bindings& bindings);
 
+job::Guests guests_of_files(const tree::Program& program, const job::Job& job);
+
 /// Refuses the name of a file as the value of `option`, which is --input or --output.
 void require_directory(const std::string& option, const std::string& path);
 

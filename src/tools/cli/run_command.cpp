@@ -117,6 +117,7 @@ launch::Outcome compile_and_run(RunOptions& options, const LoadedProgram& progra
   how.formats.read_whole = request.read_whole;
   request.output_places =
       known_output_places(program.tree, request.job.output_directory, program.bindings);
+  if (!here) request.job.guests = guests_of_files(program.tree, request.job);
   request.job.executable = compiler::compile_and_build(
       program.tree, how, here ? compiler::Processors::this_machine : compiler::Processors::any);
   return launch::run(request);

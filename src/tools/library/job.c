@@ -111,6 +111,21 @@ static int is_trusted(const char* path, uid_t owner) {
          (status.st_uid == owner || status.st_uid == geteuid() || status.st_uid == 0);
 }
 
+/// Unlike the system's search, this takes no entry of PATH for the working directory.
+static const char* search_path(char path[PATH_MAX]) {
+  const char* entry = getenv("PATH");
+  for (entry = entry ? entry : "/usr/bin:/bin"; *entry; entry += *entry == ':') {
+    const int length = strcspn(entry, ":");
+    snprintf(path, PATH_MAX, "%.*s/tessel", length, entry);
+    struct stat status;
+    if (*entry == '/' && access(path, X_OK) == 0 && examine(path, &status) == 0 &&
+        !S_ISDIR(status.st_mode))
+      return path;
+    entry += length;
+  }
+  return NULL;
+}
+
 /// The command that came with this library, or else the one on PATH. A copy of the library may lie
 /// beside a stranger's `bin`.
 static const char* find_command(char path[PATH_MAX]) {
@@ -119,12 +134,12 @@ static const char* find_command(char path[PATH_MAX]) {
   struct stat own;
   if (!dladdr(kNumberTypes, &library) || !realpath(library.dli_fname, real) ||
       examine(real, &own) < 0)
-    return "tessel";
+    return search_path(path);
   const int folder = strrchr(real, '/') - real;
   snprintf(path, PATH_MAX, "%.*s/../bin", folder, real);
-  if (!is_trusted(path, own.st_uid)) return "tessel";
+  if (!is_trusted(path, own.st_uid)) return search_path(path);
   snprintf(path, PATH_MAX, "%.*s/../bin/tessel", folder, real);
-  return is_trusted(path, own.st_uid) && access(path, X_OK) == 0 ? path : "tessel";
+  return is_trusted(path, own.st_uid) && access(path, X_OK) == 0 ? path : search_path(path);
 }
 
 /// The server leads a group of its own, so a Ctrl-C that is meant for the caller leaves it alone.
@@ -146,7 +161,7 @@ static int spawn(tessel_job* job, const char** words, int socket) {
   posix_spawnattr_setflags(&attributes,
                            POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
   const int error =
-      posix_spawnp(&job->server, words[0], &actions, &attributes, (char**)words, environ);
+      posix_spawn(&job->server, words[0], &actions, &attributes, (char**)words, environ);
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   return error;
@@ -159,6 +174,7 @@ tessel_status tessel_begin_start(tessel_job* job, const char* program, const cha
   char path[PATH_MAX];
   const char* words[count + 4];
   words[0] = find_command(path);
+  if (!words[0]) return fail(job, TESSEL_TROUBLE, "cannot start tessel: %s", strerror(ENOENT));
   words[1] = "serve";
   words[2] = program;
   for (int i = 0; i <= count; ++i) words[3 + i] = i < count ? options[i] : NULL;

@@ -1,0 +1,11 @@
+# A job succeeded although its output had been overwritten
+
+**Showed.** Another run wrote `u.npy` after the job had, and the job ended with 0 and the other's values in its output. Only running it again noticed.
+
+**Cause.** At the end only the outputs written while the submitter was away were compared with their hashes.
+
+**Fix.** So are all that were written before the last iteration. One that holds other values gives status 75, and is left as it is. One that has been moved away does not, since users do that to make room.
+
+**Cost.** The submitter reads those outputs once more at the end of a job that saves.
+
+**Test.** `test_a_job_does_not_succeed_with_anothers_values_in_its_output` in `tests/files/test_deliveries.py`.
