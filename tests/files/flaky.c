@@ -9,6 +9,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -16,6 +17,10 @@
 
 static int fails(const char* path) {
   static int seen;
+#ifdef SANDBOX  // Only in the HDF5 library's process, since its worker would fail first.
+  char name[16];
+  if (prctl(PR_GET_NAME, name) < 0 || strcmp(name, "tessel-sandbox") != 0) return 0;
+#endif
   if (!strstr(path, getenv("PART")) || ++seen != atoi(getenv("NTH"))) return 0;
   close(creat(getenv("FAILED"), 0600));
   errno = EIO;

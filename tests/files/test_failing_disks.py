@@ -10,12 +10,13 @@ import pytest
 import scipy.sparse
 import segyio
 from test_changed_files import build_library
+from test_programs import save_hdf5
 
 
 def with_each_failure(tessel, calls, part, *arguments):
     """The results of the command, if its first call of that kind on a path that holds `part` fails, if its second does..."""
     library, failed = tessel.directory / "flaky.so", tessel.directory / "failed"
-    build_library(library, Path(__file__).with_name("flaky.c").read_text(), "-D" + calls)
+    build_library(library, Path(__file__).with_name("flaky.c").read_text(), *("-D" + name for name in calls.split()))
     for nth in itertools.count(1):
         result = tessel("run", *arguments, status=None, env={"LD_PRELOAD": str(library), "PART": part, "NTH": str(nth), "FAILED": str(failed)})
         if not failed.exists():
@@ -46,10 +47,10 @@ def test_the_pieces_of_a_copy_stay_if_it_cannot_be_seen(tessel, tmp_path, calls,
             assert (file["t"][()] == 2).all()
 
 
-@pytest.mark.parametrize("calls, name", [("STREAMS", "x.sgy"), ("STREAMS", "x.npz"), ("LOOKS", "x.npy")])
+@pytest.mark.parametrize("calls, name", [("STREAMS", "x.sgy"), ("STREAMS", "x.npz"), ("LOOKS", "x.npy"), ("LOOKS SANDBOX", "x.h5")])
 def test_an_input_that_the_disk_fails_to_give_is_not_called_wrong(tessel, tmp_path, calls, name):
     cube = np.ones((2, 2, 3), "f4")
-    save = {"x.sgy": segyio.tools.from_array, "x.npy": np.save,
+    save = {"x.sgy": segyio.tools.from_array, "x.npy": np.save, "x.h5": save_hdf5,
             "x.npz": lambda path, cube: scipy.sparse.save_npz(path, scipy.sparse.coo_matrix(cube.reshape(2, 6)))}
     save[name](str(tmp_path / name), cube)
     for result in with_each_failure(tessel, calls, name, tessel.write("input x: [0..2, 0..2, 0..3] f32\nprint sum(x)"), "-n", 1):

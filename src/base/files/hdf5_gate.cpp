@@ -113,6 +113,16 @@ ssize_t read_for_library(int file, void* into, std::size_t bytes, off_t offset) 
   return -1;
 }
 
+/// It tells of this failure without its cause, so the file would be blamed.
+int examine_for_library(const char* path, struct stat* status) {
+  try {
+    if (const auto found = status_if_present(path, LastLink::kept)) return *status = *found, 0;
+  } catch (const WorldError&) {
+    note_refusal();
+  }
+  return -1;
+}
+
 /// The value of a variable of the library's, in which a leading ${ORIGIN} is the file's directory.
 std::string prefix_from(const char* variable, const fs::path& directory) {
   constexpr std::string_view kOrigin = "${ORIGIN}";
@@ -173,6 +183,7 @@ bool redirect(void* library, const std::set<std::string_view>& names, void* repl
 
 void install(void* library) {
   redirect(library, {"pread", "pread64"}, reinterpret_cast<void*>(read_for_library));
+  redirect(library, {"lstat", "lstat64"}, reinterpret_cast<void*>(examine_for_library));
   if (!redirect(library, {"open", "open64", "__open_2", "__open64_2"},
                 reinterpret_cast<void*>(open_for_library)))
     throw Malformed("this build of the HDF5 library cannot be kept from opening other files");
