@@ -1,5 +1,6 @@
-// Lets a test pace a job and strike at an exact moment. It is both the library of the test programs'
-// `extern fn`s and preloaded into nodes, and is steered by files in the directory $SABOTEUR:
+// Lets a test pace a job and strike at an exact moment. It is both the library of the test
+// programs' `extern fn`s and preloaded into nodes, and is steered by files in the directory
+// $SABOTEUR:
 //
 //   slow    while it exists, iterations slow down and never reach the last
 //   drag    "PART": each sync of a file with PART in its path takes two seconds
@@ -96,7 +97,8 @@ static void drag(int file) {
   int fields = fscanf(order, "%255s", part);
   fclose(order);
   snprintf(link, sizeof link, "/proc/self/fd/%d", file);
-  if (fields == 1 && readlink(link, target, sizeof target - 1) > 0 && strstr(target, part)) sleep(2);
+  if (fields == 1 && readlink(link, target, sizeof target - 1) > 0 && strstr(target, part))
+    sleep(2);
 }
 
 int fdatasync(int file) {
@@ -106,6 +108,13 @@ int fdatasync(int file) {
 }
 
 int rename(const char* from, const char* to) {
-  spring("rename", to);
+  // The folder may be named by its descriptor.
+  char folder[PATH_MAX], path[2 * PATH_MAX];
+  snprintf(path, sizeof path, "%s", to);
+  char* slash = strrchr(path, '/');
+  if (slash) *slash = 0;
+  const int is_resolved = slash && strncmp(to, "/proc/self/fd/", 14) == 0 && realpath(path, folder);
+  if (is_resolved) snprintf(path, sizeof path, "%s%s", folder, strrchr(to, '/'));
+  spring("rename", is_resolved ? path : to);
   return REAL(rename)(from, to);
 }
