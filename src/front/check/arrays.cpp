@@ -41,10 +41,7 @@ bool is_reshaped(const Syntax& read) {
 
 BorderRule border_like(Context& context, const Syntax& model, const Type& element) {
   const ArrayView array = as_array(context, check_entity(context, model), model.span);
-  BorderRule border = context.arrays[array.id].border;
-  if (border.is_computed())
-    throw Mistake("bad-border", model.span, "only a border that is a plain number can be copied")
-        .help("give this array's border as a number, or `clamp`, `wrap` or `reflect`");
+  BorderRule border = border_of(context, array.id, model.span);
   if (border.value)
     border.value = coerce(context, with_span(*border.value, model.span), element, "the border");
   return border;
@@ -123,6 +120,15 @@ BorderRule check_border(Context& context, const syntax::TypeExpr& array, const T
   return {Border::constant, std::move(value)};
 }
 
+BorderRule border_of(const Context& context, ArrayId array, Span span) {
+  const ArrayFacts& facts = context.arrays[array];
+  if (!facts.border.is_computed()) return facts.border;
+  std::vector<Expr> outside;
+  for (int d = 0; d < facts.region.rank(); ++d)
+    outside.push_back(builtin(Builtin::range_end, Type::integer(), {axis(facts.region.box, d)}));
+  return {Border::constant, element_at(context, array, std::move(outside), span)};
+}
+
 std::string border_key(Context& context, const BorderRule& border) {
   if (!border.value) return std::to_string(int(border.kind));
   return border.value->op == Op::literal
@@ -181,6 +187,12 @@ Expr check_shift(Context& context, const Syntax& written) {
   const bool again = earlier && earlier->op == Op::element && !is_reshaped(shifted);
   const ArrayView array =
       again ? ArrayView{ArrayId(earlier->id)} : as_array(context, entity, shifted.span);
+  if (context.arrays[array.id].has_holes)
+    throw Mistake("not-an-array", shifted.span,
+                  "{} is declared under a mask, so other indices may have no value of it",
+                  quote(context, shifted.span))
+        .see(context.program.arrays[array.id].span, "declared here")
+        .help("declare it as an array before the block");
   // In a domain that is still open, the array gives the direction its index.
   if (!again && !context.domains.empty() && !context.domains.back().region)
     implicit_subscripts(context, array, shifted.span);

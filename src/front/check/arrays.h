@@ -19,6 +19,9 @@ ArrayId declare_array(Context& context, const syntax::Name& name, const syntax::
                       const Region& region);
 
 BorderRule check_border(Context& context, const syntax::TypeExpr& array, const Type& element);
+/// The array's border, for another to have. What a value was computed from may have changed, or be
+/// out of sight, so such a value is read from beyond the array's end.
+BorderRule border_of(const Context& context, ArrayId array, Span span);
 /// Equal for borders that are the same, unless their values are computed.
 std::string border_key(Context& context, const BorderRule& border);
 

@@ -61,9 +61,8 @@ void require_in_place(const Context& context, const syntax::Parameter& parameter
       .help("copy this into such an array first");
 }
 
-BorderRule converted_border(Context& context, ArrayId array, const Type& element) {
-  BorderRule border = context.arrays[array].border;
-  if (border.is_computed()) return {};
+BorderRule converted_border(Context& context, ArrayId array, const Type& element, Span span) {
+  BorderRule border = border_of(context, array, span);
   if (border.value && converts_implicitly(border.value->type, element))
     border.value = convert(context, std::move(*border.value), element);
   return border;
@@ -93,7 +92,7 @@ ArrayView bind_array(Context& context, const Signature& signature,
   // An array that is only converted keeps its border, and the word `sparse`.
   Storage storage = parameter.type.storage;
   if (view && !view->shape) {
-    if (!parameter.type.border) border = converted_border(context, view->id, element);
+    if (!parameter.type.border) border = converted_border(context, view->id, element, argument->span);
     if (context.program.arrays[view->id].storage == Storage::sparse) storage = Storage::sparse;
   }
   const ArrayId copy =
@@ -179,10 +178,9 @@ void copy_if_also_changed(Context& context, const Signature& signature, CallBind
   for (std::size_t i = 0; i < binding.arguments.size(); ++i) {
     ArrayView* view = std::get_if<ArrayView>(&binding.arguments[i]);
     if (!view || signature.parameters[i]->inout || !changed.contains(view->id)) continue;
-    const ArrayFacts facts = context.arrays[view->id];
-    if (facts.border.is_computed()) continue;  // Is reported later.
+    const Region region = context.arrays[view->id].region;
     const ArrayId copy =
-        declare_array(context, {"", use}, element_type(context, *view), facts.region, facts.border,
+        declare_array(context, {"", use}, element_type(context, *view), region, border_of(context, view->id, use),
                       context.program.arrays[view->id].storage);
     fill_array(context, copy, {*view, {}, use});
     view->id = copy;

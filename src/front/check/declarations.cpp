@@ -32,6 +32,12 @@ void name_array(Context& context, const syntax::Name& name, ArrayId array, Kind 
   declare(context, name, ArrayView{array});
 }
 
+/// Names a block's value, which is the `element` of a hidden array.
+void name_element(Context& context, const syntax::Name& name, Expr element) {
+  context.arrays[ArrayId(element.id)].has_holes = !context.domains.back().mask.empty();
+  declare(context, name, std::move(element), Role::per_element);
+}
+
 /// Outside a prefix, a value that differs by element makes an array. Inside one it stays a value.
 enum class Placement { anywhere, under_prefix, whole_array };
 
@@ -57,7 +63,7 @@ void name_value(Context& context, const syntax::Name& name, Expr value, Kind kin
   const ArrayId array(element.id);
   if (placement == Placement::whole_array) return name_array(context, name, array, kind);
   if (kind == Kind::let) context.arrays[array].access = ArrayFacts::Access::constant;
-  declare(context, name, std::move(element), Role::per_element);
+  name_element(context, name, std::move(element));
 }
 
 void bind_pattern(Context& context, const Syntax& pattern, Expr value, Kind kind,
@@ -126,7 +132,7 @@ void declare_zeros(Context& context, const syntax::Name& name, const Type& type,
   if (placement == Placement::under_prefix) {
     const Domain& domain = context.domains.back();
     const ArrayId array = declare_array(context, name, type, *domain.region);
-    return declare(context, name, element_at(context, array, domain, name.span), Role::per_element);
+    return name_element(context, name, element_at(context, array, domain, name.span));
   }
   const VariableId variable = new_variable(context, name, type, Origin::variable);
   emit(context, tree::Declare{variable}, name.span);
