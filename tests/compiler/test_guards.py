@@ -97,6 +97,17 @@ print sum(B)""",
     "product under a false mask": SPARSE + """[R] z = -1
 [i in R, k in R where x[i] < 0] B = sum[j in R](A[i, j] * A[k, z[j]])
 print sum(B)""",
+    "reductions under an if under a mask": """[R where x > 5] y = if zero > 0 then sum[R](x div zero) + sum[j in 0..9 div zero](j) else 1
+[R] y += if zero == 0 or x > 5 then 1 else x[zero - 2..zero + 2][0]
+[R where x > 5] y += if zero > 0 then sum[R per x + 1](x) + scan sum(x div zero) else 1
+print sum[R where x > 5](if zero > 0 then max[R](x[x + 1]) else 1)""",
+    "reductions under a mask's later condition": """[R where x > 5 and zero > 0] y = sum[R per x + 1](x)
+[R where x > 5 and zero > 0 and 9 div zero > 1] y = scan sum(x div zero)""",
+    "reductions under a test of an element": """[R] y = if x[0] > 0 then sum[R](x div x[0]) + sum[0..101](x) else 1
+[i in R where x > 5] y += if x[0] > 0 then sum[j in 0..9 div x[0]](x[j] * i) else 1
+[i in R] y += if x[0] > 0 then histogram(20000, 0, 1)[0..101](x)[i] else 1
+[R] y += if x[1] > 0 then sum[R](x div x[1]) else 1""",
+    "reduction beyond its array beside nonzeros": SPARSE + "B = if zero > 0 then A * sum[0..101](x) else A\nprint sum(B)",
 }
 for own in OWN:
     GUARDED |= {

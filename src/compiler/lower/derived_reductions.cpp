@@ -352,7 +352,7 @@ bool finalize_needs_guard(const Builder& builder, const tree::Reduce& use) {
 std::optional<Expr> lower_with_guarded_finalize(Builder& builder, const Expr& expr,
                                                 const Site& site) {
   const bool is_whole = !uses(expr, site.space.indices);
-  const Expr guard = is_whole ? uniform_guard(site) : site.guard;
+  const Expr guard = is_whole ? uniform_guard(builder, site) : site.guard;
   if (constant_of(guard) == 1 || !finalize_needs_guard(builder, expr.reduce[0]))
     return std::nullopt;
 

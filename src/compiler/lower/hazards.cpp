@@ -274,6 +274,14 @@ bool may_stray(const Builder& builder, const Expr& expr, const Space& space) {
   });
 }
 
+bool reduction_may_fail(Builder& builder, const Expr& reduce) {
+  return !is_safe_anywhere(builder, reduce) || contains(reduce, [&](const Expr& part) {
+    return part.op == Op::reduce &&
+           (names_array(part.reduce[0].domain.region) ||
+            may_stray(builder, part, lower_space(builder, part.reduce[0].domain)));
+  });
+}
+
 Expr lower_hazard_test(Builder& builder, const std::vector<Expr>& hazards, const Space& space) {
   std::vector<Expr> all;
   for (const Expr& hazard : hazards) {

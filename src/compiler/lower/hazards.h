@@ -40,6 +40,8 @@ bool is_safe_anywhere(const Builder& builder, const Expr& hazard);
 
 /// Whether some index of the space might take an element outside an array that has no border.
 bool may_stray(const Builder& builder, const Expr& expr, const Space& space);
+/// Whether computing a reduction might be an error, also by reading outside an array.
+bool reduction_may_fail(Builder& builder, const Expr& reduce);
 
 /// Emits what finds whether no hazard holds anywhere in the space, and returns that bool. Each
 /// costs a pass over the dimensions that it follows, and they share a round.

@@ -55,7 +55,7 @@ class ReduceQuery : public ReducePattern {
       return (wanted || (has_pattern() && outer_.space.indices.size() > 1)) && !outer_.is_guarded();
     if (!has_pattern() || kept_ != outer_.space.indices.size()) return false;
     // It is computed before its statement, so only the guard's uniform part can protect it.
-    if (!same(uniform_guard(outer_), outer_.guard) && may_read_outside()) return false;
+    if (!same(uniform_guard(builder_, outer_), outer_.guard) && may_read_outside()) return false;
     return wanted || (kept_ > 1 && leaves_of(*pattern_).size() > 1 && binds_results(*pattern_));
   }
 
@@ -83,7 +83,7 @@ class ReduceQuery : public ReducePattern {
     };
     const Expr is_needed = !sparse_result && kept_ > 0 && !may_stray_ && may_read_outside()
                                ? lower_guard_anywhere(builder_, outer_)
-                               : uniform_guard(outer_);
+                               : uniform_guard(builder_, outer_);
     if (constant_of(is_needed) == 1) return compute(), result_;
     const auto leave_zeros = [&] {
       if (sparse_result) builder_.emit(Clear{array_of(result_)});

@@ -80,7 +80,7 @@ std::optional<Expr> lower_moving_elements(Builder& builder, const Expr& expr, co
   if (constant_of(pays) == 0) return std::nullopt;  // Then it can still share its round.
   return lower_either(builder, expr, site, pays, [&] {
     if (!go_to_one) return lower_as_one_sweep(builder, expr, site, WholeRuns::on_every_worker);
-    const Site one{builder.space_of_one(), uniform_guard(site)};
+    const Site one{builder.space_of_one(), uniform_guard(builder, site)};
     Expr result = lower_as_one_sweep(builder, expr, one, WholeRuns::as_one_line);
     result.operands = {integer(0)};
     return lower_single_element(builder, std::move(result));
@@ -91,7 +91,7 @@ std::optional<Expr> lower_moving_elements(Builder& builder, const Expr& expr, co
 std::optional<Expr> lower_moving_keyed_rows(Builder& builder, Expr expr, const Site& site,
                                             int leading) {
   tree::Reduce& reduce = expr.reduce[0];
-  Site keys{{{}, builder.region(lower_value(builder, reduce.key_region[0]))}, uniform_guard(site)};
+  Site keys{{{}, builder.region(lower_value(builder, reduce.key_region[0]))}, uniform_guard(builder, site)};
   std::vector<std::pair<Region, int>> changing;
   for (const int k : keys_along_rows(builder, reduce, leading))
     changing.emplace_back(keys.space.region, k);

@@ -10,6 +10,7 @@
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/ir/walk.h"
 #include "compiler/lower/derived_reductions.h"
+#include "compiler/lower/hazards.h"
 #include "compiler/lower/inner_reductions.h"
 #include "compiler/lower/loop_order.h"
 #include "compiler/lower/patterns.h"
@@ -67,7 +68,7 @@ class ReduceLowering {
   void begin(const tree::Reduce& written) {
     id_ = add_use(written, expr_.span);
     site_.guard =
-        reduce_.form == Form::fold && !kept_.empty() ? outer_.guard : uniform_guard(outer_);
+        reduce_.form == Form::fold && !kept_.empty() ? outer_.guard : uniform_guard(builder_, outer_);
     if (reduce_.form != Form::keyed && (reduce_.form != Form::fold || !kept_.empty()))
       site_.guard = both(site_.guard, has_results_);
     site_ = masked(builder_, site_, written.domain);
@@ -355,14 +356,21 @@ class ReduceLowering {
   std::vector<Expr> inputs_;
 };
 
-/// A reduction that all indices share is computed once, under the uniform part of their guard. Its
-/// error may then be reported needlessly; but if it could do harm, that part must say if it is
-/// wanted.
-Site with_exact_guard(Builder& builder, const Expr& expr, const Site& site) {
-  if (uses(expr, site.space.indices) || same(uniform_guard(site), site.guard) ||
-      !EffectAnalysis(builder.program).of(expr).may_do_harm())
-    return site;
-  return {site.space, both(lower_guard_anywhere(builder, site), site.guard)};
+/// What all indices share of a reduction is computed once, under the uniform part of their guard.
+/// If it can fail, that part must have all the conditions that they share too. Its error may still
+/// be reported where no index wants it; but if it could do harm, that part must say if any does.
+Site with_fuller_guard(Builder& builder, const Expr& expr, const Site& site) {
+  const Expr uniform = uniform_guard(builder, site), dear = dear_conditions(builder, site);
+  if (same(uniform, site.guard)) return site;
+  const auto is_harmful = [&](const Expr& part) {
+    return EffectAnalysis(builder.program).of(part).may_do_harm();
+  };
+  const auto knowing = [&](const Site& asked) {
+    return Site{site.space, both(lower_guard_anywhere(builder, asked), site.guard)};
+  };
+  if (!uses(expr, site.space.indices) && is_harmful(expr)) return knowing(site);
+  if (constant_of(dear) == 1 || !reduction_may_fail(builder, expr)) return site;
+  return knowing(is_harmful(dear) ? site : Site{builder.space_of_one(), both(uniform, dear)});
 }
 
 /// A reduction's bounds and parameters are computed once, before any guard is. So those that need
@@ -372,7 +380,7 @@ Expr with_guarded_settings(Builder& builder, Expr expr, const Site& site) {
   for (Expr* setting : settings_to_guard(builder, expr.reduce[0])) {
     const Expr is_wanted = EffectAnalysis(builder.program).of(*setting).may_do_harm()
                                ? lower_guard_anywhere(builder, site)
-                               : uniform_guard(site);
+                               : uniform_guard(builder, site);
     if (constant_of(is_wanted) != 1) *setting = select(is_wanted, *setting, zero(setting->type));
   }
   return expr;
@@ -381,7 +389,7 @@ Expr with_guarded_settings(Builder& builder, Expr expr, const Site& site) {
 /// A bool: whether the reduction runs at all. A scan or one by key does, even if its statement then
 /// stores none of its results.
 Expr lower_is_wanted(Builder& builder, Form form, const Site& site) {
-  if (form != Form::fold) return uniform_guard(site);
+  if (form != Form::fold) return uniform_guard(builder, site);
   Expr is_wanted = lower_guard_anywhere(builder, site);
   for (int d = 0; d < std::ssize(site.space.indices); ++d)
     is_wanted = both(is_wanted, apply(Op::less, Type::boolean(),
@@ -398,8 +406,8 @@ Expr lower_reduce(Builder& builder, const Expr& written, const Site& outer) {
     return lower_reduce(builder, with_switch(builder, written, is_wanted),
                         {outer.space, both(is_wanted, outer.guard)});
   }
-  const Expr expr = with_guarded_settings(builder, written, outer);
-  const Site site = with_exact_guard(builder, expr, outer);
+  const Site site = with_fuller_guard(builder, written, outer);
+  const Expr expr = with_guarded_settings(builder, written, site);
   if (auto guarded = lower_with_guarded_finalize(builder, expr, site)) return std::move(*guarded);
   if (auto product = lower_plain_product(builder, expr, site)) return std::move(*product);
   if (auto terms = written_out(builder, expr, site)) return lower_value(builder, *terms, site);
@@ -421,7 +429,10 @@ std::optional<Expr> lower_spread_element(Builder& builder, const Expr& expr, con
     return std::nullopt;
   const auto strand = spreadable_result(builder.program.source, whole.reduce[0].reduction);
   if (!strand || strand->shape.size() != read.subscripts.size()) return std::nullopt;
-  const ArrayId parts = ReduceLowering(builder, whole, site).spread(*strand);
+  const Site guarded = with_fuller_guard(builder, whole, site);
+  const ArrayId parts =
+      ReduceLowering(builder, with_guarded_settings(builder, whole, guarded), guarded)
+          .spread(*strand);
   return lower_value(builder, element(builder.program, parts, read.subscripts, expr.span), site);
 }
 

@@ -6,6 +6,7 @@
 #include "compiler/ir/effects.h"
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/ir/walk.h"
+#include "compiler/lower/hazards.h"
 #include "compiler/lower/patterns.h"
 #include "compiler/lower/values.h"
 
@@ -104,7 +105,7 @@ bool TraversalLowering::accept(const Expr& expr, bool guarded, bool is_inner) {
   if (expr.op == Op::element) return accept_element(expr, guarded);
   if (expr.op == Op::reduce)
     return !is_inner && expr.reduce[0].form == tree::Reduce::Form::fold &&
-           (is_shared_by_entries(expr) ? !guarded || has_plain_subscripts(expr)
+           (is_shared_by_entries(expr) ? !guarded || !reduction_may_fail(builder_, expr)
                                        : accept_inner(expr.reduce[0], guarded));
   for (std::size_t i = 0; i < expr.operands.size(); ++i)
     if (!accept(expr.operands[i], guarded || (is_lazy(expr) && i > 0), is_inner)) return false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "compiler/ir/effects.h"
 #include "compiler/lower/hazards.h"
 
 namespace tessel::lower {
@@ -36,6 +37,36 @@ Expr lower_lazy(Builder& builder, Expr lazy, const Site& site) {
   return lazy;
 }
 
+/// Sorts those of a guard's conditions that are the same at every index.
+class SharedConditions {
+ public:
+  SharedConditions(const Builder& builder, const Site& site) : builder_(builder), site_(site) {
+    add(site.guard, true);
+  }
+
+  Expr cheap = boolean(true), dear = boolean(true);
+
+ private:
+  void add(const Expr& test, bool outcome) {
+    if (test.op == Op::logical_not) return add(test.operands[0], !outcome);
+    if (test.op == (outcome ? Op::logical_and : Op::logical_or)) {
+      for (const Expr& operand : test.operands) add(operand, outcome);
+    } else if (uses(test, site_.space.indices)) {
+      is_leading_ = false;
+    } else {
+      const bool is_cheap =
+          !names_array(test) && (is_leading_ || !needs_guard(builder_.program, test));
+      is_leading_ &= is_cheap;
+      Expr& all = is_cheap ? cheap : dear;
+      all = both(std::move(all), outcome ? test : negation(test));
+    }
+  }
+
+  const Builder& builder_;
+  const Site& site_;
+  bool is_leading_ = true;  // All that could protect the next condition is in `cheap`.
+};
+
 }  // namespace
 
 Expr lower_value(Builder& builder, Expr expr, const Site& site) {
@@ -53,15 +84,17 @@ Expr lower_value(Builder& builder, Expr expr, const Site& site) {
                           : lower_element(builder, std::move(expr), site);
 }
 
-Expr uniform_guard(const Site& site) {
-  const Expr& guard = site.guard;
-  if (!uses(guard, site.space.indices) && !names_array(guard)) return guard;
-  return guard.op == Op::logical_and ? uniform_guard({site.space, guard.operands[0]})
-                                     : boolean(true);
+Expr uniform_guard(const Builder& builder, const Site& site) {
+  if (!uses(site.guard, site.space.indices) && !names_array(site.guard)) return site.guard;
+  return SharedConditions(builder, site).cheap;
+}
+
+Expr dear_conditions(const Builder& builder, const Site& site) {
+  return SharedConditions(builder, site).dear;
 }
 
 Expr lower_guard_anywhere(Builder& builder, const Site& site) {
-  if (same(uniform_guard(site), site.guard)) return site.guard;
+  if (same(uniform_guard(builder, site), site.guard)) return site.guard;
   const ArrayId mask = builder.materialise("a mask", site.space, site.guard);
   const Expr nowhere = lower_hazard_test(builder, {builder.at_index(mask, site.space)}, site.space);
   return builder.read(builder.hold(negation(nowhere)));

@@ -76,7 +76,8 @@ bool Interpreter::may_be(bool wanted, const Expr& condition, const tree::Domain&
   if (std::ranges::none_of(domain.indices, varies)) return holds(condition) == wanted;
   if (condition.op == tree::Op::logical_not) return may_be(!wanted, condition.operands[0], domain);
   if (condition.op != (wanted ? tree::Op::logical_and : tree::Op::logical_or)) return true;
-  return may_be(wanted, condition.operands[0], domain);
+  return std::ranges::all_of(condition.operands,
+                             [&](const Expr& part) { return may_be(wanted, part, domain); });
 }
 
 void Interpreter::reduce_ahead(const Expr& expr, const tree::Domain& domain) {
