@@ -165,11 +165,20 @@ std::vector<TableExtent> extents_of(const Expr& element) {
 
 void add_extent(Expr& table, TableExtent extent) { table.value.push_back(std::byte(extent)); }
 
+static bool same(const tree::Reduce& left, const tree::Reduce& right) {
+  return left.form == right.form && left.reduction == right.reduction &&
+         left.domain.indices == right.domain.indices &&
+         same(left.domain.region, right.domain.region) &&
+         same(left.domain.mask, right.domain.mask) && same(left.parameters, right.parameters) &&
+         same(left.inputs, right.inputs) && same(left.keys, right.keys) &&
+         same(left.key_region, right.key_region) && same(left.at, right.at);
+}
+
 bool same(const Expr& left, const Expr& right) {
-  return left.op == right.op && left.op != Op::reduce && left.id == right.id &&
-         left.value == right.value && left.builtin == right.builtin &&
-         left.message == right.message && left.type == right.type &&
-         same(left.operands, right.operands);
+  return left.op == right.op && left.id == right.id && left.value == right.value &&
+         left.builtin == right.builtin && left.message == right.message &&
+         left.type == right.type && same(left.operands, right.operands) &&
+         (left.op != Op::reduce || same(left.reduce[0], right.reduce[0]));
 }
 
 bool same(const std::vector<Expr>& left, const std::vector<Expr>& right) {
