@@ -76,6 +76,17 @@ bool check_uniform_loop(Context& context, const syntax::Loop& written, Span span
   return !facts.diverges;
 }
 
+/// A loop that ends only by what its stores do would never end under a mask that holds nowhere.
+void skip_last_loop_if_no_index_is_left(Context& context, Span span) {
+  const auto* loop = std::get_if<tree::Loop>(&context.out->back().node);
+  if (!loop || loop->counter || context.domains.empty() || context.domains.back().mask.empty())
+    return;
+  tree::Block last{std::move(context.out->back())};
+  context.out->pop_back();
+  Expr anywhere = fold_with_library(context, "any", context.domains.back(), {boolean(true)}, span);
+  emit(context, tree::If{std::move(anywhere), std::move(last)}, span);
+}
+
 /// Counts trips for all indices together, and names each index's own counter. Gives the condition
 /// on which an index has a trip left.
 Expr count_trips(Context& context, const syntax::Loop::Counter& written, const Expr& own_range,
@@ -141,7 +152,10 @@ void check_loop(Context& context, const syntax::Loop& written, Span span) {
   const std::size_t failures = context.failures, emitted = context.out->size();
   const bool is_uniform = check_uniform_loop(context, written, span);
   if (context.failures != failures) return;
-  if (is_uniform) return outline_last_loop_if_it_pays(context, span);
+  if (is_uniform) {
+    outline_last_loop_if_it_pays(context, span);
+    return skip_last_loop_if_no_index_is_left(context, span);
+  }
   context.out->resize(emitted);
   before.roll_back(context);
   check_divergent_loop(context, written, span);

@@ -1,0 +1,11 @@
+# A `while` under an empty mask never ended
+
+**Showed.** `[Line where a > 100] { while max(b) < 3 { b += 1 } }` ran for ever if no element was over 100. So did such a loop under an `if` that no index takes.
+
+**Cause.** A loop whose condition is one value ran whatever the mask, while its stores obeyed it.
+
+**Fix.** Under a mask, a loop without a range stands under a test that the mask holds somewhere, as a `print` does.
+
+**Cost.** One round before such a loop.
+
+**Test.** `tests/language/prefixes/loop_that_no_index_enters.tsl`.
