@@ -91,7 +91,8 @@ std::optional<Expr> lower_moving_elements(Builder& builder, const Expr& expr, co
 std::optional<Expr> lower_moving_keyed_rows(Builder& builder, Expr expr, const Site& site,
                                             int leading) {
   tree::Reduce& reduce = expr.reduce[0];
-  Site keys{{{}, builder.region(lower_value(builder, reduce.key_region[0]))}, uniform_guard(builder, site)};
+  Site keys{{{}, builder.region(lower_value(builder, reduce.key_region[0]))},
+            uniform_guard(builder, site)};
   std::vector<std::pair<Region, int>> changing;
   for (const int k : keys_along_rows(builder, reduce, leading))
     changing.emplace_back(keys.space.region, k);

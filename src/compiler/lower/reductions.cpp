@@ -67,8 +67,8 @@ class ReduceLowering {
 
   void begin(const tree::Reduce& written) {
     id_ = add_use(written, expr_.span);
-    site_.guard =
-        reduce_.form == Form::fold && !kept_.empty() ? outer_.guard : uniform_guard(builder_, outer_);
+    site_.guard = reduce_.form == Form::fold && !kept_.empty() ? outer_.guard
+                                                               : uniform_guard(builder_, outer_);
     if (reduce_.form != Form::keyed && (reduce_.form != Form::fold || !kept_.empty()))
       site_.guard = both(site_.guard, has_results_);
     site_ = masked(builder_, site_, written.domain);

@@ -22,8 +22,8 @@ Space lower_space(Builder& builder, const tree::Domain& domain);
 
 /// Narrows the site by the domain's mask.
 Site masked(Builder& builder, Site site, const tree::Domain& domain);
-/// Those of the guard's conditions that are the same at every index, and that scalar code can safely
-/// evaluate. They keep `if n > 0 then sum[R](x div n) else 0` from failing.
+/// Those of the guard's conditions that are the same at every index, and that scalar code can
+/// safely evaluate. They keep `if n > 0 then sum[R](x div n) else 0` from failing.
 Expr uniform_guard(const Builder& builder, const Site& site);
 /// The others that are the same at every index, such as `x[0] > 0`. To know them costs a round.
 Expr dear_conditions(const Builder& builder, const Site& site);

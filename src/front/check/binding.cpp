@@ -92,7 +92,8 @@ ArrayView bind_array(Context& context, const Signature& signature,
   // An array that is only converted keeps its border, and the word `sparse`.
   Storage storage = parameter.type.storage;
   if (view && !view->shape) {
-    if (!parameter.type.border) border = converted_border(context, view->id, element, argument->span);
+    if (!parameter.type.border)
+      border = converted_border(context, view->id, element, argument->span);
     if (context.program.arrays[view->id].storage == Storage::sparse) storage = Storage::sparse;
   }
   const ArrayId copy =
@@ -180,8 +181,8 @@ void copy_if_also_changed(Context& context, const Signature& signature, CallBind
     if (!view || signature.parameters[i]->inout || !changed.contains(view->id)) continue;
     const Region region = context.arrays[view->id].region;
     const ArrayId copy =
-        declare_array(context, {"", use}, element_type(context, *view), region, border_of(context, view->id, use),
-                      context.program.arrays[view->id].storage);
+        declare_array(context, {"", use}, element_type(context, *view), region,
+                      border_of(context, view->id, use), context.program.arrays[view->id].storage);
     fill_array(context, copy, {*view, {}, use});
     view->id = copy;
   }
