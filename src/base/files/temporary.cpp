@@ -231,22 +231,21 @@ Temporary::Temporary(const std::string& path, bool anonymous, const std::string&
   create_named();
 }
 
-/// Whatever has since been done to the folders on its path.
+/// For giving names: whatever has since been done to the path, nothing is replaced elsewhere.
 std::string Temporary::in_folder(const std::string& path) const {
   return path_to(folder_) + "/" + name_of(path);
 }
 
 void Temporary::create_named() {
   path_ = hidden_;
-  const int number =
-      open(in_folder(hidden_).c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, first_mode());
+  const int number = open(hidden_.c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, first_mode());
   if (number < 0) cannot_write(target_, errno);
   file_ = FileDescriptor(number, target_);
   struct flock lock = sign_of_life();
   fcntl(number, F_OFD_SETLK, &lock);
 }
 
-Temporary::~Temporary() { unlink(in_folder(hidden_).c_str()); }
+Temporary::~Temporary() { unlink(hidden_.c_str()); }
 
 void Temporary::expect_allowed(const std::string& path) {
   expect_no_bait(directory_of(target_of(path)));
