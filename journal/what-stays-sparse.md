@@ -66,6 +66,21 @@ We had meant to scan a copy on every process. But a large state's `finalize` is 
 A sum over a window too long to write out is turned round (`lower/windows.cpp`): each entry goes to the results that it reaches, as a keyed sum with a sparse result. Since each term is
 listed, that is done only under one entry in 256 cells, and in 8 times the window. A window of 401 on 10^12 cells takes 0.19 s. A short window inside another reduction is written out.
 
+## Sizes overrule the form
+The form of the stores cannot tell a wave from a few scattered hits, nor a history from a matrix built by rows. Testing at run time in every program would end the fusion of every wave. So the command
+works out sizes at launch (`interpret/foresight.cpp`), and the plan depends on them only through two sets of arrays, which are empty for most programs. A job keeps its sets when it resumes.
+
+| An array is | From | It starts sparse if |
+|---|---|---|
+| large | 2^24 elements | its stores reach at most one element in 32, no loop reads it as it builds it, and it feeds no field |
+| vast | 8 GiB on each tile | no statement is sure to fill it |
+
+Vastness goes by tiles, so a wave of 10^12 cells on 60,000 processes compiles as it did. Either kind becomes dense once over one element in 32 is not zero. That test is of the exact count, so it does not
+depend on when waiting stores were sorted in; two cheaper bounds nearly always spare the sort. One step, `TestRoom`, asks it for every store that visits all its indices.
+
+A sweep that lists stores has a **support** (`plan/support.h`): the integer part of its mask and branches, which the runtime evaluates on boxes by interval arithmetic, halving as it goes. An overflow makes an
+interval unbounded, and a box in which anything might fail is run. Rewriting over the offset would have served only bands of one width.
+
 ## What still visits every index, or moves too much
 `explain` warns of the first three, if they are a large share of the program's time.
 - These take the time of every index, but only the entries' memory: a mask or key that is any other formula of all the indices, such as `i * j % 3`; a reduction
@@ -75,7 +90,8 @@ listed, that is done only under one entry in 256 cells, and in 8 times the windo
   statement's mask, or with a stride, as in `a[2 * i + d]`.
 - An ordered reduction by key moves its elements if a state for each row and key would be over an eighth of their bytes. It may be that each row meets few of many keys, as with labels
   of patches; a table of only those would be fewer bytes, and is not built.
-- A reduction by key other than a sum has a result for every key. An array without the word `sparse` is dense if it holds a sum by key, if a loop spreads it, as in `a = a + a@(1, 1)`, or if it is filled by single elements or by slices. Those are usually dense.
+- A reduction by key other than a sum has a result for every key. An array without the word `sparse` is dense if a loop spreads it, as in `a = a + a@(1, 1)`, unless it is vast; and if it holds a sum by key or is filled by single elements or by slices, unless it is large.
+- A masked store whose value has a computed subscript or a reduction makes a dense temporary over its whole region. `*=` on a sparse array in a loop sorts it on every trip.
 
 ## The sparse everyday programs
 Three sets of alternating runs on one process of a busy machine gave geometric means of 1.19, 1.21 and 1.28 times the twins, where 1.2 was wanted. `ray_matrix` (2.0 to 2.4)

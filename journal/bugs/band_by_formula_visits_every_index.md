@@ -1,11 +1,11 @@
-# A band made by a mask visits every index
+# A band made by a mask visited every index
 
-**Still open.** No fix has been tried yet.
+**Showed.** Three million nonzeros took minutes.
 
-**Showed.** Three million nonzeros take minutes.
+**Cause.** The sweep that keeps only nonzeros went through every block, whatever the mask.
 
-**Cause.** The sweep that keeps only nonzeros goes through every block, whatever the mask.
+**Fix.** Each sweep that stores to a sparse array skips the boxes where interval arithmetic on its mask and branches shows that it stores nothing and cannot fail (`plan/support.h`).
 
-**To try.** Skip the blocks that the mask's bounds exclude.
+**Cost.** About a hundred indices are still visited for each row of a thin band. Bounds that are read from arrays, or are floats, skip nothing.
 
-**Test.** `test_a_band_visits_only_its_indices` in `tests/at_scale/test_ordinary_spellings.py`, which is expected to fail.
+**Test.** `test_a_band_visits_only_its_indices` in `tests/at_scale/test_ordinary_spellings.py`, and other spellings in `tests/sparse/test_staying_sparse.py`.

@@ -1,11 +1,11 @@
-# A small store makes a `sparse` array dense
+# A small store made a `sparse` array dense
 
-**Still open.** No fix has been tried yet.
+**Showed.** One element of a vector, or a 2 x 2 block of a matrix, had the job refused for 8 TB.
 
-**Showed.** One element of a vector, or a 2 x 2 block of a matrix, has the job refused for 8 TB.
+**Cause.** A store kept an array sparse only if it had fewer indices than the array has dimensions.
 
-**Cause.** A store keeps an array sparse only if it has fewer indices than the array has dimensions.
+**Fix.** Any other store first asks the runtime whether the array is sparse and has room for it (`has_room` in `runtime/appender.cpp`), and if so is listed. Under a mask the stores are counted as they are made. `+=` and `-=` do not read the array, so a loop of them sorts once.
 
-**To try.** Scatter whenever the statement's region is a small part of the array.
+**Cost.** Such a statement on an array that may be sparse is compiled in one more version. One that reads the array, as `*=` does, sorts it. A store outside the array is reported in the words of a scatter. The plan has a new step.
 
-**Test.** `test_a_small_store_leaves_a_sparse_array_sparse` in `tests/at_scale/test_ordinary_spellings.py`, which is expected to fail.
+**Test.** `test_a_small_store_leaves_a_sparse_array_sparse` in `tests/at_scale/test_ordinary_spellings.py`, and other spellings in `tests/sparse/test_staying_sparse.py`.

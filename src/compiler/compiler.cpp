@@ -11,7 +11,7 @@
 namespace tessel::compiler {
 
 Compiled compile(const tree::Program& checked, Options options) {
-  ir::Program program = lower::lower(checked, options.formats);
+  ir::Program program = lower::lower(checked, options.formats, options.sizes);
   passes::optimise(program, options.fuse);
   auto [plan, source] = emit::generate(program);
   return {std::move(program), std::move(plan), std::move(source)};
@@ -19,7 +19,7 @@ Compiled compile(const tree::Program& checked, Options options) {
 
 std::string dump_ir(const tree::Program& checked, Options options) {
   std::string text, latest;
-  ir::Program program = lower::lower(checked, options.formats);
+  ir::Program program = lower::lower(checked, options.formats, options.sizes);
   passes::optimise(program, options.fuse, [&](std::string_view pass, const ir::Program& now) {
     const std::string before = std::exchange(latest, ir::print(now));
     text += fmt::format("== after {}\n{}", pass, latest == before ? "no change\n" : latest);

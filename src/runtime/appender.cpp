@@ -5,6 +5,7 @@
 
 #include "base/thresholds.h"
 #include "comm/collectives/setup.h"
+#include "compiler/plan/sparseness.h"
 #include "runtime/query_steps.h"
 
 namespace tessel::runtime {
@@ -13,9 +14,18 @@ namespace {
 /// An entry takes about three times an element's memory, so a list that is wanted only if it is
 /// short stops at this share of its tile, unless it is still small.
 const std::int64_t kListedShare = 8, kAlwaysListed = threshold<std::int64_t>(1 << 20, 8);
-/// Nonzeros are few if they are this share of an array. A small one would gain nothing.
-const std::int64_t kFewShare = threshold<std::int64_t>(32, 2),
-                   kLeastSize = threshold<std::int64_t>(1 << 16, 2);
+/// A smaller array would gain nothing by keeping only a formula's nonzeros.
+const std::int64_t kLeastSize = threshold<std::int64_t>(1 << 16, 2);
+/// No tile lists more for an array that could be dense instead. That is gigabytes.
+constexpr std::int64_t kMostListed = 1 << 28;
+
+/// How many stores one statement may list for an array, which then stays sparse.
+std::int64_t most_stores(const Worker& worker, const Instance& array) {
+  constexpr std::int64_t kDeclaredShare = 2;
+  const bool is_declared = worker.plan.arrays[array.declared_as].storage == Storage::sparse;
+  return std::min(array.region.size() / (is_declared ? kDeclaredShare : plan::few_share()),
+                  kMostListed * worker.team.tiles());
+}
 
 sparse::Updates no_updates(Worker& worker, const dense::Box& swept, bool adds) {
   return {adds, swept.size(), std::vector<sparse::UpdateList>(worker.team.own_tiles().size())};
@@ -33,11 +43,15 @@ void Appender::begin(const Binding& binding) {
   is_replica_ = binding.layout().is_replicated() && worker_.team.rank() != 0;
   most_listed_.clear();
   for (std::size_t t = 0; const dense::Box& box : binding.boxes()) {
-    most_listed_.push_back(action_.if_few ? std::max(kAlwaysListed, box.size() / kListedShare)
-                                          : box.size());
+    const std::int64_t few =
+        action_.positions
+            ? std::min(most_stores(worker_, worker_.instances[action_.array]), kMostListed)
+            : std::max(kAlwaysListed, box.size() / kListedShare);
+    most_listed_.push_back(action_.if_few ? few : box.size());
     // Room that stays untouched costs nothing, and growing would copy.
     constexpr std::int64_t kMostReserved = 1 << 26;
-    const std::size_t room = action_.positions ? std::min(box.size(), kMostReserved) : 0;
+    const std::size_t room =
+        action_.positions && !action_.if_few ? std::min(box.size(), kMostReserved) : 0;
     updates_.tiles[t].positions.reserve(room);
     updates_.tiles[t++].values.reserve(room * size_of(worker_.plan.arrays[action_.array].element));
   }
@@ -45,7 +59,7 @@ void Appender::begin(const Binding& binding) {
 
 void Appender::add(int tile, const dense::Box& block, char* const* columns) {
   const char* values = columns[action_.values.value];
-  if (is_replica_) return;
+  if (is_replica_ || has_given_up(tile)) return;
   if (!action_.positions) return add_nonzeros(tile, block, values);
   const char* positions = columns[action_.positions->value];
   const std::size_t bytes = size_of(worker_.plan.arrays[action_.array].element);
@@ -62,10 +76,9 @@ void Appender::add(int tile, const dense::Box& block, char* const* columns) {
 void Appender::add_nonzeros(int tile, const dense::Box& block, const char* values) {
   const plan::Array& array = worker_.plan.arrays[action_.array];
   const std::size_t bytes = size_of(array.element);
-  const sparse::UpdateList& list = updates_.tiles[tile];
   const bool are_zeros =
       values[0] == 0 && std::memcmp(values, values + 1, block.size() * bytes - 1) == 0;
-  if (are_zeros || list.positions.size() > most_listed_[tile]) return;
+  if (are_zeros) return;
   const sparse::ZeroTest is_zero = sparse::zero_test(array.element, unstored_zeros(array));
   std::vector<std::int64_t> positions(block.extent(block.rank - 1));
   for_each_row(block, [&](const dense::Point& at) {
@@ -78,15 +91,26 @@ void Appender::add_nonzeros(int tile, const dense::Box& block, const char* value
   });
 }
 
+bool Appender::is_hopeless() const {
+  return action_.if_few && action_.positions && !action_.support &&
+         swept_.size() / worker_.team.tiles() > plan::kMostVisits;
+}
+
 bool Appender::are_few() const {
+  if (is_hopeless()) return false;
+  const std::int64_t most = action_.positions
+                                ? most_stores(worker_, worker_.instances[action_.array])
+                                : swept_.size() / plan::few_share();
+  if (action_.positions && swept_.size() <= std::min(most, kMostListed)) return true;
   std::int64_t count = 0;
   bool gave_up = false;
   for (std::size_t t = 0; t < most_listed_.size(); ++t) {
     count += updates_.tiles[t].positions.size();
-    gave_up |= updates_.tiles[t].positions.size() > most_listed_[t];
+    gave_up |= has_given_up(t);
   }
-  return swept_.size() >= kLeastSize && !collectives::max_of_all(worker_.team, gave_up) &&
-         collectives::sum_of_all(worker_.team, count) <= swept_.size() / kFewShare;
+  return (action_.positions || swept_.size() >= kLeastSize) &&
+         !collectives::max_of_all(worker_.team, gave_up) &&
+         collectives::sum_of_all(worker_.team, count) <= most;
 }
 
 void Appender::end() {
@@ -98,7 +122,25 @@ void Appender::end() {
   worker_.instances.update_sparse(worker_.instances[action_.array], std::move(updates));
 }
 
-void scatter_sparse(Worker& worker, const plan::Scatter& scatter) {
+bool has_room(Worker& worker, Instance& array, double stores) {
+  if (!array.is_sparse() || stores > double(most_stores(worker, array))) return false;
+  const std::int64_t size = array.region.size();
+  return worker.plan.arrays[array.declared_as].storage == Storage::sparse ||
+         (size >= plan::least_large() &&
+          !array.sparse->has_more_than(worker.team, size / plan::few_share()));
+}
+
+void run_step(Worker& worker, const plan::TestRoom& test) {
+  worker.frame.set(test.result, has_room(worker, worker.instances[test.array],
+                                         worker.frame.get<double>(test.stores)));
+}
+
+bool scatter_sparse(Worker& worker, const plan::Scatter& scatter) {
+  Instance& target = worker.instances[scatter.target];
+  if (!target.is_sparse() ||
+      (worker.plan.arrays[target.declared_as].is_sparse_by_size &&
+       !has_room(worker, target, double(worker.instances[scatter.positions].region.size()))))
+    return false;
   const dense::Array& values = worker.instances.for_reading(scatter.values);
   const dense::Array& positions = worker.instances.for_reading(scatter.positions);
   const dense::Box swept = positions.region().box();
@@ -111,7 +153,8 @@ void scatter_sparse(Worker& worker, const plan::Scatter& scatter) {
                    values.tiles()[t].patch.at(at), values.element_bytes());
     });
   }
-  worker.instances.update_sparse(worker.instances[scatter.target], std::move(updates));
+  worker.instances.update_sparse(target, std::move(updates));
+  return true;
 }
 
 }  // namespace tessel::runtime

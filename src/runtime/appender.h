@@ -18,6 +18,14 @@ class Appender {
   /// Collective.
   void end();
 
+  const std::optional<plan::Support>& support() const { return action_.support; }
+  /// Whether it has too many indices to look for few stores among. Its sweep need not run.
+  bool is_hopeless() const;
+  /// Whether the tile has found too many stores, so that none will be made.
+  bool has_given_up(int tile) const {
+    return updates_.tiles[tile].positions.size() > most_listed_[tile];
+  }
+
  private:
   void add_nonzeros(int tile, const dense::Box& block, const char* values);
   bool are_few() const;
@@ -30,7 +38,12 @@ class Appender {
   bool is_replica_ = false;               // Another worker has the same blocks.
 };
 
-/// A plan::Scatter to an array that is stored sparsely.
-void scatter_sparse(Worker& worker, const plan::Scatter& scatter);
+/// Whether the array is stored sparsely, and should stay so if it takes so many more stores. That
+/// follows from its size, its count of nonzeros and the number of tiles. Collective.
+bool has_room(Worker& worker, Instance& array, double stores);
+void run_step(Worker& worker, const plan::TestRoom& test);
+
+/// Makes the scatter if its target is stored sparsely and stays so, and says whether it did.
+bool scatter_sparse(Worker& worker, const plan::Scatter& scatter);
 
 }  // namespace tessel::runtime

@@ -272,7 +272,7 @@ void Executor::execute(const plan::Gather& gather) {
 }
 
 void Executor::execute(const plan::Scatter& scatter) {
-  if (instances_[scatter.target].is_sparse()) return scatter_sparse(worker_, scatter);
+  if (scatter_sparse(worker_, scatter)) return;
   Kept& kept = kept_[current_];
   const auto [values, positions, target, adds] = scatter;
   if (!adds) return run_indirect(kept.scatter, values, positions, target);

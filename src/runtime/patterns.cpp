@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "compiler/plan/sparseness.h"
 #include "data/dense/border.h"
 #include "runtime/operand.h"
 
@@ -30,7 +31,11 @@ const char* obstacle(Worker& worker, const plan::Access& leaf, const dense::Regi
   const Instance& instance = worker.instances[leaf.array];
   if (!instance.is_sparse()) return "is stored densely";
   const double size = instance.sparse->shape().size();
-  if (worker.plan.arrays[instance.declared_as].storage != Storage::sparse && size < kLargeCopy &&
+  const plan::Array& declared = worker.plan.arrays[instance.declared_as];
+  if (declared.is_sparse_by_size &&
+      instance.sparse->has_more_than(worker.team, instance.region.size() / plan::few_share()))
+    return "is filling up";
+  if (declared.storage != Storage::sparse && !declared.is_sparse_by_size && size < kLargeCopy &&
       kElementsPerEntry * instance.sparse->nonzeros(worker.team) > size)
     return "is over a third full";
   const dense::Format& format = instance.format;

@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "base/overloaded.h"
 #include "base/thresholds.h"
+#include "runtime/support.h"
 
 namespace tessel::runtime {
 namespace {
@@ -94,6 +95,8 @@ void Stages::run(const Binding& binding) {
   const bool is_shared = binding.slabs() > 1 && binding.elements() >= kLeastForThreads;
   workspaces_used_ = is_shared ? worker_.workspaces.size() : 1;
   for (std::size_t i = 0; i < workspaces_used_; ++i) lay_out(worker_.workspaces[i], binding);
+  if (appender_ && appender_->is_hopeless()) return;
+  if (appender_ && appender_->support()) return run_supported(binding);
   if (sweep_.recurrence) {
     run_recurrence(binding);
   } else if (workspaces_used_ == 1) {
@@ -212,9 +215,30 @@ void Stages::run_recurrence(const Binding& binding) {
   });
 }
 
+/// Stores carry their turns, so the order in which they are listed changes nothing.
+void Stages::run_supported(const Binding& binding) {
+  // A tile that has given up goes on, so as to meet the first error, unless that takes too long.
+  constexpr std::int64_t kMostInVain = std::int64_t{1} << 32;
+  const auto run_share = [&](int thread, std::int64_t i) {
+    const Binding::Share& share = binding.shares()[i];
+    const Box& all = share.blocks.box();
+    for_each_supported(
+        *appender_->support(), worker_.frame, binding.region(), all, share.blocks.most_elements(),
+        [&](const Box& box) {
+          run_on(box, worker_.workspaces[thread], binding, stages_[0], share);
+          return all.size() <= kMostInVain ||
+                 !appender_->has_given_up(share.tile - worker_.team.own_tiles().begin);
+        });
+  };
+  if (workspaces_used_ > 1) return worker_.threads.run(std::ssize(binding.shares()), run_share);
+  for (std::size_t i = 0; i < binding.shares().size(); ++i) run_share(0, i);
+}
+
 void Stages::run_on(const Box& box, Workspace& workspace, const Binding& binding,
                     const Stage& stage, const Binding::Share& share) const {
-  kernel::Block block{.operands = share.views, .lanes = workspace.lanes.data()};
+  kernel::Block block{.operands = share.views,
+                      .columns = workspace.columns.data(),
+                      .lanes = workspace.lanes.data()};
   std::ranges::copy(box.low, block.low);
   std::ranges::copy(box.high, block.high);
   run_actions(workspace, binding, stage, share.tile, 0, block);

@@ -53,7 +53,8 @@ class Stages {
   void run_alone(const Binding& binding, Pass pass);
   void run_together(const Binding& binding, Pass pass);
   void run_recurrence(const Binding& binding);
-  /// For a stage without columns, which needs no blocks.
+  void run_supported(const Binding& binding);
+  /// If the stage has columns, the box may be no larger than a block.
   void run_on(const dense::Box& box, Workspace& workspace, const Binding& binding,
               const Stage& stage, const Binding::Share& share) const;
   void run_slab(Workspace& workspace, const Binding& binding, Pass pass,

@@ -1,6 +1,7 @@
 #include "runtime/sweeper.h"
 
 #include "base/thresholds.h"
+#include "compiler/plan/sparseness.h"
 
 namespace tessel::runtime {
 namespace {
@@ -78,12 +79,13 @@ void Sweeper::find_arrays() {
 bool Sweeper::is_better_expanded(std::size_t access) {
   const std::int64_t kSmallTile = threshold<std::int64_t>(1 << 18, 2),
                      kMostCellsPerEntry = threshold<std::int64_t>(16, 2);
-  // So many would take minutes at best. The copy is then refused, with a message that has the cure.
-  constexpr std::int64_t kMostVisits = std::int64_t{1} << 38;
   const Instance& array = *arrays_[access];
   const std::int64_t size = array.region.size(), tiles = worker_.team.tiles();
   const auto visits = dense::checked_size(worker_.frame.region(sweep_.region, sweep_.rank));
-  if (sweep_.recurrence || size / tiles < kSmallTile || !visits || *visits / tiles > kMostVisits)
+  const auto* append = std::get_if<plan::Append>(&sweep_.stages.back().actions.back());
+  const bool visits_all = !append || !append->support;
+  if (sweep_.recurrence || size / tiles < kSmallTile || !visits ||
+      (visits_all && *visits / tiles > plan::kMostVisits))
     return false;
   if (access < sweep_.operands.size()) {
     const plan::Operand& operand = sweep_.operands[access];

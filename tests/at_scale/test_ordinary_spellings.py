@@ -191,7 +191,6 @@ def test_a_much_read_entry_is_asked_for_once(run):
 PRODUCT = "region R = [0..1000000]\nvar x, y: [R] f64 = 1\nvar A: [R, R] f64 {}\n[i in R] y = sum[j in R](A[i, j] * x[j])\nprint sum(y)"
 
 
-@still_open("sparse_data_declared_dense_is_refused")
 @pytest.mark.parametrize("build, total", [
     ("= 0\n[i in 0..1000] A[i, i] = 2", "2000"),
     ("\n[i in 0..1000] A[i, i] = 2\n[i in 0..3, j in 0..3] A[i, j] = 2", "2012"),
@@ -202,14 +201,12 @@ def test_a_matrix_is_sparse_however_it_is_built(run, build, total):
     assert run(PRODUCT.format(build), "-n", 2)[0] == total
 
 
-@still_open("band_by_formula_visits_every_index")
 def test_a_band_visits_only_its_indices(run):
     """A visit to all 10^12 would never end, so the processor time is capped."""
     band = "\n[i in R, j in R where abs(i - j) <= 1] A = 2"
     assert run(PRODUCT.format(band), "-n", 2, prefix=["prlimit", "--cpu=40"])[0] == "5999996"
 
 
-@still_open("small_store_makes_a_declared_sparse_array_dense")
 @pytest.mark.parametrize("text, total", [
     ("var K: sparse [0..10^6, 0..10^6] f64\nfor e in 0..5 { [i in 0..2, j in 0..2] K[e + i, e + j] += 1 }", "20"),
     ("var K: sparse [0..10^6, 0..10^6] f64\n[0..3, 0..3] K = 1", "9"),
@@ -218,7 +215,6 @@ def test_a_small_store_leaves_a_sparse_array_sparse(run, text, total):
     assert run(text + "\nprint sum(K)", "-n", 2)[0] == total
 
 
-@still_open("scattered_field_declared_dense_is_refused")
 def test_a_stencil_in_a_loop_leaves_a_vast_field_sparse(run):
     assert run("""
         region Earth = [0..30001, 0..20003, 0..1999]
@@ -228,7 +224,6 @@ def test_a_stencil_in_a_loop_leaves_a_vast_field_sparse(run):
         print sum(energy)""", "-n", 2)[0] == str(4 * sum(h % 7 for h in range(5000)))
 
 
-@still_open("product_with_a_vast_sparse_vector_is_refused")
 def test_a_product_with_a_vast_sparse_vector_needs_no_more_tiles(run):
     assert run("""
         region Earth = [0..3001, 0..2003, 0..1999]

@@ -116,6 +116,8 @@ Json describe(const Request& request) {
                               {"program_hash", hexadecimal(request.program_hash)},
                               {"plan_hash", hexadecimal(hash_of_plan(job.executable.plan))},
                               {"read_whole", request.read_whole},
+                              {"start_sparse", request.start_sparse},
+                              {"have_vast_side", request.have_vast_side},
                               {"version", version()},
                               {"parameters", job.parameters},
                               {"processes", job.processes},
@@ -155,8 +157,18 @@ void recall_formats(Request& request) {
   if (request.job_directory.empty() || !Ledger::is_in(request.job_directory)) return;
   const auto earlier = Ledger::find(request.job_directory).description();
   if (earlier && earlier->value("checkpoints", false) &&
-      earlier->at("program_hash") == hexadecimal(request.program_hash))
+      earlier->at("program_hash") == hexadecimal(request.program_hash)) {
     request.read_whole = earlier->value("read_whole", request.read_whole);
+    request.start_sparse = earlier->value("start_sparse", request.start_sparse);
+    request.have_vast_side = earlier->value("have_vast_side", request.have_vast_side);
+  }
+}
+
+int tiles_if_new(const Request& request) {
+  const job::Job& job = request.job;
+  if (job.tiles > 0) return job.tiles;
+  return job.processes > 0 ? job.processes
+                           : std::max(request.machines.count, request.default_processes);
 }
 
 void settle(Request& request, const std::optional<Json>& earlier, Approach approach) {

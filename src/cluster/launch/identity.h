@@ -20,9 +20,12 @@ std::uint64_t terms_hash(const Request& request);
 /// What a command does with the job that it finds.
 enum class Approach { attach, resume, rerun };
 
-/// A job is compiled for the formats that its inputs had when it began, whichever files have come
-/// or gone since. This puts those in `request.read_whole`, if its directory holds such a job.
+/// A job is compiled for the formats and sizes that it had when it began, whichever files have come
+/// or gone since. This puts what those chose in the request, if its directory holds such a job.
 void recall_formats(Request& request);
+
+/// How many `settle` gives a job that is no earlier one.
+int tiles_if_new(const Request& request);
 
 /// Fills in the processes and tiles that the user left open. Throws a UserError if the numbers
 /// cannot work.

@@ -54,6 +54,8 @@ struct Request {
   std::int64_t expected_iterations = 0;  // At most, or 0 if that cannot be told beforehand.
   /// The arrays for which it was compiled to read a file that has every element.
   std::set<std::uint32_t> read_whole;
+  /// And those whose storage their sizes chose, as in lower::SizeChoices.
+  std::set<std::uint32_t> start_sparse, have_vast_side;
   std::set<std::string> output_places;  // The directories that it is known to write in.
   Machines machines;
   int default_processes = 0;  // If it is not one for each machine.

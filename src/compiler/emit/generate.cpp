@@ -186,6 +186,9 @@ class PlanWriter {
     add(plan::TestPattern{writer_.slot(test.region.variable), rank, pattern(test.pattern, rank),
                           writer_.slot(test.result)});
   }
+  void write(const TestRoom& test) {
+    add(plan::TestRoom{test.array, writer_.slot(test.stores), writer_.slot(test.result)});
+  }
   void write(const ListPattern& list) {
     const int rank = list.region.rank();
     add(plan::ListPattern{writer_.slot(list.region.variable), rank, pattern(list.pattern, rank),

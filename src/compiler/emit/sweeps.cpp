@@ -4,6 +4,7 @@
 
 #include "compiler/emit/line_loops.h"
 #include "compiler/emit/loop_nest.h"
+#include "compiler/emit/support.h"
 #include "compiler/ir/walk.h"
 #include "compiler/loops/loops.h"
 
@@ -26,8 +27,11 @@ void write_stages(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
       out.can_fail |= can_fail(writer, nest);
     }
     std::ranges::copy(stage++->after, std::back_inserter(written.actions));
-    if (const auto* append = std::get_if<Append>(&tasks[0].work); append && append->if_few)
-      std::get<plan::Append>(written.actions.back()).if_few = writer.slot(*append->if_few);
+    if (const auto* append = std::get_if<Append>(&tasks[0].work)) {
+      auto& action = std::get<plan::Append>(written.actions.back());
+      if (append->if_few) action.if_few = writer.slot(*append->if_few);
+      action.support = support_of(writer, *append);
+    }
     out.stages.push_back(std::move(written));
   }
 }

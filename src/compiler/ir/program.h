@@ -50,8 +50,8 @@ struct Array {
   VariableId border_value;
   /// The array is the result of this product. It is never stored: sweeps emit it as they go.
   std::optional<ProductId> product;
-  bool starts_sparse = false;    // It is annotated so, or is built entry by entry.
-  bool made_by_formula = false;  // As in lower/storage.h.
+  bool starts_sparse = false;    // As in lower/storage.h,
+  bool made_by_formula = false;  // and so is this.
   bool is_list = false;          // Of a ListPattern, which may keep it for the next time.
 
   /// If it came through a call: a bool that says whether it was declared `sparse`.
@@ -251,6 +251,10 @@ struct TestPattern {
   Pattern pattern;
   VariableId result;
 };
+struct TestRoom {
+  ArrayId array;
+  VariableId stores, result;
+};
 struct ListPattern {
   Region region;
   Pattern pattern;
@@ -306,7 +310,7 @@ using plan::Swap;
 struct Statement {
   std::variant<Scalar, If, Repeat, Scope, Exit, Call, Return, Iteration, Declare, Release, Alias,
                Swap, Settle, Prepare, Sweep, Recurrence, StartHalo, Round, Deliver, Fourier, Gather,
-               Scatter, Multiply, Print, Fail, Measure, Read, Write, TestPattern, ListPattern,
+               Scatter, Multiply, Print, Fail, Measure, Read, Write, TestPattern, TestRoom, ListPattern,
                Assemble, Clear, Traversal, MultiplyMatrices>
       node;
   Span span;

@@ -31,7 +31,8 @@ bool is_over_one_of(const Program& program, const Region& region, const Touched<
 std::vector<Region> regions_laid_out(const Program& program, const Statement& statement,
                                      const Touched<ArrayId>& arrays) {
   if (statement.as<Declare>() || statement.as<Release>() || statement.as<Alias>() ||
-      statement.as<Call>() || statement.as<Return>() || statement.as<Clear>())
+      statement.as<Call>() || statement.as<Return>() || statement.as<Clear>() ||
+      statement.as<TestRoom>())
     return {};
   std::vector<Region> regions;
   for (const std::set<ArrayId>* touched : {&arrays.read, &arrays.written})
@@ -244,6 +245,11 @@ Effects EffectAnalysis::of(const Statement& statement) {
       },
       [&](const TestPattern& s) {
         pattern(s);
+        effects.variables.written.insert(s.result);
+      },
+      [&](const TestRoom& s) {
+        reads(s.array);
+        effects.variables.read.insert(s.stores);
         effects.variables.written.insert(s.result);
       },
       [&](const ListPattern& s) {

@@ -1,1 +1,1 @@
-tessel_component(lower tessel_ir)
+tessel_component(lower tessel_ir tessel_interpret)

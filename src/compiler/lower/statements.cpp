@@ -11,16 +11,18 @@
 
 namespace tessel::lower {
 
-ir::Program lower(tree::Program program, const FileFormats& formats) {
+ir::Program lower(tree::Program program, const FileFormats& formats, const SizeChoices& sizes) {
   unify_sums(program);
   spread_large_results(program);
-  return StatementLowering(program, formats).run();
+  return StatementLowering(program, formats, sizes).run();
 }
 
-StatementLowering::StatementLowering(const tree::Program& source, const FileFormats& formats)
+StatementLowering::StatementLowering(const tree::Program& source, const FileFormats& formats,
+                                     const SizeChoices& sizes)
     : source_(source),
+      sizes_(sizes),
       facts_(source),
-      storage_(choose_storage(source, formats)),
+      storage_(choose_storage(source, formats, sizes)),
       zero_signs_(find_visible_zero_signs(source, formats)),
       builder_(source) {
   builder_.shows_zero_sign = zero_signs_.variables;
@@ -112,7 +114,8 @@ ArrayId StatementLowering::array(tree::ArrayId source) {
   const bool suits = storage_.may_be_sparse.contains(source)
                          ? declared.element.is_number() || declared.element == Type::boolean()
                          : declared.element.is_float() && lasts && facts_.is_read_from_file(source);
-  info.is_operator = info.factors.size() > 1 && suits;
+  info.is_operator =
+      info.factors.size() > 1 && suits && !sizes_.have_vast_side.contains(source.value);
   return current_->arrays[source] = new_array(source, {std::move(info)});
 }
 
@@ -128,6 +131,7 @@ ArrayId StatementLowering::array_named(tree::ArrayId source, Span place) {
 ArrayId StatementLowering::new_array(tree::ArrayId source, Array array) {
   array.made_by_formula = storage_.made_by_formula.contains(source);
   array.starts_sparse = storage_.starts_sparse.contains(source);
+  array.info.is_sparse_by_size = storage_.sparse_by_size.contains(source);
   array.info.keeps_zero_signs = zero_signs_.arrays.contains(source);
   const ArrayId id = builder_.new_array(std::move(array));
   sources_[id] = source;

@@ -12,7 +12,7 @@ namespace tessel::lower {
 /// Lowers statements, giving each inlined call its own copy of the function's names.
 class StatementLowering {
  public:
-  StatementLowering(const tree::Program& source, const FileFormats& formats);
+  StatementLowering(const tree::Program& source, const FileFormats& formats, const SizeChoices& sizes);
   Program run() &&;
 
  private:
@@ -87,6 +87,7 @@ class StatementLowering {
   std::vector<VariableId> description_variables(ArrayId array) const;
 
   const tree::Program& source_;
+  const SizeChoices& sizes_;
   ProgramFacts facts_;
   StorageChoices storage_;
   ZeroSigns zero_signs_;

@@ -1,18 +1,27 @@
 #include "compiler/lower/storage.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "compiler/ir/affine.h"
 #include "compiler/ir/expressions.h"
+#include "compiler/ir/reduction_traits.h"
+#include "compiler/plan/sparseness.h"
 #include "front/tree/walk.h"
 
 namespace tessel::lower {
 namespace {
 
 using namespace tree;
+using interpret::ForeseenArray;
 using Arrays = std::set<ArrayId>;
 
 bool is_index(const Expr& subscript, VariableId index) { return ir::is_variable(subscript, index); }
+
+bool is_target_of(const Parallel& store, const Expr& expr) {
+  return expr.op == Op::element && expr.id == store.array.value &&
+         ir::same(expr.operands, store.subscripts);
+}
 
 /// The arrays' elements and the reductions in a value or a mask, but not those inside either.
 std::vector<const Expr*> find(Op wanted, const Expr& value, const Domain& domain) {
@@ -46,6 +55,7 @@ struct Uses {
   std::vector<std::pair<const Function*, ArrayId>> returned;
   std::set<const Parallel*> top_stores, loop_stores;  // Outside all braces; in loops.
   Arrays read, named_in_loops, parameters;
+  Arrays reread;  // One loop both stores and reads them, other than to add to them.
   Arrays declared,
       filled;  // As zeros; and by anything but a store. A call's result is not declared.
   std::vector<FunctionId> called_in_loops;
@@ -75,7 +85,27 @@ struct Uses {
         filled.insert(node.array);
   }
 
+  void note_rereading(const Block& body) {
+    std::map<ArrayId, int> reads;
+    Arrays stored;
+    const auto count = [&](const Expr& part) {
+      if (part.op == Op::element) ++reads[ArrayId(part.id)];
+    };
+    for_each_statement(body, [&](const Stmt& stmt) {
+      for_each_expression(stmt, [&](const Expr& expr) { ir::walk(expr, count); });
+      const auto* store = std::get_if<Parallel>(&stmt.node);
+      if (!store) return;
+      stored.insert(store->array);
+      const Expr& value = store->value;
+      reads[store->array] -= (value.op == Op::add || value.op == Op::subtract) &&
+                             is_target_of(*store, value.operands[0]);
+    });
+    for (const ArrayId array : stored)
+      if (reads[array] > 0) reread.insert(array);
+  }
+
   void note_in_loop(const Block& body) {
+    note_rereading(body);
     const auto note_named = [&](const Expr& part) {
       if (part.op == Op::element) named_in_loops.emplace(part.id);
     };
@@ -121,31 +151,36 @@ Cover cover_of(const Parallel& store) {
 
 /// Whether it is like `a = 0.9 * a`, which fills in no zeros.
 bool rescales(const Parallel& store) {
-  const auto is_target = [&](const Expr& expr) {
-    return expr.op == Op::element && expr.id == store.array.value &&
-           ir::same(expr.operands, store.subscripts);
-  };
   const auto is_scaled = [&](const auto& self, const Expr& value) -> bool {
     if (value.op == Op::multiply && self(self, value.operands[1])) return true;
-    if (value.op != Op::multiply && value.op != Op::divide) return is_target(value);
+    if (value.op != Op::multiply && value.op != Op::divide) return is_target_of(store, value);
     return self(self, value.operands[0]);
   };
   return is_scaled(is_scaled, store.value);
 }
 
-bool may_give_zeros(const Expr& value) {
-  if (value.op == Op::literal) return value.value == Bytes(value.value.size());
-  if (value.op == Op::convert)
-    return value.operands[0].type.kind == Type::Kind::boolean || may_give_zeros(value.operands[0]);
-  if (value.op != Op::select && value.op != Op::multiply) return false;
-  return std::any_of(value.operands.end() - 2, value.operands.end(), may_give_zeros);
+bool is_zero(const Expr& value) {
+  if (value.op == Op::convert) return is_zero(value.operands[0]);
+  return value.op == Op::literal && value.value == Bytes(value.value.size());
+}
+
+double product_of(std::span<const double> extents) {
+  return std::reduce(extents.begin(), extents.end(), 1.0, std::multiplies());
+}
+
+/// At most how many nonzeros the statement makes each time, if that is known.
+std::optional<double> entries_made(const Program& program, const ForeseenArray::Store& store) {
+  if (is_zero(store.statement->value) || rescales(*store.statement)) return 0;
+  return store.by_key && ir::is_sum(program.reductions[store.by_key->reduction])
+             ? store.keyed_elements
+             : store.indices;
 }
 
 class Chooser {
  public:
   explicit Chooser(const Program& program) : program_(program), uses_(program) {}
 
-  StorageChoices choose(const FileFormats& formats) const {
+  StorageChoices choose(const FileFormats& formats, const SizeChoices& sizes) const {
     StorageChoices choices;
     for (ArrayId id : program_.arrays.ids()) {
       const Array& array = program_.arrays[id];
@@ -168,13 +203,93 @@ class Chooser {
           choices.made_by_formula.insert(id);
       }
     }
+    for (const std::uint32_t id : sizes.start_sparse) choices.sparse_by_size.emplace(id);
+    choices.starts_sparse.insert(choices.sparse_by_size.begin(), choices.sparse_by_size.end());
     for (const Arrays* sources : {&choices.starts_sparse, &choices.made_by_formula})
       choices.may_be_sparse.insert(sources->begin(), sources->end());
     choices.may_be_sparse = descendants_of(std::move(choices.may_be_sparse));
     return choices;
   }
 
+  SizeChoices choose(const FileFormats& formats, const std::vector<ForeseenArray>& arrays,
+                     int tiles) const {
+    const StorageChoices by_form = choose(formats, SizeChoices());
+    SizeChoices choices;
+    Arrays sparse = by_form.may_be_sparse;
+    std::vector<const ForeseenArray*> vast;
+    for (const ForeseenArray& foreseen : arrays) {
+      const ArrayId id = foreseen.array;
+      const Array& array = program_.arrays[id];
+      if (has_vast_side(foreseen, tiles)) choices.have_vast_side.insert(id.value);
+      if (array.storage != Storage::automatic || foreseen.is_filled_otherwise ||
+          by_form.starts_sparse.contains(id) || by_form.made_by_formula.contains(id))
+        continue;
+      if (is_thinly_built(foreseen)) {
+        choices.start_sparse.insert(id.value);
+        sparse.insert(id);
+      } else if (!foreseen.extents.empty() &&
+                 product_of(foreseen.extents) * double(size_of(array.element)) >=
+                     plan::least_vast_bytes() * tiles) {
+        vast.push_back(&foreseen);
+      }
+    }
+    // Those that are filled drop out, and then those that are computed from them.
+    for (std::size_t known = 0; std::exchange(known, vast.size()) != vast.size();) {
+      Arrays all = sparse;
+      for (const ForeseenArray* foreseen : vast) all.insert(foreseen->array);
+      all = descendants_of(std::move(all));
+      std::erase_if(vast, [&](const ForeseenArray* foreseen) { return is_filled(*foreseen, all); });
+    }
+    for (const ForeseenArray* foreseen : vast) choices.start_sparse.insert(foreseen->array.value);
+    return choices;
+  }
+
  private:
+  /// A product sweeps all of its vectors, and numbers a tile's elements in 32 bits.
+  bool has_vast_side(const ForeseenArray& foreseen, int tiles) const {
+    const double kLongestSide = threshold<double>(1 << 30, 1 << 10);
+    const std::span extents(foreseen.extents);
+    const Array& array = program_.arrays[foreseen.array];
+    if (extents.empty() || (array.factors.size() == 1 && array.rank != 2)) return false;
+    const int split = array.rank == 2 ? 1 : array.factors[0];
+    return std::max(product_of(extents.first(split)), product_of(extents.subspan(split))) >
+           kLongestSide * tiles;
+  }
+
+  /// Whether it is large, gets few stores, and would slow no loop down by being sparse. A matrix
+  /// whose size depends on data counts if it is built in small pieces.
+  bool is_thinly_built(const ForeseenArray& foreseen) const {
+    constexpr double kSmallPiece = 4096;
+    const ArrayId id = foreseen.array;
+    const bool is_matrix = program_.arrays[id].factors.size() > 1 || program_.arrays[id].rank == 2;
+    const double size = product_of(foreseen.extents);
+    const bool is_known = !foreseen.extents.empty();
+    if (is_known ? size < double(plan::least_large()) : !is_matrix) return false;
+    double entries = 0;
+    for (const ForeseenArray::Store& store : foreseen.stores) {
+      const std::optional<double> made = entries_made(program_, store);
+      if (!is_known && cover_of(*store.statement) == Cover::entries) continue;
+      if (!made || (!is_known && *made > kSmallPiece)) return false;
+      entries += store.times * *made;
+    }
+    const auto is_named = [&](ArrayId child) { return uses_.named_in_loops.contains(child); };
+    return entries > 0 && (!is_known || entries <= size / double(plan::few_share())) &&
+           !uses_.reread.contains(id) && !feeds_a_field(id) &&
+           (is_matrix || std::ranges::none_of(descendants_of({id}), is_named));
+  }
+
+  /// Whether its stores of what is sure to be dense are more than few.
+  bool is_filled(const ForeseenArray& foreseen, const Arrays& sparse) const {
+    double entries = 0;
+    for (const ForeseenArray::Store& store : foreseen.stores) {
+      const Parallel& statement = *store.statement;
+      if (statement.domain.mask.empty() && !may_give_zeros(statement.value) &&
+          !is_computed_from(statement, sparse))
+        entries += store.times * entries_made(program_, store).value_or(0);
+    }
+    return entries > product_of(foreseen.extents) / double(plan::few_share());
+  }
+
   /// The stores to the array, including those in the functions that it is passed to.
   std::vector<const Parallel*> stores_to(ArrayId array) const {
     Arrays names{array};
@@ -192,7 +307,7 @@ class Chooser {
   bool is_built_by_entries(ArrayId array) const {
     bool scattered = false;
     for (const Parallel* store : stores_to(array)) {
-      if (rescales(*store)) continue;
+      if (rescales(*store) || (is_zero(store->value) && uses_.top_stores.contains(store))) continue;
       const Cover cover = cover_of(*store);
       if (cover == Cover::much) return false;
       scattered |= cover == Cover::entries;
@@ -205,13 +320,21 @@ class Chooser {
   bool becomes_a_field(ArrayId array) const {
     const Arrays family = descendants_of({array});
     const std::vector<const Parallel*> own = stores_to(array);
+    return feeds_a_field(array) || std::ranges::any_of(own, [&](const Parallel* store) {
+             const bool builds = store->array == array || cover_of(*store) == Cover::entries;
+             return uses_.loop_stores.contains(store) &&
+                    !(builds && program_.arrays[array].factors.size() > 1) &&
+                    !stays_thin(store->value, *store, family);
+           });
+  }
+
+  bool feeds_a_field(ArrayId array) const {
+    const Arrays family = descendants_of({array});
+    const std::vector<const Parallel*> own = stores_to(array);
     const auto is_thin = [&](const Parallel* one) { return stays_thin(one->value, *one, family); };
     return std::ranges::any_of(uses_.loop_stores, [&](const Parallel* store) {
-      if (!std::ranges::count(own, store))
-        return family.contains(store->array) &&
-               !std::ranges::all_of(stores_to(store->array), is_thin);
-      const bool builds = store->array == array || cover_of(*store) == Cover::entries;
-      return !(builds && program_.arrays[array].factors.size() > 1) && !is_thin(store);
+      return !std::ranges::count(own, store) && family.contains(store->array) &&
+             !std::ranges::all_of(stores_to(store->array), is_thin);
     });
   }
 
@@ -317,8 +440,29 @@ class Chooser {
 
 }  // namespace
 
-StorageChoices choose_storage(const Program& program, const FileFormats& formats) {
-  return Chooser(program).choose(formats);
+bool may_give_zeros(const Expr& value) {
+  if (value.op == Op::literal) return is_zero(value);
+  if (value.op == Op::convert)
+    return value.operands[0].type.kind == Type::Kind::boolean || may_give_zeros(value.operands[0]);
+  if (value.op == Op::add || value.op == Op::subtract || value.op == Op::negate)
+    return std::ranges::all_of(value.operands, may_give_zeros);
+  if (value.builtin == Builtin::without_zero_sign) return may_give_zeros(value.operands[0]);
+  if (value.op != Op::select && value.op != Op::multiply) return false;
+  return std::any_of(value.operands.end() - 2, value.operands.end(), may_give_zeros);
+}
+
+SizeChoices choose_by_size(const Program& program, const FileFormats& formats,
+                           const std::vector<ForeseenArray>& arrays, int tiles) {
+  const auto is_small = [](const ForeseenArray& array) {
+    return !array.extents.empty() && product_of(array.extents) < double(plan::least_large());
+  };
+  if (std::ranges::all_of(arrays, is_small)) return {};
+  return Chooser(program).choose(formats, arrays, tiles);
+}
+
+StorageChoices choose_storage(const Program& program, const FileFormats& formats,
+                              const SizeChoices& sizes) {
+  return Chooser(program).choose(formats, sizes);
 }
 
 }  // namespace tessel::lower

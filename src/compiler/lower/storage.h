@@ -1,26 +1,39 @@
 // Chooses which arrays may be stored sparsely. The choice changes no meaning, only time and memory:
 // a statement over such an array tests how it is stored just then, and visits every index if the
 // zeros would not stay zeros (hazards.h). Those tests keep statements from fusing, so arrays that a
-// loop treats as fields are left dense.
+// loop treats as fields are left dense, unless they are vast (plan/sparseness.h).
+//
+// The form of the stores speaks first. Of the other arrays, sizes choose those that are large and
+// get few stores, and those that are vast and that no statement fills. The runtime makes such an
+// array dense once its nonzeros are no longer few.
 #pragma once
 
 #include <set>
 
 #include "compiler/lower/lower.h"
+#include "front/interpret/foresight.h"
 #include "front/tree/program.h"
 
 namespace tessel::lower {
 
 struct StorageChoices {
-  /// Declared `sparse`, or built entry by entry, as in A[i, i + 1] = -1 or A[row[e], column[e]] =
-  /// v[e].
-  std::set<tree::ArrayId> starts_sparse;
+  /// Declared `sparse`; built entry by entry, as in A[i, i + 1] = -1 or A[row[e], column[e]] =
+  /// v[e]; or chosen by size, which the next set tells.
+  std::set<tree::ArrayId> starts_sparse, sparse_by_size;
   /// Its one store covers it, and has a branch of zero, or is under a mask and finds only zeros.
   std::set<tree::ArrayId> made_by_formula;
   /// Those, matrices from files that list entries, and all that is computed from any of them.
   std::set<tree::ArrayId> may_be_sparse;
 };
 
-StorageChoices choose_storage(const tree::Program& program, const FileFormats& formats);
+/// The plan depends on sizes only through this, so most programs have one for all their sizes.
+SizeChoices choose_by_size(const tree::Program& program, const FileFormats& formats,
+                           const std::vector<interpret::ForeseenArray>& arrays, int tiles);
+
+StorageChoices choose_storage(const tree::Program& program, const FileFormats& formats,
+                              const SizeChoices& sizes);
+
+/// Whether the value has a branch of zero, or a bool for a factor.
+bool may_give_zeros(const tree::Expr& value);
 
 }  // namespace tessel::lower

@@ -5,6 +5,7 @@
 #include "compiler/lower/patterns.h"
 #include "compiler/lower/queries.h"
 #include "compiler/lower/sparse_zeros.h"
+#include "compiler/lower/storage.h"
 #include "compiler/lower/strays.h"
 
 namespace tessel::lower {
@@ -31,7 +32,8 @@ class StoreQuery {
   /// A sum inside is a plain loop at each entry if its own arrays are dense, and otherwise a
   /// statement of its own.
   void emit() const {
-    if (const auto term = added_term())
+    if (const auto term = added_term();
+        term && is_by_entries() && builder_.program.arrays[array_].starts_sparse)
       return lower_scatter(builder_, domain_, target_, *term, Scattering::add_once);
     if (const auto banded = with_diagonal()) return banded->emit();
     StoreQuery rest = *this;
@@ -50,6 +52,15 @@ class StoreQuery {
  private:
   /// Whether the store covers a sparse array, whose old nonzeros can then simply be dropped.
   bool replaces_all() const { return covers_sparse_array_ && domain_.mask.empty(); }
+
+  bool is_sparse_by_size() const { return builder_.program.arrays[array_].info.is_sparse_by_size; }
+
+  /// Whether its form alone shows that it stores to few of the array's elements.
+  bool is_by_entries() const {
+    return !is_sparse_by_size() && (space_.indices.size() < target_.operands.size() ||
+                                    (builder_.program.arrays[array_].starts_sparse &&
+                                     !is_one_to_one(builder_, target_, domain_)));
+  }
 
   /// The same statement, with its mask as a choice between new values and old, if that has a
   /// pattern.
@@ -71,10 +82,9 @@ class StoreQuery {
     const Array& array = builder_.program.arrays[array_];
     // A deferred store (sparse/updates.h) cannot keep the sign of a zero in only one part of a
     // complex number.
-    if (!array.starts_sparse || (array.info.keeps_zero_signs && target_.type.is_complex()) ||
-        space_.indices.size() >= target_.operands.size() ||
-        !(std::ranges::all_of(space_.indices, is_subscript) ||
-          is_single_index(builder_, domain_)) ||
+    if (!target_.type.is_number() || (array.info.keeps_zero_signs && target_.type.is_complex()) ||
+        !(std::ranges::all_of(space_.indices, is_subscript) || is_single_index(builder_, domain_) ||
+          is_one_to_one(builder_, target_, domain_)) ||
         (sum.op != Op::add && sum.op != Op::subtract) || !same(sum.operands[0], target_))
       return std::nullopt;
     return sum.op == Op::add ? sum.operands[1] : apply(Op::negate, sum.type, {sum.operands[1]});
@@ -181,20 +191,48 @@ class StoreQuery {
   }
 
   void visit_all() const {
-    // A store to few of a sparse array's elements leaves it sparse.
-    if (builder_.may_be_sparse.contains(array_) && space_.indices.size() < target_.operands.size())
+    const auto store_densely = [&] { lower_dense_parallel(builder_, domain_, target_, value_); };
+    if (!builder_.may_be_sparse.contains(array_)) return store_densely();
+    if (is_by_entries())
       return lower_scatter(builder_, domain_, target_, value_, Scattering::store);
     const bool is_formula = builder_.program.arrays[array_].made_by_formula;
     if (storage_ == Storage::sparse && covers_sparse_array_ && (replaces_all() || is_formula))
       return keep_nonzeros(std::nullopt);
-    auto store_densely = [&] { lower_dense_parallel(builder_, domain_, target_, value_); };
-    if (!is_formula || storage_ != Storage::automatic) return store_densely();
+    if (is_formula && storage_ == Storage::automatic)
+      return try_first(is_over_all_of_target(), [&](VariableId done) { keep_nonzeros(done); });
+    if (!replaces_all())  // Under a mask, the stores are counted as they are made.
+      return try_first(has_room(domain_.mask.empty() ? 1 : 0),
+                       [&](VariableId done) { list_stores(done); });
+    if (is_sparse_by_size() && may_give_zeros(value_))
+      return try_first(has_room(0), [&](VariableId done) { keep_nonzeros(done); });
+    store_densely();
+  }
 
-    const VariableId stored = builder_.new_variable("", Type::boolean());
-    builder_.assign(stored, boolean(false));
-    builder_.emit(If{builder_.hold(is_over_all_of_target()),
-                     builder_.collect([&] { keep_nonzeros(stored); })});
-    builder_.emit(If{stored, {}, builder_.collect(store_densely)});
+  /// If the condition holds, tries a way that keeps the array sparse. Unless that sets its bool,
+  /// the statement then runs densely.
+  void try_first(Expr condition, const std::function<void(VariableId)>& sparse_way) const {
+    const VariableId done = builder_.new_variable("", Type::boolean());
+    builder_.assign(done, boolean(false));
+    builder_.emit(
+        If{builder_.hold(std::move(condition)), builder_.collect([&] { sparse_way(done); })});
+    builder_.emit(If{done, {}, builder_.collect([&] {
+                       lower_dense_parallel(builder_, domain_, target_, value_);
+                     })});
+  }
+
+  /// Emits a test that the array is sparse, and stays so if each index makes so many stores.
+  Expr has_room(std::int64_t each) const {
+    builder_.program.arrays[array_].info.is_queried = true;
+    const VariableId result = builder_.new_variable("", Type::boolean());
+    builder_.emit(TestRoom{
+        array_, builder_.hold(times_size(builder_, integer(each), space_.region)), result});
+    return builder_.read(result);
+  }
+
+  void list_stores(VariableId if_few) const {
+    const std::optional<Expr> term = added_term();
+    lower_scatter(builder_, domain_, target_, term.value_or(value_),
+                  term ? Scattering::add_once : Scattering::store, if_few);
   }
 
   Expr is_over_all_of_target() const {

@@ -13,18 +13,6 @@
 namespace tessel::lower {
 namespace {
 
-/// Whether no two indices store to one element, and each tile's indices form a box.
-bool is_one_to_one(const Builder& builder, const Expr& target, const tree::Domain& domain) {
-  std::set<int> seen;
-  for (const Expr& subscript : target.operands) {
-    const auto affine = affine_in(subscript, domain.indices);
-    if (!affine || affine->dimensions().size() > 1) return false;
-    for (int d : affine->dimensions())
-      if (!affine->factors[d].rest) seen.insert(d);
-  }
-  return seen.size() == domain.indices.size() || is_single_index(builder, domain);
-}
-
 Expr position_stored(const Builder& builder, const Expr& target) {
   const Array& array = builder.program.arrays[array_of(target)];
   return checked_position(builder, array.region, target.operands,
@@ -42,7 +30,7 @@ Expr adds_nothing(const Expr& term, Scattering how) {
 }
 
 void emit_scatter(Builder& builder, const Expr& target, Expr value, const Site& site,
-                  Scattering how) {
+                  Scattering how, std::optional<VariableId> if_few = {}) {
   const Array array = builder.program.arrays[array_of(target)];
   const bool adds = how != Scattering::store && how != Scattering::store_in_zeros;
   const bool replaces = how == Scattering::store_in_zeros || how == Scattering::add_to_zeros;
@@ -58,10 +46,10 @@ void emit_scatter(Builder& builder, const Expr& target, Expr value, const Site& 
   }
   position = select(site.guard, std::move(position), integer(-1));
   builder.program.arrays[array_of(target)].info.is_queried |= replaces;
-  if (replaces || array.starts_sparse)
+  if (replaces || if_few || (array.starts_sparse && !array.info.is_sparse_by_size))
     return builder.emit_sweep(
         site.space, {Append{array_of(target), select(site.guard, value, zero(value.type)), position,
-                            adds, replaces}});
+                            adds, replaces, if_few}});
   const ArrayId positions =
       builder.materialise("the subscripts of " + array.info.name, site.space, position);
   const ArrayId values = builder.materialise("the values stored in " + array.info.name, site.space,
@@ -137,6 +125,17 @@ std::optional<Expr> layers_reached(Builder& builder, const Region& target,
 
 }  // namespace
 
+bool is_one_to_one(const Builder& builder, const Expr& target, const tree::Domain& domain) {
+  std::set<int> seen;
+  for (const Expr& subscript : target.operands) {
+    const auto affine = affine_in(subscript, domain.indices);
+    if (!affine || affine->dimensions().size() > 1) return false;
+    for (int d : affine->dimensions())
+      if (!affine->factors[d].rest) seen.insert(d);
+  }
+  return seen.size() == domain.indices.size() || is_single_index(builder, domain);
+}
+
 bool is_single_index(const Builder& builder, const tree::Domain& domain) {
   const Expr* named = builder.definition_of(domain.region);
   const Expr& region = named ? *named : domain.region;
@@ -192,11 +191,11 @@ void lower_adding_by_key(Builder& builder, const tree::Domain& domain, Expr targ
 }
 
 void lower_scatter(Builder& builder, const tree::Domain& domain, Expr target, Expr value,
-                   Scattering how) {
+                   Scattering how, std::optional<VariableId> if_few) {
   const Site site = masked(builder, {lower_space(builder, domain)}, domain);
   for (Expr& subscript : target.operands)
     subscript = lower_value(builder, std::move(subscript), site);
-  emit_scatter(builder, target, lower_value(builder, std::move(value), site), site, how);
+  emit_scatter(builder, target, lower_value(builder, std::move(value), site), site, how, if_few);
 }
 
 void lower_assembly(Builder& builder, const tree::Domain& domain, ArrayId target, Expr row) {

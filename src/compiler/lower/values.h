@@ -94,8 +94,12 @@ enum class Scattering {
   add_to_zeros,
 };
 bool is_single_index(const Builder& builder, const tree::Domain& domain);
+/// Whether no two indices store to one element, and each tile's indices form a box.
+bool is_one_to_one(const Builder& builder, const Expr& target, const tree::Domain& domain);
+/// With `if_few`, the target must be stored sparsely. That bool then says whether the stores were
+/// few enough to be made.
 void lower_scatter(Builder& builder, const tree::Domain& domain, Expr target, Expr value,
-                   Scattering how);
+                   Scattering how, std::optional<VariableId> if_few = {});
 
 // store_queries.cpp and reduce_queries.cpp
 

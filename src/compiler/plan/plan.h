@@ -35,6 +35,8 @@ struct Array {
   bool is_temporary = true;               // The compiler made it, and `name` is a phrase.
   /// Further ghosts that it may have: a dimension, and the slot of a distance along that.
   std::vector<std::pair<int, Slot>> far_shifts;
+  /// Only its size suggests that it is sparse, so it stays so only while its nonzeros are few.
+  bool is_sparse_by_size = false;
 
   bool has_near_shifts() const {
     return below != std::vector<std::int64_t>(rank) || above != below;
@@ -285,7 +287,7 @@ struct Write {
 struct Step {
   std::variant<Scalars, Jump, Call, Return, Iteration, Declare, Release, Alias, Swap, Settle,
                Prepare, Sweep, StartHalo, Round, Deliver, Fourier, Gather, Scatter, Multiply, Print,
-               Fail, Measure, Read, Write, TestPattern, ListPattern, Assemble, Clear, Traversal,
+               Fail, Measure, Read, Write, TestPattern, TestRoom, ListPattern, Assemble, Clear, Traversal,
                MultiplyMatrices>
       action;
   std::vector<Span> spans;     // The statements whose work it does.

@@ -42,6 +42,13 @@ struct TestPattern {
   Slot result;
 };
 
+/// Sets the bool `result` to whether the array is stored sparsely, and should stay so if it takes
+/// as many `stores` as that f64 says. Waiting stores are seldom sorted in to find out.
+struct TestRoom {
+  ArrayId array;
+  Slot stores, result;
+};
+
 /// Lists the pattern's indices within the region, in row-major order. It sets the region `entries`
 /// to [0..their count], and declares the arrays over it.
 struct ListPattern {

@@ -18,6 +18,7 @@
 #include "base/ids.h"
 #include "base/kernel/abi.h"
 #include "base/source.h"
+#include "compiler/plan/support.h"
 
 namespace tessel::plan {
 
@@ -138,9 +139,10 @@ struct Append {
   std::optional<ColumnId> positions;
   bool adds = false;
   bool replaces = false;  // Once all has been read, the array is cleared first.
-  /// If there is one, this is done only if the nonzeros are few, and the bool here says whether it
-  /// was.
+  /// If there is one, this is done only if the nonzeros, or with positions the stores, are few.
+  /// The bool here says whether it was.
   std::optional<Slot> if_few;
+  std::optional<Support> support;  // Where this is false, the sweep need not run.
 };
 
 using Action = std::variant<Compute, Accumulate, Group, Lines, Feed, Emit, Append>;

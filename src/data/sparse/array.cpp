@@ -25,10 +25,23 @@ const Sorted& Array::sorted(collectives::Team& team) {
   return *sorted_;
 }
 
+/// Turns cost nothing to count, but include the stores that a mask has skipped.
+bool Array::has_more_waiting(collectives::Team& team, std::int64_t count) const {
+  if (!waiting_ || waiting_->turns <= count) return false;
+  std::int64_t own = 0;
+  for (const UpdateList& tile : waiting_->tiles) own += std::ssize(tile.positions);
+  return collectives::sum_of_all(team, own) > count;
+}
+
+bool Array::has_more_than(collectives::Team& team, std::int64_t count) {
+  return (nonzeros_ > count || has_more_waiting(team, count - nonzeros_)) && nonzeros(team) > count;
+}
+
 void Array::update(collectives::Team& team, Updates updates) {
   const std::int64_t kMostPerEntry = 4, kAlwaysWaiting = threshold<std::int64_t>(1 << 22, 4);
-  if (!waiting_ ||
-      waiting_->turns > std::max(kMostPerEntry * nonzeros_, kAlwaysWaiting * team.tiles()))
+  constexpr std::int64_t kMostTurns = std::int64_t{1} << 60;  // Stamps must not overflow.
+  if (!waiting_ || std::max(waiting_->turns, updates.turns) > kMostTurns ||
+      has_more_waiting(team, std::max(kMostPerEntry * nonzeros_, kAlwaysWaiting * team.tiles())))
     sorted(team);
   if (waiting_)
     waiting_->append(std::move(updates));

@@ -27,6 +27,9 @@ class Array {
     return waiting_ ? sorted(team).count : nonzeros_;
   }
 
+  /// Whether it has more nonzeros than that. It sorts updates in only if they could decide it.
+  bool has_more_than(collectives::Team& team, std::int64_t count);
+
   /// The updates wait until its entries are next wanted, or until they outnumber those by far.
   void update(collectives::Team& team, Updates updates);
   /// They come after the entries that are `kept`.
@@ -53,6 +56,8 @@ class Array {
                                                      dense::Registry& registry);
 
  private:
+  bool has_more_waiting(collectives::Team& team, std::int64_t count) const;
+
   Shape shape_;
   Type element_;
   std::int64_t nonzeros_;

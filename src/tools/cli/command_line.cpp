@@ -167,8 +167,8 @@ void add_options(CLI::App& command, CheckOptions& check) {
 void add_options(CLI::App& command, ExplainOptions& explain) {
   add_program(command, explain.program);
   add_inputs(command, explain.program);
-  option(command, "-n,--processes", "N", explain.processes, "With --input")->check(positive);
-  option(command, "--tiles", "T", explain.tiles, "With --input")->check(positive);
+  option(command, "-n,--processes", "N", explain.processes, "As in `run`")->check(positive);
+  option(command, "--tiles", "T", explain.tiles, "As in `run`")->check(positive);
   command.add_flag("--all", explain.all, "Also temporaries, and the versions for dense data");
   command.add_flag("--json", explain.json, "For programs to read");
   command.add_flag("--dump-ir", explain.dump_ir, "Show the IR after each pass, and the loop nests");

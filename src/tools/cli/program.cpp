@@ -7,6 +7,7 @@
 
 #include "base/file.h"
 #include "base/types/values.h"
+#include "compiler/lower/storage.h"
 #include "front/check/check.h"
 #include "tools/cli/file_checks.h"
 
@@ -112,9 +113,15 @@ LoadedProgram load(const ProgramOptions& options, LoadFor purpose) {
   return loaded;
 }
 
-compiler::Options compiler_options(const ProgramOptions& options, const LoadedProgram& program) {
+compiler::Options compiler_options(const ProgramOptions& options, const LoadedProgram& program,
+                                   int tiles) {
+  const lower::FileFormats formats =
+      formats_of_files(program.tree, program.input_directory, program.bindings);
+  const auto arrays = interpret::foresee_arrays(
+      program.tree, {program.parameters, program.input_directory, "", program.bindings});
   return {.fuse = !options.no_fusion,
-          .formats = formats_of_files(program.tree, program.input_directory, program.bindings)};
+          .formats = formats,
+          .sizes = lower::choose_by_size(program.tree, formats, arrays, tiles)};
 }
 
 void fill_in(job::Job& job, const LoadedProgram& program) {

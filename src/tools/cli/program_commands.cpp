@@ -50,7 +50,8 @@ ExitStatus check_program(const CheckOptions& options) {
 
 ExitStatus explain_program(const ExplainOptions& options) {
   const LoadedProgram program = load(options.program, LoadFor::look);
-  const compiler::Options how = compiler_options(options.program, program);
+  const compiler::Options how =
+      compiler_options(options.program, program, std::max(options.tiles, options.processes));
   if (options.dump_ir) {
     show(compiler::dump_ir(program.tree, how));
     return ExitStatus::done;

@@ -111,9 +111,12 @@ launch::Outcome compile_and_run(RunOptions& options, const LoadedProgram& progra
   launch::Request& request = options.request;
   const Launcher launcher = request.machines.launcher;
   const bool here = launcher == Launcher::none || launcher == Launcher::simulated;
-  compiler::Options how = compiler_options(options.program, program);
+  compiler::Options how = compiler_options(options.program, program, launch::tiles_if_new(request));
   request.read_whole = how.formats.read_whole;
+  request.start_sparse = how.sizes.start_sparse;
+  request.have_vast_side = how.sizes.have_vast_side;
   launch::recall_formats(request);
+  how.sizes = {request.start_sparse, request.have_vast_side};
   how.formats.read_whole = request.read_whole;
   request.output_places =
       known_output_places(program.tree, request.job.output_directory, program.bindings);

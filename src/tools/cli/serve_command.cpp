@@ -9,6 +9,7 @@
 
 #include "base/files/members.h"
 #include "base/files/reader.h"
+#include "cluster/launch/identity.h"
 #include "cluster/launch/run.h"
 #include "front/tree/walk.h"
 #include "tools/cli/program.h"
@@ -103,10 +104,11 @@ ExitStatus serve_program(ServeOptions options) {
   const std::set<std::string> given = files::argument_names(kWireArguments);
   require_inputs(driver.interface, given);
   take_given_inputs(driver.interface, given, program.tree);
-  compiler::Options compiling = compiler_options(options.program, program);
+  launch::Request request{.job = options.job, .quiet = true};
+  compiler::Options compiling =
+      compiler_options(options.program, program, launch::tiles_if_new(request));
   expect_formats(program.tree, given, compiling.formats);
 
-  launch::Request request{.job = options.job, .quiet = true};
   job::Job& job = request.job;
   job.executable =
       compiler::compile_and_build(program.tree, compiling, compiler::Processors::this_machine);

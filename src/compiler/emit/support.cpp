@@ -1,0 +1,129 @@
+#include "compiler/emit/support.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "compiler/ir/expressions.h"
+
+namespace tessel::emit {
+namespace {
+
+using plan::Support;
+using Kind = Support::Kind;
+
+Support number(std::int64_t value) { return {Kind::number, {}, value}; }
+Support choice(Support test, Support yes, Support no) {
+  return {Kind::select, {std::move(test), std::move(yes), std::move(no)}};
+}
+/// Both are evaluated.
+Support either_of(Support left, Support right) {
+  return {Kind::max, {std::move(left), std::move(right)}};
+}
+
+bool has_index(const Support& formula) {
+  return formula.kind == Kind::index || std::ranges::any_of(formula.parts, has_index);
+}
+
+std::optional<Kind> kind_of(const Expr& expr) {
+  static const std::map<Op, Kind> kOperators = {
+      {Op::add, Kind::add},           {Op::subtract, Kind::subtract},
+      {Op::multiply, Kind::multiply}, {Op::divide, Kind::divide},
+      {Op::less, Kind::less},         {Op::less_equal, Kind::less_equal},
+      {Op::equal, Kind::equal},       {Op::select, Kind::select},
+      {Op::nonzero, Kind::nonzero}};
+  static const std::map<Builtin, Kind> kFunctions = {{Builtin::remainder, Kind::remainder},
+                                                     {Builtin::abs, Kind::abs},
+                                                     {Builtin::min, Kind::min},
+                                                     {Builtin::max, Kind::max}};
+  if (kOperators.contains(expr.op)) return kOperators.at(expr.op);
+  if (kFunctions.contains(expr.builtin)) return kFunctions.at(expr.builtin);
+  return std::nullopt;
+}
+
+class Translator {
+ public:
+  Translator(const Writer& writer, const plan::Array& target)
+      : writer_(writer),
+        program_(writer.program),
+        stores_signs_(target.keeps_zero_signs && target.storage != Storage::sparse) {}
+
+  Support of(const Expr& expr) const {
+    const auto is_whole = [](const Expr& part) {
+      return part.type == Type::integer() || part.type == Type::boolean();
+    };
+    if (!is_whole(expr)) return anything(expr);
+    if (const auto constant = constant_of(expr)) return number(*constant);
+    if (expr.op == Op::variable) return of_variable(expr);
+    if (expr.builtin == Builtin::range_contains && expr.operands[0].op == Op::range &&
+        !needs_guard(program_, expr)) {
+      const Expr &range = expr.operands[0], &index = expr.operands[1];
+      return {Kind::min,
+              {{Kind::less_equal, {of(range.operands[0]), of(index)}},
+               {Kind::less, {of(index), of(range.operands[1])}}}};
+    }
+    if (!std::ranges::all_of(expr.operands, is_whole)) return anything(expr);
+    const auto part = [&](int i) { return of(expr.operands[i]); };
+    if (expr.op == Op::convert && expr.type == Type::integer()) return part(0);
+    if (expr.op == Op::negate) return {Kind::subtract, {number(0), part(0)}};
+    if (expr.op == Op::logical_not) return choice(part(0), number(0), number(1));
+    if (expr.op == Op::logical_and) return choice(part(0), part(1), number(0));
+    if (expr.op == Op::logical_or) return choice(part(0), number(1), part(1));
+    if (expr.op == Op::not_equal)
+      return choice({Kind::equal, {part(0), part(1)}}, number(0), number(1));
+    const std::optional<Kind> kind = kind_of(expr);
+    if (!kind) return anything(expr);
+    Support formula{*kind};
+    for (const Expr& operand : expr.operands) formula.parts.push_back(of(operand));
+    return formula;
+  }
+
+  /// A bool that is false only where the value is a zero that the target does not store.
+  Support is_nonzero(const Expr& value) const {
+    const auto part = [&](int i) { return is_nonzero(value.operands[i]); };
+    if (value.op == Op::literal) return number(value.value != Bytes(value.value.size()));
+    if (value.type == Type::boolean()) return of(value);
+    if (value.op == Op::select) return choice(of(value.operands[0]), part(1), part(2));
+    if (value.op == Op::convert || value.builtin == Builtin::without_zero_sign) return part(0);
+    if (value.op == Op::negate && !stores_signs_) return part(0);
+    if (value.op == Op::add || value.op == Op::subtract) return either_of(part(0), part(1));
+    if (value.op == Op::multiply && !value.type.is_complex())
+      for (const int side : {0, 1})
+        if (const double factor = real_constant(value.operands[side]).value_or(NAN);
+            (factor > 0 || !stores_signs_) &&
+            std::abs(factor) < 1e38)  // So it is finite in any precision.
+          return part(1 - side);
+    return anything(value);
+  }
+
+ private:
+  Support anything(const Expr& expr) const {
+    return {needs_guard(program_, expr) ? Kind::unsafe : Kind::unknown};
+  }
+
+  Support of_variable(const Expr& variable) const {
+    const VariableId id(variable.id);
+    if (const auto index = std::ranges::find(program_.indices, id); index != program_.indices.end())
+      return {Kind::index, {}, index - program_.indices.begin()};
+    if (variable.type != Type::integer()) return {Kind::unknown};
+    return {Kind::scalar, {}, std::int64_t(writer_.slot(id).value)};
+  }
+
+  const Writer& writer_;
+  const Program& program_;
+  const bool stores_signs_;
+};
+
+}  // namespace
+
+std::optional<plan::Support> support_of(const Writer& writer, const Append& append) {
+  // One that adds `if_few` has a single term for each element.
+  if (append.adds && !append.if_few) return std::nullopt;
+  const Translator translator(writer, writer.program.arrays[append.array].info);
+  Support support = translator.is_nonzero(append.value);
+  if (append.position)
+    support = either_of(support, {Kind::less_equal, {number(0), translator.of(*append.position)}});
+  const bool may_skip = !append.position || append.position->op == Op::select;
+  return may_skip && has_index(support) ? std::optional(support) : std::nullopt;
+}
+
+}  // namespace tessel::emit

@@ -1,0 +1,41 @@
+// Where a sweep may have something to store, as a formula of its indices. The runtime evaluates it
+// on whole boxes, by interval arithmetic, and skips those where it is surely false. So a band of a
+// matrix takes the time of its own indices.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace tessel::plan {
+
+/// An int, or a bool as 0 or 1.
+struct Support {
+  enum class Kind {
+    number,   // `value`
+    index,    // The sweep's, in dimension `value`.
+    scalar,   // The int at the frame's byte `value`.
+    unknown,  // Any value.
+    unsafe,   // Any value, or an error. Where this is reached, nothing may be skipped.
+    // These mean what they do in a kernel.
+    add,
+    subtract,
+    multiply,
+    divide,
+    remainder,
+    abs,
+    min,
+    max,
+    less,
+    less_equal,
+    equal,
+    select,
+    nonzero,  // Its part, or an error if that is zero.
+  };
+  Kind kind = Kind::unsafe;
+  std::vector<Support> parts;
+  std::int64_t value = 0;
+};
+
+}  // namespace tessel::plan

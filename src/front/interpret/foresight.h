@@ -1,0 +1,33 @@
+// What can be told of a program's arrays at launch: how large each is, and how much is stored in
+// it. It follows the parameters and the inputs' shapes through constants and calls, and runs
+// nothing. A loop's middle trip stands for all, so counts are estimates, fit to choose storage by.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "front/interpret/interpret.h"
+
+namespace tessel::interpret {
+
+/// One declaration of an array. A function's has one for each call.
+struct ForeseenArray {
+  struct Store {
+    const tree::Parallel* statement;
+    double times = 1;
+    std::optional<double> indices;
+    /// If its value has one reduction by key, that and its number of elements.
+    const tree::Reduce* by_key = nullptr;
+    std::optional<double> keyed_elements;
+  };
+
+  tree::ArrayId array;
+  std::vector<double> extents;  // None if they depend on data.
+  std::vector<Store> stores;    // Also those in the functions that it is passed to.
+  bool is_filled_otherwise = false;  // From a file, by a transform or by an extern function.
+};
+
+/// It reads the headers of the inputs whose shapes give regions theirs.
+std::vector<ForeseenArray> foresee_arrays(const tree::Program& program, const Settings& settings);
+
+}  // namespace tessel::interpret

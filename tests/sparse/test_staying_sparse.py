@@ -1,0 +1,134 @@
+"""Sizes decide whether an array is sparse, however its stores are spelt; and that changes no meaning.
+
+The vast arrays here fit in no memory, and a visit to all their indices would never end, so processor time is capped.
+"""
+
+import signal
+
+import numpy as np
+import pytest
+
+from support import events_in, files_in
+
+LOW = {"TESSEL_LOW_THRESHOLDS": "1"}
+N = 10**6
+
+
+def printed(tessel, text, *options, **how):
+    return tessel("run", tessel.write(text), *options, prefix=["prlimit", "--cpu=100"], **how).stdout.split()
+
+
+def declared(word):
+    return f"param n = {N}\nregion R = [0..n]\nvar A: {word} [R, R] f64\n"
+
+
+@pytest.mark.parametrize("word", ["sparse", ""])
+@pytest.mark.parametrize("stores, total", [
+    ("for e in 0..10000 { [i in 0..2, j in 0..2] A[e + i, e + j] += 1 }", 40000),
+    ("for e in 0..10000 { [i in e..e + 2, j in e..e + 2 where i != j] A -= 1 }", -20000),
+    ("[0..3, 0..3] A = 2\n[0..2, 0..2] A *= 3\nA[2, 2] /= 2\n[1..9, 0..1] A = 0", 25),
+    ("fn put<S>(inout B: [S] f64, e: int) { [e..e + 2, 5..7] B = 1 }\nfor e in 0..9 { put(A, 3 * e) }", 36),
+    ("for i in 0..3000 { [j in R where abs(i - j) <= 1] A[i, j] = 1 }", 8999),
+    ("[R, R] A = 0\n[i in 0..10, j in 0..10] A[i * i, j * j] += 1\nA[n - 1, 0] = 5", 105),
+    ("A[3, 4] = 1\nvar B = 2 * A\n[0..2, 0..2] B = 1\nA = B", 6)],
+    ids=["element matrices", "under a mask", "updates", "in a function", "masked rows", "by keys", "a copy"])
+def test_few_stores_leave_a_vast_matrix_sparse(tessel, word, stores, total):
+    assert printed(tessel, declared(word) + stores + "\nprint sum(A)", "-n", 2) == [str(total)]
+
+
+@pytest.mark.parametrize("word", ["sparse", ""])
+def test_few_stores_leave_a_vast_vector_sparse(tessel, word):
+    text = f"var a: {word} [0..10^12] i32\nfor k in 0..50 {{ a[k * k] += 2 }}\n[i in 7..17] a = 1\n[i in 0..10^12 where i >= 10^12 - 3] a = 4\nprint sum(a)"
+    assert printed(tessel, text, "-n", 3) == [str(96 + 10 + 12)]
+
+
+@pytest.mark.parametrize("stores, total", [
+    ("[i in R, j in R where j >= i - 1 and j <= i + 1] A = 1", 3 * N - 2),
+    ("[i in R, j in R] A = if i == j then 4 else if abs(i - j) == 1 or abs(i - j) == 1000 then -1 else 0", 2002),
+    ("[i in R, j in R] A = -f64(j == (i + 1) % n) + 3 * f64(i == j)", 2 * N),
+    ("[i in R, j in R where i div 2 == j div 2] A = 1", 2 * N),
+    ("A[5, 900] = 1\n[i in R, j in R where abs(i - j) <= 1] A += 1\n[i in R, j in R where i == j] A = 2 * A + 1", 5 * N - 1)],
+    ids=["two bounds", "branches", "periodic", "blocks", "updates"])
+def test_a_formula_is_visited_only_within_its_bounds(tessel, stores, total):
+    assert printed(tessel, declared("") + stores + "\nprint sum(A)", "-n", 2) == [str(total)]
+
+
+@pytest.mark.parametrize("mask, value", [
+    ("7 div (j - i - 200) > -9 and abs(i - j) <= 1", "1"),
+    ("i >= 0", "if x[j - i + 300] > 0 and i == j then 1 else 0"),
+    ("abs(i - j) <= 1 or i div (n - 400) == 9", "1")], ids=["in the mask", "in the value", "by a scalar"])
+def test_bounds_hide_no_error(tessel, mask, value):
+    text = f"param n = 400\nregion R = [0..n]\nvar x: [0..600] f64\nvar A: sparse [R, R] f64\n[i in R, j in R where {mask}] A = {value}\nprint sum(A)"
+    for way in (["--interpret"], ["-n", 2]):
+        tessel("run", tessel.write(text), *way, status=1)
+
+
+def test_bounds_allow_for_overflow_and_signs(tessel):
+    text = """
+        param far = 9223372036854775708
+        region R = [-150..150]
+        var A, B: [R, R by 3] f64
+        [i in R, j in R by 3 where far + j - i < 0] A = 1
+        [i in R, j in R by 3] B = -2 * f64(i == j)
+        print sum(A), count(1 / B < 0)"""
+    assert printed(tessel, text, "-n", 2) == printed(tessel, text, "--interpret")
+
+
+def test_sizes_come_from_parameters_inputs_and_data(tessel):
+    np.save(tessel.directory / "x.npy", np.ones(N))
+    build = "\nvar A: [0..n, 0..n] f64\nfor i in 0..100 { A[i, 2 * i] = 1 }\nprint sum(A)"
+    assert printed(tessel, "param n = 300" + build, "--set", f"n={N}") == ["100"]
+    assert printed(tessel, "region R = [0..?]\ninput x: [R] f64\nlet n = size(R)" + build) == ["100"]
+    assert printed(tessel, "region R = [0..?]\ninput x: [R] f64\nlet n = int(sum(x))" + build) == ["100"]
+
+
+def test_a_large_matrix_with_few_stores_is_sparse_though_it_would_fit(tessel):
+    text = "param n = 8000\nvar A: [0..n, 0..n] f64\nfor i in 0..100 { [j in 0..3] A[i, j] = 1 }\nprint sum(A)"
+    assert "`A` is sparse" in tessel("explain", tessel.write(text), "--input", ".").stdout
+    assert "visiting where" not in tessel("explain", tessel.write(text), "--set", "n=800").stdout
+
+
+WAVE = """
+param n = 60
+region Grid = [0..n, 0..n]
+var u, v, w: [Grid] f64 border 0
+var trace: [0..2000, 0..9] f64
+var K: [0..300, 0..300] f64
+u[n div 2, n div 2] = 1
+var total = 0.0
+iterate t in 0..2000 {
+  w = u + 0.2 * (u@(1, 0) + u@(-1, 0) + u@(0, 1) + u@(0, -1) - 4 * u) + (u - v)
+  v = u
+  u = w
+  [k in 0..9] trace[t, k] = u[3 * k, 7]
+  let now = sum(u * u)
+  total += now
+  [i in 0..2, j in 0..2] K[t div 20 + i, t % 3 + j] += now
+}
+print total, sum(K), sum(trace)
+output u, K
+"""
+
+
+def test_a_wave_is_left_dense_unless_it_is_vast_on_each_tile(tessel):
+    def has_queries(*options):
+        return "visiting where" in tessel("explain", tessel.write(WAVE), *options).stdout
+
+    assert not has_queries("--set", "n=10000") and has_queries("--set", "n=1000000")
+    assert not has_queries("--set", "n=1000000", "--tiles", 20000)
+
+
+def test_a_job_whose_arrays_fill_up_resumes_with_the_same_bits(tessel):
+    command = ["run", tessel.write(WAVE), "--tiles", 4]
+    whole = tessel(*command, "-n", 4, "--no-fusion", "--output", "whole", env=LOW)
+    expected = tessel("run", tessel.write(WAVE.replace("var u, v, w:", "var u, v, w: dense").replace("K:", "K: dense"), "dense.tsl"))
+    assert [float(word) for word in whole.stdout.split()] == pytest.approx([float(word) for word in expected.stdout.split()])
+
+    command += ["--job", "job", "--simulate-machines", 2, "--events", "events", "--output", "resumed"]
+    running = tessel.start(*command, "-n", 4, env=LOW)
+    running.wait_for_event(tessel.directory / "events", "saved", lambda event: event["iteration"] > 0)
+    running.signal(signal.SIGINT)
+    running.wait(75)
+    tessel(*command, "-n", 3, "--allow-resize", env=LOW)
+    assert events_in(tessel.directory / "events", "resumed")[-1]["iteration"] > 0
+    assert files_in(tessel.directory / "resumed") == files_in(tessel.directory / "whole")
