@@ -30,8 +30,9 @@ def declared(word):
     ("fn put<S>(inout B: [S] f64, e: int) { [e..e + 2, 5..7] B = 1 }\nfor e in 0..9 { put(A, 3 * e) }", 36),
     ("for i in 0..3000 { [j in R where abs(i - j) <= 1] A[i, j] = 1 }", 8999),
     ("[R, R] A = 0\n[i in 0..10, j in 0..10] A[i * i, j * j] += 1\nA[n - 1, 0] = 5", 105),
+    ("[0..9, 0..9] A = 1\n[e in 0..6 where e != 3] A[e div 2, e div 2] *= 3\n[e in 0..2] A[e * e + 7, 0] /= 2", 98),
     ("A[3, 4] = 1\nvar B = 2 * A\n[0..2, 0..2] B = 1\nA = B", 6)],
-    ids=["element matrices", "under a mask", "updates", "in a function", "masked rows", "by keys", "a copy"])
+    ids=["element matrices", "under a mask", "updates", "in a function", "masked rows", "by keys", "scaled by key", "a copy"])
 def test_few_stores_leave_a_vast_matrix_sparse(tessel, word, stores, total):
     assert printed(tessel, declared(word) + stores + "\nprint sum(A)", "-n", 2) == [str(total)]
 
@@ -47,8 +48,9 @@ def test_few_stores_leave_a_vast_vector_sparse(tessel, word):
     ("[i in R, j in R] A = if i == j then 4 else if abs(i - j) == 1 or abs(i - j) == 1000 then -1 else 0", 2002),
     ("[i in R, j in R] A = -f64(j == (i + 1) % n) + 3 * f64(i == j)", 2 * N),
     ("[i in R, j in R where i div 2 == j div 2] A = 1", 2 * N),
+    ("var p: [0..9] int = 1\n[i in R, j in R where (i - j)^2 < 1] A = p[j % 9]", N),
     ("A[5, 900] = 1\n[i in R, j in R where abs(i - j) <= 1] A += 1\n[i in R, j in R where i == j] A = 2 * A + 1", 5 * N - 1)],
-    ids=["two bounds", "branches", "periodic", "blocks", "updates"])
+    ids=["two bounds", "branches", "periodic", "blocks", "a gather", "updates"])
 def test_a_formula_is_visited_only_within_its_bounds(tessel, stores, total):
     assert printed(tessel, declared("") + stores + "\nprint sum(A)", "-n", 2) == [str(total)]
 
@@ -72,6 +74,22 @@ def test_bounds_allow_for_overflow_and_signs(tessel):
         [i in R, j in R by 3] B = -2 * f64(i == j)
         print sum(A), count(1 / B < 0)"""
     assert printed(tessel, text, "-n", 2) == printed(tessel, text, "--interpret")
+
+
+def test_products_either_way_leave_vast_vectors_sparse(tessel):
+    text = """
+        region Earth = [0..10^12]
+        var L: [0..50, Earth] f64
+        var s, g: [Earth] f64
+        var t: [0..50] f64
+        [h in 0..5000] { s[h * 2400007] = 1; L[h % 50, h * 2400007] += 2 }
+        for k in 0..2 {
+          [p in 0..50] t = sum[c in Earth](L[p, c] * s[c])
+          [c in Earth] g = sum[p in 0..50](L[p, c] * t[p])
+          s += g
+        }
+        print sum(s)"""
+    assert printed(tessel, text, "-n", 2) == [str(5000 * 401**2)]
 
 
 def test_sizes_come_from_parameters_inputs_and_data(tessel):

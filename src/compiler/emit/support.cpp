@@ -64,6 +64,11 @@ class Translator {
     if (!std::ranges::all_of(expr.operands, is_whole)) return anything(expr);
     const auto part = [&](int i) { return of(expr.operands[i]); };
     if (expr.op == Op::convert && expr.type == Type::integer()) return part(0);
+    if ((expr.builtin == Builtin::power && constant_of(expr.operands[1]) == 2) ||
+        (expr.op == Op::multiply && same(expr.operands[0], expr.operands[1]))) {
+      const Support size{Kind::abs, {part(0)}};
+      return {Kind::multiply, {size, size}};
+    }
     if (expr.op == Op::negate) return {Kind::subtract, {number(0), part(0)}};
     if (expr.op == Op::logical_not) return choice(part(0), number(0), number(1));
     if (expr.op == Op::logical_and) return choice(part(0), part(1), number(0));

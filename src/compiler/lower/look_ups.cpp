@@ -182,7 +182,10 @@ void lower_computed_reads(Builder& builder, Block& block) {
       const auto* lines = std::get_if<Lines>(&work);
       const bool reduces =
           std::holds_alternative<Fold>(work) || std::holds_alternative<Group>(work) || lines;
+      // One that looks for few stores may run over far more indices than an array could have.
+      const auto* append = std::get_if<Append>(&work);
       if (std::holds_alternative<Store>(work) ||
+          (append && (append->if_few || !append->position)) ||
           (lines && builder.program.reductions[lines->reduction].is_scan()))
         reads.emit_in_versions(std::nullopt);
       else if (reduces && next != before.end() && (next->as<Round>() || next->as<Deliver>()))

@@ -94,6 +94,13 @@ VariableId emit_test(Builder& builder, const Space& space, const Pattern& patter
   return serves;
 }
 
+Expr emit_room_test(Builder& builder, ArrayId array, Expr stores) {
+  builder.program.arrays[array].info.is_queried = true;
+  const VariableId result = builder.new_variable("", Type::boolean());
+  builder.emit(TestRoom{array, builder.hold(std::move(stores)), result});
+  return builder.read(result);
+}
+
 Expr is_stored_sparsely(Builder& builder, ArrayId array) {
   Space all{{}, builder.program.arrays[array].region};
   for (int d = 0; d < all.region.rank(); ++d)

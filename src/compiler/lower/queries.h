@@ -47,6 +47,10 @@ void emit_query(Builder& builder, const Query& query);
 VariableId emit_test(Builder& builder, const Space& space, const Pattern& pattern,
                      const Expr& condition = boolean(true));
 
+/// Emits a test that the array is sparse, and stays so if it takes as many `stores` as that float
+/// says.
+Expr emit_room_test(Builder& builder, ArrayId array, Expr stores);
+
 /// Emits a test of how the array is stored just now.
 Expr is_stored_sparsely(Builder& builder, ArrayId array);
 

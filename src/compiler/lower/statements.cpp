@@ -6,6 +6,7 @@
 #include "compiler/ir/constants.h"
 #include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/lower.h"
+#include "compiler/lower/scalings.h"
 #include "compiler/lower/sparse_zeros.h"
 #include "compiler/lower/strands.h"
 
@@ -264,6 +265,7 @@ void StatementLowering::lower(const tree::Parallel& parallel) {
   if (parallel.adds_by_key)
     return lower_adding_by_key(builder_, domain, std::move(target), rename(parallel.value));
   Expr stored = as_stored(builder_, array_of(target), rename(parallel.value));
+  if (lower_scaling_by_key(builder_, domain, target, stored)) return;
   lower_parallel(builder_, domain, std::move(target), std::move(stored));
 }
 

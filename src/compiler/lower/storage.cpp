@@ -280,11 +280,14 @@ class Chooser {
 
   /// Whether its stores of what is sure to be dense are more than few.
   bool is_filled(const ForeseenArray& foreseen, const Arrays& sparse) const {
+    const auto is_sparse = [&](const Expr& part) {
+      return part.op == Op::element && sparse.contains(ArrayId(part.id));
+    };
     double entries = 0;
     for (const ForeseenArray::Store& store : foreseen.stores) {
       const Parallel& statement = *store.statement;
       if (statement.domain.mask.empty() && !may_give_zeros(statement.value) &&
-          !is_computed_from(statement, sparse))
+          !ir::contains(statement.value, is_sparse))
         entries += store.times * entries_made(program_, store).value_or(0);
     }
     return entries > product_of(foreseen.extents) / double(plan::few_share());

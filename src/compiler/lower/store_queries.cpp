@@ -222,11 +222,7 @@ class StoreQuery {
 
   /// Emits a test that the array is sparse, and stays so if each index makes so many stores.
   Expr has_room(std::int64_t each) const {
-    builder_.program.arrays[array_].info.is_queried = true;
-    const VariableId result = builder_.new_variable("", Type::boolean());
-    builder_.emit(TestRoom{
-        array_, builder_.hold(times_size(builder_, integer(each), space_.region)), result});
-    return builder_.read(result);
+    return emit_room_test(builder_, array_, times_size(builder_, integer(each), space_.region));
   }
 
   void list_stores(VariableId if_few) const {
