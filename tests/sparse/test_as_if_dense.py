@@ -328,3 +328,14 @@ var a, b, c, d: [-4..100] f64
 print sum(a), sum(b), sum(c), sum(d)
 """
     assert tessel("run", tessel.write(program), "-n", 2).stdout == "1000000 1000000 1000000 1000000\n"
+
+
+@pytest.mark.xfail(strict=True, reason="condition_that_fails_at_a_zero_goes_unreported")
+def test_a_condition_that_fails_at_a_zero_is_an_error(tessel):
+    program = """
+region R = [0..100]
+var A: sparse [R, R] f64
+[i in R] A[i, i] = 1
+[i in R, j in R] A = if 5 div (i - j - 7) > 0 then A else 0
+print sum(A)"""
+    tessel("run", tessel.write(program), status=1)

@@ -310,8 +310,8 @@ using plan::Swap;
 struct Statement {
   std::variant<Scalar, If, Repeat, Scope, Exit, Call, Return, Iteration, Declare, Release, Alias,
                Swap, Settle, Prepare, Sweep, Recurrence, StartHalo, Round, Deliver, Fourier, Gather,
-               Scatter, Multiply, Print, Fail, Measure, Read, Write, TestPattern, TestRoom, ListPattern,
-               Assemble, Clear, Traversal, MultiplyMatrices>
+               Scatter, Multiply, Print, Fail, Measure, Read, Write, TestPattern, TestRoom,
+               ListPattern, Assemble, Clear, Traversal, MultiplyMatrices>
       node;
   Span span;
   std::string remark;  // Only for `tessel explain` to show: why it is as it is.

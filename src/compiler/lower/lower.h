@@ -24,6 +24,7 @@ struct SizeChoices {
 ///
 /// This is where it is decided which tile runs which index, and so in what order each reduction
 /// takes its elements. The passes keep those decisions, which is why they change no bit.
-[[nodiscard]] ir::Program lower(tree::Program program, const FileFormats& formats, const SizeChoices& sizes);
+[[nodiscard]] ir::Program lower(tree::Program program, const FileFormats& formats,
+                                const SizeChoices& sizes);
 
 }  // namespace tessel::lower

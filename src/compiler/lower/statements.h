@@ -12,7 +12,8 @@ namespace tessel::lower {
 /// Lowers statements, giving each inlined call its own copy of the function's names.
 class StatementLowering {
  public:
-  StatementLowering(const tree::Program& source, const FileFormats& formats, const SizeChoices& sizes);
+  StatementLowering(const tree::Program& source, const FileFormats& formats,
+                    const SizeChoices& sizes);
   Program run() &&;
 
  private:

@@ -287,8 +287,8 @@ struct Write {
 struct Step {
   std::variant<Scalars, Jump, Call, Return, Iteration, Declare, Release, Alias, Swap, Settle,
                Prepare, Sweep, StartHalo, Round, Deliver, Fourier, Gather, Scatter, Multiply, Print,
-               Fail, Measure, Read, Write, TestPattern, TestRoom, ListPattern, Assemble, Clear, Traversal,
-               MultiplyMatrices>
+               Fail, Measure, Read, Write, TestPattern, TestRoom, ListPattern, Assemble, Clear,
+               Traversal, MultiplyMatrices>
       action;
   std::vector<Span> spans;     // The statements whose work it does.
   bool settles_traps = false;  // It could hang or call out on the values that stand in after one.

@@ -22,8 +22,8 @@ struct ForeseenArray {
   };
 
   tree::ArrayId array;
-  std::vector<double> extents;  // None if they depend on data.
-  std::vector<Store> stores;    // Also those in the functions that it is passed to.
+  std::vector<double> extents;       // None if they depend on data.
+  std::vector<Store> stores;         // Also those in the functions that it is passed to.
   bool is_filled_otherwise = false;  // From a file, by a transform or by an extern function.
 };
 

@@ -21,7 +21,8 @@ enum class LoadFor { run, look };
 
 LoadedProgram load(const ProgramOptions& options, LoadFor purpose);
 
-compiler::Options compiler_options(const ProgramOptions& options, const LoadedProgram& program, int tiles);
+compiler::Options compiler_options(const ProgramOptions& options, const LoadedProgram& program,
+                                   int tiles);
 
 /// Gives the job the program's parameters and files.
 void fill_in(job::Job& job, const LoadedProgram& program);
