@@ -5,6 +5,7 @@
 **Cause.** At the end only the outputs written while the submitter was away were compared with their hashes.
 
 **Fix.** So are all that were written before the last iteration. One that holds other values gives status 75, and is left as it is. One that has been moved away does not, since users do that to make room.
+A NetCDF variable is hashed as it was written, since a longer neighbour stretches it.
 
 **Cost.** The submitter reads those outputs once more at the end of a job that saves.
 

@@ -9,6 +9,7 @@ import subprocess
 import time
 
 import h5py
+import netCDF4
 import numpy as np
 import pytest
 from machines import Pace, machines  # noqa: F401
@@ -602,3 +603,14 @@ def test_a_job_does_not_succeed_with_anothers_values_in_its_output(machines, nam
         machines.tessel("run", machines.tessel.write(f'var u: [0..100] f64 = 9\nwrite u to "{name}"', "other.tsl"), "--output", "data")
     machines.pace.release(55)
     assert ("has been overwritten" in machines.run.wait(75 if is_overwritten else 0).stderr) == is_overwritten
+
+
+def test_a_netcdf_variable_that_a_longer_one_stretches_has_not_been_overwritten(machines):
+    with netCDF4.Dataset(machines.data / "u.nc", "w") as file:
+        file.createDimension("time", None)
+        for name in "uv":
+            file.createVariable(name, "f8", "time")
+    machines.write('var u: [0..3] f64\nvar v: [0..5] f64\niterate k in 0..9 { u += 1; if k == 3 { write u to "u.nc" } }\nwrite v to "u.nc"')
+    machines.submit()
+    machines.join("ab")
+    machines.finish()

@@ -92,7 +92,7 @@ std::uint64_t hash_share(const job::Input& input, const std::string& path, Share
 std::optional<std::uint64_t> hash_of_dataset(const std::string& path,
                                              const std::string& dataset) try {
   if (stamp_of(path).value == 0) return std::nullopt;
-  return hash_hdf5_values({path, dataset}, {});
+  return hash_hdf5_values({path, dataset}, {}, /*as_written=*/true);
 } catch (const Malformed&) {
   return std::nullopt;
 }

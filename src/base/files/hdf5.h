@@ -13,8 +13,9 @@ std::unique_ptr<DenseSource> open_hdf5(const Location& location, const Type& wan
 /// in a few places.
 std::vector<std::string> files_linked_by(const Location& location);
 
-/// As `hash_share`, of the dataset's shape and values.
-std::uint64_t hash_hdf5_values(const Location& location, Share share);
+/// As `hash_share`, of the dataset's shape and values. A NetCDF variable gets longer with its
+/// neighbours, but not `as_written`.
+std::uint64_t hash_hdf5_values(const Location& location, Share share, bool as_written = false);
 
 /// The files that the virtual datasets in these files name, as they name them. A file that is not
 /// HDF5 names none.

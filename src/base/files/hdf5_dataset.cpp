@@ -116,10 +116,10 @@ void append_box(std::string& to, const char* from, std::span<const std::int64_t>
 
 }  // namespace
 
-Hdf5Dataset::Hdf5Dataset(const Location& location, bool unpack)
+Hdf5Dataset::Hdf5Dataset(const Location& location, bool unpack, bool as_written)
     : stored_(open_dataset(location)),
       type_(hdf5().H5Tget_native_type(Hdf5Id(hdf5().H5Dget_type(stored_.id())), H5T_DIR_ASCEND)),
-      shape_(is_netcdf(location) ? netcdf_shape(stored_.id()) : stored_.shape()) {
+      shape_(is_netcdf(location) && !as_written ? netcdf_shape(stored_.id()) : stored_.shape()) {
   if (is_bare_dimension(stored_.id()))
     throw Malformed("expected a variable, but found a NetCDF dimension that has no values");
   if (shape_ != stored_.shape() && !has_fill_value(stored_.creation()))

@@ -14,7 +14,7 @@ namespace tessel::files {
 class Hdf5Dataset {
  public:
   /// With `unpack`, numbers are read as a NetCDF variable's attributes say.
-  Hdf5Dataset(const Location& location, bool unpack);
+  Hdf5Dataset(const Location& location, bool unpack, bool as_written);
 
   /// If its type is an array, that array's dimensions come last.
   const Shape& shape() const { return shape_; }

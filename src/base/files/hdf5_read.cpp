@@ -18,8 +18,8 @@ bool is_whole(const Type& type) {
 
 class Hdf5Source : public DenseSource {
  public:
-  Hdf5Source(const Location& location, bool unpack) {
-    auto header = library_.ask_for<DatasetHeader>(OpenDataset{location, unpack});
+  Hdf5Source(const Location& location, bool unpack, bool as_written = false) {
+    auto header = library_.ask_for<DatasetHeader>(OpenDataset{location, unpack, as_written});
     packing_ = std::move(header.packing);
     shape = std::move(header.shape);
     element = std::move(header.element);
@@ -99,8 +99,8 @@ std::vector<std::string> pieces_named_in(const std::vector<std::string>& files) 
   return Hdf5Process().ask_for<std::vector<std::string>>(ListPieces{files});
 }
 
-std::uint64_t hash_hdf5_values(const Location& location, Share share) {
-  return Hdf5Source(location, /*unpack=*/false).hash_values(share);
+std::uint64_t hash_hdf5_values(const Location& location, Share share, bool as_written) {
+  return Hdf5Source(location, /*unpack=*/false, as_written).hash_values(share);
 }
 
 }  // namespace tessel::files

@@ -20,8 +20,9 @@ namespace files {
 /// Gives a DatasetHeader. After that a Box gives its elements, packed in row-major order.
 struct OpenDataset {
   Location location;
-  bool unpack = false;  // Whether to read numbers as a NetCDF variable's attributes say.
-  TESSEL_FIELDS(location, unpack)
+  bool unpack = false;      // Whether to read numbers as a NetCDF variable's attributes say.
+  bool as_written = false;  // Without what a NetCDF variable lacks of its unlimited dimension.
+  TESSEL_FIELDS(location, unpack, as_written)
 };
 struct DatasetHeader {
   Shape shape;

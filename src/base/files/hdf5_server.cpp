@@ -12,7 +12,7 @@ constexpr char kWord[] = "--hdf5-sandbox";
 class Server {
  public:
   std::string operator()(const OpenDataset& open) {
-    dataset_.emplace(open.location, open.unpack);
+    dataset_.emplace(open.location, open.unpack, open.as_written);
     return encoding::encode(
         DatasetHeader{dataset_->shape(), dataset_->element(), dataset_->describe_packing()});
   }
