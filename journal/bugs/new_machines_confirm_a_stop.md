@@ -1,13 +1,13 @@
-# Open: a full set of new machines confirms a stop
+# A full set of new machines confirmed a stop
 
 **Showed.** All of a job's machines were out of reach, and as many new ones had joined. `tessel stop` said that the job was stopped, though the old ones might run on.
-They can write no output, and leave when they see the job's directory.
 
-**Cause.** `Coordinator::confirms_stop` is content if no machine is missing, and cannot tell new machines from the old ones with erased disks.
+**Cause.** `Coordinator::confirms_stop` was content if no machine was missing, and could not tell new machines from the old ones with erased disks.
 
-**Fix.** None. Counting only voters works in the simulator, but then a job whose disks were erased can never be stopped with status 0, which
-`test_lost_copies_are_given_up_only_when_the_user_says_so` requires. To tell the two apart, the client would have to remember the voters' machines.
+**Fix.** The client remembers a `Muster`: a digest of the names, hosts and scratch directories of the latest epoch that it has heard of. Without half of the voters, a stop is confirmed only by exactly those machines.
+Counting only voters was tried first, but then a job whose disks were erased can never be stopped with status 0.
 
-**Cost.** None.
+**Cost.** 12 bytes in each heartbeat and in `witness`. A stop with erased disks is unconfirmed if a machine is missing or added, or has another address.
+A client cannot know of epochs that began while it was away. If the job moved wholly to other machines then, and all the first ones come back erased, those still confirm.
 
-**Test.** `test_a_full_set_of_new_machines_cannot_confirm_a_stop` in `tests/faults/test_memory.py`, expected to fail.
+**Test.** `test_a_full_set_of_new_machines_cannot_confirm_a_stop` in `tests/faults/test_memory.py`; the simulator's `forsaken` schedules, with the bug planted.

@@ -299,6 +299,7 @@ void Executor::execute(const plan::Print& print) {
   worker_.traps.settle();
   const std::int64_t number = worker_.progress.lines++;
   if (worker_.team.rank() == 0) worker_.host.print(number, worker_.frame.format(print.text));
+  worker_.host.passed_line(number);
 }
 
 void Executor::execute(const plan::Fail& fail) {

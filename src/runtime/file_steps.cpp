@@ -272,7 +272,9 @@ void run_step(Worker& worker, const plan::Write& write) {
                                          worker.inputs.all(), worker.progress.iterations);
   });
   std::optional<dense::OldPieces> old_pieces;
-  if (goes_in_pieces(worker, location, instance, declared))
+  const bool is_in_pieces = goes_in_pieces(worker, location, instance, declared);
+  if (is_in_pieces) worker.host.drafts_pieces_in(dense::folder_of_pieces(location, declared));
+  if (is_in_pieces)
     old_pieces = dense::write_in_pieces(worker.team, location, declared,
                                         worker.instances.dense(instance), options);
   else if (instance.is_sparse())

@@ -41,13 +41,7 @@ void run(const job::Job& job, transport::Endpoint& endpoint, job::Host& host) {
     host.running(worker.progress.iterations);
 
     Meter meter(worker, start);
-    const std::int64_t earlier_lines = worker.progress.lines;
-    try {
-      executor.run(meter);
-    } catch (const UserError&) {
-      if (worker.progress.lines > earlier_lines) host.fails_after(worker.progress.lines - 1);
-      throw;
-    }
+    executor.run(meter);
     if (job.survey && endpoint.rank() == 0) print_survey(worker);
     const job::Summary summary = meter.summary();
     if (endpoint.rank() == 0) host.finished(summary);

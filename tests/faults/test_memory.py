@@ -306,7 +306,6 @@ def test_a_stop_outlives_the_coordinator_that_was_told(job, spoil, fault):
     wait_until(lambda: set(job.living()) <= {coordinator}, "the nodes to leave")
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/new_machines_confirm_a_stop.md")
 def test_a_full_set_of_new_machines_cannot_confirm_a_stop(job):
     job.start(spares=0)
     for name in "m0", "m1":
@@ -317,9 +316,60 @@ def test_a_full_set_of_new_machines_cannot_confirm_a_stop(job):
     assert "may still run" in job.tessel("stop", "job", status=None).stderr
 
 
+def test_a_save_that_only_status_has_told_of_is_not_forgotten(integer_job):
+    job = integer_job.start(spares=0)
+    kill_submitter(job)
+    with job.standing_still():
+        shutil.copytree(job.directory / "scratch", job.directory / "earlier")
+    wait_until(lambda before=job.status()["saved"]: job.status()["saved"] > before + 100, "later saves")
+    shown = job.status()["saved"]
+    job.kill(*job.nodes)
+    shutil.rmtree(job.directory / "scratch")
+    (job.directory / "earlier").rename(job.directory / "scratch")
+    assert job.status()["saved"] == shown
+    job.restart()
+    assert f"iteration {shown} was saved" in job.wait_for("paused")["reason"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unheard_save_is_forgotten.md")
+def test_nor_is_one_that_nobody_was_told_of(integer_job):
+    job = integer_job.start(spares=0)
+    kill_submitter(job)
+    furthest = lambda: max(int(line.split()[1]) for line in (job.control / "trace").read_text().split("\n")[:-1])
+    with job.standing_still():
+        shutil.copytree(job.directory / "scratch", job.directory / "earlier")
+    wait_until(lambda before=furthest(): furthest() > before + 110, "later saves")
+    job.kill(*job.nodes)
+    reached = furthest()
+    shutil.rmtree(job.directory / "scratch")
+    (job.directory / "earlier").rename(job.directory / "scratch")
+    job.restart()
+    wait_until(lambda: job.events("resumed") or job.events("paused"), "the job to go on or pause")
+    assert all(event["iteration"] >= reached - 50 for event in job.events("resumed"))
+
+
+def test_status_says_when_it_cannot_know_the_last_save(integer_job):
+    job = integer_job.start(spares=0)
+    wait_until(lambda: "may_be_behind" not in job.status(), "machines at work")
+    job.kill_everything()
+    assert job.status()["may_be_behind"] and "got further" in job.tessel("status", "job").stdout
+    job.restart()
+    job.finish()
+    assert "may_be_behind" not in job.status()
+
+
 def test_a_command_that_attaches_is_told_of_the_pause(job):
     job.start(spares=0).kill(job.followers()[0])
     job.wait_for("paused")
     job.client.process.kill()
     job.submit()
     wait_until(lambda: "paused" in job.client.stderr, "word of the pause")
+
+
+def test_a_log_that_is_made_again_is_synced(tessel, spoil):
+    program = tessel.write('var u: [0..100] int = 1\nprint sum(u)\nwrite u to "u.h5"')
+    command = ["run", program, "--simulate-machines", 2, "--allow-memory-scratch", "--job", "job"]
+    tessel(*command)
+    (tessel.directory / "job" / "log").unlink()
+    spoil.write_text("fails job/log")
+    assert "finished earlier" in tessel(*command).stderr and spoil.with_suffix(".met").exists()

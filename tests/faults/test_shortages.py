@@ -119,3 +119,25 @@ def test_a_stop_that_lingers_leaves_the_next_run_alone(integer_job):
         stop.signal(signal.SIGCONT)
     stop.wait()
     job.finish(may_pause=True)
+
+
+def test_so_does_one_that_found_no_keeper(integer_job):
+    job = integer_job.start(spares=2)
+    spare = next(one["name"] for one in job.machines() if not one["workers"] and not one["coordinator"])
+    for pid in job.client.pid, *(pid for pid, name in job.tessel.processes().items() if name == "tessel-keeper"):
+        job.kill_process(pid)
+    job.freeze(spare)
+    stop = job.tessel.start("stop", "job")
+    wait_until((job.directory / "job" / "dismissal").exists, "the machines to stop")
+    with suppress(ProcessLookupError):
+        stop.signal(signal.SIGSTOP)
+    job.kill(spare)
+    for node in job.nodes.values():
+        node.wait(status=None)
+    job.seen = len(job.events())
+    job.restart()
+    job.wait_for_recovery()
+    with suppress(ProcessLookupError):
+        stop.signal(signal.SIGCONT)
+    stop.wait()
+    job.finish(may_pause=True)

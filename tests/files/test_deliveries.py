@@ -89,7 +89,7 @@ def test_what_was_written_without_the_submitter_is_checked_at_the_end(machines):
     assert "u.npy here is not what it wrote" in machines.finish(75).stderr
 
 
-def put_back_the_submitters_disk(machines, ending=""):
+def put_back_the_submitters_disk(machines, ending="", meanwhile=lambda: None):
     """To before u.npy arrived. Returns when the job, attached again, waits in its last iteration."""
     for name in "ab":
         machines.own_folder(name)
@@ -108,6 +108,7 @@ def put_back_the_submitters_disk(machines, ending=""):
     (machines.data / "u.npy").unlink()
     shutil.rmtree(job)
     earlier.rename(job)
+    meanwhile()
     machines.submit()
     machines.pace.release(200)
     machines.pace.wait_for(399)
@@ -120,6 +121,54 @@ def test_so_is_what_arrived_before_the_submitters_disk_was_put_back(machines, co
         wait_until(lambda: json.loads((machines.directory / "job/state.json").read_text())["saved"] > 300, "a late save")
         machines.kill_submitter()
         machines.submit()
+    machines.pace.release(399)
+    assert "u.npy here is not what it wrote" in machines.finish(75).stderr
+
+
+def test_so_is_what_was_on_the_submitters_own_disk_if_the_jobs_directory_lived_on(machines):
+    machines.write('var u: [0..100] f64\niterate k in 0..300 { u += 1 + held(k); if k == 10 { write u to "u.npy" } }')
+    machines.pace.hold(200)
+    machines.submit()
+    machines.join("ab")
+    machines.pace.wait_for(200)
+    wait_until(lambda: json.loads((machines.directory / "job/state.json").read_text())["saved"] > 100, "a late save")
+    machines.kill_submitter()
+    (machines.data / "u.npy").unlink()
+    machines.submit()
+    machines.pace.release(200)
+    assert "u.npy here is not what it wrote" in machines.finish(75).stderr
+
+
+def test_a_submitter_whose_disk_is_from_before_a_run_from_the_start_catches_up(machines):
+    machines.write('var u: [0..100] f64\niterate k in 0..300 { u += 1 + held(k); if k % 200 == 10 { write u to "u.npy" } }')
+    job, earlier = machines.directory / "job", machines.directory / "earlier"
+    machines.pace.hold(100)
+    machines.submit()
+    machines.join("ab")
+    machines.pace.wait_for(100)
+    machines.kill_submitter()
+    shutil.copytree(job, earlier)
+    machines.submit()
+    machines.pace.release(100)
+    machines.finish()
+
+    (machines.data / "u.npy").unlink()
+    machines.pace.hold(150)
+    (machines.pace.folder / "reached-150").unlink()
+    machines.submit()
+    machines.join("ab")
+    machines.pace.wait_for(150)
+    machines.kill_submitter()
+    shutil.rmtree(job)
+    earlier.rename(job)
+    machines.submit("--pause-limit", 30)
+    machines.pace.release(150)
+    machines.finish()
+    assert np.load(machines.data / "u.npy")[0] == 211
+
+
+def test_what_status_learns_meanwhile_does_not_vouch_for_it(machines):
+    put_back_the_submitters_disk(machines, meanwhile=lambda: wait_until(lambda: machines.tessel.status("job")["saved"] > 100, "a save"))
     machines.pace.release(399)
     assert "u.npy here is not what it wrote" in machines.finish(75).stderr
 
@@ -142,11 +191,32 @@ def test_an_output_that_was_seen_to_arrive_may_be_moved_away_between_runs(machin
     machines.finish()
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/old_submitter_disk_loses_an_output.md")
 def test_a_job_that_ends_with_an_error_names_an_output_that_an_old_disk_lacks(machines):
     put_back_the_submitters_disk(machines, "assert sum(u) < 0")
     machines.pace.release(399)
     assert "u.npy" in machines.finish(1).stderr or (machines.data / "u.npy").exists()
+
+
+def test_so_does_one_that_ends_so_after_a_recovery_and_each_time_it_is_run(machines):
+    put_back_the_submitters_disk(machines, "assert sum(u) < 0")
+    os.kill(machines.first()["workers"][0]["pid"], signal.SIGKILL)
+    machines.pace.release(399)
+    assert "u.npy here is not what it wrote" in machines.finish(1).stderr
+    machines.submit()
+    machines.join("ab")
+    assert "u.npy here is not what it wrote" in machines.finish(1).stderr
+
+
+def test_an_error_blames_no_output_that_is_in_place(machines):
+    machines.write('var u: [0..100] f64\niterate k in 0..200 { u += 1 + held(k); write u to "u.npy"; write u to "all.h5" }\nassert sum(u) < 0')
+    machines.pace.hold(100)
+    machines.submit()
+    machines.join("ab")
+    machines.pace.wait_for(100)
+    machines.kill_submitter()
+    machines.submit()
+    machines.pace.release(100)
+    assert "is not what it wrote" not in machines.finish(1).stderr
 
 
 def test_no_worker_goes_on_before_an_output_has_arrived(machines):

@@ -10,9 +10,11 @@ import h5py
 import netCDF4
 import numpy as np
 import pytest
+from machines import machines  # noqa: F401
 from test_changed_files import Apart, job, kill_first_machine  # noqa: F401
 from test_replacing import as_root
 
+from faults.jobs import library
 from support import SANITIZED, wait_until
 
 SHAPES = """
@@ -230,3 +232,42 @@ def test_another_users_folder_for_the_pieces_is_refused(tessel, tmp_path, plante
     os.lchown(tmp_path / planted, 4321, 4321)
     assert "another user" in tessel("run", tessel.write(MODEL), "-n", 2, "--pieces", status=1).stderr
     assert os.listdir(tmp_path / "papers") == ["thesis.txt"] and not (tmp_path / "model.h5").exists()
+
+
+# The first worker that is about to make a draft of a piece stays there, and leaves the draft's name, so that a test can make it late.
+LATE_DRAFTER = r"""
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <stdarg.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int open(const char* path, int flags, ...) {
+  va_list rest;
+  va_start(rest, flags);
+  int mode = va_arg(rest, int);
+  int is_first = (flags & O_CREAT) && strstr(path, ".pieces/") && symlink(path, "HERE/draft") == 0;
+  while (is_first) pause();
+  return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+}
+"""
+
+
+def test_a_machine_that_wakes_after_the_end_leaves_no_draft_among_the_pieces(machines):
+    drafter = library(machines.tessel, "drafter.so", LATE_DRAFTER)
+    machines.write("var u: [0..300000] f64 = 1\noutput u")
+    machines.submit("--pieces", "--spares", 2)
+    machines.join("abcd", prefix=["env", f"LD_PRELOAD={drafter}", "ASAN_OPTIONS=verify_asan_link_order=0"])
+    wait_until((machines.directory / "draft").is_symlink, "a draft")
+    draft = machines.data / "u.h5.pieces/u" / (machines.directory / "draft").readlink().name
+    rank = int(draft.name[1])
+    status = wait_until(lambda: machines.tessel.status("job")["machines"], "the machines")
+    sleeper = next(one for one in status if any(worker["rank"] == rank for worker in one["workers"]))
+    os.killpg(sleeper["pid"], signal.SIGSTOP)
+    machines.run.wait()
+    draft.touch()
+    shutil.copy(machines.directory / "job" / "ended", machines.directory / f"job-{sleeper['name']}")
+    os.killpg(sleeper["pid"], signal.SIGCONT)
+    machines.finish()
+    assert not list(machines.data.rglob(".*.partial-*"))

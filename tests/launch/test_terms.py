@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import subprocess
 
 import numpy as np
 import pytest
@@ -63,6 +64,37 @@ def test_so_does_one_whose_machines_were_silent(held, option):
     assert run.wait().stdout == printed()
 
 
+def test_a_command_that_was_killed_while_it_tried_to_resize_locks_nobody_out(held):
+    run = held.submit_and_join()
+    held.run_to(120)
+    held.kill_submitter(run)
+    held.signal_nodes(signal.SIGSTOP)
+    run = held.submit(*JOINING, "-n", 4, "--allow-resize")
+    wait_until(lambda: "waiting for" in run.stderr, "the command to give the machines up")
+    held.kill_submitter(run)
+    held.signal_nodes(signal.SIGCONT)
+    wait_until(lambda: held.tessel.status("job")["machines"], "the machines")
+    run = held.submit(*JOINING)
+    wait_until(lambda: "attached" in run.stderr or run.process.poll() is not None, "the attachment")
+    held.allow()
+    assert run.wait().stdout == printed()
+
+
+def test_a_command_that_attaches_is_told_which_of_its_options_have_no_effect(held):
+    run = held.submit(*SIMULATED, "--save-period", 30)
+    held.run_to(120)
+    for has_keeper in True, False, False:
+        if not has_keeper:
+            held.kill_submitter(run)
+        other = held.submit(*SIMULATED, "--pause-limit", 900, "--spares", 1)
+        wait_until(lambda: "attached" in other.stderr, "the attachment")
+        assert "--spares stays 0, and --pause-limit stays 600, and --save-period stays 30" in other.stderr
+        if has_keeper:
+            other.signal(signal.SIGKILL)
+        else:
+            run = other
+
+
 @pytest.mark.parametrize("options", [[], ["--archive", "archive", "--archive-period", 0]])
 @pytest.mark.parametrize("output", ["out", "other"])
 def test_a_finished_job_that_lacks_an_early_output_runs_from_the_start(held, options, output):
@@ -76,7 +108,15 @@ def test_a_finished_job_that_lacks_an_early_output_runs_from_the_start(held, opt
     assert np.load(held.directory / output / "early.npy")[0] == 11
 
 
-def test_copies_of_the_keys_serve_a_job_that_runs_from_the_start_again(held, tessel):
+def read_only(folder):
+    """A prefix for a command that cannot write there, even as the administrator."""
+    if subprocess.run(["unshare", "-rm", "true"]).returncode:
+        pytest.skip("there are no mount namespaces here")
+    return ["unshare", "-rm", "sh", "-ec", f'mount --bind -o ro {folder} {folder}; exec "$@"', "-"]
+
+
+@pytest.mark.parametrize("is_writable", [True, False])
+def test_copies_of_the_keys_serve_a_job_that_runs_from_the_start_again(held, tessel, is_writable):
     held.allow()
     for attempt in range(3):
         run = held.submit(*JOINING)
@@ -85,7 +125,7 @@ def test_copies_of_the_keys_serve_a_job_that_runs_from_the_start_again(held, tes
             for part in ["keys", "addresses"] * (attempt == 0):
                 shutil.copytree(held.job / part, held.directory / name / part)
             options = ["--scratch", "scratch/%n", "--simulated", "--allow-memory-scratch", "--interface", "lo"]
-            tessel.start("node", "--join", name, "--name", name, *options)
+            tessel.start("node", "--join", name, "--name", name, *options, prefix=() if is_writable else read_only(f"{name}/keys"))
         assert run.wait(timeout=120).stdout == printed()
         held.wait_until_gone()
         (held.out / "early.npy").unlink()
@@ -109,3 +149,27 @@ def test_nodes_that_join_keep_to_the_jobs_ports(held, tessel):
     held.run_to(20)
     ports = [port for _, port in listeners(tessel.processes())]
     assert len(ports) > 4 and all(8100 <= port <= 8899 for port in ports), ports
+
+
+def test_a_log_that_was_edited_to_the_same_length_is_mended_at_the_end(held):
+    run = held.submit(*SIMULATED)
+    held.run_to(120)
+    wait_until(lambda: (held.job / "log").stat().st_size > 10, "some lines")
+    with open(held.job / "log", "r+") as log:
+        log.write("X")
+    held.allow()
+    run.wait()
+    assert (held.job / "log").read_text() == printed()
+
+
+def test_a_rerun_that_lost_power_before_it_began_leaves_no_hidden_file(held):
+    held.allow()
+    held.submit_and_join().wait()
+    held.wait_until_gone()
+    (held.out / "early.npy").unlink()
+    run = held.submit(*JOINING)
+    wait_until(lambda: "waiting for" in run.stderr, "the invitation")
+    held.kill_submitter(run)
+    (held.job / "places").unlink()  # It is not synced.
+    held.submit_and_join().wait()
+    assert not list(held.out.glob(".*"))

@@ -75,6 +75,13 @@ class Host {
   virtual void lacks(const std::string& /*path*/) {}
   virtual bool may_go_back() const { return false; }
 
+  /// If the job saves, rank 0 reports each output once it is whole, and on resuming all that the
+  /// checkpoint knows. So they can be checked even if the job never comes to its summary.
+  virtual void wrote(const Output& /*output*/) {}
+
+  /// Every worker calls this before it may write pieces. If it is killed, its drafts are there.
+  virtual void drafts_pieces_in(const std::string& /*folder*/) {}
+
   /// For rank 0. A local run has none, and writes its outputs without asking anybody.
   virtual Outlet* outlet() { return nullptr; }
   /// What it does instead before each write. Throws a WorldError if the job has been given up.
@@ -102,9 +109,9 @@ class Host {
   /// Rank 0 reports each printed line. Numbers start at 0, and a replay repeats them.
   virtual void print(std::int64_t number, const std::string& line) = 0;
 
-  /// This worker is about to throw the program's error, which comes after the line of this number.
-  /// Rank 0 may be far behind, so the job must not end before that line is out.
-  virtual void fails_after(std::int64_t /*line*/) {}
+  /// Every worker calls this for each line. If it then meets an error or crashes, rank 0 may be far
+  /// behind, and the job must not end before that line is out.
+  virtual void passed_line(std::int64_t /*number*/) {}
 
   /// Rank 0 calls this once every worker has finished and every output is whole.
   virtual void finished(const Summary& summary) = 0;

@@ -2,15 +2,22 @@
 
 #include <fmt/core.h>
 
+#include <map>
 #include <sstream>
 
+#include "cluster/checkpoint/medium.h"
 #include "cluster/launch/ledger.h"
 
 namespace tessel::launch {
 
 BlindSpots::BlindSpots(node::JobFolder folder) : folder_(std::move(folder)) {
   std::istringstream list(folder_->read(Ledger::kBlindSpots).value_or(""));
+  list >> own_disks_doubted_before_;
   for (Run run; list >> run.begin >> run.end;) runs_.push_back(run);
+}
+
+void BlindSpots::doubt_own_disks_before(std::int64_t iteration) {
+  own_disks_doubted_before_ = std::max(own_disks_doubted_before_, iteration);
 }
 
 void BlindSpots::begin_at(std::int64_t iteration) {
@@ -27,15 +34,22 @@ void BlindSpots::end_at(std::int64_t iteration) {
 }
 
 void BlindSpots::mark(job::Summary& summary) const {
+  std::map<std::string, checkpoint::Medium> media;
+  const auto is_on_a_server = [&](const job::Output& output) {
+    const auto [known, is_new] = media.try_emplace(directory_of(output.path));
+    if (is_new) known->second = checkpoint::medium_of(known->first);
+    return known->second == checkpoint::Medium::file_server;
+  };
   for (job::Output& output : summary.contents) {
+    if (output.is_in_pieces) continue;
     for (const auto [begin, end] : runs_)
-      output.is_unconfirmed |=
-          !output.is_in_pieces && begin <= output.iteration && output.iteration < end;
+      output.is_unconfirmed |= begin <= output.iteration && output.iteration < end;
+    output.is_unconfirmed |= output.iteration < own_disks_doubted_before_ && !is_on_a_server(output);
   }
 }
 
 void BlindSpots::write() const try {
-  std::string list;
+  std::string list = fmt::format("{}\n", own_disks_doubted_before_);
   for (const auto [begin, end] : runs_) {
     if (begin < end) list += fmt::format("{} {}\n", begin, end);
   }

@@ -14,10 +14,15 @@ namespace tessel::launch {
 /// An earlier keeper may have confirmed them, but its disk may since have been put back to an
 /// earlier day, outputs and all. So each keeper notes the run from the last save that the directory
 /// knows to where it finds the job. Other outputs are not read again, and the user may move them.
+///
+/// The directory may also have lived on, on a file server, while the disk with the outputs did not.
+/// So if the submitter has died or changed, all earlier outputs are in doubt but those on a server.
 class BlindSpots {
  public:
   explicit BlindSpots(node::JobFolder folder);
 
+  /// It is written with the next call.
+  void doubt_own_disks_before(std::int64_t iteration);
   /// The run is endless until `end_at`, also for the next keeper.
   void begin_at(std::int64_t iteration);
   /// This keeper sees all that is written from that iteration on.
@@ -33,6 +38,7 @@ class BlindSpots {
   void write() const;
 
   node::JobFolder folder_;
+  std::int64_t own_disks_doubted_before_ = 0;
   std::vector<Run> runs_;
   bool has_begun_ = false;  // The last run is this keeper's.
 };

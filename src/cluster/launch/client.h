@@ -15,8 +15,9 @@ namespace tessel::launch {
 /// started before or after this is made.
 class Client {
  public:
+  /// `on_restart` is as for a Mesh.
   Client(net::Loop& loop, const Request& request, Reception& reception,
-         protocol::Watcher::Told told, protocol::Watcher::Handlers handlers);
+         protocol::Watcher::Told told, protocol::Watcher::Handlers handlers, std::function<void(int)> on_restart);
   ~Client() { directory_.withdraw(node::JobDirectory::kClientName, mesh_.self()); }
 
   protocol::Watcher& watcher() { return watcher_; }

@@ -50,6 +50,12 @@ constexpr Term kSettings[] = {{"processes", "the number of processes (-n)"},
                               {"archive", "the archive (--archive)"},
                               {"pieces", "whether outputs may stay in pieces (--pieces)"},
                               {"ports", "the range of ports (--ports)"}};
+constexpr Term kHabits[] = {{"machines", "the number of machines"},
+                            {"spares", "--spares"},
+                            {"scratch", "--scratch"},
+                            {"pause_limit", "--pause-limit"},
+                            {"save_period", "--save-period"},
+                            {"archive_period", "--archive-period"}};
 
 std::vector<std::string> changes_in(std::span<const Term> terms, const Json& before,
                                     const Json& now) {
@@ -125,6 +131,10 @@ Json describe(const Request& request) {
                               {"threads", job.threads},
                               {"machines", request.machines.count},
                               {"spares", request.machines.spares},
+                              {"scratch", request.machines.scratch},
+                              {"pause_limit", request.pause_limit.count()},
+                              {"save_period", request.save_period.count()},
+                              {"archive_period", request.archive_period.count()},
                               {"checkpoints", request.saves()},
                               {"input", job.input_directory},
                               {"output", job.output_directory},
@@ -151,6 +161,32 @@ bool has_same_terms(Request request, const Json& running) {
   } catch (const Refusal&) {
     return false;
   }
+}
+
+void correct_settings(Json& running, Request request, std::uint64_t terms) {
+  request.allow_resize = true;
+  settle(request, running);
+  if (terms_hash(request) != terms) return;
+  const Json now = describe(request);
+  for (const Term& setting : kSettings) running[setting.key] = now[setting.key];
+}
+
+std::string word_of_ignored_options(const Request& request, const Json& running) {
+  const Json now = describe(request);
+  std::vector<std::string> kept;
+  for (const auto& [key, name] : kHabits) {
+    if (const Json was = running.value(key, now[key]); was != now[key])
+      kept.push_back(fmt::format("{} stays {}", name, was.dump()));
+  }
+  if (kept.empty()) return "";
+  return fmt::format("the job is running, so {}. To change that, stop it and run it again",
+                     fmt::join(kept, ", and "));
+}
+
+Json describe_attached(const Request& request, const Json& running) {
+  Json description = describe(request);
+  for (const Term& habit : kHabits) description[habit.key] = running.value(habit.key, description[habit.key]);
+  return description;
 }
 
 void recall_formats(Request& request) {

@@ -1,8 +1,10 @@
 // A job's terms: what makes it the same job, so that a checkpoint is never resumed, nor a running
-// job shown, by a command for a different one. They are job.json, and are of two kinds.
+// job shown, by a command for a different one. They are job.json, and are of three kinds.
 //
 //   fixed      the program, its parameters, tiles, directories and build. They never change.
 //   settings   processes, threads, archive, pieces and ports. A run keeps those that it began with.
+//   habits     machines, spares, scratch, periods and the pause limit. A run keeps those too, but no
+//              result rests on them, so a command with others is only told so.
 #pragma once
 
 #include "cluster/launch/events.h"
@@ -38,5 +40,14 @@ void settle(Request& request, const std::optional<Json>& earlier = std::nullopt,
 
 /// Whether the command could attach to a run with these terms.
 bool has_same_terms(Request request, const Json& running);
+
+/// What a running job's coordinator has is the truth, and `terms` is its hash. If those are the
+/// command's, this mends `running`, which may be what a killed command hoped to resume the job with.
+void correct_settings(Json& running, Request request, std::uint64_t terms);
+
+/// A sentence on the habits that the command asks for in vain, or nothing.
+std::string word_of_ignored_options(const Request& request, const Json& running);
+/// The contents of job.json once the command has attached.
+Json describe_attached(const Request& request, const Json& running);
 
 }  // namespace tessel::launch

@@ -1,5 +1,7 @@
 #include "cluster/launch/job_files.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <ranges>
 #include <set>
@@ -19,6 +21,20 @@ bool is_system_library(const job::Input& input) {
 std::size_t count_overwritten(const job::Inputs& inputs) {
   return std::ranges::count(inputs | std::views::values, job::Input::Kind::overwritten,
                             &job::Input::kind);
+}
+
+/// Empty if all that were not confirmed are in place.
+std::string name_missing_outputs(const job::Summary& summary) {
+  std::set<std::string> paths;
+  for (const job::Output& output : summary.contents) {
+    if (output.is_unconfirmed && !paths.contains(output.path) && !files::stands(output))
+      paths.insert(output.path);
+  }
+  if (paths.empty()) return "";
+  std::string words =
+      *paths.begin() + " here is not what it wrote while this machine was out of its reach";
+  if (paths.size() > 1) words += fmt::format(" (nor are {} more of its outputs)", paths.size() - 1);
+  return words;
 }
 
 }  // namespace
@@ -67,11 +83,18 @@ void require_arrived_outputs(const job::Summary& summary) {
                     to_string(files::Location{output.path, output.dataset}) +
                     " has been overwritten since the job wrote it. Its other results stand. The "
                     "same command computes that again");
-    if (!output.is_unconfirmed || files::stands(output)) continue;
-    throw Refusal("the job has finished, but " + output.path +
-                  " here is not what it wrote while this machine was out of its reach. The same "
-                  "command computes that again");
   }
+  if (const std::string missing = name_missing_outputs(summary); !missing.empty())
+    throw Refusal("the job has finished, but " + missing + ". The same command computes that again");
+}
+
+std::string word_of_missing_outputs(const job::Summary& summary) try {
+  const std::string missing = name_missing_outputs(summary);
+  if (missing.empty()) return "";
+  return "The job had written outputs before that, but " + missing +
+         ". To compute that again, start afresh with another --job";
+} catch (const std::runtime_error& error) {
+  return fmt::format("The job's earlier outputs could not be checked: {}", error.what());
 }
 
 std::optional<std::string> HeardInputs::hear(const std::vector<job::Input>& inputs) {

@@ -25,6 +25,9 @@ LostOutputs lost_outputs(const job::Summary& summary);
 /// if somebody has overwritten one while the job ran on.
 void require_arrived_outputs(const job::Summary& summary);
 
+/// The same for a job that ends with an error: a sentence for its message, or nothing.
+std::string word_of_missing_outputs(const job::Summary& summary);
+
 /// Lists the inputs of which the keeper hears.
 class HeardInputs {
  public:

@@ -15,6 +15,7 @@
 #include "cluster/launch/job_files.h"
 #include "cluster/launch/ledger_writer.h"
 #include "cluster/launch/reception.h"
+#include "cluster/launch/renaming.h"
 #include "cluster/launch/status.h"
 #include "cluster/net/background.h"
 #include "cluster/net/frames.h"
@@ -51,12 +52,13 @@ class Keeper {
     const auto live = live_status(ledger_);
     attached_ = live.has_value();
     if (earlier_) {
-      known_save_ = recall_memory(node::JobDirectory(ledger_.folder())).witnessed.iteration;
+      known_save_ = last_witnessed_save(node::JobDirectory(ledger_.folder()));
+      if (writer_.follows_a_break()) blind_spots_.doubt_own_disks_before(known_save_);
       blind_spots_.begin_at(known_save_);
     }
     reception_.emplace(request_);
     client_.emplace(loop_, request_, *reception_,
-                    protocol::Watcher::Told{synced_lines_, ledger_.last_told_save()}, handlers());
+                    protocol::Watcher::Told{synced_lines_, ledger_.last_told_save()}, handlers(), std::bind_front(&Keeper::follow_restart, this));
     if (attached_) {
       if (!live->machines.empty()) notice("attached to the running job");
       ask_revival();
@@ -162,6 +164,14 @@ class Keeper {
     return outcome;
   }
 
+  /// The outputs of a job that has finished are checked by each command, from its summary.
+  static Outcome checked(Outcome outcome) {
+    if (outcome.status == ExitStatus::done) return outcome;
+    if (const std::string word = word_of_missing_outputs(outcome.summary); !word.empty())
+      outcome.message += (outcome.message.ends_with('\n') ? "" : "\n") + word;
+    return outcome;
+  }
+
   void progress(std::int64_t iteration, std::int64_t saved) {
     last_heard_ = net::Clock::now();
     writer_.progress(iteration, saved);
@@ -191,6 +201,15 @@ class Keeper {
     client_->watcher().stop();
     client_->shut_out(*reception_);
     end({ExitStatus::try_later, "the job's directory has been removed, so the job is ended"});
+  }
+
+  /// The directory is an old one, from before the job was run from the start again. All that this
+  /// keeper knows is of the earlier run, so it goes, and the command starts another.
+  void follow_restart(int restarts) {
+    if (ended_) return;
+    reception_->leave();
+    forget_earlier_run(request_, restarts);
+    ::_exit(0);
   }
 
   void refuse() {
@@ -264,7 +283,7 @@ class Keeper {
   void end(const Outcome& outcome) {
     if (std::exchange(ended_, true)) return;
     if (reception_) reception_->leave();
-    writer_.end(marked(outcome));
+    writer_.end(checked(marked(outcome)));
     // Nodes that never got the job cannot hear that it has been stopped.
     if (outcome.stopped && !last_heard_) fleet_.signal(SIGTERM);
     const auto give_up = [this] {

@@ -9,6 +9,7 @@
 //   state.json     how far the latest run has come
 //   summary.json   a finished job's figures and description, until a later run starts its workers
 //   *.port         see reception.h
+//   shown/         see desk.h
 //   blind_spots    see blind_spots.h
 //   nodes/         what the nodes and their launchers wrote to standard error
 //   lock           see below
@@ -50,7 +51,7 @@ struct RunState {
   std::int64_t first_event = 0;  // Where this run starts in events.jsonl.
   std::string events;            // The other file that the keeper writes them to.
   std::string life;              // New whenever the directory is given to another job.
-  std::string host;
+  std::string host, boot;
   int pid = 0;
   std::vector<int> workers;  // Their process ids, in a local run.
 };
@@ -68,7 +69,7 @@ bool is_named(const OwnFolder& folder, const char* name, const FileDescriptor& f
 class Ledger {
  public:
   static constexpr char kPrinted[] = "printed", kLog[] = "log", kLogLength[] = "log.length",
-                        kEvents[] = "events.jsonl", kBlindSpots[] = "blind_spots";
+                        kEvents[] = "events.jsonl", kBlindSpots[] = "blind_spots", kShown[] = "shown";
 
   explicit Ledger(node::JobFolder folder) : folder_(std::move(folder)) {}
   /// Makes the directory if need be. One that is not a job's, but has a file with the name of one

@@ -47,6 +47,8 @@ void LedgerWriter::open_ledger() {
   was_finished_ = ledger_->finished_as().has_value();
 
   const RunState earlier = ledger_->state().value_or(RunState{});
+  const std::string boot = read_file("/proc/sys/kernel/random/boot_id");
+  follows_a_break_ = !earlier.ended || earlier.boot != boot;
   state_ = {.iteration = earlier.saved,
             .saved = earlier.saved,
             .at_stake = earlier.at_stake,
@@ -54,6 +56,7 @@ void LedgerWriter::open_ledger() {
             .events = request_.events,
             .life = earlier.life.empty() ? unique_suffix() : earlier.life,
             .host = net::host_name(),
+            .boot = boot,
             .pid = ::getpid()};
   ledger_->set_state(state_);
 }
@@ -141,7 +144,7 @@ bool LedgerWriter::record_end(const Outcome& outcome) try {
 
 std::vector<Json> LedgerWriter::end(const Outcome& outcome) {
   std::vector<Json> events;
-  if (log_ && !has_lost_directory()) log_->mend();
+  if (log_ && !has_lost_directory()) request_.saves() ? log_->settle_copy() : log_->mend();
   // Nobody will print these lines again, so a power cut must not take them.
   lines({});
   if (request_.saves() && received_.lines > 0 &&

@@ -24,10 +24,11 @@ constexpr char kRemoved[] = "the job's directory has been removed, so the job is
 /// One machine cannot save anything, so its workers' host only passes reports on.
 class LocalHost final : public job::Host {
  public:
-  LocalHost(int rank, int channel, job::Caller* caller, std::filesystem::path directory,
+  LocalHost(const node::WorkerStart& start, job::Caller* caller, std::filesystem::path directory,
             std::function<bool()> is_removed)
-      : rank_(rank),
-        channel_(channel),
+      : rank_(start.index),
+        channel_(start.channel.get()),
+        last_line_(*start.last_line),
         caller_(caller),
         directory_(std::move(directory)),
         is_removed_(std::move(is_removed)) {}
@@ -54,7 +55,7 @@ class LocalHost final : public job::Host {
     node::tell(channel_, says::Line{number, caller_ ? "" : line});
   }
 
-  void fails_after(std::int64_t line) override { line_before_error_ = line; }
+  void passed_line(std::int64_t number) override { last_line_ = number; }
 
   /// For a rank other than 0, which may still need this one's messages to get as far.
   [[noreturn]] void report(const UserError& error, transport::Endpoint& endpoint) const {
@@ -63,7 +64,7 @@ class LocalHost final : public job::Host {
       endpoint.progress();
       if (std::chrono::steady_clock::now() < due || std::exchange(has_told, true)) continue;
       node::tell(channel_,
-                 says::Failed{protocol::Fault::Kind::mistake, error.what(), line_before_error_});
+                 says::Failed{protocol::Fault::Kind::mistake, error.what(), last_line_});
     }
   }
 
@@ -82,7 +83,7 @@ class LocalHost final : public job::Host {
 
  private:
   int rank_, channel_;
-  std::int64_t line_before_error_ = -1;
+  volatile std::int64_t& last_line_;
   job::Caller* caller_;
   std::filesystem::path directory_;  // The job's, if it has one.
   std::function<bool()> is_removed_;
@@ -144,7 +145,7 @@ class LocalRun {
     const auto caller = caller_.pid ? caller_.connect(std::move(start.shared)) : nullptr;
     transport::Endpoint endpoint(memory_, transport::Placement::even(job_.processes),
                                  Rank(start.index));
-    LocalHost host(start.index, start.channel.get(), caller.get(), directory_,
+    LocalHost host(start, caller.get(), directory_,
                    [this] { return is_removed(); });
     try {
       runtime::run(job_, endpoint, host);
@@ -180,7 +181,7 @@ class LocalRun {
             display_.print(line.text + "\n");
           }
           last_line_ = line.number;
-          if (mistake_) fail(*std::exchange(mistake_, {}));
+          if (coming_failure_) fail(*std::exchange(coming_failure_, {}));
         },
         [&](const says::Reached& reached) {
           writer_.progress(reached.iteration, 0);
@@ -194,11 +195,17 @@ class LocalRun {
   }
 
   void fail(const says::Failed& failed) {
+    if (failed.after_line <= last_line_) return end_with(failed);
+    if (coming_failure_ && coming_failure_->after_line <= failed.after_line) return;
+    coming_failure_ = failed;
+    // After a mistake a worker still answers. For one that is dead, rank 0 may wait for ever.
+    if (failed.kind != protocol::Fault::Kind::mistake)
+      next_line_ = loop_.after(5s, [this, failed] { end_with(failed); });
+  }
+
+  void end_with(const says::Failed& failed) {
     using Kind = protocol::Fault::Kind;
-    if (failed.after_line > last_line_) {
-      if (!mistake_) mistake_ = failed;
-      return;
-    }
+    if (outcome_ && outcome_->status != ExitStatus::done) return;
     if (failed.kind == Kind::mistake) return end({ExitStatus::mistake, failed.text});
     failure_ = failed.text;
     if (failed.kind == Kind::bug) {
@@ -235,7 +242,8 @@ class LocalRun {
   std::optional<Outcome> outcome_;
   std::string failure_;
   std::int64_t last_line_ = -1;
-  std::optional<says::Failed> mistake_;  // It waits for the lines that come before it.
+  std::optional<says::Failed> coming_failure_;  // It waits for the lines that come before it.
+  net::Wait next_line_;
 };
 
 }  // namespace

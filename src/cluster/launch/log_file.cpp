@@ -90,6 +90,15 @@ void LogFile::mend() {
   copy_.close();
 }
 
+void LogFile::settle_copy() try {
+  copy_.close();
+  if (!append("")) return;
+  copy_.sync();
+  folder_->sync();
+} catch (const WorldError&) {
+  // `printed` has the lines, and the next command tries again.
+}
+
 void LogFile::sync(std::int64_t bytes) {
   // After a failure the kernel may drop the pages, and then call the next sync a success.
   if (std::exchange(has_sync_failed_, true)) {

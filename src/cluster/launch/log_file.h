@@ -21,6 +21,8 @@ class LogFile {
   /// Has the next `append` make `log` anew if the user has changed it. An edited one is kept under
   /// another name.
   void mend();
+  /// For a job's end: compares all of `log`, mends it, and syncs it if it can.
+  void settle_copy();
   /// Makes so many bytes survive a power cut, or throws. It may run beside the other methods.
   void sync(std::int64_t bytes);
 

@@ -16,6 +16,7 @@
 #include "cluster/launch/local_run.h"
 #include "cluster/launch/log_file.h"
 #include "cluster/launch/reception.h"
+#include "cluster/launch/renaming.h"
 #include "cluster/launch/status.h"
 #include "cluster/launch/viewer.h"
 #include "cluster/node/job_directory.h"
@@ -25,26 +26,6 @@ namespace {
 
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
-
-/// The job takes another name, so that nothing on any machine's disk is its own.
-enum class Renaming { by_new_keys, by_restart };
-
-void forget_machines(const Ledger& ledger, Renaming renaming) {
-  const OwnFolder& folder = *ledger.folder();
-  if (folder.has("places") && folder.has("keys"))
-    shut_out_writers(ledger.folder(), node::JobDirectory(ledger.folder()).job_name());
-  // The witness first, since it would hold a new job to the old one's saves.
-  for (const char* name : {"witness", "dismissal", "last_word", "ended", "pulse", "places",
-                           "writer", Ledger::kBlindSpots})
-    folder.remove(name);
-  folder.sync();
-  if (renaming == Renaming::by_restart && folder.has("keys")) {
-    const node::JobDirectory directory(ledger.folder());
-    return directory.set_restarts(directory.restarts() + 1);
-  }
-  for (const char* name : {"addresses", "keys"}) folder.remove(name);
-  folder.sync();
-}
 
 /// Keys that no job has used yet may be put in a new directory, for machines that have them too.
 bool has_used_keys(const Ledger& ledger) {
@@ -94,7 +75,7 @@ Rerun judge_rerun(const Request& request, const Ledger& ledger, const Json& fini
 std::string finished_log(const Ledger& ledger) {
   std::int64_t lines = 0, bytes = 0;
   std::istringstream(ledger.folder()->read(Ledger::kLogLength).value_or("")) >> lines >> bytes;
-  LogFile(ledger.folder(), bytes, /*will_sync=*/false).mend();
+  LogFile(ledger.folder(), bytes, /*will_sync=*/false).settle_copy();
   return ledger.folder()->read(Ledger::kPrinted).value_or("");
 }
 
@@ -195,7 +176,7 @@ class Visit {
              [&] { return bool(door_ = ledger_.lock_door()); });
     if (viewer_ && !viewer_->is_same_job()) return kGone;
     lock_ = lock_unless_running(request_, ledger_);
-    const std::optional<Json> earlier = ledger_.description();
+    std::optional<Json> earlier = ledger_.description();
     if (!lock_ && !earlier) return kGone;
     if (!lock_) {
       attach(*earlier);
@@ -222,6 +203,8 @@ class Visit {
 
   void attach(const Json& running) {
     settle(request_, running, Approach::attach);
+    if (const std::string word = word_of_ignored_options(request_, running); !word.empty() && !viewer_)
+      Display(request_).say(word);
     // Neither originals nor any news tell which inputs such a job has overwritten, until it ends.
     if (lock_ && !request_.saves() && !ledger_.folder()->has("pulse")) return;
     if (!viewer_) require_unchanged_inputs(ledger_, /*has_results=*/false);
@@ -229,7 +212,7 @@ class Visit {
   }
 
   /// Makes the directory ready for a new keeper, unless the command ends here.
-  std::optional<Outcome> prepare(const std::optional<Json>& earlier) {
+  std::optional<Outcome> prepare(std::optional<Json>& earlier) {
     const auto live = earlier ? live_status(ledger_) : std::nullopt;
     const bool saves = earlier && earlier->value("checkpoints", false);
     // Watching for a pulse takes seconds, and a job that is resumed as it was comes to no harm.
@@ -239,6 +222,7 @@ class Visit {
     const auto finished = earlier ? ledger_.finished_as() : std::nullopt;
     was_resumed_ = is_running || saves;
     if (is_running) {
+      if (live) correct_settings(*earlier, request_, live->terms);
       attach(*earlier);
     } else if (viewer_ && !saves) {
       // It may have written files, and only the user can say that it may be run twice.
@@ -260,7 +244,7 @@ class Visit {
       settle(request_);
       if (earlier || has_used_keys(ledger_)) {
         ledger_.clear();
-        if (!live) forget_machines(ledger_, Renaming::by_new_keys);
+        if (!live) forget_keys(request_);
       }
     }
     const RunState last = ledger_.state().value_or(RunState{});
@@ -272,7 +256,7 @@ class Visit {
     // of.
     if (last.state == JobState::failed && ledger_.folder()->read(Ledger::kPrinted) == "")
       ledger_.inputs().clear();
-    ledger_.describe(describe(request_));
+    ledger_.describe(is_running ? describe_attached(request_, *earlier) : describe(request_));
     if (request_.machines.launcher != Launcher::none) make_keys(request_, ledger_);
     ledger_.folder()->replace("program.tsl", request_.program_text, Durability::cached);
     return std::nullopt;
@@ -303,11 +287,7 @@ class Visit {
   void start_again() {
     Display(request_).say(
         "the job finished earlier, but its files have changed, so it runs from the start");
-    forget_machines(ledger_, Renaming::by_restart);
-    if (auto state = ledger_.state()) {
-      state->saved = 0;
-      ledger_.set_state(*state);
-    }
+    forget_earlier_run(request_);
     was_resumed_ = false;
   }
 

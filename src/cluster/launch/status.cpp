@@ -14,6 +14,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr char kStopped[] = "stopped; the same `tessel run` resumes the job";
+
 bool has_had_nodes(const Ledger& ledger) { return ledger.folder()->has("addresses"); }
 
 protocol::Status recorded_status(const Ledger& ledger) {
@@ -35,11 +37,24 @@ protocol::Status recorded_status(const Ledger& ledger) {
 
 /// Nodes that have no coordinator, or one that has just started, know less than was announced.
 void add_what_is_witnessed(protocol::Status& status, const Ledger& ledger, bool is_live) {
-  protocol::Witness saved = recall_memory(node::JobDirectory(ledger.folder())).witnessed;
+  const node::JobDirectory directory(ledger.folder());
+  const protocol::Memory memory = recall_memory(directory);
+  protocol::Witness saved = memory.witnessed;
+  saved.include(memory.shown);
   if (saved.generation == 0) return;  // No client has been here: the directory may be a copy.
+  const std::int64_t known = saved.iteration;
   if (is_live) saved.include({status.saved, 0, status.generation});
+  if (saved.iteration > known) note_shown(directory, saved);
   status.saved = saved.iteration;
   status.iteration = std::max(status.iteration, status.saved);
+}
+
+/// Machines save while no client listens, and the directory may be an old one. So only machines
+/// that are at work know the last save, unless the job has finished or never saves.
+bool is_current(const protocol::Status& status, const Ledger& ledger, bool is_live) {
+  const auto description = ledger.description();
+  if (description && !description->value("checkpoints", false)) return true;
+  return status.state == (is_live ? JobState::running : JobState::finished);
 }
 
 Json health_json(const protocol::Health& health) {
@@ -96,8 +111,10 @@ Json status_of(const fs::path& job_directory) {
   if (has_had_nodes(ledger)) add_what_is_witnessed(status, ledger, live.has_value());
   Json machines = Json::array();
   for (const auto& machine : status.machines) machines.push_back(machine_json(machine));
-  return {{"state", status.state}, {"reason", status.reason}, {"iteration", status.iteration},
+  Json said{{"state", status.state}, {"reason", status.reason}, {"iteration", status.iteration},
           {"saved", status.saved}, {"machines", machines},    {"joining", status.joining}};
+  if (!is_current(status, ledger, live.has_value())) said["may_be_behind"] = true;
+  return said;
 }
 
 std::string status_text(const Json& status) {
@@ -106,6 +123,8 @@ std::string status_text(const Json& status) {
       "{} at iteration {}; {}\n", status.value("state", ""), status["iteration"].dump(),
       saved > 0 ? fmt::format("iteration {} is saved", saved) : "no iteration is saved");
   if (status["reason"] != "") text += status.value("reason", "") + "\n";
+  if (status.contains("may_be_behind"))
+    text += "that is the last known here; only machines at work can tell if it has got further\n";
   for (const Json& machine : status["machines"]) {
     const std::size_t workers = machine["workers"].size();
     text += fmt::format(
@@ -122,10 +141,18 @@ std::string stop(const fs::path& job_directory) {
   const Ledger ledger = Ledger::find(job_directory);
   std::optional<node::JobDirectory> directory;
   if (has_had_nodes(ledger)) directory.emplace(ledger.folder());
+  const bool was_kept = ledger.has_keeper();
+  const RunState found = ledger.state().value_or(RunState{});
   const StopAnswer answer = directory ? stop_job(ledger.folder()) : StopAnswer::none;
   const bool stopped = answer == StopAnswer::confirmed;
-  // A keeper that has marked the end needs no order, and one that stays is the next run's.
-  const bool is_marked = stopped && directory->has_ended();
+  // Once the machines have stopped, any other keeper is the next run's.
+  const auto is_next_runs = [&] {
+    if (!stopped) return false;
+    const RunState now = ledger.state().value_or(found);
+    return !was_kept || now.pid != found.pid || now.host != found.host;
+  };
+  if (ledger.has_keeper() && is_next_runs()) return kStopped;
+  const bool is_marked = stopped && directory->has_ended();  // Then the keeper needs no order.
   if (!stopped && !ledger.has_keeper()) {
     const std::string words = stop_unheard(ledger);
     if (answer == StopAnswer::none) return words;
@@ -135,10 +162,10 @@ std::string stop(const fs::path& job_directory) {
                     protocol::kUnconfirmedStop));
   }
   // It may not have found the coordinator that obeyed.
-  if (!is_marked && ledger.has_keeper()) ledger.give(KeeperOrder::stop);
+  if (!is_marked && ledger.has_keeper() && !is_next_runs()) ledger.give(KeeperOrder::stop);
   for (int tries = 0; ledger.has_keeper(); ++tries) {
-    if (tries >= 500 && stopped && directory->has_ended())
-      return "stopped; the same `tessel run` resumes the job";
+    if (is_next_runs() || (tries >= 500 && stopped && directory->has_ended()))
+      return kStopped;
     if (tries == 3000) throw WorldError("the job has not stopped yet; see `tessel status`");
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
@@ -146,9 +173,9 @@ std::string stop(const fs::path& job_directory) {
   if (run.state == JobState::finished) return "the job has finished";
   if (run.reason.starts_with(protocol::kUnconfirmedStop)) {
     if (!stopped) throw WorldError(run.reason);
-    return "stopped; the same `tessel run` resumes the job";
+    return kStopped;
   }
-  return run.ended ? run.reason : "stopped; the same `tessel run` resumes the job";
+  return run.ended ? run.reason : kStopped;
 }
 
 }  // namespace tessel::launch

@@ -72,6 +72,7 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
       .archive = epoch_->job.archive,
       .is_archived = epoch_->job.has_archived(from)};
   order.earlier_end_mark = setting_.earlier_end_mark;
+  order.restarts = setting_.options.restarts;
   order.job_directory = setting_.options.job_directory;
   checkpoint::TileRun own = roster.tiles_of(epoch_->seat);
   for (const protocol::CopySource& source : begin.sources) {
@@ -115,16 +116,24 @@ void Crew::hear(int index, WorkerMessage message) {
       },
       [&](says::Seeking& seeking) { member_->locate(seeking.rank); },
       [&](says::Running&) {
+        flush_lines();  // So the news of the checkpoint's files comes before any error.
         if (++epoch_->running == count()) member_->workers_running();
       },
       [&](says::Read& read) { epoch_->lines.inputs.push_back(std::move(read.input)); },
+      [&](says::Drafting& drafting) { piece_folders_[epoch_->roster.epoch] = drafting.folder; },
+      [&](says::Wrote& wrote) { epoch_->lines.outputs.push_back(std::move(wrote.output)); },
       [&](says::Line& line) { take_line(std::move(line)); },
       [&](says::Finished& finished) {
         flush_lines();
         member_->finished(std::move(finished.summary));
       },
       [&](says::Failed& failed) {
-        if (failed.after_line < 0) return fail(failed.kind, std::move(failed.text));
+        if (failed.kind == Kind::bug) {
+          flush_lines();
+          return member_->crashed(std::move(failed.text), failed.after_line);
+        }
+        if (failed.kind != Kind::mistake || failed.after_line < 0)
+          return fail(failed.kind, std::move(failed.text));
         if (!epoch_->mistake) epoch_->mistake = std::move(failed);
       },
       [](says::Reached&) {});
@@ -147,7 +156,8 @@ void Crew::take_line(says::Line line) {
 }
 
 void Crew::flush_lines() {
-  if (epoch_->lines.lines.empty() && epoch_->lines.inputs.empty()) return;
+  const protocol::PrintedLines& batch = epoch_->lines;
+  if (batch.lines.empty() && batch.inputs.empty() && batch.outputs.empty()) return;
   member_->printed(std::exchange(epoch_->lines, {}));
 }
 
@@ -168,6 +178,7 @@ void Crew::note_lines_out(std::int64_t count) {
 void Crew::disband(const protocol::JobTerms& job) {
   close();
   zygote_.wait_until_gone();
+  for (const auto& [epoch, folder] : piece_folders_) files::Temporary::remove_marked(folder, draft_mark_);
   try {
     const OutputPlaces places(open_job_folder(setting_.options.job_directory));
     for (const std::string& place :

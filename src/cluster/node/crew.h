@@ -89,6 +89,7 @@ class Crew final : public protocol::Crew {
   std::string draft_mark_ = setting_.job_name + unique_suffix();
   protocol::Member* member_ = nullptr;
   std::optional<EpochState> epoch_;
+  std::map<protocol::Epoch, std::string> piece_folders_;  // Where each may have left drafts.
   std::uint64_t operations_at_heartbeat_ = 0, operations_at_tick_ = 0;
   int disk_silence_ = 0;
   std::size_t round_trips_ = 0;

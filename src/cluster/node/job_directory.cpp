@@ -61,10 +61,10 @@ std::string name_of(const std::string& text) { return fmt::format("{:016x}", has
 
 }  // namespace
 
-JobDirectory::JobDirectory(JobFolder folder)
+JobDirectory::JobDirectory(JobFolder folder, int least_restarts)
     : folder_(std::move(folder)),
       credentials_(credentials_of(*folder_)),
-      restarts_(restarts_in(*folder_)),
+      restarts_(std::max(restarts_in(*folder_), least_restarts)),
       keys_name_(name_of(credentials_.authority)),
       job_name_(restarts_ ? name_of(keys_name_ + std::to_string(restarts_)) : keys_name_),
       end_mark_(folder_->read("ended").value_or("")),

@@ -30,15 +30,17 @@ namespace tessel::node {
 
 /// The directory has been given to another job since it was first read.
 struct KeysReplaced : WorldError {
-  KeysReplaced() : WorldError("the job's keys have been replaced by another job's") {}
+  explicit KeysReplaced(int restarts = 0)
+      : WorldError("the job's keys have been replaced by another job's"), restarts(restarts) {}
+  int restarts;  // If it is a restart that the directory could not be told of.
 };
 
 class JobDirectory {
  public:
   static constexpr char kClientName[] = "client";
 
-  /// Throws a UserError if it has no usable keys.
-  explicit JobDirectory(JobFolder folder);
+  /// Throws a UserError if it has no usable keys. The job is known to have had so many restarts.
+  explicit JobDirectory(JobFolder folder, int least_restarts = 0);
 
   const JobFolder& folder() const { return folder_; }
   const net::Credentials& credentials() const { return credentials_; }

@@ -29,10 +29,17 @@ void Mesh::send(const protocol::Peer& to, protocol::Message message) {
       handlers_.on_message(self_, std::move(message));
     });
   }
-  if (!links_.contains(to)) dial(to);
-  auto links = links_.find(to);
-  if (links == links_.end()) return later([this, to] { lose(to); });
-  links->second.front()->send(protocol::encode(message));
+  if (!lines_.contains(to)) dial(to);
+  const auto found = lines_.find(to);
+  if (found == lines_.end()) return later([this, to] { lose(to); });
+  Line& line = found->second;
+  if (line.waiting) return line.waiting->push_back(protocol::encode(message));
+  line.links.front()->send(protocol::encode(message));
+}
+
+void Mesh::send_waiting(Line& line) {
+  for (const std::string& frame : *line.waiting) line.links.front()->send(frame);
+  line.waiting.reset();
 }
 
 std::vector<protocol::Peer> Mesh::look_up() {
@@ -49,8 +56,9 @@ std::vector<protocol::Peer> Mesh::look_up() {
 }
 
 bool Mesh::flushed() const {
-  return std::ranges::all_of(links_,
-                             [](auto& entry) { return entry.second.front()->queued_bytes() == 0; });
+  return std::ranges::all_of(lines_, [](auto& entry) {
+    return !entry.second.waiting && entry.second.links.front()->queued_bytes() == 0;
+  });
 }
 
 void Mesh::dial(const protocol::Peer& peer) {
@@ -60,7 +68,8 @@ void Mesh::dial(const protocol::Peer& peer) {
     auto connection = net::connect(loop_, security_, net::Address::parse(address));
     connection->send(self_ + "\n" + peer + "\n" + std::to_string(directory_.restarts()));
     listen_to(*connection, peer);
-    links_[peer].push_back(std::move(connection));
+    lines_[peer].links.push_back(std::move(connection));
+    lines_[peer].waiting.emplace();
   } catch (const std::runtime_error&) {
     // A garbled address, or no descriptor to spare: either way the peer is out of reach.
   }
@@ -81,14 +90,19 @@ void Mesh::greeted(Links::iterator stranger, const std::string& greeting) {
   const int restarts = std::atoi(greeting.c_str() + ends.size());
   if (restarts > directory_.restarts()) return handlers_.on_restart(restarts);
   if (restarts < directory_.restarts()) {
-    if (!links_.contains(peer)) dial(peer);  // The greeting tells it.
+    if (!lines_.contains(peer)) dial(peer);  // The greeting tells it.
     return;
   }
   // A peer calls again only if it has lost a connection, and perhaps messages with it.
-  if (called_in_.contains(peer)) lose(peer);
-  called_in_.insert(peer);
+  if (lines_.contains(peer) && lines_[peer].has_spoken) lose(peer);
   listen_to(*connection, peer);
-  links_[peer].push_back(std::move(connection));
+  Line& line = lines_[peer];
+  line.has_spoken = true;
+  // A call that was made during a cut may hang on for seconds, and then fail. Nothing has gone out
+  // on it, so the peer's takes its place.
+  if (line.waiting) line.links.clear();
+  line.links.push_back(std::move(connection));
+  if (line.waiting) send_waiting(line);
 }
 
 void Mesh::listen_to(net::Connection& connection, const protocol::Peer& peer) {
@@ -96,14 +110,15 @@ void Mesh::listen_to(net::Connection& connection, const protocol::Peer& peer) {
                          [this, peer](std::string frame) {
                            std::optional<protocol::Message> message = protocol::decode(frame);
                            if (!message) return lose(peer);
+                           lines_.at(peer).has_spoken = true;
                            handlers_.on_message(protocol::Peer(peer), std::move(*message));
                          },
-                     .on_close = [this, peer](const std::string&) { lose(peer); }});
+                     .on_close = [this, peer](const std::string&) { lose(peer); },
+                     .on_open = [this, peer] { send_waiting(lines_.at(peer)); }});
 }
 
 void Mesh::lose(protocol::Peer peer) {
-  links_.erase(peer);
-  called_in_.erase(peer);
+  lines_.erase(peer);
   handlers_.on_lost(peer);
 }
 

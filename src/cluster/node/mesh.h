@@ -2,7 +2,6 @@
 
 #include <list>
 #include <map>
-#include <set>
 
 #include "cluster/net/background.h"
 #include "cluster/net/listener.h"
@@ -45,9 +44,18 @@ class Mesh final : public protocol::Messenger {
  private:
   using Links = std::list<std::unique_ptr<net::Connection>>;
 
+  /// All that is known of one peer. There are two links if both ends called at once.
+  struct Line {
+    Links links;  // The first sends.
+    /// The frames that wait for this end's own call to go through, until it has.
+    std::optional<std::vector<std::string>> waiting;
+    bool has_spoken = false;
+  };
+
   void accept(std::unique_ptr<net::Connection> connection);
   void greeted(Links::iterator stranger, const std::string& greeting);
   void dial(const protocol::Peer& peer);
+  void send_waiting(Line& line);
   void listen_to(net::Connection& connection, const protocol::Peer& peer);
   void lose(protocol::Peer peer);
   void later(net::Callback callback);
@@ -59,8 +67,7 @@ class Mesh final : public protocol::Messenger {
   std::optional<net::Listener> listener_;
   protocol::Peer self_;
   Links ungreeted_;
-  std::map<protocol::Peer, Links> links_;  // Two if both ends called at once. The first sends.
-  std::set<protocol::Peer> called_in_;
+  std::map<protocol::Peer, Line> lines_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   std::vector<protocol::Peer> addresses_;
   bool looking_ = false;

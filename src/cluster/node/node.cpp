@@ -83,7 +83,7 @@ class Node {
  public:
   Node(const NodeOptions& options, Zygote& zygote)
       : options_(options),
-        directory_(open_job_folder(options.job_directory)),
+        directory_(open_job_folder(options.job_directory), options.restarts),
         locks_(occupy_stores(options, directory_)),
         caveat_(judge_scratch(options)),
         store_(store_path()),
@@ -95,11 +95,7 @@ class Node {
                      machine_.lost(peer);
                      leave_if_ended();
                    },
-               .on_restart =
-                   [this](int restarts) {
-                     if (directory_.restarts_now() < restarts) directory_.set_restarts(restarts);
-                     leave(ExitStatus::done);
-                   }}),
+               .on_restart = [this](int restarts) { follow_restart(restarts); }}),
         disk_(loop_, store_, activity_),
         crew_(loop_, zygote,
               {options, directory_.job_name(), options.name, host_, store_.directory(), activity_,
@@ -132,8 +128,9 @@ class Node {
       std::error_code ignored;
       std::filesystem::remove_all(store_.directory(), ignored);
     }
-    if (status_ == ExitStatus::done && directory_.restarts_now() > directory_.restarts())
-      throw KeysReplaced();
+    if (status_ == ExitStatus::done &&
+        std::max(directory_.restarts_now(), unwritten_restarts_) > directory_.restarts())
+      throw KeysReplaced(unwritten_restarts_);
     exit_soon(*status_);
     return *status_;
   }
@@ -180,6 +177,15 @@ class Node {
     };
     askers_[asker] = loop_.after(1s, answer);
     heed_directory(answer);
+  }
+
+  void follow_restart(int restarts) {
+    try {
+      if (directory_.restarts_now() < restarts) directory_.set_restarts(restarts);
+    } catch (const WorldError&) {
+      unwritten_restarts_ = restarts;
+    }
+    leave(ExitStatus::done);
   }
 
   void time_a_round_trip() {
@@ -257,6 +263,7 @@ class Node {
   net::BackgroundThread mark_reader_;
   bool reading_mark_ = false, beats_ = false, has_left_word_ = false;
   std::int64_t ticks_ = 0;
+  int unwritten_restarts_ = 0;
   std::optional<ExitStatus> status_;
   std::vector<net::Wait> waits_;
   std::map<protocol::Peer, net::Wait> askers_;  // For the status, until they are answered.
@@ -285,8 +292,9 @@ ExitStatus run(const NodeOptions& given) {
   while (true) {
     try {
       return Node(options, zygote).run();
-    } catch (const KeysReplaced&) {
+    } catch (const KeysReplaced& news) {
       // It has opened the old job's store, and must not bring that to the new one.
+      options.restarts = news.restarts;
     }
   }
 }

@@ -29,6 +29,8 @@ struct NodeOptions {
   bool tidy = false;
   /// It gives up after so long without hearing of the job.
   std::chrono::seconds patience{600};
+  /// The node's own note of the job's restarts, if its copy of the keys cannot be written.
+  int restarts = 0;
 };
 
 /// A job's directories in `more_scratch`.

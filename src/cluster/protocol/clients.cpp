@@ -50,6 +50,7 @@ void Clients::tell_saved(const Witness& saved) {
 }
 
 void Clients::print(PrintedLines lines) {
+  for (const job::Output& output : lines.outputs) outputs_[{output.path, output.dataset}] = output;
   std::erase_if(lines.inputs, [&](const job::Input& input) {
     return !input_hashes_.emplace(input.name(), input.hash).second;
   });
@@ -73,6 +74,14 @@ void Clients::print(PrintedLines lines) {
 PrintedLines Clients::unlogged_lines() const {
   const std::int64_t skipped = std::clamp<std::int64_t>(logged_ - first_line_, 0, lines_.size());
   return {first_line_ + skipped, {lines_.begin() + skipped, lines_.end()}, inputs_};
+}
+
+std::vector<job::Output> Clients::outputs() const {
+  std::vector<job::Output> known;
+  for (const auto& [name, output] : outputs_) {
+    if (output.hash != 0 || output.is_in_pieces) known.push_back(output);
+  }
+  return known;
 }
 
 void Clients::broadcast(const Message& message) {

@@ -127,7 +127,8 @@ void Coordinator::enrol(const Peer& peer, Join join) {
   }
 }
 
-void Coordinator::note(const Memory& memory) {
+void Coordinator::note(Memory memory) {
+  memory.witnessed.include(memory.shown);
   const bool overtaken = is_overtaken(memory);
   if (memory.witnessed.generation > clients_.generation()) {
     furthest_saved_ = memory.witnessed.iteration;
@@ -136,6 +137,9 @@ void Coordinator::note(const Memory& memory) {
   }
   clients_.note(memory.witnessed);
   ceiling_ = memory.ceiling;
+  const bool is_latest =
+      memory.muster.epoch >= std::max(memory.witnessed.epoch, memory.vote.accepted.number);
+  muster_ = is_latest ? memory.muster : Muster{};
   accepted_by_client_ = std::max(accepted_by_client_, memory.vote.accepted);
   highest_promised_ =
       std::max({highest_promised_, memory.vote.promised.number, memory.witnessed.epoch});
@@ -194,7 +198,10 @@ void Coordinator::attach(const Peer& client, const Attach& attach) {
 
 void Coordinator::hear(const Peer& peer, Follower& follower, Message message) {
   follower.silence = 0;
-  if (auto* lines = std::get_if<PrintedLines>(&message)) return clients_.print(std::move(*lines));
+  if (auto* lines = std::get_if<PrintedLines>(&message)) {
+    if (leading() && leading()->crash) leading()->crash->since = now_;
+    return clients_.print(std::move(*lines));
+  }
   if (auto* reply = std::get_if<HeartbeatReply>(&message)) follower.reply = *reply;
   if (auto* fault = std::get_if<Fault>(&message)) {
     if (fault->epoch != epoch_) return;
@@ -247,7 +254,8 @@ Heartbeat Coordinator::make_heartbeat() const {
           .probe = phase && phase->stalled_for >= ticks::before_probes,
           .computing = phase && phase->leader.computing(),
           .followers = int(followers_.size()),
-          .archiving = archiving_};
+          .archiving = archiving_,
+          .muster = phase ? phase->muster : Muster{}};
 }
 
 void Coordinator::heartbeat() {
@@ -277,7 +285,8 @@ void Coordinator::invite_contacts() {
 Status Coordinator::status() const {
   Status status{.iteration = std::max(iteration_, clients_.saved()),
                 .saved = clients_.saved(),
-                .generation = clients_.generation()};
+                .generation = clients_.generation(),
+                .terms = job_.hash};
   if (pause_) {
     status.reason = pause_->event.text;
     status.at_stake = pause_->event.at_stake;

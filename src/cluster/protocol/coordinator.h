@@ -87,14 +87,22 @@ class Coordinator {
     Ticks due = 0;
     std::optional<std::int64_t> last_save;  // When it fell due. It waits for the next.
   };
+  /// A worker has crashed, and the lines that come before that are not all out.
+  struct Crash {
+    std::string what;
+    std::int64_t after_line = -1;
+    Ticks since = 0;  // The last line.
+  };
   struct Leading {
     Leading(Messenger& messenger, Clients& clients, const JobTerms& job, Archiving& archiving,
             Choice choice, Ticks now)
         : leader(messenger, clients, job, archiving, std::move(choice)), since(now) {}
     Leader leader;
+    Muster muster;
     Ticks since, stalled_for = 0;
     std::optional<Ticks> start_took;      // Until the first iteration was complete.
     std::deque<std::int64_t> iterations;  // At each of the last few seconds.
+    std::optional<Crash> crash;
     bool stopping = false;
     bool followers_changed = true;  // Since the newcomers were last reviewed.
     std::optional<Reseating> reseating;
@@ -102,7 +110,7 @@ class Coordinator {
   struct Halting {
     Outcome outcome;
     std::set<Peer> unanswered, holders;  // The latter are those that have not halted.
-    int answers = 0;
+    Muster answers;
     bool ends_an_epoch = false;  // Otherwise it is a stop between two.
     std::vector<std::pair<checkpoint::Configuration, std::size_t>>
         halted;                           // Of each configuration.
@@ -156,7 +164,7 @@ class Coordinator {
 
   // coordinator.cpp: followers and clients, in any phase.
   void enrol(const Peer& peer, Join join);
-  void note(const Memory& memory);
+  void note(Memory memory);
   bool is_overtaken(const Memory& memory) const;
   void note_archive(std::vector<CheckpointId> archived);
   void attach(const Peer& client, const Attach& attach);
@@ -173,6 +181,7 @@ class Coordinator {
   void hear(Preparing& phase, const Peer& peer, Message message);
   void tick(Preparing& phase);
   bool has_waited_enough(const Preparing& phase) const;
+  bool expects_absentees() const;
   Circumstances circumstances() const;
   int suspicion_of(const Follower& follower) const;
   void try_to_lead(Preparing& phase, bool client_agrees = false);
@@ -192,6 +201,7 @@ class Coordinator {
   void note_wait(Waits& waits, const Peer& waiter, const std::vector<int>& ranks) const;
   void suspect(const Waits& waits);
   void handle(Leading& phase, Follower& follower, const Fault& fault);
+  void fail_if_crashed(Leading& phase);
   std::string cut_between(Follower& accuser, Follower& accused);
   void lose(Leading& phase, const Peer& peer, const std::string& what);
   void fail(Fault::Kind kind, const std::string& what);
@@ -233,6 +243,7 @@ class Coordinator {
   std::optional<Record> record_;  // The latest that it knows of.
   Epoch accepted_by_client_;
   std::optional<CheckpointId> ceiling_;  // As in the last client's `Memory`.
+  Muster muster_;  // Likewise, unless that client knows of a later epoch.
 
   std::map<Peer, Follower> followers_;
   std::set<Peer> contacts_, stoppers_;
@@ -246,6 +257,7 @@ class Coordinator {
   CrashLoopDetector crash_loops_;
   Stragglers stragglers_;
   std::optional<Ticks> last_loss_;  // Of a machine.
+  bool had_caveat_ = false;  // The last epoch had both copies in one domain.
   std::optional<Benched> resignation_;
   int reseatings_in_a_row_ = 0;
   Ticks last_reseating_ = 0;

@@ -50,7 +50,7 @@ void Coordinator::finish(Outcome outcome) {
     messenger_.send(peer, Halt{halts ? epoch_ : Epoch{}});
   if (!halts) return announce(std::move(outcome));
 
-  Halting phase{.outcome = std::move(outcome), .ends_an_epoch = leader() != nullptr};
+  Halting phase{.outcome = std::move(outcome), .answers = {muster_.epoch}, .ends_an_epoch = leader() != nullptr};
   for (const auto& [peer, follower] : followers_) {
     if (!leader() || leader()->has_seat(peer)) phase.unanswered.insert(peer);
     if (leader() && leader()->is_holder(peer)) phase.holders.insert(peer);
@@ -66,7 +66,7 @@ void Coordinator::finish(Outcome outcome) {
 void Coordinator::hear(Halting& phase, const Peer& peer, const Message& message) {
   if (!std::holds_alternative<Halted>(message) || phase.unanswered.erase(peer) == 0) return;
   phase.holders.erase(peer);
-  ++phase.answers;
+  phase.answers.add(followers_.at(peer).profile);
   for (auto& [voters, count] : phase.halted)
     count += voters.contains(followers_.at(peer).profile.store);
   const auto is_majority = [](const auto& one) { return 2 * one.second > one.first.size(); };
@@ -77,10 +77,11 @@ void Coordinator::hear(Halting& phase, const Peer& peer, const Message& message)
   announce(std::move(phase.outcome));
 }
 
-/// Whether no epoch can begin now without a client, or no machine is missing that could begin one.
+/// Whether no epoch can begin now without a client. If the voters' disks have been erased, only the
+/// client's muster tells these machines from new ones that have joined while the voters run on.
 bool Coordinator::confirms_stop(const Halting& phase) const {
   if (ceiling_ || clients_.generation() == 0) return true;
-  if (phase.answers >= job_.machines + job_.spares) return true;
+  if (muster_.epoch >= (record_ ? record_->epoch.number : 1) && phase.answers == muster_) return true;
   const auto is_half = [](const auto& one) { return 2 * one.second >= one.first.size(); };
   return !phase.halted.empty() && std::ranges::all_of(phase.halted, is_half);
 }
@@ -112,6 +113,8 @@ bool Coordinator::needs_these_disks(const Outcome& outcome) const {
 void Coordinator::announce(Outcome outcome) {
   if (outcome.stopped && needs_these_disks(outcome))
     outcome.message += ", but the archive may lack it, so keep these machines";
+  if (outcome.status == ExitStatus::mistake || outcome.status == ExitStatus::bug)
+    outcome.summary.contents = clients_.outputs();
   clients_.broadcast(End{outcome});
   phase_ = Ending{std::move(outcome)};
   if (ending()->outcome.stopped && clients_.empty()) dismiss();

@@ -12,7 +12,8 @@ namespace tessel::protocol {
 void Coordinator::lead(Choice choice) {
   const std::int64_t from = choice.record.checkpoint.iteration;
   iteration_ = std::min(iteration_, from);
-  if (!choice.caveat.empty()) clients_.tell({Event::Kind::notice, 0, choice.caveat});
+  had_caveat_ = !choice.caveat.empty();
+  if (had_caveat_) clients_.tell({Event::Kind::notice, 0, choice.caveat});
   // If that one proves to be damaged, the consent covers it too.
   if (consent_.named) consent_.named = std::max(*consent_.named, from);
   furthest_saved_ = consent_.given ? from : std::max(furthest_saved_, from);
@@ -25,7 +26,9 @@ void Coordinator::lead(Choice choice) {
   record_ = choice.record;
   arrivals_.expected = 0;
   term_ = epoch_.number + 2;  // Above any that a node of this epoch can stand with.
-  phase_.emplace<Leading>(messenger_, clients_, job_, archiving_, std::move(choice), now_);
+  Muster muster{epoch_.number};
+  for (const auto& [number, seat] : choice.roster.seats) muster.add(followers_.at(seat.peer).profile);
+  phase_.emplace<Leading>(messenger_, clients_, job_, archiving_, std::move(choice), now_).muster = muster;
   heartbeat();
 }
 
@@ -52,6 +55,7 @@ void Coordinator::tick(Leading& phase) {
   // A client whose disk is slow falls silent while it syncs its vote, and would do so again.
   const bool awaits_client = phase.leader.awaits_client();
   if (awaits_client && clients_.empty() && now_ - phase.since >= ticks::vote) return prepare_anew();
+  if (phase.crash) return fail_if_crashed(phase);
   phase.leader.tick();
   record_ = phase.leader.record();
   note_progress(phase);
@@ -147,6 +151,12 @@ void Coordinator::handle(Leading& phase, Follower& follower, const Fault& fault)
   if (!leader.is_holder(peer)) return lose(phase, peer, what);
   note_iteration(phase, fault.iteration);
 
+  if (fault.kind == Fault::Kind::bug) {
+    if (!phase.crash || fault.after_line < phase.crash->after_line)
+      phase.crash = {what, fault.after_line, now_};
+    return fail_if_crashed(phase);
+  }
+  if (phase.crash && fault.kind == Fault::Kind::trouble) return;  // That is its echo.
   if (fault.kind == Fault::Kind::mistake || fault.kind == Fault::Kind::refusal) {
     bool mistake = fault.kind == Fault::Kind::mistake;
     return finish({mistake ? ExitStatus::mistake : ExitStatus::try_later, fault.text});
@@ -169,6 +179,13 @@ void Coordinator::handle(Leading& phase, Follower& follower, const Fault& fault)
     what = cut_between(follower, accused);
   }
   fail(fault.kind, what);
+}
+
+/// Rank 0 may be far behind the worker that crashed. But it may also wait for that one for ever.
+void Coordinator::fail_if_crashed(Leading& phase) {
+  const Crash& crash = *phase.crash;
+  if (clients_.printed_lines() > crash.after_line || now_ - crash.since >= ticks::silence)
+    fail(Fault::Kind::bug, std::string(crash.what));
 }
 
 /// Leaves one of the two out of the next epoch: the one more often at the end of a broken link.

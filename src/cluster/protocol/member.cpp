@@ -292,6 +292,14 @@ void Member::failed(Fault::Kind kind, std::string text) {
   probe();
 }
 
+void Member::crashed(std::string text, std::int64_t after_line) {
+  world_.messenger.send(coordinator_, Fault{.epoch = roster_.epoch,
+                                            .kind = Fault::Kind::bug,
+                                            .text = std::move(text),
+                                            .iteration = world_.crew.iteration(),
+                                            .after_line = after_line});
+}
+
 void Member::send_fault(Fault::Kind kind, std::string text, Peer other) {
   Fault fault{hard_state_.promised, kind, std::move(text), std::move(other)};
   if (phase_ == Phase::seated) {

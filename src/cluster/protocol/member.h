@@ -52,6 +52,8 @@ class Member {
   void printed(PrintedLines lines);
   void finished(job::Summary summary);
   void failed(Fault::Kind kind, std::string text);
+  /// The other workers go on until the coordinator ends the epoch, so that this line gets out.
+  void crashed(std::string text, std::int64_t after_line);
 
  private:
   enum class Phase { outside, promised, seated };

@@ -1,6 +1,13 @@
 #include "cluster/protocol/memory.h"
 
+#include "base/hash.h"
+
 namespace tessel::protocol {
+
+void Muster::add(const NodeProfile& machine) {
+  const std::string host = machine.dock.address.substr(0, machine.dock.address.rfind(':'));
+  machines += hash_text(machine.name + '\0' + host + '\0' + machine.scratch);
+}
 
 bool Memory::is_past(const Outcome& outcome) const {
   if (outcome.saved.generation != witnessed.generation)

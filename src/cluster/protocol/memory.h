@@ -15,15 +15,29 @@ struct Vote {
   TESSEL_FIELDS(promised, accepted)
 };
 
+/// A digest of which machines an epoch has. It goes by their names, hosts and scratch directories,
+/// so it is the same after their nodes are restarted and their disks erased.
+struct Muster {
+  std::uint32_t epoch = 0;
+  std::uint64_t machines = 0;
+
+  void add(const NodeProfile& machine);
+  bool operator==(const Muster&) const = default;
+  TESSEL_FIELDS(epoch, machines)
+};
+
 /// All that a client must not forget. It is also its answer to `RequestVote`.
 struct Memory {
   Vote vote;
   /// A lower bound of what is saved: machines go on saving while no client listens.
   Witness witnessed;
+  /// Another, which the user has had from `tessel status`, and perhaps not yet as an event.
+  Witness shown;
   /// An upper bound, and the epoch that ended with it. There is one only while no epoch can begin
   /// without the client: before the first, and after an end at which the machines halted.
   std::optional<CheckpointId> ceiling = CheckpointId{};
   std::int64_t missing_lines = 0;  // That neither the log nor the machines have any more.
+  Muster muster;  // Of the latest epoch that it has heard of.
 
   /// Whether the job is known to have gone on after the epoch that ended so.
   bool is_past(const Outcome& outcome) const;
@@ -33,7 +47,7 @@ struct Memory {
   void note_running(std::uint32_t epoch);
 
   bool operator==(const Memory&) const = default;
-  TESSEL_FIELDS(vote, witnessed, ceiling, missing_lines)
+  TESSEL_FIELDS(vote, witnessed, shown, ceiling, missing_lines, muster)
 };
 
 }  // namespace tessel::protocol

@@ -75,8 +75,9 @@ struct Heartbeat {
   int followers = 0;            // So that a successor knows how many to wait for.
   std::vector<Peer> newcomers;  // For the heirs: whom to call besides those in the roster.
   Archiving archiving;
+  Muster muster;  // Of the epoch that it leads, if any.
   TESSEL_FIELDS(claim, iteration, saved, logged_lines, printed_lines, probe, computing, followers,
-                newcomers, archiving)
+                newcomers, archiving, muster)
 };
 /// A node's answer to a heartbeat.
 struct HeartbeatReply {
@@ -232,18 +233,20 @@ struct Fault {
   Peer other;
   std::int64_t iteration = 0;
   std::vector<int> awaited;  // Ranks that its workers were waiting for, or had lost contact with.
+  std::int64_t after_line = -1;  // Of a crash: the last printed line that comes before it.
 
   std::string describe(const std::string& machine) const {
     return "on machine " + machine + ", " + text;
   }
-  TESSEL_FIELDS(epoch, kind, text, other, iteration, awaited)
+  TESSEL_FIELDS(epoch, kind, text, other, iteration, awaited, after_line)
 };
 /// Printed lines, from rank 0's machine to the coordinator and on to clients.
 struct PrintedLines {
   std::int64_t first = 0;
   std::vector<std::string> lines;
   std::vector<job::Input> inputs;  // Newly read. These lines, and later ones, may rest on them.
-  TESSEL_FIELDS(first, lines, inputs)
+  std::vector<job::Output> outputs;  // Newly written. They go no further than the coordinator.
+  TESSEL_FIELDS(first, lines, inputs, outputs)
 };
 /// The log lies on one disk, which may come back old. So the machines keep this much of its end.
 inline constexpr std::size_t kKeptLogBytes = 4 << 20;

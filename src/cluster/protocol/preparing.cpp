@@ -68,6 +68,14 @@ bool Coordinator::has_waited_enough(const Preparing& phase) const {
          (std::ranges::all_of(phase.unanswered, is_slow) ? ticks::latecomers : ticks::silence);
 }
 
+/// Whether to wait rather than put both copies in one domain. After a cut has healed, TCP may hold
+/// a machine back for as long again as it lasted. Nothing is gained if that was so already.
+bool Coordinator::expects_absentees() const {
+  if (std::ssize(followers_) < arrivals_.expected) return now_ - arrivals_.last < ticks::absentees;
+  return occasion_ == Occasion::recovery && !had_caveat_ && last_loss_ &&
+         now_ - *last_loss_ < ticks::absentees;
+}
+
 Circumstances Coordinator::circumstances() const {
   const Ticks quiet = now_ - arrivals_.last;
   return {.epoch = epoch_,
@@ -101,6 +109,10 @@ void Coordinator::try_to_lead(Preparing& phase, bool client_agrees) {
                 (!std::exchange(now.watched, true) &&
                  std::holds_alternative<Choice>(choose(job_, candidates, now)));
   if (auto* choice = std::get_if<Choice>(&result)) {
+    if (!choice->caveat.empty() && expects_absentees()) {
+      phase.shortage = {};
+      return;
+    }
     if (!choice->record.awaits_client || client_agrees) return lead(std::move(*choice));
     phase.shortage = {};
     return clients_.broadcast(RequestVote{epoch_});

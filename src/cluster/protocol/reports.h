@@ -69,7 +69,7 @@ struct Outcome {
   ExitStatus status = ExitStatus::done;
   std::string message;   // A whole explanation, unless it is done.
   bool stopped = false;  // On request. The status is then `try_later`.
-  job::Summary summary;  // If it is done.
+  job::Summary summary;  // If it is done. After an error it has only `contents`.
   bool heard = false;    // For nodes: a client has recorded it.
   Witness saved;
   checkpoint::Epoch epoch;  // The last that its coordinator knew to be adopted.
@@ -114,7 +114,8 @@ struct Status {
   std::optional<std::int64_t> at_stake;  // As in `Event`.
   std::vector<std::string> joining;      // Machines that the job cannot count on yet.
   std::uint32_t generation = 0;          // That `saved` belongs to.
-  TESSEL_FIELDS(state, reason, iteration, saved, machines, at_stake, joining, generation)
+  std::uint64_t terms = 0;  // The hash of its JobTerms, if a coordinator answers.
+  TESSEL_FIELDS(state, reason, iteration, saved, machines, at_stake, joining, generation, terms)
 };
 
 }  // namespace tessel::protocol

@@ -159,6 +159,9 @@ void Watcher::hear(Message message) {
 void Watcher::hear(const Heartbeat& heartbeat) {
   followed_ = heartbeat.claim;
   has_worked_ |= heartbeat.claim.working;
+  if (Muster& muster = diary_.latest().muster;
+      heartbeat.muster.epoch > muster.epoch && heartbeat.claim.generation >= generation())
+    muster = heartbeat.muster;
   if (heartbeat.computing) {
     consent_ = {};
     at_stake_.reset();
@@ -179,6 +182,7 @@ void Watcher::vote(const RequestVote& request) {
   if (request.adopted && request.epoch == memory.vote.promised &&
       request.generation >= generation() && request.epoch != memory.vote.accepted) {
     memory.vote.accepted = request.epoch;
+    has_accepted_ = true;
     memory.ceiling.reset();
     // An origin beyond the last save was found on some disk, and is not saved yet.
     memory.witnessed.include(
@@ -194,9 +198,13 @@ void Watcher::witness(const Witness& saved) {
   const std::int64_t known = memory.witnessed.iteration;
   memory.witnessed.include(saved);
   memory.note_running(memory.witnessed.epoch);
-  // What an earlier client left untold may be about to be given up.
-  if (consent_.given && memory.witnessed.iteration == known) return;
-  const std::int64_t before = std::exchange(told_saved_, memory.witnessed.iteration);
+  // What an earlier client left untold may be about to be given up. Or it may be far behind, if the
+  // job's directory is an old one, and only machines that are at work would know.
+  if (memory.witnessed.iteration > known || (followed_.working && !consent_.given)) tell_saved();
+}
+
+void Watcher::tell_saved() {
+  const std::int64_t before = std::exchange(told_saved_, diary_.latest().witnessed.iteration);
   if (told_saved_ > before) tell({Event::Kind::saved, told_saved_});
 }
 
@@ -249,6 +257,7 @@ void Watcher::pass_on(Event event) {
 }
 
 void Watcher::tell_failures() {
+  if (!failures_.empty() && !consent_.given) tell_saved();
   for (Event& failure : std::exchange(failures_, {})) {
     failure.iteration = std::max(failure.iteration, diary_.latest().witnessed.iteration);
     pause_reason_.clear();  // So that a pause which outlasts the failure is told again.
@@ -300,6 +309,8 @@ bool Watcher::wants_last_word() const {
 
 void Watcher::saw_last_word(LastWord word) {
   if (!wants_last_word() || diary_.latest().is_past(word.outcome)) return;
+  // It has handed the job to new nodes, which have not begun. So that stop was of the run before.
+  if (word.outcome.stopped && awaits_start_ && !has_accepted_ && !stopping_for_) return;
   lose_coordinator();
   pass_on(std::move(word.lines));
   end(std::move(word.outcome));
@@ -356,6 +367,7 @@ void Watcher::tick_alone() {
 void Watcher::end(Outcome outcome) {
   Memory& memory = diary_.latest();
   witness(outcome.saved);
+  if (outcome.saved.generation > 0 && !consent_.given) tell_saved();
   memory.note_end(outcome);
   tell_failures();
   ending_ = Ending{std::move(outcome)};

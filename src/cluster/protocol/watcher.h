@@ -71,6 +71,7 @@ class Watcher {
   void look_at_archive();
   void hear(const Heartbeat& heartbeat);
   void witness(const Witness& saved);
+  void tell_saved();
   void tell(Event event);
   void warn(const std::string& text);
   void hear(Message message);
@@ -108,6 +109,7 @@ class Watcher {
   std::int64_t alone_for_ = 0;
   std::set<Peer> hinted_;  // Who has been asked in this tick.
   bool has_followed_ = false, has_worked_ = false;
+  bool has_accepted_ = false;  // Any epoch, in this client's life.
   bool has_met_job_ = false;  // Some node has had it, so it may be running.
 
   // A first coordinator may reach the client but not the other nodes. They then keep asking.

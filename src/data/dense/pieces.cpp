@@ -289,6 +289,11 @@ void OldPieces::remove() const try {
   // They only take up room, and the next write tries again.
 }
 
+std::string folder_of_pieces(const files::Location& location, const files::Declared& declared) {
+  const Place place(location, declared);
+  return fs::path(place.all) / place.dataset;
+}
+
 OldPieces write_in_pieces(collectives::Team& team, const files::Location& location,
                           const files::Declared& declared, const Array& array,
                           files::DraftOptions options) {

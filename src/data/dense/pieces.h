@@ -17,6 +17,9 @@ struct OldPieces {
   void remove() const;
 };
 
+/// Where `write_in_pieces` puts them, and their drafts.
+std::string folder_of_pieces(const files::Location& location, const files::Declared& declared);
+
 /// The workers write their tiles to files of their own, on whatever disk they find at the output's
 /// path. The output itself becomes an HDF5 virtual dataset, which only says where they belong.
 /// Collective.

@@ -37,6 +37,7 @@ void WrittenFiles::restore(State state, std::int64_t iteration) {
   for (std::size_t number = 0; number < state_.files.size(); ++number) {
     const File& file = state_.files[number];
     numbers_[files::entry_of(file.path)] = number;
+    for (const auto& [dataset, part] : file.contents) host_.wrote(part);
     if (!file.may_be_read) continue;
     // A missing one may be with the submitter, or never be read.
     if (!host_.may_go_back() &&
@@ -231,6 +232,7 @@ void WrittenFiles::note_contents(File& file, const std::string& dataset, bool is
       file.contents[part.dataset] = part;
     else
       file.contents.erase(part.dataset);
+    host_.wrote(part);
   }
   if (part.hash == 0 || write_.is_input || file.contents.contains("")) {
     // The rest of an HDF5 file may be from its first write.
@@ -239,6 +241,7 @@ void WrittenFiles::note_contents(File& file, const std::string& dataset, bool is
                          .hash = file.version.hash,
                          .iteration = is_older ? file.contents[""].iteration : iteration_,
                          .is_unconfirmed = is_unconfirmed};
+    host_.wrote(file.contents[""]);
   }
 }
 

@@ -84,6 +84,24 @@ TEST(Domains, ANewcomerThatMakesNothingSaferRestartsNoWorker) {
   EXPECT_FALSE(job.await(Kind::resumed, 20s));
 }
 
+/// Rack b loses its holder while what its spare sends is still held back, after a cut.
+TEST(Domains, ARecoveryWaitsForALateMachineRatherThanPutBothCopiesInOneRack) {
+  for (int seed = 0; seed < 20; ++seed) {
+    Rehearsal job(2, 3, "aaabb", seed);
+    ASSERT_TRUE(job.await(Kind::saved));
+    const int holder = std::ranges::max(job.cluster.holders()), late = holder == 3 ? 4 : 3;
+    for (int other = Cluster::kClientHost; other < 5; ++other) {
+      if (other != late) job.cluster.network.cut(late, other, Network::Cut::drops);
+    }
+    job.run_for(3s);
+    job.kill(holder);
+    job.run_for(4s);
+    job.cluster.network.mend_all();
+    ASSERT_TRUE(goes_on(job));
+    EXPECT_EQ(job.cluster.last[Kind::notice].text.find("both copies"), std::string::npos) << seed;
+  }
+}
+
 TEST(Domains, ANewcomerRelievesARackThatHasBothCopies) {
   Rehearsal job(4, 0, "aaab");
   ASSERT_TRUE(job.await(Kind::saved));

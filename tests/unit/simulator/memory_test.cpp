@@ -56,6 +56,27 @@ TEST_F(Memory, TheyDoIfItWasStoppedWithNothingSaved) {
   EXPECT_EQ(cluster.events[Kind::paused], 0);
 }
 
+TEST_F(Memory, TheJobsOwnMachinesConfirmAStopAlthoughTheirDisksAreErased) {
+  ASSERT_TRUE(await(Kind::saved));
+  replace_machines();
+  ASSERT_TRUE(await(Kind::paused));
+  stop();
+  EXPECT_THAT(cluster.outcome->message, HasSubstr("was stopped"));
+}
+
+TEST_F(Memory, AnOldDirectoryAnnouncesNoSaveUntilItHasCaughtUp) {
+  ASSERT_TRUE(await(Kind::saved));
+  const protocol::Memory old = cluster.memory;
+  run_for(5s);
+  const std::int64_t announced = cluster.told_saved;
+  cluster.client->kill(true);
+  cluster.memory = old;
+  cluster.told_saved = 0;  // Its events were not synced.
+  restart();
+  ASSERT_TRUE(await(Kind::saved));
+  EXPECT_GE(cluster.last[Kind::saved].iteration, announced);
+}
+
 TEST_F(Memory, NoWorkerStartsWhileTheClientCannotRememberThat) {
   while (cluster.referee.latest_epoch() == Epoch{}) clock.step();
   cluster.client->kill(true);

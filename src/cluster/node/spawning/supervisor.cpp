@@ -20,9 +20,9 @@ says::Failed failure_of(const WorkerEnd& end, int rank) {
     case WorkerEnd::Kind::killed:
       return {Fault::killed, describe("")};
     case WorkerEnd::Kind::trouble:
-      return {Fault::trouble, describe(" failed:")};
+      return {Fault::trouble, describe(" failed:"), end.last_line};
     default:
-      return {Fault::bug, describe(" crashed:")};
+      return {Fault::bug, describe(" crashed:"), end.last_line};
   }
 }
 

@@ -35,7 +35,7 @@ struct ZygoteRequest {
 struct ZygoteReport {
   int batch = 0;
   WorkerEnd end;
-  TESSEL_FIELDS(batch, end.index, end.pid, end.kind, end.message)
+  TESSEL_FIELDS(batch, end.index, end.pid, end.kind, end.message, end.last_line)
 };
 
 /// This process is killed when its parent dies, even after an exec.
@@ -50,6 +50,7 @@ struct ExitNote {
   bool written;
   Kind kind;
   char message[16384];
+  std::int64_t last_line;
   RunningExterns externs;
 };
 
@@ -68,6 +69,7 @@ void mask_child_signals(int how, sigset_t& set) {
     ::_exit(static_cast<int>(status));
   };
   RunningExterns::keep_in(note.externs);
+  start.last_line = &note.last_line;
   try {
     main(std::move(start));
     end(Kind::done, "", ExitStatus::done);
@@ -85,12 +87,12 @@ void mask_child_signals(int how, sigset_t& set) {
 }
 
 WorkerEnd end_of(int index, pid_t pid, ProcessEnd how, const ExitNote& note) {
-  if (note.written) return {index, pid, note.kind, note.message};
+  if (note.written) return {index, pid, note.kind, note.message, note.last_line};
   constexpr int kCrashes[] = {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGTRAP, SIGSYS};
   const bool killed = how.signal != 0 && std::ranges::count(kCrashes, how.signal) == 0;
   const std::string culprit = killed ? "" : note.externs.running_extern();
   return {index, pid, killed ? Kind::killed : Kind::bug,
-          how.describe() + (culprit.empty() ? "" : " in the `extern fn` `" + culprit + "`")};
+          how.describe() + (culprit.empty() ? "" : " in the `extern fn` `" + culprit + "`"), note.last_line};
 }
 
 class Parent {
@@ -152,6 +154,7 @@ class Parent {
                           MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     if (memory == MAP_FAILED) throw_errno("cannot map memory");
     notes_ = {static_cast<ExitNote*>(memory), count};
+    for (ExitNote& note : notes_) note.last_line = -1;
   }
 
   void fork_worker(WorkerStart& start, const ZygoteRequest& request) {

@@ -18,6 +18,8 @@ struct WorkerStart {
   std::string order;                   // The same for all of them.
   std::vector<FileDescriptor> shared;  // Likewise, such as memory that they share.
   FileDescriptor channel;              // To its starter; see net/frames.h.
+  /// For the number of the last printed line that it has passed. This outlasts a crash.
+  volatile std::int64_t* last_line = nullptr;
 };
 
 struct SpawnedWorker {
@@ -38,6 +40,7 @@ struct WorkerEnd {
   pid_t pid = 0;
   Kind kind = Kind::done;
   std::string message;  // What was thrown, or such words as "was killed by SIGKILL".
+  std::int64_t last_line = -1;
 };
 
 /// A small process with one thread, of which workers are forks. A fork costs a fraction of a

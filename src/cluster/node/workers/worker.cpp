@@ -54,7 +54,7 @@ void run_worker(WorkerStart start) {
                                 .rdma = order.rdma,
                                 .secret = order.secret,
                                 .while_waiting = note_wait});
-  WorkerHost host(job, order, start.index, board, start.channel.get());
+  WorkerHost host(job, order, start, board);
   int lost_rank = -1;
   try {
     host.tell(says::Listening{endpoint.address()});
@@ -68,7 +68,7 @@ void run_worker(WorkerStart start) {
   } catch (const UserError& error) {
     if (rank != 0) linger(endpoint, vitals, kTimeForRankZero);
     host.tell(says::Failed{protocol::Fault::Kind::mistake, error.what(),
-                           rank == 0 ? -1 : host.line_before_error()});
+                           rank == 0 ? -1 : *start.last_line});
   } catch (const WorldError& error) {
     if (const auto* lost = dynamic_cast<const transport::LostContact*>(&error)) {
       vitals.note_waiting(lost_rank = lost->rank);

@@ -15,17 +15,16 @@ using Seconds = std::chrono::duration<double>;
 
 }  // namespace
 
-WorkerHost::WorkerHost(const job::Job& job, const WorkerOrder& order, int index, Board& board,
-                       int channel)
+WorkerHost::WorkerHost(const job::Job& job, const WorkerOrder& order, const WorkerStart& start, Board& board)
     : job_(job),
       order_(order),
-      index_(index),
-      rank_(order.first_rank + index),
+      index_(start.index),
+      rank_(order.first_rank + index_),
       board_(board),
-      vitals_(board.vitals(index)),
-      channel_(channel),
-      stager_(board.descriptor(), Board::staging_offset(index)),
-      staged_(order.from.iteration) {}
+      vitals_(board.vitals(index_)),
+      channel_(start.channel.get()),
+      stager_(board.descriptor(), Board::staging_offset(index_)),
+      staged_(order.from.iteration), last_line_(*start.last_line) {}
 
 std::string WorkerHost::address_of(int rank) {
   std::optional<std::string> address = board_.address_of(rank);
@@ -93,7 +92,7 @@ void WorkerHost::load_checkpoint() {
 
 const JobDirectory& WorkerHost::directory() const {
   try {
-    if (!directory_) directory_.emplace(open_job_folder(order_.job_directory));
+    if (!directory_) directory_.emplace(open_job_folder(order_.job_directory), order_.restarts);
   } catch (const UserError& error) {
     throw WorldError(error.what());  // It was there when the node started.
   }

@@ -5,6 +5,7 @@
 #include "cluster/node/delivery.h"
 #include "cluster/node/input_list.h"
 #include "cluster/node/job_directory.h"
+#include "cluster/node/spawning/zygote.h"
 #include "cluster/node/workers/board.h"
 #include "cluster/node/workers/unlogged_lines.h"
 #include "cluster/node/workers/worker_messages.h"
@@ -14,8 +15,7 @@ namespace tessel::node {
 /// The host of a worker under a node.
 class WorkerHost final : public job::Host {
  public:
-  /// `index` is the worker's place among those of its machine.
-  WorkerHost(const job::Job& job, const WorkerOrder& order, int index, Board& board, int channel);
+  WorkerHost(const job::Job& job, const WorkerOrder& order, const WorkerStart& start, Board& board);
 
   /// Reads this worker's tiles, if the job resumes, and has them saved again meanwhile.
   void load_checkpoint();
@@ -27,6 +27,8 @@ class WorkerHost final : public job::Host {
   void read_input(const job::Input& input) override;
   job::Inputs known_inputs() override;
   bool lists_inputs() const override { return true; }
+  void wrote(const job::Output& output) override { tell(says::Wrote{output}); }
+  void drafts_pieces_in(const std::string& folder) override { tell(says::Drafting{folder}); }
   void lacks(const std::string& path) override;
   bool may_go_back() const override { return order_.accept_older; }
   job::Outlet* outlet() override;
@@ -36,8 +38,7 @@ class WorkerHost final : public job::Host {
   void end_iteration(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot,
                      const std::function<void()>& progress) override;
   void print(std::int64_t number, const std::string& line) override;
-  void fails_after(std::int64_t line) override { line_before_error_ = line; }
-  std::int64_t line_before_error() const { return line_before_error_; }
+  void passed_line(std::int64_t number) override { last_line_ = number; }
   void finished(const job::Summary& summary) override;
 
  private:
@@ -62,7 +63,8 @@ class WorkerHost final : public job::Host {
   checkpoint::Stager stager_;
   UnloggedLines unlogged_lines_;
   std::optional<std::vector<job::SavedImage>> images_;
-  std::int64_t staged_ = 0, next_line_ = 0, line_before_error_ = -1;
+  std::int64_t staged_ = 0, next_line_ = 0;
+  volatile std::int64_t& last_line_;
   mutable std::optional<JobDirectory> directory_;
   std::optional<Sender> sender_;
   job::Inputs listed_;  // In this machine's job directory, when the worker started.

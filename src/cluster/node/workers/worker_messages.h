@@ -24,6 +24,7 @@ struct WorkerOrder {
   job::Tenure tenure;
 
   std::string job_directory;
+  int restarts = 0;  // As in NodeOptions.
   std::string earlier_end_mark;  // As the node found it in the job's directory when it started.
 
   bool saves = false, accept_older = false;
@@ -32,7 +33,7 @@ struct WorkerOrder {
   bool is_archived = false;                   // `from` has been seen there.
   std::vector<protocol::CopySource> sources;  // Other machines that have `from`.
   TESSEL_FIELDS(job, job_name, machine, draft_mark, rows, first_rank, workers, host, rdma, ports,
-                secret, tenure, job_directory, earlier_end_mark, saves, accept_older, from, store,
+                secret, tenure, job_directory, restarts, earlier_end_mark, saves, accept_older, from, store,
                 archive, is_archived, sources)
 };
 
@@ -59,6 +60,15 @@ struct Read {
   job::Input input;
   TESSEL_FIELDS(input)
 };
+/// It may be about to make drafts of pieces there.
+struct Drafting {
+  std::string folder;
+  TESSEL_FIELDS(folder)
+};
+struct Wrote {
+  job::Output output;
+  TESSEL_FIELDS(output)
+};
 struct Line {
   std::int64_t number = 0;
   std::string text;
@@ -78,7 +88,7 @@ struct Failed {
 }  // namespace says
 
 using WorkerMessage = std::variant<says::Listening, says::Seeking, says::Running, says::Reached,
-                                   says::Read, says::Line, says::Finished, says::Failed>;
+                                   says::Read, says::Drafting, says::Wrote, says::Line, says::Finished, says::Failed>;
 
 /// For a worker, to its supervisor.
 inline void tell(int channel, const WorkerMessage& message) {

@@ -1,0 +1,11 @@
+# The last word of a stopped run ended the next
+
+**Showed.** In the simulator, seed 1066. A coordinator froze as it dismissed its nodes, and woke just after the job had been submitted again. The new command read its note, and ended with "stopped".
+
+**Cause.** A note counted as old only once the client had accepted a later epoch.
+
+**Fix.** A client that has handed the job to new nodes, and has accepted no epoch yet, ignores word of a stop that it has not asked for.
+
+**Cost.** None.
+
+**Test.** The simulator's `haunted` schedules, with the bug planted.

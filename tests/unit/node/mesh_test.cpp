@@ -1,0 +1,79 @@
+#include "cluster/node/mesh.h"
+
+#include <gtest/gtest.h>
+
+#include "base/sockets.h"
+#include "temporary_directory.h"
+
+namespace tessel::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A mesh, and a peer that the test plays by hand.
+struct Meeting : testing::Test {
+  static JobFolder with_keys(const std::filesystem::path& path) {
+    auto folder = std::make_shared<const OwnFolder>(OwnFolder::make(path / "job"));
+    net::make_keys(folder->make_folder("keys"));
+    return folder;
+  }
+
+  void call_in(const protocol::Peer& as, const protocol::Peer& wanted) {
+    call = net::connect(loop, security, net::Address::parse(wanted.substr(0, wanted.find('/'))));
+    call->handle({.on_frame = [this](std::string frame) { frames.push_back(frame), loop.stop(); },
+                  .on_close = [this](auto&) { loop.stop(); }});
+    call->send(as + "\n" + wanted + "\n0");
+  }
+
+  TemporaryDirectory temporary;
+  JobDirectory directory{with_keys(temporary.path)};
+  net::Security security = directory.security();
+  net::Loop loop, never_run;
+  net::Wait hung = loop.after(60s, [] { throw std::runtime_error("the test hung"); });
+  int messages = 0, losses = 0;
+  Mesh mesh{loop, directory, net::kLoopback, {},
+            {.on_message = [this](auto&, auto) { ++messages, loop.stop(); },
+             .on_lost = [this](auto&) { ++losses, loop.stop(); }}};
+  std::unique_ptr<net::Connection> call;
+  std::vector<std::string> frames;
+};
+
+TEST_F(Meeting, ACallFromAPeerTakesThePlaceOfOneThatHangs) {
+  const net::Listener deaf(never_run, security, net::kLoopback, {}, [](auto) {});
+  const protocol::Peer peer = Mesh::peer(deaf.address(), "nonce");
+  mesh.send(peer, protocol::Stop{});
+  call_in(peer, mesh.self());
+  loop.run();
+  EXPECT_EQ(losses, 0);
+  EXPECT_EQ(frames, std::vector{protocol::encode(protocol::Stop{})});
+}
+
+TEST_F(Meeting, APeerThatHasSpokenAndCallsAgainIsLostAtOnceAndOnlyOnce) {
+  std::unique_ptr<net::Connection> old;
+  const net::Listener door(loop, security, net::kLoopback, {}, [&](auto made) {
+    old = std::move(made);
+    old->handle({});
+    old->send(protocol::encode(protocol::Ping{}));
+  });
+  const protocol::Peer peer = Mesh::peer(door.address(), "nonce");
+  mesh.send(peer, protocol::Ping{});
+  loop.run();
+  call_in(peer, mesh.self());
+  call->send(protocol::encode(protocol::Ping{}));
+  while (messages < 2) loop.run();
+  ASSERT_EQ(losses, 1);
+  mesh.send(peer, protocol::Stop{});
+  loop.run();
+  EXPECT_EQ(losses, 1);
+  EXPECT_EQ(frames.size(), 1);
+}
+
+TEST_F(Meeting, WhatIsMeantForAnEarlierNodeAtTheSameAddressIsNotHeard) {
+  call_in("/stop", mesh.self().substr(0, mesh.self().find('/')) + "/earlier");
+  call->send(protocol::encode(protocol::Stop{}));
+  loop.run();
+  EXPECT_EQ(messages, 0);
+}
+
+}  // namespace
+}  // namespace tessel::node
