@@ -85,6 +85,66 @@ PLANTED = {
         "answer_end",
         "before the end was recorded",
     ),
+    "ranking writers by their epochs alone": (
+        "leader.cpp",
+        "choice_.accept_older, record().generation});",
+        "choice_.accept_older, 1});",
+        "overwrote the output of its successor",
+    ),
+    "lines without the news of their inputs": (
+        "clients.cpp",
+        "if (!lines.inputs.empty()) broadcast(PrintedLines{.inputs = lines.inputs});",
+        "",
+        "input which is not listed",
+    ),
+    "attaching without that news": (
+        "clients.cpp",
+        "if (!inputs_.empty()) messenger_.send(client, PrintedLines{.inputs = inputs_});",
+        "",
+        "input which is not listed",
+    ),
+    "a last word without that news": (
+        "clients.cpp",
+        "lines_.end()}, inputs_};",
+        "lines_.end()}};",
+        "input which is not listed",
+    ),
+    "lines of an input that has changed": (
+        "watcher.cpp",
+        "if (refusal_) return stop();",
+        "",
+        "input which is not listed",
+    ),
+    "a last word without the lines": (
+        "watcher.cpp",
+        "pass_on(std::move(word.lines));",
+        "",
+        "the log has",
+    ),
+    "heeding an old last word": (
+        "watcher.cpp",
+        " || diary_.latest().is_past(word.outcome)",
+        "",
+        "and then a stop at",
+    ),
+    "taking the last run's stop for this one's": (
+        "watcher.cpp",
+        "word.outcome.stopped && awaits_start_",
+        "false",
+        "in vain for the next run",
+    ),
+    "heeding an old dismissal": (
+        "machine.cpp",
+        "outcome.epoch >= member_.roster().epoch &&",
+        "",
+        "a node of a later run away",
+    ),
+    "taking any machines for the job's own": (
+        "ending.cpp",
+        "phase.answers == muster_",
+        "true",
+        "confirmed a stop",
+    ),
 }
 
 

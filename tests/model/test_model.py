@@ -1,4 +1,4 @@
-"""Spin finds nothing wrong in any state of the three models, and does find each bug that is planted in them.
+"""Spin finds nothing wrong in any state of the five models, and does find each bug that is planted in them.
 
 To see how a run goes wrong, go to its directory and type: spin OPTIONS -t -T MODEL.pml
 """
@@ -52,6 +52,12 @@ PLANTED_IN_GENERATIONS = [
     "WITNESS_IS_TAKEN_FOR_A_CEILING", "CEILING_OUTLIVES_AN_EPOCH", "HEEDS_AN_OLD_END", "REUSES_A_GENERATION",
     "CLEARS_BEFORE_THE_SYNC", "PRUNES_FOR_AN_UNREAD_ORIGIN",
 ]
+PLANTED_IN = {
+    "fences.pml": ["NEVER_GIVES_WAY", "LOOKS_BEFORE_ITS_FENCE_IS_UP", "KEEPS_EARLIER_FENCES", "KEEPS_EARLIER_DRAFTS", "REMOVES_DRAFTS_FIRST",
+                   "CHECKS_ITS_FENCE_BEFORE_THE_DRAFT", "MISSES_THE_END", "CLEARS_BEFORE_THE_MARK"],
+    "notes.pml": ["LINES_COME_BEFORE_THE_NEWS", "ATTACHING_REPEATS_NO_NEWS", "LOG_IS_SYNCED_BEFORE_THE_NEWS", "LAST_WORD_HAS_NO_NEWS",
+                  "LAST_WORD_HAS_NO_LINES", "HEEDS_AN_OLD_LAST_WORD", "HEEDS_AN_OLD_DISMISSAL"],
+}
 
 
 def search(directory, settings, model="epochs.pml"):
@@ -96,4 +102,16 @@ def test_thirds_may_be_lost_in_turn(tmp_path, line):
 @pytest.mark.parametrize("bug", PLANTED_IN_LINES)
 def test_a_bug_in_the_care_of_newcomers_is_caught(tmp_path, bug):
     said = search(tmp_path, f"{PLANTED_IN_LINES[bug]} BUG={bug}", "domains.pml")
+    assert re.search("pan:1: assertion violated", said), said
+
+
+@pytest.mark.parametrize("model", PLANTED_IN)
+def test_nothing_old_undoes_an_output_a_log_or_a_run(tmp_path, model):
+    said = search(tmp_path, "", model)
+    assert "errors: 0" in said and not re.search("not completed|MEMLIM|too small", said), said
+
+
+@pytest.mark.parametrize("model, bug", [(model, bug) for model, bugs in PLANTED_IN.items() for bug in bugs])
+def test_a_bug_in_the_fences_or_the_notes_is_caught(tmp_path, model, bug):
+    said = search(tmp_path, f"BUG={bug}", model)
     assert re.search("pan:1: assertion violated", said), said

@@ -41,7 +41,9 @@ Node::Node(Cluster& cluster, int host, Drive& drive, const std::string& domain)
                .domain = domain,
                .kernel = std::to_string(host),
                .slots = clock_.one_in(6) ? cluster.shape.job.processes : 0},
-              drive.contents.read_hard_state(), clock_.draw(), cluster.shape.job.pause_limit_s) {
+              drive.contents.read_hard_state(), clock_.draw(), cluster.shape.job.pause_limit_s),
+      cluster_(cluster),
+      dismissals_seen_(cluster.dismissals.size()) {
   crew.report_to(machine.member());
   after(clock_.up_to(50ms), [this] { start_ticking(); });
 }
@@ -50,7 +52,23 @@ void Node::receive(const Peer& from, Message message) { machine.receive(from, st
 
 void Node::lost(const Peer& peer) { machine.lost(peer); }
 
-void Node::tick() { machine.ended() ? kill(false) : machine.tick(); }
+void Node::tick() {
+  if (cluster_.is_directory_shared) use_directory();
+  machine.ended() ? kill(false) : machine.tick();
+}
+
+/// As in node/node.cpp, but a tick late, so that a node may freeze first.
+void Node::use_directory() {
+  const protocol::Coordinator* coordinator = machine.coordinator();
+  const bool has_last_word = coordinator && coordinator->has_last_word();
+  if (!std::exchange(has_left_word_, has_last_word) && has_last_word)
+    cluster_.last_words.push_back(coordinator->last_word());
+  if (coordinator && coordinator->ended() && coordinator->ended()->is_final())
+    cluster_.dismissals.push_back(*coordinator->ended());
+  if (machine.ended() || std::ssize(cluster_.dismissals) == dismissals_seen_) return;
+  machine.saw_dismissal(cluster_.dismissals.back());
+  if (machine.ended()) cluster_.referee.sent_away(crew.last_epoch(), *machine.ended());
+}
 
 Client::Client(Cluster& cluster, protocol::Consent consent)
     : Process(cluster.clock, cluster.network, Cluster::kClientHost),
@@ -58,15 +76,14 @@ Client::Client(Cluster& cluster, protocol::Consent consent)
           *this, *this, cluster.shape.job, cluster.memory,
           {std::ssize(cluster.log), cluster.told_saved}, consent,
           {.on_event = [this](const protocol::Event& event) { hear(event); },
-           .on_lines =
-               [&log = cluster.log](const std::vector<std::string>& lines) {
-                 log.insert(log.end(), lines.begin(), lines.end());
-               },
+           .on_lines = [this](const std::vector<std::string>& lines) { log(lines); },
            .on_progress = [](std::int64_t, std::int64_t) {},
            .on_end = [this](const protocol::Outcome& outcome) { end(outcome); },
-           .record_end = [this](const protocol::Outcome& outcome) { return record_end(outcome); }}),
+           .record_end = [this](const protocol::Outcome& outcome) { return record_end(outcome); },
+ .on_inputs = [this](const std::vector<job::Input>& inputs) { return list(inputs); }}),
       cluster_(cluster),
-      synced_lines_(cluster.log.size()) {
+      synced_lines_(cluster.log.size()),
+      last_words_seen_(cluster.last_words.size()) {
   after(0ms, [this] { start_ticking(); });
 }
 
@@ -74,6 +91,25 @@ void Client::tick() {
   if (clock_.one_in(10) && !cluster_.is_directory_full)
     watcher.logged(synced_lines_ = cluster_.log.size());
   watcher.tick();
+  if (std::ssize(cluster_.last_words) > last_words_seen_)
+    watcher.saw_last_word(cluster_.last_words.back());
+}
+
+void Client::log(const std::vector<std::string>& lines) {
+  for (const std::string& line : lines) {
+    const std::size_t mark = line.find('@');
+    if (mark != line.npos)
+      cluster_.referee.logged(std::stoull(line.substr(mark + 1)), cluster_.listed_input);
+    cluster_.log.push_back(line.substr(0, mark));
+  }
+}
+
+std::optional<std::string> Client::list(const std::vector<job::Input>& inputs) {
+  for (const job::Input& input : inputs) {
+    if (cluster_.listed_input == 0) cluster_.listed_input = input.hash;
+    if (cluster_.listed_input != input.hash) return job::refusal_of(input);
+  }
+  return std::nullopt;
 }
 
 void Client::kill(bool power_cut) {
@@ -118,6 +154,7 @@ bool Client::record_end(const protocol::Outcome& outcome) {
 void Client::end(const protocol::Outcome& outcome) {
   cluster_.note("END " + outcome.message);
   cluster_.outcome = outcome;
+  cluster_.referee.told_end(outcome);
   if (outcome.status == ExitStatus::done) {
     cluster_.referee.told_finished();
     return after(clock_.up_to(1s), [this] { kill(false); });
@@ -206,8 +243,10 @@ void Cluster::observe(const Process& from, const Peer& to, const Message& messag
 
   if (std::holds_alternative<Finished>(message) && on_finished) std::exchange(on_finished, {})();
   if (const auto* vote = std::get_if<Memory>(&message)) referee.voted(vote->vote, memory);
-  if (const auto* end = std::get_if<End>(&message); end && end->dismissal)
+  if (const auto* end = std::get_if<End>(&message); end && end->dismissal) {
     referee.dismissed(end->outcome, recorded);
+    if (on_dismissal) std::exchange(on_dismissal, {})(from.host());
+  }
   const auto* order = std::get_if<Order>(&message);
   if (!order) return;
   if (const auto* release = std::get_if<Release>(&order->what)) {

@@ -25,6 +25,11 @@ class Node final : public Process {
 
  private:
   void tick() override;
+  void use_directory();
+
+  Cluster& cluster_;
+  int dismissals_seen_;
+  bool has_left_word_ = false;
 };
 
 /// Its disk takes time to sync, and a power cut takes what it has not.
@@ -43,11 +48,14 @@ class Client final : public Process, public protocol::Desk {
  private:
   void tick() override;
   void hear(const protocol::Event& event);
+  void log(const std::vector<std::string>& lines);
+  std::optional<std::string> list(const std::vector<job::Input>& inputs);
   bool record_end(const protocol::Outcome& outcome);
   void end(const protocol::Outcome& outcome);
 
   Cluster& cluster_;
   std::size_t synced_lines_;
+  int last_words_seen_;
 };
 
 struct Shape {
@@ -95,8 +103,13 @@ class Cluster {
   Client* client = nullptr;
 
   Action on_finished;  // Called once, when rank 0 says that it has finished.
+  std::function<void(int host)> on_dismissal;  // Likewise, when a coordinator sends its nodes away.
 
   // The job's directory.
+  bool is_directory_shared = false;  // So the notes below are left and read.
+  std::vector<protocol::LastWord> last_words;  // Each replaces the one before.
+  std::vector<protocol::Outcome> dismissals;
+  std::uint64_t listed_input = 0;
   std::vector<std::string> log;
   protocol::Memory memory;  // As it is synced.
   std::int64_t told_saved = 0;

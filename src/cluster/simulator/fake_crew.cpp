@@ -29,6 +29,7 @@ void FakeCrew::kill_a_worker() {
 
 void FakeCrew::open(const protocol::Roster& roster, int seat, const protocol::JobTerms&) {
   epoch_ = EpochState{roster, seat, roster.tiles_of(seat)};
+  last_epoch_ = roster.epoch;
   workshop_.seats[{roster.epoch, seat}] = this;
 }
 
@@ -36,6 +37,7 @@ void FakeCrew::start(const CheckpointId& from, const protocol::Begin& begin) {
   workshop_.referee.workers_started(epoch_->roster.epoch, from);
   epoch_->started = true;
   epoch_->gate = begin.gate;
+  epoch_->tenure = {begin.generation, epoch_->roster.epoch.number, epoch_->roster.epoch.tag};
   epoch_->image.checkpoint = {epoch_->roster.epoch, from.iteration};
   meet_neighbours();
   soon(workshop_.clock.about(30ms), [this] { member_->workers_listening({}); });
@@ -44,13 +46,14 @@ void FakeCrew::start(const CheckpointId& from, const protocol::Begin& begin) {
 
 void FakeCrew::load(const CheckpointId& from, const std::vector<protocol::CopySource>& sources) {
   Image& own = epoch_->image;
+  if (epoch_->tiles.begin == 0) own.input = workshop_.input;
   for (int tile = epoch_->tiles.begin; tile < epoch_->tiles.end; ++tile) {
     own.values.push_back(workshop_.program.start()[tile]);
     bool found = from.iteration == 0, out_of_reach = false;
     const auto take = [&](const Image& image, TileRun tiles) {
       found = true;
       own.values.back() = image.values[tile - tiles.begin];
-      if (tile == 0) own.lines = image.lines;
+      if (tile == 0) own.lines = image.lines, own.input = image.input;
     };
     for (const protocol::CopySource& source : sources) {
       if (found || !source.tiles.contains(tile)) continue;
@@ -67,6 +70,7 @@ void FakeCrew::load(const CheckpointId& from, const std::vector<protocol::CopySo
     }
     if (!found) return member_->failed(out_of_reach ? Kind::trouble : Kind::unreadable, "no tile");
   }
+  if (own.input) member_->printed({.inputs = {{.path = "input", .hash = own.input}}});
   for (const auto& [number, line] : own.lines) member_->printed({number, {line}});
   if (from.iteration > 0) stage();
   epoch_->loaded = true;
@@ -214,7 +218,11 @@ void FakeCrew::drive() {
   }
   std::int64_t done = iteration() + 1;
   workshop_.referee.computed(epoch_->roster.epoch, done);
-  if (Program::prints(done)) print(Program::line_number(done), total);
+  if (Program::prints(done)) {
+    if (!write_output()) return member_->failed(Kind::trouble, "others have taken over");
+    if (epoch_->image.input) total += "@" + std::to_string(epoch_->image.input);
+    print(Program::line_number(done), total);
+  }
 
   for (FakeCrew* crew : crews) {
     EpochState& epoch = *crew->epoch_;
@@ -230,6 +238,15 @@ void FakeCrew::drive() {
                               workshop_.network.delay_of(host));
   }
   soon(slowest, [this] { drive(); });
+}
+
+/// tests/model/fences.pml shows that the steps of a write come to this.
+bool FakeCrew::write_output() {
+  if (!workshop_.fence) return true;
+  if (epoch_->tenure < *workshop_.fence) return false;
+  workshop_.fence = epoch_->tenure;
+  workshop_.referee.wrote(epoch_->roster.epoch);
+  return true;
 }
 
 void FakeCrew::print(std::int64_t number, const std::string& line) {

@@ -1,6 +1,7 @@
 // Workers that only pretend to compute, in place of node/crew.h.
 #pragma once
 
+#include "base/job/tenure.h"
 #include "cluster/protocol/member.h"
 #include "cluster/simulator/fake_disk.h"
 
@@ -21,6 +22,10 @@ struct Workshop {
   std::set<std::pair<int, int>> data_cuts;  // Hosts whose nodes can talk, but not their workers.
   std::set<int> lossy;                      // Hosts whose gauges count lost packets.
   std::set<int> crowded;  // Hosts on which other programs take half of the processors.
+  /// The hash of the job's input as it is now, or 0 if it has none. Its lines then end in "@HASH".
+  std::uint64_t input = 0;
+  /// If the job writes an output beside each line: the latest fence in that directory.
+  std::optional<job::Tenure> fence;
 };
 
 /// A machine's workers as one. Every iteration has a reduction, so the crews of an epoch move in
@@ -32,6 +37,8 @@ class FakeCrew final : public protocol::Crew {
   void report_to(protocol::Member& member) { member_ = &member; }
   /// Does nothing unless it has workers.
   void kill_a_worker();
+  /// The last in which it has had a seat.
+  std::optional<Epoch> last_epoch() const { return last_epoch_; }
 
   void open(const protocol::Roster& roster, int seat, const protocol::JobTerms& job) override;
   void start(const CheckpointId& from, const protocol::Begin& begin) override;
@@ -51,6 +58,7 @@ class FakeCrew final : public protocol::Crew {
     int seat = 0;
     TileRun tiles;
     protocol::Gate gate;
+    job::Tenure tenure;
     Image image;
     std::int64_t at_last_heartbeat = -1;
     std::deque<std::pair<bool, bool>>
@@ -69,6 +77,8 @@ class FakeCrew final : public protocol::Crew {
   void ship(const Image& image);
   void store(TileRun tiles, const Image& image);
   void print(std::int64_t number, const std::string& line);
+  /// False if later workers have taken over.
+  bool write_output();
   /// The crew of tile 0 drives the iterations of all.
   void drive();
   std::vector<FakeCrew*> ready_crews() const;
@@ -80,6 +90,7 @@ class FakeCrew final : public protocol::Crew {
   FakeDisk& disk_;
   protocol::Member* member_ = nullptr;
   std::optional<EpochState> epoch_;
+  std::optional<Epoch> last_epoch_;
 };
 
 }  // namespace tessel::simulator

@@ -52,6 +52,13 @@ void Referee::epoch_proposed(const protocol::Adopt& adopt, std::span<const Parti
   epoch.configurations = {adopt.record.configurations.back()};
   epoch.origin = adopt.record.checkpoint.iteration;
   epoch.owes_at_most = excuse_of(seats);
+  epoch.is_forsaken = forsaken_.contains(seats.front().store);
+  for (const Participant& seat : seats) seated_.insert(seat.store);
+}
+
+void Referee::forsake_all() {
+  forsaken_ = seated_;
+  for (auto& [epoch, facts] : epochs_) facts.is_forsaken = true;
 }
 
 /// Consent, or disks that were rolled back: see "What is assumed" in docs/guarantees.md.
@@ -63,6 +70,7 @@ std::optional<std::int64_t> Referee::excuse_of(std::span<const Participant> seat
 
 /// How much of what `earlier` has saved `later` must keep.
 std::int64_t Referee::owed(Epoch earlier, Epoch later) const {
+  if (epochs_.at(earlier).is_forsaken != epochs_.at(later).is_forsaken) return 0;
   std::int64_t iteration = epochs_.at(earlier).saved;
   for (auto at = epochs_.upper_bound(earlier); at != epochs_.upper_bound(later); ++at)
     iteration = std::min(iteration, at->second.owes_at_most.value_or(iteration));
@@ -143,6 +151,28 @@ void Referee::computed(Epoch epoch, std::int64_t iteration) const {
           "epoch {} computed before its tiles were on two machines again", epoch.number);
   std::int64_t saved = std::max<std::int64_t>(facts.saved, 0);
   require(iteration <= saved + kMostLost, "iteration {} ran with only {} saved", iteration, saved);
+}
+
+void Referee::wrote(Epoch epoch) {
+  const Epoch before = std::exchange(writer_, epoch).value_or(epoch);
+  const auto rank = [&](Epoch one) { return std::pair(!epochs_.at(one).is_forsaken, one); };
+  require(rank(epoch) >= rank(before), "epoch {} overwrote the output of its successor {}",
+          epoch.number, before.number);
+}
+
+void Referee::sent_away(std::optional<Epoch> last, const protocol::Outcome& note) const {
+  require(last && *last <= note.epoch, "the end of epoch {} sent a node of a later run away",
+          note.epoch.number);
+}
+
+void Referee::logged(std::uint64_t read, std::uint64_t listed) const {
+  require(read == listed, "a line was logged that rests on an input which is not listed");
+}
+
+void Referee::told_end(const protocol::Outcome& outcome) const {
+  require(!outcome.stopped || outcome.saved.generation == 0 || may_go_back_ ||
+              outcome.saved.iteration >= told_saved_,
+          "a client saw {} saved, and then a stop at {}", told_saved_, outcome.saved.iteration);
 }
 
 void Referee::voted(const protocol::Vote& vote, const protocol::Memory& synced) const {

@@ -56,6 +56,11 @@ class Referee {
   void workers_started(Epoch epoch, const CheckpointId& from);
   void computed(Epoch epoch, std::int64_t iteration) const;
 
+  /// Rank 0 of this epoch has replaced the job's output.
+  void wrote(Epoch epoch);
+  /// A node whose last epoch was that has left, because the job's directory says so.
+  void sent_away(std::optional<Epoch> last, const protocol::Outcome& note) const;
+
   void slowed(int host) { slowed_.insert("node" + std::to_string(host)); }
 
   // What the user sees.
@@ -64,6 +69,9 @@ class Referee {
   /// `recorded` is the end that the job's directory has synced, if any.
   void dismissed(const protocol::Outcome& outcome,
                  const std::optional<protocol::Outcome>& recorded) const;
+  /// A line that rests on the input with hash `read` goes in the log, which lists `listed`.
+  void logged(std::uint64_t read, std::uint64_t listed) const;
+  void told_end(const protocol::Outcome& outcome) const;
   void finished(const std::string& answer, const std::vector<std::string>& log) const;
 
   /// From then on no epoch may begin, until the user runs the command again.
@@ -71,6 +79,8 @@ class Referee {
   void command_run() { told_finished_ = false; }
   /// The user has given up the last checkpoint, so the job may go back, once.
   void excuse_going_back() { may_go_back_ = true; }
+  /// The user gives up all machines that have had a seat. They may go on, as a job of their own.
+  void forsake_all();
 
   /// The latest epoch that has saved something.
   Epoch saving_epoch() const { return saving_epoch_; }
@@ -87,6 +97,7 @@ class Referee {
     /// If it has an excuse: it may forget earlier epochs' saves beyond this iteration, unless a
     /// client has heard of them. The excuse does not cover its own saves, or any later ones.
     std::optional<std::int64_t> owes_at_most;
+    bool is_forsaken = false;
   };
   std::optional<std::int64_t> excuse_of(std::span<const Participant> seats) const;
   std::int64_t owed(Epoch earlier, Epoch later) const;
@@ -103,6 +114,8 @@ class Referee {
   std::map<CheckpointId, std::vector<std::set<int>>> holders_;  // By tile.
   std::map<CheckpointId, std::set<checkpoint::StoreId>> recorders_;
   std::set<std::string> slowed_;
+  std::set<checkpoint::StoreId> seated_, forsaken_;
+  std::optional<Epoch> writer_;  // Of the output as it is.
   Epoch saving_epoch_, begun_epoch_;
   std::int64_t latest_saved_ = 0, told_saved_ = 0;
   bool may_go_back_ = false, told_finished_ = false;

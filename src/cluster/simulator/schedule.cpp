@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "cluster/simulator/fault_injector.h"
 
 namespace tessel::simulator {
@@ -24,7 +26,11 @@ enum class Kind {
   dusk,
   torn,
   orphaned,
-  crammed
+  crammed,
+  unheard,
+  haunted,
+  edited,
+  forsaken
 };
 
 bool loses_domains(Kind kind) { return kind == Kind::shaken || kind == Kind::racks; }
@@ -51,7 +57,7 @@ Shape draw_shape(Clock& clock, Kind kind) {
     job.archive = "archive";
     job.archive_period_s = clock.below(4);
   }
-  if (kind == Kind::muted || kind == Kind::slow) job.spares = 1 + clock.below(2);
+  if (kind == Kind::muted || kind == Kind::slow || kind == Kind::haunted) job.spares = 1 + clock.below(2);
   job.tiles = job.processes + clock.below(4);
   if (job.tiles % 4 == 0) job.save_period_s = job.processes % 2;  // Most saves are then hastened.
   return {.job = job,
@@ -87,6 +93,10 @@ class Schedule {
  private:
   bool finished() const { return cluster_.outcome && cluster_.outcome->status == ExitStatus::done; }
 
+  bool is_refused() const {
+    return cluster_.outcome && cluster_.outcome->message.find("has changed") != std::string::npos;
+  }
+
   void run_for(Time duration) {
     bool over = false;
     clock_.after(duration, [&over] { over = true; });
@@ -103,6 +113,8 @@ class Schedule {
     const protocol::JobTerms& job = shape_.job;
     cluster_.note(fmt::format("{} processes on {} machines with {} spares", job.processes,
                               job.machines, job.spares));
+    cluster_.is_directory_shared = kind_ == Kind::unheard || kind_ == Kind::haunted || (kind_ == Kind::edited && clock_.one_in(2));
+    cluster_.workshop.input = kind_ == Kind::unheard || kind_ == Kind::edited;
     add_hosts(job.machines + job.spares);
     run_the_command();
     if (kind_ == Kind::lasting || kind_ == Kind::muted) play_lasting_fault();
@@ -117,6 +129,11 @@ class Schedule {
     if (kind_ == Kind::moved) play_move();
     if (kind_ == Kind::orphaned) play_replacement();
     if (kind_ == Kind::crammed) play_full_directory();
+    if (kind_ == Kind::unheard) play_unheard_end();
+    if (kind_ == Kind::haunted) play_late_notes();
+    if (kind_ == Kind::edited) play_changed_input();
+    if (kind_ == Kind::edited && is_refused()) return;
+    if (kind_ == Kind::forsaken && !play_new_machines()) return;
     if ((kind_ == Kind::reckless || kind_ == Kind::orphaned) && !finished()) play_giving_up();
     if (!finished()) throw Violation("the job did not finish");
     cluster_.referee.finished(cluster_.outcome->summary.outputs.at(0), cluster_.log);
@@ -247,6 +264,90 @@ class Schedule {
     play_calm();
   }
 
+  std::vector<int> all_hosts() const {
+    std::vector<int> hosts(cluster_.hosts.size());
+    std::iota(hosts.begin(), hosts.end(), 0);
+    return hosts;
+  }
+
+  void play_unheard_end() {
+    while (cluster_.referee.begun_epoch() == Epoch{}) run_for(1ms);
+    run_for(clock_.up_to(clock_.one_in(2) ? 50ms : shape_.program.iterations * shape_.iteration_time));
+    faults_.keep_client_from(all_hosts());
+    run_for(60s);
+  }
+
+  void play_late_notes() {
+    await_a_save();
+    cluster_.workshop.iteration_time = 200ms;
+    cluster_.client->kill(false);
+    run_for(6s);  // Until it is no longer missed.
+    Node* sleeper = nullptr;
+    cluster_.on_dismissal = [&](int host) { (sleeper = cluster_.hosts[host].node)->freeze(); };
+    for (Cluster::Host& host : cluster_.hosts) host.node->machine.stop_job();
+    await([&] { return sleeper; }, "the stop");
+    run_for(1s);
+    run_the_command();
+    if (clock_.one_in(4)) sleeper->thaw();  // Before the new nodes have a seat.
+    const int saves = cluster_.events[EventKind::saved];
+    await([&] { return cluster_.events[EventKind::saved] > saves + 2; }, "the next run");
+    sleeper->thaw();
+    if (clock_.one_in(2)) faults_.keep_client_from(all_hosts());
+    run_for(7s);
+    play_calm();
+  }
+
+  /// Only an epoch that begins before the first save reads it again.
+  void play_changed_input() {
+    while (cluster_.referee.begun_epoch() == Epoch{}) run_for(1ms);
+    if (clock_.one_in(2)) faults_.keep_client_from(all_hosts());
+    run_for(clock_.up_to(100ms + 30 * shape_.iteration_time));
+    if (finished()) return;
+    cluster_.workshop.input = 2;
+    faults_.any_fault(false);
+    run_for(clock_.up_to(14s));
+    cluster_.workshop.iteration_time = 2ms;
+    faults_.relent();
+    for (int attempt = 0; attempt < 10 && !finished() && !is_refused(); ++attempt) {
+      run_the_command();
+      run_for(8s);
+    }
+  }
+
+  /// False if the user stops the job instead of going on with them.
+  bool play_new_machines() {
+    cluster_.workshop.fence.emplace();
+    await_a_save();
+    if (finished()) return true;
+    cluster_.workshop.iteration_time = 1s;
+    const std::vector<int> old = all_hosts();
+    faults_.keep_client_from(old);
+    for (std::size_t i = 0; i < old.size(); ++i) {
+      const int host = cluster_.add_host();
+      for (int other : old) cluster_.network.cut(host, other, Network::Cut::rejects);
+      cluster_.start_node(host);
+    }
+    await([&] { return cluster_.last[EventKind::paused].at_stake.has_value(); }, "a pause");
+    if (clock_.one_in(3)) {
+      cluster_.client->watcher.stop();
+      await([&] { return cluster_.outcome.has_value(); }, "the stop");
+      if (!cluster_.outcome->message.starts_with(protocol::kUnconfirmedStop))
+        throw Violation("new machines confirmed a stop while the old ones computed");
+      return false;
+    }
+    cluster_.referee.forsake_all();
+    cluster_.referee.excuse_going_back();
+    cluster_.client->watcher.accept_older();
+    cluster_.workshop.iteration_time = 200ms;
+    for (int round = 0; round < 8; ++round) {  // So the old ones have the later epochs.
+      for (int host : old) cluster_.hosts[host].node->crew.kill_a_worker();
+      run_for(2s);
+    }
+    for (int host : old) cluster_.hosts[host].node->kill(false);
+    run_for(120s);
+    return true;
+  }
+
   void play_giving_up() {
     if (cluster_.events[EventKind::paused] == 0) throw Violation("the job hangs without a word");
     cluster_.note("the user adds --accept-older");
@@ -340,7 +441,7 @@ std::optional<std::string> run_schedule(std::uint64_t seed, Totals& totals, std:
   const std::map<std::uint64_t, Kind> seconds{
       {3, Kind::divided}, {13, Kind::muted},   {5, Kind::slow},   {15, Kind::shaken},
       {7, Kind::late},    {17, Kind::moved},   {9, Kind::racks},  {19, Kind::dusk},
-      {11, Kind::torn},   {1, Kind::orphaned}, {2, Kind::crammed}};
+      {11, Kind::torn},   {1, Kind::orphaned}, {2, Kind::crammed}, {4, Kind::unheard}, {6, Kind::haunted}, {8, Kind::edited}, {10, Kind::forsaken}};
   if (violation || !seconds.contains(seed % 20)) return violation;
   return Schedule(seed, seconds.at(seed % 20), trace).run(totals);
 }

@@ -6,7 +6,7 @@
 //   reckless   the same, but disks are lost faster than copies are made; the job may pause, and
 //              must then finish after `--accept-older`
 //
-// Every other seed or so then play a second schedule, of a kind that those reach too seldom or
+// Most seeds then play a second schedule, of a kind that those reach too seldom or
 // never:
 //
 //   divided    the network splits so that either side could go on, if it did not need a majority
@@ -19,6 +19,11 @@
 //   moved      the job is stopped and all disks are erased; it must go on from its archive
 //   orphaned   the client is lost, and later all machines are replaced; nothing may be lost unasked
 //   crammed    the job's directory is full now and then, also at the end and in a power cut
+//   unheard    the client is cut off for good, and must learn the end from the job's directory
+//   haunted    the coordinator of a stopped run wakes during the next, and leaves its notes
+//   edited     the input changes early on; the job must finish or be refused, and never mix the two
+//   forsaken   all machines go on out of reach, and new ones come; those may not confirm a stop,
+//              and once they have taken over, the old ones may not touch the output
 //
 // In each, a `Referee` checks the promises at every step.
 #pragma once
