@@ -73,3 +73,9 @@ which had lost disks faster than they were replaced, paused with a reason. The p
 Real processes found what the simulator's start-up never does: at a load of 1,100 on 32 cores nodes took over 9 s to start, and at a few hundred a spare missed the first epoch.
 So a new job now waits 15 s for its spares (up to 60 s if the other machines were slow too), and 60 s before it calls the wait a pause.
 
+
+## Two suspicions that are not bugs
+- **A control frame has no total bound.** A reader sets aside at most one part (64 MB) beyond the bytes that have come, and reads frames only after TLS has proved that the sender has the job's key,
+  or from its own child. Such a sender may run any code on the node anyway, and a printed line or a plan may be of any length.
+- **Writers that have been superseded keep trying.** Each attempt is refused at the fence, so they save nothing past that write. The same trouble five times over is a pause, and `--pause-limit` ends it.
+  The simulator's `forsaken` schedules check that they change no output meanwhile.

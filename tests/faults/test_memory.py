@@ -373,3 +373,9 @@ def test_a_log_that_is_made_again_is_synced(tessel, spoil):
     (tessel.directory / "job" / "log").unlink()
     spoil.write_text("fails job/log")
     assert "finished earlier" in tessel(*command).stderr and spoil.with_suffix(".met").exists()
+
+
+def test_the_addresses_by_which_the_next_command_finds_the_job_are_synced(integer_job, spoil):
+    spoil.write_text("fails heard.")
+    integer_job.start()
+    wait_until(spoil.with_suffix(".met").exists, "a sync of an address")

@@ -55,6 +55,7 @@ Client::Client(net::Loop& loop, const Request& request, Reception& reception,
             lasting_ports_.empty() ? unique_suffix() : directory_.keys_name()),
       watcher_(mesh_, desk_, terms_of(request, job_), desk_.memory(), told, request.consent,
                with_bookkeeping(std::move(handlers), reception)),
+      syncer_(loop),
       timer_(loop.every(protocol::kTickLength, [this] { tick(); })) {
   for (std::size_t i = 1; i < lasting_ports_.size(); ++i) {
     directory_.publish("later." + std::to_string(i),
@@ -87,14 +88,20 @@ void Client::shut_out(Reception& reception, const job::Summary& summary) {
 }
 
 /// Nodes that have only a copy of the directory cannot leave their addresses in it, so some are
-/// left for them. The next client finds the job by those.
+/// left for them. The next client finds the job by those, also after a power cut.
 void Client::hear(const protocol::Peer& from, protocol::Message message) {
   constexpr std::size_t kMostNoted = 8;
   const bool wanted =
       std::holds_alternative<protocol::Invitation>(message) ||
       (std::holds_alternative<protocol::FindCoordinator>(message) && noted_.size() < kMostNoted);
-  if (wanted && noted_.insert(from).second)
-    directory_.publish("heard." + std::to_string(noted_.size()), from);
+  if (wanted && noted_.insert(from).second) {
+    const std::string name = "heard." + std::to_string(noted_.size());
+    directory_.publish(name, from);
+    syncer_.run([=, this]() -> net::Callback {
+      if (!directory_.is_lost()) directory_.publish(name, from, Durability::synced);
+      return nullptr;
+    });
+  }
   watcher_.receive(from, std::move(message));
 }
 

@@ -43,6 +43,7 @@ class Client {
   Desk desk_;
   node::Mesh mesh_;
   protocol::Watcher watcher_;
+  net::BackgroundThread syncer_;
   net::Wait timer_;
 };
 
