@@ -4,7 +4,8 @@
 
 **Cause.** A note counted as old only once the client had accepted a later epoch.
 
-**Fix.** A client that has handed the job to new nodes, and has accepted no epoch yet, ignores word of a stop that it has not asked for.
+**Fix.** A client that has accepted no epoch, and has not attached to one at work, ignores word of a stop that it has not asked for.
+A first version did so only once it had handed the job to a node (seed 10019926).
 
 **Cost.** None.
 

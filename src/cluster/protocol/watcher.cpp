@@ -309,8 +309,9 @@ bool Watcher::wants_last_word() const {
 
 void Watcher::saw_last_word(LastWord word) {
   if (!wants_last_word() || diary_.latest().is_past(word.outcome)) return;
-  // It has handed the job to new nodes, which have not begun. So that stop was of the run before.
-  if (word.outcome.stopped && awaits_start_ && !has_accepted_ && !stopping_for_) return;
+  // A client that has had no part in a run was started to resume the job, and not to hear of a stop.
+  const bool has_had_part = has_accepted_ || (has_worked_ && !awaits_start_) || stopping_for_;
+  if (word.outcome.stopped && !has_had_part) return;
   lose_coordinator();
   pass_on(std::move(word.lines));
   end(std::move(word.outcome));

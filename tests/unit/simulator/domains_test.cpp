@@ -98,7 +98,8 @@ TEST(Domains, ARecoveryWaitsForALateMachineRatherThanPutBothCopiesInOneRack) {
     job.run_for(4s);
     job.cluster.network.mend_all();
     ASSERT_TRUE(goes_on(job));
-    EXPECT_EQ(job.cluster.last[Kind::notice].text.find("both copies"), std::string::npos) << seed;
+    EXPECT_EQ(job.cluster.events[Kind::resumed], 1) << seed;
+    EXPECT_EQ(std::ranges::count(job.cluster.holders(), late), 1) << seed;
   }
 }
 
