@@ -247,7 +247,7 @@ int open(const char* path, int flags, ...) {
   va_list rest;
   va_start(rest, flags);
   int mode = va_arg(rest, int);
-  int is_first = (flags & O_CREAT) && strstr(path, ".pieces/") && symlink(path, "HERE/draft") == 0;
+  int is_first = (flags & O_CREAT) && (strstr(path, "/.0-") || strstr(path, "/.1-")) && symlink(path, "HERE/draft") == 0;
   while (is_first) pause();
   return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
 }

@@ -44,7 +44,8 @@ void BlindSpots::mark(job::Summary& summary) const {
     if (output.is_in_pieces) continue;
     for (const auto [begin, end] : runs_)
       output.is_unconfirmed |= begin <= output.iteration && output.iteration < end;
-    output.is_unconfirmed |= output.iteration < own_disks_doubted_before_ && !is_on_a_server(output);
+    output.is_unconfirmed |=
+        output.iteration < own_disks_doubted_before_ && !is_on_a_server(output);
   }
 }
 

@@ -38,7 +38,8 @@ protocol::JobTerms terms_of(const Request& request, const job::Job& job) {
 }  // namespace
 
 Client::Client(net::Loop& loop, const Request& request, Reception& reception,
-               protocol::Watcher::Told told, protocol::Watcher::Handlers handlers, std::function<void(int)> on_restart)
+               protocol::Watcher::Told told, protocol::Watcher::Handlers handlers,
+               std::function<void(int)> on_restart)
     : directory_(request.job_folder),
       job_(job_of(request, reception.submitter(), directory_.job_name())),
       host_(net::own_host(request.machines.interface)),
@@ -51,7 +52,7 @@ Client::Client(net::Loop& loop, const Request& request, Reception& reception,
                                    : net::PortRange{lasting_ports_[0], lasting_ports_[0]},
             {.on_message = [this](auto& from, auto message) { hear(from, std::move(message)); },
              .on_lost = [this](auto& peer) { watcher_.lost(peer); },
- .on_restart = std::move(on_restart)},
+             .on_restart = std::move(on_restart)},
             lasting_ports_.empty() ? unique_suffix() : directory_.keys_name()),
       watcher_(mesh_, desk_, terms_of(request, job_), desk_.memory(), told, request.consent,
                with_bookkeeping(std::move(handlers), reception)),

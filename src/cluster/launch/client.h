@@ -17,7 +17,8 @@ class Client {
  public:
   /// `on_restart` is as for a Mesh.
   Client(net::Loop& loop, const Request& request, Reception& reception,
-         protocol::Watcher::Told told, protocol::Watcher::Handlers handlers, std::function<void(int)> on_restart);
+         protocol::Watcher::Told told, protocol::Watcher::Handlers handlers,
+         std::function<void(int)> on_restart);
   ~Client() { directory_.withdraw(node::JobDirectory::kClientName, mesh_.self()); }
 
   protocol::Watcher& watcher() { return watcher_; }

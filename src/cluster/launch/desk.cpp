@@ -118,7 +118,8 @@ std::int64_t last_witnessed_save(const node::JobDirectory& directory) {
 void note_shown(const node::JobDirectory& directory, const protocol::Witness& saved) try {
   const OwnFolder shown = directory.folder()->make_folder(Ledger::kShown);
   const std::string& job = directory.job_name();
-  shown.open(fmt::format("{}-{}-{}", job, saved.generation, saved.iteration), O_WRONLY | O_CREAT).sync();
+  shown.open(fmt::format("{}-{}-{}", job, saved.generation, saved.iteration), O_WRONLY | O_CREAT)
+      .sync();
   shown.sync();
   directory.folder()->sync();
   for (const std::string& name : shown.names()) {

@@ -185,7 +185,8 @@ std::string word_of_ignored_options(const Request& request, const Json& running)
 
 Json describe_attached(const Request& request, const Json& running) {
   Json description = describe(request);
-  for (const Term& habit : kHabits) description[habit.key] = running.value(habit.key, description[habit.key]);
+  for (const Term& habit : kHabits)
+    description[habit.key] = running.value(habit.key, description[habit.key]);
   return description;
 }
 

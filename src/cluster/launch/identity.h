@@ -3,7 +3,8 @@
 //
 //   fixed      the program, its parameters, tiles, directories and build. They never change.
 //   settings   processes, threads, archive, pieces and ports. A run keeps those that it began with.
-//   habits     machines, spares, scratch, periods and the pause limit. A run keeps those too, but no
+//   habits     machines, spares, scratch, periods and the pause limit. A run keeps those too, but
+//   no
 //              result rests on them, so a command with others is only told so.
 #pragma once
 
@@ -42,7 +43,8 @@ void settle(Request& request, const std::optional<Json>& earlier = std::nullopt,
 bool has_same_terms(Request request, const Json& running);
 
 /// What a running job's coordinator has is the truth, and `terms` is its hash. If those are the
-/// command's, this mends `running`, which may be what a killed command hoped to resume the job with.
+/// command's, this mends `running`, which may be what a killed command hoped to resume the job
+/// with.
 void correct_settings(Json& running, Request request, std::uint64_t terms);
 
 /// A sentence on the habits that the command asks for in vain, or nothing.

@@ -85,7 +85,8 @@ void require_arrived_outputs(const job::Summary& summary) {
                     "same command computes that again");
   }
   if (const std::string missing = name_missing_outputs(summary); !missing.empty())
-    throw Refusal("the job has finished, but " + missing + ". The same command computes that again");
+    throw Refusal("the job has finished, but " + missing +
+                  ". The same command computes that again");
 }
 
 std::string word_of_missing_outputs(const job::Summary& summary) try {

@@ -58,7 +58,8 @@ class Keeper {
     }
     reception_.emplace(request_);
     client_.emplace(loop_, request_, *reception_,
-                    protocol::Watcher::Told{synced_lines_, ledger_.last_told_save()}, handlers(), std::bind_front(&Keeper::follow_restart, this));
+                    protocol::Watcher::Told{synced_lines_, ledger_.last_told_save()}, handlers(),
+                    std::bind_front(&Keeper::follow_restart, this));
     if (attached_) {
       if (!live->machines.empty()) notice("attached to the running job");
       ask_revival();

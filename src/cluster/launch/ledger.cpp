@@ -21,9 +21,9 @@ constexpr const char* kOrderFiles[] = {"order.leave", "order.stop", "order.accep
 
 // What a job writes in its directory. An empty `lock` is never written to.
 constexpr const char* kJobsFiles[] = {
-    "program.tsl", "log",    "log.length",       "events.jsonl", "state.json", "summary.json",
-    "inputs",      "keys",   "addresses",        "nodes",        "witness",    "dismissal",
-    "last_word",   "ended",  "client.port",      "output.port",  "printed",    "pulse",
+    "program.tsl", "log",    "log.length",        "events.jsonl", "state.json", "summary.json",
+    "inputs",      "keys",   "addresses",         "nodes",        "witness",    "dismissal",
+    "last_word",   "ended",  "client.port",       "output.port",  "printed",    "pulse",
     "places",      "writer", Ledger::kBlindSpots, Ledger::kShown};
 
 /// By its path, since opening a folder for a job already changes who may write to it.

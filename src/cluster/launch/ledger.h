@@ -69,7 +69,8 @@ bool is_named(const OwnFolder& folder, const char* name, const FileDescriptor& f
 class Ledger {
  public:
   static constexpr char kPrinted[] = "printed", kLog[] = "log", kLogLength[] = "log.length",
-                        kEvents[] = "events.jsonl", kBlindSpots[] = "blind_spots", kShown[] = "shown";
+                        kEvents[] = "events.jsonl", kBlindSpots[] = "blind_spots",
+                        kShown[] = "shown";
 
   explicit Ledger(node::JobFolder folder) : folder_(std::move(folder)) {}
   /// Makes the directory if need be. One that is not a job's, but has a file with the name of one

@@ -63,8 +63,7 @@ class LocalHost final : public job::Host {
     for (bool has_told = false;; std::this_thread::sleep_for(2ms)) {
       endpoint.progress();
       if (std::chrono::steady_clock::now() < due || std::exchange(has_told, true)) continue;
-      node::tell(channel_,
-                 says::Failed{protocol::Fault::Kind::mistake, error.what(), last_line_});
+      node::tell(channel_, says::Failed{protocol::Fault::Kind::mistake, error.what(), last_line_});
     }
   }
 
@@ -145,8 +144,7 @@ class LocalRun {
     const auto caller = caller_.pid ? caller_.connect(std::move(start.shared)) : nullptr;
     transport::Endpoint endpoint(memory_, transport::Placement::even(job_.processes),
                                  Rank(start.index));
-    LocalHost host(start, caller.get(), directory_,
-                   [this] { return is_removed(); });
+    LocalHost host(start, caller.get(), directory_, [this] { return is_removed(); });
     try {
       runtime::run(job_, endpoint, host);
     } catch (const UserError& error) {

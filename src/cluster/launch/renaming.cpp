@@ -14,7 +14,8 @@ void forget_machines(const Request& request) {
   // A power cut may have taken the list of places, and left the signs in them.
   std::set<std::string> places = request.output_places;
   places.insert(request.job.output_directory);
-  if (const auto keys = folder.find_folder("keys"); keys && (folder.has("places") || keys->has("restarts")))
+  if (const auto keys = folder.find_folder("keys");
+      keys && (folder.has("places") || keys->has("restarts")))
     shut_out_writers(request.job_folder, node::JobDirectory(request.job_folder).job_name(), places);
   // The witness first, since it would hold a new job to the old one's saves.
   for (const char* name : {"witness", "dismissal", "last_word", "ended", "pulse", "places",

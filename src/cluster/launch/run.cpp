@@ -203,7 +203,8 @@ class Visit {
 
   void attach(const Json& running) {
     settle(request_, running, Approach::attach);
-    if (const std::string word = word_of_ignored_options(request_, running); !word.empty() && !viewer_)
+    if (const std::string word = word_of_ignored_options(request_, running);
+        !word.empty() && !viewer_)
       Display(request_).say(word);
     // Neither originals nor any news tell which inputs such a job has overwritten, until it ends.
     if (lock_ && !request_.saves() && !ledger_.folder()->has("pulse")) return;

@@ -112,7 +112,7 @@ Json status_of(const fs::path& job_directory) {
   Json machines = Json::array();
   for (const auto& machine : status.machines) machines.push_back(machine_json(machine));
   Json said{{"state", status.state}, {"reason", status.reason}, {"iteration", status.iteration},
-          {"saved", status.saved}, {"machines", machines},    {"joining", status.joining}};
+            {"saved", status.saved}, {"machines", machines},    {"joining", status.joining}};
   if (!is_current(status, ledger, live.has_value())) said["may_be_behind"] = true;
   return said;
 }
@@ -164,8 +164,7 @@ std::string stop(const fs::path& job_directory) {
   // It may not have found the coordinator that obeyed.
   if (!is_marked && ledger.has_keeper() && !is_next_runs()) ledger.give(KeeperOrder::stop);
   for (int tries = 0; ledger.has_keeper(); ++tries) {
-    if (is_next_runs() || (tries >= 500 && stopped && directory->has_ended()))
-      return kStopped;
+    if (is_next_runs() || (tries >= 500 && stopped && directory->has_ended())) return kStopped;
     if (tries == 3000) throw WorldError("the job has not stopped yet; see `tessel status`");
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }

@@ -178,7 +178,8 @@ void Crew::note_lines_out(std::int64_t count) {
 void Crew::disband(const protocol::JobTerms& job) {
   close();
   zygote_.wait_until_gone();
-  for (const auto& [epoch, folder] : piece_folders_) files::Temporary::remove_marked(folder, draft_mark_);
+  for (const auto& [epoch, folder] : piece_folders_)
+    files::Temporary::remove_marked(folder, draft_mark_);
   try {
     const OutputPlaces places(open_job_folder(setting_.options.job_directory));
     for (const std::string& place :

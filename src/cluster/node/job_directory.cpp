@@ -90,7 +90,8 @@ void JobDirectory::set_restarts(int count) const {
   folder_->make_folder("keys").replace("restarts", std::to_string(count));
 }
 
-void JobDirectory::publish(const std::string& name, const std::string& address, Durability durability) const {
+void JobDirectory::publish(const std::string& name, const std::string& address,
+                           Durability durability) const {
   if_possible([&] { folder_->make_folder(kAddresses).replace(name, address, durability); });
 }
 

@@ -60,7 +60,8 @@ class JobDirectory {
   const std::string& job_name() const { return job_name_; }
 
   /// These two do nothing if the directory cannot be written.
-  void publish(const std::string& name, const std::string& address, Durability durability = Durability::cached) const;
+  void publish(const std::string& name, const std::string& address,
+               Durability durability = Durability::cached) const;
   void withdraw(const std::string& name, const std::string& address) const;
   /// The client's address, and up to `limit` others drawn at random.
   std::vector<std::string> addresses(std::size_t limit) const;

@@ -243,7 +243,7 @@ class Coordinator {
   std::optional<Record> record_;  // The latest that it knows of.
   Epoch accepted_by_client_;
   std::optional<CheckpointId> ceiling_;  // As in the last client's `Memory`.
-  Muster muster_;  // Likewise, unless that client knows of a later epoch.
+  Muster muster_;                        // Likewise, unless that client knows of a later epoch.
 
   std::map<Peer, Follower> followers_;
   std::set<Peer> contacts_, stoppers_;
@@ -257,7 +257,7 @@ class Coordinator {
   CrashLoopDetector crash_loops_;
   Stragglers stragglers_;
   std::optional<Ticks> last_loss_;  // Of a machine.
-  bool had_caveat_ = false;  // The last epoch had both copies in one domain.
+  bool had_caveat_ = false;         // The last epoch had both copies in one domain.
   std::optional<Benched> resignation_;
   int reseatings_in_a_row_ = 0;
   Ticks last_reseating_ = 0;

@@ -50,7 +50,9 @@ void Coordinator::finish(Outcome outcome) {
     messenger_.send(peer, Halt{halts ? epoch_ : Epoch{}});
   if (!halts) return announce(std::move(outcome));
 
-  Halting phase{.outcome = std::move(outcome), .answers = {muster_.epoch}, .ends_an_epoch = leader() != nullptr};
+  Halting phase{.outcome = std::move(outcome),
+                .answers = {muster_.epoch},
+                .ends_an_epoch = leader() != nullptr};
   for (const auto& [peer, follower] : followers_) {
     if (!leader() || leader()->has_seat(peer)) phase.unanswered.insert(peer);
     if (leader() && leader()->is_holder(peer)) phase.holders.insert(peer);
@@ -81,7 +83,8 @@ void Coordinator::hear(Halting& phase, const Peer& peer, const Message& message)
 /// client's muster tells these machines from new ones that have joined while the voters run on.
 bool Coordinator::confirms_stop(const Halting& phase) const {
   if (ceiling_ || clients_.generation() == 0) return true;
-  if (muster_.epoch >= (record_ ? record_->epoch.number : 1) && phase.answers == muster_) return true;
+  if (muster_.epoch >= (record_ ? record_->epoch.number : 1) && phase.answers == muster_)
+    return true;
   const auto is_half = [](const auto& one) { return 2 * one.second >= one.first.size(); };
   return !phase.halted.empty() && std::ranges::all_of(phase.halted, is_half);
 }

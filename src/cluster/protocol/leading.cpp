@@ -27,8 +27,10 @@ void Coordinator::lead(Choice choice) {
   arrivals_.expected = 0;
   term_ = epoch_.number + 2;  // Above any that a node of this epoch can stand with.
   Muster muster{epoch_.number};
-  for (const auto& [number, seat] : choice.roster.seats) muster.add(followers_.at(seat.peer).profile);
-  phase_.emplace<Leading>(messenger_, clients_, job_, archiving_, std::move(choice), now_).muster = muster;
+  for (const auto& [number, seat] : choice.roster.seats)
+    muster.add(followers_.at(seat.peer).profile);
+  phase_.emplace<Leading>(messenger_, clients_, job_, archiving_, std::move(choice), now_).muster =
+      muster;
   heartbeat();
 }
 

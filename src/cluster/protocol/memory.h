@@ -37,7 +37,7 @@ struct Memory {
   /// without the client: before the first, and after an end at which the machines halted.
   std::optional<CheckpointId> ceiling = CheckpointId{};
   std::int64_t missing_lines = 0;  // That neither the log nor the machines have any more.
-  Muster muster;  // Of the latest epoch that it has heard of.
+  Muster muster;                   // Of the latest epoch that it has heard of.
 
   /// Whether the job is known to have gone on after the epoch that ended so.
   bool is_past(const Outcome& outcome) const;

@@ -244,7 +244,7 @@ struct Fault {
 struct PrintedLines {
   std::int64_t first = 0;
   std::vector<std::string> lines;
-  std::vector<job::Input> inputs;  // Newly read. These lines, and later ones, may rest on them.
+  std::vector<job::Input> inputs;    // Newly read. These lines, and later ones, may rest on them.
   std::vector<job::Output> outputs;  // Newly written. They go no further than the coordinator.
   TESSEL_FIELDS(first, lines, inputs, outputs)
 };

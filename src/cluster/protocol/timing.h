@@ -20,7 +20,8 @@ inline constexpr int call = 5;         // Between attempts to find other nodes.
 inline constexpr int turn = 10;        // For a successor to call, before the next in line stands.
 inline constexpr int latecomers = 10;  // For machines that would be welcome but are not needed.
 inline constexpr int returns = 30;     // The same, when all the machines have just been restarted.
-inline constexpr int absentees = 70;  // The same, if one domain would have both copies without them.
+inline constexpr int absentees =
+    70;  // The same, if one domain would have both copies without them.
 inline constexpr int before_pause = 20;  // A shortage that lasts this long is called a pause.
 // The same, if machines may be starting or electing. It outlasts one connection that times out.
 inline constexpr int before_unsure_pause = 130;

@@ -309,7 +309,8 @@ bool Watcher::wants_last_word() const {
 
 void Watcher::saw_last_word(LastWord word) {
   if (!wants_last_word() || diary_.latest().is_past(word.outcome)) return;
-  // A client that has had no part in a run was started to resume the job, and not to hear of a stop.
+  // A client that has had no part in a run was started to resume the job, and not to hear of a
+  // stop.
   const bool has_had_part = has_accepted_ || (has_worked_ && !awaits_start_) || stopping_for_;
   if (word.outcome.stopped && !has_had_part) return;
   lose_coordinator();

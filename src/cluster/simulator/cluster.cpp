@@ -80,7 +80,7 @@ Client::Client(Cluster& cluster, protocol::Consent consent)
            .on_progress = [](std::int64_t, std::int64_t) {},
            .on_end = [this](const protocol::Outcome& outcome) { end(outcome); },
            .record_end = [this](const protocol::Outcome& outcome) { return record_end(outcome); },
- .on_inputs = [this](const std::vector<job::Input>& inputs) { return list(inputs); }}),
+           .on_inputs = [this](const std::vector<job::Input>& inputs) { return list(inputs); }}),
       cluster_(cluster),
       synced_lines_(cluster.log.size()),
       last_words_seen_(cluster.last_words.size()) {

@@ -106,7 +106,7 @@ class Cluster {
   std::function<void(int host)> on_dismissal;  // Likewise, when a coordinator sends its nodes away.
 
   // The job's directory.
-  bool is_directory_shared = false;  // So the notes below are left and read.
+  bool is_directory_shared = false;            // So the notes below are left and read.
   std::vector<protocol::LastWord> last_words;  // Each replaces the one before.
   std::vector<protocol::Outcome> dismissals;
   std::uint64_t listed_input = 0;

@@ -57,7 +57,8 @@ Shape draw_shape(Clock& clock, Kind kind) {
     job.archive = "archive";
     job.archive_period_s = clock.below(4);
   }
-  if (kind == Kind::muted || kind == Kind::slow || kind == Kind::haunted) job.spares = 1 + clock.below(2);
+  if (kind == Kind::muted || kind == Kind::slow || kind == Kind::haunted)
+    job.spares = 1 + clock.below(2);
   job.tiles = job.processes + clock.below(4);
   if (job.tiles % 4 == 0) job.save_period_s = job.processes % 2;  // Most saves are then hastened.
   return {.job = job,
@@ -113,7 +114,8 @@ class Schedule {
     const protocol::JobTerms& job = shape_.job;
     cluster_.note(fmt::format("{} processes on {} machines with {} spares", job.processes,
                               job.machines, job.spares));
-    cluster_.is_directory_shared = kind_ == Kind::unheard || kind_ == Kind::haunted || (kind_ == Kind::edited && clock_.one_in(2));
+    cluster_.is_directory_shared = kind_ == Kind::unheard || kind_ == Kind::haunted ||
+                                   (kind_ == Kind::edited && clock_.one_in(2));
     cluster_.workshop.input = kind_ == Kind::unheard || kind_ == Kind::edited;
     add_hosts(job.machines + job.spares);
     run_the_command();
@@ -272,7 +274,8 @@ class Schedule {
 
   void play_unheard_end() {
     while (cluster_.referee.begun_epoch() == Epoch{}) run_for(1ms);
-    run_for(clock_.up_to(clock_.one_in(2) ? 50ms : shape_.program.iterations * shape_.iteration_time));
+    run_for(
+        clock_.up_to(clock_.one_in(2) ? 50ms : shape_.program.iterations * shape_.iteration_time));
     faults_.keep_client_from(all_hosts());
     run_for(60s);
   }
@@ -439,9 +442,10 @@ std::optional<std::string> run_schedule(std::uint64_t seed, Totals& totals, std:
   const Kind kind = seed % 8 < 2 ? Kind::lasting : seed % 8 < 7 ? Kind::stormy : Kind::reckless;
   const auto violation = Schedule(seed, kind, trace).run(totals);
   const std::map<std::uint64_t, Kind> seconds{
-      {3, Kind::divided}, {13, Kind::muted},   {5, Kind::slow},   {15, Kind::shaken},
-      {7, Kind::late},    {17, Kind::moved},   {9, Kind::racks},  {19, Kind::dusk},
-      {11, Kind::torn},   {1, Kind::orphaned}, {2, Kind::crammed}, {4, Kind::unheard}, {6, Kind::haunted}, {8, Kind::edited}, {10, Kind::forsaken}};
+      {3, Kind::divided}, {13, Kind::muted},   {5, Kind::slow},     {15, Kind::shaken},
+      {7, Kind::late},    {17, Kind::moved},   {9, Kind::racks},    {19, Kind::dusk},
+      {11, Kind::torn},   {1, Kind::orphaned}, {2, Kind::crammed},  {4, Kind::unheard},
+      {6, Kind::haunted}, {8, Kind::edited},   {10, Kind::forsaken}};
   if (violation || !seconds.contains(seed % 20)) return violation;
   return Schedule(seed, seconds.at(seed % 20), trace).run(totals);
 }

@@ -31,7 +31,10 @@ struct Meeting : testing::Test {
   net::Loop loop, never_run;
   net::Wait hung = loop.after(60s, [] { throw std::runtime_error("the test hung"); });
   int messages = 0, losses = 0;
-  Mesh mesh{loop, directory, net::kLoopback, {},
+  Mesh mesh{loop,
+            directory,
+            net::kLoopback,
+            {},
             {.on_message = [this](auto&, auto) { ++messages, loop.stop(); },
              .on_lost = [this](auto&) { ++losses, loop.stop(); }}};
   std::unique_ptr<net::Connection> call;

@@ -92,7 +92,8 @@ WorkerEnd end_of(int index, pid_t pid, ProcessEnd how, const ExitNote& note) {
   const bool killed = how.signal != 0 && std::ranges::count(kCrashes, how.signal) == 0;
   const std::string culprit = killed ? "" : note.externs.running_extern();
   return {index, pid, killed ? Kind::killed : Kind::bug,
-          how.describe() + (culprit.empty() ? "" : " in the `extern fn` `" + culprit + "`"), note.last_line};
+          how.describe() + (culprit.empty() ? "" : " in the `extern fn` `" + culprit + "`"),
+          note.last_line};
 }
 
 class Parent {

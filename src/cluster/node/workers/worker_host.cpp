@@ -15,7 +15,8 @@ using Seconds = std::chrono::duration<double>;
 
 }  // namespace
 
-WorkerHost::WorkerHost(const job::Job& job, const WorkerOrder& order, const WorkerStart& start, Board& board)
+WorkerHost::WorkerHost(const job::Job& job, const WorkerOrder& order, const WorkerStart& start,
+                       Board& board)
     : job_(job),
       order_(order),
       index_(start.index),
@@ -24,7 +25,8 @@ WorkerHost::WorkerHost(const job::Job& job, const WorkerOrder& order, const Work
       vitals_(board.vitals(index_)),
       channel_(start.channel.get()),
       stager_(board.descriptor(), Board::staging_offset(index_)),
-      staged_(order.from.iteration), last_line_(*start.last_line) {}
+      staged_(order.from.iteration),
+      last_line_(*start.last_line) {}
 
 std::string WorkerHost::address_of(int rank) {
   std::optional<std::string> address = board_.address_of(rank);

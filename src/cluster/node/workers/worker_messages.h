@@ -24,7 +24,7 @@ struct WorkerOrder {
   job::Tenure tenure;
 
   std::string job_directory;
-  int restarts = 0;  // As in NodeOptions.
+  int restarts = 0;              // As in NodeOptions.
   std::string earlier_end_mark;  // As the node found it in the job's directory when it started.
 
   bool saves = false, accept_older = false;
@@ -33,8 +33,8 @@ struct WorkerOrder {
   bool is_archived = false;                   // `from` has been seen there.
   std::vector<protocol::CopySource> sources;  // Other machines that have `from`.
   TESSEL_FIELDS(job, job_name, machine, draft_mark, rows, first_rank, workers, host, rdma, ports,
-                secret, tenure, job_directory, restarts, earlier_end_mark, saves, accept_older, from, store,
-                archive, is_archived, sources)
+                secret, tenure, job_directory, restarts, earlier_end_mark, saves, accept_older,
+                from, store, archive, is_archived, sources)
 };
 
 namespace says {
@@ -87,8 +87,9 @@ struct Failed {
 
 }  // namespace says
 
-using WorkerMessage = std::variant<says::Listening, says::Seeking, says::Running, says::Reached,
-                                   says::Read, says::Drafting, says::Wrote, says::Line, says::Finished, says::Failed>;
+using WorkerMessage =
+    std::variant<says::Listening, says::Seeking, says::Running, says::Reached, says::Read,
+                 says::Drafting, says::Wrote, says::Line, says::Finished, says::Failed>;
 
 /// For a worker, to its supervisor.
 inline void tell(int channel, const WorkerMessage& message) {
