@@ -1,11 +1,13 @@
-# Large states take a round each
+# Reductions with large states took a round each
 
-**Still open.** No fix has been tried yet.
+**Showed.** Four histograms of 2,000 bins took 400 rounds in 100 iterations, and four of 500 bins took 100.
 
-**Showed.** Four histograms of 2,000 bins take four rounds.
+**Cause.** Such a reduction stands in a branch that asks whether its states or its elements are fewer bytes. Its round stood inside too, and nothing is fused across a branch.
 
-**Cause.** Each is lowered in its own branch, which asks whether states or elements are fewer bytes, and nothing fuses across branches.
+**Fix.** A `Round` or a `Deliver` now passes over the reductions that have not begun. So `passes/branch_rounds` can take the last round out of any branch, where the scheduler
+joins it to its neighbours. No code leaves its guard. This also serves keyed reductions, look-ups that may be gathered, and the program's own `if`. `hoist_tests` takes such a choice as one reduction.
 
-**To try.** Ask one question for neighbouring branches over one region.
+**Cost.** None. The reductions share a round, but each still makes its own pass.
 
-**Test.** `test_large_histograms_share_a_round` in `tests/at_scale/test_ordinary_spellings.py`, which is expected to fail.
+**Test.** `test_large_histograms_share_a_round`, `test_the_way_that_a_reduction_runs_costs_no_round` and `test_keyed_reductions_with_large_states_share_a_round`
+in `tests/at_scale/test_ordinary_spellings.py`.

@@ -1,11 +1,11 @@
-# Reductions over nonzeros never share a round
+# Reductions over nonzeros never shared a round
 
-**Still open.** No fix has been tried yet.
+**Showed.** Four reductions over `[nonzero(observed)]` took four rounds if `observed` was sparse, and one if it was dense.
 
-**Showed.** Four whole reductions over a sparse array take four rounds.
+**Cause.** A traversal waited for its own result, and stood inside the branch that asks how its arrays are stored.
 
-**Cause.** A traversal waits for its result at once, inside a branch of its own.
+**Fix.** A traversal only enqueues its states, and a `Round` follows it as it does a sweep. That round then [leaves the branch](large_states_take_a_round_each.md).
 
-**To try.** Let it only enqueue its state, and put one round after both branches.
+**Cost.** None. A reduction *along dimensions* of a sparse array still has its own exchange with the results' owners, as a product does.
 
-**Test.** `test_reductions_over_nonzeros_share_a_round` in `tests/at_scale/test_ordinary_spellings.py`, which is expected to fail.
+**Test.** `test_reductions_over_nonzeros_share_a_round` and `test_the_way_that_a_reduction_runs_costs_no_round` in `tests/at_scale/test_ordinary_spellings.py`.

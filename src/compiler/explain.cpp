@@ -80,7 +80,11 @@ class Explainer {
   }
   std::string names(const std::vector<ReductionId>& reductions) const {
     std::vector<std::string> all;
-    for (ReductionId id : reductions) all.push_back(declaration(id).name);
+    std::set<std::pair<Span, std::string>> seen;  // One reduction may have several versions.
+    for (ReductionId id : reductions)
+      if (seen.emplace(program_.reductions[id].span, declaration(id).name).second ||
+          program_.reductions[id].picks_element)
+        all.push_back(declaration(id).name);
     return fmt::format("{}", fmt::join(all, ", "));
   }
 
@@ -300,8 +304,9 @@ class Explainer {
         },
         [&](const Call& s) { tell("call `" + program_.procedures[s.procedure].name + "`"); },
         [&](const Traversal& s) {
-          const std::string work = s.reduction ? "ROUND of " + names({*s.reduction})
-                                               : "store " + name(array_of(*s.target));
+          const std::string work =
+              s.reduction ? (s.target ? "ROUND of " : "reduce ") + names({*s.reduction})
+                          : "store " + name(array_of(*s.target));
           tell(work + ", visiting where " + describe(s.pattern) +
                ", with exchanges planned once for each pattern" +
                (statement.remark.empty() ? "" : "; " + statement.remark));

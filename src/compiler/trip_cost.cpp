@@ -37,12 +37,12 @@ void add_cost(const Program& program, const Block& block, TripCost& cost) {
       cost.rounds += std::exchange(cost.may_have_failed, false);
     cost.may_have_failed =
         !statement.as<Round>() && (cost.may_have_failed || makes_checks(program, statement));
-    cost.rounds += statement.as<Round>() || statement.as<Deliver>();
+    cost.rounds += is_sure_round(program, statement);
     if (const auto* sweep = statement.as<Sweep>())
       if (const auto* lines = std::get_if<Lines>(&sweep->tasks[0].work))
         cost.rounds += program.reductions[lines->reduction].is_scan();
     const auto* traversal = statement.as<Traversal>();
-    cost.rounds += traversal && traversal->reduction;
+    cost.rounds += traversal && traversal->reduction && traversal->target;
     cost.passes += statement.as<Sweep>() || statement.as<Recurrence>() || traversal;
     const auto* branch = statement.as<If>();
     if (!branch ||

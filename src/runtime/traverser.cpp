@@ -306,7 +306,6 @@ void Traverser::reduce_whole(plan::ReductionId id) {
     return whole.state(worker_.team.own_tiles().begin + tile);
   });
   whole.end();
-  whole.finish();
 }
 
 void Traverser::reduce_along(plan::ReductionId id) {

@@ -66,7 +66,6 @@ def test_a_vast_reduction_does_not_join_a_narrow_one_unasked(run):
         """, "-n", 2)[0] == "false"
 
 
-@still_open("large_states_take_a_round_each")
 def test_large_histograms_share_a_round(run):
     assert run("""
         param n = 400000
@@ -79,7 +78,6 @@ def test_large_histograms_share_a_round(run):
         }""", "-n", 4)[1]["rounds"] <= 110
 
 
-@still_open("sparse_reductions_never_share_a_round")
 def test_reductions_over_nonzeros_share_a_round(run):
     assert run("""
         region Cells = [0..4000]
@@ -93,6 +91,47 @@ def test_reductions_over_nonzeros_share_a_round(run):
           total += norm[nonzero(observed)](e) + max_abs[nonzero(observed)](e) + min_at[nonzero(observed)](e).value + mean[nonzero(observed)](e)
         }
         print total""", "-n", 4)[1]["rounds"] <= 110
+
+
+MIXED = """
+    param n = 40000
+    region Cells = [0..n]
+    var observed: sparse [Cells] f64
+    var A: sparse [0..200, Cells] f64
+    [k in 0..100] observed[k * k % n] = 1
+    [k in 0..1000] A[k % 200, k * k % n] = k
+    var e: [Cells] f64
+    var station: [Cells] int
+    [i in Cells] { e = 1 + i % 7; station = i % 200 }
+    var total = 0.0
+    iterate k in 0..20 {
+      e = 0.999 * e
+      STEP
+    }
+    print total"""
+
+
+@pytest.mark.parametrize("step", [
+    "total += sum(A) + max(A) + norm(A) + min_at(A).value",
+    "total += sum(e) + max(A) + mean[nonzero(observed)](e) + histogram(3000, 0, 9)(e)[3]",
+    "total += histogram(2000, 0, 9)(A)[0] + histogram(2000, 0, 9)[nonzero(observed)](e)[300] + sum(e)",
+    "total += sum(e[station]) + max(e[station]) + norm(e[station])",
+    "if k % 2 == 0 { total += norm(e) } else { total -= max[nonzero(observed)](e) }\nlet most = max(e)\ntotal += most",
+    "if norm[nonzero(observed)](e) < 0 or max_abs[nonzero(observed)](e) < 0 or max(e) < 0 { break }",
+    "if norm(e) < 0 or histogram(2000, 0, 9)(e)[0] < 0 or histogram(2000, 0, 19)(e)[0] < 0 { break }"],
+    ids=["with zeros", "mixed", "listed", "looked up", "under if", "sparse test", "large test"])
+def test_the_way_that_a_reduction_runs_costs_no_round(run, step):
+    text = MIXED.replace("STEP", step)
+    printed, finished = run(text, "-n", 4)
+    assert finished["rounds"] <= 25
+    assert printed == run(text, "-n", 1, "--tiles", 4, "--no-fusion")[0]
+
+
+def test_keyed_reductions_with_large_states_share_a_round(run):
+    step = "total += sum[0..200](" + " + ".join(f"histogram(100, 0, {top})[Cells per station](e)[40]" for top in (5, 10, 15)) + ")"
+    printed, finished = run(MIXED.replace("STEP", step), "-n", 4)
+    assert finished["rounds"] <= 45
+    assert printed == run(MIXED.replace("STEP", step), "-n", 1, "--tiles", 4, "--no-fusion")[0]
 
 
 # Partial results are combined locally, and never land on one process.
@@ -113,7 +152,6 @@ def test_a_common_bucket_is_added_up_before_it_is_sent(run):
     assert printed == "4000000" and finished["max_received_bytes"] < 12 * MB
 
 
-@still_open("histograms_of_sparse_columns_land_on_one_root")
 def test_histograms_of_sparse_columns_are_not_gathered(run, tmp_path):
     random = np.random.default_rng(0)
     places = random.integers(0, 2_000_000, 200_000), random.integers(0, 2, 200_000)
@@ -127,7 +165,6 @@ def test_histograms_of_sparse_columns_are_not_gathered(run, tmp_path):
         print sum[j in Phases](h[j][0])""", "-n", 32)[1]["max_received_bytes"] < 40 * MB
 
 
-@still_open("hot_key_sends_all_elements_to_one_process")
 def test_the_elements_of_a_common_key_are_not_gathered(run):
     assert run("""
         region Picks = [0..8_000_000]
@@ -138,6 +175,38 @@ def test_the_elements_of_a_common_key_are_not_gathered(run):
         var worst: [Stations] (value: f64, index: int)[16]
         [Stations] worst = top_k(16)[Picks per station](residual)
         print worst[77][0].index""", "-n", 64)[1]["max_received_bytes"] < 25 * MB
+
+
+def test_many_histograms_of_sparse_columns_send_their_entries(run):
+    printed, finished = run("""
+        var A: sparse [0..100_000, 0..2000] f64
+        [k in 0..100_000] A[k, random_int(1, k, 2000)] = 0.5 + random(2, k) / 2
+        var h: [0..2000] int[400]
+        [j in 0..2000] h = histogram(400, 0, 1)[i in 0..100_000](A[i, j])
+        print sum[j in 0..2000](h[j][0])""", "-n", 8)
+    assert printed == "199900000" and finished["max_received_bytes"] < 2.5 * MB
+
+
+def test_common_and_rare_keys_keep_their_order_and_bits_on_any_processes(run):
+    """Key 0 has a state in every tile, keys 1 to 8 only where several tiles meet, and the rest have none."""
+    text = """
+        reduction digest(x: int) noncommutative {
+          state { hash, power: int; total: f64; counts: int[61] }
+          identity { power = 1 }
+          accumulate { hash = 31 * hash + x; power *= 31; total += 1 / (1 + x); counts[x % 61] += 1 }
+          combine(right) { hash = hash * right.power + right.hash; power *= right.power; total += right.total; counts += right.counts }
+          finalize { return (hash = hash + counts[5], total = total) }
+        }
+        region Picks = [0..9000]
+        var key: [Picks] int
+        [p in Picks] key = if p % 2 == 0 then 0 else if p % 6 == 1 then 1 + random_int(1, p, 8) else random_int(2, p, 20_000)
+        var found: [0..20_000] (hash: int, total: f64)
+        [0..20_000] found = digest[p in Picks where p % 11 != 0 per key[p]](p)
+        print sum[k in 0..20_000]((k + 1) * found[k].hash)
+        for k in 0..9 { print "{found[k].total:.17g}" }"""
+    printed = [run(text, "-n", processes, "--tiles", 13)[0] for processes in (1, 2, 3, 5, 13)]
+    assert len(set(printed)) == 1
+    assert printed[0].split()[0] == run(text, "-n", 1, "--tiles", 1)[0].split()[0]
 
 
 # Nonzeros are balanced, and a process gets only the entries that it needs.

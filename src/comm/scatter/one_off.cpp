@@ -78,8 +78,13 @@ void sort_pieces(std::vector<Piece>& pieces) {
   if (!std::ranges::is_sorted(pieces, {}, order)) std::ranges::stable_sort(pieces, {}, order);
 }
 
-ReduceOnce::ReduceOnce(collectives::Team& team, std::vector<Combiner> combiners)
-    : team_(team), combiners_(std::move(combiners)), format_{team.ownership()} {
+ReduceOnce::ReduceOnce(collectives::Team& team, std::vector<Combiner> combiners,
+                       std::vector<Merger> mergers)
+    : team_(team),
+      combiners_(std::move(combiners)),
+      mergers_(std::move(mergers)),
+      format_{team.ownership()} {
+  mergers_.resize(combiners_.size());
   for (const Combiner& combiner : combiners_)
     format_.element_bytes.push_back(combiner.element_bytes);
 }
@@ -128,10 +133,15 @@ void ReduceOnce::combine_nodes(collectives::Run ranks, std::vector<Piece>& piece
   for (auto begin = pieces.begin(), end = begin; begin != pieces.end(); begin = end) {
     const auto node = std::ranges::upper_bound(nodes, begin->label.source, {}, &TileRun::end);
     end = std::find_if(begin + 1, pieces.end(), [&](const Piece& piece) {
-      return !combiners_[piece.label.reduction].append || block_of(piece) != block_of(*begin) ||
-             piece.label.source >= node->end;
+      return block_of(piece) != block_of(*begin) || piece.label.source >= node->end;
     });
-    *kept++ = combine({begin, end}, [&](std::size_t bytes) { return arena_.make<char>(bytes); });
+    const Merger& merger = mergers_[begin->label.reduction];
+    if (combiners_[begin->label.reduction].append)
+      *kept++ = combine({begin, end}, [&](std::size_t bytes) { return arena_.make<char>(bytes); });
+    else if (const auto merged = merger ? merger({begin, end}, arena_) : std::nullopt)
+      *kept++ = *merged;
+    else
+      for (const Piece& piece : std::span(begin, end)) *kept++ = piece;
   }
   pieces.erase(kept, pieces.end());
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -42,8 +43,13 @@ std::vector<Value> pool(collectives::Team& team, Rank leader, const std::vector<
 /// elements for it from each of a few workers.
 class ReduceOnce {
  public:
-  /// A combiner for each reduction. The elements of one without `append` are only carried.
-  ReduceOnce(collectives::Team& team, std::vector<Combiner> combiners);
+  /// Is given pieces as `combine` is, and may make one that stands for them all.
+  using Merger = std::function<std::optional<Piece>(std::span<const Piece>, Arena&)>;
+
+  /// A combiner for each reduction. The elements of one without `append` are only carried, but for
+  /// what its merger does, if it has one.
+  ReduceOnce(collectives::Team& team, std::vector<Combiner> combiners,
+             std::vector<Merger> mergers = {});
 
   /// Replaces `pieces` with those that this worker owns, which last as long as this object.
   void run(std::vector<Piece>& pieces);
@@ -61,6 +67,7 @@ class ReduceOnce {
 
   collectives::Team& team_;
   std::vector<Combiner> combiners_;
+  std::vector<Merger> mergers_;
   PieceFormat format_;
   Buffer latest_;
   std::vector<transport::Buffer> messages_;

@@ -77,7 +77,8 @@ struct Reduction {
   std::optional<ReductionId> at_owners;  // As in plan::Reduction.
   Span span;
   bool inputs_can_fail = false;
-  bool picks_element = false;  // It only tells every process the value of one.
+  bool picks_element = false;   // It only tells every process the value of one.
+  bool is_conditional = false;  // It begins under the program's own `if`, and ends outside that.
 
   bool is_scan() const { return form == Form::scan || form == Form::exclusive_scan; }
 };

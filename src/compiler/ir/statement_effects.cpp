@@ -79,10 +79,7 @@ void EffectAnalysis::add_traversal(Effects& effects, const Traversal& traversal)
     effects.forget(inner.result);
   }
   if (traversal.reduction) add_use(effects, *traversal.reduction);
-  if (traversal.target)
-    effects.arrays.written.insert(array_of(*traversal.target));
-  else
-    effects.variables.written.insert(program_.reductions[*traversal.reduction].result);
+  if (traversal.target) effects.arrays.written.insert(array_of(*traversal.target));
   for (VariableId index : program_.indices) effects.forget(index);
 }
 

@@ -28,8 +28,12 @@ class Verifier {
       in_frame_.insert(procedure.variables.begin(), procedure.variables.end());
   }
 
-  /// A reduction begins and ends in one block, with no barrier between.
-  void check(const Block& block) {
+  void check(const Block& block) { require(check_branch(block).empty(), "a reduction never ends"); }
+
+ private:
+  /// A reduction ends in the block where it begins, or after the `if` around that, with no barrier
+  /// between. Returns those that are still under way.
+  std::set<ReductionId> check_branch(const Block& block) {
     std::set<ReductionId> under_way;
     for (const Statement& statement : block) {
       span_ = statement.span;
@@ -46,7 +50,10 @@ class Verifier {
       }
       if (const auto* recurrence = statement.as<Recurrence>())
         for (const Task& task : recurrence->sweep.tasks) check_types(task);
-      if (const auto* traversal = statement.as<Traversal>()) check_types(*traversal);
+      if (const auto* traversal = statement.as<Traversal>()) {
+        check_types(*traversal);
+        if (!traversal->target) under_way.insert(*traversal->reduction);
+      }
       if (const auto* scalar = statement.as<Scalar>()) {
         require(effects.arrays.read.empty(), "scalar code reads an array");
         for_each_statement(scalar->code, [&](const tree::Stmt& stmt) { check_types(stmt); });
@@ -56,13 +63,17 @@ class Verifier {
 
       const auto* scope = statement.as<Scope>();
       if (scope) scopes_.insert(scope->label);
-      for (const Block* inner : blocks_of(statement)) check(*inner);
+      for (const Block* inner : blocks_of(statement)) {
+        if (statement.as<If>() && !effects.barrier)
+          under_way.merge(check_branch(*inner));
+        else
+          check(*inner);
+      }
       if (scope) scopes_.erase(scope->label);
     }
-    require(under_way.empty(), "a reduction never ends");
+    return under_way;
   }
 
- private:
   void check(const Sweep& sweep) {
     for (const Task& task : sweep.tasks) {
       for (const Expr* value : values_of(task))

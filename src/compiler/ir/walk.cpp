@@ -114,6 +114,15 @@ const Expr* target_of(const Task& task) {
   return store ? &store->target : nullptr;
 }
 
+bool is_sure_round(const Program& program, const Statement& statement) {
+  const auto* round = statement.as<Round>();
+  const auto* deliver = statement.as<Deliver>();
+  return (round || deliver) &&
+         std::ranges::any_of(round ? round->reductions : deliver->reductions, [&](ReductionId id) {
+           return !program.reductions[id].is_conditional;
+         });
+}
+
 bool runs_alone(const Task& task) {
   return std::holds_alternative<Lines>(task.work) || std::holds_alternative<Append>(task.work);
 }

@@ -45,6 +45,9 @@ const Expr* target_of(const Task& task);
 /// Whether every tile runs the same indices in both sweeps, in the same blocks.
 bool same_placement(const Program& program, const Sweep& left, const Sweep& right);
 
+/// Whether it is a Round or a Deliver that communicates whichever way the program's tests go.
+bool is_sure_round(const Program& program, const Statement& statement);
+
 /// Whether the task must be its sweep's only one.
 bool runs_alone(const Task& task);
 

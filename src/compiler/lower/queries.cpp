@@ -46,6 +46,7 @@ void emit_choices(Builder& builder, const Query& query, std::span<const Pattern>
   if (auto work = query.work(pattern))
     if (!traversal.emplace(builder, query.space, pattern, std::move(*work)).is_possible())
       traversal.reset();
+  if (traversal && query.over_list && traversal->sends_large_states()) traversal.reset();
   if (!traversal && !query.over_list) return others();
 
   const VariableId serves =

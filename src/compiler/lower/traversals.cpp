@@ -55,7 +55,6 @@ TraversalLowering::TraversalLowering(Builder& builder, const Space& space, const
 
 /// Takes the bound indices as an array has them, so that its entries need not be sorted again.
 void TraversalLowering::order_indices() {
-  constexpr std::size_t kMostWholeState = 4096;  // Larger ones are combined in slices.
   const std::vector<VariableId> as_written = indices_, bound = indices_bound(pattern_, indices_);
   bound_ = bound.size();
   const tree::Program& source = builder_.program.source;
@@ -81,10 +80,19 @@ void TraversalLowering::order_indices() {
   for (bool kept : {false, true})
     for (VariableId index : as_written)
       if (!std::ranges::count(bound, index) && is_kept(index) == kept) indices_.push_back(index);
-  is_possible_ = bound_ > 0 &&
-                 (reduction.commutative || reduced(indices_) == reduced(as_written)) &&
-                 (work_.target.op == Op::element ||
-                  size_of(source.variables[reduction.state].type) <= kMostWholeState);
+  is_possible_ = bound_ > 0 && (reduction.commutative || reduced(indices_) == reduced(as_written));
+}
+
+/// A tile sends a state for each result that it touches. If the entries of a result are not
+/// consecutive, it may touch as many results as it has entries.
+bool TraversalLowering::sends_large_states() const {
+  constexpr std::size_t kMostForFewResults = 4096, kMostForEachEntry = 255;
+  if (!work_.reduction) return false;
+  const tree::Program& source = builder_.program.source;
+  const bool has_lines = std::is_partitioned(indices_.begin(), indices_.begin() + bound_,
+                                             [&](VariableId index) { return is_kept(index); });
+  return size_of(source.variables[source.reductions[*work_.reduction].state].type) >
+         (has_lines ? kMostForFewResults : kMostForEachEntry);
 }
 
 /// Such a reduction has fewer results than any of the pattern's arrays has elements, so it is
@@ -212,7 +220,8 @@ void TraversalLowering::emit(const std::string& remark) {
   }
   for (const Expr* value : values_of(step_))
     builder_.use_sweep_indices(space_, const_cast<Expr&>(*value));
-  builder_.emit(std::move(step_), remark);
+  builder_.emit(step_, remark);
+  if (!step_.target) builder_.emit(Round{{*step_.reduction}});
 }
 
 }  // namespace tessel::lower

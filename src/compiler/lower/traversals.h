@@ -23,6 +23,8 @@ class TraversalLowering {
   TraversalLowering(Builder& builder, const Space& space, const Pattern& pattern, EntryWork work);
 
   bool is_possible() const { return is_possible_; }
+  /// If so a list is better, since its reductions can spread their states or send their elements.
+  bool sends_large_states() const;
   /// A bool that must hold too: that no subscript leaves its array.
   Expr condition() const { return condition_; }
   void emit(const std::string& remark);

@@ -145,15 +145,22 @@ class Settler {
     }
   }
 
-  void settle(Block& block, Done done) {
+  Done settle(Block& block, Done done) {
     Block settled;
     for (Statement& statement : block) {
-      for (Block* inner : blocks_of(statement)) settle(*inner, done);
+      if (auto* branch = statement.as<If>()) {
+        const Done one = settle(branch->then, done), other = settle(branch->otherwise, done);
+        std::ranges::set_intersection(one.regions, other.regions,
+                                      std::inserter(done.regions, done.regions.end()));
+      } else {
+        for (Block* inner : blocks_of(statement)) settle(*inner, done);
+      }
       if (statement.as<Repeat>()) hoist(statement, settled);
       if (blocks_of(statement).empty()) precede(statement, done, settled);
       settled.push_back(statement);  // A copy: the effects of a recursive call are read from here.
     }
     block = std::move(settled);
+    return done;
   }
 
  private:

@@ -56,12 +56,27 @@ class Hoister {
            });
   }
 
+  /// The last version of a whole reduction that has several, or else the statement's own sweep.
+  const Sweep* plain_reduction(const Statement& statement) const {
+    if (is_whole_reduction(statement)) return statement.as<Sweep>();
+    const Sweep* found = nullptr;
+    if (const auto* choice = statement.as<If>(); choice && chooses_a_version(*choice))
+      for (const Statement& inner : choice->otherwise)
+        if (const Sweep* sweep = plain_reduction(inner)) found = sweep;
+    return found;
+  }
+
+  static bool chooses_a_version(const If& branch) {
+    return branch.asks == If::Asks::if_listable || branch.asks == If::Asks::if_less_moves;
+  }
+
   /// As the operand of `and` does. A branch that also prints or stores may be rare, and its
   /// reductions dear.
   bool only_computes(const Statement& statement) const {
+    if (plain_reduction(statement) || statement.as<TestPattern>()) return true;
     if (const auto* test = statement.as<If>())
       return only_computes(test->then) && only_computes(test->otherwise);
-    return statement.as<Scalar>() || statement.as<Round>() || is_whole_reduction(statement);
+    return statement.as<Scalar>() || statement.as<Round>();
   }
   bool only_computes(const Block& block) const {
     return std::ranges::all_of(block, [&](const Statement& each) { return only_computes(each); });
@@ -70,7 +85,7 @@ class Hoister {
   /// The last one, if only the computing of a condition lies after it.
   const Sweep* reduction_before(std::span<const Statement> statements) const {
     for (const Statement& statement : statements | std::views::reverse) {
-      if (is_whole_reduction(statement)) return statement.as<Sweep>();
+      if (const Sweep* sweep = plain_reduction(statement)) return sweep;
       if (!only_computes(statement)) break;
     }
     return nullptr;
@@ -79,10 +94,10 @@ class Hoister {
   /// Whether it sets only names of its own, and does no harm where the program would not run it.
   bool may_run_unasked(const Statement& statement, const Sweep& companion) {
     const auto* scalar = statement.as<Scalar>();
-    const bool is_of_its_kind = scalar ? std::holds_alternative<tree::Declare>(scalar->code.node)
-                                : is_whole_reduction(statement)
-                                    ? same_placement(program_, *statement.as<Sweep>(), companion)
-                                    : statement.as<Round>() != nullptr;
+    const Sweep* const sweep = plain_reduction(statement);
+    const bool is_of_its_kind = scalar  ? std::holds_alternative<tree::Declare>(scalar->code.node)
+                                : sweep ? same_placement(program_, *sweep, companion)
+                                        : statement.as<Round>() || statement.as<TestPattern>();
     if (!is_of_its_kind) return false;
     const Effects effects = effects_.of(statement);
     // Without an array, the region may be vast, and only the companion's mask make that cheap.
@@ -97,7 +112,8 @@ class Hoister {
     for (std::size_t at = first; at < block.size() && may_run_unasked(block[at], companion); ++at) {
       if (const auto* sweep = block[at].as<Sweep>()) under_way += sweep->tasks.size();
       const auto* round = block[at].as<Round>();
-      if (round && (under_way -= round->reductions.size()) == 0) end = at + 1;
+      if (round) under_way -= round->reductions.size();
+      if ((round || block[at].as<If>()) && under_way == 0) end = at + 1;
     }
     moved.insert(moved.end(), block.begin() + first, block.begin() + end);
     block.erase(block.begin() + first, block.begin() + end);

@@ -59,6 +59,7 @@ void pair_products(ir::Program& program);
 ///
 /// A round is about ten hops at 1,000 processes however few bytes it carries, and a sweep is a trip
 /// to memory however little it computes. Leaves a remark on each round that says why it is there.
+/// Rounds first come out of their branches, as branch_rounds.h says.
 void schedule(ir::Program& program);
 
 /// Stores a new array over an input that the same index reads for the last time, as in leapfrog's

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "compiler/ir/walk.h"
+#include "compiler/passes/branch_rounds.h"
 #include "compiler/passes/join_sweeps.h"
 #include "compiler/passes/passes.h"
 
@@ -25,7 +26,8 @@ class Scheduler {
         if (nodes_[j].effects.barrier) break;  // It needs all the earlier ones itself.
       }
     for (std::size_t i = nodes_.size(); i-- > 0;) {
-      nodes_[i].rounds_left += nodes_[i].statement.as<Round>() != nullptr;
+      nodes_[i].rounds_left +=
+          nodes_[i].statement.as<Round>() && is_sure_round(program, nodes_[i].statement);
       for (std::size_t j : nodes_[i].needs)
         nodes_[j].rounds_left = std::max(nodes_[j].rounds_left, nodes_[i].rounds_left);
     }
@@ -178,7 +180,8 @@ class Scheduler {
     for (std::size_t i : members) {
       emit_needs(i);
       nodes_[i].state = State::done;
-      together.reductions.push_back(nodes_[i].statement.as<Collective>()->reductions[0]);
+      std::ranges::copy(nodes_[i].statement.as<Collective>()->reductions,
+                        std::back_inserter(together.reductions));
     }
     scheduled_.push_back({together, nodes_[first].statement.span, why_it_ends(members)});
   }
@@ -217,7 +220,10 @@ class Scheduler {
 
 void schedule(Program& program) {
   // The block stays in place meanwhile, because a call's effects are those of its procedure.
-  for_each_block(program, [&](Block& block) { block = Scheduler(program, block).run(); });
+  for_each_block(program, [&](Block& block) {
+    take_rounds_out_of_branches(program, block);
+    block = Scheduler(program, block).run();
+  });
 }
 
 }  // namespace tessel::passes

@@ -1,7 +1,6 @@
 #include "data/reductions/keyed.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "base/copying.h"
 #include "base/thresholds.h"
@@ -55,7 +54,11 @@ std::span<const Piece> those_with(std::span<const Piece> pieces, auto member, st
 
 KeyedReduction::KeyedReduction(collectives::Team& team, Operation operation,
                                std::optional<Operation> whole)
-    : team_(&team), operation_(operation), whole_(whole) {}
+    : team_(&team),
+      operation_(operation),
+      whole_(operation.plan->at_owners ? std::nullopt : whole) {
+  if (operation.plan->at_owners) records_.emplace(*whole, operation.state_bytes());
+}
 KeyedReduction::KeyedReduction(KeyedReduction&&) noexcept = default;
 KeyedReduction::~KeyedReduction() = default;
 
@@ -65,8 +68,7 @@ void KeyedReduction::begin(dense::SharedLayout target, const Source& source) {
   by_dimensions_ = !source.dimensions.empty();
   tables_.resize(source.boxes.size());
   for (std::size_t i = 0; i < tables_.size(); ++i) {
-    const StateTable::Shape shape{bins_.get(), source.boxes[i], &source.dimensions,
-                                  operation_.plan->at_owners ? std::nullopt : whole_};
+    const StateTable::Shape shape{bins_.get(), source.boxes[i], &source.dimensions, whole_};
     const StateTable::Kind kind = kind_for(operation_, shape);
     if (shape.elements.empty()) {
       tables_[i].reset();
@@ -92,20 +94,23 @@ void KeyedReduction::deliver(collectives::Team& team, std::span<const Delivery> 
   Arena arena;
   std::vector<Piece> pieces, complete;
   std::vector<scatter::Combiner> combiners;
+  std::vector<scatter::ReduceOnce::Merger> mergers;
   bool travels = false,
        is_nearly_local = collectives::has_several_stages(team.endpoint().placement());
   for (const auto [keyed, target] : deliveries) {
     keyed->cut(static_cast<int>(combiners.size()), arena, keyed->replicated_ ? complete : pieces);
     const Operation& operation = keyed->operation_;
-    combiners.push_back(operation.plan->at_owners ? scatter::Combiner{operation.state_bytes()}
-                                                  : operation.combiner());
+    combiners.push_back(keyed->records_ ? scatter::Combiner{operation.state_bytes()}
+                                        : operation.combiner());
+    mergers.push_back(keyed->records_ ? std::bind_front(&Records::merge, &*keyed->records_)
+                                      : scatter::ReduceOnce::Merger());
     if (keyed->replicated_) continue;
     travels = true;
     is_nearly_local &=
         keyed->by_dimensions_ && is_large_and_spread(*keyed->bins_, operation, team.size());
   }
 
-  scatter::ReduceOnce reduce(team, std::move(combiners));
+  scatter::ReduceOnce reduce(team, std::move(combiners), std::move(mergers));
   if (travels) {
     team.count_round();
     if (is_nearly_local)
@@ -128,6 +133,7 @@ void KeyedReduction::cut(int number, Arena& arena, std::vector<Piece>& pieces) {
     for (Piece& piece : std::span(pieces).subspan(earlier)) {
       piece.label.reduction = number;
       piece.label.source = team_->own_tiles().begin + static_cast<int>(i);
+      if (records_) records_->condense(piece, arena);
     }
   }
 }
@@ -149,8 +155,8 @@ void KeyedReduction::finalize(scatter::ReduceOnce& reduce, std::span<const Piece
       const auto of_bin = those_with(of_tile, &Piece::Label::block, done / Bins::kKeys);
       const std::int64_t count = std::min(Bins::kKeys, keys - done);
       char* const to = results + done * bytes;
-      if (operation_.plan->at_owners)
-        reduce_records(of_bin, count, to);
+      if (records_)
+        records_->finalize(of_bin, count, to);
       else if (operation_.plan->exact)
         finalize_exact_bin(of_bin, count, to);
       else
@@ -175,32 +181,6 @@ void KeyedReduction::finalize_bin(const Piece& all, std::int64_t keys, char* res
   scratch_.resize(std::max(scratch_.size(), count * bytes));
   operation_.finalize(all.elements, scratch_.data(), count);
   copy_to_places(results, scratch_.data(), all.offsets, count, bytes);
-}
-
-/// A stable counting sort brings each key's records together, so that one state serves all the
-/// keys.
-void KeyedReduction::reduce_records(std::span<const Piece> pieces, std::int64_t keys,
-                                    char* results) {
-  const std::size_t bytes = operation_.state_bytes();
-  std::vector<std::int64_t> next(keys + 1), places;
-  for (const Piece& piece : pieces)
-    for (const std::uint16_t offset : std::span(piece.offsets, piece.label.count))
-      ++next[offset + 1];
-  std::partial_sum(next.begin(), next.end(), next.begin());
-  Buffer records;
-  records.reserve(next.back() * bytes);
-  for (const Piece& piece : pieces) {
-    places.resize(piece.label.count);
-    for (std::size_t i = 0; i < places.size(); ++i) places[i] = next[piece.offsets[i]]++;
-    copy_to_places(records.data(), piece.elements, places.data(), piece.label.count, bytes);
-  }
-  scratch_.resize(whole_->state_bytes());
-  for (std::int64_t key = 0, first = 0; key < keys; first = next[key++]) {
-    const char* const inputs = records.data() + first * bytes;
-    whole_->identity(scratch_.data());
-    whole_->reducer->accumulate(whole_->context, scratch_.data(), &inputs, next[key] - first);
-    whole_->finalize(scratch_.data(), results + key * whole_->plan->result_bytes);
-  }
 }
 
 /// Order and grouping do not matter, so the pieces go straight into a state for every key.

@@ -9,6 +9,7 @@
 #include "data/dense/array.h"
 #include "data/reductions/bins.h"
 #include "data/reductions/operation.h"
+#include "data/reductions/records.h"
 
 namespace tessel::reductions {
 
@@ -56,12 +57,12 @@ class KeyedReduction {
   /// Finalizes into this worker's tiles. Takes all of this reduction's pieces, sorted.
   void finalize(scatter::ReduceOnce& reduce, std::span<const Piece> pieces, dense::Array& target);
   void finalize_bin(const Piece& all, std::int64_t keys, char* results);
-  void reduce_records(std::span<const Piece> pieces, std::int64_t keys, char* results);
   void finalize_exact_bin(std::span<const Piece> pieces, std::int64_t keys, char* results);
 
   collectives::Team* team_;
   Operation operation_;
   std::optional<Operation> whole_;
+  std::optional<Records> records_;
   std::unique_ptr<Bins> bins_;
   bool replicated_ = false, by_dimensions_ = false;
   std::vector<std::unique_ptr<StateTable>> tables_;

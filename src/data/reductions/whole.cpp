@@ -35,6 +35,7 @@ WholeReduction::WholeReduction(collectives::Team& team, Operation operation,
 void WholeReduction::begin(bool replicated) {
   if (ticket_) team_->await(*std::exchange(ticket_, std::nullopt));  // A result that nobody wanted.
   replicated_ = replicated;
+  has_begun_ = true;
   const int tiles = team_->own_tiles().size();
   states_.reserve(tiles * stride_);
   for (int i = 0; i < tiles; ++i) operation_.identity(states_.data() + i * stride_);
@@ -84,6 +85,7 @@ void WholeReduction::end() {
 }
 
 bool WholeReduction::finish() {
+  if (!std::exchange(has_begun_, false)) return false;
   if (ticket_) team_->await(*std::exchange(ticket_, std::nullopt));
   const bool failed = fails(*operation_.context, [&](const kernel::Context* own) {
     operation_.reducer->finalize(own, states_.data(), own->frame + operation_.plan->result.value,

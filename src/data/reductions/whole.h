@@ -33,6 +33,7 @@ class WholeReduction {
   void end();
   /// The Round step: waits for that round, which it starts if nobody has, and finalizes the result
   /// into the frame. So of several reductions that have all ended, only the first costs a round.
+  /// It does nothing to one that has not begun, because the program took another branch.
   ///
   /// Returns whether a step may have failed since `end`, which is the same on every worker. The
   /// trap itself is in the context of whoever ran that step.
@@ -51,7 +52,7 @@ class WholeReduction {
   TileId first_tile_;
   std::size_t stride_;
   Buffer states_;
-  bool replicated_ = false;
+  bool replicated_ = false, has_begun_ = false;
   std::optional<collectives::Team::Ticket> ticket_;
 };
 
