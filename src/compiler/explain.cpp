@@ -249,6 +249,7 @@ class Explainer {
         {If::Asks::if_updates_are_few, {"if the updates are few beside their target", "else"}},
         {If::Asks::if_rows_are_whole,
          {"", "or, if there are too few rows to keep each on one tile"}},
+        {If::Asks::if_fetching_pays, {"", "or, if that would cost more than whole copies"}},
         {If::Asks::if_first_trip, {"on the first trip only", ""}}};
     nested(span, kHeadings.at(branch.asks).first, branch.then);
     nested(span, kHeadings.at(branch.asks).second, branch.otherwise);
@@ -263,6 +264,14 @@ class Explainer {
           tell("the loop moves inside one pass, which takes each row from end to end");
           for (const Task& task : s.sweep.tasks)
             if (std::get<Store>(task.work).kept) say(task.span, describe(task), 1);
+        },
+        [&](const Fetching& s) {
+          std::vector<std::string> arrays;
+          for (ArrayId array : s.arrays) arrays.push_back(name(array));
+          tell(
+              fmt::format("one pass that fetches what its call reads of {}, and a round; more of "
+                          "both if that has changed",
+                          fmt::join(arrays, ", ")));
         },
         [&](const Scope& s) { describe(s.body); },
         [&](const If& s) { describe(s, statement.span); },

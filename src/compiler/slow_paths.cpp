@@ -175,6 +175,7 @@ class Pricer {
     pay(kSortedElement * sizes_.size(program_.arrays[transform.source].region));
   }
 
+  void price(const Fetching& fetching, Span span) { price(fetching.sweep, span); }
   void price(const Recurrence& recurrence, Span span) { price(recurrence.sweep, span); }
 
   void price(const Sweep& sweep, Span) {

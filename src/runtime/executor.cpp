@@ -185,6 +185,14 @@ void Executor::execute(const plan::Sweep& sweep) {
     if (!kept) kept = std::make_unique<LineSweeper>(worker_, sweep, *lines);
     return kept->run();
   }
+  if (sweep.fetching) {
+    std::unique_ptr<FetchingSweeper>& kept = kept_[current_].fetching_sweeper;
+    if (!kept) kept = std::make_unique<FetchingSweeper>(worker_, sweep);
+    const bool is_done = kept->run();
+    worker_.frame.set(sweep.fetching->done, is_done);
+    if (is_done && sweep.listed) check_listed_sweep(worker_, *sweep.listed);
+    return;
+  }
   std::unique_ptr<Sweeper>& sweeper = kept_[current_].sweeper;
   if (!sweeper) sweeper = std::make_unique<Sweeper>(worker_, sweep);
   // The products that it has fed can then travel at the same time as the halo.

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "data/dense/indirect.h"
+#include "runtime/fetching_sweeper.h"
 #include "runtime/fourier_step.h"
 #include "runtime/line_sweeper.h"
 #include "runtime/meter.h"
@@ -26,6 +27,7 @@ class Executor {
   struct Kept {
     kernel::ScalarKernel scalars = nullptr;
     std::unique_ptr<Sweeper> sweeper;
+    std::unique_ptr<FetchingSweeper> fetching_sweeper;
     std::unique_ptr<LineSweeper> line_sweeper;
     std::unique_ptr<Traverser> traverser;
     KeptList list;

@@ -44,6 +44,8 @@ class Traps {
   /// This worker's alone.
   void note(const Trap& trap);
   const Trap& first_noted() const { return first_; }
+  /// Forgets what was noted since that was the first, in work that will be done again.
+  void go_back_to(const Trap& first) { any_here_ = bool(first_ = first); }
 
   // All the rest are collective, and throw the first trap as a UserError if they learn of one.
 

@@ -1,6 +1,6 @@
 """Ordinary spellings must not fail at scale: by a round for each reduction, by all landing on one process, or by dense storage.
 
-Each is judged by counts of rounds, bytes or nonzeros. `journal/bugs/` has a file for each name that is given to `still_open`.
+Each is judged by counts of rounds, bytes or nonzeros.
 """
 
 import numpy as np
@@ -10,10 +10,6 @@ import scipy.sparse
 from support import events_in
 
 MB = 1e6
-
-
-def still_open(bug):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{bug}.md")
 
 
 @pytest.fixture
@@ -229,7 +225,6 @@ def test_crowded_rays_are_shared_out(run, tmp_path):
         }""", "-n", 4, "--tiles", 32)[1]["nonzero_imbalance"] < 8
 
 
-@still_open("row_loop_ships_the_whole_vector")
 def test_a_loop_over_compressed_rows_gets_only_its_entries(run):
     assert run("""
         param n = 1200000

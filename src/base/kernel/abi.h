@@ -36,13 +36,22 @@ struct Trap {
 /// In place of a check's number, from a kernel that does not stop to find which.
 constexpr int64_t kSomeInputFailed = -1;
 
+/// An array whose elements are fetched as they turn out to be read (plan::Fetching).
+struct Fetcher {
+  /// The element at a row-major position, or null if it has not come yet.
+  const char* (*find)(Fetcher*, int64_t position);
+  int64_t steps[kMaxRank];
+  int64_t trips_after_a_miss;  // For one index, in all its loops.
+};
+
 struct Context {
   char* frame;
   Trap* trap;
   void* const* externs;  // The addresses of the plan's extern functions.
   int64_t tiles;
-  volatile int64_t* running_extern;  // As in base/running_externs.h.
-  int64_t* row_room;                 // As in rows.h.
+  volatile int64_t* running_extern;    // As in base/running_externs.h.
+  int64_t* row_room;                   // As in rows.h.
+  Fetcher* const* fetchers = nullptr;  // For each array of the sweep's plan::Fetching.
 };
 
 /// Where an operand's elements lie. The element for position p of the sweep's region is at

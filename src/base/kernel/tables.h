@@ -8,27 +8,87 @@ namespace tessel::kernel {
 template <class T>
 struct Table {
   const T* first;
-  const int64_t* steps;  // For each of the array's dimensions.
+  const int64_t* steps;        // For each of the array's dimensions.
+  Fetcher* fetcher = nullptr;  // If there is one, it has the elements in place of `first`,
+  int64_t origin = 0;          // from this position on.
 };
 template <class T>
 inline Table<T> table(const T* first, const View& view) {
   return {first, view.array_step};
 }
 
+template <class Whole>
+inline Whole fetched(const Context* context, int64_t array, int64_t origin) {
+  return {nullptr, context->fetchers[array]->steps, context->fetchers[array], origin};
+}
+
+/// The checker of one call whose tables are fetched. After a miss the call's result is of no use,
+/// and its failures mean nothing. It goes on for a while only to show what else it will read.
+template <class Outer>
+struct Attempt : Checked {
+  Outer& outer;
+  bool has_missed = false, is_lost = false;
+  int64_t trips_left;
+
+  explicit Attempt(Outer& k)
+      : Checked{k.context}, outer(k), trips_left(k.context->fetchers[0]->trips_after_a_miss) {}
+  bool failed() const { return is_lost || outer.failed(); }
+  bool must_stop() {
+    is_lost |= has_missed && --trips_left < 0;
+    return is_lost || outer.must_stop();
+  }
+  void require(bool holds, int64_t check, int64_t value, int64_t low, int64_t high) {
+    if (has_missed)
+      is_lost |= !holds;
+    else
+      outer.require(holds, check, value, low, high);
+  }
+};
+template <class Outer, class Call>
+inline auto attempt(Outer& outer, Call call) {
+  Attempt<Outer> k(outer);
+  return call(k);
+}
+
+/// For each trip of a loop that cannot fail, which a miss might yet keep from ending.
+template <class Checker>
+inline bool has_run_out(Checker&) {
+  return false;
+}
+template <class Outer>
+inline bool has_run_out(Attempt<Outer>& k) {
+  return k.must_stop();
+}
+
+template <class Outer, class T>
+inline T fetch(Attempt<Outer>& k, Table<T> table, int64_t distance) {
+  if (k.is_lost) return T{};
+  const char* const found = table.fetcher->find(table.fetcher, add(table.origin, distance));
+  k.has_missed |= !found;
+  return found ? *(const T*)found : T{};
+}
+/// Code that only tries some trips ahead of their turn is told to take them in earnest.
+template <class Checker, class T>
+inline T fetch(Checker& k, Table<T>, int64_t) {
+  k.require(false, kSomeInputFailed, 0, 0, 0);
+  return T{};
+}
+
 /// There is an offset from `first` for each of the array's dimensions.
-template <class T, class... Offsets>
-inline T look_up(Table<T> table, Offsets... offsets) {
+template <class Checker, class T, class... Offsets>
+inline T look_up(Checker& k, Table<T> table, Offsets... offsets) {
   constexpr int kLast = sizeof...(offsets) - 1;
   int64_t distance = 0;
   int d = 0;
   ((distance += offsets * (d == kLast ? 1 : table.steps[d]), ++d), ...);
+  if (table.fetcher) return fetch(k, table, distance);
   return table.first[distance];
 }
 
 /// `otherwise` unless every offset is less than the count that follows it. The load has no branch
 /// around it, so it can be a vector's gather.
-template <class T, class... Integers>
-inline T look_up_or(Table<T> table, T otherwise, Integers... offsets_and_counts) {
+template <class Checker, class T, class... Integers>
+inline T look_up_or(Checker& k, Table<T> table, T otherwise, Integers... offsets_and_counts) {
   constexpr int kRank = sizeof...(offsets_and_counts) / 2;
   const int64_t all[] = {offsets_and_counts...};
   bool is_inside = true;
@@ -38,6 +98,7 @@ inline T look_up_or(Table<T> table, T otherwise, Integers... offsets_and_counts)
     is_inside &= uint64_t(all[2 * d]) < uint64_t(all[2 * d + 1]);
     distance += all[2 * d] * (d == kRank - 1 ? 1 : table.steps[d]);
   }
+  if (table.fetcher) return is_inside ? fetch(k, table, distance) : otherwise;
   const T found = table.first[distance & -int64_t(is_inside)];
   return is_inside ? found : otherwise;
 }

@@ -28,7 +28,7 @@ std::size_t size_of(const Type& type) {
   if (type.kind == Kind::small) return type.length * size_of(type.fields[0]);
   if (type.kind == Kind::region) return type.length * sizeof(kernel::Range);
   if (type.kind == Kind::string) return Type::kStringBytes;
-  if (type.kind == Kind::table) return 2 * sizeof(void*);
+  if (type.kind == Kind::table) return 4 * sizeof(void*);
   // As in C++, even an empty tuple takes a byte.
   return std::max<std::size_t>(1,
                                round_up(end_of_fields(type, type.fields.size()), align_of(type)));

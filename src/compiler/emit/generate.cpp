@@ -158,6 +158,12 @@ class PlanWriter {
     write(recurrence.sweep, plan::Recurrence{recurrence.downward, writer_.slot(recurrence.done)});
   }
 
+  void write(const Fetching& fetching) {
+    const StepId step = here();
+    write(fetching.sweep);
+    action<plan::Sweep>(step).fetching = {fetching.arrays, writer_.slot(fetching.done)};
+  }
+
   void write(const Sweep& sweep, std::optional<plan::Recurrence> recurrence = {}) {
     auto& spans = plan_.steps[add(write_sweep(writer_, sweep, recurrence))].spans;
     spans.clear();

@@ -129,8 +129,14 @@ std::string Writer::expression(const Expr& expr, const ElementName& element) {
       calls_library_ |= calls_library(expr);
       if (expr.builtin == Builtin::remainder && divides_in_lanes) return division("remainder");
       if (expr.builtin == Builtin::tile_count) return "k.context->tiles";
+      if (expr.builtin == Builtin::fetched) return fmt::format("tk::fetched<{}>(k.context, {})", type(expr.type), operands());
+      if (expr.builtin == Builtin::look_up || expr.builtin == Builtin::look_up_or)
+        return fmt::format("tk::{}(k, {})", tree::name_of(expr.builtin), operands());
       return function(tree::name_of(expr.builtin));
-    case Op::call: return call(tree::FunctionId(expr.id), operands());
+    case Op::call:
+      if (std::ranges::count(expr.operands, Builtin::fetched, &Expr::builtin))
+        return fmt::format("tk::attempt(k, [&](auto& k) {{ return {}; }})", call(tree::FunctionId(expr.id), operands()));
+      return call(tree::FunctionId(expr.id), operands());
     case Op::nonzero: return check("nonzero");
     case Op::within: return check("within");
     case Op::make_tuple: return fmt::format("{}{{{}}}", type(expr.type), operands());
@@ -329,6 +335,7 @@ std::string Writer::loop(const tree::Loop& loop) {
   if (const Effects all = effects.of(tree::Stmt{loop}); all.may_not_end) {
     const std::string stop = "if (k.must_stop()) " + give_up_ + "\n";
     (all.can_fail ? body : head).insert(0, stop);
+    if (!all.can_fail) body = "if (tk::has_run_out(k)) " + give_up_ + "\n";
   }
   ++loop_depth_;
   for (const tree::Stmt& stmt : loop.prelude) body += statement(stmt);

@@ -125,6 +125,7 @@ class Printer {
     match(
         statement.node, [&](const Scalar& s) { add(s.code); }, [&](const Sweep& s) { add(s); },
         [&](const Recurrence& s) { nested("in order along rows", std::vector{s.sweep}); },
+        [&](const Fetching& s) { nested("fetching what it reads", std::vector{s.sweep}); },
         [&](const If& s) {
           nested("if " + name(s.condition), s.then);
           if (!s.otherwise.empty()) nested("else", s.otherwise);

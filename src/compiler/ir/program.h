@@ -173,6 +173,13 @@ struct Recurrence {
   VariableId done;
 };
 
+/// As plan::Fetching. Its one task stores to an array of its own, and the passes leave it as it is.
+struct Fetching {
+  Sweep sweep;
+  std::vector<ArrayId> arrays;
+  VariableId done;
+};
+
 struct Statement;
 using Block = std::vector<Statement>;
 
@@ -192,6 +199,7 @@ struct If {
     if_inner_results_are_many,
     if_updates_are_few,
     if_rows_are_whole,  // Has only an `otherwise`, which does what a Recurrence could not.
+    if_fetching_pays,   // Likewise for a Fetching.
     if_first_trip,      // Has only a `then`, whose results a loop keeps.
     if_inside,          // Has only an `otherwise`, which reports a read outside an array.
   };
@@ -310,9 +318,9 @@ using plan::Swap;
 
 struct Statement {
   std::variant<Scalar, If, Repeat, Scope, Exit, Call, Return, Iteration, Declare, Release, Alias,
-               Swap, Settle, Prepare, Sweep, Recurrence, StartHalo, Round, Deliver, Fourier, Gather,
-               Scatter, Multiply, Print, Fail, Measure, Read, Write, TestPattern, TestRoom,
-               ListPattern, Assemble, Clear, Traversal, MultiplyMatrices>
+               Swap, Settle, Prepare, Sweep, Recurrence, Fetching, StartHalo, Round, Deliver,
+               Fourier, Gather, Scatter, Multiply, Print, Fail, Measure, Read, Write, TestPattern,
+               TestRoom, ListPattern, Assemble, Clear, Traversal, MultiplyMatrices>
       node;
   Span span;
   std::string remark;  // Only for `tessel explain` to show: why it is as it is.

@@ -213,6 +213,11 @@ Effects EffectAnalysis::of(const Statement& statement) {
         effects.variables.written.insert(s.done);
         effects.arrays.read.insert(effects.arrays.written.begin(), effects.arrays.written.end());
       },
+      [&](const Fetching& s) {
+        effects = of(Statement{s.sweep});
+        effects.variables.written.insert(s.done);
+        effects.arrays.read.insert(s.arrays.begin(), s.arrays.end());
+      },
       [&](const StartHalo& s) { reads(s.array); },
       [&](const Round& s) {
         for (ReductionId id : s.reductions) {

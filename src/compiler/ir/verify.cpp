@@ -48,6 +48,7 @@ class Verifier {
         if (statement.as<Round>() || statement.as<Deliver>())
           require(under_way.erase(id), "a reduction ends before it begins");
       }
+      if (const auto* fetching = statement.as<Fetching>()) check(fetching->sweep);
       if (const auto* recurrence = statement.as<Recurrence>())
         for (const Task& task : recurrence->sweep.tasks) check_types(task);
       if (const auto* traversal = statement.as<Traversal>()) {

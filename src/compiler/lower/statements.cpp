@@ -38,6 +38,7 @@ Program StatementLowering::run() && {
   for (ProcedureId id : builder_.program.procedures.ids()) {
     builder_.procedure = id;
     lower_computed_reads(builder_, builder_.program.procedures[id].body);
+    lower_large_tables(builder_, builder_.program.procedures[id].body);
   }
   // Until now `is_operator` has said only that an array could be one.
   Program& program = builder_.program;

@@ -72,6 +72,11 @@ Expr computed_read(Expr element);
 bool is_computed(const Expr& expr);
 void lower_computed_reads(Builder& builder, Block& block);
 
+// large_tables.cpp
+
+/// Lets calls do without whole copies of large arrays. It follows `lower_computed_reads`.
+void lower_large_tables(Builder& builder, Block& block);
+
 // tables.cpp
 
 /// Gives a call whose other operands are lowered the tables that it needs at this site.

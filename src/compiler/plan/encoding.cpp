@@ -47,8 +47,9 @@ TESSEL_MEMBERS(Skew, ahead, on_ghosts, seam_below, seam_above)
 TESSEL_MEMBERS(Stage, skew, actions, in_lanes)
 TESSEL_MEMBERS(Listed, dimension, indices)
 TESSEL_MEMBERS(Recurrence, downward, done)
+TESSEL_MEMBERS(Fetching, arrays, done)
 TESSEL_MEMBERS(Sweep, region, rank, anchor, sharing, operands, columns, stages, can_fail, listed,
-               recurrence, ordered)
+               recurrence, ordered, fetching)
 TESSEL_MEMBERS(Array, name, element, rank, factors, storage, is_operator, below, above, corners,
                span, is_queried, size_origins, keeps_zero_signs, is_temporary, far_shifts,
                is_sparse_by_size)

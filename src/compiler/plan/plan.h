@@ -227,6 +227,7 @@ struct StartHalo {
 };
 
 /// Combines the tiles' states of whole reductions in one round, and finalizes each into its slot.
+/// It passes over those that have not begun, and so does a Deliver.
 struct Round {
   std::vector<ReductionId> reductions;
 };

@@ -185,6 +185,14 @@ struct Recurrence {
   Slot done;
 };
 
+/// The kernel's functions read these arrays at subscripts of their own, through kernel::Fetcher,
+/// and only what they read travels. The sweep may run several times, so it reads nothing that it
+/// stores. The bool `done` is false if whole copies would be better: nothing of use is then stored.
+struct Fetching {
+  std::vector<ArrayId> arrays;
+  Slot done;
+};
+
 /// How a sweep's indices are shared among the tiles. Only the first writes.
 enum class Sharing {
   by_layout,
@@ -209,6 +217,7 @@ struct Sweep {
   std::optional<Listed> listed;
   std::optional<Recurrence> recurrence;
   std::vector<int> ordered;  // The dimensions along which one result takes its elements.
+  std::optional<Fetching> fetching;
 };
 
 }  // namespace tessel::plan

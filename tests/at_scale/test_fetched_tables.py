@@ -1,0 +1,97 @@
+"""Loops and functions that read large arrays at subscripts of their own get only the elements that they read.
+
+One process has nothing to fetch, so it runs on whole copies, and shows what the bits must be.
+"""
+
+import signal
+
+import pytest
+
+from support import events_in
+
+VECTOR = 8 * 200_000
+
+ROWS = """
+param n = 200000
+param trips = 6
+region R = [0..n]
+var x, y: [R] f64
+var start: [0..n + 1] int
+var column: [0..3 * n] int
+var value: [0..3 * n] f64
+var block: [R, 0..2] f64
+var edged: [5..n + 5] f64 border 7
+[i in R] x = random(1, i)
+[i in 0..n + 1] start = 3 * i
+[e in 0..3 * n] { column = (e div 3 + 7 * (e % 3)) % n; value = 1 + random(2, e) }
+[i in 5..n + 5] edged = 1 + i % 5
+
+fn term(e: int) -> f64 {
+  if value[e] > 5 { return 0 }
+  return value[e] * x[column[e]]
+}
+fn row(i: int) -> f64 {
+  var s = 0.0
+  for e in start[i]..start[i + 1] { s += term(e) }
+  return s
+}
+
+iterate k in 0..trips {
+  STEP
+  x = y / max(y)
+}
+print "{sum(x):.17g}"
+"""
+
+STEPS = {
+    "while": "[i in R] { var s = 0.0; var e = start[i]; while e < start[i + 1] { s += value[e] * x[column[e]]; e += 1 }; y = s }",
+    "nested functions": "[i in R] y = row(i)",
+    "under a mask": "[i in R where i % 3 != 1] y += if i > 5 then row(i - 5) else 1",
+    "in a reduction": "let most = max[i in R](row(i))\ny = x + most",
+    "changing columns": "[e in 0..3 * n] column = (column + 11 * k) % n\n[i in R] y = row(i)",
+    "one long row": "[i in R] { var s = 0.0; for e in 0..(if i == 9 then 5000 else 2) { s += x[(i + 37 * e) % n] }; y = s }",
+    "two vectors": "[i in R, j in 0..2] block = x[i] + j\n"
+                   "[i in R, j in 0..2] { var s = 0.0; for e in start[i]..start[i + 1] { s += block[column[e], j] }; wide = s }\n"
+                   "[i in R] y = wide[i, 0] * wide[i, 1]",
+    "a zero would fail": "[i in R] { var s = 0.0; for e in start[i]..start[i + 1] { assert edged[column[e]] > 0; s += x[column[e]] }; y = s }",
+    "a zero would loop": "[i in R] { var s = edged[(i + 9) % n + 5 * (i % 2)]; var j = i; while s < 20 { s += edged[j + 40] * s; j += 1 }; y = s + x }",
+}
+
+
+def program(tessel, step):
+    return tessel.write(ROWS.replace("STEP", step).replace("var block:", "var block, wide:"))
+
+
+@pytest.mark.parametrize("step", STEPS.values(), ids=STEPS)
+def test_only_what_is_read_travels(tessel, step):
+    command = ["run", program(tessel, step), "--tiles", 8]
+    printed = tessel(*command, "-n", 4, "--threads", 2, "--events", "events").stdout
+    assert events_in(tessel.directory / "events", "finished")[-1]["max_received_bytes"] < VECTOR / 2
+    assert printed == tessel(*command, "-n", 1).stdout
+
+
+def test_a_long_chain_of_reads_ends_on_whole_copies(tessel):
+    step = "[i in R] { var j = i; for hop in 0..(if i == 0 then 300 else 1) { j = (column[3 * j + 1] + 50021) % n }; y = 1 + j }"
+    command = ["run", program(tessel, step), "--tiles", 4]
+    printed = tessel(*command, "-n", 4, "--events", "events").stdout
+    assert events_in(tessel.directory / "events", "finished")[-1]["rounds"] < 40
+    assert printed == tessel(*command, "-n", 1).stdout
+
+
+def test_the_first_failure_is_reported_though_it_waits_for_a_fetch(tessel):
+    step = "column[3 * n - 1] = n\ncolumn[300] = -1\n[i in R] y = row(if i == 2 then n - 1 else i)"
+    errors = [tessel("run", program(tessel, step), "--tiles", 4, "-n", processes, status=1).stderr for processes in (1, 4)]
+    assert all("200000 is not in 0..200000" in error and "at index 2" in error.replace("(", "") for error in errors)
+
+
+def test_a_resumed_job_fetches_afresh(tessel):
+    events = tessel.directory / "events"
+    command = ["run", program(tessel, STEPS["nested functions"]), "--tiles", 4, "--set", "n=20000", "--set", "trips=3000"]
+    undisturbed = tessel(*command, "-n", 1).stdout
+    command += ["--simulate-machines", 2, "--job", "job", "--events", events]
+    first = tessel.start(*command, "-n", 4)
+    first.wait_for_event(events, "saved", lambda event: event["iteration"] > 0)
+    first.signal(signal.SIGINT)
+    first.wait(75)
+    assert tessel(*command, "-n", 2, "--allow-resize").stdout == undisturbed
+    assert events_in(events, "resumed")[-1]["iteration"] > 0
