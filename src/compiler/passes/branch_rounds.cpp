@@ -22,7 +22,6 @@ bool has_round(const Statement& statement) {
 
 /// A block or a branch, cut at its last rounds. They run in this order.
 struct Parts {
-  Block declarations;  // Of arrays that both sides of the cut name.
   Block before;
   Round round;
   Deliver deliver;
@@ -40,10 +39,9 @@ class Cutter {
     Parts all;
     If before{branch->condition, {}, {}, branch->asks}, after = before;
     for (Block If::*arm : {&If::then, &If::otherwise}) {
-      Parts parts = cut(branch->*arm, is_choice(*branch)).value_or(Parts{.before = branch->*arm});
+      Parts parts = cut(branch->*arm).value_or(Parts{.before = branch->*arm});
       if (effects_of(parts.before).variables.written.contains(branch->condition))
         return std::nullopt;
-      append(all.declarations, parts.declarations);
       add_rounds(all, parts);
       before.*arm = std::move(parts.before);
       after.*arm = std::move(parts.after);
@@ -82,14 +80,13 @@ class Cutter {
     return all;
   }
 
-  std::optional<Parts> cut(const Block& block, bool may_declare_outside) {
+  std::optional<Parts> cut(const Block& block) {
     const auto last = std::find_if(block.rbegin(), block.rend(), has_round);
     if (last == block.rend()) return std::nullopt;
     auto first = last.base() - 1;
     Parts parts;
     if (auto inner = cut(*first)) {
       append(parts.before, {block.begin(), first});
-      append(parts.before, inner->declarations);
       append(parts.before, inner->before);
       add_rounds(parts, *inner);
       parts.after = std::move(inner->after);
@@ -101,38 +98,24 @@ class Cutter {
       return std::nullopt;
     }
     append(parts.after, {last.base(), block.end()});
-    if (!share_arrays(parts, may_declare_outside)) return std::nullopt;
+    if (parts_an_array(parts)) return std::nullopt;
     return parts;
   }
 
-  /// An array is named only in the block that declares it, so those that are needed after the cut
-  /// must be declared outside. Returns whether they all can be.
-  bool share_arrays(Parts& parts, bool may_declare_outside) {
+  /// Whether an array that is made before the cut is named after it. It exists only in its branch,
+  /// and to declare it outside would count its memory where the branch is not taken.
+  bool parts_an_array(const Parts& parts) {
     Effects later = effects_of(parts.after);
     later.merge(effects_.of(Statement{parts.deliver}));
-    const Effects earlier = effects_of(parts.before);
-    Block rest;
-    for (Statement& statement : parts.before) {
-      const auto* declare = statement.as<Declare>();
-      const bool is_needed = declare && later.arrays.has(declare->array);
-      if (is_needed) {
-        const auto changes = [&](VariableId id) { return earlier.variables.written.contains(id); };
-        if (!may_declare_outside ||
-            std::ranges::any_of(effects_.of(statement).variables.read, changes))
-          return false;
-      }
-      (is_needed ? parts.declarations : rest).push_back(std::move(statement));
-    }
-    parts.before = std::move(rest);
-    // Lists, products and other names for arrays exist only where they were made.
-    bool has_alias = false;
-    walk(parts.before, [&](const Statement& inner) { has_alias |= inner.as<Alias>() != nullptr; });
-    const auto is_made_there = [&](ArrayId id) {
-      return later.arrays.has(id) &&
-             (has_alias || program_.arrays[id].is_list || program_.arrays[id].product);
-    };
-    return later.vectors.read.empty() &&
-           std::ranges::none_of(earlier.arrays.written, is_made_there);
+    bool found = !later.vectors.read.empty();
+    walk(parts.before, [&](const Statement& statement) {
+      if (!statement.as<Declare>() && !statement.as<Alias>() && !statement.as<ListPattern>() &&
+          !statement.as<Multiply>())
+        return;
+      const Effects effects = effects_.of(statement);
+      for (ArrayId array : effects.arrays.written) found |= later.arrays.has(array);
+    });
+    return found;
   }
 
   Program& program_;
@@ -151,7 +134,7 @@ void take_rounds_out_of_branches(Program& program, Block& block) {
     if (!parts->round.reductions.empty()) parts->before.push_back({parts->round, statement.span});
     if (!parts->deliver.reductions.empty())
       parts->before.push_back({parts->deliver, statement.span});
-    for (Block* part : {&parts->declarations, &parts->before, &parts->after})
+    for (Block* part : {&parts->before, &parts->after})
       std::ranges::move(*part, std::back_inserter(opened));
   }
   block = std::move(opened);
