@@ -684,3 +684,45 @@ def test_a_netcdf_variable_that_a_longer_one_stretches_has_not_been_overwritten(
     machines.submit()
     machines.join("ab")
     machines.finish()
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/outputs_go_to_the_submitters_old_address.md")
+def test_outputs_follow_a_submitter_that_comes_back_with_another_address(machines):
+    for name in "ab":
+        machines.own_folder(name)
+    machines.write(COUNTING)
+    machines.pace.hold(100)
+    machines.submit()
+    machines.join("ab")
+    machines.pace.wait_for(100)
+    machines.kill_submitter()
+    (machines.directory / "job" / "output.port").unlink()  # Loopback has one address, so the ports change in its place.
+    run = machines.submit()
+    machines.pace.release(100)
+    wait_until(lambda: run.process.poll() is not None or "cannot send" in run.stderr, "the output, or a failure")
+    assert "cannot send" not in run.stderr
+    machines.finish()
+
+
+DIES_AT_THE_KEYS = """
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int file) {
+  char link[64], path[4096] = "";
+  sprintf(link, "/proc/self/fd/%d", file);
+  if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "keys/job.pem") && access("job/state.json", F_OK) == 0) raise(SIGKILL);
+  return syscall(SYS_fsync, file);
+}
+int fdatasync(int file) { return fsync(file); }
+"""
+
+
+def test_no_sign_is_put_up_before_the_keys_that_name_it_are_synced(machines):
+    machines.write(COUNTING)
+    build_library(machines.directory / "dies.so", DIES_AT_THE_KEYS)
+    preload = ["env", f"LD_PRELOAD={machines.directory}/dies.so", "ASAN_OPTIONS=verify_asan_link_order=0"]
+    assert "keeps dying" in machines.start(prefix=preload).wait(75).stderr
+    assert not os.listdir(machines.data)

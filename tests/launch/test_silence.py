@@ -94,6 +94,34 @@ def test_a_keeper_that_missed_a_stop_does_not_wait_for_the_machines(held, tessel
     assert "stopped" in stop.wait().stderr
 
 
+def test_a_stop_outlasts_the_keeper(held, tessel):
+    run = held.submit(*SIMULATED)
+    held.run_to(120)
+    keepers = held.keepers()
+    send(keepers, signal.SIGSTOP)
+    stop = tessel.start("stop", "job")
+    wait_until((held.job / "order.stop").exists, "the machines to stop")
+    starts = len(held.events("started"))
+    send(keepers, signal.SIGKILL)
+    assert "stopped" in stop.wait().stderr
+    wait_until(lambda: run.process.poll() is not None or len(held.events("started")) > starts, "the next keeper")
+    held.allow()
+    said = run.wait(75).stderr
+    assert "stopped" in said and "nothing saved" not in said
+    assert held.submit(*SIMULATED).wait().stdout == printed()
+
+
+def test_a_stop_that_nobody_has_confirmed_says_so_although_the_keeper_dies(held, tessel):
+    run = held.submit_and_join()
+    held.run_to(120)
+    held.signal_nodes(signal.SIGSTOP)
+    send(held.keepers(), signal.SIGSTOP)
+    stop = tessel.start("stop", "job")
+    wait_until((held.job / "order.stop").exists, "the order")
+    held.kill_submitter(run)
+    assert "may still" in stop.wait(None).stderr
+
+
 def test_a_job_without_checkpoints_is_never_started_twice(held, tessel):
     run = held.submit(*SIMULATED, "--checkpoint", "off")
     held.run_to(120, saves=False)

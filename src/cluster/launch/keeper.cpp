@@ -56,6 +56,9 @@ class Keeper {
       if (writer_.follows_a_break()) blind_spots_.doubt_own_disks_before(known_save_);
       blind_spots_.begin_at(known_save_);
     }
+    // A sign among the outputs bears the keys' name, and must not outlast them.
+    const bool leaves_signs = machines.launcher != Launcher::simulated;
+    if (request_.saves() && leaves_signs) ledger_.sync();
     reception_.emplace(request_);
     client_.emplace(loop_, request_, *reception_,
                     protocol::Watcher::Told{synced_lines_, ledger_.last_told_save()}, handlers(),

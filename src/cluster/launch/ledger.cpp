@@ -20,11 +20,18 @@ constexpr const char* kOrderFiles[] = {"order.leave", "order.stop", "order.accep
                                        "order.revive"};
 
 // What a job writes in its directory. An empty `lock` is never written to.
-constexpr const char* kJobsFiles[] = {
-    "program.tsl", "log",    "log.length",        "events.jsonl", "state.json", "summary.json",
-    "inputs",      "keys",   "addresses",         "nodes",        "witness",    "dismissal",
-    "last_word",   "ended",  "client.port",       "output.port",  "printed",    "pulse",
-    "places",      "writer", Ledger::kBlindSpots, Ledger::kShown};
+constexpr const char* kJobsFiles[] = {"program.tsl", "log",
+                                      "log.length",  "events.jsonl",
+                                      "state.json",  "summary.json",
+                                      "inputs",      "keys",
+                                      "addresses",   "nodes",
+                                      "witness",     "dismissal",
+                                      "last_word",   "ended",
+                                      "client.port", "output.port",
+                                      "printed",     "pulse",
+                                      "last_stop",   "places",
+                                      "writer",      Ledger::kBlindSpots,
+                                      Ledger::kShown};
 
 /// By its path, since opening a folder for a job already changes who may write to it.
 bool is_present(const fs::path& path) {
@@ -234,6 +241,14 @@ bool Ledger::is_waiting(KeeperOrder order) const {
 void Ledger::withdraw(KeeperOrder order) const {
   ::unlinkat(folder_->descriptor().get(), kOrderFiles[static_cast<int>(order)], 0);
 }
+
+void Ledger::note_stop() const try {
+  folder_->replace("last_stop", unique_suffix(), Durability::cached);
+} catch (const WorldError&) {
+  // Nor could another keeper start there.
+}
+
+std::string Ledger::last_stop() const { return folder_->read("last_stop").value_or(""); }
 
 std::optional<KeeperOrder> Ledger::take_order() const {
   for (int number = 0; number < std::ssize(kOrderFiles); ++number) {

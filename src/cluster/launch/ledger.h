@@ -14,6 +14,7 @@
 //   nodes/         what the nodes and their launchers wrote to standard error
 //   lock           see below
 //   order.*        an order for the keeper, from any machine that shares the directory
+//   last_stop      changes with each `tessel stop`, since a keeper may die with its order
 //
 // One process at a time, the **keeper**, writes these. Any number of **viewers** read them.
 #pragma once
@@ -126,6 +127,9 @@ class Ledger {
   void withdraw(KeeperOrder order) const;
   /// The first in the list, if there are several.
   std::optional<KeeperOrder> take_order() const;
+  /// Changes `last_stop`, if the directory can be written.
+  void note_stop() const;
+  std::string last_stop() const;
 
  private:
   node::JobFolder folder_;

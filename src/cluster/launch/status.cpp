@@ -92,6 +92,15 @@ std::string stop_unheard(const Ledger& ledger) {
          "run; they can no longer write its outputs, and leave when they next see its directory";
 }
 
+std::string stop_unconfirmed(const Ledger& ledger, StopAnswer answer) {
+  const std::string words = stop_unheard(ledger);
+  if (answer == StopAnswer::none) return words;
+  throw WorldError(
+      fmt::format("{}: too few of its machines have confirmed the stop, and any "
+                  "that are out of reach may still run",
+                  protocol::kUnconfirmedStop));
+}
+
 }  // namespace
 
 std::optional<protocol::Status> live_status(const Ledger& ledger) {
@@ -141,6 +150,7 @@ std::string stop(const fs::path& job_directory) {
   const Ledger ledger = Ledger::find(job_directory);
   std::optional<node::JobDirectory> directory;
   if (has_had_nodes(ledger)) directory.emplace(ledger.folder());
+  if (directory && ledger.has_viewers()) ledger.note_stop();
   const bool was_kept = ledger.has_keeper();
   const RunState found = ledger.state().value_or(RunState{});
   const StopAnswer answer = directory ? stop_job(ledger.folder()) : StopAnswer::none;
@@ -153,14 +163,7 @@ std::string stop(const fs::path& job_directory) {
   };
   if (ledger.has_keeper() && is_next_runs()) return kStopped;
   const bool is_marked = stopped && directory->has_ended();  // Then the keeper needs no order.
-  if (!stopped && !ledger.has_keeper()) {
-    const std::string words = stop_unheard(ledger);
-    if (answer == StopAnswer::none) return words;
-    throw WorldError(
-        fmt::format("{}: too few of its machines have confirmed the stop, and any "
-                    "that are out of reach may still run",
-                    protocol::kUnconfirmedStop));
-  }
+  if (!stopped && !ledger.has_keeper()) return stop_unconfirmed(ledger, answer);
   // It may not have found the coordinator that obeyed.
   if (!is_marked && ledger.has_keeper() && !is_next_runs()) ledger.give(KeeperOrder::stop);
   for (int tries = 0; ledger.has_keeper(); ++tries) {
@@ -170,6 +173,7 @@ std::string stop(const fs::path& job_directory) {
   }
   const RunState run = ledger.state().value_or(RunState{});
   if (run.state == JobState::finished) return "the job has finished";
+  if (!stopped && !run.ended) return stop_unconfirmed(ledger, answer);  // The keeper has died.
   if (run.reason.starts_with(protocol::kUnconfirmedStop)) {
     if (!stopped) throw WorldError(run.reason);
     return kStopped;

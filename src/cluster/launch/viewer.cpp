@@ -37,7 +37,8 @@ Viewer::Viewer(const Request& request)
     : request_(request),
       ledger_(request.job_folder),
       lock_(ledger_.lock_as_viewer()),
-      display_(request) {
+      display_(request),
+      last_stop_(ledger_.last_stop()) {
   std::signal(SIGINT, [](int) { ++interrupts; });
   std::signal(SIGUSR1, [](int) { ++warnings; });
 }
@@ -77,6 +78,7 @@ std::optional<Outcome> Viewer::follow(int keeper) {
     pass_on_signals();
     const bool gone = net::readable(keeper, kPollMs);
     try {
+      if (keeper >= 0 && !gone && may_owe_a_stop_) pass_on_stop();
       state = ledger_.state();
       kept = keeper < 0 ? is_kept(state) && !outcome_ : !gone;
     } catch (const WorldError&) {
@@ -96,6 +98,7 @@ std::optional<Outcome> Viewer::follow(int keeper) {
   state = ledger_.state();
   if (state && state->ended && state->pid == first_.pid && !state->reason.empty())
     return Outcome{ExitStatus::try_later, state->reason};
+  may_owe_a_stop_ = true;
   return std::nullopt;
 }
 
@@ -149,6 +152,13 @@ void Viewer::read_events(bool catching_up) {
     if (!catching_up || name == "started" || name == "finished" || name == "notice") show(event);
   }
   if (pause && !outcome_) show(*pause);
+}
+
+/// The keeper that this command has put in a dead one's place must not undo a `tessel stop`.
+void Viewer::pass_on_stop() {
+  if (ledger_.last_stop() == last_stop_ || !is_same_job()) return;
+  ledger_.give(KeeperOrder::stop);
+  may_owe_a_stop_ = false;
 }
 
 void Viewer::pass_on_signals() {

@@ -31,13 +31,16 @@ class Viewer {
   bool is_kept(const std::optional<RunState>& now) const;
   void read_events(bool catching_up);
   void pass_on_signals();
+  void pass_on_stop();
 
   const Request& request_;
   Ledger ledger_;
   FileDescriptor lock_;
   Display display_;
-  AppendedFile events_{""};  // Unless the keeper writes to the same file.
-  RunState first_;           // As it was when the files were opened.
+  std::string last_stop_;        // When the command began.
+  bool may_owe_a_stop_ = false;  // A keeper has died, perhaps with such an order.
+  AppendedFile events_{""};      // Unless the keeper writes to the same file.
+  RunState first_;               // As it was when the files were opened.
   FileDescriptor log_file_, events_file_;
   std::int64_t log_read_ = 0, events_read_ = 0;
   int signals_seen_ = 0;

@@ -33,7 +33,10 @@ void Coordinator::stop() {
 }
 
 void Coordinator::halt_and_stop() {
-  std::string message = "the job was stopped with nothing saved";
+  // Before its first epoch, a coordinator may not have heard of the saves yet.
+  std::string message = leader() || !job_.saves
+                            ? "the job was stopped with nothing saved"
+                            : "the job was stopped; the same command resumes it";
   if (const std::int64_t saved = clients_.saved(); saved > 0) {
     message = fmt::format(
         "the job was stopped with iteration {} saved; the same command resumes it", saved);

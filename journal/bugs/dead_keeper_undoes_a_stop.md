@@ -1,0 +1,13 @@
+# A stop was undone if the keeper died during it
+
+**Showed.** In one of the promise check's runs (`pc` seed 2200099): `tessel stop` said "stopped" with status 0, and the job then ran to its end. The keeper had been killed just after the stop was given.
+
+**Cause.** Only the keeper knew of the stop. The attached command replaces a keeper that dies without ending the run, and the new one resumed the job. Ctrl-C was already
+passed on to each new keeper, but `tessel stop` was not. It also took any keeper's going for a confirmation, though no machine had answered.
+
+**Fix.** `tessel stop` changes the file `last_stop`. A command that has replaced a keeper, and finds that file changed since it began, gives the order again. If the keeper dies
+and no machine has confirmed, `tessel stop` says that machines may still run, and shuts them out, as when it finds no keeper.
+
+**Cost.** One more small file. The machines may start once more, and stop at once.
+
+**Test.** `test_a_stop_outlasts_the_keeper` in `tests/launch/test_silence.py`, and the test after it.
