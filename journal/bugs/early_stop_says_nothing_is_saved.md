@@ -4,8 +4,8 @@
 
 **Cause.** The order reached a coordinator that had only just been handed the job, before the client had told it of the saves.
 
-**Fix.** Only a coordinator that leads an epoch says that nothing is saved. Any other that knows of no save says nothing of them.
+**Fix.** Only a coordinator that leads an epoch says that nothing is saved. Any other that knows of no save says nothing of them. And a client sends its `Stop` only after its `Attach`.
 
 **Cost.** None.
 
-**Test.** `test_a_stop_outlasts_the_keeper` in `tests/launch/test_silence.py`.
+**Test.** `test_a_stop_outlasts_the_keeper` in `tests/launch/test_silence.py`; seeds 10059502 and 10062597 of the simulator.

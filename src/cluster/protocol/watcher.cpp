@@ -74,6 +74,7 @@ void Watcher::appoint(const Peer& seeker) {
   followed_ = {.coordinator = seeker};
   vain_seeks_.clear();
   strays_ = 0;
+  is_appointing_ = true;
   attaching_ = false;
   silence_ = 0;
   messenger_.send(seeker, SubmitJob{job_});
@@ -98,6 +99,7 @@ void Watcher::answer(const Peer& from, const Invitation& invitation) {
 
 void Watcher::attach() {
   attaching_ = true;
+  is_appointing_ = false;
   messenger_.send(
       followed_.coordinator,
       Attach{diary_.latest(), logged_lines_,
@@ -294,7 +296,8 @@ void Watcher::lose_coordinator() {
 void Watcher::stop() {
   if (stopping_for_) return;
   stopping_for_ = 0;
-  if (!ending_ && !followed_.coordinator.empty()) messenger_.send(followed_.coordinator, Stop{});
+  if (!ending_ && !is_appointing_ && !followed_.coordinator.empty())
+    messenger_.send(followed_.coordinator, Stop{});
 }
 
 void Watcher::saw_end_mark() {

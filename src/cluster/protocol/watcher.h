@@ -109,8 +109,9 @@ class Watcher {
   std::int64_t alone_for_ = 0;
   std::set<Peer> hinted_;  // Who has been asked in this tick.
   bool has_followed_ = false, has_worked_ = false;
-  bool has_accepted_ = false;  // Any epoch, in this client's life.
-  bool has_met_job_ = false;   // Some node has had it, so it may be running.
+  bool is_appointing_ = false;  // Until it attaches. The coordinator knows of no save before.
+  bool has_accepted_ = false;   // Any epoch, in this client's life.
+  bool has_met_job_ = false;    // Some node has had it, so it may be running.
 
   // A first coordinator may reach the client but not the other nodes. They then keep asking.
   std::map<Peer, int> vain_seeks_;  // How often each has.
