@@ -193,3 +193,21 @@ def test_a_variable_may_have_the_name_of_a_dimension_that_is_not_its_own(tmp_pat
     copy(tmp_path / "new.npy", f"{tmp_path}/x.nc:{name}", [length])
     with netCDF4.Dataset(tmp_path / "x.nc") as file:
         assert file[name].dimensions == ("station",) and file[name][:].tolist() == [7] * length
+
+
+@pytest.mark.parametrize("is_new", [True, False])
+@pytest.mark.parametrize("name", ["Model", "0", "group/model"])
+@pytest.mark.parametrize("element, dtype", [("bool", "?"), ("c64", "c8"), ("c128", "c16"), ("Pick", [("at", "f8", 3), ("gain", "c16"), ("shot", "i8")])])
+def test_the_library_sees_what_is_not_a_real_number(tessel, tmp_path, is_new, name, element, dtype):
+    array = np.ones(4, dtype)
+    np.save(tmp_path / "x.npy", array)
+    if not is_new:
+        write(tmp_path / "y.nc", random_array((5, 6)), "f4")
+    head = "record Pick { at: f64[3], gain: c128, shot: int }\n"
+    for _ in range(2):
+        tessel("run", tessel.write(f'{head}input x: [0..4] {element}\nwrite x to "y.nc:{name}"'), "--interpret")
+    with netCDF4.Dataset(tmp_path / "y.nc", "r" if is_new else "a") as file:
+        assert file[name][:].tobytes() == array.tobytes()
+        assert is_new or file["heat"].shape == (5, 6)
+    tessel("run", tessel.write(f'{head}input x: [0..4] {element} from "y.nc:{name}"\noutput y = x'), "--interpret")
+    assert (np.load(tmp_path / "y.npy") == array).all()

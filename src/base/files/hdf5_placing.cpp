@@ -13,6 +13,7 @@
 #include "base/files/hdf5_pieces.h"
 #include "base/files/netcdf.h"
 #include "base/files/temporary.h"
+#include "base/hash.h"
 #include "base/types/values.h"
 
 namespace tessel::files {
@@ -57,6 +58,24 @@ Hdf5Id packed_type(const Type& type, std::optional<hid_t> number) {
   if (type.kind != Kind::small) return compound_type(type, number);
   const hsize_t length = type.length;
   return Hdf5Id(h5.H5Tarray_create2(packed_type(type.fields[0], number), 1, &length));
+}
+
+/// NetCDF passes over a variable whose type, unless it is a number, is not among the named ones
+/// that it has met before. It may meet names in their order, so these start with `prefix`, and the
+/// parts of a type come first. Returns how deeply such types are nested.
+int name_types(hid_t file, const Type& type, std::string_view prefix) {
+  if (type.is_integer() || type.is_float()) return 0;
+  int depth = 0;
+  for (const Type& field : type.fields) depth = std::max(depth, name_types(file, field, prefix));
+  if (type.kind == Type::Kind::small) return depth;
+  const auto& h5 = hdf5();
+  const std::string name =
+      fmt::format("{}{:02}_{:016x}", prefix, depth, hash_text(encoding::encode(type)));
+  if (h5.H5Lexists(file, name.c_str(), H5P_DEFAULT) <= 0)
+    hdf5_check(h5.H5Tcommit2(file, name.c_str(), packed_type(type), H5P_DEFAULT,
+                             undated(*h5.H5P_CLS_DATATYPE_CREATE_ID_g), H5P_DEFAULT),
+               "to name a type");
+  return depth + 1;
 }
 
 /// Other datasets are the user's data, so an existing file is added to, never replaced.
@@ -228,6 +247,11 @@ class Placing {
     const auto& h5 = hdf5();
     const Hdf5Id links(h5.H5Pcreate(*h5.H5P_CLS_LINK_CREATE_ID_g));
     h5.H5Pset_create_intermediate_group(links, true);
+    // Only the first is a name that NetCDF would let a copy of the file have.
+    if (request_.is_netcdf) {
+      const std::string_view name = name_ + (*name_ == '/');
+      name_types(file_, request_.item, name >= "0u" ? "0type" : "+type");
+    }
     if (!request_.pieces.empty()) {
       // Only a copy that has been taken out of its file gives this: NaN, or -1.
       const Bytes all_ones(h5.H5Tget_size(type_), std::byte{0xff});
