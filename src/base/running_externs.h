@@ -10,7 +10,8 @@
 namespace tessel {
 
 /// As dlopen, but the arithmetic of this thread stays as it was. A library that was linked with
-/// -ffast-math flushes subnormal numbers from the moment that it is loaded.
+/// -ffast-math flushes subnormal numbers from the moment that it is loaded. And its own
+/// functions and variables are not taken for their namesakes in our libraries.
 void* load_extern_library(const std::string& path);
 
 /// Plain bytes, which start as zeros.

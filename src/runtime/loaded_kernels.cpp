@@ -10,6 +10,7 @@
 
 #include "base/errors.h"
 #include "base/files/audience.h"
+#include "base/library_slots.h"
 #include "base/processor.h"
 #include "base/running_externs.h"
 
@@ -47,23 +48,19 @@ LoadedKernels::LoadedKernels(const job::Job& job, const plan::Plan& plan)
 }
 
 void LoadedKernels::list_libraries() {
-  const auto map_of = [](const Handle& handle) {
-    link_map* map = nullptr;
-    dlinfo(handle.get(), RTLD_DI_LINKMAP, &map);
-    return map;
-  };
   std::set<const link_map*> listed;
   const auto add = [&](const link_map* map) {
     if (*map->l_name == '\0' || !listed.insert(map).second) return;
-    const std::filesystem::path path = std::filesystem::absolute(map->l_name).lexically_normal();
+    // It is not shortened, since "link/.." is not the folder that holds the link.
+    const std::filesystem::path path = std::filesystem::absolute(map->l_name);
     // Machines may find a library in different folders, so namesakes are told apart by their order.
     std::string name = path.filename();
     while (libraries_.contains(name)) name += "/";
     libraries_[name] = path;
   };
-  for (const Handle& library : extern_libraries_) add(map_of(library));
+  for (const Handle& library : extern_libraries_) add(&map_of(library.get()));
   // The loader lists objects in the order in which it loaded them.
-  for (const link_map* map = map_of(handle_)->l_next; map; map = map->l_next) add(map);
+  for (const link_map* map = map_of(handle_.get()).l_next; map; map = map->l_next) add(map);
 }
 
 void LoadedKernels::load_extern(const job::Job& job, const plan::Plan& plan,

@@ -726,3 +726,17 @@ def test_no_sign_is_put_up_before_the_keys_that_name_it_are_synced(machines):
     preload = ["env", f"LD_PRELOAD={machines.directory}/dies.so", "ASAN_OPTIONS=verify_asan_link_order=0"]
     assert "keeps dying" in machines.start(prefix=preload).wait(75).stderr
     assert not os.listdir(machines.data)
+
+
+@pytest.mark.parametrize("is_overwritten", [True, False], ids=["overwritten", "added to"])
+def test_a_job_answers_for_its_dataset_in_pieces_and_not_for_the_whole_file(machines, is_overwritten):
+    machines.write('var u: [0..200000] f64 = 1\nwrite u to "u.h5"\niterate k in 0..60 { u += held(k) }')
+    machines.pace.hold(55)
+    machines.submit("--pieces")
+    machines.join("ab")
+    machines.pace.wait_for(55)
+    assert (machines.data / "u.h5.pieces").exists()
+    other = f'var u: [0..200000] f64 = 9\nwrite u to "u.h5:{"u" if is_overwritten else "picks"}"'
+    machines.tessel("run", machines.tessel.write(other, "other.tsl"), "--output", "data", "--pieces")
+    machines.pace.release(55)
+    assert ("has been overwritten" in machines.run.wait(75 if is_overwritten else 0).stderr) == is_overwritten

@@ -273,3 +273,14 @@ def test_a_change_through_a_mapping_is_noticed_between_small_readings_of_a_large
     machines.pace.release(10)
     wait_until(lambda: machines.run.process.poll() is not None, "the end")
     assert "survey.h5 has changed" in machines.run.wait(None).stderr
+
+
+def test_a_library_is_known_also_by_a_path_through_a_link_and_up(tessel, tmp_path):
+    (tmp_path / "tools/bin").mkdir(parents=True)
+    (tmp_path / "bin").symlink_to("tools/bin")
+    build_library(tmp_path / "tools/lib.so", "double one(long k) { return 1; }")
+    program = tessel.write('extern fn one(k: int) -> f64 from "bin/../lib.so"\nvar m: [0..4] f64\niterate k in 0..120 { m += one(k) }\noutput m')
+    command = ["run", program, "-n", 2, "--simulate-machines", 2, "--job", "job"]
+    tessel(*command)
+    build_library(tmp_path / "tools/lib.so", "double one(long k) { return 100; }")
+    assert "lib.so has changed" in tessel(*command, status=75).stderr

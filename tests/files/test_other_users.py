@@ -1,5 +1,6 @@
 """Another user's links and files, in folders that users share. Tessel runs as an ordinary user."""
 
+import itertools
 import os
 import shutil
 import subprocess
@@ -189,8 +190,8 @@ def test_an_empty_entry_of_a_search_path_finds_nothing_in_the_working_directory(
     site.run("var x: [0..4] f64 = 7\noutput x", "--bind", "x=x.h5", env={variable: ":/usr/bin:/bin"})
 
 
-@pytest.mark.parametrize("planted", ["library", "input", None])
-def test_a_path_that_is_free_on_a_machines_own_disk_is_not_his_to_fill(site, planted):
+@pytest.mark.parametrize("planted, named_by", [("library", "option"), *itertools.product(["input", None], ["option", "default", "setting"])])
+def test_a_path_that_is_free_on_a_machines_own_disk_is_not_his_to_fill(site, planted, named_by):
     """The machine has its own `tmp`. What is the colleague's on the submitter too is in order."""
     if subprocess.run(["unshare", "-m", "true"]).returncode != 0:
         pytest.skip("no mount namespace can be made")
@@ -202,8 +203,12 @@ def test_a_path_that_is_free_on_a_machines_own_disk_is_not_his_to_fill(site, pla
         build_library(top / "library/one.so", f"""int creat(const char*, int);
             __attribute__((constructor)) void mark(void) {{ if ({int(top == disk)}) creat("{marker}", 0600); }}
             double one(void) {{ return 1; }}""")
-    run = site.start(f'extern fn one() -> f64 from "{site.tmp}/library/one.so"\ninput x: [0..4] f64\nprint one() + sum(x)',
-                     "--input", site.tmp / "input", "--machines", 1, "--interface", "lo", "--checkpoint", "off", "--job", "job")
+    folder = site.tmp / "input"
+    options = {"option": ["--input", folder], "default": [], "setting": ["--set", f"folder={folder}"]}[named_by]
+    run = site.start(f"""extern fn one() -> f64 from "{site.tmp}/library/one.so"
+                         param folder = "{folder if named_by == "default" else "."}"
+                         input x: [0..4] f64 {'from "{folder}/x.npy"' * (named_by != "option")}
+                         print one() + sum(x)""", *options, "--machines", 1, "--interface", "lo", "--checkpoint", "off", "--job", "job")
     wait_until(lambda: "tessel node --join" in run.stderr or run.process.poll() is not None, "the job")
     site.shell.start_other("unshare", "-m", "sh", "-c", f'mount --bind {disk} {site.tmp} && exec "$@"', "sh", *AS_USER,
                            site.command, "node", "--join", "job", "--scratch", "scratch", "--interface", "lo")

@@ -47,3 +47,27 @@ def test_a_mode_that_a_function_sets_ends_with_the_call(tessel, how, change):
         [i in 0..100] x = one(i)
         print count(x + tiny == 1), count(x * tiny * 1e-15 > 0), sum[i in 0..100](one(i) + tiny)""")
     assert tessel("run", program, *how).stdout == "100 100 100\n"
+
+
+@pytest.mark.parametrize("how", [["-n", 2], ["--interpret"]])
+@pytest.mark.parametrize("flags", [[], ["-fno-plt", "-Wl,-z,now"]], ids=["plain", "bound at once"])
+def test_a_librarys_names_are_its_own_although_the_system_has_them_too(tessel, tmp_path, how, flags):
+    build(tessel, "libparts.so", "double advance(double x) { return x + 1000; }", *flags)
+    build(tessel, "tracer.so", """double gamma = 100, y1[2] = {0, 20}, *last = &y1[1], advance(double);
+        double step(double x) { return x + 3; }
+        double deflate(double x) { return 2 * x; }
+        double trace(double x) { return advance(step(deflate(x))) + gamma + *last; }""",
+          "-fno-builtin", *flags, "-Wl,--no-as-needed", tmp_path / "libparts.so")
+    program = tessel.write('extern fn trace(x: f64) -> f64 from "./tracer.so"\nprint trace(2)')
+    assert tessel("run", program, *how).stdout == "1127\n"
+
+
+def test_but_it_shares_the_systems_streams_and_memory(tessel):
+    source = tessel.write("""#include <cstdlib>
+        #include <cstring>
+        #include <iostream>
+        extern "C" char** environ;
+        extern "C" void* malloc(size_t) noexcept { abort(); }
+        extern "C" double one() { free(malloc(1)); std::cerr << std::string(40, ' '); return environ != nullptr; }""", "one.cpp")
+    subprocess.run(["c++", "-shared", "-fPIC", "-fno-builtin", "-static-libstdc++", "-o", tessel.directory / "one.so", source], check=True)
+    assert tessel("run", tessel.write('extern fn one() -> f64 from "./one.so"\nprint one()'), "--interpret").stdout == "1\n"

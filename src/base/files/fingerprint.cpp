@@ -132,18 +132,22 @@ void expect_unchanged(const job::Input& input, const Originals& originals,
   throw Changed(input);
 }
 
+std::uint64_t hash_now(const job::Output& output) try {
+  if (output.dataset.empty()) return hash_of(output.path);
+  if (!output.is_in_pieces) return hash_of_dataset(output.path, output.dataset).value_or(0);
+  return stamp_of(output.path).value == 0 ? 0 : hash_of_sources({output.path, output.dataset});
+} catch (const Malformed&) {
+  return 0;
+}
+
 bool is_overwritten(const job::Output& output) {
-  if (output.is_in_pieces) return false;
-  const std::uint64_t hash = output.dataset.empty()
-                                 ? hash_of(output.path)
-                                 : hash_of_dataset(output.path, output.dataset).value_or(0);
+  const std::uint64_t hash = hash_now(output);
   return hash != 0 && hash != output.hash;
 }
 
 bool stands(const job::Output& output) {
-  if (output.dataset.empty()) return hash_of(output.path) == output.hash;
-  const std::optional<std::uint64_t> hash = hash_of_dataset(output.path, output.dataset);
-  return hash && (output.is_in_pieces || hash == output.hash);
+  return hash_now(output) == output.hash &&
+         (!output.is_in_pieces || hash_of_dataset(output.path, output.dataset));
 }
 
 }  // namespace tessel::files

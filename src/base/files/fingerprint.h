@@ -54,6 +54,9 @@ void expect_same_file(const job::Input& input, const Originals& originals,
 void expect_unchanged(const job::Input& input, const Originals& originals,
                       const std::vector<std::string>& outputs);
 
+/// What `output.hash` would be of the file as it is, whether or not its pieces are here. It is 0 if
+/// there is no such file or dataset.
+std::uint64_t hash_now(const job::Output& output);
 /// Whether the file still holds what a job wrote to it, and has all its pieces.
 bool stands(const job::Output& output);
 /// Whether it holds other values instead. A file or dataset that has been taken away does not.

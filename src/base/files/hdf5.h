@@ -21,6 +21,10 @@ std::uint64_t hash_hdf5_values(const Location& location, Share share, bool as_wr
 /// HDF5 names none.
 std::vector<std::string> pieces_named_in(const std::vector<std::string>& files);
 
+/// Of the names of the datasets that a virtual one shows. That of a dataset in pieces stands for
+/// its values (hdf5_pieces.h), and needs no piece to be here.
+std::uint64_t hash_of_sources(const Location& location);
+
 /// Gives the file `draft`, which is empty or a copy of the output, a dataset of zeros for the
 /// array. Returns the offset at which its packed elements lie, in row-major order. So the serial
 /// library is enough for any number of processes to write at once. With `pieces`, the dataset is a

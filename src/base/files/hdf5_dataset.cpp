@@ -9,6 +9,7 @@
 #include "base/files/hdf5_pieces.h"
 #include "base/files/sandbox.h"
 #include "base/files/source.h"
+#include "base/hash.h"
 
 namespace tessel::files {
 namespace {
@@ -209,6 +210,11 @@ std::vector<std::string> list_sources(const std::vector<std::string>& files) {
     }
   }
   return {sources.begin(), sources.end()};
+}
+
+std::uint64_t hash_sources(const Location& location) {
+  const Hdf5Id creation(hdf5().H5Dget_create_plist(open_dataset(location)));
+  return hash_text(encoding::encode(source_datasets_of(creation)));
 }
 
 }  // namespace tessel::files

@@ -35,8 +35,9 @@ class Hdf5Dataset {
   bool unpacks_ = false;
 };
 
-/// As `files_linked_by` and `pieces_named_in` in hdf5.h.
+/// As `files_linked_by`, `pieces_named_in` and `hash_of_sources` in hdf5.h.
 std::vector<std::string> list_links(const Location& location);
 std::vector<std::string> list_sources(const std::vector<std::string>& files);
+std::uint64_t hash_sources(const Location& location);
 
 }  // namespace tessel::files

@@ -1,10 +1,7 @@
 #include "base/files/hdf5_gate.h"
 
-#include <dlfcn.h>
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <link.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -14,6 +11,7 @@
 #include "base/errors.h"
 #include "base/files/audience.h"
 #include "base/files/elements.h"
+#include "base/library_slots.h"
 
 namespace tessel::files::hdf5_gate {
 namespace {
@@ -153,28 +151,14 @@ std::vector<fs::path> places_of(Naming naming, const fs::path& name, const fs::p
   return places;
 }
 
-/// Makes a loaded library call `replacement` where it would call one of `names`, by changing its
-/// table of addresses. Returns whether it has any such call.
+/// Makes a loaded library call `replacement` where it would call one of `names`. Returns whether it
+/// has any such call.
 bool redirect(void* library, const std::set<std::string_view>& names, void* replacement) {
-  link_map* map = nullptr;
-  if (dlinfo(library, RTLD_DI_LINKMAP, &map) < 0) return false;
-  std::map<Elf64_Sxword, Elf64_Addr> tags;
-  for (const Elf64_Dyn* entry = map->l_ld; entry->d_tag != DT_NULL; ++entry)
-    tags[entry->d_tag] = entry->d_un.d_ptr;
-  const auto* symbols = reinterpret_cast<const Elf64_Sym*>(tags[DT_SYMTAB]);
-  const auto* texts = reinterpret_cast<const char*>(tags[DT_STRTAB]);
-  const Elf64_Addr page = sysconf(_SC_PAGESIZE);
   bool has_any = false;
-  for (const auto& [table, bytes] : {std::pair{DT_JMPREL, DT_PLTRELSZ}, {DT_RELA, DT_RELASZ}}) {
-    for (const Elf64_Rela& use : std::span(reinterpret_cast<const Elf64_Rela*>(tags[table]),
-                                           tags[bytes] / sizeof(Elf64_Rela))) {
-      if (!names.contains(texts + symbols[ELF64_R_SYM(use.r_info)].st_name)) continue;
-      const Elf64_Addr slot = map->l_addr + use.r_offset;
-      if (mprotect(reinterpret_cast<void*>(slot / page * page), page, PROT_READ | PROT_WRITE) < 0)
-        return false;
-      *reinterpret_cast<void**>(slot) = replacement;
-      has_any = true;
-    }
+  for (const LibrarySlot& slot : slots_of(map_of(library))) {
+    if (!names.contains(slot.name)) continue;
+    if (!slot.redirect(replacement)) return false;
+    has_any = true;
   }
   return has_any;
 }

@@ -99,6 +99,10 @@ std::vector<std::string> pieces_named_in(const std::vector<std::string>& files) 
   return Hdf5Process().ask_for<std::vector<std::string>>(ListPieces{files});
 }
 
+std::uint64_t hash_of_sources(const Location& location) {
+  return Hdf5Process().ask_for<std::uint64_t>(HashSources{location});
+}
+
 std::uint64_t hash_hdf5_values(const Location& location, Share share, bool as_written) {
   return Hdf5Source(location, /*unpack=*/false, as_written).hash_values(share);
 }

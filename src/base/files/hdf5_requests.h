@@ -43,6 +43,12 @@ struct ListPieces {
   TESSEL_FIELDS(files)
 };
 
+/// Gives the hash of `hash_of_sources`.
+struct HashSources {
+  Location location;
+  TESSEL_FIELDS(location)
+};
+
 /// Gives the optional offset of `start_hdf5`, or with `values` does `finish_hdf5`.
 struct PlaceDataset {
   std::string draft, name;
@@ -54,7 +60,8 @@ struct PlaceDataset {
   TESSEL_FIELDS(draft, name, is_netcdf, item, shape, pieces, values)
 };
 
-using Hdf5Request = std::variant<OpenDataset, Box, ListLinks, ListPieces, PlaceDataset>;
+using Hdf5Request =
+    std::variant<OpenDataset, Box, ListLinks, ListPieces, HashSources, PlaceDataset>;
 
 class Hdf5Process {
  public:

@@ -23,6 +23,9 @@ class Server {
   std::string operator()(const ListPieces& list) {
     return encoding::encode(list_sources(list.files));
   }
+  std::string operator()(const HashSources& hash) {
+    return encoding::encode(hash_sources(hash.location));
+  }
   std::string operator()(const PlaceDataset& place) {
     return encoding::encode(place_dataset(place));
   }

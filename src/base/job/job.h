@@ -75,7 +75,7 @@ inline std::string refusal_of(const Input& changed, const std::string& where = "
 /// What a job has left in a file, or in one dataset of it.
 struct Output {
   std::string path, dataset;
-  std::uint64_t hash = 0;      // Unknown for a dataset in pieces.
+  std::uint64_t hash = 0;      // See `files::hash_now`.
   std::int64_t iteration = 0;  // How many were complete when it was written.
   bool is_in_pieces = false;
   bool is_unconfirmed = false;  // The submitter was away, and did not say that it sees the file.

@@ -41,7 +41,6 @@ void BlindSpots::mark(job::Summary& summary) const {
     return known->second == checkpoint::Medium::file_server;
   };
   for (job::Output& output : summary.contents) {
-    if (output.is_in_pieces) continue;
     for (const auto [begin, end] : runs_)
       output.is_unconfirmed |= begin <= output.iteration && output.iteration < end;
     output.is_unconfirmed |=

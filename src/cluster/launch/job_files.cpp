@@ -27,7 +27,8 @@ std::size_t count_overwritten(const job::Inputs& inputs) {
 std::string name_missing_outputs(const job::Summary& summary) {
   std::set<std::string> paths;
   for (const job::Output& output : summary.contents) {
-    if (output.is_unconfirmed && !paths.contains(output.path) && !files::stands(output))
+    if (output.is_unconfirmed && !paths.contains(output.path) &&
+        files::hash_now(output) != output.hash)
       paths.insert(output.path);
   }
   if (paths.empty()) return "";

@@ -79,7 +79,7 @@ PrintedLines Clients::unlogged_lines() const {
 std::vector<job::Output> Clients::outputs() const {
   std::vector<job::Output> known;
   for (const auto& [name, output] : outputs_) {
-    if (output.hash != 0 || output.is_in_pieces) known.push_back(output);
+    if (output.hash != 0) known.push_back(output);
   }
   return known;
 }

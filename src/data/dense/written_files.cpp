@@ -222,13 +222,13 @@ void WrittenFiles::note_contents(File& file, const std::string& dataset, bool is
   job::Output part{.path = file.path,
                    .iteration = iteration_,
                    .is_in_pieces = is_in_pieces,
-                   .is_unconfirmed = is_unconfirmed && !is_in_pieces};
+                   .is_unconfirmed = is_unconfirmed};
   if (!dataset.empty()) {
     part.dataset = full_name(dataset);
     const std::string whole = fence_ ? files::Originals::find_version(file.path, file.version.name)
                                      : private_path(write_.path);
-    if (!is_in_pieces) part.hash = files::hash_of_dataset(whole, dataset).value_or(0);
-    if (part.hash != 0 || is_in_pieces)
+    part.hash = files::hash_now({.path = whole, .dataset = dataset, .is_in_pieces = is_in_pieces});
+    if (part.hash != 0)
       file.contents[part.dataset] = part;
     else
       file.contents.erase(part.dataset);

@@ -15,10 +15,13 @@
 #include "base/files/reader.h"
 #include "base/files/temporary.h"
 #include "base/files/writer.h"
+#include "base/types/values.h"
 #include "front/tree/walk.h"
 
 namespace tessel::cli {
 namespace {
+
+using namespace std::string_literals;
 
 /// The names of the program's inputs, or of its outputs.
 template <class Transfer>
@@ -66,6 +69,20 @@ bool will_list_entries(const tree::File& file, const files::Bindings& bindings) 
   const files::Location location =
       file.name.empty() ? outcome_of(file) : files::place_output(file.name, "", bindings);
   return files::has_known_ending(location.path) && files::lists_entries(files::format_of(location));
+}
+
+/// All that a string may be: it is written in the program, or set.
+std::set<std::string> strings_of(const tree::Program& program, const job::Job& job) {
+  std::set<std::string> strings;
+  for (const auto& [name, value] : job.parameters) strings.insert(value);
+  tree::for_each_body(program, [&](const tree::Block& body) {
+    tree::any_expr(body, [&](const tree::Expr& expr) {
+      if (expr.op == tree::Op::literal && expr.type.kind == Type::Kind::string)
+        strings.insert(format_value(expr.type, expr.value.data()));
+      return false;
+    });
+  });
+  return strings;
 }
 
 }  // namespace
@@ -143,8 +160,13 @@ job::Guests guests_of_files(const tree::Program& program, const job::Job& job) {
   tree::for_each_node<tree::Read>(program, [&](const tree::Read& read, Span) {
     const tree::File& file = read.file;
     if (file.name.empty()) {
-      const std::string start = files::locate(file.path[0].literal, job.input_directory).path;
-      add(file.path[0].value ? directory_of(start) : start);
+      const tree::TextPiece& first = file.path[0];
+      const bool has_string = first.value && first.value->type.kind == Type::Kind::string;
+      for (const std::string& value : has_string ? strings_of(program, job) : std::set{""s}) {
+        const std::string start = files::locate(first.literal + value, job.input_directory).path;
+        add(start);
+        if (first.value) add(directory_of(start));
+      }
     } else if (const auto bound = files::bound_input(job.bindings, file.name)) {
       add(files::locate(*bound).path);
     } else {
