@@ -4,8 +4,8 @@
 
 **Cause.** A block's `let` or `var` lies in a hidden array, which `@` could read where the mask had kept anything from being stored.
 
-**Fix.** `check_shift` refuses a value that was declared under a mask, or under an `if` or a loop that differs by index. Without one, every index has a value, and the shift stands.
+**Fix.** Such a shift tests the mask at the index that it reads, and fails if that has no value (`unless_masked_out` in `front/check/arrays.cpp`).
 
-**Cost.** Such programs are refused, with the cure: declare the array before the block.
+**Cost.** That test. An index that has since left a loop by `break` counts as having no value. A first fix refused every such shift, and with it right programs that keep to the mask.
 
-**Test.** `tests/diagnostics/block_values.tsl`.
+**Test.** `tests/language/prefixes/shifted_value_under_a_mask.tsl`, and `shifted_value_is_*.tsl` in `tests/language/errors`.

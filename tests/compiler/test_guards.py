@@ -107,6 +107,8 @@ print sum[R where x > 5](if zero > 0 then max[R](x[x + 1]) else 1)""",
 [i in R where x > 5] y += if x[0] > 0 then sum[j in 0..9 div x[0]](x[j] * i) else 1
 [i in R] y += if x[0] > 0 then histogram(20000, 0, 1)[0..101](x)[i] else 1
 [R] y += if x[1] > 0 then sum[R](x div x[1]) else 1""",
+    "a test that only the mask keeps from failing": """[R where x < 0] y = if x[zero - 1] > 0 then sum[R](x[x]) else 1
+[R] y += if x < 0 and 5 div zero > 0 then sum[R](x div (x + 1)) else 1""",
     "reduction beyond its array beside nonzeros": SPARSE + "B = if zero > 0 then A * sum[0..101](x) else A\nprint sum(B)",
 }
 for own in OWN:
@@ -156,6 +158,29 @@ def test_an_identity_runs_where_it_is_wanted(means_the_same, by, error):
     means_the_same(PRELUDE + SCALED.format('assert by > 0, "must be positive"', "") + f"""
 [i in R where i == 77] y = scaled({by})[j in R](x[j] + i)
 print sum(y)""", error)
+
+
+def test_a_reduction_that_can_fail_still_skips_the_zeros_of_a_vast_matrix(tessel):
+    program = tessel.write(SCALED.format("assert by > 0", "") + """param by = 2
+region R = [0..10^6]
+var A: sparse [R, R] int
+var y: [R] int
+[i in R] A[i, 7 * i % 10^6] = 1
+[i in R] y = scaled(by)[j in R](A[i, j])
+[i in R] y += if by > 0 then scaled(by)[j in R](A[i, j]) else 1
+[i in R] y += if by < 0 then scaled(0)[j in R](A[i, j]) else 1
+print sum(y)""")
+    assert tessel("run", program, "-n", 2, prefix=["prlimit", "--cpu=100"]).stdout == "5000000\n"
+
+
+def test_a_reduction_that_can_fail_is_not_stored_inside_another(tessel):
+    text = """region R = [0..3000]
+var x: [R, 0..40] int
+var y: [R] int
+[i in R] y = max[j in R](scaled(2)[f in 0..40](x[i, f] - x[j, f]))
+print sum(y)"""
+    plain, asserting = (tessel("explain", tessel.write(SCALED.format(step, "") + text)).stdout for step in ("", "assert by > 0"))
+    assert asserting == plain
 
 
 DIVISION, ASSERTED = "division by zero", "must be positive"

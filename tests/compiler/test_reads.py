@@ -93,9 +93,18 @@ def test_a_range_that_cannot_be_counted_is_an_error(means_the_same, use):
     "(0..10) at int(high)", "int(high) of (0..10)", "(-5..10) at int(-high)", "int(-high) of (0..10)",
     "(0..int(high)) at 5", "1 of (0..int(high))", "[0..3, 0..10] at (1, 9223372036854775800)",
     "grow(5..int(high), 1)", "grow(int(-high)..-5, 1)", "grow(0..10 by 2^40, 2^30)",
+    "[int(high), 0..3]", "[min[i in 0..5 where i > high](i), 0..3]",
 ])
 def test_a_region_beyond_the_greatest_int_is_an_error(means_the_same, region):
-    means_the_same(f"param high = inf\nprint {region}", "the least or the greatest `int`")
+    means_the_same(f"param high = inf\nprint {region}", "the greatest `int`")
+
+
+@pytest.mark.parametrize("region, usual, vast", [
+    ("(0..10) at d", 5, 2**63 - 1), ("grow(0..10 by 2^40, d)", -1, 2**30), ("[d, 0..3]", 1, 2**63 - 1)])
+def test_a_build_for_usual_settings_does_not_spare_a_region_its_check(tessel, region, usual, vast):
+    program = tessel.write(f"param d = 0\nprint {region}")
+    tessel("run", program, "--set", f"d={usual}")
+    assert "the greatest `int`" in tessel("run", program, "--set", f"d={vast}", status=1).stderr
 
 
 def test_a_region_may_reach_the_greatest_int(tessel):
@@ -109,6 +118,14 @@ print size(grow(5..most - 1, 1)) - most, stride((0..10 by 4) by 2^62 + 1) == mos
 def test_shrinking_without_limit_leaves_nothing(tessel):
     program = tessel.write("param high = inf\nprint size(shrink(4..5, int(high))), size(shrink(-10..-4, int(high)))")
     assert tessel("run", program).stdout == "0 0\n"
+
+
+def test_shrinking_a_strided_range_does_not_wrap(tessel):
+    program = tessel.write("""var (most, none) = (int(inf) - 1, 0)
+print size(shrink(0..10 by 4, most)), size(shrink(0..10 by 2^62, 2)), size(shrink(5..10 by most, 1))
+print size(grow(5..10 by most, none)), size(shrink(0..10 by 4, none + 1)), size(shrink(0..13 by 4, 2)), size(grow(0..0 by 4, none + 1))""")
+    for options in (["--interpret"], []):
+        assert tessel("run", program, *options).stdout == "0 0 0\n1 1 0 2\n"
 
 
 @pytest.mark.parametrize("rows", ["0..n + 1 by 2", "5..5 + n"])

@@ -18,7 +18,8 @@ std::vector<Expr> values_of(const tree::Reduce& use) {
 class Finder {
  public:
   /// `space` has the indices that the outer reduction's sweep will have.
-  Finder(Builder& builder, const Space& space) : builder_(builder), space_(space) {}
+  Finder(Builder& builder, const Space& space, bool is_guarded)
+      : builder_(builder), space_(space), is_guarded_(is_guarded) {}
 
   /// Puts variables in place of the reductions. Returns false if something rules that out.
   bool take_from(Expr& expr, bool is_sure) {
@@ -61,7 +62,7 @@ class Finder {
     return use.form == tree::Reduce::Form::fold && std::ranges::all_of(space_.indices, is_used) &&
            std::ranges::none_of(values_of(use), has_reduce) && !names_array(use.domain.region) &&
            !written_out(builder_, expr, {space_}) && !finalize_needs_guard(builder_, use) &&
-           !states_need_guard(builder_, use);
+           !(is_guarded_ && states_need_guard(builder_, use));
   }
 
   bool may_read_outside(const Expr& expr, const Space& all) const {
@@ -74,6 +75,7 @@ class Finder {
 
   Builder& builder_;
   const Space& space_;
+  const bool is_guarded_;  // Some of its indices may want no inner reduction.
 };
 
 }  // namespace
@@ -94,7 +96,7 @@ std::optional<InnerReductions> find_inner_reductions(Builder& builder, const Exp
     space.indices.push_back(site.space.indices[d]);
     space.region.axes.push_back(site.space.region.axes[d]);
   }
-  Finder finder(builder, space);
+  Finder finder(builder, space, site.is_guarded() || !use.domain.mask.empty());
   for (Expr& mask : use.domain.mask)
     if (!finder.take_from(mask, false)) return std::nullopt;
   const bool is_mask_known_first = finder.found.all.empty();

@@ -28,8 +28,8 @@ ReducePattern::ReducePattern(Builder& builder, const Expr& expr, const Site& out
   }
   kept_ = indices_.size();
   indices_.insert(indices_.end(), reduce_.domain.indices.begin(), reduce_.domain.indices.end());
-  // The results are computed whatever the enclosing condition, so they must need no guard.
-  const bool is_guarded = kept_ > 0 && outer.is_guarded();
+  // All results are computed or none, so they must need no guard that differs by index.
+  const bool is_guarded = kept_ > 0 && !same(uniform_guard(builder, outer), outer.guard);
   may_stray_ = is_guarded && may_stray(builder, expr, outer.space);
   const bool guard_suits = std::ranges::all_of(outer.space.indices, [&](const VariableId& index) {
     return uses(expr, {&index, 1}) || !uses(outer.guard, {&index, 1});

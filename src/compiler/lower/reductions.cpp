@@ -370,7 +370,9 @@ Site with_fuller_guard(Builder& builder, const Expr& expr, const Site& site) {
   };
   if (!uses(expr, site.space.indices) && is_harmful(expr)) return knowing(site);
   if (constant_of(dear) == 1 || !reduction_may_fail(builder, expr)) return site;
-  return knowing(is_harmful(dear) ? site : Site{builder.space_of_one(), both(uniform, dear)});
+  // A condition that differs by index may be what keeps a dear one from failing.
+  if (is_harmful(dear) || uses(site.guard, site.space.indices)) return knowing(site);
+  return knowing({builder.space_of_one(), both(uniform, dear)});
 }
 
 /// A reduction's bounds and parameters are computed once, before any guard is. So those that need

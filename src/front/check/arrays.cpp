@@ -39,6 +39,27 @@ bool is_reshaped(const Syntax& read) {
   return read.kind != Kind::name;
 }
 
+/// The expression at another index of its domain.
+Expr at_index(Expr expr, const tree::Domain& domain, const std::vector<Expr>& index) {
+  for (std::size_t d = 0; d < index.size(); ++d)
+    if (expr.op == Op::variable && expr.id == domain.indices[d].value) return index[d];
+  for_each_child(expr, [&](Expr& part) { part = at_index(std::move(part), domain, index); });
+  return expr;
+}
+
+/// Reads another index's value of a block, and fails if the mask has given it none.
+Expr unless_masked_out(Context& context, Expr element) {
+  const ArrayId array(element.id);
+  const tree::Domain& block = *context.arrays[array].masked_block;
+  const Expr has_value = at_index(block.mask[0], block, element.operands);
+  spend(context, node_count(has_value), element.span);
+  Expr check = make(Op::nonzero, Type::integer(), {select(has_value, integer(1), integer(0))});
+  check.message = fmt::format("`{}` has no value where this reads it: a mask left that index out",
+                              context.program.arrays[array].name);
+  return builtin(Builtin::after, element.type,
+                 {with_span(std::move(check), element.span), element});
+}
+
 BorderRule border_like(Context& context, const Syntax& model, const Type& element) {
   const ArrayView array = as_array(context, check_entity(context, model), model.span);
   BorderRule border = border_of(context, array.id, model.span);
@@ -187,12 +208,6 @@ Expr check_shift(Context& context, const Syntax& written) {
   const bool again = earlier && earlier->op == Op::element && !is_reshaped(shifted);
   const ArrayView array =
       again ? ArrayView{ArrayId(earlier->id)} : as_array(context, entity, shifted.span);
-  if (context.arrays[array.id].has_holes)
-    throw Mistake("not-an-array", shifted.span,
-                  "{} is declared under a mask, so other indices may have no value of it",
-                  quote(context, shifted.span))
-        .see(context.program.arrays[array.id].span, "declared here")
-        .help("declare it as an array before the block");
   // In a domain that is still open, the array gives the direction its index.
   if (!again && !context.domains.empty() && !context.domains.back().region)
     implicit_subscripts(context, array, shifted.span);
@@ -202,7 +217,9 @@ Expr check_shift(Context& context, const Syntax& written) {
       again ? earlier->operands : implicit_subscripts(context, array, shifted.span, distances);
   for (std::size_t d = 0; d < subscripts.size(); ++d)
     subscripts[d] = on_integers(Op::add, std::move(subscripts[d]), std::move(distances[d]));
-  return read_view(context, array, std::move(subscripts), written.span);
+  Expr element = read_view(context, array, std::move(subscripts), written.span);
+  return context.arrays[array.id].masked_block ? unless_masked_out(context, std::move(element))
+                                               : element;
 }
 
 ArrayView as_array(const Context& context, const Entity& entity, Span span) {

@@ -93,7 +93,7 @@ struct ArrayFacts {
   BorderRule border;
   Access access = Access::writable;
   bool is_argument = false;  // Then only the call knows whether it was declared `sparse`.
-  bool has_holes = false;    // It holds a block's value, which a mask gives only some indices.
+  std::optional<tree::Domain> masked_block;  // If it holds such a block's value: who has one.
 };
 
 /// A read of an array without subscripts, as a reduction around it sees it.

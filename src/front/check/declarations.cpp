@@ -34,7 +34,8 @@ void name_array(Context& context, const syntax::Name& name, ArrayId array, Kind 
 
 /// Names a block's value, which is the `element` of a hidden array.
 void name_element(Context& context, const syntax::Name& name, Expr element) {
-  context.arrays[ArrayId(element.id)].has_holes = !context.domains.back().mask.empty();
+  if (const Domain& domain = context.domains.back(); !domain.mask.empty())
+    context.arrays[ArrayId(element.id)].masked_block = to_tree(domain);
   declare(context, name, std::move(element), Role::per_element);
 }
 

@@ -76,14 +76,30 @@ bool check_uniform_loop(Context& context, const syntax::Loop& written, Span span
   return !facts.diverges;
 }
 
-/// A loop that ends only by what its stores do would never end under a mask that holds nowhere.
+/// Whether it also does what an empty region would not keep from happening.
+bool does_more_than_store(const tree::Stmt& loop, const Domain& domain) {
+  bool found = false;
+  for_each_statement(loop, [&](const tree::Stmt& statement) {
+    const auto* store = std::get_if<tree::Parallel>(&statement.node);
+    found |= store ? store->domain.indices != domain.indices
+                   : std::holds_alternative<tree::Call>(statement.node) ||
+                         std::holds_alternative<tree::Return>(statement.node) ||
+                         std::holds_alternative<tree::Read>(statement.node);
+  });
+  return found;
+}
+
+/// A loop that ends only by what its stores do would never end if no index made them.
 void skip_last_loop_if_no_index_is_left(Context& context, Span span) {
   const auto* loop = std::get_if<tree::Loop>(&context.out->back().node);
-  if (!loop || loop->counter || context.domains.empty() || context.domains.back().mask.empty())
-    return;
+  if (!loop || (loop->counter && !loop->condition) || context.domains.empty()) return;
+  const Domain& domain = context.domains.back();
+  if (domain.mask.empty() && does_more_than_store(context.out->back(), domain)) return;
   tree::Block last{std::move(context.out->back())};
   context.out->pop_back();
-  Expr anywhere = fold_with_library(context, "any", context.domains.back(), {boolean(true)}, span);
+  Expr anywhere = domain.mask.empty()
+                      ? compare(Op::not_equal, volume(domain.region->box), integer(0))
+                      : fold_with_library(context, "any", domain, {boolean(true)}, span);
   emit(context, tree::If{std::move(anywhere), std::move(last)}, span);
 }
 

@@ -124,9 +124,16 @@ Expr grown(const Context& context, const Expr& along, const Expr& count) {
   auto index_at = [&](Expr position) {
     return builtin(Builtin::range_index, Type::integer(), list(along, std::move(position)));
   };
-  const Expr all = range(index_at(on_integers(Op::subtract, integer(0), count)),
-                         index_at(on_integers(Op::add, volume(along), count)));
-  return builtin(Builtin::range_by, Type::region(1), {all, measure(Builtin::range_stride, along)});
+  const Expr size = volume(along), lost = on_integers(Op::subtract, integer(0), count);
+  const Expr last = index_at(on_integers(Op::add, size, on_integers(Op::add, count, integer(-1))));
+  const Expr left =
+      on_integers(Op::add, size, builtin(Builtin::min, Type::integer(), {count, integer(0)}));
+  Expr end = on_integers(Op::add, last, integer(1));
+  // Bounds that have crossed may also have wrapped.
+  if (integer_literal(count).value_or(0) <= 0)
+    end = select(compare(Op::less, lost, left), std::move(end), index_at(lost));
+  return builtin(Builtin::range_by, Type::region(1),
+                 {range(index_at(lost), std::move(end)), measure(Builtin::range_stride, along)});
 }
 
 /// Bounds must not wrap. A vast width is an error, and one that shrinks just leaves nothing.

@@ -59,16 +59,30 @@ Expr checked_step(Expr step, Span span) {
                 span);
 }
 
+/// Whether an integer is evidently far from the ends of `int`.
+bool is_moderate(Context& context, const Expr& value) {
+  constexpr std::int64_t kVast = std::int64_t{1} << 61;
+  const auto known = launch_constant(context, value);
+  if (!known) return bounds_of(context, value).has_value();
+  if (-kVast < *known && *known < kVast) return true;
+  fix_settings(context);  // A build for other settings lacks the check.
+  return false;
+}
+
 /// Whether the bounds of a range stay far from the ends of `int`, if they move by `distance`.
-bool evidently_has_room(const Context& context, const Expr& range, const Expr& distance) {
-  const auto is_moderate = [&](const Expr& value) {
-    constexpr std::int64_t kVast = std::int64_t{1} << 61;
-    const auto known = launch_constant(context, value);
-    return known ? -kVast < *known && *known < kVast : bounds_of(context, value).has_value();
-  };
+bool evidently_has_room(Context& context, const Expr& range, const Expr& distance) {
   const Expr origin = origin_of_range(context, range);
-  return origin.op == Op::range && std::ranges::all_of(origin.operands, is_moderate) &&
-         is_moderate(distance);
+  return origin.op == Op::range && is_moderate(context, origin.operands[0]) &&
+         is_moderate(context, origin.operands[1]) && is_moderate(context, distance);
+}
+
+/// No range can hold the greatest `int`, which is what a `min` of nothing gives.
+Expr checked_slice_index(Context& context, Expr index, Span span) {
+  const bool is_counter =
+      index.op == Op::variable && context.variables[VariableId(index.id)].origin == Origin::counter;
+  if (is_counter || index.op == Op::subtract || is_moderate(context, index)) return index;
+  return within(std::move(index), integer(INT64_MIN), integer(INT64_MAX),
+                "the greatest `int` cannot be an index of a region", span);
 }
 
 /// How far the bounds of a range may move: down by `below`, and up by less than `above`.
@@ -97,7 +111,8 @@ Expr checked_distance(Context& context, const Expr& range, Expr distance, Span s
 }  // namespace
 
 Expr checked_growth(Context& context, const Expr& range, Expr width, Span span) {
-  if (launch_constant(context, width).value_or(1) <= 0 || evidently_has_room(context, range, width))
+  if (written_constant(context, width).value_or(1) <= 0 ||
+      evidently_has_room(context, range, width))
     return width;
   spend(context, 3 * node_count(range), span);
   const Room room(range);
@@ -163,7 +178,8 @@ Region check_extent(Context& context, const Syntax& bracket) {
 Region region_or_slice(Context& context, Entity entity, Span span) {
   if (!std::holds_alternative<Expr>(entity)) return as_region(context, std::move(entity), span);
   std::vector<Expr> ranges;
-  for (const Expr& index : to_integers(context, std::get<Expr>(std::move(entity)), "an index")) {
+  for (Expr& index : to_integers(context, std::get<Expr>(std::move(entity)), "an index")) {
+    index = checked_slice_index(context, std::move(index), span);
     spend(context, node_count(index), span);
     ranges.push_back(range(index, on_integers(Op::add, index, integer(1))));
   }
