@@ -730,7 +730,7 @@ def test_no_sign_is_put_up_before_the_keys_that_name_it_are_synced(machines):
 
 @pytest.mark.parametrize("is_overwritten", [True, False], ids=["overwritten", "added to"])
 def test_a_job_answers_for_its_dataset_in_pieces_and_not_for_the_whole_file(machines, is_overwritten):
-    machines.write('var u: [0..200000] f64 = 1\nwrite u to "u.h5"\niterate k in 0..60 { u += held(k) }')
+    machines.write('var u: [0..200000] f64 = 1\nwrite u to "u.h5"\nvar v: [0..4] f64\niterate k in 0..60 { v += held(k) }\nprint sum(v)')
     machines.pace.hold(55)
     machines.submit("--pieces")
     machines.join("ab")

@@ -334,3 +334,11 @@ def test_a_source_that_the_disk_fails_to_read_is_not_taken_for_missing(tessel, t
     for first in range(1, 9):
         result = tessel("run", program, env={"LD_PRELOAD": str(tmp_path / "flaky.so"), "FIRST_TO_FAIL": str(first)}, status=None)
         assert (result.returncode, result.stdout) in [(75, ""), (0, f"{ARRAY.sum():.0f}\n")]
+
+
+def test_a_job_may_write_one_dataset_by_two_names(tessel, tmp_path):
+    with h5py.File(tmp_path / "u.h5", "w") as file:
+        file.create_group("run7")
+        file["latest"] = h5py.SoftLink("/run7")
+    program = tessel.write('var u: [0..4] f64\nwrite u to "u.h5:run7/u"\nwrite u to "u.h5:first/u"\niterate k in 0..9 { u += 1 }\nwrite u to "u.h5:latest/u"')
+    tessel("run", program, "-n", 2, "--simulate-machines", 2, "--job", "job")

@@ -271,3 +271,12 @@ def test_a_machine_that_wakes_after_the_end_leaves_no_draft_among_the_pieces(mac
     os.killpg(sleeper["pid"], signal.SIGCONT)
     machines.finish()
     assert not list(machines.data.rglob(".*.partial-*"))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/dataset_copied_out_of_its_pieces_file_is_nan.md")
+def test_a_dataset_that_is_copied_into_a_file_beside_gives_its_values_or_an_error(tessel, tmp_path):
+    tessel("run", tessel.write("var t: [0..200000] f64 = 7\noutput t"), "-n", 2, "--pieces")
+    with h5py.File(tmp_path / "t.h5") as file, h5py.File(tmp_path / "all.h5", "w") as other:
+        file.copy("t", other)
+    with h5py.File(tmp_path / "all.h5") as other, contextlib.suppress(OSError):
+        assert (other["t"][()] == 7).all()

@@ -25,6 +25,9 @@ std::vector<std::string> pieces_named_in(const std::vector<std::string>& files);
 /// its values (hdf5_pieces.h), and needs no piece to be here.
 std::uint64_t hash_of_sources(const Location& location);
 
+/// Those of `names` that are this dataset's too, through links among the groups.
+std::vector<std::string> aliases_among(const Location& location, std::vector<std::string> names);
+
 /// Gives the file `draft`, which is empty or a copy of the output, a dataset of zeros for the
 /// array. Returns the offset at which its packed elements lie, in row-major order. So the serial
 /// library is enough for any number of processes to write at once. With `pieces`, the dataset is a

@@ -217,4 +217,19 @@ std::uint64_t hash_sources(const Location& location) {
   return hash_text(encoding::encode(source_datasets_of(creation)));
 }
 
+std::vector<std::string> list_aliases(const Location& location, std::vector<std::string> names) {
+  const Hdf5Id file = open_file(location.path);
+  const auto place_of = [&](const std::string& name) -> std::optional<std::pair<long, haddr_t>> {
+    Sandbox::note_progress();
+    const std::optional<Hdf5Id> dataset = find_dataset(file, name);
+    if (!dataset) return std::nullopt;
+    H5O_info_t object;
+    hdf5_check(hdf5().H5Oget_info2(*dataset, &object, H5O_INFO_BASIC), "a sound dataset");
+    return std::pair(object.fileno, object.addr);
+  };
+  const auto place = place_of(location.dataset);
+  std::erase_if(names, [&](const std::string& name) { return !place || place_of(name) != place; });
+  return names;
+}
+
 }  // namespace tessel::files

@@ -35,9 +35,10 @@ class Hdf5Dataset {
   bool unpacks_ = false;
 };
 
-/// As `files_linked_by`, `pieces_named_in` and `hash_of_sources` in hdf5.h.
+/// As `files_linked_by`, `pieces_named_in`, `hash_of_sources` and `aliases_among` in hdf5.h.
 std::vector<std::string> list_links(const Location& location);
 std::vector<std::string> list_sources(const std::vector<std::string>& files);
 std::uint64_t hash_sources(const Location& location);
+std::vector<std::string> list_aliases(const Location& location, std::vector<std::string> names);
 
 }  // namespace tessel::files

@@ -49,6 +49,13 @@ struct HashSources {
   TESSEL_FIELDS(location)
 };
 
+/// Gives the names of `aliases_among`.
+struct ListAliases {
+  Location location;
+  std::vector<std::string> names;
+  TESSEL_FIELDS(location, names)
+};
+
 /// Gives the optional offset of `start_hdf5`, or with `values` does `finish_hdf5`.
 struct PlaceDataset {
   std::string draft, name;
@@ -61,7 +68,7 @@ struct PlaceDataset {
 };
 
 using Hdf5Request =
-    std::variant<OpenDataset, Box, ListLinks, ListPieces, HashSources, PlaceDataset>;
+    std::variant<OpenDataset, Box, ListLinks, ListPieces, HashSources, ListAliases, PlaceDataset>;
 
 class Hdf5Process {
  public:

@@ -26,6 +26,9 @@ class Server {
   std::string operator()(const HashSources& hash) {
     return encoding::encode(hash_sources(hash.location));
   }
+  std::string operator()(const ListAliases& list) {
+    return encoding::encode(list_aliases(list.location, list.names));
+  }
   std::string operator()(const PlaceDataset& place) {
     return encoding::encode(place_dataset(place));
   }

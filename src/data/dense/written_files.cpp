@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <ranges>
 
 #include "base/errors.h"
 #include "base/files/fences.h"
@@ -228,11 +229,18 @@ void WrittenFiles::note_contents(File& file, const std::string& dataset, bool is
     const std::string whole = fence_ ? files::Originals::find_version(file.path, file.version.name)
                                      : private_path(write_.path);
     part.hash = files::hash_now({.path = whole, .dataset = dataset, .is_in_pieces = is_in_pieces});
-    if (part.hash != 0)
-      file.contents[part.dataset] = part;
-    else
-      file.contents.erase(part.dataset);
-    host_.wrote(part);
+    const auto earlier = file.contents | std::views::keys;
+    std::vector<std::string> names =
+        files::aliases_among({whole, part.dataset}, {earlier.begin(), earlier.end()});
+    names.push_back(part.dataset);
+    for (const std::string& name : names) {
+      part.dataset = name;
+      if (part.hash != 0)
+        file.contents[name] = part;
+      else
+        file.contents.erase(name);
+      host_.wrote(part);
+    }
   }
   if (part.hash == 0 || write_.is_input || file.contents.contains("")) {
     // The rest of an HDF5 file may be from its first write.
