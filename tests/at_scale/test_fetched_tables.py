@@ -4,6 +4,7 @@ One process has nothing to fetch, so it runs on whole copies, and shows what the
 """
 
 import signal
+import subprocess
 
 import pytest
 
@@ -68,6 +69,43 @@ def test_only_what_is_read_travels(tessel, step):
     printed = tessel(*command, "-n", 4, "--threads", 2, "--events", "events").stdout
     assert events_in(tessel.directory / "events", "finished")[-1]["max_received_bytes"] < VECTOR / 2
     assert printed == tessel(*command, "-n", 1).stdout
+
+
+def test_a_loop_that_calls_c_fetches_and_gives_it_only_true_values(tessel):
+    source = tessel.directory / "inverse.c"
+    source.write_text("#include <stdlib.h>\ndouble inverse(double x) { if (x == 0) abort(); return 1 / x; }\n")
+    library = source.with_suffix(".so")
+    subprocess.run(["gcc", "-shared", "-fPIC", source, "-o", library], check=True)
+    step = "[i in R] { var s = 0.0; for e in start[i]..start[i + 1] { s += inverse(x[column[e]]) }; y = s }"
+    text = f'extern fn inverse(x: f64) -> f64 from "{library}"' + ROWS.replace("STEP", step)
+    command = ["run", tessel.write(text), "--tiles", 4]
+    printed = tessel(*command, "-n", 4, "--events", "events").stdout
+    assert events_in(tessel.directory / "events", "finished")[-1]["max_received_bytes"] < VECTOR / 2
+    assert printed == tessel(*command, "-n", 1).stdout
+
+
+def test_large_results_are_not_stored_to_spare_a_small_copy(tessel):
+    program = tessel.write("""
+        region R = [0..100_000]
+        var x: [R] f64 = 1
+        fn spectrum(i: int) -> f64[1000] {
+          var s: f64[1000]
+          for k in 0..2 { s[(i + k) % 1000] += x[(7 * i + k) % 100_000] }
+          return s
+        }
+        print sum[i in R](spectrum(i))[3]""")
+    assert tessel("run", program, "-n", 2, "--events", "events").stdout == "200\n"
+    # The results would take 800 MB, and a round of their own.
+    assert events_in(tessel.directory / "events", "finished")[-1]["rounds"] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/some_loops_still_ship_whole_arrays.md")
+@pytest.mark.parametrize("step", [
+    "[i in R] { var j = i; for hop in 0..(if i == 0 then 300 else 1) { j = (column[3 * j + 1] + 50021) % n }; y = 1 + j }",
+    "[i in R] { var s = 0.0; for e in 0..40 + i % 2 { s += x[(i + e) % n] }; y = s }"], ids=["long chain", "many reads"])
+def test_no_loop_that_needs_little_takes_a_whole_copy(tessel, step):
+    tessel("run", program(tessel, step), "-n", 4, "--events", "events")
+    assert events_in(tessel.directory / "events", "finished")[-1]["max_received_bytes"] < VECTOR / 2
 
 
 def test_a_long_chain_of_reads_ends_on_whole_copies(tessel):

@@ -62,6 +62,18 @@ def test_a_vast_reduction_does_not_join_a_narrow_one_unasked(run):
         """, "-n", 2)[0] == "false"
 
 
+@pytest.mark.parametrize("narrow", ["max[nonzero(A)](A)", "max(A)", "max[i in R, j in R where abs(i - j) <= 1](cos(A[i, j] + i))"])
+@pytest.mark.parametrize("vast", ["sum[i in R, j in R](cos(A[i, j] + i - j))", "sum[i in R, j in R](w[j] * cos(A[i, j] + i))"])
+def test_a_pass_over_the_zeros_of_a_vast_array_is_not_made_unasked(run, narrow, vast):
+    assert run(f"""
+        region R = [0..500_000]
+        var A: sparse [R, R] f64
+        var w: sparse [R] f64
+        [i in R] A[i, 7 * i % 500_000] = 1 + i % 3
+        w = 1
+        print {narrow} > 5 and {vast} > 0""", "-n", 2)[0] == "false"
+
+
 def test_large_histograms_share_a_round(run):
     assert run("""
         param n = 400000
@@ -128,6 +140,30 @@ def test_keyed_reductions_with_large_states_share_a_round(run):
     printed, finished = run(MIXED.replace("STEP", step), "-n", 4)
     assert finished["rounds"] <= 45
     assert printed == run(MIXED.replace("STEP", step), "-n", 1, "--tiles", 4, "--no-fusion")[0]
+
+
+def by_station(*reductions, over):
+    return "total += sum[0..200](" + " + ".join(one.replace("...", f"[{over} per station](e)") for one in reductions) + ")"
+
+
+@pytest.mark.parametrize("step", [
+    by_station("sum...", "norm...", "max_abs...", over="nonzero(observed)"),
+    "total += sum[j in Cells](" + " + ".join(f"histogram(100, 0, {top})[i in 0..200](A[i, j])[0]" for top in (5, 10, 15)) + ")"],
+    ids=["by key", "by column"])
+def test_keyed_reductions_over_nonzeros_share_a_round(run, step):
+    text = MIXED.replace("STEP", step)
+    printed, finished = run(text, "-n", 4)
+    assert finished["rounds"] <= 45
+    assert printed == run(text, "-n", 1, "--tiles", 4, "--no-fusion")[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/some_neighbouring_reductions_take_a_round_each.md")
+@pytest.mark.parametrize("step, rounds", [
+    (by_station(*(f"top_k({k})...[0].value" for k in (2, 3, 4)), over="Cells"), 2),
+    ("if " + " or ".join(f"histogram(700, 0, {top})[nonzero(observed)](e)[0] < 0" for top in (5, 10, 15)) + " { break }", 1)],
+    ids=["keyed top_k", "listed test"])
+def test_all_neighbouring_reductions_share_a_round(run, step, rounds):
+    assert run(MIXED.replace("STEP", step), "-n", 4)[1]["rounds"] <= 20 * rounds + 5
 
 
 # Partial results are combined locally, and never land on one process.

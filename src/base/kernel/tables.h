@@ -60,6 +60,16 @@ inline bool has_run_out(Attempt<Outer>& k) {
   return k.must_stop();
 }
 
+/// Whether every value so far is a true one, so that C may be given it.
+template <class Checker>
+inline bool may_call_out(Checker& k) {
+  return !k.must_stop();
+}
+template <class Outer>
+inline bool may_call_out(Attempt<Outer>& k) {
+  return !k.has_missed && !k.must_stop();
+}
+
 template <class Outer, class T>
 inline T fetch(Attempt<Outer>& k, Table<T> table, int64_t distance) {
   if (k.is_lost) return T{};

@@ -200,7 +200,7 @@ std::string Writer::extern_caller(const Expr& call) {
   }
   define(
       fmt::format("template <class K> static inline {} {}(K& k{}) {{\n"
-                  "if (k.must_stop()) return {{}};\n{}}}\n",
+                  "if (!tk::may_call_out(k)) return {{}};\n{}}}\n",
                   type(call.type), name, head, body));
   return name;
 }

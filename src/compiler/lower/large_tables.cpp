@@ -7,7 +7,6 @@
 
 #include "base/thresholds.h"
 #include "compiler/ir/affine.h"
-#include "compiler/ir/effects.h"
 #include "compiler/ir/walk.h"
 #include "compiler/lower/values.h"
 
@@ -28,6 +27,7 @@ class LargeTables {
         if (!can_fetch(part)) return;
         for (const Expr& operand : part.operands)
           if (is_shared_table(operand)) arrays_.insert(array_of(operand));
+        result_bytes_ += size_of(part.type);
       });
   }
 
@@ -71,17 +71,23 @@ class LargeTables {
   /// A bool: whether the tables are small, or smaller than a tile's share of the calls' results.
   Expr copies_will_do() const {
     const Expr tiles = builtin(Builtin::tile_count, Type::integer(), {});
-    Expr elements = as_real(integer(0));
-    for (const ArrayId array : arrays_)
-      elements = apply(Op::add, elements.type,
-                       {elements, times_size(builder_, integer(1), program_.arrays[array].region)});
+    Expr elements = as_real(integer(0)), bytes = elements;
+    for (const ArrayId id : arrays_) {
+      const Array& array = program_.arrays[id];
+      const auto add_to = [&](Expr& total, std::int64_t each) {
+        total =
+            apply(Op::add, total.type, {total, times_size(builder_, integer(each), array.region)});
+      };
+      add_to(elements, 1);
+      add_to(bytes, size_of(array.info.element));
+    }
     const auto is_at_most = [](const Expr& left, const Expr& right) {
       return apply(Op::less_equal, Type::boolean(), {left, right});
     };
-    const Expr all_copies = apply(Op::multiply, elements.type, {elements, as_real(tiles)});
+    const Expr all_copies = apply(Op::multiply, bytes.type, {bytes, as_real(tiles)});
     return either(
         either(equal(tiles, integer(1)), is_at_most(elements, as_real(integer(most_copied())))),
-        is_at_most(all_copies, times_size(builder_, integer(1), space_.region)));
+        is_at_most(all_copies, times_size(builder_, integer(result_bytes_), space_.region)));
   }
 
   /// Whether it is a table of which several tiles would each hold the same elements.
@@ -99,11 +105,9 @@ class LargeTables {
             constant_of(program_.arrays[array_of(operand)].border) == int(Border::none));
   }
 
-  /// C functions may not be called on values that stand in for those still to be fetched.
   bool can_fetch(const Expr& call) const {
     return call.op == Op::call &&
-           std::ranges::any_of(call.operands, [&](const Expr& e) { return is_shared_table(e); }) &&
-           !EffectAnalysis(program_).of(call).calls_extern;
+           std::ranges::any_of(call.operands, [&](const Expr& e) { return is_shared_table(e); });
   }
 
   void replace(Expr& expr, const Expr& guard) {
@@ -177,6 +181,7 @@ class LargeTables {
   const Sweep& sweep_;
   const Space space_;
   std::set<ArrayId> arrays_;
+  std::int64_t result_bytes_ = 0;              // Of all the calls at one index.
   std::vector<std::pair<Expr, Expr>> stored_;  // Equal calls share an array of results.
 };
 

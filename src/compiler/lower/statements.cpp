@@ -45,6 +45,7 @@ Program StatementLowering::run() && {
   for (Array& array : program.arrays) array.info.is_operator = false;
   for (const Product& product : program.products)
     program.arrays[product.info.matrix].info.is_operator = true;
+  for (const ArrayId id : builder_.may_be_sparse) program.arrays[id].may_be_sparse = true;
   return std::move(program);
 }
 

@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "compiler/ir/effects.h"
+#include "compiler/ir/expressions.h"
 #include "compiler/ir/walk.h"
 #include "compiler/passes/passes.h"
 
@@ -27,7 +28,7 @@ class Hoister {
     for (std::size_t at = block.size(); at-- > 0;) {
       If* const test = block[at].as<If>();
       if (!test || test->asks != If::Asks::the_program) continue;
-      const Sweep* const companion = reduction_before(std::span(block).first(at));
+      const Statement* const companion = reduction_before(std::span(block).first(at));
       if (!companion) continue;
 
       Block moved;
@@ -83,30 +84,57 @@ class Hoister {
   }
 
   /// The last one, if only the computing of a condition lies after it.
-  const Sweep* reduction_before(std::span<const Statement> statements) const {
+  const Statement* reduction_before(std::span<const Statement> statements) const {
     for (const Statement& statement : statements | std::views::reverse) {
-      if (const Sweep* sweep = plain_reduction(statement)) return sweep;
+      if (plain_reduction(statement)) return &statement;
       if (!only_computes(statement)) break;
     }
     return nullptr;
   }
 
+  bool is_over(const Region& region, ArrayId array) const {
+    return program_.arrays[array].region.axes == region.axes;
+  }
+
+  /// Whether it takes no longer than its companion, or than a pass over memory. The region of a
+  /// sparse array may be vast, and the companion have visited little of it.
+  bool is_affordable(const Statement& statement, const Statement& companion) {
+    const std::set<ArrayId> arrays = effects_.of(statement).arrays.read;
+    // If such a test fails, some array over the region is dense.
+    if (const auto* test = statement.as<TestPattern>())
+      return std::ranges::all_of(arrays, [&](ArrayId id) { return is_over(test->region, id); });
+    const Sweep* const sweep = plain_reduction(statement);
+    if (!sweep || asks_for_a_list(statement)) return true;
+    const auto is_dense = [&](ArrayId id) {
+      return is_over(sweep->region, id) && !program_.arrays[id].may_be_sparse;
+    };
+    const std::optional<Expr>&own = sweep->tasks[0].mask,
+          &other = plain_reduction(companion)->tasks[0].mask;
+    return std::ranges::any_of(arrays, is_dense) ||
+           (companion.as<Sweep>() && (!other || (own && same(*own, *other))));
+  }
+
+  static bool asks_for_a_list(const Statement& statement) {
+    return statement.as<If>() && statement.as<If>()->asks == If::Asks::if_listable;
+  }
+
   /// Whether it sets only names of its own, and does no harm where the program would not run it.
-  bool may_run_unasked(const Statement& statement, const Sweep& companion) {
+  bool may_run_unasked(const Statement& statement, const Statement& companion) {
     const auto* scalar = statement.as<Scalar>();
     const Sweep* const sweep = plain_reduction(statement);
-    const bool is_of_its_kind = scalar  ? std::holds_alternative<tree::Declare>(scalar->code.node)
-                                : sweep ? same_placement(program_, *sweep, companion)
-                                        : statement.as<Round>() || statement.as<TestPattern>();
+    const bool is_of_its_kind = scalar ? std::holds_alternative<tree::Declare>(scalar->code.node)
+                                : sweep
+                                    ? same_placement(program_, *sweep, *plain_reduction(companion))
+                                    : statement.as<Round>() || statement.as<TestPattern>();
     if (!is_of_its_kind) return false;
     const Effects effects = effects_.of(statement);
     // Without an array, the region may be vast, and only the companion's mask make that cheap.
     return !effects.needs_guard() && !effects.trusts_sizes && !effects.settles &&
-           effects.arrays.written.empty();
+           effects.arrays.written.empty() && is_affordable(statement, companion);
   }
 
   /// Moves the statements from `first` on, up to the last round that leaves no reduction under way.
-  void take_reductions(Block& block, std::size_t first, const Sweep& companion, Block& moved) {
+  void take_reductions(Block& block, std::size_t first, const Statement& companion, Block& moved) {
     std::size_t end = first;
     std::ptrdiff_t under_way = 0;
     for (std::size_t at = first; at < block.size() && may_run_unasked(block[at], companion); ++at) {

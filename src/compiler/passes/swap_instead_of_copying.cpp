@@ -1,4 +1,6 @@
 // Replaces a sweep that only copies a dying array by a Swap, or by nothing.
+#include <algorithm>
+
 #include "compiler/ir/affine.h"
 #include "compiler/ir/effects.h"
 #include "compiler/ir/expressions.h"
@@ -25,6 +27,30 @@ bool retarget(Program& program, std::span<const Statement> before, const Swap& s
   return true;
 }
 
+/// Each version of a keyed reduction fills an array of its own, and ends by handing that over. If
+/// it fills the common one instead, its round can leave the branch (branch_rounds.h).
+void deliver_to_common_result(Program& program, Block& version) {
+  const Swap* const swap = version.empty() ? nullptr : version.back().as<Swap>();
+  if (!swap || !program.arrays[swap->first].info.is_temporary) return;
+  const auto declaration = std::ranges::find_if(version, [&](const Statement& statement) {
+    return statement.as<Declare>() && statement.as<Declare>()->array == swap->second;
+  });
+  if (declaration == version.end()) return;
+  const Statement work{Scope{.body = {declaration + 1, version.end() - 1}}};
+  const Effects effects = EffectAnalysis(program).of(work);
+  if (effects.arrays.has(swap->first)) return;
+
+  std::vector<Reduction*> filling;
+  for (const ReductionId id : effects.states.written)
+    if (Reduction& use = program.reductions[id];
+        use.form == Reduction::Form::keyed && use.target == swap->second)
+      filling.push_back(&use);
+  for (Reduction* use : filling) use->target = swap->first;
+  if (!filling.empty() && !EffectAnalysis(program).of(work).arrays.has(swap->second))
+    return version.pop_back();
+  for (Reduction* use : filling) use->target = swap->second;
+}
+
 }  // namespace
 
 void swap_instead_of_copying(Program& program) {
@@ -48,6 +74,9 @@ void swap_instead_of_copying(Program& program) {
       if (const auto* swap = block[i].as<Swap>();
           swap && retarget(program, std::span(block).first(i), *swap))
         block.erase(block.begin() + i);
+    for (Statement& statement : block)
+      if (auto* choice = statement.as<If>(); choice && choice->asks == If::Asks::if_listable)
+        for (Block* version : blocks_of(statement)) deliver_to_common_result(program, *version);
   });
 }
 
