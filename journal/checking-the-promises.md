@@ -6,6 +6,43 @@ commands. Its checks came from the documents. The code was read later, only to a
 
 ## The latest result
 
+Someone else who wrote none of Tessel repeated the check against [the frozen list](../tests/promises/PROMISES.md), on fresh seeds and at a load of 100 to 600. `pc` is the reviewers' harness (seeds from 2000000), and `tp` is ours (from 3000000).
+*Harsher* is `pc` with faults that it never draws: the submitter's disk rolled back, emptied or failing, new addresses, swapped, cloned and rotten disks, garbled packets, one process frozen, a keeper killed during a stop, and finished jobs run again.
+
+| Runs (of those, struck) | `pc` | `tp` | Harsher | 1,000 processes | Reproducers that pass | Findings |
+|---|---|---|---|---|---|---|
+| `cb75c4c` | 560 (559) | 202 (190) | 300 (300) | 2 (2) | 228 of 238 | 32 to 36 |
+| `208229d3` with the fixes of 32 to 36 | 303 (303) | 84 (80) | 108 (108) | none | not run | 37 to 39 |
+| `620b054` | none | none | 76 (76), all aimed at 37 | none | **238 of 238** | none |
+| **`ded36d5c`** | **646 (646)** | **89 (83)** | none | **1 (1)** | not run | none new |
+
+On `ded36d5c` there were 3,316 faults, and no run had a wrong byte or line, or lost an announced save. In two `amnesia` runs, one there and one on `cb75c4c`, the job went back 60 and 96 iterations,
+past [a save that nobody was told of](bugs/unheard_save_is_forgotten.md). One run (2200139) rightly paused for consent, since two of its three voters' disks were emptied within 3 s.
+
+| | Finding | Seeds | Now |
+|---|---|---|---|
+| 32 | A stop that lingered ended the next run, if the stopped one had no keeper | by reading | [Fixed](bugs/lingering_stop_ends_the_next_run.md) |
+| 33 | **Status 0 with old or missing outputs**, if the job's directory was shared and the submitter's own disk, which had the outputs, came back old or empty | 2110200, 2110201 | [Fixed](bugs/old_submitter_disk_loses_an_output.md) |
+| 34 | A log that had been made again was not synced; a power cut in a rerun left a sign | 2100013; 2100005, 2100108 | Fixed: [the log](bugs/mended_log_is_not_synced.md), [the sign](bugs/rerun_leaves_a_sign.md) |
+| 35 | **A job paused for ever** if its directory was put back to before it was run from the start again | 2110100, 2110102 | [Fixed](bugs/old_directory_misses_a_restart.md) |
+| 36 | A submitter that lost power and got another address could not find its job | 2121006 and 7 more | [Fixed](bugs/heard_addresses_are_not_synced.md) |
+| 37 | **`tessel stop` said "stopped", and the job ran to its end**, because the keeper died. The fix of 32 had made that likelier | `pc` 2200099, 2200216 | [Fixed](bugs/dead_keeper_undoes_a_stop.md), with [a false message](bugs/early_stop_says_nothing_is_saved.md) that its test showed |
+| 38 | A power cut as a job began left a sign | `pc` 2200173 | [Fixed](bugs/sign_outlasts_the_keys.md) |
+| 39 | After 36, outputs were still sent to the old address | 2121004 to 2121006 | Open at `ded36d5c`: [see its file](bugs/outputs_go_to_the_submitters_old_address.md) |
+
+The checker wrote the fixes of 37 and 38. The harsher runs' other alarms were documented ends: a lost output that is named and computed again, a directory that cannot be written, a disk that is another's clone.
+An old submitter's disk can also bring back hidden files, which then stay.
+
+**False alarms.** `pc` gave its known one twice (a command that is given as a failed job ends). `tp` counted 112 lost iterations in seed 3000060, where a worker was frozen before its first iteration, and traced it on waking. Neither was changed.
+Five more `tp` seeds never began, because under that load the interpreter took over 300 s to confirm the undisturbed run; from seed 3000100 on it was not asked to.
+
+**Changes to tests.** Every change to an existing test from `cb75c4c` to `daf0654a` was read, and so was that to `probe.c`. None hides a fault. One bound on memory is no longer held under sanitizers, and one test of pieces has lost
+its booleans, which are now written whole. `checks.py` has no excuse for X1 to X9 or X12, and the simulator's referee only that for X2.
+
+**Not covered:** separate machines, a hung disk, `aimed.py`, and speed.
+
+## The first result after the review
+
 A review then found 238 bugs that this harness had missed, and froze [a list of 70 promises](../tests/promises/PROMISES.md), of which 54 were broken. While they were being fixed, someone who wrote none of Tessel
 repeated the check against that list on each new build, on fresh seeds and under load. `pc` is the reviewers' harness (real disks, `node --join`, sshd and Slurm; seeds from 100000), and `tp` is ours (from 1000000).
 
@@ -21,13 +58,13 @@ or lost more than 50 iterations unasked. Of the 238 reproducers 228 pass. The ot
 | | Finding | Seeds | Now |
 |---|---|---|---|
 | 23 | A coordinator that was cut off with the submitter **confirmed a stop, and the majority computed on** | `pc` 100058 | [Fixed](bugs/minority_confirms_a_stop.md) |
-| 24 | `status` still listed two spares that had been cut off for 2 s. Another rack was lost as they came back, one came more than a second late, and for one epoch a rack had both copies. The run said so | `tp` 1000034 | **Open**; nothing was lost |
+| 24 | `status` still listed two spares that had been cut off for 2 s. Another rack was lost as they came back, one came more than a second late, and for one epoch a rack had both copies. The run said so | `tp` 1000034 | [Fixed](bugs/returning_machines_cost_a_retry.md) later |
 | 25 | Two messages had new words, which `pc` did not know for fair ends | `pc` 100010, 100181 | Reworded |
 | 26 | `tessel stop` reached a new coordinator before the keeper did. The nodes left, and **both commands waited out `--pause-limit`** | `pc` 100267, 100612, 100649 | [Fixed](bugs/keeper_misses_a_confirmed_stop.md) |
-| 27 | A frozen worker that woke after the end left an empty hidden file among the pieces | `tp` 1000338 | **Open** |
+| 27 | A frozen worker that woke after the end left an empty hidden file among the pieces | `tp` 1000338 | [Fixed](bugs/woken_machine_leaves_a_draft_of_a_piece.md) later |
 | 28 | What a client learnt from the nodes' note of a stop was taken for synced, and never written. **A job that was then moved to its archive paused**, and asked for `--accept-older` | `pc` 200001 | [Fixed](bugs/proof_of_a_stop_is_forgotten.md) |
-| 29 | A link to a machine that had come back broke 11 s after its cut began, which cost one retry. Perhaps a dial from that time expired, and `Mesh::lose` dropped the good link with it | `tp` 1000503 | **Open** |
-| 30 | **The submitter came back with an old disk, and the job ended with status 0 and an old or missing output** | `pc`, changed to roll back that disk too: 310002, 310009 | [Fixed](bugs/old_submitter_disk_loses_an_output.md), unless the job ends with the program's error. Also **open**: until a machine answers, such a submitter's `status` and first `saved` give its old save |
+| 29 | A link to a machine that had come back broke 11 s after its cut began, which cost one retry. Perhaps a dial from that time expired, and `Mesh::lose` dropped the good link with it | `tp` 1000503 | [Fixed](bugs/returning_machines_cost_a_retry.md) later |
+| 30 | **The submitter came back with an old disk, and the job ended with status 0 and an old or missing output** | `pc`, changed to roll back that disk too: 310002, 310009 | [Fixed](bugs/old_submitter_disk_loses_an_output.md), unless the job ends with the program's error. That, and [such a submitter's `status`](bugs/status_of_an_old_directory.md), were fixed later |
 | 31 | A rack with a majority was cut off and went on alone, with both copies on its three machines. The command got the end when the link came back, but never the warning | `tp` 1000893 | The manual allows it (X18), but `two_copies` does not |
 
 **The harnesses were wrong too.** `probe.c` did not see `renameat` and `unlinkat`, which the fixes had begun to use, so its power cuts removed a synced `job.json`; it sees them now.
@@ -35,7 +72,7 @@ or lost more than 50 iterations unasked. Of the 238 reproducers 228 pass. The ot
 
 **Changes to fault tests, checkers and the simulator's referee** since `7604032` were all read, and none is less strict. In the manual, one exception that stood for a fix [became a known bug](bugs/recurrence_in_one_pass_is_never_saved.md) again.
 
-**Not covered:** separate machines, times to notice a failure, and speed. Findings 24, 27 and 29 were each seen once, and have no test.
+**Not covered:** separate machines, times to notice a failure, and speed. Findings 24, 27 and 29 were each seen once.
 
 ## The result before the review
 
