@@ -8,6 +8,6 @@
 Counting only voters was tried first, but then a job whose disks were erased can never be stopped with status 0.
 
 **Cost.** 12 bytes in each heartbeat and in `witness`. A stop with erased disks is unconfirmed if a machine is missing or added, or has another address.
-A client cannot know of epochs that began while it was away. If the job moved wholly to other machines then, and all the first ones come back erased, those still confirm.
+For epochs that began while the client was away, see [erased machines](erased_machines_confirm_a_stop.md).
 
 **Test.** `test_a_full_set_of_new_machines_cannot_confirm_a_stop` in `tests/faults/test_memory.py`; the simulator's `forsaken` schedules, with the bug planted.

@@ -1,11 +1,12 @@
 # Open, and without a cure: a save that nobody was told of is forgotten when disks are put back
 
-**Showed.** The submitter is away, the machines save iteration 400, and their disks are put back to iteration 87. The job resumes from 87. The answer is the same.
+**Showed.** The submitter is away with the job's directory, the machines save iteration 400, and their disks are put back to iteration 87. The job resumes from 87. The answer is the same.
 
 **Cause.** Take two histories. In the first, the job crashes at 87, and a minority of its machines never comes back. In the second it goes on to 400 unheard, that minority is out of reach, and the disks of the
 rest are put back to 87. Every disk and process within reach is the same in both, so any rule does the same in both. In the first the job must resume: that is promise 3. So it resumes in the second.
 
 **Fix.** None is possible while a job goes on without its submitter. What could tell the histories apart is used: a machine that has run throughout, a machine with a later record, the archive, the client's memory,
+[the job's directory if the machines share it](shared_directory_misses_unheard_saves.md) (but for the last moment's saves),
 and [what `status` has shown](save_shown_by_status_is_forgotten.md). So no save that anybody was told of is lost. To wait for every machine after each restart would not help when all are put back, and would pause jobs that have lost one for good.
 
 **Cost.** Iterations are repeated.

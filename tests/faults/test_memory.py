@@ -316,6 +316,30 @@ def test_a_full_set_of_new_machines_cannot_confirm_a_stop(job):
     assert "may still run" in job.tessel("stop", "job", status=None).stderr
 
 
+ERASED_CONFIRM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/erased_machines_confirm_a_stop.md")
+
+
+@pytest.mark.parametrize("is_shared", [True, pytest.param(False, marks=ERASED_CONFIRM)])
+def test_nor_can_the_first_ones_if_the_job_has_left_them_unheard_and_they_are_erased(integer_job, is_shared):
+    job = integer_job.start(spares=1)
+    kill_submitter(job)
+    for old, new in ("m0", "m3"), ("m1", "m4"), ("m2", "m5"):
+        job.start_node(new)
+        wait_until(lambda: new in [one["name"] for one in job.machines()], "the new machine")
+        job.kill(old, erase=True)
+        wait_until(lambda: old not in [one["name"] for one in job.machines()], "a recovery")
+        wait_until(lambda before=job.status()["saved"]: job.status()["saved"] > before + 50, "later saves")
+    for name in "m3", "m4", "m5":
+        job.freeze(name)
+    if not is_shared:
+        (job.directory / "job" / "unheard").unlink(missing_ok=True)
+    job.submit()
+    for name in "m0", "m1", "m2":
+        job.start_node(name)
+    job.wait_for("paused")
+    assert "may still run" in job.tessel("stop", "job", status=None).stderr
+
+
 def test_a_save_that_only_status_has_told_of_is_not_forgotten(integer_job):
     job = integer_job.start(spares=0)
     kill_submitter(job)
@@ -331,6 +355,21 @@ def test_a_save_that_only_status_has_told_of_is_not_forgotten(integer_job):
     assert f"iteration {shown} was saved" in job.wait_for("paused")["reason"]
 
 
+def test_nor_is_one_that_the_machines_could_note_in_the_jobs_directory(integer_job):
+    job = integer_job.start(spares=0)
+    kill_submitter(job)
+    with job.standing_still():
+        shutil.copytree(job.directory / "scratch", job.directory / "earlier")
+    note, seen = job.directory / "job" / "unheard", set()
+    wait_until(lambda: seen.add(note.read_bytes()) or len(seen) > 5, "later saves")
+    job.kill(*job.nodes)
+    shutil.rmtree(job.directory / "scratch")
+    (job.directory / "earlier").rename(job.directory / "scratch")
+    noted = job.status()["saved"]
+    job.restart()
+    assert f"iteration {noted} was saved" in job.wait_for("paused")["reason"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unheard_save_is_forgotten.md")
 def test_nor_is_one_that_nobody_was_told_of(integer_job):
     job = integer_job.start(spares=0)
@@ -341,6 +380,7 @@ def test_nor_is_one_that_nobody_was_told_of(integer_job):
     wait_until(lambda before=furthest(): furthest() > before + 110, "later saves")
     job.kill(*job.nodes)
     reached = furthest()
+    (job.directory / "job" / "unheard").unlink(missing_ok=True)  # As if the machines did not share the directory.
     shutil.rmtree(job.directory / "scratch")
     (job.directory / "earlier").rename(job.directory / "scratch")
     job.restart()

@@ -191,6 +191,21 @@ def test_an_output_that_was_seen_to_arrive_may_be_moved_away_between_runs(machin
     machines.finish()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/moved_output_is_taken_for_lost.md")
+def test_also_if_the_keeper_is_then_killed(machines):
+    machines.write('var u: [0..100] f64\niterate k in 0..300 { u += 1 + held(k); if k == 10 { write u to "u.npy" } }')
+    machines.pace.hold(200)
+    machines.submit()
+    machines.join("ab")
+    machines.pace.wait_for(200)
+    wait_until(lambda: json.loads((machines.directory / "job/state.json").read_text())["saved"] > 100, "a late save")
+    (machines.data / "u.npy").rename(machines.directory / "kept.npy")
+    machines.kill_submitter()
+    machines.submit()
+    machines.pace.release(200)
+    machines.finish()
+
+
 def test_a_job_that_ends_with_an_error_names_an_output_that_an_old_disk_lacks(machines):
     put_back_the_submitters_disk(machines, "assert sum(u) < 0")
     machines.pace.release(399)
@@ -686,8 +701,8 @@ def test_a_netcdf_variable_that_a_longer_one_stretches_has_not_been_overwritten(
     machines.finish()
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/outputs_go_to_the_submitters_old_address.md")
-def test_outputs_follow_a_submitter_that_comes_back_with_another_address(machines):
+@pytest.mark.parametrize("is_recovered", [False, True])
+def test_outputs_follow_a_submitter_that_comes_back_with_another_address(machines, is_recovered):
     for name in "ab":
         machines.own_folder(name)
     machines.write(COUNTING)
@@ -698,6 +713,8 @@ def test_outputs_follow_a_submitter_that_comes_back_with_another_address(machine
     machines.kill_submitter()
     (machines.directory / "job" / "output.port").unlink()  # Loopback has one address, so the ports change in its place.
     run = machines.submit()
+    if is_recovered:
+        os.kill(machines.first()["workers"][0]["pid"], signal.SIGKILL)
     machines.pace.release(100)
     wait_until(lambda: run.process.poll() is not None or "cannot send" in run.stderr, "the output, or a failure")
     assert "cannot send" not in run.stderr

@@ -29,7 +29,8 @@ protocol::JobTerms terms_of(const Request& request, const job::Job& job) {
                            .archive_period_s = request.archive_period.count(),
                            .iterations = request.expected_iterations,
                            .payload = encoding::encode(job),
-                           .hash = terms_hash(request)};
+                           .hash = terms_hash(request),
+                           .reception = job.submitter.addresses};
   if (request.archive.empty() || !terms.saves) return terms;
   terms.archive = std::filesystem::absolute(request.archive) / ("job-" + job.name);
   return terms;
@@ -62,6 +63,7 @@ Client::Client(net::Loop& loop, const Request& request, Reception& reception,
     directory_.publish("later." + std::to_string(i),
                        node::Mesh::peer({host_, lasting_ports_[i]}, directory_.keys_name()));
   }
+  if (request.saves()) directory_.invite_notes();
   directory_.publish(node::JobDirectory::kClientName, mesh_.self());
   watcher_.tick();
 }

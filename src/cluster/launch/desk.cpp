@@ -88,6 +88,7 @@ protocol::Memory completed(const Found& found, const node::JobDirectory& directo
   // A coordinator may have ended the job while no client listened.
   if (const auto outcome = directory.earlier_dismissal()) memory.note_end(*outcome);
   memory.shown = latest_shown(directory);
+  memory.include(directory.unheard());
   // A new generation must outrank whoever has written outputs.
   memory.witnessed.include({.generation = writer.generation});
   if (writer.generation == memory.witnessed.generation) memory.note_running(writer.epoch);

@@ -87,7 +87,8 @@ void require_arrived_outputs(const job::Summary& summary) {
   }
   if (const std::string missing = name_missing_outputs(summary); !missing.empty())
     throw Refusal("the job has finished, but " + missing +
-                  ". The same command computes that again");
+                  ". If you have moved that away, nothing is amiss. If not, the same command "
+                  "computes it again");
 }
 
 std::string word_of_missing_outputs(const job::Summary& summary) try {

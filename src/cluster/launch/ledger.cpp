@@ -20,18 +20,11 @@ constexpr const char* kOrderFiles[] = {"order.leave", "order.stop", "order.accep
                                        "order.revive"};
 
 // What a job writes in its directory. An empty `lock` is never written to.
-constexpr const char* kJobsFiles[] = {"program.tsl", "log",
-                                      "log.length",  "events.jsonl",
-                                      "state.json",  "summary.json",
-                                      "inputs",      "keys",
-                                      "addresses",   "nodes",
-                                      "witness",     "dismissal",
-                                      "last_word",   "ended",
-                                      "client.port", "output.port",
-                                      "printed",     "pulse",
-                                      "last_stop",   "places",
-                                      "writer",      Ledger::kBlindSpots,
-                                      Ledger::kShown};
+constexpr const char* kJobsFiles[] = {
+    "program.tsl", "log",     "log.length",  "events.jsonl", "state.json",        "summary.json",
+    "inputs",      "keys",    "addresses",   "nodes",        "witness",           "dismissal",
+    "last_word",   "ended",   "client.port", "output.port",  "printed",           "pulse",
+    "last_stop",   "unheard", "places",      "writer",       Ledger::kBlindSpots, Ledger::kShown};
 
 /// By its path, since opening a folder for a job already changes who may write to it.
 bool is_present(const fs::path& path) {

@@ -1,7 +1,9 @@
 #include "cluster/launch/local_run.h"
 
+#include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <thread>
 
@@ -10,6 +12,7 @@
 #include "cluster/launch/ledger_writer.h"
 #include "cluster/node/spawning/cores.h"
 #include "cluster/node/spawning/supervisor.h"
+#include "cluster/node/workers/board.h"
 #include "comm/transport/shared_memory.h"
 #include "runtime/run.h"
 
@@ -94,6 +97,27 @@ bool is_ignored(int signal) {
   return ::sigaction(signal, nullptr, &action) == 0 && action.sa_handler == SIG_IGN;
 }
 
+/// Which workers are at work, in memory that they inherit.
+class Activities {
+ public:
+  explicit Activities(std::size_t workers) {
+    void* memory = ::mmap(nullptr, workers * sizeof(Vitals), PROT_READ | PROT_WRITE,
+                          MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    if (memory == MAP_FAILED) throw_errno("cannot map memory");
+    all_ = {static_cast<Vitals*>(memory), workers};
+  }
+  Activities(const Activities&) = delete;
+  ~Activities() { ::munmap(all_.data(), all_.size_bytes()); }
+
+  void note_waiting(int worker) const { all_[worker].note_waiting(); }
+  void note_end(int worker) const { all_[worker].note_end(); }
+  bool are_all_idle() const { return std::ranges::all_of(all_, &Vitals::is_waiting); }
+
+ private:
+  using Vitals = node::Board::Vitals;
+  std::span<Vitals> all_;
+};
+
 class LocalRun {
  public:
   LocalRun(const Request& request, LedgerWriter& writer, Display& display)
@@ -103,6 +127,7 @@ class LocalRun {
         writer_(writer),
         display_(display),
         memory_(transport::SharedMemory::create(job_.processes, job_.processes * job_.threads)),
+        activities_(job_.processes),
         zygote_([this](node::WorkerStart start) { run_worker(std::move(start)); }) {
     for (const int number : {SIGINT, SIGTERM, SIGUSR1}) {
       waits_.push_back(loop_.on_signal(number, [this] { stop(); }));
@@ -127,8 +152,9 @@ class LocalRun {
         node::Zygote::Batch{
             .count = job_.processes, .shared = caller_.descriptors, .cores = cores_.cores},
         0,
-        node::Supervisor::Handlers{.on_message = [this](int, auto message) { hear(message); },
-                                   .on_gone = [this] { loop_.stop(); }});
+        node::Supervisor::Handlers{
+            .on_message = [this](int index, auto message) { hear(index, message); },
+            .on_gone = [this] { loop_.stop(); }});
     writer_.workers(workers_->pids());
     tell({.kind = protocol::Event::Kind::started, .processes = job_.processes, .machines = 1});
     loop_.run();
@@ -142,11 +168,13 @@ class LocalRun {
   /// In the worker's own process.
   void run_worker(node::WorkerStart start) const {
     const auto caller = caller_.pid ? caller_.connect(std::move(start.shared)) : nullptr;
+    const auto note_wait = [&](double, int) { activities_.note_waiting(start.index); };
     transport::Endpoint endpoint(memory_, transport::Placement::even(job_.processes),
-                                 Rank(start.index));
+                                 Rank(start.index), {.while_waiting = note_wait});
     LocalHost host(start, caller.get(), directory_, [this] { return is_removed(); });
     try {
       runtime::run(job_, endpoint, host);
+      activities_.note_end(start.index);
     } catch (const UserError& error) {
       if (start.index != 0) host.report(error, endpoint);
       throw;
@@ -170,7 +198,7 @@ class LocalRun {
     display_.event(event);
   }
 
-  void hear(const node::WorkerMessage& message) {
+  void hear(int index, const node::WorkerMessage& message) {
     match(
         message,
         [&](const says::Line& line) {
@@ -179,6 +207,7 @@ class LocalRun {
             display_.print(line.text + "\n");
           }
           last_line_ = line.number;
+          idle_seconds_ = 0;
           if (coming_failure_) fail(*std::exchange(coming_failure_, {}));
         },
         [&](const says::Reached& reached) {
@@ -189,16 +218,26 @@ class LocalRun {
           outcome_ = {.summary = finished.summary};
           waits_.push_back(loop_.after(2s, [this] { workers_->kill(); }));
         },
-        [&](const says::Failed& failed) { fail(failed); }, [](const auto&) {});
+        [&](const says::Failed& failed) {
+          activities_.note_end(index);
+          if (failed.kind != protocol::Fault::Kind::mistake)
+            stall_watch_ = loop_.every(1s, [this] { end_if_stalled(); });
+          fail(failed);
+        },
+        [](const auto&) {});
   }
 
   void fail(const says::Failed& failed) {
     if (failed.after_line <= last_line_) return end_with(failed);
     if (coming_failure_ && coming_failure_->after_line <= failed.after_line) return;
     coming_failure_ = failed;
-    // After a mistake a worker still answers. For one that is dead, rank 0 may wait for ever.
-    if (failed.kind != protocol::Fault::Kind::mistake)
-      next_line_ = loop_.after(5s, [this, failed] { end_with(failed); });
+  }
+
+  /// After a mistake a worker still answers. For one that is dead, the others may wait for ever.
+  void end_if_stalled() {
+    constexpr int kPatienceSeconds = 5;
+    idle_seconds_ += activities_.are_all_idle();
+    if (coming_failure_ && idle_seconds_ >= kPatienceSeconds) end_with(*coming_failure_);
   }
 
   void end_with(const says::Failed& failed) {
@@ -232,6 +271,7 @@ class LocalRun {
   LedgerWriter& writer_;
   Display& display_;
   transport::SharedMemory memory_;
+  Activities activities_;
   node::CoreClaim cores_;
   net::Loop loop_;
   node::Zygote zygote_;
@@ -241,7 +281,8 @@ class LocalRun {
   std::string failure_;
   std::int64_t last_line_ = -1;
   std::optional<says::Failed> coming_failure_;  // It waits for the lines that come before it.
-  net::Wait next_line_;
+  net::Wait stall_watch_;
+  int idle_seconds_ = 0;  // Since the last line.
 };
 
 }  // namespace

@@ -18,8 +18,8 @@ void forget_machines(const Request& request) {
       keys && (folder.has("places") || keys->has("restarts")))
     shut_out_writers(request.job_folder, node::JobDirectory(request.job_folder).job_name(), places);
   // The witness first, since it would hold a new job to the old one's saves.
-  for (const char* name : {"witness", "dismissal", "last_word", "ended", "pulse", "places",
-                           "writer", Ledger::kBlindSpots, Ledger::kShown})
+  for (const char* name : {"witness", "dismissal", "last_word", "ended", "pulse", "unheard",
+                           "places", "writer", Ledger::kBlindSpots, Ledger::kShown})
     folder.remove(name);
   folder.sync();
 }

@@ -91,6 +91,7 @@ void Crew::start_workers(const checkpoint::CheckpointId& from, const protocol::B
   epoch_->board = std::make_shared<Board>(count, job.processes, !epoch_->cores.cores.empty());
   Board& board = *epoch_->board;
   board.post_gate(begin.gate);
+  board.post_reception(reception_);
   for (int index = 0; index < count; ++index) board.vitals(index).iteration = from.iteration;
 
   auto memory =
@@ -129,6 +130,7 @@ void Crew::hear(int index, WorkerMessage message) {
       },
       [&](says::Failed& failed) {
         if (failed.kind == Kind::bug) {
+          epoch_->board->vitals(index).note_end();
           flush_lines();
           return member_->crashed(std::move(failed.text), failed.after_line);
         }
@@ -173,6 +175,14 @@ void Crew::forget_lines(std::int64_t logged) {
 void Crew::note_lines_out(std::int64_t count) {
   if (!epoch_ || !epoch_->mistake || epoch_->mistake->after_line >= count) return;
   epoch_->coming_failure = loop_.after({}, [this] { fail(Kind::mistake, epoch_->mistake->text); });
+}
+
+void Crew::note_reception(const std::vector<std::string>& addresses) try {
+  if (addresses.empty() || addresses == reception_) return;
+  if (epoch_ && epoch_->board) epoch_->board->post_reception(addresses);
+  reception_ = addresses;
+} catch (const WorldError&) {
+  // The next heartbeat has them too.
 }
 
 void Crew::disband(const protocol::JobTerms& job) {

@@ -114,20 +114,26 @@ class Sender::Call {
 };
 
 Sender::Sender(const job::Job& job, const job::Tenure& tenure, const JobDirectory& directory,
-               std::function<bool()> has_ended)
+               std::function<bool()> has_ended, std::function<std::vector<std::string>()> reception)
     : job_(job),
       // A job that is never saved has only one set of workers.
       tenure_(tenure.generation == 0 ? job::Tenure{} : tenure),
       directory_(directory),
       has_ended_(std::move(has_ended)),
+      reception_(std::move(reception)),
       fences_(job.name) {}
+
+std::vector<std::string> Sender::addresses() const {
+  std::vector<std::string> latest = reception_();
+  return latest.empty() ? job_.submitter.addresses : latest;
+}
 
 std::optional<Answer> Sender::try_once(Heading heading, const Exchange& exchange,
                                        std::optional<net::Clock::duration> patience) {
   const auto give_up = net::Clock::now() + patience.value_or(kPatience);
   heading.job = job_.name;
   trouble_.clear();
-  for (const std::string& address : job_.submitter.addresses) {
+  for (const std::string& address : addresses()) {
     Call call(directory_.security(), address, heading, patience);
     try {
       const Answer answer = exchange(call);
@@ -153,7 +159,7 @@ Answer Sender::keep_trying(const Heading& heading, const Exchange& exchange) {
   }
   throw WorldError(fmt::format(
       "cannot send {} to the submitter at {}, whose directory this machine does not share: {}",
-      heading.write.path, job_.submitter.addresses.front(), trouble_));
+      heading.write.path, addresses().front(), trouble_));
 }
 
 bool Sender::is_shared(const std::string& path, const std::string& fence) {

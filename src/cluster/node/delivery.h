@@ -58,8 +58,9 @@ struct Answer {
 class Sender final : public job::Outlet {
  public:
   /// `has_ended` says whether the user has already been told how this run of the job ended.
+  /// `reception` gives the submitter's addresses, if any have been heard of since the job's.
   Sender(const job::Job& job, const job::Tenure& tenure, const JobDirectory& directory,
-         std::function<bool()> has_ended);
+         std::function<bool()> has_ended, std::function<std::vector<std::string>()> reception);
 
   std::optional<std::string> claim(const std::string& path) override;
   bool has_trusted_a_sign() const override { return has_trusted_a_sign_; }
@@ -72,6 +73,7 @@ class Sender final : public job::Outlet {
   class Call;
   using Exchange = std::function<Answer(Call&)>;
 
+  std::vector<std::string> addresses() const;
   bool is_shared(const std::string& path, const std::string& fence);
   Answer download(const Heading& heading, const std::string& into);
   std::optional<Answer> try_once(Heading heading, const Exchange& exchange,
@@ -82,6 +84,7 @@ class Sender final : public job::Outlet {
   job::Tenure tenure_;
   const JobDirectory& directory_;
   std::function<bool()> has_ended_;
+  std::function<std::vector<std::string>()> reception_;
   files::Fences fences_;
   std::map<std::string, std::optional<std::string>> claims_;
   std::uint64_t base_seen_ = 0;

@@ -52,6 +52,16 @@ std::optional<Contents> decode_note(const std::string& job_name, std::string_vie
   return std::move(note->contents);
 }
 
+struct CheckedNews {
+  protocol::Unheard news;
+  std::uint64_t checksum = 0;
+  TESSEL_FIELDS(news, checksum)
+};
+
+std::uint64_t checksum_of(const protocol::Unheard& news) {
+  return hash_text(encoding::encode(news));
+}
+
 int restarts_in(const OwnFolder& folder) {
   const auto keys = folder.find_folder("keys");
   return keys ? std::atoi(keys->read("restarts").value_or("").c_str()) : 0;
@@ -130,6 +140,28 @@ bool JobDirectory::has_ended(const std::string& earlier) const {
   std::string mark;
   if_possible([&] { mark = folder_->read("ended").value_or(""); });
   return (!mark.empty() && mark != earlier) || is_lost();
+}
+
+void JobDirectory::invite_notes() const {
+  if_possible([&] { folder_->open("unheard", O_WRONLY | O_CREAT); });
+}
+
+void JobDirectory::leave(const protocol::Unheard& news) const {
+  if (is_lost()) return;
+  if_possible([&] {
+    const std::string note = encode_note(job_name_, CheckedNews{news, checksum_of(news)});
+    const FileDescriptor file = folder_->open("unheard", O_WRONLY);
+    const bool is_new = file.size() == 0;
+    file.write(note);
+    file.resize(note.size());
+    file.sync();
+    if (is_new) folder_->sync();
+  });
+}
+
+protocol::Unheard JobDirectory::unheard() const {
+  const auto note = decode_note<CheckedNews>(job_name_, folder_->read("unheard").value_or(""));
+  return note && note->checksum == checksum_of(note->news) ? note->news : protocol::Unheard{};
 }
 
 void JobDirectory::beat() const {

@@ -7,6 +7,7 @@
 //   inputs           see input_list.h
 //   places, writer   see output_places.h
 //   pulse            changes each second while an epoch is at work
+//   unheard          the last save and machines of a coordinator to which no client listened
 //   ended            changes whenever a client has seen the job end, so that all nodes leave
 //   dismissal        how a coordinator ended it, for nodes that missed that. It may be an old one
 //   last_word        the same with the last lines, for a client that was out of touch
@@ -81,6 +82,12 @@ class JobDirectory {
   std::optional<protocol::Outcome> new_dismissal() const;
   /// How an earlier run ended, if a coordinator had said so when this was made.
   std::optional<protocol::Outcome> earlier_dismissal() const;
+
+  /// A client makes `unheard`, so a copy of the keys has none. A coordinator overwrites and syncs
+  /// it, if it can. One that is torn says nothing.
+  void invite_notes() const;
+  void leave(const protocol::Unheard& news) const;
+  protocol::Unheard unheard() const;
 
   /// The coordinator calls the first each second while an epoch is at work, and then the second.
   void beat() const;

@@ -104,7 +104,8 @@ class Node {
               [this](auto& copy, auto socket) { crew_.take_delivery(copy, std::move(socket)); }),
         machine_({mesh_, disk_, crew_}, profile(), store_.hard_state(), std::random_device()(),
                  options.patience.count()),
-        mark_reader_(loop_) {
+        mark_reader_(loop_),
+        noter_(loop_) {
     crew_.report_to(machine_.member());
   }
 
@@ -199,6 +200,7 @@ class Node {
     if (ticks_ % 2 == 0) time_a_round_trip();
     machine_.tick();
     leave_if_ended();
+    note_unheard();
     if (++ticks_ % protocol::ticks::second != 0 || std::exchange(reading_mark_, true)) return;
     const bool leads = machine_.leads(), led = std::exchange(beats_, leads);
     mark_reader_.run([this, leads, led]() -> net::Callback {
@@ -207,6 +209,18 @@ class Node {
       return nullptr;
     });
     heed_directory([this] { reading_mark_ = false; });
+  }
+
+  /// If the directory is shared, the next client can then expose disks that have been put back.
+  void note_unheard() {
+    const protocol::Coordinator* coordinator = machine_.coordinator();
+    const auto news = coordinator ? coordinator->unheard() : std::nullopt;
+    if (!news || news == noted_ || std::exchange(noting_, true)) return;
+    noted_ = news;
+    noter_.run([this, news]() -> net::Callback {
+      directory_.leave(*news);
+      return [this] { noting_ = false; };
+    });
   }
 
   /// What the job's directory says of the end. Only a client's word needs no judging.
@@ -260,7 +274,9 @@ class Node {
   Dock dock_;
   protocol::Machine machine_;
 
-  net::BackgroundThread mark_reader_;
+  net::BackgroundThread mark_reader_, noter_;
+  std::optional<protocol::Unheard> noted_;
+  bool noting_ = false;
   bool reading_mark_ = false, beats_ = false, has_left_word_ = false;
   std::int64_t ticks_ = 0;
   int unwritten_restarts_ = 0;

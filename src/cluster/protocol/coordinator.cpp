@@ -64,6 +64,12 @@ std::optional<Outcome> Coordinator::ended() const {
   return phase && phase->dismissed ? std::optional(phase->outcome) : std::nullopt;
 }
 
+std::optional<Unheard> Coordinator::unheard() const {
+  const auto* phase = std::get_if<Leading>(&phase_);
+  if (!phase || !phase->leader.computing() || !clients_.empty()) return std::nullopt;
+  return Unheard{{clients_.saved(), 0, clients_.generation()}, phase->muster};
+}
+
 void Coordinator::receive(const Peer& from, Message message) {
   match(
       message, [&](FindCoordinator&) { messenger_.send(from, Invitation{claim()}); },
@@ -177,6 +183,7 @@ void Coordinator::attach(const Peer& client, const Attach& attach) {
   contacts_.insert(client);
   if (attach.archived) note_archive(*attach.archived);
   note(attach.memory);
+  job_.reception = attach.reception;
   clients_.attach(client, attach);
   messenger_.send(client, make_heartbeat());
   if (ending()) return messenger_.send(client, End{ending()->outcome});
@@ -199,7 +206,7 @@ void Coordinator::attach(const Peer& client, const Attach& attach) {
 void Coordinator::hear(const Peer& peer, Follower& follower, Message message) {
   follower.silence = 0;
   if (auto* lines = std::get_if<PrintedLines>(&message)) {
-    if (leading() && leading()->crash) leading()->crash->since = now_;
+    if (leading() && leading()->crash) leading()->crash->idle_for = 0;
     return clients_.print(std::move(*lines));
   }
   if (auto* reply = std::get_if<HeartbeatReply>(&message)) follower.reply = *reply;
@@ -255,7 +262,9 @@ Heartbeat Coordinator::make_heartbeat() const {
           .computing = phase && phase->leader.computing(),
           .followers = int(followers_.size()),
           .archiving = archiving_,
-          .muster = phase ? phase->muster : Muster{}};
+          .muster = phase ? phase->muster : Muster{},
+          .reception = job_.reception,
+          .has_crash = phase && phase->crash};
 }
 
 void Coordinator::heartbeat() {

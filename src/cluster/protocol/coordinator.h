@@ -59,6 +59,8 @@ class Coordinator {
   std::optional<Outcome> ended() const;
   /// Whether the job has ended for good, and no client has recorded that in good time.
   bool has_last_word() const;
+  /// Nothing unless an epoch is at work, and no client listens.
+  std::optional<Unheard> unheard() const;
   LastWord last_word() const;
 
   /// Set when its own machine holds the job back. Its node should then have it give way.
@@ -91,7 +93,7 @@ class Coordinator {
   struct Crash {
     std::string what;
     std::int64_t after_line = -1;
-    Ticks since = 0;  // The last line.
+    Ticks idle_for = 0;  // Since the last line, with no worker at work.
   };
   struct Leading {
     Leading(Messenger& messenger, Clients& clients, const JobTerms& job, Archiving& archiving,
@@ -202,6 +204,7 @@ class Coordinator {
   void suspect(const Waits& waits);
   void handle(Leading& phase, Follower& follower, const Fault& fault);
   void fail_if_crashed(Leading& phase);
+  bool are_all_idle(const Leading& phase) const;
   std::string cut_between(Follower& accuser, Follower& accused);
   void lose(Leading& phase, const Peer& peer, const std::string& what);
   void fail(Fault::Kind kind, const std::string& what);

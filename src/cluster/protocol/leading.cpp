@@ -57,7 +57,10 @@ void Coordinator::tick(Leading& phase) {
   // A client whose disk is slow falls silent while it syncs its vote, and would do so again.
   const bool awaits_client = phase.leader.awaits_client();
   if (awaits_client && clients_.empty() && now_ - phase.since >= ticks::vote) return prepare_anew();
-  if (phase.crash) return fail_if_crashed(phase);
+  if (phase.crash) {
+    phase.crash->idle_for += are_all_idle(phase);
+    return fail_if_crashed(phase);
+  }
   phase.leader.tick();
   record_ = phase.leader.record();
   note_progress(phase);
@@ -103,17 +106,21 @@ void Coordinator::note_progress(Leading& phase) {
   if (phase.leader.computing()) admit_newcomers(phase);
 }
 
-/// A long kernel or a slow disk keeps some machine busy. If all are idle, each is waiting for
-/// another, and some message between them is not getting through.
-void Coordinator::watch_for_stall(Leading& phase) {
+bool Coordinator::are_all_idle(const Leading& phase) const {
   const Roster& roster = phase.leader.roster();
-  const bool all_idle = std::ranges::all_of(roster.seats, [&](const auto& seat) {
+  return std::ranges::all_of(roster.seats, [&](const auto& seat) {
     if (!phase.leader.has_seat(seat.second.peer)) return true;
     const HeartbeatReply& reply = followers_.at(seat.second.peer).reply;
     return reply.epoch != epoch_ || reply.idle ||
            (roster.is_spare(seat.first) && !phase.leader.awaits_spares());
   });
-  phase.stalled_for = all_idle ? phase.stalled_for + 1 : 0;
+}
+
+/// A long kernel or a slow disk keeps some machine busy. If all are idle, each is waiting for
+/// another, and some message between them is not getting through.
+void Coordinator::watch_for_stall(Leading& phase) {
+  const Roster& roster = phase.leader.roster();
+  phase.stalled_for = are_all_idle(phase) ? phase.stalled_for + 1 : 0;
   // The limit grows, in case the network is merely slow.
   int limit = ticks::stall << std::min(crash_loops_.count(Fault::Kind::trouble), 5);
   if (phase.stalled_for < limit) return;
@@ -154,8 +161,10 @@ void Coordinator::handle(Leading& phase, Follower& follower, const Fault& fault)
   note_iteration(phase, fault.iteration);
 
   if (fault.kind == Fault::Kind::bug) {
-    if (!phase.crash || fault.after_line < phase.crash->after_line)
-      phase.crash = {what, fault.after_line, now_};
+    const bool is_first = !phase.crash;
+    if (is_first || fault.after_line < phase.crash->after_line)
+      phase.crash = {what, fault.after_line};
+    if (is_first) heartbeat();  // Before any machine takes the echo for trouble of its own.
     return fail_if_crashed(phase);
   }
   if (phase.crash && fault.kind == Fault::Kind::trouble) return;  // That is its echo.
@@ -186,7 +195,8 @@ void Coordinator::handle(Leading& phase, Follower& follower, const Fault& fault)
 /// Rank 0 may be far behind the worker that crashed. But it may also wait for that one for ever.
 void Coordinator::fail_if_crashed(Leading& phase) {
   const Crash& crash = *phase.crash;
-  if (clients_.printed_lines() > crash.after_line || now_ - crash.since >= ticks::silence)
+  if (clients_.printed_lines() > crash.after_line || crash.idle_for >= ticks::silence ||
+      phase.stopping)
     fail(Fault::Kind::bug, std::string(crash.what));
 }
 

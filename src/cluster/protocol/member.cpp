@@ -56,7 +56,9 @@ void Member::leave() {
 }
 
 HeartbeatReply Member::answer(const Heartbeat& heartbeat) {
+  world_.crew.note_reception(heartbeat.reception);
   if (phase_ != Phase::seated) return {};
+  if (heartbeat.has_crash) doubt_.reset();
   world_.crew.forget_lines(heartbeat.logged_lines);
   world_.crew.note_lines_out(heartbeat.printed_lines);
   if (heartbeat.probe) probe();

@@ -9,6 +9,12 @@ void Muster::add(const NodeProfile& machine) {
   machines += hash_text(machine.name + '\0' + host + '\0' + machine.scratch);
 }
 
+void Memory::include(const Unheard& news) {
+  shown.include(news.saved);
+  if (news.muster.epoch > muster.epoch && news.saved.generation >= witnessed.generation)
+    muster = news.muster;
+}
+
 bool Memory::is_past(const Outcome& outcome) const {
   if (outcome.saved.generation != witnessed.generation)
     return outcome.saved.generation < witnessed.generation;

@@ -26,12 +26,20 @@ struct Muster {
   TESSEL_FIELDS(epoch, machines)
 };
 
+/// What a coordinator would have told a client, had one listened.
+struct Unheard {
+  Witness saved;
+  Muster muster;
+  bool operator==(const Unheard&) const = default;
+  TESSEL_FIELDS(saved, muster)
+};
+
 /// All that a client must not forget. It is also its answer to `RequestVote`.
 struct Memory {
   Vote vote;
   /// A lower bound of what is saved: machines go on saving while no client listens.
   Witness witnessed;
-  /// Another, which the user has had from `tessel status`, and perhaps not yet as an event.
+  /// Another, which `tessel status` or a coordinator has noted, and perhaps no event has told.
   Witness shown;
   /// An upper bound, and the epoch that ended with it. There is one only while no epoch can begin
   /// without the client: before the first, and after an end at which the machines halted.
@@ -45,6 +53,7 @@ struct Memory {
   void note_end(const Outcome& outcome);
   /// Saves of `epoch` may exist from now on.
   void note_running(std::uint32_t epoch);
+  void include(const Unheard& news);
 
   bool operator==(const Memory&) const = default;
   TESSEL_FIELDS(vote, witnessed, shown, ceiling, missing_lines, muster)

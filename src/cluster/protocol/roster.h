@@ -37,13 +37,15 @@ struct JobTerms {
   int fan_out = 32;                    // Of the tree that carries an epoch's orders and reports.
   std::int64_t iterations = 0;         // At most, or 0 if that cannot be told beforehand.
   std::string payload;
-  std::uint64_t hash = 0;  // Of all that a client must share with its coordinator.
+  std::uint64_t hash = 0;              // Of all that a client must share with its coordinator.
+  std::vector<std::string> reception;  // The addresses at which the latest client takes outputs.
 
   bool has_archived(const CheckpointId& checkpoint) const;
   /// The archived checkpoint of this iteration, if there is one.
   std::optional<CheckpointId> archived_at(std::int64_t iteration) const;
   TESSEL_FIELDS(processes, tiles, threads, machines, spares, saves, pause_limit_s, archive,
-                save_period_s, archive_period_s, archived, fan_out, iterations, payload, hash)
+                save_period_s, archive_period_s, archived, fan_out, iterations, payload, hash,
+                reception)
 };
 
 /// Why a machine was swapped out, and by what factor the price of the next swap has been raised.

@@ -100,11 +100,11 @@ void Watcher::answer(const Peer& from, const Invitation& invitation) {
 void Watcher::attach() {
   attaching_ = true;
   is_appointing_ = false;
-  messenger_.send(
-      followed_.coordinator,
-      Attach{diary_.latest(), logged_lines_,
-             look_.is_wanted || look_.is_under_way ? Consent{} : consent_,
-             look_.is_known ? std::optional(job_.archived) : std::nullopt, ++attachments_});
+  messenger_.send(followed_.coordinator,
+                  Attach{diary_.latest(), logged_lines_,
+                         look_.is_wanted || look_.is_under_way ? Consent{} : consent_,
+                         look_.is_known ? std::optional(job_.archived) : std::nullopt,
+                         ++attachments_, job_.reception});
   if (stopping_for_) messenger_.send(followed_.coordinator, Stop{});
 }
 

@@ -72,6 +72,8 @@ class Crew {
   virtual void forget_lines(std::int64_t logged) = 0;
   /// So many printed lines have reached the coordinator.
   virtual void note_lines_out(std::int64_t /*count*/) {}
+  /// As `JobTerms::reception`, which changes if a client attaches from elsewhere.
+  virtual void note_reception(const std::vector<std::string>& /*addresses*/) {}
   /// Kills the workers.
   virtual void close() = 0;
 

@@ -37,6 +37,7 @@ FileDescriptor make_file(int workers) {
 
 struct alignas(64) Board::Notices {
   std::atomic<std::int64_t> saved, next_save, gate_ns, logged_lines;
+  std::atomic<std::uint64_t> reception;  // Its offset in the file, where its length comes first.
   std::atomic<std::uint32_t> posts;
   std::atomic<bool> pinned, gate_closed, lanes_closed;
 };
@@ -49,6 +50,11 @@ struct Board::Entry {
 void Board::Vitals::note_waiting(int rank) {
   last_waiting_ns = now_ns();
   awaited_rank = rank;
+}
+
+void Board::Vitals::note_end() {
+  last_waiting_ns = INT64_MAX;
+  awaited_rank = -1;
 }
 
 bool Board::Vitals::is_waiting() const { return now_ns() - last_waiting_ns < 300'000'000; }
@@ -161,6 +167,24 @@ std::optional<std::string> Board::address_of(int rank) const {
   std::string address(entry(rank).bytes, '\0');
   file_.read_at(offset, std::as_writable_bytes(std::span(address)));
   return address;
+}
+
+void Board::post_reception(const std::vector<std::string>& addresses) {
+  const std::string text = encoding::encode(addresses);
+  const std::uint64_t length = text.size();
+  file_.write_at(addresses_end_, std::as_bytes(std::span(&length, 1)));
+  file_.write_at(addresses_end_ + sizeof length, std::as_bytes(std::span(text)));
+  notices().reception = std::exchange(addresses_end_, addresses_end_ + sizeof length + length);
+}
+
+std::vector<std::string> Board::reception() const {
+  const std::uint64_t offset = notices().reception;
+  if (offset == 0) return {};
+  std::uint64_t length = 0;
+  file_.read_at(offset, std::as_writable_bytes(std::span(&length, 1)));
+  std::string text(length, '\0');
+  file_.read_at(offset + sizeof length, std::as_writable_bytes(std::span(text)));
+  return encoding::decode<std::vector<std::string>>(text).value();
 }
 
 std::uint32_t Board::posts() const { return notices().posts; }

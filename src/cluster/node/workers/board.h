@@ -35,6 +35,7 @@ class Board {
     std::atomic<std::uint32_t> archive_reads;  // Rises while it loads from there, and is else 0.
 
     void note_waiting(int rank = -1);
+    void note_end();  // It counts as waiting from now on. The node notes this of a dead one.
     bool is_waiting() const;
   };
 
@@ -70,6 +71,10 @@ class Board {
   void post_addresses(int first_rank, const std::vector<std::string>& addresses);
   /// Nothing until it has been posted.
   std::optional<std::string> address_of(int rank) const;
+
+  /// The addresses at which the submitter takes outputs now. Empty if the node has not heard.
+  void post_reception(const std::vector<std::string>& addresses);
+  std::vector<std::string> reception() const;
 
   /// To wait for a post: read `posts`, test, and then `wait` with what was read.
   std::uint32_t posts() const;
