@@ -11,3 +11,4 @@ Counting only voters was tried first, but then a job whose disks were erased can
 For epochs that began while the client was away, see [erased machines](erased_machines_confirm_a_stop.md).
 
 **Test.** `test_a_full_set_of_new_machines_cannot_confirm_a_stop` in `tests/faults/test_memory.py`; the simulator's `forsaken` schedules, with the bug planted.
+Seeds 15159830, 15563830 and 16000830 were false alarms of that schedule: the job had finished before anybody gave a stop.

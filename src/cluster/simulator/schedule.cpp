@@ -331,6 +331,7 @@ class Schedule {
       cluster_.start_node(host);
     }
     await([&] { return cluster_.last[EventKind::paused].at_stake.has_value(); }, "a pause");
+    if (finished()) return true;  // It had, and the client's slow disk held back the news.
     if (clock_.one_in(3)) {
       cluster_.client->watcher.stop();
       await([&] { return cluster_.outcome.has_value(); }, "the stop");
