@@ -120,6 +120,12 @@ def test_shrinking_without_limit_leaves_nothing(tessel):
     assert tessel("run", program).stdout == "0 0\n"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/shrunk_range_wraps_at_the_least_int.md")
+def test_shrinking_a_range_that_ends_at_the_least_int_leaves_nothing(tessel):
+    program = tessel.write("let last = max[i in 0..5 where i > 9](i)\nprint size(shrink(0..last + 1, 2))")
+    assert tessel("run", program, "--interpret").stdout == "0\n"
+
+
 def test_shrinking_a_strided_range_does_not_wrap(tessel):
     program = tessel.write("""var (most, none) = (int(inf) - 1, 0)
 print size(shrink(0..10 by 4, most)), size(shrink(0..10 by 2^62, 2)), size(shrink(5..10 by most, 1))
