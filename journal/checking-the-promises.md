@@ -15,6 +15,7 @@ Someone else who wrote none of Tessel repeated the check against [the frozen lis
 | `208229d3` with the fixes of 32 to 36 | 303 (303) | 84 (80) | 108 (108) | none | not run | 37 to 39 |
 | `620b054` | none | none | 76 (76), all aimed at 37 | none | **238 of 238** | none |
 | **`ded36d5c`** | **646 (646)** | **89 (83)** | none | **1 (1)** | not run | none new |
+| `84ec1e94` | 58 (58) | none | 11 (11), all aimed at 36 and 39 | none | not run | none |
 
 On `ded36d5c` there were 3,316 faults, and no run had a wrong byte or line, or lost an announced save. In two `amnesia` runs, one there and one on `cb75c4c`, the job went back 60 and 96 iterations,
 past [a save that nobody was told of](bugs/unheard_save_is_forgotten.md). One run (2200139) rightly paused for consent, since two of its three voters' disks were emptied within 3 s.
@@ -28,7 +29,7 @@ past [a save that nobody was told of](bugs/unheard_save_is_forgotten.md). One ru
 | 36 | A submitter that lost power and got another address could not find its job | 2121006 and 7 more | [Fixed](bugs/heard_addresses_are_not_synced.md) |
 | 37 | **`tessel stop` said "stopped", and the job ran to its end**, because the keeper died. The fix of 32 had made that likelier | `pc` 2200099, 2200216 | [Fixed](bugs/dead_keeper_undoes_a_stop.md), with [a false message](bugs/early_stop_says_nothing_is_saved.md) that its test showed |
 | 38 | A power cut as a job began left a sign | `pc` 2200173 | [Fixed](bugs/sign_outlasts_the_keys.md) |
-| 39 | After 36, outputs were still sent to the old address | 2121004 to 2121006 | Open at `ded36d5c`: [see its file](bugs/outputs_go_to_the_submitters_old_address.md) |
+| 39 | After 36, outputs were still sent to the old address | 2121004 to 2121006 | [Fixed](bugs/outputs_go_to_the_submitters_old_address.md) in `84ec1e94` |
 
 The checker wrote the fixes of 37 and 38. The harsher runs' other alarms were documented ends: a lost output that is named and computed again, a directory that cannot be written, a disk that is another's clone.
 An old submitter's disk can also bring back hidden files, which then stay.
@@ -36,7 +37,7 @@ An old submitter's disk can also bring back hidden files, which then stay.
 **False alarms.** `pc` gave its known one twice (a command that is given as a failed job ends). `tp` counted 112 lost iterations in seed 3000060, where a worker was frozen before its first iteration, and traced it on waking. Neither was changed.
 Five more `tp` seeds never began, because under that load the interpreter took over 300 s to confirm the undisturbed run; from seed 3000100 on it was not asked to.
 
-**Changes to tests.** Every change to an existing test from `cb75c4c` to `daf0654a` was read, and so was that to `probe.c`. None hides a fault. One bound on memory is no longer held under sanitizers, and one test of pieces has lost
+**Changes to tests.** Every change to an existing test from `cb75c4c` to `2f981789` was read, and so was that to `probe.c`. None hides a fault. One bound on memory is no longer held under sanitizers, and one test of pieces has lost
 its booleans, which are now written whole. `checks.py` has no excuse for X1 to X9 or X12, and the simulator's referee only that for X2.
 
 **Not covered:** separate machines, a hung disk, `aimed.py`, and speed.
