@@ -166,14 +166,6 @@ Run run_with(const Expr& number, const Expr& range, const std::vector<Expr>& sta
   return run;
 }
 
-/// It is marked as a list of no indices, so that an error does not take a run's number for one.
-Region region_of_runs(Builder& builder, std::int64_t count) {
-  const Region runs = builder.unknown_region(1, true);
-  builder.emit(Scalar{{tree::Declare{runs.variable, region_from({count})}, builder.span}});
-  builder.program.lists[runs.axes[0].number] = {};
-  return runs;
-}
-
 /// Makes `index` number the runs. The index at one position of each stands for all of it.
 Expr by_runs(Expr count, VariableId index, const Expr& range, const Run& run,
              const Expr& position) {
@@ -205,6 +197,13 @@ Expr lower_overlaps(Builder& builder, const Expr& beginning, const Expr& ending,
 }
 
 }  // namespace
+
+Region unnamed_indices(Builder& builder, std::int64_t count) {
+  const Region runs = builder.unknown_region(1, true);
+  builder.emit(Scalar{{tree::Declare{runs.variable, region_from({count})}, builder.span}});
+  builder.program.lists[runs.axes[0].number] = {};
+  return runs;
+}
 
 Expr count_of_elements(Builder& builder, Expr expr) {
   tree::Reduce& use = expr.reduce[0];
@@ -267,7 +266,7 @@ Expr lower_count(Builder& builder, Expr count, const Region& region, const Site&
     const Expr range = axis(builder.program, region, d);
     const std::vector<Expr> starts = starts_of_runs(range, found->bounds);
     const Run run = run_with(builder.read(index), range, starts, found->period);
-    dimensions.back() = {region_of_runs(builder, std::ssize(starts) * found->period), 0};
+    dimensions.back() = {unnamed_indices(builder, std::ssize(starts) * found->period), 0};
     const Expr last = minus(run.end, integer(1));
     if ((sloping_key = found->sloping_key))
       ending = by_runs(count, index, range, run, found->falls ? run.first : last);
@@ -290,7 +289,7 @@ Expr lower_count(Builder& builder, Expr count, const Region& region, const Site&
   };
   if (!most_visits) return lowered();
   const VariableId total = builder.new_variable("", Type::integer());
-  builder.assign(total, integer(0));
+  builder.assign(total, integer(-1));
   builder.emit(If{builder.hold(has_at_most(builder, all_runs, *most_visits)),
                   builder.collect([&] { builder.assign(total, lowered()); }),
                   {}});

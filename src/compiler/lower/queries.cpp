@@ -4,6 +4,7 @@
 
 #include "compiler/lower/hazards.h"
 #include "compiler/lower/patterns.h"
+#include "compiler/lower/strays.h"
 
 namespace tessel::lower {
 namespace {
@@ -30,11 +31,20 @@ void emit_list(Builder& builder, const Query& query, const Pattern& pattern) {
   query.over_list(listing);
 }
 
+/// A traversal is only for what cannot fail, and its own `condition` sees to its subscripts.
 VariableId emit_all_tests(Builder& builder, const Query& query, const Pattern& pattern,
-                          const Expr& condition) {
+                          const Expr& condition, bool is_traversal = false) {
   const VariableId serves = emit_test(builder, query.space, pattern, condition);
-  const auto test = [&] { builder.assign(serves, query.last_test()); };
-  if (query.last_test) builder.emit(If{serves, builder.collect(test), {}});
+  const auto then_test = [&](const std::function<Expr()>& test) {
+    Block steps = builder.collect([&] {
+      if (Expr passes = test(); constant_of(passes) != 1) builder.assign(serves, std::move(passes));
+    });
+    if (!steps.empty()) builder.emit(If{serves, std::move(steps), {}});
+  };
+  if (!is_traversal)
+    then_test(
+        [&] { return lower_conditions_succeed(builder, query.space, query.mask, query.values); });
+  if (query.last_test) then_test(query.last_test);
   return serves;
 }
 
@@ -50,8 +60,9 @@ void emit_choices(Builder& builder, const Query& query, std::span<const Pattern>
   if (!traversal && !query.over_list) return others();
 
   const VariableId serves =
-      emit_all_tests(builder, query, pattern,
-                     traversal ? both(query.condition, traversal->condition()) : query.condition);
+      traversal ? emit_all_tests(builder, query, pattern,
+                                 both(query.condition, traversal->condition()), true)
+                : emit_all_tests(builder, query, pattern, query.condition);
   auto sparse = [&] {
     if (traversal) {
       traversal->emit(query.remark);

@@ -104,6 +104,10 @@ class ReduceQuery : public ReducePattern {
   Query query(bool sparse_result) {
     Query query{.space = space_, .condition = condition_};
     if (has_pattern()) query.pattern = pattern_;
+    if (reduce_.reduction != builder_.count) {  // That may be the search for such errors.
+      query.mask = reduce_.domain.mask;
+      query.values = reduce_.inputs;
+    }
     // The keys of a window that has been turned round are inside by its mask.
     if (skips_terms_ && original_->reduce[0].form == Form::keyed)
       query.last_test = [this] {

@@ -144,7 +144,7 @@ class StoreQuery {
   }
 
   Query query(std::function<void()> otherwise) const {
-    Query query{.space = space_, .pattern = pattern(), .otherwise = std::move(otherwise)};
+    Query query{.space = space_, .pattern = pattern(), .otherwise = std::move(otherwise), .mask = domain_.mask, .values = {value_}};
     // A scan at each entry of a list would be a whole line for each entry.
     const bool scans = contains(value_, [](const Expr& part) {
       return part.op == Op::reduce && part.reduce[0].form > tree::Reduce::Form::keyed;

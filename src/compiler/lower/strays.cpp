@@ -3,16 +3,20 @@
 #include <algorithm>
 #include <ranges>
 
+#include "compiler/ir/effects.h"
 #include "compiler/lower/counts.h"
 #include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/hazards.h"
 #include "compiler/lower/patterns.h"
+#include "compiler/lower/sparse_zeros.h"
 
 namespace tessel::lower {
 namespace {
 
 /// A second or so. A statement on a vast array must not take for ever to rule out a mistake.
 constexpr std::int64_t kMostVisits = std::int64_t{1} << 30;
+/// A few milliseconds, and it finds a mistake that shows at one index in ten thousand.
+constexpr std::int64_t kSampleSize = 1 << 16;
 
 Expr less(Expr left, Expr right) { return apply(Op::less, Type::boolean(), {left, right}); }
 Expr of_integers(Builtin function, std::vector<Expr> operands) {
@@ -168,66 +172,188 @@ Expr is_bounded_by(Builder& builder, const Space& space, const Expr& subscript, 
               both(has_all_between, both(has(bounds->low), has(bounds->high))));
 }
 
-/// Emits what sets `none` to false if the flag holds at any index of the space.
-void require_none(Builder& builder, const Space& space, const Expr& flag, VariableId none) {
-  Expr count{.op = Op::reduce, .type = Type::integer(), .span = builder.span};
-  count.reduce = {{.reduction = builder.count,
-                   .domain = {space.indices, builder.read(space.region.variable), {flag}},
-                   .inputs = {integer(1)}}};
-  const auto note = [&](const Expr& total) {
-    builder.assign(none, both(builder.read(none), equal(total, integer(0))));
-  };
-  const auto visit = [&] {
-    builder.emit(If{builder.hold(has_at_most(builder, space.region, kMostVisits)),
-                    builder.collect([&] { note(lower_value(builder, count)); }),
-                    {}});
-  };
-  if (reads_sparse(builder, flag) ||
-      contains(flag, [](const Expr& part) { return part.op == Op::reduce; }))
-    return visit();
-  builder.emit(If{builder.hold(can_be_counted(builder, count, space.region)), builder.collect([&] {
-                    note(lower_count(builder, count, space.region, {}, kMostVisits));
-                  }),
-                  builder.collect(visit)});
+/// Likewise, that it is never zero.
+Expr is_never_zero(Builder& builder, const Space& space, const Expr& number) {
+  Intervals intervals(builder, space);
+  const auto bounds = intervals.of(converted(number, Type::integer()));
+  if (!bounds) return boolean(false);
+  return both(intervals.are_valid,
+              either(less(integer(0), bounds->low), less(bounds->high, integer(0))));
 }
+
+/// Emits a search of all a space for errors. Each must be looked for after those that the program
+/// would meet on its way to it.
+class Search {
+ public:
+  Search(Builder& builder, const Space& space) : builder_(builder), space_(space) {}
+
+  void find_outside(const Expr& subscript, const Expr& range, bool unit_stride, const Expr& guard) {
+    // Comparisons are quicker to count.
+    const std::vector<Expr> outsides =
+        unit_stride
+            ? std::vector{less(subscript, of_integers(Builtin::range_first, {range})),
+                          negation(less(subscript, of_integers(Builtin::range_end, {range})))}
+            : std::vector{
+                  negation(builtin(Builtin::range_contains, Type::boolean(), {range, subscript}))};
+    find_unless(is_bounded_by(builder_, space_, subscript, range), guard, outsides);
+  }
+
+  /// Those of the value's conditions. A pattern's hazards see to the rest of it.
+  void find_in_conditions(const Expr& value, const Expr& guard) {
+    for (std::size_t i = 0; i < value.operands.size(); ++i) {
+      if (is_lazy(value) && i == 0)
+        find_in(value.operands[0], guard);
+      else if (is_always_evaluated(value, i))
+        find_in_conditions(value.operands[i], guard_of_operand(value, i, guard));
+    }
+  }
+
+  void find_in(const Expr& value, const Expr& guard) {
+    if (is_table(value)) return;
+    for (std::size_t i = 0; i < value.operands.size(); ++i)
+      if (is_always_evaluated(value, i))
+        find_in(value.operands[i], guard_of_operand(value, i, guard));
+    if (value.op == Op::nonzero) {
+      const Expr& number = value.operands[0];
+      find_unless(is_never_zero(builder_, space_, number), guard,
+                  {apply(Op::equal, Type::boolean(), {number, zero(number.type)})});
+    } else if (value.op == Op::within) {
+      find_outside(value.operands[0],
+                   apply(Op::range, Type::region(1), {value.operands[1], value.operands[2]}), true,
+                   guard);
+    } else if (value.op == Op::element) {
+      find_in_element(value, guard);
+    } else if (may_fail_inside(value)) {
+      find_unless(boolean(false), guard, {after(value, boolean(false))});
+    }
+  }
+
+  /// A bool: whether none was found. In a vast space, one that is found is reported as `what`.
+  Expr end(const std::string& what) {
+    if (!none_) return boolean(true);
+    const auto fail = [&] { builder_.emit(Fail{{{"at some index, " + what}}}); };
+    builder_.emit(
+        If{builder_.hold(either(builder_.read(*none_), is_in_reach())), {}, builder_.collect(fail)});
+    return builder_.read(*none_);
+  }
+
+ private:
+  /// A factor need not be, beside a zero that wins.
+  bool is_always_evaluated(const Expr& value, std::size_t operand) const {
+    return !is_product(value) ||
+           (operand < 2 && constant_of(zero_wins(builder_, value, 1 - operand)) == 0);
+  }
+
+  /// Then only evaluating it can tell.
+  bool may_fail_inside(const Expr& value) const {
+    if (value.op != Op::call && value.op != Op::extern_call && value.op != Op::reduce) return false;
+    if (value.op == Op::reduce && !uses(value, space_.indices)) return false;
+    return EffectAnalysis(builder_.program).of(value).can_fail ||
+           (value.op == Op::reduce && follows_fewer(value, space_.indices) &&
+            reduction_may_fail(builder_, value));
+  }
+
+  void find_in_element(const Expr& element, const Expr& guard) {
+    const Array array = builder_.program.arrays[array_of(element)];
+    const Expr has_none = has_border(array, Border::none);
+    for (int d = 0; d < array.region.rank() && constant_of(has_none) != 0; ++d)
+      if (!builder_.runs_over_axis(space_, element, d))
+        find_outside(element.operands[d], axis(builder_.program, array.region, d),
+                     array.region.axes[d].unit_stride, both(has_none, guard));
+  }
+
+  void find_unless(Expr is_ruled_out, const Expr& guard, const std::vector<Expr>& flags) {
+    if (!none_) {
+      none_ = builder_.new_variable("", Type::boolean());
+      builder_.assign(*none_, boolean(true));
+    }
+    const auto find = [&] {
+      for (const Expr& flag : flags) require_none(both(guard, flag));
+    };
+    const Expr is_needless = either(std::move(is_ruled_out), negation(builder_.read(*none_)));
+    builder_.emit(If{builder_.hold(is_needless), {}, builder_.collect(find)});
+  }
+
+  /// Counts where the flag holds: by runs, or by a visit, or failing those in a sample.
+  void require_none(const Expr& flag) {
+    const Expr count = count_where(space_, flag);
+    const VariableId found = builder_.new_variable("", Type::integer());
+    const auto count_if = [&](Expr condition, const std::function<Expr()>& way) {
+      const Expr is_unknown = less(builder_.read(found), integer(0));
+      builder_.emit(If{builder_.hold(both(is_unknown, std::move(condition))),
+                       builder_.collect([&] { builder_.assign(found, way()); }),
+                       {}});
+    };
+    builder_.assign(found, integer(-1));
+    const bool is_plain = !reads_sparse(builder_, flag) &&
+                          !contains(flag, [](const Expr& part) { return part.op == Op::reduce; });
+    if (is_plain)
+      count_if(can_be_counted(builder_, count, space_.region),
+               [&] { return lower_count(builder_, count, space_.region, {}, kMostVisits); });
+    count_if(is_in_reach(), [&] { return lower_value(builder_, count); });
+    if (is_plain) count_if(boolean(true), [&] { return lower_value(builder_, in_sample(flag)); });
+    builder_.assign(*none_, both(builder_.read(*none_), less(builder_.read(found), integer(1))));
+  }
+
+  Expr count_where(const Space& space, const Expr& flag) const {
+    Expr count{.op = Op::reduce, .type = Type::integer(), .span = builder_.span};
+    count.reduce = {{.reduction = builder_.count,
+                     .domain = {space.indices, builder_.read(space.region.variable), {flag}},
+                     .inputs = {integer(1)}}};
+    return count;
+  }
+
+  /// The indices are scattered all over the space, and are the same in every run.
+  Expr in_sample(Expr flag) {
+    const Space draws{{builder_.new_local("", Type::integer())},
+                      unnamed_indices(builder_, kSampleSize)};
+    rewrite(flag, [&](Expr& part) {
+      for (int d = 0; d < space_.region.rank(); ++d) {
+        if (!is_variable(part, space_.indices[d])) continue;
+        const Expr bits =
+            of_integers(Builtin::random_bits, {integer(d), builder_.read(draws.indices[0])});
+        part = of_integers(
+            Builtin::range_index,
+            {axis(builder_.program, space_.region, d),
+             of_integers(Builtin::remainder, {bits, builder_.count_of(space_.region, d)})});
+      }
+    });
+    return count_where(draws, flag);
+  }
+
+  Expr is_in_reach() const { return has_at_most(builder_, space_.region, kMostVisits); }
+
+  Builder& builder_;
+  const Space& space_;
+  std::optional<VariableId> none_;
+};
 
 }  // namespace
 
 Expr lower_stays_inside(Builder& builder, const Space& space, const std::vector<Expr>& mask,
                         const std::vector<Expr>& subscripts, const Region& target) {
-  const VariableId stays = builder.new_variable("", Type::boolean());
-  builder.assign(stays, boolean(true));
-  bool is_looked_for = false;
+  Search search(builder, space);
+  const Expr guard = mask.empty() ? boolean(true) : mask[0];
   for (int d = 0; d < target.rank(); ++d) {
-    const Expr &subscript = subscripts[d], range = axis(builder.program, target, d);
     const auto is_its_axis = [&](int own) {
-      return is_variable(subscript, space.indices[own]) && space.region.axes[own] == target.axes[d];
+      return is_variable(subscripts[d], space.indices[own]) &&
+             space.region.axes[own] == target.axes[d];
     };
     if (std::ranges::any_of(std::views::iota(0, space.region.rank()), is_its_axis)) continue;
-    is_looked_for = true;
-    // Comparisons are quicker to count.
-    const std::vector<Expr> outsides =
-        target.axes[d].unit_stride
-            ? std::vector{less(subscript, of_integers(Builtin::range_first, {range})),
-                          negation(less(subscript, of_integers(Builtin::range_end, {range})))}
-            : std::vector{
-                  negation(builtin(Builtin::range_contains, Type::boolean(), {range, subscript}))};
-    const auto count = [&] {
-      for (const Expr& outside : outsides)
-        require_none(builder, space, mask.empty() ? outside : both(mask[0], outside), stays);
-    };
-    const VariableId is_shown = builder.hold(is_bounded_by(builder, space, subscript, range));
-    builder.emit(If{is_shown, {}, builder.collect(count)});
+    search.find_in(subscripts[d], guard);
+    search.find_outside(subscripts[d], axis(builder.program, target, d), target.axes[d].unit_stride,
+                        guard);
   }
-  if (!is_looked_for) return boolean(true);
-  const auto fail = [&] {
-    builder.emit(
-        Fail{{{"at some index, a key or the element to be stored to is outside its region"}}});
-  };
-  const Expr is_in_reach = has_at_most(builder, space.region, kMostVisits);
-  builder.emit(
-      If{builder.hold(either(builder.read(stays), is_in_reach)), {}, builder.collect(fail)});
-  return builder.read(stays);
+  return search.end("a key or the element to be stored to is outside its region, or has no value");
+}
+
+Expr lower_conditions_succeed(Builder& builder, const Space& space, const std::vector<Expr>& mask,
+                              const std::vector<Expr>& values) {
+  Search search(builder, space);
+  for (const Expr& condition : mask) search.find_in(condition, boolean(true));
+  for (const Expr& value : values)
+    search.find_in_conditions(value, mask.empty() ? boolean(true) : mask[0]);
+  return search.end("a condition divides by zero, or has a subscript that is outside its array");
 }
 
 }  // namespace tessel::lower
