@@ -1,6 +1,8 @@
 #include "runtime/support.h"
 
 #include <algorithm>
+#include <bit>
+#include <cmath>
 
 #include "base/kernel/ranges.h"
 
@@ -65,6 +67,48 @@ Interval applied(Kind kind, Interval x, Interval y) {
   }
 }
 
+/// The same for an f64. Bounds that are NaN say nothing, and then it may be a NaN itself.
+struct RealInterval {
+  double low = NAN, high = NAN;
+  bool may_fail = false;
+
+  bool is_known() const { return !std::isnan(low); }
+};
+
+/// A kernel may flush subnormals, and an infinity may lead to a NaN.
+RealInterval between(std::initializer_list<double> values) {
+  const auto is_ordinary = [](double x) { return std::isnormal(x) || x == 0; };
+  if (!std::ranges::all_of(values, is_ordinary)) return {};
+  return {std::min(values), std::max(values)};
+}
+
+RealInterval applied(Kind kind, RealInterval x, RealInterval y) {
+  switch (kind) {
+    case Kind::add:
+      return between({x.low + y.low, x.high + y.high});
+    case Kind::subtract:
+      return between({x.low - y.high, x.high - y.low});
+    case Kind::multiply:
+      return between({x.low * y.low, x.low * y.high, x.high * y.low, x.high * y.high});
+    case Kind::divide:
+      if (y.low <= 0 && 0 <= y.high) return {};
+      return between({x.low / y.low, x.low / y.high, x.high / y.low, x.high / y.high});
+    case Kind::abs:
+      if (!x.is_known()) return {};
+      return between({std::max({0.0, x.low, -x.high}), std::max(-x.low, x.high)});
+    case Kind::square_root:
+      return between({std::sqrt(x.low), std::sqrt(x.high)});
+    default:
+      return {.may_fail = kind != Kind::unknown};
+  }
+}
+
+Interval compared(Kind kind, RealInterval x, RealInterval y) {
+  if (!x.is_known() || !y.is_known()) return {0, 1, x.may_fail || y.may_fail};
+  return kind == Kind::real_less ? Interval{x.high < y.low, x.low < y.high}
+                                 : Interval{x.high <= y.low, x.low <= y.high};
+}
+
 struct Search {
   const plan::Support& support;
   const Frame& frame;
@@ -81,6 +125,8 @@ struct Search {
       return around({range.first + Wide(box.low[value]) * range.stride,
                      range.first + Wide(box.high[value] - 1) * range.stride});
     }
+    if (kind == Kind::real_less || kind == Kind::real_less_equal)
+      return compared(kind, evaluate_real(parts[0], box), evaluate_real(parts[1], box));
     const Interval x = parts.empty() ? Interval() : evaluate(parts[0], box);
     if (x.may_fail) return x;
     if (kind == Kind::select) {
@@ -90,6 +136,19 @@ struct Search {
     }
     const Interval y = parts.size() < 2 ? Interval() : evaluate(parts[1], box);
     return y.may_fail ? y : applied(kind, x, y);
+  }
+
+  RealInterval evaluate_real(const plan::Support& formula, const dense::Box& box) const {
+    const auto& [kind, parts, value] = formula;
+    if (kind == Kind::number) return between({std::bit_cast<double>(value)});
+    if (kind == Kind::scalar) return between({frame.get<double>(plan::Slot(value))});
+    if (kind == Kind::to_real) {
+      const Interval x = evaluate(parts[0], box);
+      return x.may_fail ? RealInterval{.may_fail = true} : between({double(x.low), double(x.high)});
+    }
+    const RealInterval x = parts.empty() ? RealInterval() : evaluate_real(parts[0], box),
+                       y = parts.size() < 2 ? RealInterval() : evaluate_real(parts[1], box);
+    return x.may_fail ? x : y.may_fail ? y : applied(kind, x, y);
   }
 
   /// Where it is sure to hold, rows are kept long.

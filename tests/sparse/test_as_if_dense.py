@@ -1,5 +1,6 @@
 """A sparse array gives the dense answer and the dense errors, and totals are 64 bits wide on every path."""
 
+import re
 import subprocess
 
 import numpy as np
@@ -310,6 +311,11 @@ def test_a_key_or_store_outside_a_vast_array_is_reported_without_a_visit(tessel,
 
 
 @pytest.mark.xfail(strict=True, reason="stray_key_at_a_zero_of_a_vast_array")
+def test_a_key_outside_at_one_zero_of_a_vast_array_is_an_error(tessel):
+    key = "if i * j == 999983 * 999979 then 9 else 0"
+    tessel("run", tessel.write(VAST + f"[0..9] h = sum[i in R, j in R per {key}](A)\nprint sum(h)"), status=1)
+
+
 def test_any_key_outside_is_an_error_at_a_zero_of_a_vast_array(tessel):
     tessel("run", tessel.write(VAST + "[0..9] h = sum[i in R, j in R per int(20 * abs(x[i] - x[j]))](A)\nprint sum(h)"), status=1)
 
@@ -330,7 +336,6 @@ print sum(a), sum(b), sum(c), sum(d)
     assert tessel("run", tessel.write(program), "-n", 2).stdout == "1000000 1000000 1000000 1000000\n"
 
 
-@pytest.mark.xfail(strict=True, reason="condition_that_fails_at_a_zero_goes_unreported")
 def test_a_condition_that_fails_at_a_zero_is_an_error(tessel):
     program = """
 region R = [0..100]
@@ -339,3 +344,46 @@ var A: sparse [R, R] f64
 [i in R, j in R] A = if 5 div (i - j - 7) > 0 then A else 0
 print sum(A)"""
     tessel("run", tessel.write(program), status=1)
+
+
+CONDITIONS = """
+param n = 100
+region R = [0..n]
+var A, B: [R, R] f64
+var K: [R, R] int
+[i in R] { A[i, i div 2] = 1; K[i, i div 2] = 2 }
+var x, y: [R] f64 = 1
+var p: [R] int
+p[n - 9] = n
+let t = [1, 2, 3]
+fn f(k: int) -> bool { assert k != 77; return k > 0 }
+STATEMENT
+print sum(B), sum(y)
+"""
+
+
+@pytest.mark.parametrize("statement, error", [
+    ("[i in R, j in R where 5 div (j - i - 7) > 0] B = A", "divi"),
+    ("print count[i in R, j in R](5 % (j - i - 7) > 0 and A > 0)", "divi"),
+    ("[i in R, j in R] B = if x[p[j]] > 0 then A else 0", "outside"),
+    ("[i in R, j in R] B = if t[5 * j div n] > 0 then A else 0", "outside"),
+    ("[i in R] y = sum[j in R where f(j)](A[i, j] * x[j])\nprint 1", "k != 77"),
+    ("[i in R] y = sum[j in R where f(j - i)](A[i, j] * x[j])", "k != 77"),
+    ("[i in 0..90, j in 0..90] B = if 1 div K > 0 then A else 0", "divi"),
+    ("[R] y = sum[i in R, j in R per 5 div (j - i - 7) % 3](A)", "divi|no value")],
+    ids=["a mask", "and", "a gather", "a small array", "a call", "a call with both indices", "by a zero", "a key"])
+def test_any_condition_that_fails_at_a_zero_is_an_error(tessel, statement, error):
+    program = tessel.write(CONDITIONS.replace("STATEMENT", statement))
+    for n in [100] if "f(j - i)" in statement else [100, 10**6]:
+        assert re.search(error, tessel("run", program, "--set", f"n={n}", "-n", 2, status=1).stderr)
+
+
+@pytest.mark.parametrize("statement", [
+    "[i in R, j in R where j != i + 7 and 5 div (j - i - 7) < 0] B = A",
+    "[i in R, j in R] B = if p[j] < n and x[p[j]] > 0 then A else 0",
+    "[i in R, j in R] B = if K != 0 and 4 div K > 1 then A else 0",
+    "[i in R, j in R] B = if i * j % (1 + i * j % 5) >= 0 then A else 0"], ids=["runs", "a gather", "a pattern", "bounds"])
+def test_a_condition_that_is_guarded_is_no_error_and_needs_no_visit(tessel, statement):
+    program = tessel.write(CONDITIONS.replace("STATEMENT", statement))
+    for n in 100, 10**6:
+        assert tessel("run", program, "--set", f"n={n}", "-n", 2).stdout == f"{n} {n}\n"

@@ -49,8 +49,12 @@ def test_few_stores_leave_a_vast_vector_sparse(tessel, word):
     ("[i in R, j in R] A = -f64(j == (i + 1) % n) + 3 * f64(i == j)", 2 * N),
     ("[i in R, j in R where i div 2 == j div 2] A = 1", 2 * N),
     ("var p: [0..9] int = 1\n[i in R, j in R where (i - j)^2 < 1] A = p[j % 9]", N),
-    ("A[5, 900] = 1\n[i in R, j in R where abs(i - j) <= 1] A += 1\n[i in R, j in R where i == j] A = 2 * A + 1", 5 * N - 1)],
-    ids=["two bounds", "branches", "periodic", "blocks", "a gather", "updates"])
+    ("A[5, 900] = 1\n[i in R, j in R where abs(i - j) <= 1] A += 1\n[i in R, j in R where i == j] A = 2 * A + 1", 5 * N - 1),
+    ("param w = 1.5\n[i in R, j in R where abs(i - j) < w] A = 1", 3 * N - 2),
+    ("param h = 0.25\n[i in R, j in R] A = if sqrt(h * (i - j)^2) > 0.6 then 0 else 1", 3 * N - 2),
+    ("var x: [R, 0..3] f64 = 1\n[i in R, j in R where i == j] A = sum[k in 0..3](x[i, k] * x[j, k])", 3 * N),
+    ("var x: [R] f64 = 1\nA[0, 5] = 1\n[i in R, j in R where j == i + 5] A += max[k in 0..3](x[i] * k + x[j])", 3 * N - 14)],
+    ids=["two bounds", "branches", "periodic", "blocks", "a gather", "updates", "a float", "a distance", "a sum", "added maxima"])
 def test_a_formula_is_visited_only_within_its_bounds(tessel, stores, total):
     assert printed(tessel, declared("") + stores + "\nprint sum(A)", "-n", 2) == [str(total)]
 
@@ -74,6 +78,31 @@ def test_bounds_allow_for_overflow_and_signs(tessel):
         [i in R, j in R by 3] B = -2 * f64(i == j)
         print sum(A), count(1 / B < 0)"""
     assert printed(tessel, text, "-n", 2) == printed(tessel, text, "--interpret")
+
+
+def test_bounds_of_floats_allow_for_what_is_no_number(tessel):
+    program = tessel.write("""
+        param w: f64
+        region R = [-150..150]
+        var A, B, C, D: [R, R] f64
+        [i in R, j in R where not (abs(i - j) * w > 2)] A = 1
+        [i in R, j in R where not (sqrt(i + j + w) <= 300)] B = 1
+        [i in R, j in R where w / (i - j) > 0.5] C = 1
+        [i in R, j in R where -w * i * (j + 0.5) <= -20000] D = 1
+        print sum(A), sum(B), sum(C), sum(D)""")
+    for w in "1", "-1", "0", "inf", "nan", "1e-320", "1e307":
+        assert tessel("run", program, "--set", f"w={w}", "-n", 2, env=LOW).stdout == tessel("run", program, "--set", f"w={w}", "--interpret").stdout
+
+
+@pytest.mark.xfail(strict=True, reason="band_between_arrays_visits_every_index")
+def test_a_band_between_arrays_is_visited_only_within_its_bounds(tessel):
+    text = declared("") + "var low: [R] int\n[i in R] low = i\n[i in R, j in R where j >= low[i] and j <= low[i]] A = 1\nprint sum(A)"
+    tessel("run", tessel.write(text), "-n", 1, prefix=["prlimit", "--cpu=10"])
+
+
+@pytest.mark.xfail(strict=True, reason="complex_scaling_by_key_makes_an_array_dense")
+def test_a_scaling_by_key_leaves_complex_numbers_sparse(tessel):
+    printed(tessel, declared("sparse").replace("f64", "c128") + "A[1, 1] = 2\n[e in 0..6] A[e div 2, e div 2] *= 3\nprint sum(A)")
 
 
 def test_products_either_way_leave_vast_vectors_sparse(tessel):
@@ -104,6 +133,18 @@ def test_a_large_matrix_with_few_stores_is_sparse_though_it_would_fit(tessel):
     text = "param n = 8000\nvar A: [0..n, 0..n] f64\nfor i in 0..100 { [j in 0..3] A[i, j] = 1 }\nprint sum(A)"
     assert "`A` is sparse" in tessel("explain", tessel.write(text), "--input", ".").stdout
     assert "visiting where" not in tessel("explain", tessel.write(text), "--set", "n=800").stdout
+
+
+@pytest.mark.parametrize("loop", [
+    "for t in 0..9 { total += sum[k in 0..n](A[t, k]) }",
+    "var t = 0\nwhile t < 9 { [k in 0..n] u += A[k, t]; t += 1 }",
+    "for t in 0..9 { total += max[t..t + 9, t..t + 9](A) }",
+    "fn row<S>(B: [S] f64, t: int) -> f64 { return sum[k in 0..n](B[t, k]) }\nfor t in 0..9 { total += row(A, t) }"],
+    ids=["rows", "columns", "windows", "in a function"])
+def test_a_matrix_that_a_loop_reads_in_pieces_is_dense_if_it_fits(tessel, loop):
+    text = f"param n = 8000\nvar A: [0..n, 0..n] f64\n[0..800, 0..800] A = 1\nvar u: [0..n] f64\nvar total = 0.0\n{loop}\nprint sum(A), sum(u), total"
+    assert "visiting where" not in tessel("explain", tessel.write(text)).stdout
+    assert "visiting where" in tessel("explain", tessel.write(text), "--set", f"n={N}").stdout
 
 
 WAVE = """

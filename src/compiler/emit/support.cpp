@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/types/values.h"
 #include "compiler/ir/expressions.h"
 
 namespace tessel::emit {
@@ -18,6 +19,11 @@ Support choice(Support test, Support yes, Support no) {
 /// Both are evaluated.
 Support either_of(Support left, Support right) {
   return {Kind::max, {std::move(left), std::move(right)}};
+}
+
+Support square_of(Support number) {
+  const Support size{Kind::abs, {std::move(number)}};
+  return {Kind::multiply, {size, size}};
 }
 
 bool has_index(const Support& formula) {
@@ -61,14 +67,15 @@ class Translator {
               {{Kind::less_equal, {of(range.operands[0]), of(index)}},
                {Kind::less, {of(index), of(range.operands[1])}}}};
     }
+    if ((expr.op == Op::less || expr.op == Op::less_equal) && expr.operands[0].type == Type::real())
+      return {expr.op == Op::less ? Kind::real_less : Kind::real_less_equal,
+              {of_real(expr.operands[0]), of_real(expr.operands[1])}};
     if (!std::ranges::all_of(expr.operands, is_whole)) return anything(expr);
     const auto part = [&](int i) { return of(expr.operands[i]); };
     if (expr.op == Op::convert && expr.type == Type::integer()) return part(0);
     if ((expr.builtin == Builtin::power && constant_of(expr.operands[1]) == 2) ||
-        (expr.op == Op::multiply && same(expr.operands[0], expr.operands[1]))) {
-      const Support size{Kind::abs, {part(0)}};
-      return {Kind::multiply, {size, size}};
-    }
+        (expr.op == Op::multiply && same(expr.operands[0], expr.operands[1])))
+      return square_of(part(0));
     if (expr.op == Op::negate) return {Kind::subtract, {number(0), part(0)}};
     if (expr.op == Op::logical_not) return choice(part(0), number(0), number(1));
     if (expr.op == Op::logical_and) return choice(part(0), part(1), number(0));
@@ -105,12 +112,34 @@ class Translator {
     return {needs_guard(program_, expr) ? Kind::unsafe : Kind::unknown};
   }
 
+  /// Only operations that are correctly rounded, and so keep the order of their operands.
+  Support of_real(const Expr& expr) const {
+    if (expr.op == Op::literal) return number(from_bytes<std::int64_t>(expr.value.data()));
+    if (expr.op == Op::variable) return scalar(VariableId(expr.id));
+    if (expr.op == Op::convert && expr.operands[0].type == Type::integer())
+      return {Kind::to_real, {of(expr.operands[0])}};
+    const auto is_real = [](const Expr& part) { return part.type == Type::real(); };
+    if (!std::ranges::all_of(expr.operands, is_real)) return anything(expr);
+    const auto part = [&](int i) { return of_real(expr.operands[i]); };
+    if (expr.op == Op::negate) return {Kind::subtract, {number(0), part(0)}};
+    if (expr.builtin == Builtin::abs) return {Kind::abs, {part(0)}};
+    if (expr.builtin == Builtin::sqrt) return {Kind::square_root, {part(0)}};
+    if (expr.op == Op::multiply && same(expr.operands[0], expr.operands[1]))
+      return square_of(part(0));
+    constexpr Op kArithmetic[] = {Op::add, Op::subtract, Op::multiply, Op::divide};
+    if (!std::ranges::count(kArithmetic, expr.op)) return anything(expr);
+    return {*kind_of(expr), {part(0), part(1)}};
+  }
+
+  Support scalar(VariableId id) const {
+    return {Kind::scalar, {}, std::int64_t(writer_.slot(id).value)};
+  }
+
   Support of_variable(const Expr& variable) const {
     const VariableId id(variable.id);
     if (const auto index = std::ranges::find(program_.indices, id); index != program_.indices.end())
       return {Kind::index, {}, index - program_.indices.begin()};
-    if (variable.type != Type::integer()) return {Kind::unknown};
-    return {Kind::scalar, {}, std::int64_t(writer_.slot(id).value)};
+    return variable.type == Type::integer() ? scalar(id) : Support{Kind::unknown};
   }
 
   const Writer& writer_;

@@ -46,8 +46,10 @@ struct Uses {
       note(function.body, &function);
       parameters.insert(function.array_parameters.begin(), function.array_parameters.end());
     }
-    for (std::size_t i = 0; i < called_in_loops.size(); ++i)
-      note_in_loop(program.functions[called_in_loops[i]].body);
+    for (std::size_t i = 0; i < called_in_loops.size(); ++i) {
+      const Function& function = program.functions[called_in_loops[i]];
+      note_in_loop(function.body, function.parameters);
+    }
   }
 
   std::vector<const Parallel*> stores;
@@ -56,6 +58,7 @@ struct Uses {
   std::set<const Parallel*> top_stores, loop_stores;  // Outside all braces; in loops.
   Arrays read, named_in_loops, parameters;
   Arrays reread;  // One loop both stores and reads them, other than to add to them.
+  Arrays read_in_pieces;  // A loop reads another row or window of them on each trip.
   Arrays declared,
       filled;  // As zeros; and by anything but a store. A call's result is not declared.
   std::vector<FunctionId> called_in_loops;
@@ -67,7 +70,7 @@ struct Uses {
       if (const auto* call = std::get_if<Call>(&stmt.node)) calls.push_back(call);
       std::visit([&](const auto& node) { note_values(node); }, stmt.node);
       if (const auto* file = std::get_if<Read>(&stmt.node)) read.insert(file->array);
-      if (const auto* loop = std::get_if<Loop>(&stmt.node)) note_in_loop(loop->body);
+      if (const auto* loop = std::get_if<Loop>(&stmt.node)) note_in_loop(loop->body, counter_of(*loop));
       if (const auto* result = std::get_if<Return>(&stmt.node); result && result->array)
         returned.emplace_back(function, *result->array);
     });
@@ -104,8 +107,41 @@ struct Uses {
       if (reads[array] > 0) reread.insert(array);
   }
 
-  void note_in_loop(const Block& body) {
+  static std::vector<VariableId> counter_of(const Loop& loop) {
+    return loop.counter ? std::vector{loop.counter->variable} : std::vector<VariableId>();
+  }
+
+  /// `moving` differs from trip to trip, as may all that the body declares or assigns.
+  void note_pieces(const Block& body, std::vector<VariableId> moving) {
+    for_each_statement(body, [&](const Stmt& stmt) {
+      if (const auto* declare = std::get_if<Declare>(&stmt.node))
+        moving.push_back(declare->variable);
+      if (const auto* assign = std::get_if<Assign>(&stmt.node))
+        moving.push_back(ir::root_of(assign->target));
+    });
+    const auto note_reads = [&](const Expr& value, const Domain& domain, const Parallel* store) {
+      const auto moves = [&](const Expr& subscript) {
+        return ir::uses(subscript, moving) && !ir::names_array(subscript);
+      };
+      for (const Expr* element : find(Op::element, value, domain))
+        if (!(store && is_target_of(*store, *element)) &&
+            (moves(domain.region) || std::ranges::any_of(element->operands, moves)))
+          read_in_pieces.emplace(element->id);
+    };
+    const auto note_reduce = [&](const Expr& part) {
+      for (const Reduce& reduce : part.reduce)
+        for (const Expr& input : reduce.inputs) note_reads(input, reduce.domain, nullptr);
+    };
+    for_each_statement(body, [&](const Stmt& stmt) {
+      if (const auto* store = std::get_if<Parallel>(&stmt.node))
+        note_reads(store->value, store->domain, store);
+      for_each_expression(stmt, [&](const Expr& expr) { ir::walk(expr, note_reduce); });
+    });
+  }
+
+  void note_in_loop(const Block& body, std::vector<VariableId> moving) {
     note_rereading(body);
+    note_pieces(body, std::move(moving));
     const auto note_named = [&](const Expr& part) {
       if (part.op == Op::element) named_in_loops.emplace(part.id);
     };
@@ -273,6 +309,9 @@ class Chooser {
       entries += store.times * *made;
     }
     const auto is_named = [&](ArrayId child) { return uses_.named_in_loops.contains(child); };
+    // To read a piece of a sparse array takes a pass over all its entries.
+    const auto is_sliced = [&](ArrayId child) { return uses_.read_in_pieces.contains(child); };
+    if (is_known && std::ranges::any_of(descendants_of({id}), is_sliced)) return false;
     return entries > 0 && (!is_known || entries <= size / double(plan::few_share())) &&
            !uses_.reread.contains(id) && !feeds_a_field(id) &&
            (is_matrix || std::ranges::none_of(descendants_of({id}), is_named));

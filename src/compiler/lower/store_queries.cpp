@@ -191,10 +191,15 @@ class StoreQuery {
   }
 
   void visit_all() const {
-    const auto store_densely = [&] { lower_dense_parallel(builder_, domain_, target_, value_); };
     if (!builder_.may_be_sparse.contains(array_)) return store_densely();
     if (is_by_entries())
       return lower_scatter(builder_, domain_, target_, value_, Scattering::store);
+    if (!has_sums_under_formula()) return visit_all_for_sparse();
+    start_target_sparse();
+    try_first(has_room(0), [&](VariableId done) { list_mask(done); }, [&] { visit_all_for_sparse(); });
+  }
+
+  void visit_all_for_sparse() const {
     const bool is_formula = builder_.program.arrays[array_].made_by_formula;
     if (storage_ == Storage::sparse && covers_sparse_array_ && (replaces_all() || is_formula))
       return keep_nonzeros(std::nullopt);
@@ -208,16 +213,46 @@ class StoreQuery {
     store_densely();
   }
 
+  void store_densely() const { lower_dense_parallel(builder_, domain_, target_, value_); }
+
+  /// Whether its mask follows the indices alone, and its value has a reduction at each of them.
+  /// A sweep would compute that into an array over the whole space.
+  bool has_sums_under_formula() const {
+    const auto has_all_indices = [&](const Expr& part) {
+      return part.op == Op::reduce && part.reduce[0].form == tree::Reduce::Form::fold &&
+             !follows_fewer(part, space_.indices);
+    };
+    return !domain_.mask.empty() && !names_array(domain_.mask[0]) &&
+           contains(value_, has_all_indices);
+  }
+
+  /// If the mask picks few indices, lists those, and makes the stores over that list.
+  void list_mask(VariableId if_few) const {
+    const ArrayId picked = builder_.temporary("a mask", Type::boolean(), space_.region);
+    builder_.may_be_sparse.insert(picked);
+    builder_.emit_sweep(space_, {Append{.array = picked,
+                                        .value = masked(builder_, {space_}, domain_).guard,
+                                        .replaces = true,
+                                        .if_few = if_few}});
+    const Query over_picked{
+        .space = space_,
+        .pattern = Pattern{Pattern::Kind::nonzero, builder_.at_index(picked, space_)},
+        .work = [](const Pattern&) { return std::optional<EntryWork>(); },
+        .over_list = [&](const Listing& listing) { scatter(listing); },
+        .otherwise = [&] { builder_.assign(if_few, boolean(false)); }};
+    builder_.emit(If{if_few, builder_.collect([&] { emit_query(builder_, over_picked); }), {}});
+  }
+
   /// If the condition holds, tries a way that keeps the array sparse. Unless that sets its bool,
-  /// the statement then runs densely.
-  void try_first(Expr condition, const std::function<void(VariableId)>& sparse_way) const {
+  /// the statement then runs `otherwise`, or densely.
+  void try_first(Expr condition, const std::function<void(VariableId)>& sparse_way,
+                 std::function<void()> otherwise = {}) const {
+    if (!otherwise) otherwise = [this] { store_densely(); };
     const VariableId done = builder_.new_variable("", Type::boolean());
     builder_.assign(done, boolean(false));
     builder_.emit(
         If{builder_.hold(std::move(condition)), builder_.collect([&] { sparse_way(done); })});
-    builder_.emit(If{done, {}, builder_.collect([&] {
-                       lower_dense_parallel(builder_, domain_, target_, value_);
-                     })});
+    builder_.emit(If{done, {}, builder_.collect(otherwise)});
   }
 
   /// Emits a test that the array is sparse, and stays so if each index makes so many stores.

@@ -10,7 +10,7 @@
 
 namespace tessel::plan {
 
-/// An int, or a bool as 0 or 1.
+/// An int, or a bool as 0 or 1; or an f64, whose bits `value` may hold.
 struct Support {
   enum class Kind {
     number,   // `value`
@@ -32,6 +32,11 @@ struct Support {
     equal,
     select,
     nonzero,  // Its part, or an error if that is zero.
+    // These compare f64s. In those, `number`, `scalar` and the arithmetic above are of that type.
+    real_less,
+    real_less_equal,
+    to_real,  // Of an int.
+    square_root,
   };
   Kind kind = Kind::unsafe;
   std::vector<Support> parts;
