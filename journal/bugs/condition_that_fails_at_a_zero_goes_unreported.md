@@ -1,11 +1,11 @@
-# Open: a condition that fails only at a zero goes unreported
+# A condition that failed only at a zero went unreported
 
-**Showed.** `A = if 5 div (i - j - 7) > 0 then A else 0` gives no error if `A` is stored sparsely and the division by zero is at none of its nonzeros. The interpreter stops. No value is otherwise wrong.
+**Showed.** `A = if 5 div (i - j - 7) > 0 then A else 0` gave no error if `A` was stored sparsely and the division by zero was at none of its nonzeros. Nor did a mask, an `and`, a key, a subscript outside its array, or an `assert` in a call.
 
-**Cause.** `nonzero_pattern` in `lower/patterns.cpp` takes the pattern of the branches, and does not ask whether the condition can fail elsewhere.
+**Cause.** A pattern is taken from the branches, and nothing asked whether the condition could fail elsewhere.
 
-**Fix.** None has been tried, for lack of time. To visit every index would refuse right programs on vast arrays, so it needs a bounded search like that of `lower/strays.cpp`.
+**Fix.** Before a query lists entries, the search of `lower/strays.cpp` goes through the checks in its conditions, each under its own guard. Bounds rule most out; otherwise the indices at fault are counted.
 
-**Cost.** None. Arrays that are now sparse by their size have this too.
+**Cost.** Such a statement compiles more slowly. If bounds show nothing and the check follows all the indices, as a call that may fail can, up to 2^30 are visited each time. Beyond that, [some errors are still missed](stray_key_at_a_zero_of_a_vast_array.md). So is a read outside an array by a reduction that is inside a condition and follows all the indices.
 
-**Test.** `tests/sparse/test_as_if_dense.py`: `test_a_condition_that_fails_at_a_zero_is_an_error`, which is expected to fail.
+**Test.** `tests/sparse/test_as_if_dense.py`: `test_a_condition_that_fails_at_a_zero_is_an_error`, and the two after it.

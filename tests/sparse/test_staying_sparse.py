@@ -31,8 +31,10 @@ def declared(word):
     ("for i in 0..3000 { [j in R where abs(i - j) <= 1] A[i, j] = 1 }", 8999),
     ("[R, R] A = 0\n[i in 0..10, j in 0..10] A[i * i, j * j] += 1\nA[n - 1, 0] = 5", 105),
     ("[0..9, 0..9] A = 1\n[e in 0..6 where e != 3] A[e div 2, e div 2] *= 3\n[e in 0..2] A[e * e + 7, 0] /= 2", 98),
-    ("A[3, 4] = 1\nvar B = 2 * A\n[0..2, 0..2] B = 1\nA = B", 6)],
-    ids=["element matrices", "under a mask", "updates", "in a function", "masked rows", "by keys", "scaled by key", "a copy"])
+    ("A[3, 4] = 1\nvar B = 2 * A\n[0..2, 0..2] B = 1\nA = B", 6),
+    ("[i in 0..90, j in 0..90] A = if i > j then 1 else 0", 4005),
+    ("[i in 1..n - 1, j in 1..n - 1 where i == j] A = 1", N - 2)],
+    ids=["element matrices", "under a mask", "updates", "in a function", "masked rows", "by keys", "scaled by key", "a copy", "a corner by formula", "the inside by formula"])
 def test_few_stores_leave_a_vast_matrix_sparse(tessel, word, stores, total):
     assert printed(tessel, declared(word) + stores + "\nprint sum(A)", "-n", 2) == [str(total)]
 

@@ -204,13 +204,20 @@ class StoreQuery {
     if (storage_ == Storage::sparse && covers_sparse_array_ && (replaces_all() || is_formula))
       return keep_nonzeros(std::nullopt);
     if (is_formula && storage_ == Storage::automatic)
-      return try_first(is_over_all_of_target(), [&](VariableId done) { keep_nonzeros(done); });
-    if (!replaces_all())  // Under a mask, the stores are counted as they are made.
-      return try_first(has_room(domain_.mask.empty() ? 1 : 0),
-                       [&](VariableId done) { list_stores(done); });
+      return try_first(is_over_all_of_target(), [&](VariableId done) { keep_nonzeros(done); }, [&] {
+        if (covers_sparse_array_) return store_densely();
+        start_target_sparse();
+        store_to_part();
+      });
+    if (!replaces_all()) return store_to_part();
     if (is_sparse_by_size() && may_give_zeros(value_))
       return try_first(has_room(0), [&](VariableId done) { keep_nonzeros(done); });
     store_densely();
+  }
+
+  /// Under a mask, the stores are counted as they are made.
+  void store_to_part() const {
+    try_first(has_room(domain_.mask.empty() ? 1 : 0), [&](VariableId done) { list_stores(done); });
   }
 
   void store_densely() const { lower_dense_parallel(builder_, domain_, target_, value_); }
