@@ -57,7 +57,7 @@ struct Uses {
   std::vector<std::pair<const Function*, ArrayId>> returned;
   std::set<const Parallel*> top_stores, loop_stores;  // Outside all braces; in loops.
   Arrays read, named_in_loops, parameters;
-  Arrays reread;  // One loop both stores and reads them, other than to add to them.
+  Arrays reread;          // One loop both stores and reads them, other than to add to them.
   Arrays read_in_pieces;  // A loop reads another row or window of them on each trip.
   Arrays declared,
       filled;  // As zeros; and by anything but a store. A call's result is not declared.
@@ -70,7 +70,8 @@ struct Uses {
       if (const auto* call = std::get_if<Call>(&stmt.node)) calls.push_back(call);
       std::visit([&](const auto& node) { note_values(node); }, stmt.node);
       if (const auto* file = std::get_if<Read>(&stmt.node)) read.insert(file->array);
-      if (const auto* loop = std::get_if<Loop>(&stmt.node)) note_in_loop(loop->body, counter_of(*loop));
+      if (const auto* loop = std::get_if<Loop>(&stmt.node))
+        note_in_loop(loop->body, counter_of(*loop));
       if (const auto* result = std::get_if<Return>(&stmt.node); result && result->array)
         returned.emplace_back(function, *result->array);
     });

@@ -144,7 +144,11 @@ class StoreQuery {
   }
 
   Query query(std::function<void()> otherwise) const {
-    Query query{.space = space_, .pattern = pattern(), .otherwise = std::move(otherwise), .mask = domain_.mask, .values = {value_}};
+    Query query{.space = space_,
+                .pattern = pattern(),
+                .otherwise = std::move(otherwise),
+                .mask = domain_.mask,
+                .values = {value_}};
     // A scan at each entry of a list would be a whole line for each entry.
     const bool scans = contains(value_, [](const Expr& part) {
       return part.op == Op::reduce && part.reduce[0].form > tree::Reduce::Form::keyed;
@@ -196,7 +200,8 @@ class StoreQuery {
       return lower_scatter(builder_, domain_, target_, value_, Scattering::store);
     if (!has_sums_under_formula()) return visit_all_for_sparse();
     start_target_sparse();
-    try_first(has_room(0), [&](VariableId done) { list_mask(done); }, [&] { visit_all_for_sparse(); });
+    try_first(
+        has_room(0), [&](VariableId done) { list_mask(done); }, [&] { visit_all_for_sparse(); });
   }
 
   void visit_all_for_sparse() const {
@@ -204,11 +209,13 @@ class StoreQuery {
     if (storage_ == Storage::sparse && covers_sparse_array_ && (replaces_all() || is_formula))
       return keep_nonzeros(std::nullopt);
     if (is_formula && storage_ == Storage::automatic)
-      return try_first(is_over_all_of_target(), [&](VariableId done) { keep_nonzeros(done); }, [&] {
-        if (covers_sparse_array_) return store_densely();
-        start_target_sparse();
-        store_to_part();
-      });
+      return try_first(
+          is_over_all_of_target(), [&](VariableId done) { keep_nonzeros(done); },
+          [&] {
+            if (covers_sparse_array_) return store_densely();
+            start_target_sparse();
+            store_to_part();
+          });
     if (!replaces_all()) return store_to_part();
     if (is_sparse_by_size() && may_give_zeros(value_))
       return try_first(has_room(0), [&](VariableId done) { keep_nonzeros(done); });

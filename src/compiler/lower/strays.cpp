@@ -232,8 +232,8 @@ class Search {
   Expr end(const std::string& what) {
     if (!none_) return boolean(true);
     const auto fail = [&] { builder_.emit(Fail{{{"at some index, " + what}}}); };
-    builder_.emit(
-        If{builder_.hold(either(builder_.read(*none_), is_in_reach())), {}, builder_.collect(fail)});
+    builder_.emit(If{
+        builder_.hold(either(builder_.read(*none_), is_in_reach())), {}, builder_.collect(fail)});
     return builder_.read(*none_);
   }
 
