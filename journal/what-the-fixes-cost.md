@@ -41,3 +41,6 @@ So all four were measured again, with 7604032 and cb75c4c in turn, four times ea
 ## The everyday programs
 `bench/everyday/versus.py -n 1 --repeats 1`, with 7604032 and 2117b2f in turn, three times each. All checksums were right. The geometric mean over plain C++ was 1.14, 1.12 and 1.15 before, and
 1.13, 1.15 and 1.15 after. Single programs vary too much in such runs to compare, but the worst, `locate_events`, was worse in all three: 4.06, 3.97 and 4.30 before, and 5.13, 4.70 and 5.06 after.
+
+They were measured again in the same way at ded36d5, after the fixes for storage and rounds: 1.17, 1.15 and 1.15 before, and 1.14, 1.14 and 1.15 after, with all checksums right. This time
+`locate_events` was 3.60, 4.62 and 4.04 before, and 3.87, 4.56 and 4.44 after, so its earlier difference is within the noise.
