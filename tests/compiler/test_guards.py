@@ -173,6 +173,18 @@ print sum(y)""")
     assert tessel("run", program, "-n", 2, prefix=["prlimit", "--cpu=100"]).stdout == "5000000\n"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/masked_reduction_that_can_fail_visits_zeros.md")
+def test_it_skips_them_under_a_mask_of_rows_too(tessel):
+    program = tessel.write(SCALED.format("assert by > 0", "") + """param by = 2
+region R = [0..10^6]
+var A: sparse [R, R] int
+var y: [R] int
+[i in R] A[i, 7 * i % 10^6] = 1
+[i in R where i % 2 == 0] y = scaled(by)[j in R](A[i, j])
+print sum(y)""")
+    assert tessel("run", program, "-n", 2, prefix=["prlimit", "--cpu=100"]).stdout == "1000000\n"
+
+
 def test_a_reduction_that_can_fail_is_not_stored_inside_another(tessel):
     text = """region R = [0..3000]
 var x: [R, 0..40] int
