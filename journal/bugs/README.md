@@ -10,10 +10,10 @@ directory or the command line, and their checkers excused what the manual admitt
 | Cause | The rule's home | Bugs |
 |---|---|---|
 | Something was announced, acknowledged or removed before what it rests on was synced | `cluster/protocol/watcher`, `cluster/launch/desk` | [checkpoint is cleared before the end is recorded](checkpoint_is_cleared_before_the_end_is_recorded.md), [dead client is taken to have heard the end](dead_client_is_taken_to_have_heard_the_end.md), [early stop says nothing is saved](early_stop_says_nothing_is_saved.md), [end is lost while out of touch](end_is_lost_while_out_of_touch.md), [failed sync of the log is trusted](failed_sync_of_the_log_is_trusted.md), [full job directory forgets saves](full_job_directory_forgets_saves.md), [given up iteration is still called saved](given_up_iteration_is_still_called_saved.md), [heard addresses are not synced](heard_addresses_are_not_synced.md), [mended log is not synced](mended_log_is_not_synced.md), [old job directory leaves a hole in the log](old_job_directory_leaves_a_hole_in_the_log.md), [power cut forgets announced saves](power_cut_forgets_announced_saves.md), [save shown by status is forgotten](save_shown_by_status_is_forgotten.md), [saved checkpoint is pruned for an unread archive](saved_checkpoint_is_pruned_for_an_unread_archive.md), [status of an old directory](status_of_an_old_directory.md), [status says nothing is saved](status_says_nothing_is_saved.md), [unnamed job deletes lines that never got out](unnamed_job_deletes_lines_that_never_got_out.md) |
-| An epoch began from the wrong checkpoint | `cluster/protocol/choice` | [accept older ignores the archive](accept_older_ignores_the_archive.md), [archive is taken for the latest save](archive_is_taken_for_the_latest_save.md), [lost witness restarts the job](lost_witness_restarts_the_job.md), [older archived checkpoint is passed over](older_archived_checkpoint_is_passed_over.md), [partition before first save makes two jobs](partition_before_first_save_makes_two_jobs.md), [proof of a stop is forgotten](proof_of_a_stop_is_forgotten.md), [run from the start resumes instead](run_from_the_start_resumes_instead.md), [unheard save is forgotten](unheard_save_is_forgotten.md) |
+| An epoch began from the wrong checkpoint | `cluster/protocol/choice` | [accept older ignores the archive](accept_older_ignores_the_archive.md), [archive is taken for the latest save](archive_is_taken_for_the_latest_save.md), [lost witness restarts the job](lost_witness_restarts_the_job.md), [older archived checkpoint is passed over](older_archived_checkpoint_is_passed_over.md), [partition before first save makes two jobs](partition_before_first_save_makes_two_jobs.md), [proof of a stop is forgotten](proof_of_a_stop_is_forgotten.md), [run from the start resumes instead](run_from_the_start_resumes_instead.md), [shared directory misses unheard saves](shared_directory_misses_unheard_saves.md), [unheard save is forgotten](unheard_save_is_forgotten.md) **(open)** |
 | Nothing said whose it was | `cluster/launch/identity`, `base/job/tenure.h` | [attaching ignores output and archive](attaching_ignores_output_and_archive.md), [attaching ignores periods and machines](attaching_ignores_periods_and_machines.md), [checkpoint of other parameters is resumed](checkpoint_of_other_parameters_is_resumed.md), [dead keeper undoes a stop](dead_keeper_undoes_a_stop.md), [fence misses a machine that shares](fence_misses_a_machine_that_shares.md), [given up machines overwrite an output](given_up_machines_overwrite_an_output.md), [interrupted rerun unfinishes a job](interrupted_rerun_unfinishes_a_job.md), [job directory overwrites user files](job_directory_overwrites_user_files.md), [job without checkpoints is run twice](job_without_checkpoints_is_run_twice.md), [joined nodes ignore the jobs ports](joined_nodes_ignore_the_jobs_ports.md), [killed resize locks the job](killed_resize_locks_the_job.md), [last word of a stop ends the next run](last_word_of_a_stop_ends_the_next_run.md), [lingering stop ends the next run](lingering_stop_ends_the_next_run.md), [old coordinator ends a later run](old_coordinator_ends_a_later_run.md), [old directory misses a restart](old_directory_misses_a_restart.md), [read only keys cannot follow a restart](read_only_keys_cannot_follow_a_restart.md), [removed job goes on and spoils the new one](removed_job_goes_on_and_spoils_the_new_one.md), [rerun leaves a sign](rerun_leaves_a_sign.md), [resized job keeps its old layout](resized_job_keeps_its_old_layout.md), [resume with another output directory splits the results](resume_with_another_output_directory_splits_the_results.md), [sign outlasts the keys](sign_outlasts_the_keys.md), [sleeper delivers to a new run](sleeper_delivers_to_a_new_run.md), [slow viewer shows the next jobs answer](slow_viewer_shows_the_next_jobs_answer.md), [two commands after a crash end one](two_commands_after_a_crash_end_one.md), [woken machine leaves a draft of a piece](woken_machine_leaves_a_draft_of_a_piece.md), [woken machine sends an old output](woken_machine_sends_an_old_output.md) |
-| Silence was taken for death, or an error for absence | `cluster/launch/keeper`, `base/own_folder.h` | [attaching hides a pause](attaching_hides_a_pause.md), [closed terminal ends a local job](closed_terminal_ends_a_local_job.md), [command waits for ever on a frozen keeper](command_waits_for_ever_on_a_frozen_keeper.md), [cut off submitter ends a healthy job](cut_off_submitter_ends_a_healthy_job.md), [disk error is called a mistake](disk_error_is_called_a_mistake.md), [error cuts off an earlier output](error_cuts_off_an_earlier_output.md), [failed look at a link reads the input](failed_look_at_a_link_reads_the_input.md), [failed look removes a copys pieces](failed_look_removes_a_copys_pieces.md), [keeper misses a confirmed stop](keeper_misses_a_confirmed_stop.md), [leads ruled out](leads_ruled_out.md), [lines before an error are lost](lines_before_an_error_are_lost.md), [minority confirms a stop](minority_confirms_a_stop.md), [new machines confirm a stop](new_machines_confirm_a_stop.md), [one failed open forgets the job](one_failed_open_forgets_the_job.md), [rebooted ssh host is not restarted](rebooted_ssh_host_is_not_restarted.md), [second command kills a job it cannot reach](second_command_kills_a_job_it_cannot_reach.md), [silent node is called a mistake](silent_node_is_called_a_mistake.md), [stop is lost with the coordinator](stop_is_lost_with_the_coordinator.md), [stopped job runs on](stopped_job_runs_on.md), [unnamed job is deleted over a missing file](unnamed_job_is_deleted_over_a_missing_file.md) |
-| Status 0 did not mean that the submitter had the outputs and the lines | `cluster/launch/reception`, `cluster/launch/job_files` | [copied directory is taken for shared](copied_directory_is_taken_for_shared.md), [crash cuts off earlier lines](crash_cuts_off_earlier_lines.md), [deleted datasets come back](deleted_datasets_come_back.md), [delivered file lacks the inputs datasets](delivered_file_lacks_the_inputs_datasets.md), [finished job vouches for anothers output](finished_job_vouches_for_anothers_output.md), [long printed line crashes](long_printed_line_crashes.md), [lost piece is not written again](lost_piece_is_not_written_again.md), [moved log swallows the printed lines](moved_log_swallows_the_printed_lines.md), [moved output directory is read from the start](moved_output_directory_is_read_from_the_start.md), [old submitter disk loses an output](old_submitter_disk_loses_an_output.md), [output left on a machine](output_left_on_a_machine.md), [outputs go to the submitters old address](outputs_go_to_the_submitters_old_address.md), [overwritten output is not noticed](overwritten_output_is_not_noticed.md), [slow delivery never finishes](slow_delivery_never_finishes.md) |
+| Silence was taken for death, or an error for absence | `cluster/launch/keeper`, `base/own_folder.h` | [attaching hides a pause](attaching_hides_a_pause.md), [closed terminal ends a local job](closed_terminal_ends_a_local_job.md), [command waits for ever on a frozen keeper](command_waits_for_ever_on_a_frozen_keeper.md), [cut off submitter ends a healthy job](cut_off_submitter_ends_a_healthy_job.md), [disk error is called a mistake](disk_error_is_called_a_mistake.md), [erased machines confirm a stop](erased_machines_confirm_a_stop.md) **(open)**, [error cuts off an earlier output](error_cuts_off_an_earlier_output.md), [failed look at a link reads the input](failed_look_at_a_link_reads_the_input.md), [failed look removes a copys pieces](failed_look_removes_a_copys_pieces.md), [keeper misses a confirmed stop](keeper_misses_a_confirmed_stop.md), [leads ruled out](leads_ruled_out.md), [lines before an error are lost](lines_before_an_error_are_lost.md), [minority confirms a stop](minority_confirms_a_stop.md), [new machines confirm a stop](new_machines_confirm_a_stop.md), [one failed open forgets the job](one_failed_open_forgets_the_job.md), [rebooted ssh host is not restarted](rebooted_ssh_host_is_not_restarted.md), [second command kills a job it cannot reach](second_command_kills_a_job_it_cannot_reach.md), [silent node is called a mistake](silent_node_is_called_a_mistake.md), [stop is lost with the coordinator](stop_is_lost_with_the_coordinator.md), [stopped job runs on](stopped_job_runs_on.md), [unnamed job is deleted over a missing file](unnamed_job_is_deleted_over_a_missing_file.md) |
+| Status 0 did not mean that the submitter had the outputs and the lines | `cluster/launch/reception`, `cluster/launch/job_files` | [copied directory is taken for shared](copied_directory_is_taken_for_shared.md), [crash cuts off earlier lines](crash_cuts_off_earlier_lines.md), [dataset added beside pieces fails the job](dataset_added_beside_pieces_fails_the_job.md), [dataset with two names is called overwritten](dataset_with_two_names_is_called_overwritten.md), [deleted datasets come back](deleted_datasets_come_back.md), [delivered file lacks the inputs datasets](delivered_file_lacks_the_inputs_datasets.md), [finished job vouches for anothers output](finished_job_vouches_for_anothers_output.md), [long printed line crashes](long_printed_line_crashes.md), [lost piece is not written again](lost_piece_is_not_written_again.md), [moved log swallows the printed lines](moved_log_swallows_the_printed_lines.md), [moved output directory is read from the start](moved_output_directory_is_read_from_the_start.md), [moved output is taken for lost](moved_output_is_taken_for_lost.md) **(open)**, [old submitter disk loses an output](old_submitter_disk_loses_an_output.md), [output left on a machine](output_left_on_a_machine.md), [outputs go to the submitters old address](outputs_go_to_the_submitters_old_address.md), [overwritten output is not noticed](overwritten_output_is_not_noticed.md), [slow delivery never finishes](slow_delivery_never_finishes.md), [slow rank loses lines to a crash](slow_rank_loses_lines_to_a_crash.md) |
 | An input was known by less than its contents | `base/files/fingerprint` | [attaching ignores a changed input](attaching_ignores_a_changed_input.md), [attaching to an unsaved job misjudges inputs](attaching_to_an_unsaved_job_misjudges_inputs.md), [changed input mixes two answers](changed_input_mixes_two_answers.md), [chmod makes the job forget its originals](chmod_makes_the_job_forget_its_originals.md), [differing copies of an input are mixed](differing_copies_of_an_input_are_mixed.md), [input changed through a mapping](input_changed_through_a_mapping.md), [libraries with one file name](libraries_with_one_file_name.md), [mapped write between small readings](mapped_write_between_small_readings.md), [new file over a replaced input is ignored](new_file_over_a_replaced_input_is_ignored.md), [new input in another format is ignored](new_input_in_another_format_is_ignored.md), [resume is refused when a file comes or goes](resume_is_refused_when_a_file_comes_or_goes.md), [submitter without an input is refused](submitter_without_an_input_is_refused.md) |
 | A save was not two sound copies on two disks | `cluster/checkpoint/medium`, `cluster/checkpoint/store` | [archive on local disks is called complete](archive_on_local_disks_is_called_complete.md), [memory under an overlay passes for a disk](memory_under_an_overlay_passes_for_a_disk.md), [nan makes a checkpoint unreadable elsewhere](nan_makes_a_checkpoint_unreadable_elsewhere.md), [scratch on a file server counts twice](scratch_on_a_file_server_counts_twice.md), [shared scratch holds one copy](shared_scratch_holds_one_copy.md), [verify calls a ruined copy undamaged](verify_calls_a_ruined_copy_undamaged.md) |
 | One machine's trouble, or the archive's, cost the job | `cluster/protocol`, `examples/slurm` | [emptied archive is never used again](emptied_archive_is_never_used_again.md), [hung archive holds a resume for ever](hung_archive_holds_a_resume_for_ever.md), [hung archive stops the job for good](hung_archive_stops_the_job_for_good.md), [one bad disk prevents every resume](one_bad_disk_prevents_every_resume.md), [recoveries put off the archive](recoveries_put_off_the_archive.md), [returning machines cost a retry](returning_machines_cost_a_retry.md), [sbatch requeues an unsaved job for ever](sbatch_requeues_an_unsaved_job_for_ever.md), [second warning ends sbatch in mid save](second_warning_ends_sbatch_in_mid_save.md), [status hangs nodes whose directory hangs](status_hangs_nodes_whose_directory_hangs.md) |
@@ -26,17 +26,17 @@ writer, and none of the formats' rarer features.
 | Cause | The rule's home | Bugs |
 |---|---|---|
 | A file was replaced carelessly | `base/files/temporary` | [added dataset stops a job that reads](added_dataset_stops_a_job_that_reads.md), [base is fetched while h5py writes](base_is_fetched_while_h5py_writes.md), [full disk under hdf5 ends the job](full_disk_under_hdf5_ends_the_job.md), [hdf5 through a link differs after a recovery](hdf5_through_a_link_differs_after_a_recovery.md), [output ignores old files mode](output_ignores_old_files_mode.md), [output replaces symbolic link](output_replaces_symbolic_link.md), [protected output is refused at the end](protected_output_is_refused_at_the_end.md), [removed output folder ends the job](removed_output_folder_ends_the_job.md), [report ignores the file it replaces](report_ignores_the_file_it_replaces.md), [runs lose each others datasets](runs_lose_each_others_datasets.md), [saving job drops newer datasets](saving_job_drops_newer_datasets.md), [sign is left by a power cut](sign_is_left_by_a_power_cut.md), [unsynced output destroys the old file](unsynced_output_destroys_the_old_file.md) |
-| A write changed more, or less, than its dataset | `base/files/hdf5_write` | [dataset takes the compilers name](dataset_takes_the_compilers_name.md), [h5py reads fill for a piece it cannot open](h5py_reads_fill_for_a_piece_it_cannot_open.md), [hdf5 user block destroys file](hdf5_user_block_destroys_file.md), [hdf5 write through linked group](hdf5_write_through_linked_group.md), [many pieces read as fill values](many_pieces_read_as_fill_values.md), [netcdf output is scaled twice](netcdf_output_is_scaled_twice.md), [netcdf variable named as a dimension](netcdf_variable_named_as_a_dimension.md), [pieces of a kept dataset are removed](pieces_of_a_kept_dataset_are_removed.md), [replaced variable ruins netcdf file](replaced_variable_ruins_netcdf_file.md), [values share one dataset](values_share_one_dataset.md) |
-| A reader guessed, cropped or filled in | `base/files` | [appended npz member is ignored](appended_npz_member_is_ignored.md), [extern library with hdf5 zeroes a read](extern_library_with_hdf5_zeroes_a_read.md), [hdf5 array type and lzf are not read](hdf5_array_type_and_lzf_are_not_read.md), [hdf5 source on a failing disk read as fill](hdf5_source_on_a_failing_disk_read_as_fill.md), [hdf5 source that gained rows is refused](hdf5_source_that_gained_rows_is_refused.md), [input bound to an own file is refused](input_bound_to_an_own_file_is_refused.md), [interpreter reads input for own file](interpreter_reads_input_for_own_file.md), [long fortran record misread](long_fortran_record_misread.md), [missing hdf5 parts read as fill](missing_hdf5_parts_read_as_fill.md), [netcdf fill value rounds large integers](netcdf_fill_value_rounds_large_integers.md), [netcdf masks differ from library](netcdf_masks_differ_from_library.md), [netcdf short record variable](netcdf_short_record_variable.md), [netcdf small array of integers is unpacked](netcdf_small_array_of_integers_is_unpacked.md), [raw fortran order skips small arrays](raw_fortran_order_skips_small_arrays.md), [record field is cropped](record_field_is_cropped.md), [segy irregular survey read as cube](segy_irregular_survey_read_as_cube.md), [segy layout fields ignored](segy_layout_fields_ignored.md), [segy refused for two regions](segy_refused_for_two_regions.md), [segy single line mixes its gathers](segy_single_line_mixes_its_gathers.md), [segy writes large samples as infinity](segy_writes_large_samples_as_infinity.md), [unfit format is refused after the work](unfit_format_is_refused_after_the_work.md) |
+| A write changed more, or less, than its dataset | `base/files/hdf5_write` | [dataset copied out of its pieces file is nan](dataset_copied_out_of_its_pieces_file_is_nan.md) **(open)**, [dataset takes the compilers name](dataset_takes_the_compilers_name.md), [h5py reads fill for a piece it cannot open](h5py_reads_fill_for_a_piece_it_cannot_open.md), [hdf5 user block destroys file](hdf5_user_block_destroys_file.md), [hdf5 write through linked group](hdf5_write_through_linked_group.md), [many pieces read as fill values](many_pieces_read_as_fill_values.md), [netcdf output is scaled twice](netcdf_output_is_scaled_twice.md), [netcdf variable named as a dimension](netcdf_variable_named_as_a_dimension.md), [pieces of a kept dataset are removed](pieces_of_a_kept_dataset_are_removed.md), [replaced variable ruins netcdf file](replaced_variable_ruins_netcdf_file.md), [values share one dataset](values_share_one_dataset.md) |
+| A reader guessed, cropped or filled in | `base/files` | [appended npz member is ignored](appended_npz_member_is_ignored.md), [extern library with hdf5 zeroes a read](extern_library_with_hdf5_zeroes_a_read.md), [hdf5 array type and lzf are not read](hdf5_array_type_and_lzf_are_not_read.md), [hdf5 source on a failing disk read as fill](hdf5_source_on_a_failing_disk_read_as_fill.md), [hdf5 source that gained rows is refused](hdf5_source_that_gained_rows_is_refused.md), [input bound to an own file is refused](input_bound_to_an_own_file_is_refused.md), [interpreter reads input for own file](interpreter_reads_input_for_own_file.md), [long fortran record misread](long_fortran_record_misread.md), [missing hdf5 parts read as fill](missing_hdf5_parts_read_as_fill.md), [netcdf does not see a complex output](netcdf_does_not_see_a_complex_output.md), [netcdf fill value rounds large integers](netcdf_fill_value_rounds_large_integers.md), [netcdf masks differ from library](netcdf_masks_differ_from_library.md), [netcdf short record variable](netcdf_short_record_variable.md), [netcdf small array of integers is unpacked](netcdf_small_array_of_integers_is_unpacked.md), [raw fortran order skips small arrays](raw_fortran_order_skips_small_arrays.md), [record field is cropped](record_field_is_cropped.md), [segy irregular survey read as cube](segy_irregular_survey_read_as_cube.md), [segy layout fields ignored](segy_layout_fields_ignored.md), [segy refused for two regions](segy_refused_for_two_regions.md), [segy single line mixes its gathers](segy_single_line_mixes_its_gathers.md), [segy writes large samples as infinity](segy_writes_large_samples_as_infinity.md), [unfit format is refused after the work](unfit_format_is_refused_after_the_work.md) |
 | A caller got other than this call's results | `python/tessel`, `tools/resident` | [c caller gets a record as another](c_caller_gets_a_record_as_another.md), [c caller gets changed numbers](c_caller_gets_changed_numbers.md), [copy of a job uses freed memory](copy_of_a_job_uses_freed_memory.md), [ctrl c in python leaves the job running](ctrl_c_in_python_leaves_the_job_running.md), [fortran associate passes other elements](fortran_associate_passes_other_elements.md), [generic region after a grid is refused](generic_region_after_a_grid_is_refused.md), [magic misses parameters](magic_misses_parameters.md), [misfit argument ends resident job](misfit_argument_ends_resident_job.md), [python deletes what it cannot load](python_deletes_what_it_cannot_load.md), [python discards written files](python_discards_written_files.md), [python inout checked too late](python_inout_checked_too_late.md), [python inout twice loses an update](python_inout_twice_loses_an_update.md), [python job hides changed inputs](python_job_hides_changed_inputs.md), [python misses failure without sigchld](python_misses_failure_without_sigchld.md), [python overwrites input file](python_overwrites_input_file.md), [python reads another file past a link](python_reads_another_file_past_a_link.md), [python record parameter by position](python_record_parameter_by_position.md), [python returns stale outputs](python_returns_stale_outputs.md), [python unmasks a list of rows](python_unmasks_a_list_of_rows.md), [python writes through links in the jobs directory](python_writes_through_links_in_the_jobs_directory.md), [resident default hidden by parameter](resident_default_hidden_by_parameter.md), [resident ignores given input](resident_ignores_given_input.md) |
-| An `extern` library was not the one meant, or changed something else | `base/running_externs.h` | [cached plan calls another directorys library](cached_plan_calls_another_directorys_library.md), [extern function leaves its mode behind](extern_function_leaves_its_mode_behind.md), [fast math library flushes subnormals](fast_math_library_flushes_subnormals.md), [interpreter exits with extern](interpreter_exits_with_extern.md), [relative library is found in each nodes directory](relative_library_is_found_in_each_nodes_directory.md) |
+| An `extern` library was not the one meant, or changed something else | `base/running_externs.h` | [cached plan calls another directorys library](cached_plan_calls_another_directorys_library.md), [changed library past a link is not noticed](changed_library_past_a_link_is_not_noticed.md), [extern function leaves its mode behind](extern_function_leaves_its_mode_behind.md), [extern library gets the systems namesake](extern_library_gets_the_systems_namesake.md), [fast math library flushes subnormals](fast_math_library_flushes_subnormals.md), [interpreter exits with extern](interpreter_exits_with_extern.md), [relative library is found in each nodes directory](relative_library_is_found_in_each_nodes_directory.md) |
 
 ## Other users, and the wire
 **Why the old tests missed them.** Every test ran as one user, in a private directory, on a network that damaged nothing.
 
 | Cause | The rule's home | Bugs |
 |---|---|---|
-| A path was believed, whoever had made it | `base/own_folder.h` | [events are appended through a strangers link](events_are_appended_through_a_strangers_link.md), [failed build leaves a public report](failed_build_leaves_a_public_report.md), [forged archive changes the answer](forged_archive_changes_the_answer.md), [input is a strangers link to a private file](input_is_a_strangers_link_to_a_private_file.md), [job directory of another user is trusted](job_directory_of_another_user_is_trusted.md), [output copy left readable on machines](output_copy_left_readable_on_machines.md), [own file that a colleague can write is believed](own_file_that_a_colleague_can_write_is_believed.md), [pieces folder of another user removes files](pieces_folder_of_another_user_removes_files.md), [pieces on machines are more readable](pieces_on_machines_are_more_readable.md), [planted original replaces an input](planted_original_replaces_an_input.md), [store in shared scratch is trusted](store_in_shared_scratch_is_trusted.md), [stranger fills a free path on a machine](stranger_fills_a_free_path_on_a_machine.md), [strangers link among the folders is followed](strangers_link_among_the_folders_is_followed.md) |
+| A path was believed, whoever had made it | `base/own_folder.h` | [events are appended through a strangers link](events_are_appended_through_a_strangers_link.md), [failed build leaves a public report](failed_build_leaves_a_public_report.md), [forged archive changes the answer](forged_archive_changes_the_answer.md), [input is a strangers link to a private file](input_is_a_strangers_link_to_a_private_file.md), [job directory of another user is trusted](job_directory_of_another_user_is_trusted.md), [output copy left readable on machines](output_copy_left_readable_on_machines.md), [own file that a colleague can write is believed](own_file_that_a_colleague_can_write_is_believed.md), [pieces folder of another user removes files](pieces_folder_of_another_user_removes_files.md), [pieces on machines are more readable](pieces_on_machines_are_more_readable.md), [planted original replaces an input](planted_original_replaces_an_input.md), [store in shared scratch is trusted](store_in_shared_scratch_is_trusted.md), [stranger fills a free path on a machine](stranger_fills_a_free_path_on_a_machine.md), [stranger fills a path that a parameter names](stranger_fills_a_path_that_a_parameter_names.md), [strangers link among the folders is followed](strangers_link_among_the_folders_is_followed.md) |
 | Code or settings came from a guessed place | `comm/transport/ucx`, `python/tessel/command.py` | [c library runs a command from outside](c_library_runs_a_command_from_outside.md), [command loads libraries from its folder](command_loads_libraries_from_its_folder.md), [compiler is taken from a guessed place](compiler_is_taken_from_a_guessed_place.md), [empty search path entry runs code](empty_search_path_entry_runs_code.md), [python runs a command from outside its folder](python_runs_a_command_from_outside_its_folder.md), [ucx conf in working directory runs code](ucx_conf_in_working_directory_runs_code.md) |
 | A data file was trusted | `base/files/hdf5_gate` | [hdf5 author by acl reaches private files](hdf5_author_by_acl_reaches_private_files.md), [hdf5 input reads the owners private files](hdf5_input_reads_the_owners_private_files.md), [hdf5 link to a pipe hangs](hdf5_link_to_a_pipe_hangs.md), [hdf5 short chunk behind a plugin](hdf5_short_chunk_behind_a_plugin.md), [hdf5 short chunk leaks memory](hdf5_short_chunk_leaks_memory.md), [hdf5 short chunk of packed bits](hdf5_short_chunk_of_packed_bits.md) |
 | Damage or strangers got through | `comm/transport/frames`, `cluster/checkpoint/bulk` | [dock never proves itself](dock_never_proves_itself.md), [garbled header spoils a saved copy](garbled_header_spoils_a_saved_copy.md), [garbled message changes the answer](garbled_message_changes_the_answer.md), [idle connections kill a node](idle_connections_kill_a_node.md) |
@@ -59,20 +59,20 @@ every subscript out, and the solvers met only well-posed problems.
 
 | Cause | The rule's home | Bugs |
 |---|---|---|
-| Code ran outside its guard | `Effects::needs_guard` in `compiler/ir/effects.h` | [assert in finalize ignores the mask](assert_in_finalize_ignores_the_mask.md), [bound of a reduction leaves its guard](bound_of_a_reduction_leaves_its_guard.md), [finished lanes make one trip too many](finished_lanes_make_one_trip_too_many.md), [guarded call is made without its guard](guarded_call_is_made_without_its_guard.md), [harmless value after an error hangs](harmless_value_after_an_error_hangs.md), [hoisted reduction fails or never ends](hoisted_reduction_fails_or_never_ends.md), [identity runs outside its if](identity_runs_outside_its_if.md), [inner reduction runs outside its if](inner_reduction_runs_outside_its_if.md), [inner sum at nonzeros ignores its if](inner_sum_at_nonzeros_ignores_its_if.md), [reduction under a mask ignores its if](reduction_under_a_mask_ignores_its_if.md), [rotated loop reads a wild subscript](rotated_loop_reads_a_wild_subscript.md), [sparse rows are reduced under a false mask](sparse_rows_are_reduced_under_a_false_mask.md), [sparse sum runs under a false if](sparse_sum_runs_under_a_false_if.md), [statement runs before the assert that guards it](statement_runs_before_the_assert_that_guards_it.md), [sweep overtakes an assert in a function](sweep_overtakes_an_assert_in_a_function.md) |
-| A read was checked late, or not at all | `compiler/lower/elements` | [branch not taken reads past a small array](branch_not_taken_reads_past_a_small_array.md), [condition that fails at a zero goes unreported](condition_that_fails_at_a_zero_goes_unreported.md) **(open)**, [empty bordered array is a false error](empty_bordered_array_is_a_false_error.md), [error waits for a vast sweep](error_waits_for_a_vast_sweep.md), [read outside an array goes unchecked](read_outside_an_array_goes_unchecked.md), [stray key at a zero of a vast array](stray_key_at_a_zero_of_a_vast_array.md) **(open)**, [stray key or store at a zero goes unreported](stray_key_or_store_at_a_zero_goes_unreported.md), [stray read is checked after it is made](stray_read_is_checked_after_it_is_made.md) |
+| Code ran outside its guard | `Effects::needs_guard` in `compiler/ir/effects.h` | [assert in finalize ignores the mask](assert_in_finalize_ignores_the_mask.md), [asserting reduction visits every zero](asserting_reduction_visits_every_zero.md), [bound of a reduction leaves its guard](bound_of_a_reduction_leaves_its_guard.md), [finished lanes make one trip too many](finished_lanes_make_one_trip_too_many.md), [guarded call is made without its guard](guarded_call_is_made_without_its_guard.md), [harmless value after an error hangs](harmless_value_after_an_error_hangs.md), [hoisted reduction fails or never ends](hoisted_reduction_fails_or_never_ends.md), [identity runs outside its if](identity_runs_outside_its_if.md), [inner reduction runs outside its if](inner_reduction_runs_outside_its_if.md), [inner sum at nonzeros ignores its if](inner_sum_at_nonzeros_ignores_its_if.md), [masked reduction that can fail visits zeros](masked_reduction_that_can_fail_visits_zeros.md) **(open)**, [reduction under a mask ignores its if](reduction_under_a_mask_ignores_its_if.md), [reductions test leaves its mask](reductions_test_leaves_its_mask.md), [rotated loop reads a wild subscript](rotated_loop_reads_a_wild_subscript.md), [sparse rows are reduced under a false mask](sparse_rows_are_reduced_under_a_false_mask.md), [sparse sum runs under a false if](sparse_sum_runs_under_a_false_if.md), [statement runs before the assert that guards it](statement_runs_before_the_assert_that_guards_it.md), [sweep overtakes an assert in a function](sweep_overtakes_an_assert_in_a_function.md), [test runs a vast reduction unasked](test_runs_a_vast_reduction_unasked.md) |
+| A read was checked late, or not at all | `compiler/lower/elements` | [branch not taken reads past a small array](branch_not_taken_reads_past_a_small_array.md), [condition that fails at a zero goes unreported](condition_that_fails_at_a_zero_goes_unreported.md), [empty bordered array is a false error](empty_bordered_array_is_a_false_error.md), [error waits for a vast sweep](error_waits_for_a_vast_sweep.md), [read outside an array goes unchecked](read_outside_an_array_goes_unchecked.md), [stray key at a zero of a vast array](stray_key_at_a_zero_of_a_vast_array.md) **(open)**, [stray key or store at a zero goes unreported](stray_key_or_store_at_a_zero_goes_unreported.md), [stray read is checked after it is made](stray_read_is_checked_after_it_is_made.md) |
 | Storage or fusion changed an answer | `compiler/lower`, `data/sparse/updates` | [count by sparse key drops the zeros](count_by_sparse_key_drops_the_zeros.md), [f32 product of sparse matrices adds in f32](f32_product_of_sparse_matrices_adds_in_f32.md), [f32 sum over a chain rounds midway](f32_sum_over_a_chain_rounds_midway.md), [f32 window sum adds in f32](f32_window_sum_adds_in_f32.md), [fading product stops the job](fading_product_stops_the_job.md), [fft of a sparse array loses its zero signs](fft_of_a_sparse_array_loses_its_zero_signs.md), [fusion changes the bits of row sums](fusion_changes_the_bits_of_row_sums.md), [keyed sum of a vast array never ends](keyed_sum_of_a_vast_array_never_ends.md), [masked store wipes an fft or a calls result](masked_store_wipes_an_fft_or_a_calls_result.md), [narrowed sparse entry gives nan in a product](narrowed_sparse_entry_gives_nan_in_a_product.md), [own sum into sparse result is garbage](own_sum_into_sparse_result_is_garbage.md), [reduction without inputs crashes the compiler](reduction_without_inputs_crashes_the_compiler.md), [regrouped product underflows unseen](regrouped_product_underflows_unseen.md), [repeated f32 entries add in f32](repeated_f32_entries_add_in_f32.md), [save changes how sparse sums round](save_changes_how_sparse_sums_round.md), [scaled product stops at a plain zero](scaled_product_stops_at_a_plain_zero.md), [spread result of nothing is zeros](spread_result_of_nothing_is_zeros.md), [storage changes what plus equals gives](storage_changes_what_plus_equals_gives.md) |
-| Indices wrapped, or the compiler took without bound | `base/kernel`, `compiler` | [clamp goes to the wrong end](clamp_goes_to_the_wrong_end.md), [flattened kernel exhausts memory](flattened_kernel_exhausts_memory.md), [grow without limit is empty](grow_without_limit_is_empty.md), [index beyond 2 to 62 is falsely outside](index_beyond_2_to_62_is_falsely_outside.md), [inlining exhausts memory](inlining_exhausts_memory.md), [keyed reduction of sixteen complex numbers crashes](keyed_reduction_of_sixteen_complex_numbers_crashes.md), [masked store at a stride exhausts memory](masked_store_at_a_stride_exhausts_memory.md), [range without limits is empty](range_without_limits_is_empty.md), [recursion on equal regions crashes](recursion_on_equal_regions_crashes.md), [reduction in a products subscript crashes](reduction_in_a_products_subscript_crashes.md), [region moved without limit wraps](region_moved_without_limit_wraps.md) |
+| Indices wrapped, or the compiler took without bound | `base/kernel`, `compiler` | [cached build lacks a regions check](cached_build_lacks_a_regions_check.md), [clamp goes to the wrong end](clamp_goes_to_the_wrong_end.md), [flattened kernel exhausts memory](flattened_kernel_exhausts_memory.md), [grow without limit is empty](grow_without_limit_is_empty.md), [index beyond 2 to 62 is falsely outside](index_beyond_2_to_62_is_falsely_outside.md), [inlining exhausts memory](inlining_exhausts_memory.md), [keyed reduction of sixteen complex numbers crashes](keyed_reduction_of_sixteen_complex_numbers_crashes.md), [masked store at a stride exhausts memory](masked_store_at_a_stride_exhausts_memory.md), [range without limits is empty](range_without_limits_is_empty.md), [recursion on equal regions crashes](recursion_on_equal_regions_crashes.md), [reduction in a products subscript crashes](reduction_in_a_products_subscript_crashes.md), [region moved without limit wraps](region_moved_without_limit_wraps.md), [shrunk range wraps at the least int](shrunk_range_wraps_at_the_least_int.md) **(open)**, [shrunk strided range wraps](shrunk_strided_range_wraps.md), [slice at the greatest int is empty](slice_at_the_greatest_int_is_empty.md) |
 
 ## The three failures at scale
 **Why the old tests missed them.** The tests counted rounds and bytes only for the spellings that the compiler had been written for.
 
 | Cause | The rule's home | Bugs |
 |---|---|---|
-| Neighbouring reductions took a round each | `compiler/passes` | [convergence test with and is not fused](convergence_test_with_and_is_not_fused.md), [large states take a round each](large_states_take_a_round_each.md), [sparse reductions never share a round](sparse_reductions_never_share_a_round.md) |
+| Neighbouring reductions took a round each | `compiler/passes` | [convergence test with and is not fused](convergence_test_with_and_is_not_fused.md), [keyed reductions over nonzeros take a round each](keyed_reductions_over_nonzeros_take_a_round_each.md), [large states take a round each](large_states_take_a_round_each.md), [some neighbouring reductions take a round each](some_neighbouring_reductions_take_a_round_each.md) **(open)**, [sparse reductions never share a round](sparse_reductions_never_share_a_round.md) |
 | Partial results landed on one process | `data/sparse/updates`, `data/reductions` | [histogram of two keys lands on one process](histogram_of_two_keys_lands_on_one_process.md), [histograms of sparse columns land on one root](histograms_of_sparse_columns_land_on_one_root.md), [hot key sends all elements to one process](hot_key_sends_all_elements_to_one_process.md) |
-| Nonzeros were not shared out, or too much was sent | `data/sparse/placing` | [gather from sparse asks once for each reader](gather_from_sparse_asks_once_for_each_reader.md), [one tile holds all the nonzeros](one_tile_holds_all_the_nonzeros.md), [row loop ships the whole vector](row_loop_ships_the_whole_vector.md) |
-| Sparse data was stored densely | `compiler/lower/storage` | [band by formula visits every index](band_by_formula_visits_every_index.md), [product with a vast sparse vector is refused](product_with_a_vast_sparse_vector_is_refused.md), [scattered field declared dense is refused](scattered_field_declared_dense_is_refused.md), [small store makes a declared sparse array dense](small_store_makes_a_declared_sparse_array_dense.md), [sparse data declared dense is refused](sparse_data_declared_dense_is_refused.md) |
+| Nonzeros were not shared out, or too much was sent | `data/sparse/placing` | [gather from sparse asks once for each reader](gather_from_sparse_asks_once_for_each_reader.md), [one tile holds all the nonzeros](one_tile_holds_all_the_nonzeros.md), [row loop ships the whole vector](row_loop_ships_the_whole_vector.md), [row loop that calls c ships the whole vector](row_loop_that_calls_c_ships_the_whole_vector.md), [some loops still ship whole arrays](some_loops_still_ship_whole_arrays.md) **(open)**, [stored results outgrow the copy](stored_results_outgrow_the_copy.md) |
+| Sparse data was stored densely | `compiler/lower/storage` | [band between arrays visits every index](band_between_arrays_visits_every_index.md) **(open)**, [band by formula visits every index](band_by_formula_visits_every_index.md), [band within a float visits every index](band_within_a_float_visits_every_index.md), [complex scaling by key makes an array dense](complex_scaling_by_key_makes_an_array_dense.md) **(open)**, [formula on a part makes a vast array dense](formula_on_a_part_makes_a_vast_array_dense.md), [product with a vast sparse vector is refused](product_with_a_vast_sparse_vector_is_refused.md), [rows of a large matrix are slow to read](rows_of_a_large_matrix_are_slow_to_read.md), [scattered field declared dense is refused](scattered_field_declared_dense_is_refused.md), [small store makes a declared sparse array dense](small_store_makes_a_declared_sparse_array_dense.md), [sparse data declared dense is refused](sparse_data_declared_dense_is_refused.md), [sum under a mask makes a vast array](sum_under_a_mask_makes_a_vast_array.md) |
 
 ## The tests themselves
 **Why the old tests missed them.** They failed only under load.
