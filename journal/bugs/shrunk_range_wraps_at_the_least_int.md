@@ -1,12 +1,12 @@
-# Shrinking a range that ends near the least `int` wraps (open)
+# Shrinking a range that ends near the least `int` wrapped
 
-**Showed.** `shrink(0..last + 1, 2)` has 2^63 - 3 indices if `last` is the `max` of nothing. It should have none.
+**Showed.** `shrink(0..last + 1, 2)` had 2^63 - 3 indices if `last` was the `max` of nothing. It should have none.
 
-**Cause.** For a range without a stride, `grown` in `front/check/region_builtins.cpp` moves the bounds as they were written, and that wraps.
+**Cause.** For a range without a stride, the bounds were moved as they were written, and that wrapped.
 
-**Fix.** None yet, for want of time to test one. The cure for strided ranges would hide the length of a slice such as `x[shrink(i - 2..i + 3, 1)]`, which would then be refused.
-It could be used wherever the bounds have no term in common and come from data.
+**Fix.** A bound that is not evidently far from the ends of `int` stops there (`with_bounds_moved_out` in `front/check/regions`). A window that moves and keeps a positive length,
+such as `shrink(i - 2..i + 3, 1)`, cannot wrap. It is left as it is, so that it can still be a slice.
 
-**Cost.** None.
+**Cost.** A `min` or a `max` in bounds that come from data.
 
-**Test.** `tests/compiler/test_reads.py`: `test_shrinking_a_range_that_ends_at_the_least_int_leaves_nothing`, expected to fail.
+**Test.** `tests/compiler/test_reads.py`: `test_shrinking_a_range_that_ends_at_the_least_int_leaves_nothing` and `test_no_shrunk_range_wraps_at_either_end_of_int`.

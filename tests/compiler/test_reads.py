@@ -120,10 +120,22 @@ def test_shrinking_without_limit_leaves_nothing(tessel):
     assert tessel("run", program).stdout == "0 0\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/shrunk_range_wraps_at_the_least_int.md")
 def test_shrinking_a_range_that_ends_at_the_least_int_leaves_nothing(tessel):
     program = tessel.write("let last = max[i in 0..5 where i > 9](i)\nprint size(shrink(0..last + 1, 2))")
     assert tessel("run", program, "--interpret").stdout == "0\n"
+
+
+def test_no_shrunk_range_wraps_at_either_end_of_int(tessel):
+    program = tessel.write("""let last = max[i in 0..5 where i > 9](i)
+let first = min[i in 0..5 where i > 9](i)
+let two = count[i in 0..5](i < 2)
+var x: [0..9] int
+[i in 0..9] x = i
+print size(shrink(first..5, 2)), size(shrink(first..last, 1)), size(shrink(last..last + 1, 2)), size(shrink(first - 1..first, 2))
+print size(shrink(0..last, two)), size(grow(first..5, -two)), size(shrink(last..last + 7, 2)), size(shrink(first - 7..first, two))
+print size(shrink(two..3 * two, 1)), size(grow(two..3 * two, two)), x[shrink(two - 2..two + 3, 1)]""")
+    for options in (["--interpret"], []):
+        assert tessel("run", program, *options).stdout == "0 0 0 0\n0 0 3 3\n2 8 [1, 2, 3]\n"
 
 
 def test_shrinking_a_strided_range_does_not_wrap(tessel):

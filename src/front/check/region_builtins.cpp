@@ -114,13 +114,12 @@ Expr end_of(const Context& context, const Expr& range) {
   return builtin(Builtin::max, Type::integer(), {low, high});
 }
 
-Expr grown(const Context& context, const Expr& along, const Expr& count) {
+Expr grown(Context& context, const Expr& along, const Expr& count) {
   const Expr origin = origin_of_range(context, along);
   const bool shrinks = integer_literal(count).value_or(0) < 0;
   if (origin.op == Op::range && is_stable(context, origin))
-    return range(
-        on_integers(Op::subtract, origin.operands[0], count),
-        on_integers(Op::add, shrinks ? origin.operands[1] : end_of(context, origin), count));
+    return with_bounds_moved_out(context, origin.operands[0],
+                                 shrinks ? origin.operands[1] : end_of(context, origin), count);
   auto index_at = [&](Expr position) {
     return builtin(Builtin::range_index, Type::integer(), list(along, std::move(position)));
   };

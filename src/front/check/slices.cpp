@@ -40,18 +40,25 @@ void add_terms(Terms& terms, const Expr& value, std::int64_t factor) {
     known->second += factor;
 }
 
-/// Only the difference of the bounds need be known, as in `i - 2..i + 3`.
-std::int64_t length_of(Context& context, const Expr& range, Span span) {
+Terms difference_of_bounds(const Expr& range) {
   Terms terms;
-  if (range.op == Op::range) {
-    add_terms(terms, range.operands[1], 1);
-    add_terms(terms, range.operands[0], -1);
-  }
-  Expr length = integer(0);
+  add_terms(terms, range.operands[1], 1);
+  add_terms(terms, range.operands[0], -1);
+  return terms;
+}
+
+std::optional<std::int64_t> demand_sum(Context& context, const Terms& terms) {
+  Expr sum = integer(0);
   for (const auto& [term, factor] : terms)
     if (factor != 0)
-      length = on_integers(Op::add, length, on_integers(Op::multiply, term, integer(factor)));
-  const auto constant = range.op == Op::range ? demand_constant(context, length) : std::nullopt;
+      sum = on_integers(Op::add, sum, on_integers(Op::multiply, term, integer(factor)));
+  return demand_constant(context, sum);
+}
+
+/// Only the difference of the bounds need be known, as in `i - 2..i + 3`.
+std::int64_t length_of(Context& context, const Expr& range, Span span) {
+  const auto constant =
+      range.op == Op::range ? demand_sum(context, difference_of_bounds(range)) : std::nullopt;
   if (!constant)
     throw Mistake("length-not-constant", span,
                   "a slice is a small array, so its length must be known before the program runs")
@@ -154,6 +161,14 @@ class Slice {
 };
 
 }  // namespace
+
+bool is_moving_window(Context& context, const Expr& range) {
+  const Terms terms = difference_of_bounds(range);
+  const auto cancels = [](const auto& term) {
+    return term.second == 0 && !integer_literal(term.first);
+  };
+  return std::ranges::any_of(terms, cancels) && demand_sum(context, terms).value_or(0) > 0;
+}
 
 Expr slice_of(Context& context, const Entity& whole, std::vector<Expr> subscripts, Span span) {
   Expr slice = Slice(context, whole, std::move(subscripts), span).make_value();
