@@ -102,7 +102,9 @@ def test_large_results_are_not_stored_to_spare_a_small_copy(tessel):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/some_loops_still_ship_whole_arrays.md")
 @pytest.mark.parametrize("step", [
     "[i in R] { var j = i; for hop in 0..(if i == 0 then 300 else 1) { j = (column[3 * j + 1] + 50021) % n }; y = 1 + j }",
-    "[i in R] { var s = 0.0; for e in 0..40 + i % 2 { s += x[(i + e) % n] }; y = s }"], ids=["long chain", "many reads"])
+    "[i in R] { var s = 0.0; for e in 0..40 + i % 2 { s += x[(i + e) % n] }; y = s }",
+    "var A: sparse [R, R] f64\n[i in R] A[i, i] = row(i)\n[i in R] y = sum[j in R](A[i, j])"],
+    ids=["long chain", "many reads", "in a sparse store"])
 def test_no_loop_that_needs_little_takes_a_whole_copy(tessel, step):
     tessel("run", program(tessel, step), "-n", 4, "--events", "events")
     assert events_in(tessel.directory / "events", "finished")[-1]["max_received_bytes"] < VECTOR / 2

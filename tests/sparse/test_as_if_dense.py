@@ -346,6 +346,18 @@ print sum(A)"""
     tessel("run", tessel.write(program), status=1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/reduction_in_a_condition_strays_unreported.md")
+def test_so_is_a_read_outside_an_array_by_a_reduction_in_the_condition(tessel):
+    program = """
+region R = [0..100]
+var A: sparse [R, R] f64
+var x: [0..160] f64 = 1
+[i in R] A[i, i] = 1
+[i in R, j in R] A = if sum[k in 0..40](x[abs(i - j) + 2 * k] * (i + j + k)) > 0 then A else 0
+print sum(A)"""
+    assert "outside `x`" in tessel("run", tessel.write(program), status=1).stderr
+
+
 CONDITIONS = """
 param n = 100
 region R = [0..n]
