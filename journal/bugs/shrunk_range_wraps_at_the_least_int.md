@@ -4,8 +4,8 @@
 
 **Cause.** For a range without a stride, the bounds were moved as they were written, and that wrapped.
 
-**Fix.** A bound that is not evidently far from the ends of `int` stops there (`with_bounds_moved_out` in `front/check/regions`). A window that moves and keeps a positive length,
-such as `shrink(i - 2..i + 3, 1)`, cannot wrap. It is left as it is, so that it can still be a slice.
+**Fix.** A bound that is not evidently far from the ends of `int` stops there (`with_room_to_shrink` in `front/check/regions`). A slice looks past that for its length.
+A first attempt spared windows such as `i - 2..i + 3` instead. Those still wrapped if a written bound had, and it made nested calls too complex.
 
 **Cost.** A `min` or a `max` in bounds that come from data.
 

@@ -133,9 +133,13 @@ var x: [0..9] int
 [i in 0..9] x = i
 print size(shrink(first..5, 2)), size(shrink(first..last, 1)), size(shrink(last..last + 1, 2)), size(shrink(first - 1..first, 2))
 print size(shrink(0..last, two)), size(grow(first..5, -two)), size(shrink(last..last + 7, 2)), size(shrink(first - 7..first, two))
-print size(shrink(two..3 * two, 1)), size(grow(two..3 * two, two)), x[shrink(two - 2..two + 3, 1)]""")
+print size(shrink(two..3 * two, 1)), size(grow(two..3 * two, two)), x[shrink(two - 2..two + 3, 1)]
+print size(shrink(first..first + 5, 2)), size(shrink(last - 5..last, 2))
+let m = 5 * two
+param w = 2
+print size(grow(shrink(grow([0..m, 0..m, 0..m], two), two), two)), size(shrink(grow(shrink(grow(0..m, w), w), w), w))""")
     for options in (["--interpret"], []):
-        assert tessel("run", program, *options).stdout == "0 0 0 0\n0 0 3 3\n2 8 [1, 2, 3]\n"
+        assert tessel("run", program, *options).stdout == "0 0 0 0\n0 0 3 3\n2 8 [1, 2, 3]\n0 0\n2744 10\n"
 
 
 def test_shrinking_a_strided_range_does_not_wrap(tessel):

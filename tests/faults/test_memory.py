@@ -355,17 +355,24 @@ def test_a_save_that_only_status_has_told_of_is_not_forgotten(integer_job):
     assert f"iteration {shown} was saved" in job.wait_for("paused")["reason"]
 
 
+def furthest(job):
+    return max(int(line.split()[1]) for line in (job.control / "trace").read_text().split("\n")[:-1])
+
+
 def test_nor_is_one_that_the_machines_could_note_in_the_jobs_directory(integer_job):
     job = integer_job.start(spares=0)
     kill_submitter(job)
     with job.standing_still():
         shutil.copytree(job.directory / "scratch", job.directory / "earlier")
     note, seen = job.directory / "job" / "unheard", set()
-    wait_until(lambda: seen.add(note.read_bytes()) or len(seen) > 5, "later saves")
+    wait_until(lambda: seen.add(note.read_bytes()) or len(seen) > 3, "later saves")
+    reached = furthest(job)  # The note may lag by a save, so this is taken before the last two.
+    wait_until(lambda: seen.add(note.read_bytes()) or len(seen) > 5, "two more")
     job.kill(*job.nodes)
     shutil.rmtree(job.directory / "scratch")
     (job.directory / "earlier").rename(job.directory / "scratch")
     noted = job.status()["saved"]
+    assert noted >= reached - 50
     job.restart()
     assert f"iteration {noted} was saved" in job.wait_for("paused")["reason"]
 
@@ -374,12 +381,11 @@ def test_nor_is_one_that_the_machines_could_note_in_the_jobs_directory(integer_j
 def test_nor_is_one_that_nobody_was_told_of(integer_job):
     job = integer_job.start(spares=0)
     kill_submitter(job)
-    furthest = lambda: max(int(line.split()[1]) for line in (job.control / "trace").read_text().split("\n")[:-1])
     with job.standing_still():
         shutil.copytree(job.directory / "scratch", job.directory / "earlier")
-    wait_until(lambda before=furthest(): furthest() > before + 110, "later saves")
+    wait_until(lambda before=furthest(job): furthest(job) > before + 110, "later saves")
     job.kill(*job.nodes)
-    reached = furthest()
+    reached = furthest(job)
     (job.directory / "job" / "unheard").unlink(missing_ok=True)  # As if the machines did not share the directory.
     shutil.rmtree(job.directory / "scratch")
     (job.directory / "earlier").rename(job.directory / "scratch")

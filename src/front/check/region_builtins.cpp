@@ -114,12 +114,16 @@ Expr end_of(const Context& context, const Expr& range) {
   return builtin(Builtin::max, Type::integer(), {low, high});
 }
 
-Expr grown(Context& context, const Expr& along, const Expr& count) {
+Expr grown(Context& context, const Expr& along, const Expr& width, Span span) {
+  const Expr count = checked_growth(context, along, width, span);
   const Expr origin = origin_of_range(context, along);
-  const bool shrinks = integer_literal(count).value_or(0) < 0;
-  if (origin.op == Op::range && is_stable(context, origin))
-    return with_bounds_moved_out(context, origin.operands[0],
-                                 shrinks ? origin.operands[1] : end_of(context, origin), count);
+  if (origin.op == Op::range && is_stable(context, origin)) {
+    const bool shrinks = integer_literal(count).value_or(0) < 0;
+    const Expr end = shrinks ? origin.operands[1] : end_of(context, origin);
+    const Expr safe = with_room_to_shrink(context, range(origin.operands[0], end), width);
+    return range(on_integers(Op::subtract, safe.operands[0], count),
+                 on_integers(Op::add, safe.operands[1], count));
+  }
   auto index_at = [&](Expr position) {
     return builtin(Builtin::range_index, Type::integer(), list(along, std::move(position)));
   };
@@ -161,7 +165,7 @@ Entity grow(const BuiltinCall& call) {
     Expr& along = ranges.emplace_back(axis(box, d));
     if (integer_literal(counts[d]) == 0) continue;
     const Expr width = bounded_width(call.context, counts[d], call.span);
-    along = grown(call.context, along, checked_growth(call.context, along, width, call.span));
+    along = grown(call.context, along, width, call.span);
   }
   return Region::whole(product(std::move(ranges)), region.names);
 }

@@ -8,7 +8,6 @@
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/names.h"
-#include "front/check/slices.h"
 
 namespace tessel::check {
 namespace {
@@ -123,22 +122,17 @@ Expr checked_growth(Context& context, const Expr& range, Expr width, Span span) 
                 kHasNoRoom, span);
 }
 
-Expr with_bounds_moved_out(Context& context, Expr low, Expr high, const Expr& width) {
-  const auto moved = [&] {
-    return range(on_integers(Op::subtract, low, width), on_integers(Op::add, high, width));
-  };
-  if (written_constant(context, width).value_or(-1) >= 0) return moved();
+Expr with_room_to_shrink(Context& context, Expr range, const Expr& width) {
+  if (written_constant(context, width).value_or(-1) >= 0) return range;
+  const Expr inwards = integer_literal(width) ? width : on_range(Builtin::min, {width, integer(0)});
+  Expr &low = range.operands[0], &high = range.operands[1];
+  if (!is_moderate(context, low))
+    low = on_range(Builtin::min, {low, on_integers(Op::add, integer(INT64_MAX), inwards)});
   const bool is_size =
       high.op == Op::variable && context.unknown_sizes.contains(VariableId(high.id));
-  const bool low_has_room = is_moderate(context, low),
-             high_has_room = is_size || is_moderate(context, high);
-  if ((low_has_room && high_has_room) || is_moving_window(context, moved())) return moved();
-  const Expr inwards = integer_literal(width) ? width : on_range(Builtin::min, {width, integer(0)});
-  if (!low_has_room)
-    low = on_range(Builtin::min, {low, on_integers(Op::add, integer(INT64_MAX), inwards)});
-  if (!high_has_room)
+  if (!is_size && !is_moderate(context, high))
     high = on_range(Builtin::max, {high, on_integers(Op::subtract, integer(INT64_MIN), inwards)});
-  return moved();
+  return range;
 }
 
 Region check_region_operator(Context& context, const Syntax& written) {

@@ -10,8 +10,9 @@ Region check_region_operator(Context& context, const Syntax& written);
 /// `width`, which fails if a range that grows by so many indices would leave the `int`s.
 Expr checked_growth(Context& context, const Expr& range, Expr width, Span span);
 
-/// `low - width..high + width`. If the width is negative, a bound stops at the end of the `int`s.
-Expr with_bounds_moved_out(Context& context, Expr low, Expr high, const Expr& width);
+/// `range`, written by its bounds, with those kept so far from the ends of `int` that they cannot
+/// wrap if it grows by a negative `width`. Where that changes a bound, nothing is left either way.
+Expr with_room_to_shrink(Context& context, Expr range, const Expr& width);
 
 Region as_region(const Context& context, Entity entity, Span span);
 Region check_region(Context& context, const Syntax& written);

@@ -22,8 +22,17 @@ bool is_range(const Expr& subscript) { return subscript.type.kind == Type::Kind:
 
 using Terms = std::vector<std::pair<Expr, std::int64_t>>;
 
+/// Whether it is a `min` or a `max` that only keeps a bound from wrapping, as `shrink` makes them.
+bool is_stopped_at_the_end_of_int(const Expr& bound) {
+  constexpr std::int64_t kVast = std::int64_t{1} << 62;
+  if (bound.builtin != Builtin::min && bound.builtin != Builtin::max) return false;
+  const std::int64_t limit = integer_literal(bound.operands[1]).value_or(0);
+  return bound.builtin == Builtin::min ? limit > kVast : limit < -kVast;
+}
+
 void add_terms(Terms& terms, const Expr& value, std::int64_t factor) {
   const auto& parts = value.operands;
+  if (is_stopped_at_the_end_of_int(value)) return add_terms(terms, parts[0], factor);
   if (value.op == Op::add || value.op == Op::subtract) {
     add_terms(terms, parts[0], factor);
     return add_terms(terms, parts[1], value.op == Op::add ? factor : -factor);
@@ -40,25 +49,18 @@ void add_terms(Terms& terms, const Expr& value, std::int64_t factor) {
     known->second += factor;
 }
 
-Terms difference_of_bounds(const Expr& range) {
-  Terms terms;
-  add_terms(terms, range.operands[1], 1);
-  add_terms(terms, range.operands[0], -1);
-  return terms;
-}
-
-std::optional<std::int64_t> demand_sum(Context& context, const Terms& terms) {
-  Expr sum = integer(0);
-  for (const auto& [term, factor] : terms)
-    if (factor != 0)
-      sum = on_integers(Op::add, sum, on_integers(Op::multiply, term, integer(factor)));
-  return demand_constant(context, sum);
-}
-
 /// Only the difference of the bounds need be known, as in `i - 2..i + 3`.
 std::int64_t length_of(Context& context, const Expr& range, Span span) {
-  const auto constant =
-      range.op == Op::range ? demand_sum(context, difference_of_bounds(range)) : std::nullopt;
+  Terms terms;
+  if (range.op == Op::range) {
+    add_terms(terms, range.operands[1], 1);
+    add_terms(terms, range.operands[0], -1);
+  }
+  Expr length = integer(0);
+  for (const auto& [term, factor] : terms)
+    if (factor != 0)
+      length = on_integers(Op::add, length, on_integers(Op::multiply, term, integer(factor)));
+  const auto constant = range.op == Op::range ? demand_constant(context, length) : std::nullopt;
   if (!constant)
     throw Mistake("length-not-constant", span,
                   "a slice is a small array, so its length must be known before the program runs")
@@ -161,14 +163,6 @@ class Slice {
 };
 
 }  // namespace
-
-bool is_moving_window(Context& context, const Expr& range) {
-  const Terms terms = difference_of_bounds(range);
-  const auto cancels = [](const auto& term) {
-    return term.second == 0 && !integer_literal(term.first);
-  };
-  return std::ranges::any_of(terms, cancels) && demand_sum(context, terms).value_or(0) > 0;
-}
 
 Expr slice_of(Context& context, const Entity& whole, std::vector<Expr> subscripts, Span span) {
   Expr slice = Slice(context, whole, std::move(subscripts), span).make_value();

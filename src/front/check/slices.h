@@ -9,8 +9,4 @@ namespace tessel::check {
 /// are ranges. The result has a dimension for each of those, and counts from 0.
 Expr slice_of(Context& context, const Entity& whole, std::vector<Expr> subscripts, Span span);
 
-/// Whether a range, written by its bounds, moves with some value and always has the same positive
-/// length, as `i - 2..i + 3` does.
-bool is_moving_window(Context& context, const Expr& range);
-
 }  // namespace tessel::check
