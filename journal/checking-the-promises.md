@@ -16,6 +16,7 @@ Someone else who wrote none of Tessel repeated the check against [the frozen lis
 | `620b054` | none | none | 76 (76), all aimed at 37 | none | **238 of 238** | none |
 | **`ded36d5c`** | **646 (646)** | **89 (83)** | none | **1 (1)** | not run | none new |
 | `84ec1e94` | 58 (58) | none | 11 (11), all aimed at 36 and 39 | none | not run | none |
+| `e1d14f00` | 319 (319) | 87 (82) | none | none | not run | 40 |
 
 On `ded36d5c` there were 3,316 faults, and no run had a wrong byte or line, or lost an announced save. In two `amnesia` runs, one there and one on `cb75c4c`, the job went back 60 and 96 iterations,
 past [a save that nobody was told of](bugs/unheard_save_is_forgotten.md). One run (2200139) rightly paused for consent, since two of its three voters' disks were emptied within 3 s.
@@ -30,7 +31,9 @@ past [a save that nobody was told of](bugs/unheard_save_is_forgotten.md). One ru
 | 37 | **`tessel stop` said "stopped", and the job ran to its end**, because the keeper died. The fix of 32 had made that likelier | `pc` 2200099, 2200216 | [Fixed](bugs/dead_keeper_undoes_a_stop.md), with [a false message](bugs/early_stop_says_nothing_is_saved.md) that its test showed |
 | 38 | A power cut as a job began left a sign | `pc` 2200173 | [Fixed](bugs/sign_outlasts_the_keys.md) |
 | 39 | After 36, outputs were still sent to the old address | 2121004 to 2121006 | [Fixed](bugs/outputs_go_to_the_submitters_old_address.md) in `84ec1e94` |
+| 40 | A finished job ended with 75, because the process that checked an output was killed | `pc` 4000267 | [Fixed](bugs/killed_check_fails_a_finished_job.md) |
 
+On `e1d14f00` two more runs (4000070, 4000158) reached their pause limit, since `pc` gave no command in time to restart a lost ssh host. That is a maintainer's reading, not the checker's.
 The checker wrote the fixes of 37 and 38. The harsher runs' other alarms were documented ends: a lost output that is named and computed again, a directory that cannot be written, a disk that is another's clone.
 An old submitter's disk can also bring back hidden files, which then stay.
 

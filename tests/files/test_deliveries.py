@@ -690,6 +690,37 @@ def test_a_job_does_not_succeed_with_anothers_values_in_its_output(machines, nam
     assert ("has been overwritten" in machines.run.wait(75 if is_overwritten else 0).stderr) == is_overwritten
 
 
+KILLS_THE_SANDBOX_ONCE = r"""
+#define _GNU_SOURCE
+#include <signal.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+ssize_t pread(int file, void* into, size_t bytes, off_t offset) {
+  char name[16];
+  if (prctl(PR_GET_NAME, name) == 0 && strcmp(name, "tessel-sandbox") == 0 && unlink(getenv("ARMED")) == 0) raise(SIGKILL);
+  return syscall(SYS_pread64, file, into, bytes, offset);
+}
+"""
+
+
+def test_a_finished_job_outlives_the_process_that_checks_its_dataset(machines):
+    library, armed = machines.directory / "killer.so", machines.directory / "armed"
+    build_library(library, KILLS_THE_SANDBOX_ONCE)
+    machines.write('var u: [0..100] f64\niterate k in 0..60 { u += 1 + held(k); if k == 3 { write u to "u.h5" } }')
+    machines.pace.hold(55)
+    machines.submit(prefix=["env", f"LD_PRELOAD={library}", f"ARMED={armed}"])
+    machines.join("ab")
+    machines.pace.wait_for(55)
+    armed.touch()
+    machines.pace.release(55)
+    machines.run.wait(0)
+    assert not armed.exists()
+
+
 def test_a_netcdf_variable_that_a_longer_one_stretches_has_not_been_overwritten(machines):
     with netCDF4.Dataset(machines.data / "u.nc", "w") as file:
         file.createDimension("time", None)

@@ -132,12 +132,19 @@ void expect_unchanged(const job::Input& input, const Originals& originals,
   throw Changed(input);
 }
 
-std::uint64_t hash_now(const job::Output& output) try {
-  if (output.dataset.empty()) return hash_of(output.path);
-  if (!output.is_in_pieces) return hash_of_dataset(output.path, output.dataset).value_or(0);
-  return stamp_of(output.path).value == 0 ? 0 : hash_of_sources({output.path, output.dataset});
-} catch (const Malformed&) {
-  return 0;
+std::uint64_t hash_now(const job::Output& output) {
+  // The command asks once the job is over, when no recovery would make good a passing failure.
+  for (int tries_left = 2;; --tries_left) {
+    try {
+      if (output.dataset.empty()) return hash_of(output.path);
+      if (!output.is_in_pieces) return hash_of_dataset(output.path, output.dataset).value_or(0);
+      return stamp_of(output.path).value == 0 ? 0 : hash_of_sources({output.path, output.dataset});
+    } catch (const Malformed&) {
+      return 0;
+    } catch (const WorldError&) {
+      if (tries_left == 0) throw;
+    }
+  }
 }
 
 bool is_overwritten(const job::Output& output) {
