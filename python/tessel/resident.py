@@ -17,7 +17,7 @@ import numpy as np
 from . import library
 from .errors import Error, error_for
 from .running import _flags, _program_path
-from .values import as_array, copy_into, fields_of, holds, spelling
+from .values import as_array, as_records, copy_into, fields_of, holds, spelling
 
 PRODUCTS = """
 region Rows = [0..?]
@@ -77,7 +77,8 @@ class Job:
         if name in self._functions and (len(arguments) > len(parameters) or named.keys() & list(parameters)[:len(arguments)]):
             raise TypeError(f"{name}({', '.join(parameters)}) was given too many arguments, or one twice")
         given = {**dict(zip(parameters, arguments)), **named}
-        changed = {key: given[key] for key in given if parameters.get(key, {}).get("inout") and parameters[key]["array"]}
+        changed = {key: given[key] for key in given if parameters.get(key, {}).get("inout")
+                   and (parameters[key]["array"] or isinstance(given[key], np.ndarray))}
         _require_room(changed, parameters)
         for key in given:
             if not parameters.get(key, {"array": True})["array"]:
@@ -86,7 +87,7 @@ class Job:
             self._request(self._library.tessel_begin_call, name, given)
             results = self._results(name)
         for key, array in changed.items():
-            changes = results.pop(key)
+            changes = results.pop(key) if parameters[key]["array"] else results[key]
             copy_into(array, changes.toarray() if hasattr(changes, "toarray") else changes)
         result = results.pop("return", None)
         self.outputs.update(results)
@@ -213,15 +214,12 @@ def _rounded(vector, dtype):
 def _one_element(value):
     """A value travels as an array of one element. A dictionary or a named tuple is a record."""
     fields = fields_of(value)
-    if isinstance(value, tuple) and fields is None and len({(type(field), np.shape(field)) for field in value}) > 1:
+    if isinstance(value, tuple) and fields is None and (
+            any(map(fields_of, value)) or len({(type(field), np.shape(field)) for field in value}) > 1):
         fields = {f"f{i}": field for i, field in enumerate(value)}
     if fields is None:
         return as_array(value)[np.newaxis]
-    parts = {name: _one_element(field) for name, field in fields.items()}
-    record = np.empty(1, [(name, part.dtype, part.shape[1:]) for name, part in parts.items()])
-    for name, part in parts.items():
-        record[name] = part
-    return record
+    return as_records({name: _one_element(field) for name, field in fields.items()}, 1)
 
 
 @functools.lru_cache
@@ -231,7 +229,7 @@ def _record_type(names):
 
 def _value_of(array):
     """A number, a named tuple, or an array if the value is a small array."""
-    value = array[0] if array.shape == (1,) else array
+    value = array[0] if array.shape == (1,) else array[()]
     if isinstance(value, np.ndarray) and value.ndim:
         return value
     if not value.dtype.names:

@@ -114,8 +114,18 @@ def _scratch(workspace):
             shutil.rmtree(scratch)
 
 
+def _refuse_others_links(path, links_left=40):
+    """The command does so too, but only after the inputs have been saved."""
+    for link in filter(Path.is_symlink, (path, *path.parents)):
+        if link.lstat().st_uid not in (os.geteuid(), os.stat("/").st_uid):
+            raise Mistake(f"{link} belongs to another user, and is a link; choose another job directory")
+        if links_left > 0:
+            _refuse_others_links(link.parent / os.readlink(link), links_left - 1)
+
+
 def _own_folder(path):
     path = Path(path).absolute()
+    _refuse_others_links(path)
     path.mkdir(0o700, parents=True, exist_ok=True)
     if any(status.st_uid != os.geteuid() for status in (path.lstat(), path.stat())):
         raise Mistake(f"{path} belongs to another user; choose another job directory")
@@ -206,8 +216,9 @@ def _rescue(output, workspace):
 
 def _keep(files, workspace):
     kept = Path(tempfile.mkdtemp(prefix="tessel-files-", dir=workspace or ".")).resolve()
+    top = kept / "outputs" if any(name.startswith("../") for name in files) else kept
     for name, path in files.items():
-        files[name] = kept / (name[3:] if name.startswith("../") else name)
+        files[name] = Path(os.path.normpath(top / name))
         files[name].parent.mkdir(parents=True, exist_ok=True)
         shutil.move(path, files[name])
     warnings.warn(f"the program wrote {', '.join(files)}, which is kept in {kept}", stacklevel=4)

@@ -1,26 +1,64 @@
 """Python's values in Tessel's terms. Every way of passing one goes through here."""
+from collections.abc import Sequence
+from numbers import Integral, Number
+
 import numpy as np
 
 
 def as_array(value):
-    """Masked elements, as NetCDF gives them, become NaN, however deep in lists they lie."""
-    return np.asarray(_unmasked(value))
+    """However deep in lists they lie, records keep their fields' names, integers their values, and masked elements, as
+    NetCDF gives them, become NaN. NumPy itself would drop the names and the masks, and round."""
+    first, rank = value, 0
+    while fields_of(first) is None and _is_list(first) and len(first) > 0:
+        first, rank = first[0], rank + 1
+    if names := fields_of(first):
+        return as_records({name: as_array(_field(value, name, rank)) for name in names}, rank)
+    value = _unmasked(value)
+    array = np.asarray(value)
+    if _is_list(value) and array.dtype.kind in "fc" and (is_large := np.abs(array) >= 2**53).any():
+        if _any_is_rounded(np.asarray(value, object)[is_large]):
+            raise TypeError("NumPy would make floats of this list, but no float holds some of its integers; give an array of one type")
+    return array
+
+
+def as_records(fields, rank):
+    """One structured array of the fields' arrays, whose first `rank` dimensions are its own."""
+    shape = next(iter(fields.values())).shape[:rank]
+    records = np.empty(shape, [(name, field.dtype, field.shape[rank:]) for name, field in fields.items()])
+    for name, field in fields.items():
+        records[name] = field
+    return records
+
+
+def _is_list(value):
+    return isinstance(value, Sequence) and not isinstance(value, (str, bytes, memoryview))
+
+
+def _field(value, name, rank):
+    if rank > 0:
+        return [_field(item, name, rank - 1) for item in value]
+    fields = fields_of(value) or {}
+    if name not in fields:
+        raise TypeError(f"the first item is a record with the field `{name}`, but {value!r} is not")
+    return fields[name]
+
+
+def _any_is_rounded(numbers):
+    return any(isinstance(n, Integral) and float(n) != int(n) for n in numbers)
 
 
 def _unmasked(value):
-    if isinstance(value, (list, tuple)) and any(isinstance(item, (list, tuple, np.ma.MaskedArray)) for item in value):
-        return [_unmasked(item) for item in value]
+    if _is_list(value):
+        return value if all(issubclass(kind, Number) for kind in set(map(type, value))) else [_unmasked(item) for item in value]
+    if hasattr(value, "__array__"):  # A NetCDF variable shows its mask only now.
+        value = np.asanyarray(value)
     if not isinstance(value, np.ma.MaskedArray):
         return value
     if value.dtype.names:
-        fields = [_unmasked(value[name]) for name in value.dtype.names]
-        records = np.empty(value.shape, [(name, field.dtype, field.shape[value.ndim:]) for name, field in zip(value.dtype.names, fields)])
-        for name, field in zip(value.dtype.names, fields):
-            records[name] = field
-        return records
+        return as_records({name: _unmasked(value[name]) for name in value.dtype.names}, value.ndim)
     if not np.ma.is_masked(value):
         return value.data
-    if value.dtype.kind in "iu" and any(float(n) != n for n in value.compressed()[np.abs(value.compressed() / 2**53) >= 1].tolist()):
+    if value.dtype.kind in "iu" and _any_is_rounded(value.compressed()[np.abs(value.compressed() / 2**53) >= 1]):
         raise TypeError("masked elements become NaN, but the others are integers that no float holds; fill them yourself")
     return value.astype(np.result_type(value, np.float32)).filled(np.nan)
 

@@ -72,6 +72,19 @@ void* load_extern_library(const std::string& path) {
   return library;
 }
 
+FoundExtern find_extern_function(void* library, const std::string& symbol) {
+  void* const address = library ? dlsym(library, symbol.c_str()) : nullptr;
+  if (!address) {
+    const char* reason = dlerror();
+    return {.trouble = reason ? reason : "its address is null"};
+  }
+  if (is_ours(address) && !our_objects.contains(map_of(library).l_name))
+    return {.trouble =
+                "only a library of the system's has that name. Yours needs `extern \"C\"` in C++, "
+                "and `bind(c)` in Fortran"};
+  return {address};
+}
+
 RunningExterns& RunningExterns::own() { return *own_record; }
 void RunningExterns::keep_in(RunningExterns& shared) { own_record = &shared; }
 

@@ -14,6 +14,14 @@ namespace tessel {
 /// functions and variables are not taken for their namesakes in our libraries.
 void* load_extern_library(const std::string& path);
 
+struct FoundExtern {
+  void* address = nullptr;
+  std::string trouble;  // Why there is none.
+};
+/// As dlsym, but a function that the library lacks is not taken from ours, such as libm's `gamma`.
+/// `library` is what `load_extern_library` has just given, and may be null.
+FoundExtern find_extern_function(void* library, const std::string& symbol);
+
 /// Plain bytes, which start as zeros.
 class RunningExterns {
  public:

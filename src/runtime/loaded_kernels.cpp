@@ -68,14 +68,14 @@ void LoadedKernels::load_extern(const job::Job& job, const plan::Plan& plan,
   const bool is_there = files::expect_known_guests(job.guests, function.library);
   void* const library = is_there ? load_extern_library(function.library) : nullptr;
   if (library) extern_libraries_.emplace_back(library, dlclose);
-  void* const address = library ? dlsym(library, function.symbol.c_str()) : nullptr;
+  const auto [address, trouble] = find_extern_function(library, function.symbol);
   if (!address)
     throw UserError(render(
         plan.sources,
         {.code = "extern",
          .message = fmt::format("cannot load `{}` from `{}`", function.symbol, function.library),
          .labels = {{function.span, ""}},
-         .notes = {is_there ? dlerror() : "there is no such file"},
+         .notes = {is_there ? trouble : "there is no such file"},
          .help = "the library must be on every machine: give its full path, or set "
                  "LD_LIBRARY_PATH"}));
   externs_.push_back(address);

@@ -184,6 +184,35 @@ def test_whoever_can_write_a_file_counts_as_its_author(project, right):
 
 
 @as_root
+@WAYS
+@pytest.mark.parametrize("place", ["in memory", "removed"])
+def test_a_strangers_file_leads_to_nothing_that_only_the_users_processes_hold(project, way, place):
+    """A job's key is in such a file while `ssh` runs, and so are its arrays."""
+    values = values_for(way, project / "data")
+    with open(os.memfd_create("secret") if place == "in memory" else project / "removed", "wb", buffering=0) as secret:
+        secret.write(values.read_bytes())
+        (project / "removed").unlink(missing_ok=True)
+        top = way(project / "x.h5", f"/proc/{os.getpid()}/fd/{secret.fileno()}")
+        os.chown(top, STRANGER, STRANGER)
+        assert "no right to read" in refusal(top, ARRAY.shape)
+
+
+@as_root
+def test_an_author_cannot_hide_by_moving_the_file_into_his_folder(project):
+    """The file is the user's own, which his group can write. The folder lets in only the user."""
+    target = plain(project / "data")
+    target.chmod(0o600)
+    (project / "his").mkdir(0o700)
+    top = linked(project / "his/x.h5", target)
+    os.chown(top.parent, STRANGER, STRANGER)
+    os.chown(top, 0, 4000)
+    top.chmod(0o644)
+    assert_reads_as(top, ARRAY)
+    top.chmod(0o664)
+    assert "no right to read" in refusal(top, ARRAY.shape)
+
+
+@as_root
 @pytest.mark.parametrize("ending", ["npy", "h5"])
 def test_a_strangers_symbolic_link_leads_to_nothing_private(project, ending):
     np.save(project / "own.npy", ARRAY)

@@ -3,6 +3,7 @@
 import itertools
 import os
 import shutil
+import struct
 import subprocess
 import tempfile
 from pathlib import Path
@@ -143,6 +144,26 @@ def test_ordinary_links_are_followed(site, way):
         """, *way, *["--pieces"] * (way != WAYS[0]))
     with h5py.File(private / "new/y.h5") as file:
         assert file["y"][-1] == np.load(site.home / "new/y.npy")[-1] == 24
+
+
+@every_way
+@pytest.mark.parametrize("group", [GROUP, COLLEAGUE])
+def test_his_file_is_still_his_work_once_the_user_has_added_to_it(site, way, group):
+    """He lets the user write by an ACL. The new file is the user's, but he keeps his rights, and gains none."""
+    secret = site.array(site.home / "secret.h5", USER, 0o600)
+    path = site.project / "survey.h5"
+    with h5py.File(path, "w") as file:
+        file["x"] = h5py.ExternalLink(str(secret), "x")
+    site.give(path, COLLEAGUE, 0o600, group)
+    entries = [(0x01, 6, -1), (0x02, 6, USER), (0x04, 0, -1), (0x10, 6, -1), (0x20, 0, -1)]
+    try:
+        os.setxattr(path, "system.posix_acl_access", struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries))
+    except OSError:
+        pytest.skip("this file system has no ACLs")
+    site.run(f'var y: [0..4] f64 = 7\nwrite y to "{path}"', *way)
+    assert "no right to read" in site.run(COPY, "--interpret", "--bind", f"x={path}:x", status=1).stderr
+    for user, status in (COLLEAGUE, 0), (THIRD, 1):
+        site.shell.start_other("setpriv", f"--reuid={user}", f"--regid={USER}", f"--groups={GROUP},{COLLEAGUE}", "cp", path, "/dev/null").wait(status)
 
 
 SWAP = r"""#define _GNU_SOURCE

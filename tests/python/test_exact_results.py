@@ -10,6 +10,7 @@ import shutil
 import signal
 import sys
 
+import netCDF4
 import numpy as np
 import pytest
 
@@ -46,6 +47,12 @@ def test_every_written_file_is_returned_or_kept():
     with pytest.warns(UserWarning), pytest.raises(package.Mistake) as failure:
         package.run(program + "assert false")
     assert failure.value.outputs["steps/0"].sum() == 84 and failure.value.files["m.h5"].exists()
+
+
+def test_kept_files_of_one_name_do_not_replace_each_other():
+    with pytest.warns(UserWarning, match="kept in"):
+        files = package.run('write 1 to "m.bin:int64"\nwrite 2 to "../m.bin:int64"', interpret=True).files
+    assert {name: np.fromfile(path, int).tolist() for name, path in files.items()} == {"m.bin": [1], "../m.bin": [2]}
 
 
 @pytest.mark.parametrize("interpret", [False, True])
@@ -88,6 +95,45 @@ def test_masks_are_kept_in_lists_and_values():
     assert package.run("input d: [0..?, 0..?, 0..?] f64\noutput m = nanmean(d)", {"d": [rows]})["m"] == 2
     with package.Job("fn twice(x: f64) -> f64 = 2 * x\n") as job:
         assert math.isnan(job.twice(rows[0][1]))
+
+
+def test_a_netcdf_variable_keeps_its_mask(tmp_path):
+    with netCDF4.Dataset(tmp_path / "v.nc", "w") as file:
+        file.createDimension("n", 3)
+        variable = file.createVariable("v", "f4", ("n",))
+        variable[:2] = 1, 3
+        for shape, given in ("0..?", variable), ("0..?, 0..?", [variable, variable]), ("0..?, 0..?", collections.deque([variable[:]])):
+            assert package.run(f"input d: [{shape}] f64\noutput m = nanmean(d)", {"d": given}, interpret=True)["m"] == 2
+
+
+def test_records_in_lists_are_matched_by_name():
+    point = collections.namedtuple("Point", "z x")
+    record = "record Point { x: f64, z: f64 }\n"
+    for rows in [[point(z=1, x=2.5), point(z=3, x=4)]], [[{"z": 1, "x": 2.5}, {"x": 4, "z": 3}]]:
+        assert package.run(record + "input p: [0..?, 0..?] Point\noutput x = p.x", {"p": rows}, interpret=True)["x"].tolist() == [[2.5, 4]]
+    with package.Job(record + "fn total(p: [0..2] Point) = sum(p.x)\nfn first(p: Point[2]) = p[0].x\nfn same(p: (Point, Point)) = p") as job:
+        points = [point(z=1, x=2), point(z=3, x=4)]
+        assert (job.total(points), job.first(points)) == (6, 2)
+        assert job.same(tuple(points)) == ((2, 1), (4, 3))
+        with pytest.raises(TypeError, match="record"):
+            job.total([points[0], (1, 2)])
+
+
+def test_the_integers_of_a_list_are_not_rounded():
+    run = lambda element, given: package.run(f"input t: [0..?] {element}\noutput t", {"t": given}, interpret=True)["t"].tolist()
+    for given in [2**60 + 1, 0.0], [np.uint64(2**60 + 1), -1]:
+        with pytest.raises(TypeError, match="integers"):
+            run("int", given)
+    assert run("int", [2**60 + 1, 0]) == [2**60 + 1, 0] and run("f64", [2**60, 1e300, math.inf]) == [2**60, 1e300, math.inf]
+
+
+def test_an_inout_value_that_is_given_as_an_array_is_changed():
+    with package.Job("fn move(inout place: f64[3], inout steps: int) { place[1] += 2; steps += 1 }") as job:
+        place, steps = np.ones(3), np.array(0)
+        job.move(place, steps)
+        assert (place.tolist(), steps) == ([1, 3, 1], 1)
+        job.move([0, 0, 0], 5)
+        assert job.outputs["steps"] == 6
 
 
 def test_the_magic_finds_imported_and_continued_parameters(tessel):
@@ -144,6 +190,18 @@ def test_a_strangers_folder_for_the_outputs_is_refused():
     os.chown("job/outputs", STRANGER, STRANGER)
     with pytest.raises(package.Mistake, match="another user"):
         package.run("output m = [1, 2]\n", job="job")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="giving files away needs root")
+@pytest.mark.parametrize("way", ["his", "mine"])
+def test_nothing_is_saved_through_a_strangers_link_above_the_job(way):
+    os.mkdir("papers")
+    os.symlink("papers", "his")
+    os.symlink("his", "mine")
+    os.lchown("his", STRANGER, STRANGER)
+    with pytest.raises(package.Mistake, match="another user"):
+        package.run("input m: [0..?] f64\noutput m", {"m": [1.0]}, job=f"{way}/job")
+    assert os.listdir("papers") == []
 
 
 def test_inout_arrays_are_checked_before_the_call():

@@ -71,3 +71,12 @@ def test_but_it_shares_the_systems_streams_and_memory(tessel):
         extern "C" double one() { free(malloc(1)); std::cerr << std::string(40, ' '); return environ != nullptr; }""", "one.cpp")
     subprocess.run(["c++", "-shared", "-fPIC", "-fno-builtin", "-static-libstdc++", "-o", tessel.directory / "one.so", source], check=True)
     assert tessel("run", tessel.write('extern fn one() -> f64 from "./one.so"\nprint one()'), "--interpret").stdout == "1\n"
+
+
+@pytest.mark.parametrize("how", [["-n", 2], ["--interpret"]])
+def test_a_function_that_the_library_lacks_is_not_taken_from_the_system(tessel, how):
+    """The name is what Fortran makes of `gamma` without `bind(c)`."""
+    build(tessel, "tracer.so", "double gamma_(double x) { return x; }", "-Wl,--no-as-needed", "-lm")
+    program = 'extern fn gamma(x: f64) -> f64 from "{}"\nprint gamma(2.0)'
+    assert "bind(c)" in tessel("run", tessel.write(program.format("./tracer.so")), *how, status=1).stderr
+    assert tessel("run", tessel.write(program.format("libm.so.6")), *how).stdout == "0\n"

@@ -8,6 +8,7 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "base/errors.h"
@@ -35,8 +36,7 @@ OtherUser user_called(uid_t name, gid_t files_group) {
 }
 
 /// Users come before groups.
-std::vector<posix_acl_xattr_entry> acl_entries_of(const std::string& path) {
-  const std::string acl = acl_of(path);
+std::vector<posix_acl_xattr_entry> entries_in(const std::string& acl) {
   std::vector<posix_acl_xattr_entry> entries;
   constexpr std::size_t kBytes = sizeof(posix_acl_xattr_entry);
   for (auto at = sizeof(posix_acl_xattr_header); at + kBytes <= acl.size(); at += kBytes)
@@ -48,7 +48,7 @@ std::vector<posix_acl_xattr_entry> acl_entries_of(const std::string& path) {
 bool is_permitted(const OtherUser& user, const std::string& path, const struct stat& status,
                   unsigned wanted) {
   if (user.name == status.st_uid) return true;  // He can change the mode.
-  const std::vector<posix_acl_xattr_entry> acl = acl_entries_of(path);
+  const std::vector<posix_acl_xattr_entry> acl = entries_in(acl_of(path));
   const bool group_bits_allow = status.st_mode >> 3 & wanted;  // Under an ACL they are its mask.
   if (acl.empty() && user.groups.contains(status.st_gid)) return group_bits_allow;
   bool is_in_a_group = false;
@@ -73,6 +73,14 @@ bool can_open(const OtherUser& user, const FileDescriptor& file, unsigned wanted
       return false;
   }
   return true;
+}
+
+/// Through /proc this user reaches files that have no path, such as his processes' memory. Their
+/// modes allow anything, and mean nothing.
+bool is_at_its_path(const FileDescriptor& file) {
+  const struct stat own = status_of(file);
+  const std::optional<struct stat> there = status_if_present(real_path(file), LastLink::kept);
+  return there && there->st_dev == own.st_dev && there->st_ino == own.st_ino;
 }
 
 /// Whoever is in these groups, and in those that it takes to come near the file.
@@ -137,10 +145,16 @@ std::vector<OtherUser> other_authors_of(const FileDescriptor& file) {
   std::vector<OtherUser> authors{visitor_of(path, {})};
   // A group with its owner's number is by custom his alone.
   if (status.st_gid != status.st_uid) authors.push_back(visitor_of(path, {status.st_gid}));
-  for (const posix_acl_xattr_entry& entry : acl_entries_of(path)) {
+  for (const posix_acl_xattr_entry& entry : entries_in(acl_of(path))) {
     if (entry.e_tag == ACL_GROUP) authors.push_back(visitor_of(path, {entry.e_id}));
     if (entry.e_tag == ACL_USER && entry.e_id != geteuid() && entry.e_id != 0)
       authors.push_back(user_called(entry.e_id, status.st_gid));
+  }
+  // One who can write it can also move it into a folder of his, which keeps out all the others.
+  for (fs::path folder = path; folder.has_relative_path();) {
+    folder = folder.parent_path();
+    if (const auto above = status_if_present(folder); above && !has_trusted_owner(*above))
+      authors.push_back(user_called(above->st_uid, status.st_gid));
   }
   std::erase_if(authors, [&](const OtherUser& user) { return !can_open(user, file, ACL_WRITE); });
   if (!has_trusted_owner(status)) authors.push_back(user_called(status.st_uid, status.st_gid));
@@ -207,7 +221,8 @@ bool expect_known_guests(const job::Guests& known, const std::string& path) {
 }
 
 bool can_read(const OtherUser& user, const FileDescriptor& file) {
-  return status_of(file).st_uid == user.name || can_open(user, file, ACL_READ);
+  return status_of(file).st_uid == user.name ||
+         (is_at_its_path(file) && can_open(user, file, ACL_READ));
 }
 
 std::string acl_of(const std::string& path) {
@@ -217,6 +232,23 @@ std::string acl_of(const std::string& path) {
     throw_errno("cannot examine " + path);
   acl.resize(std::max<ssize_t>(bytes, 0));
   return acl;
+}
+
+std::string acl_for_heir(const std::string& acl, const struct stat& old, const struct stat& heir) {
+  std::vector<posix_acl_xattr_entry> entries = entries_in(acl);
+  const auto name = [&](std::uint16_t unnamed, std::uint16_t tag, std::uint32_t id) {
+    const auto rights = std::ranges::find(entries, unnamed, &posix_acl_xattr_entry::e_tag)->e_perm;
+    std::erase_if(entries, [&](auto entry) { return entry.e_tag == tag && entry.e_id == id; });
+    entries.push_back({tag, rights, id});
+  };
+  if (heir.st_uid != old.st_uid) name(ACL_USER_OBJ, ACL_USER, old.st_uid);
+  if (heir.st_gid != old.st_gid) {
+    name(ACL_GROUP_OBJ, ACL_GROUP, old.st_gid);
+    std::ranges::find(entries, ACL_GROUP_OBJ, &posix_acl_xattr_entry::e_tag)->e_perm = 0;
+  }
+  std::ranges::sort(entries, {}, [](auto entry) { return std::pair(entry.e_tag, entry.e_id); });
+  return acl.substr(0, sizeof(posix_acl_xattr_header))
+      .append(reinterpret_cast<const char*>(entries.data()), entries.size() * sizeof entries[0]);
 }
 
 }  // namespace tessel::files

@@ -6,6 +6,7 @@
 // Any other could make this user's job do for him what he may not, and these throw Untrusted.
 #pragma once
 
+#include <sys/stat.h>
 #include <sys/types.h>
 
 #include <compare>
@@ -53,6 +54,9 @@ bool can_read(const OtherUser& user, const FileDescriptor& file);
 
 /// The bytes of a file's ACL. Empty if it has none.
 std::string acl_of(const std::string& path);
+/// The ACL of a file that replaces one with `acl`. An owner or a group that it cannot have is named
+/// instead, so they keep their rights, and still count among its authors.
+std::string acl_for_heir(const std::string& acl, const struct stat& old, const struct stat& heir);
 constexpr char kAclAttribute[] = "system.posix_acl_access";
 
 }  // namespace tessel::files

@@ -242,7 +242,7 @@ std::unique_ptr<DenseSource> open_segy(FileDescriptor file, const Declared& arra
   const Traces traces(file);
   Shape cube;
   if (rank > 2 && traces.count > 0) {
-    const Segy segy = open_with_segyio(file.name(), "rb");
+    const Segy segy = open_with_segyio(path_to(file), "rb");
     if (!traces.sample.big_endian)
       segy_set_format(segy.get(), int(SEGY_LSB) | SEGY_IEEE_FLOAT_4_BYTE);
     cube = geometry(segy.get(), int(traces.count), traces.start,

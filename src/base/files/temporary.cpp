@@ -97,13 +97,16 @@ void inherit_permissions(const FileDescriptor& file, const std::string& target,
   // Only the administrator can give a file away.
   const bool has_group =
       fchown(file.get(), old.st_uid, old.st_gid) == 0 || fchown(file.get(), -1, old.st_gid) == 0;
-  if (has_group && !acl.empty()) {
-    if (fsetxattr(file.get(), kAclAttribute, acl.data(), acl.size(), 0) < 0)
+  if (!acl.empty()) {
+    struct stat heir;
+    if (fstat(file.get(), &heir) < 0) cannot_write(target, errno);
+    const std::string kept = acl_for_heir(acl, old, heir);
+    if (fsetxattr(file.get(), kAclAttribute, kept.data(), kept.size(), 0) < 0)
       cannot_write(target, errno);
     return;  // That sets the mode too.
   }
   if (!has_group) {
-    const mode_t for_all = acl.empty() ? (mode >> 3) & mode & S_IRWXO : 0;
+    const mode_t for_all = (mode >> 3) & mode & S_IRWXO;
     mode = (mode & S_IRWXU) | for_all << 3 | for_all;
   }
   // The directory's default ACL may name users who could not read the old file.

@@ -1,6 +1,5 @@
 #include "front/interpret/externs.h"
 
-#include <dlfcn.h>
 #include <ffi.h>
 #include <fmt/core.h>
 
@@ -27,16 +26,15 @@ ffi_type* describe(const Type& type) {
 }  // namespace
 
 ExternAddress find_extern(const Sources& sources, const tree::Extern& function) {
-  void* library = load_extern_library(function.library);
-  if (void* address = library ? dlsym(library, function.symbol.c_str()) : nullptr)
-    return reinterpret_cast<ExternAddress>(address);
-  const char* reason = dlerror();
+  const auto [address, trouble] =
+      find_extern_function(load_extern_library(function.library), function.symbol);
+  if (address) return reinterpret_cast<ExternAddress>(address);
   throw UserError(render(
       sources,
       {.code = "extern",
        .message = fmt::format("cannot load `{}` from `{}`", function.symbol, function.library),
        .labels = {{function.span}},
-       .notes = {reason ? reason : "its address is null"},
+       .notes = {trouble},
        .help = "give the library's full path, and declare a C++ function `extern \"C\"`"}));
 }
 
