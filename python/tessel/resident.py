@@ -96,6 +96,8 @@ class Job:
     def replace(self, **inputs):
         """Gives inputs new values of the same shape. What the top level computed from them stays as it is."""
         with self._lock:
+            for name, value in list(inputs.items())[1:]:  # If any does not fit, none is replaced.
+                self._request(self._library.tessel_begin_describe, name, {name: value})
             for name, value in inputs.items():
                 self._request(self._library.tessel_begin_call, name, {name: value})
 
@@ -107,11 +109,12 @@ class Job:
             with self._lock:
                 self._request(self._library.tessel_begin_describe, name, {})
                 types = {key: (library.shape_of(result), library.dtype_of(result)) for key, result in self._each_result()}
-            arrays = [each["name"] for each in self._functions[name]["parameters"] if each["array"] and not each["optional"]]
+            arrays = [each for each in self._functions[name]["parameters"] if each["array"] and not each["optional"]]
             if len(arrays) != 1:
                 raise TypeError(f"`{name}` must be a function of one array")
-            shape, dtype = types[arrays[0]]
-            return np.zeros(shape, dtype), lambda x: self.call(name, **{arrays[0]: _rounded(x, dtype).reshape(shape)}).ravel()
+            key, is_changed = arrays[0]["name"], arrays[0]["inout"]
+            shape, dtype = types[key]
+            return np.zeros(shape, dtype), lambda x: self.call(name, **{key: _rounded(x, dtype, is_changed).reshape(shape)}).ravel()
 
         zeros, matvec = flattened(forward)
         sample = matvec(zeros)
@@ -206,9 +209,10 @@ def _require_room(arrays, parameters):
             raise TypeError(f"`{one}` and `{other}` are inout, so they cannot share memory")
 
 
-def _rounded(vector, dtype):
-    """SciPy's solvers work in 64 bits whatever the operator's type."""
-    return as_array(vector).astype(dtype, casting="same_kind", copy=False)
+def _rounded(vector, dtype, copy):
+    """SciPy's solvers work in 64 bits whatever the operator's type. Integers are left to the job, which never wraps them."""
+    vector = as_array(vector)
+    return vector.astype(dtype if dtype.kind in "fc" else vector.dtype, casting="same_kind", copy=copy)
 
 
 def _one_element(value):

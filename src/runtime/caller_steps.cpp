@@ -52,11 +52,13 @@ void CallerSteps::read(const std::string& name, Instance& instance,
   const bool is_new = instance.version() == 0;
   instance.needs_zeros |= is_new;  // The compiler counted on its being read.
   if (skips && refusal_.empty()) results_.add(name, declared, false, /*entries=*/0);
-  if (skips) return;
+  if (!refusal_.empty()) return;
+  if (skips && !files::argument_names(caller_.arguments().get()).contains(name)) return;
 
   bool is_touched = false;
   try {
     dense::together(worker_.team, [&] { files::Reader(location_of(name), declared); });
+    if (skips) return;
     is_touched = true;
     read_into(worker_, instance, location_of(name), /*can_be_read_again=*/false);
   } catch (const UserError& error) {

@@ -204,6 +204,27 @@ def test_nothing_is_saved_through_a_strangers_link_above_the_job(way):
     assert os.listdir("papers") == []
 
 
+def test_no_input_is_replaced_unless_all_fit():
+    program = "input a: [0..2] f64\ninput b: [0..2] f64\nfn total() = sum(a + b)"
+    with package.Job(program, {"a": [1, 1], "b": [1, 1]}, processes=2) as job:
+        for misfit in {"b": [1, 2, 3]}, {"c": [1, 2]}, {"b": ["x", "y"]}:
+            with pytest.raises(package.Mistake):
+                job.replace(a=[5, 5], **misfit)
+            assert job.total() == 4
+        job.replace(a=[5, 5], b=[2, 2])
+        assert job.total() == 14
+
+
+def test_an_operator_neither_changes_nor_wraps_its_vector():
+    with package.Job("""fn scale(inout x: [0..2] f64) -> [0..2] f64 { x *= 2; return x }
+                        fn same(x: [0..2] i32) -> [0..2] i32 = x""") as job:
+        vector = np.ones(2)
+        assert (job.operator("scale") @ vector).tolist() == [2, 2] and vector.tolist() == [1, 1]
+        assert (job.operator("same") @ np.array([3, 4])).tolist() == [3, 4]
+        with pytest.raises(package.Mistake, match="holds exactly"):
+            job.operator("same") @ np.array([2**32 + 1, 0])
+
+
 def test_inout_arrays_are_checked_before_the_call():
     with package.Job("""record Pick { ray: int, time: f64 }
                         var calls = 0

@@ -124,7 +124,8 @@ int tessel_result_at(tessel_job* job, int index, tessel_result* result);
  * `tessel_call` are one of these, and then `tessel_wait` while it gives WAITING or PRINTED. */
 tessel_status tessel_begin_start(tessel_job* job, const char* program, const char* const* options);
 tessel_status tessel_begin_call(tessel_job* job, const char* name);
-/* Calls nothing. The results are the function's array parameters, with no entries. */
+/* Calls nothing. The results are the function's array parameters, with no entries. An argument
+ * that has been put is refused if its shape or type does not fit. */
 tessel_status tessel_begin_describe(tessel_job* job, const char* name);
 tessel_status tessel_wait(tessel_job* job, int most_milliseconds);
 
