@@ -6,6 +6,6 @@
 
 **Fix.** Such a shift tests the mask at the index that it reads, and fails if that has no value (`unless_masked_out` in `front/check/arrays.cpp`).
 
-**Cost.** That test. An index that has since left a loop by `break` counts as having no value. `t@1@1` and a store to `t@1` are refused there. A first fix refused every such shift, and with it right programs that keep to the mask.
+**Cost.** That test. An index that has since left a loop by `break` counts as having no value. A first fix refused every such shift, and with it right programs that keep to the mask.
 
 **Test.** `tests/language/prefixes/shifted_value_under_a_mask.tsl`, and `shifted_value_is_*.tsl` in `tests/language/errors`.

@@ -115,6 +115,16 @@ def test_eikonal_times_bend_round_a_slow_body(tessel, way):
     np.testing.assert_allclose(out["picks"], [expected[0, 36], expected[22, 5], 0], atol=1e-8)
 
 
+def test_eikonal_ends_when_the_front_can_reach_no_more(tessel):
+    velocity = np.full((23, 37), 1500, np.float32)
+    velocity[:, 30] = 0
+    np.save(tessel.directory / "velocity", velocity)
+    np.save(tessel.directory / "stations", [(3, 12), (3, 36)])
+    printed, out = run(tessel, "eikonal", "--interpret", source="(3, 2)")
+    np.testing.assert_allclose(out["picks"], [100 / 1500, np.inf])
+    assert "sweep 100" not in printed
+
+
 def fista(A, b, weight, steps):
     v = np.ones(A.shape[1])
     for _ in range(20):
@@ -156,6 +166,17 @@ def test_sparse_inversion_and_its_residuals_by_station(tessel, way):
         e = (b - A @ x)[station == s]
         assert out["spread"][s].tolist() == pytest.approx((e.mean(), e.var()))
         assert out["drift"][s] == pytest.approx((np.diff(e) ** 2).sum() / (e**2).sum())
+
+
+@pytest.mark.parametrize("own", [1, 2])
+def test_sparse_inversion_of_differences(tessel, own):
+    """A flat model is an eigenvector here, of the least eigenvalue."""
+    G = own * np.eye(12) - np.roll(np.eye(12), 1, axis=1)
+    np.save(tessel.directory / "G", G)
+    np.save(tessel.directory / "d", G[:, 4])
+    np.save(tessel.directory / "station", np.arange(12) % 2)
+    _, out = run(tessel, "sparse_inversion", "--interpret")
+    np.testing.assert_allclose(out["model"], np.eye(12)[4], atol=0.02)
 
 
 @WAYS

@@ -47,11 +47,11 @@ ArrayExpr check_argument(Context& context, const syntax::Parameter& parameter,
   }
   if (parameter.type.kind == Kind::region)
     return {check_region(context, written), {}, written.span};
-  if (parameter.type.kind != Kind::function)
-    return {check_value(context, written),
-            {},
-            written.span,
-            name_of_place(context, written) != nullptr};
+  if (parameter.type.kind != Kind::function) {
+    Expr value = check_value(context, written);
+    if (parameter.inout) value = as_target(context, std::move(value));
+    return {std::move(value), {}, written.span, name_of_place(context, written) != nullptr};
+  }
   if (written.kind != Syntax::Kind::name)
     throw Mistake("wrong-kind", written.span, "`{}` must be the name of a function",
                   parameter.name.text)

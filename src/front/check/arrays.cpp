@@ -8,6 +8,7 @@
 #include "front/check/facts.h"
 #include "front/check/implicit_index.h"
 #include "front/check/names.h"
+#include "front/check/reduction_uses.h"
 #include "front/check/regions.h"
 #include "front/check/types.h"
 
@@ -47,17 +48,35 @@ Expr at_index(Expr expr, const tree::Domain& domain, const std::vector<Expr>& in
   return expr;
 }
 
+/// Whether a block's mask has given its value to the index of this element.
+Expr has_value(Context& context, const Expr& element) {
+  const tree::Domain& block = *context.arrays[ArrayId(element.id)].masked_block;
+  Expr test = at_index(block.mask[0], block, element.operands);
+  spend(context, node_count(test), element.span);
+  return test;
+}
+
+std::string lack_of_value(const Context& context, const Expr& element, std::string_view doing) {
+  return fmt::format("`{}` has no value where this {} it: a mask left that index out",
+                     context.program.arrays[ArrayId(element.id)].name, doing);
+}
+
 /// Reads another index's value of a block, and fails if the mask has given it none.
 Expr unless_masked_out(Context& context, Expr element) {
-  const ArrayId array(element.id);
-  const tree::Domain& block = *context.arrays[array].masked_block;
-  const Expr has_value = at_index(block.mask[0], block, element.operands);
-  spend(context, node_count(has_value), element.span);
-  Expr check = make(Op::nonzero, Type::integer(), {select(has_value, integer(1), integer(0))});
-  check.message = fmt::format("`{}` has no value where this reads it: a mask left that index out",
-                              context.program.arrays[array].name);
+  Expr check = make(Op::nonzero, Type::integer(),
+                    {select(has_value(context, element), integer(1), integer(0))});
+  check.message = lack_of_value(context, element, "reads");
   return builtin(Builtin::after, element.type,
                  {with_span(std::move(check), element.span), element});
+}
+
+/// The element that `unless_masked_out` has made this of, or null.
+const Expr* tested_element(const Context& context, const Expr& value) {
+  if (value.builtin != Builtin::after) return nullptr;
+  const Expr& element = value.operands[1];
+  const bool is_of_block =
+      element.op == Op::element && context.arrays[ArrayId(element.id)].masked_block;
+  return is_of_block ? &element : nullptr;
 }
 
 BorderRule border_like(Context& context, const Syntax& model, const Type& element) {
@@ -205,6 +224,8 @@ Expr check_shift(Context& context, const Syntax& written) {
   const Entity entity = check_entity(context, shifted);
   refuse_matrix_product(context, entity, written);
   const Expr* earlier = std::get_if<Expr>(&entity);
+  if (const Expr* element = earlier ? tested_element(context, *earlier) : nullptr)
+    earlier = element;  // Only the index that the last shift reaches needs a value.
   const bool again = earlier && earlier->op == Op::element && !is_reshaped(shifted);
   const ArrayView array =
       again ? ArrayView{ArrayId(earlier->id)} : as_array(context, entity, shifted.span);
@@ -220,6 +241,18 @@ Expr check_shift(Context& context, const Syntax& written) {
   Expr element = read_view(context, array, std::move(subscripts), written.span);
   return context.arrays[array.id].masked_block ? unless_masked_out(context, std::move(element))
                                                : element;
+}
+
+Expr as_target(Context& context, Expr place) {
+  if (place.op == Op::field || place.op == Op::small_element)
+    place.operands[0] = as_target(context, std::move(place.operands[0]));
+  const Expr* element = tested_element(context, place);
+  if (!element || context.domains.empty() || !context.domains.back().region) return place;
+  Expr is_lost = fold_with_library(context, "any", context.domains.back(),
+                                   {negation(has_value(context, *element))}, place.span);
+  emit_assertion(context, negation(std::move(is_lost)),
+                 {{lack_of_value(context, *element, "changes")}}, place.span);
+  return *element;
 }
 
 ArrayView as_array(const Context& context, const Entity& entity, Span span) {

@@ -36,6 +36,9 @@ Expr read_view(Context& context, const ArrayView& array, std::vector<Expr> subsc
 void require_subscript_count(const Context& context, const ArrayView& array, std::size_t count,
                              const Syntax& written);
 Expr check_shift(Context& context, const Syntax& written);
+/// A place that was checked as a value, to be stored to. If it is a masked block's value at another
+/// index, the test that it has one becomes a statement.
+Expr as_target(Context& context, Expr place);
 
 ArrayView as_array(const Context& context, const Entity& entity, Span span);
 

@@ -136,6 +136,7 @@ struct Domain {
   std::vector<Expr> inputs;
   std::vector<VariableId> written;      // Those of `indices` whose names are used.
   std::vector<VariableId> scans_along;  // The outer indices that a scan's own stand for.
+  std::optional<Span> takes_keys;       // A reduction by key inside it, whose keys are its indices.
   bool has_key = false;
   bool spells_out_index = false;  // Some array is given `indices` as subscripts needlessly.
   bool is_passed_by = false;      // A window or a scan inside it goes with an outer index.

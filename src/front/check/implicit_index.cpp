@@ -285,6 +285,22 @@ void refuse_second_reading(const Context& context, const Domain& reduction, Doma
   }
 }
 
+/// Keys have no names. So in `[Stations] y = max[f in Bands](w[f] * mean[Rays per station](e))`,
+/// where the reduction's index has other work, they could be bands or stations.
+void refuse_second_keys(Context& context, const Domain& reduction) {
+  const auto takes_index = [&](const BareRead& read) {
+    return std::ranges::find_first_of(read.indices, reduction.indices) != read.indices.end();
+  };
+  const bool has_work =
+      !reduction.written.empty() || std::ranges::any_of(reduction.reads, takes_index);
+  if (!reduction.takes_keys || !has_work) return;
+  const ValueNumbers own = value_numbers(context, reduction.region->box);
+  for (const Domain* outer : visible_domains(context))
+    if (outer->indices.size() == own.size() && value_numbers(context, outer->region->box) != own)
+      refuse_twofold(context, *reduction.takes_keys,
+                     "store its results in an array first, and read that with a subscript");
+}
+
 /// Whether some index of the reduction leaves all of `values` as they are.
 bool has_idle_index(const Domain& reduction, std::span<const Expr> values) {
   return std::ranges::any_of(reduction.indices, [&](VariableId index) {
@@ -390,6 +406,21 @@ ScanDirection scan_direction(Context& context, const Domain& scan, Span span) {
       .help("name it: `[(i, j) in Grid] total = scan sum[j](a)`");
 }
 
+const Domain& domain_of_keys(Context& context, std::size_t rank, Span span) {
+  if (context.domains.empty() || !context.domains.back().region)
+    throw Mistake("no-region", span, "a reduction by key needs the region of its keys")
+        .help("put it before the statement, as in `[Stations] bias = mean[Rays per station](e)`");
+  const std::vector<const Domain*> visible = visible_domains(context);
+  const auto found =
+      std::ranges::find(visible, rank, [](auto* one) { return one->indices.size(); });
+  if (found == visible.end())
+    throw Mistake("rank-mismatch", span, "the key has {}, but the statement's region has {}",
+                  counted(rank, "number"), counted(visible.back()->indices.size(), "dimension"));
+  for (Domain& domain : context.domains)
+    if (&domain == *found) domain.takes_keys = span;
+  return **found;
+}
+
 void note_subscripts(Context& context, const ArrayView& array, std::span<const Expr> subscripts) {
   // Subscripts are not needless in `v[c][0]`, nor if they are an outer index inside an inner
   // reduction.
@@ -415,6 +446,7 @@ void note_name(Context& context, const Symbol& symbol, Span use) {
 void require_one_reading(Context& context, const Domain& reduction) {
   if (context.routine.is_inlined) return;
   refuse_standing_still(context, reduction);
+  refuse_second_keys(context, reduction);
   if (reduction.has_adopted) return;
   refuse_second_reading(context, reduction, visible_domains(context));
   if (context.domains.empty() || context.domains.back().region) return;

@@ -21,6 +21,9 @@ struct ScanDirection {
 };
 ScanDirection scan_direction(Context& context, const Domain& scan, Span span);
 
+/// The domain whose indices are the keys of a reduction by key, which have `rank` numbers.
+const Domain& domain_of_keys(Context& context, std::size_t rank, Span span);
+
 /// Notes that an array is read at these written subscripts.
 void note_subscripts(Context& context, const ArrayView& array, std::span<const Expr> subscripts);
 /// Notes the use of a name, which may stand for indices or for a block's value at each of them.

@@ -104,7 +104,8 @@ std::optional<Expr> inline_call(Context& context, const syntax::Function& functi
     before = collect(context, [&] { formula = substitute(context, function, binding, result); });
   } catch (const Mistake& mistake) {
     // These come from writing it out, so the function can still be called for each element.
-    for (const char* code : {"region-uses-index", "out-of-range", "bad-step", "too-complex"})
+    for (const char* code : {"region-uses-index", "out-of-range", "bad-step", "too-complex",
+                             "not-a-value", "array-as-value"})
       if (mistake.diagnostic.code == code) return std::nullopt;
     throw;
   }

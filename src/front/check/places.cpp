@@ -95,7 +95,7 @@ ArrayView check_array_place(Context& context, const Syntax& written) {
 
 Expr check_place(Context& context, const Syntax& written) {
   const Syntax& name = require_place(context, written, "to compare, write `==`");
-  Expr target = check_value(context, written);
+  Expr target = as_target(context, check_value(context, written));
   const Expr& root = root_of(target);
   if (written.kind == Kind::subscript && root.op != Op::element && root.op != Op::variable &&
       root.type.is_composite())

@@ -131,22 +131,18 @@ CheckedUse check_use(Context& context, const Syntax& call, Form form) {
 }
 
 /// A keyed reduction or a scan fills a statement's region. Anywhere else it is computed first.
-Expr place(Context& context, const Domain& outer, Expr result, bool in_place) {
+Expr place(Context& context, Domain outer, Expr result, bool in_place) {
   const Span span = result.span;
+  // One array serves all the indices further out, so it cannot heed a mask that follows them.
+  std::erase_if(outer.mask,
+                [&](const Expr& mask) { return find_free_index(context, mask, outer.indices); });
   return in_place && !outer.is_reduction
              ? result
              : store_hidden(context, outer, {"", span}, std::move(result));
 }
 
 Expr check_keyed(Context& context, CheckedUse checked, Span span) {
-  if (context.domains.empty() || !context.domains.back().region)
-    throw Mistake("no-region", span, "a reduction by key needs the region of its keys")
-        .help("put it before the statement, as in `[Stations] bias = mean[Rays per station](e)`");
-  const Domain& outer = context.domains.back();
-  if (checked.keys->size() != outer.indices.size())
-    throw Mistake("rank-mismatch", span, "the key has {}, but the statement's region has {}",
-                  counted(checked.keys->size(), "number"),
-                  counted(outer.indices.size(), "dimension"));
+  const Domain& outer = domain_of_keys(context, checked.keys->size(), span);
   const Expr* index = find_free_index(context, checked.fold);
   for (const Expr& key : *checked.keys)
     index = index ? index : find_free_index(context, key, checked.domain.indices);
@@ -154,7 +150,7 @@ Expr check_keyed(Context& context, CheckedUse checked, Span span) {
     throw Mistake("outer-index", index->span, "a reduction by key cannot use the statement's index")
         .help("the key plays that part: `mean[Rays per station](e - offset[station])`");
   make_keyed(context, checked.fold, std::move(*checked.keys), outer);
-  return place(context, outer, std::move(checked.fold), true);
+  return place(context, outer, std::move(checked.fold), &outer == &context.domains.back());
 }
 
 /// A read of one of the outer indices that the scan runs along, from inside the scan.
@@ -179,6 +175,20 @@ Expr fold_up_to(Context& context, CheckedUse scan, std::vector<Expr> at, Form fo
   std::vector<Expr>& mask = scan.fold.reduce[0].domain.mask;
   mask = list(mask.empty() ? std::move(is_before) : both(std::move(is_before), std::move(mask[0])));
   return std::move(scan.fold);
+}
+
+/// `domain`, after those around it whose indices the scan uses: it has results for each of these.
+/// Their masks say only where its results are used.
+Domain with_outer_indices(Context& context, Domain domain, const Expr& scan, Span span) {
+  for (const Domain* outer : visible_domains(context)) {
+    std::vector<VariableId> others;
+    for (const Domain& other : context.domains)
+      if (&other != outer) std::ranges::copy(other.indices, std::back_inserter(others));
+    if (outer == &context.domains.back() || !find_free_index(context, scan, others)) continue;
+    domain = {multiply_regions({*outer->region, *domain.region}, span), domain.indices};
+    domain.indices.insert(domain.indices.begin(), outer->indices.begin(), outer->indices.end());
+  }
+  return domain;
 }
 
 }  // namespace
@@ -242,6 +252,10 @@ Expr check_scan(Context& context, const Syntax& scan) {
   checked.fold.reduce[0].form = form;
   checked.fold.reduce[0].at = read_variables(context, along);
   if (!in_place) outer = {Region::whole(box), outer.indices};
+  if (is_innermost && find_free_index(context, checked.fold, outer.indices)) {
+    outer = with_outer_indices(context, std::move(outer), checked.fold, scan.span);
+    return place(context, outer, std::move(checked.fold), false);
+  }
   return place(context, outer, std::move(checked.fold), in_place && is_innermost);
 }
 

@@ -26,7 +26,9 @@ using Terms = std::vector<std::pair<Expr, std::int64_t>>;
 bool is_stopped_at_the_end_of_int(const Expr& bound) {
   constexpr std::int64_t kVast = std::int64_t{1} << 62;
   if (bound.builtin != Builtin::min && bound.builtin != Builtin::max) return false;
-  const std::int64_t limit = integer_literal(bound.operands[1]).value_or(0);
+  const Expr& stop = bound.operands[1];  // The end of `int`, less the width.
+  const bool is_sum = stop.op == Op::add || stop.op == Op::subtract;
+  const std::int64_t limit = integer_literal(is_sum ? stop.operands[0] : stop).value_or(0);
   return bound.builtin == Builtin::min ? limit > kVast : limit < -kVast;
 }
 
@@ -49,18 +51,34 @@ void add_terms(Terms& terms, const Expr& value, std::int64_t factor) {
     known->second += factor;
 }
 
-/// Only the difference of the bounds need be known, as in `i - 2..i + 3`.
-std::int64_t length_of(Context& context, const Expr& range, Span span) {
+/// `high - low`, if that is known, though neither need be.
+std::optional<std::int64_t> distance(Context& context, const Expr& low, const Expr& high) {
   Terms terms;
-  if (range.op == Op::range) {
-    add_terms(terms, range.operands[1], 1);
-    add_terms(terms, range.operands[0], -1);
+  add_terms(terms, high, 1);
+  add_terms(terms, low, -1);
+  // `grow` takes the greater of a range's bounds for its end.
+  for (std::size_t k = 0; k < terms.size(); ++k) {
+    const auto [term, factor] = terms[k];
+    if (factor == 0 || term.builtin != Builtin::max) continue;
+    if (const auto gap = distance(context, term.operands[0], term.operands[1])) {
+      terms[k].second = 0;
+      add_terms(terms, term.operands[*gap > 0], factor);
+    }
   }
-  Expr length = integer(0);
+  Expr sum = integer(0);
   for (const auto& [term, factor] : terms)
     if (factor != 0)
-      length = on_integers(Op::add, length, on_integers(Op::multiply, term, integer(factor)));
-  const auto constant = range.op == Op::range ? demand_constant(context, length) : std::nullopt;
+      sum = on_integers(Op::add, sum, on_integers(Op::multiply, term, integer(factor)));
+  return demand_constant(context, sum);
+}
+
+/// Only the difference of the bounds need be known, as in `i - 2..i + 3` and `Window at i`.
+std::int64_t length_of(Context& context, const Expr& range, Span span) {
+  if (range.builtin == Builtin::range_at)
+    return length_of(context, origin_of_range(context, range.operands[0]), span);
+  const auto constant = range.op == Op::range
+                            ? distance(context, range.operands[0], range.operands[1])
+                            : std::nullopt;
   if (!constant)
     throw Mistake("length-not-constant", span,
                   "a slice is a small array, so its length must be known before the program runs")

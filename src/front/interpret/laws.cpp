@@ -99,6 +99,16 @@ class Trials {
     return {"accumulating " + show(all), fold(all), "combine(a, b)", combine(fold(a), fold(b))};
   }
 
+  /// A tile takes them as they are stored, which for a sparse array may be column by column.
+  Claim shuffled() {
+    Elements all = draw(), mixed;
+    std::ranges::move(draw(), std::back_inserter(all));
+    for (const Element& element : all)
+      mixed.insert(mixed.begin() + sampler_.below(mixed.size() + 1), element);
+    inputs_ = show(all);
+    return {"accumulating them in turn", fold(all), "accumulating " + show(mixed), fold(mixed)};
+  }
+
   Claim run() {
     const Elements before = sampler_.below(2) ? draw() : Elements();
     Elements run(1 + sampler_.below(longest_), draw_values());
@@ -181,10 +191,15 @@ std::vector<Law> laws_of(const tree::Reduction& steps) {
        "keep totals and counts in the state, and leave dividing and subtracting to `finalize`"},
       {&Trials::agreement, "law-accumulate", "its `combine` disagrees with its `accumulate`",
        "`combine` must give the state of this part's elements followed by those of the right"}};
-  if (steps.commutative)
+  if (steps.commutative) {
     laws.push_back({&Trials::commutativity, "law-commutative",
                     "it is declared `commutative`, but the order of its elements matters",
                     "declare it `noncommutative`, or if only ties differ, break them by `index`"});
+    laws.push_back(
+        {&Trials::shuffled, "law-commutative",
+         "it is declared `commutative`, but its `accumulate` needs the elements in order",
+         "declare it `noncommutative`, or break ties by `index` in `accumulate` too"});
+  }
   if (steps.accumulate_run)
     laws.push_back({&Trials::run, "law-run", "its `accumulate_run` disagrees with its `accumulate`",
                     "`accumulate_run` must do what `accumulate` would, once for each element"});
@@ -255,8 +270,9 @@ std::string try_all_laws(const tree::Program& program, const Settings& settings)
     std::string refusal;
     const std::size_t earlier_mistakes = mistakes.size();
     for (const Law& law : laws_of(reducer.steps)) {
-      // Whatever breaks another law shows with empty parts too, where it is harder to see.
-      if (law.claim == &Trials::empty_parts && mistakes.size() > earlier_mistakes) continue;
+      // Whatever breaks another law may show in these too, where it is harder to see.
+      const bool is_extra = law.claim == &Trials::empty_parts || law.claim == &Trials::shuffled;
+      if (is_extra && mistakes.size() > earlier_mistakes) continue;
       const Verdict verdict = try_law(program, interpreter, reducer, law);
       if (!verdict.counter_example.empty()) mistakes += verdict.counter_example;
       if (verdict.passed == 0) refusal = verdict.refusal;

@@ -75,6 +75,19 @@ TEST(Laws, FindAFalseCommutativeThatOnlyTiesShow) {
   EXPECT_THAT(verdict(lowest_place("noncommutative")), HasSubstr("kept its laws"));
 }
 
+TEST(Laws, FindACommutativeThatBreaksTiesOnlyWhenItCombines) {
+  EXPECT_THAT(verdict(R"(
+    reduction lowest(x: f64) commutative {
+      state { value: f64; place: int }
+      identity { value = inf }
+      accumulate { if x < value { state = (x, index) } }
+      combine(right) {
+        if right.value < value or (right.value == value and right.place < place) { state = right }
+      }
+    })"),
+              AllOf(HasSubstr("law-commutative"), HasSubstr("needs the elements in order")));
+}
+
 TEST(Laws, FindARunThatForgetsItsLength) {
   EXPECT_THAT(verdict(R"(
     reduction total<T>(x: T) commutative {

@@ -1,0 +1,11 @@
+# `examples/eikonal.tsl` waited for cells that no wave reaches
+
+**Showed.** With one velocity of 0, it made as many sweeps as the grid has cells.
+
+**Cause.** It stopped only when every cell had a time.
+
+**Fix.** It also stops when a sweep has reached no new cell.
+
+**Cost.** None.
+
+**Test.** `test_eikonal_ends_when_the_front_can_reach_no_more` in `tests/examples/test_examples.py`.
