@@ -8,9 +8,8 @@ import subprocess
 from collections import Counter
 from contextlib import contextmanager, suppress
 
+from faults.traces import MOST_LOST, losses, steps_in
 from support import events_in, files_in, wait_until
-
-MOST_LOST = 50
 
 
 def library(tessel, name, source):
@@ -231,11 +230,4 @@ class Job:
 
     def _check_trace(self):
         """No worker starts more than 50 iterations behind the furthest that any had done."""
-        furthest, known = 0, set()
-        for line in (self.control / "trace").read_text().splitlines():
-            pid, iteration = map(int, line.split())
-            if pid not in known:
-                known.add(pid)
-                assert furthest - (iteration - 1) <= MOST_LOST
-            furthest = max(furthest, iteration)
-        assert known
+        assert max(losses(steps_in(self.control / "trace"))) <= MOST_LOST

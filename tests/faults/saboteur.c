@@ -4,7 +4,7 @@
 //
 //   slow    while it exists, iterations slow down and never reach the last
 //   drag    "PART": each sync of a file with PART in its path takes two seconds
-//   trace   each worker appends "PID ITERATION" whenever it has done an iteration
+//   trace   each worker appends "PID ITERATION TIME BORN" whenever it has done an iteration
 //   trap    "DEED CALL PART": at the next such call on a file with PART in its path, do the deed,
 //           and remove the trap. The deeds are `kill` (the process), `crash` (the process, by
 //           SIGSEGV), `kill-machine`, `freeze-machine` and `delay`. `crash` leaves the trap there.
@@ -12,13 +12,29 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/uio.h>
+#include <time.h>
 #include <unistd.h>
+
+static long now(void) {
+  struct timespec time;
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return time.tv_sec * 1000000000 + time.tv_nsec;
+}
+
+static long born;
+static void note_birth(void) { born = now(); }
+
+__attribute__((constructor)) static void watch_births(void) {
+  note_birth();
+  pthread_atfork(NULL, NULL, note_birth);
+}
 
 static const char* control(const char* name, char path[PATH_MAX]) {
   snprintf(path, PATH_MAX, "%s/%s", getenv("SABOTEUR") ?: "/nonexistent", name);
@@ -62,7 +78,7 @@ int64_t pace(int64_t iteration, int64_t last) {
   while (iteration == last && access(path, F_OK) == 0) usleep(10000);
   int trace = open(control("trace", path), O_WRONLY | O_APPEND | O_CLOEXEC);
   if (trace >= 0) {
-    dprintf(trace, "%d %ld\n", getpid(), iteration);
+    dprintf(trace, "%d %ld %ld %ld\n", getpid(), iteration, now(), born);
     close(trace);
   }
   return 0;

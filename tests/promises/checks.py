@@ -3,10 +3,11 @@
 import re
 from collections import Counter, defaultdict
 
+from faults import traces
+from faults.traces import MOST_LOST
 from promises.programs import GRAPH
 from support import files_in
 
-MOST_LOST = 50
 FIELDS = {
     "started": {"processes", "tiles", "machines"},
     "saved": {"iteration"},
@@ -143,18 +144,12 @@ def two_copies(world):
 
 
 def _trace(world):
-    return [tuple(map(int, line.split()[:2])) for line in (world.directory / "trace").read_text().splitlines()]
+    return traces.steps_in(world.directory / "trace")
 
 
 def lost_iterations(world):
     """By the workers' own trace, and by the events. It is measured even when the user gave them up."""
-    losses, furthest, known = [], 0, set()
-    for pid, iteration in _trace(world):
-        if pid not in known:
-            known.add(pid)
-            losses.append(furthest - (iteration - 1))
-        furthest = max(furthest, iteration)
-    complete = 0
+    losses, complete = traces.losses(_trace(world)), 0
     for event in world.events():
         if event["event"] == "failed":
             complete = max(complete, event["iteration"])
@@ -176,7 +171,7 @@ def same_layout(world):
         ranks = sorted(worker["rank"] for machine in status["machines"] for worker in machine["workers"])
         if status["state"] == "running" and ranks not in [list(range(count)) for count in asked]:
             yield f"`status` said running, with the ranks {ranks[:20]}"
-    workers = Counter(iteration for _, iteration in set(_trace(world)))
+    workers = Counter(iteration for _, iteration in {step[:2] for step in _trace(world)})
     if world.finished() and world.setup.program != "main":
         if short := [done for done in range(1, world.program.traced + 1) if workers[done] < min(asked)]:
             yield f"fewer than {min(asked)} processes did the iterations {short[:10]}"
@@ -192,9 +187,8 @@ def _may_have_missed(world, command, end):
 def stays_finished(world):
     """No epoch begins after `finished`, unless a command that was not told of it runs the job again."""
     births = {}
-    for line in (world.directory / "trace").read_text().splitlines():
-        pid, _, nanoseconds = map(int, line.split())
-        births.setdefault(pid, nanoseconds / 1e9)
+    for step in _trace(world):
+        births.setdefault(step.pid, step.time / 1e9)
     signs = [(time, "a worker began") for time in births.values()]
     signs += [(one["time"], f"`{one['event']}` came") for one in world.events() if one["event"] in ("started", "resumed")]
     for end in (event["time"] for event in world.events("finished")):

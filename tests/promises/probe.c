@@ -1,7 +1,7 @@
 // Watches one machine from outside Tessel, and makes its disk misbehave. It is preloaded into
 // nodes, and is the library of the programs' `extern fn trace`. The harness sets:
 //
-//   PROBE_TRACE    a file; each worker appends "PID ITERATION TIME" when it has done an iteration
+//   PROBE_TRACE    a file; each worker appends "PID ITERATION TIME BORN" after an iteration
 //   PROBE_PACE     microseconds to sleep there
 //   PROBE_LEASH    a file; while it exists, workers wait in the iteration PROBE_LAST
 //   PROBE_SCRATCH  the machine's scratch directory
@@ -21,6 +21,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -41,6 +42,14 @@ static long now(void) {
   struct timespec time;
   clock_gettime(CLOCK_REALTIME, &time);
   return time.tv_sec * 1000000000 + time.tv_nsec;
+}
+
+static long born;
+static void note_birth(void) { born = now(); }
+
+__attribute__((constructor)) static void watch_births(void) {
+  note_birth();
+  pthread_atfork(NULL, NULL, note_birth);
 }
 
 static long dial(const char* name, Path path) {
@@ -205,7 +214,7 @@ ssize_t pwritev(int file, const struct iovec* vectors, int count, off_t offset) 
 int64_t trace(int64_t iteration) {
   int file = open(setting("PROBE_TRACE"), O_WRONLY | O_APPEND | O_CLOEXEC);
   if (file < 0) return 0;
-  dprintf(file, "%d %ld %ld\n", getpid(), iteration, now());
+  dprintf(file, "%d %ld %ld %ld\n", getpid(), iteration, now(), born);
   close(file);
   usleep(atol(setting("PROBE_PACE")));
   while (iteration == atol(setting("PROBE_LAST")) && access(setting("PROBE_LEASH"), F_OK) == 0)

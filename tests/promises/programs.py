@@ -6,6 +6,7 @@ import sys
 from dataclasses import dataclass
 from pathlib import Path
 
+from faults.traces import steps_in
 from support import Tessel, events_in, files_in, locked, yardstick
 
 HERE = Path(__file__).parent
@@ -80,7 +81,7 @@ def _run_in_peace(name, arguments, directory):
             assert interpreted.stdout == printed
             assert files_in(directory / "interpreted") == files
     iterations = printed.count("\n") - 1 if status else events_in(directory / "events", "finished")[0]["iterations"]
-    traced = int(trace.read_text().split()[-2]) if name.startswith(GRAPH) else iterations
+    traced = steps_in(trace)[-1].iteration if name.startswith(GRAPH) else iterations
     return [files, printed, iterations, status, traced]
 
 

@@ -65,7 +65,7 @@ def pack_machine(options, archive):
 
 
 def _read_trace(directory):
-    return [tuple(map(int, line.split())) for line in (directory / "trace").read_text().split("\n")[:-1]]
+    return [tuple(map(int, line.split()[:3])) for line in (directory / "trace").read_text().split("\n")[:-1]]
 
 
 class Record:
