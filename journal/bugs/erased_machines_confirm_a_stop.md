@@ -2,11 +2,12 @@
 
 **Showed.** With no keeper, the job moved to three new machines, which then froze. The first three came back erased, and `tessel stop` said that the job was stopped.
 
-**Cause.** The client's muster was of the last epoch that it had heard of.
+**Cause.** `Coordinator::confirms_stop` believed the machines of the client's muster even if they had no record. The muster is of the last epoch that the client has heard of.
 
-**Fix.** It also takes the muster from [the coordinator's note](shared_directory_misses_unheard_saves.md). **Open** if the machines do not share the job's directory: all within reach is then as if the job had died on the first machines.
-The only other rule is never to confirm the stop of a job whose disks were erased, which was [tried and dropped](new_machines_confirm_a_stop.md).
+**Fix.** Only voters confirm a stop, so an erased machine confirms nothing. The command says that the job is perhaps not stopped, and shuts all writers out.
+The muster now decides only the exit status of `tessel stop`. If every known machine has answered, that is 0, as when a dead job has no machine to answer; if one is missing, it is 75.
+No rule can give another status here than to a job that has simply died on those machines, since all within reach is the same.
 
-**Cost.** None beyond the note.
+**Cost.** A job whose disks were erased is never said to be stopped. Unless it is paused already, its stop takes 15 s.
 
-**Test.** `test_nor_can_the_first_ones_if_the_job_has_left_them_unheard_and_they_are_erased` in `tests/faults/test_memory.py`. Its unshared case is expected to fail.
+**Test.** `test_nor_can_the_first_ones_if_the_job_has_left_them_unheard_and_they_are_erased` in `tests/faults/test_memory.py`; the simulator's `deserted` schedules, with the bug planted.

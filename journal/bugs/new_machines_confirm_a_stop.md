@@ -8,7 +8,7 @@
 Counting only voters was tried first, but then a job whose disks were erased can never be stopped with status 0.
 
 **Cost.** 12 bytes in each heartbeat and in `witness`. A stop with erased disks is unconfirmed if a machine is missing or added, or has another address.
-For epochs that began while the client was away, see [erased machines](erased_machines_confirm_a_stop.md).
+That was still wrong for epochs that began while the client was away, so [erased machines now confirm nothing](erased_machines_confirm_a_stop.md).
 
 **Test.** `test_a_full_set_of_new_machines_cannot_confirm_a_stop` in `tests/faults/test_memory.py`; the simulator's `forsaken` schedules, with the bug planted.
 Seeds 15159830, 15563830 and 16000830 were false alarms of that schedule: the job had finished before anybody gave a stop.

@@ -316,10 +316,7 @@ def test_a_full_set_of_new_machines_cannot_confirm_a_stop(job):
     assert "may still run" in job.tessel("stop", "job", status=None).stderr
 
 
-ERASED_CONFIRM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/erased_machines_confirm_a_stop.md")
-
-
-@pytest.mark.parametrize("is_shared", [True, pytest.param(False, marks=ERASED_CONFIRM)])
+@pytest.mark.parametrize("is_shared", [True, False])
 def test_nor_can_the_first_ones_if_the_job_has_left_them_unheard_and_they_are_erased(integer_job, is_shared):
     job = integer_job.start(spares=1)
     kill_submitter(job)
@@ -338,6 +335,41 @@ def test_nor_can_the_first_ones_if_the_job_has_left_them_unheard_and_they_are_er
         job.start_node(name)
     job.wait_for("paused")
     assert "may still run" in job.tessel("stop", "job", status=None).stderr
+
+
+def test_nor_can_they_with_the_disks_that_they_had_before_it_left_them(integer_job):
+    job = integer_job.start(spares=0)
+    with job.standing_still():
+        shutil.copytree(job.directory / "scratch", job.directory / "earlier")
+    for old, new in ("m0", "m2"), ("m1", "m3"):
+        job.kill(old, erase=True)
+        job.start_node(new)
+        job.wait_for_recovery()
+    for name in "m2", "m3":
+        job.freeze(name)
+    for name in "m0", "m1":
+        (job.directory / "earlier" / name).rename(job.scratch(name))
+        job.start_node(name)
+    wait_until(lambda: "do not know of it" in job.status()["reason"], "the pause")
+    assert "may still run" in job.tessel("stop", "job", status=75).stderr
+    assert "may still run" in job.tessel("stop", "job").stderr
+
+
+def test_nor_can_a_first_coordinator_that_has_slept_through_the_start(integer_job):
+    job = integer_job
+    job.processes, job.options, job.node_options = 4, ["--machines", 2, "--simulated"], ["--allow-memory-scratch", "--simulated"]
+    job.submit()
+    job.start_node("m0")
+    wait_until(lambda: job.status()["machines"], "a coordinator")
+    job.freeze("m0")
+    for name in "m1", "m2":
+        job.start_node(name)
+    job.wait_for("saved")
+    kill_submitter(job)
+    for name in "m1", "m2":
+        job.freeze(name)
+    job.thaw("m0")
+    assert "may still run" in job.tessel("stop", "job", status=75).stderr
 
 
 def test_a_save_that_only_status_has_told_of_is_not_forgotten(integer_job):
@@ -375,6 +407,43 @@ def test_nor_is_one_that_the_machines_could_note_in_the_jobs_directory(integer_j
     assert noted >= reached - 50
     job.restart()
     assert f"iteration {noted} was saved" in job.wait_for("paused")["reason"]
+
+
+def wait_for_notes(job, count):
+    note, seen = job.directory / "job" / "unheard", {b""}
+    wait_until(lambda: seen.add(note.read_bytes()) or len(seen) > count, "notes of saves")
+
+
+def test_nor_by_a_keeper_that_was_only_out_of_touch(integer_job):
+    job = integer_job.start(spares=0)
+    signal_submitter(job, signal.SIGSTOP)
+    wait_for_notes(job, 1)
+    with job.standing_still():
+        shutil.copytree(job.directory / "scratch", job.directory / "earlier")
+    get_to(job, job.status()["saved"] + 100)
+    job.kill(*job.nodes)
+    shutil.rmtree(job.directory / "scratch")
+    (job.directory / "earlier").rename(job.directory / "scratch")
+    shown = job.status()["saved"]
+    signal_submitter(job, signal.SIGCONT)
+    for name in "m0", "m1":
+        job.start_node(name)
+    wait_until(lambda: job.events("resumed") or f"iteration {shown} was saved" in str(job.events("paused")), "a pause")
+    assert not job.events("resumed")
+
+
+def test_nor_when_a_replaced_coordinator_wakes_and_leaves_its_own_note(integer_job):
+    job = integer_job.start(spares=1)
+    first = job.coordinator()
+    job.freeze(first)
+    kill_submitter(job)
+    wait_for_notes(job, 4)
+    job.kill(*set(job.nodes) - {first})
+    noted, note = job.status()["saved"], (job.directory / "job" / "unheard").read_bytes()
+    job.thaw(first)
+    wait_until(lambda: (job.directory / "job" / "unheard").read_bytes() != note, "its note")
+    job.kill(first)
+    assert job.status()["saved"] == noted
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unheard_save_is_forgotten.md")

@@ -141,9 +141,51 @@ PLANTED = {
     ),
     "taking any machines for the job's own": (
         "ending.cpp",
-        "phase.answers == muster_",
-        "true",
-        "confirmed a stop",
+        "if (ceiling_ || clients_.generation() == 0) return true;",
+        "if (ceiling_ || clients_.generation() == 0 || phase.halted.empty()) return true;",
+        "new machines confirmed a stop",
+    ),
+    "believing the job's own machines when they are erased": (
+        "ending.cpp",
+        "if (ceiling_ || clients_.generation() == 0) return true;",
+        "if (ceiling_ || clients_.generation() == 0 || phase.answers == muster_) return true;",
+        "erased machines confirmed a stop",
+    ),
+    "believing them when their disks are old": (
+        "ending.cpp",
+        "return has_latest_record() && ",
+        "return ",
+        "old machines confirmed a stop",
+    ),
+    "noting no unheard save": (
+        "coordinator.cpp",
+        "if (!clients_.empty() || is_over() ||",
+        "if (true ||",
+        "resumed from",
+    ),
+    "noting one only while the workers compute": (
+        "coordinator.cpp",
+        "if (!clients_.empty() || is_over() ||",
+        "if (!clients_.empty() || !leader() ||",
+        "resumed from",
+    ),
+    "noting what is not saved yet": (
+        "coordinator.cpp",
+        "Unheard{{clients_.saved(), 0,",
+        "Unheard{{iteration_, 0,",
+        "was saved, and it was not",
+    ),
+    "an old note that replaces a later": (
+        "memory.cpp",
+        "saved.include(other.saved);",
+        "saved = other.saved;",
+        "resumed from",
+    ),
+    "a client that ignores the notes": (
+        "watcher.cpp",
+        "if (!consent_.given) diary_.latest().include(desk_.notes());",
+        "",
+        "resumed from",
     ),
 }
 

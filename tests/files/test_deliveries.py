@@ -752,6 +752,23 @@ def test_outputs_follow_a_submitter_that_comes_back_with_another_address(machine
     machines.finish()
 
 
+@pytest.mark.parametrize("checkpoint", ["on", "off"])
+def test_they_follow_one_that_does_not_share_the_directory_as_the_last_did(machines, checkpoint):
+    own = machines.own_folder("c")
+    machines.write('var u: [0..100] f64\niterate k in 0..400 { u += 1 + held(k); if k == 5 { write u to "u.npy" } }\noutput u')
+    machines.pace.hold(60)
+    machines.submit("--checkpoint", checkpoint)
+    machines.join("ab")
+    machines.pace.wait_for(60)
+    machines.kill_submitter()
+    elsewhere = ["unshare", "-rm", "sh", "-c", 'mount --bind view-c view && exec "$@"', "sh"]
+    machines.submit("--checkpoint", checkpoint, prefix=elsewhere)
+    wait_until(lambda: json.loads((machines.directory / "job/state.json").read_text())["state"] == "running", "the new keeper")
+    machines.pace.release(60)
+    machines.finish()
+    assert np.load(own / "u.npy")[0] == 400
+
+
 DIES_AT_THE_KEYS = """
 #include <signal.h>
 #include <stdio.h>

@@ -81,14 +81,20 @@ protocol::Witness latest_shown(const node::JobDirectory& directory) {
   return latest;
 }
 
+protocol::Unheard notes_in(const node::JobDirectory& directory) {
+  protocol::Unheard notes = directory.unheard();
+  notes.include({latest_shown(directory)});
+  return notes;
+}
+
 /// Adds what the rest of the directory proves, since the witness may be old, damaged or gone.
 protocol::Memory completed(const Found& found, const node::JobDirectory& directory,
                            const job::Tenure& writer) {
   protocol::Memory memory = found.memory;
   // A coordinator may have ended the job while no client listened.
   if (const auto outcome = directory.earlier_dismissal()) memory.note_end(*outcome);
-  memory.shown = latest_shown(directory);
-  memory.include(directory.unheard());
+  memory.shown = {};
+  memory.include(notes_in(directory));
   // A new generation must outrank whoever has written outputs.
   memory.witnessed.include({.generation = writer.generation});
   if (writer.generation == memory.witnessed.generation) memory.note_running(writer.epoch);
@@ -188,6 +194,8 @@ void Desk::write(const protocol::Memory& memory) {
   }
   ++serial_;
 }
+
+protocol::Unheard Desk::notes() { return saves_ ? notes_in(directory_) : protocol::Unheard{}; }
 
 void Desk::list_archive(
     std::function<void(std::vector<protocol::CheckpointId>, std::string)> then) {

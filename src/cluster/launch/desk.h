@@ -31,6 +31,7 @@ class Desk final : public protocol::Desk {
   const protocol::Memory& memory() const { return memory_; }
 
   void remember(const protocol::Memory& memory, std::function<void(std::string)> then) override;
+  protocol::Unheard notes() override;
   /// It makes the job's folder there too.
   void list_archive(
       std::function<void(std::vector<protocol::CheckpointId>, std::string)> then) override;

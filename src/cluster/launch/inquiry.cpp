@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/overloaded.h"
+#include "cluster/launch/desk.h"
 #include "cluster/node/mesh.h"
 
 namespace tessel::launch {
@@ -44,6 +45,7 @@ class Inquiry {
 
   StopAnswer stop() {
     constexpr int kMostInVain = 15;  // That outlasts an election.
+    recall();
     const std::vector<Peer> of_this_run =
         directory_.addresses(std::numeric_limits<std::size_t>::max());
     for (int in_vain = 0; in_vain < kMostInVain && ask();) {
@@ -69,10 +71,20 @@ class Inquiry {
  private:
   static constexpr std::size_t kBatch = 8;
 
-  void note(const protocol::Outcome& outcome) {
-    const bool is_sure = !outcome.message.starts_with(protocol::kUnconfirmedStop);
-    answer_ = std::max(answer_, is_sure ? StopAnswer::confirmed : StopAnswer::unconfirmed);
+  void recall() try { memory_ = recall_memory(directory_); } catch (const WorldError&) {
+    memory_.reset();  // The machines must still be told.
   }
+
+  /// A coordinator that the job has left behind speaks only for itself.
+  StopAnswer judge(const protocol::Outcome& outcome) const {
+    if (!outcome.is_final()) return StopAnswer::none;
+    if (outcome.message.starts_with(protocol::kForgetfulStop)) return StopAnswer::forgetful;
+    const bool is_sure = !outcome.message.starts_with(protocol::kUnconfirmedStop) && memory_ &&
+                         (memory_->ceiling || !memory_->is_past(outcome));
+    return is_sure ? StopAnswer::confirmed : StopAnswer::unconfirmed;
+  }
+
+  void note(const protocol::Outcome& outcome) { answer_ = std::max(answer_, judge(outcome)); }
 
   bool is_over() {
     if (const auto outcome = directory_.new_dismissal()) note(*outcome);
@@ -131,6 +143,7 @@ class Inquiry {
   std::optional<protocol::Status> status_;
   Peer coordinator_;
   bool node_answered_ = false, has_job_ = false, stopping_ = false;
+  std::optional<protocol::Memory> memory_;  // When the stop was given.
   StopAnswer answer_ = StopAnswer::none;
 };
 

@@ -13,9 +13,14 @@ namespace tessel::launch {
 /// `waiting` if none of them has been given it.
 std::optional<protocol::Status> ask_status(const node::JobFolder& folder);
 
+enum class StopAnswer {
+  none,
+  forgetful,  // Only machines that have lost their records answered, which is as good as none.
+  unconfirmed,
+  confirmed,
+};
 /// Asks the job to save and stop, and waits until it has. The wish is repeated to each coordinator
 /// until no node is left.
-enum class StopAnswer { none, unconfirmed, confirmed };
 StopAnswer stop_job(const node::JobFolder& folder);
 
 }  // namespace tessel::launch

@@ -83,7 +83,8 @@ std::string stop_unheard(const Ledger& ledger) {
   const RunState run = ledger.state().value_or(RunState{});
   const auto description = ledger.description();
   if (!has_had_nodes(ledger) || !description || (run.ended && run.state == JobState::finished) ||
-      (run.ended && run.state == JobState::stopped))
+      (run.ended && run.state == JobState::stopped &&
+       !run.reason.starts_with(protocol::kUnconfirmedStop)))
     return "the job is not running";
   const node::JobDirectory directory(ledger.folder());
   directory.mark_end();
@@ -92,9 +93,15 @@ std::string stop_unheard(const Ledger& ledger) {
          "run; they can no longer write its outputs, and leave when they next see its directory";
 }
 
+std::string forgetful_stop() {
+  return fmt::format("{}. Any such may still run, but can no longer write its outputs",
+                     protocol::kForgetfulStop);
+}
+
 std::string stop_unconfirmed(const Ledger& ledger, StopAnswer answer) {
   const std::string words = stop_unheard(ledger);
   if (answer == StopAnswer::none) return words;
+  if (answer == StopAnswer::forgetful) return forgetful_stop();
   throw WorldError(
       fmt::format("{}: too few of its machines have confirmed the stop, and any "
                   "that are out of reach may still run",
@@ -174,6 +181,7 @@ std::string stop(const fs::path& job_directory) {
   const RunState run = ledger.state().value_or(RunState{});
   if (run.state == JobState::finished) return "the job has finished";
   if (!stopped && !run.ended) return stop_unconfirmed(ledger, answer);  // The keeper has died.
+  if (!stopped && run.reason.starts_with(protocol::kForgetfulStop)) return forgetful_stop();
   if (run.reason.starts_with(protocol::kUnconfirmedStop)) {
     if (!stopped) throw WorldError(run.reason);
     return kStopped;

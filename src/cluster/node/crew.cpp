@@ -177,10 +177,10 @@ void Crew::note_lines_out(std::int64_t count) {
   epoch_->coming_failure = loop_.after({}, [this] { fail(Kind::mistake, epoch_->mistake->text); });
 }
 
-void Crew::note_reception(const std::vector<std::string>& addresses) try {
-  if (addresses.empty() || addresses == reception_) return;
-  if (epoch_ && epoch_->board) epoch_->board->post_reception(addresses);
-  reception_ = addresses;
+void Crew::note_reception(const protocol::Recipient& recipient) try {
+  if (recipient == reception_) return;
+  if (epoch_ && epoch_->board) epoch_->board->post_reception(recipient);
+  reception_ = recipient;
 } catch (const WorldError&) {
   // The next heartbeat has them too.
 }

@@ -45,7 +45,7 @@ class Crew final : public protocol::Crew {
   std::int64_t hold() override;
   void forget_lines(std::int64_t logged) override;
   void note_lines_out(std::int64_t count) override;
-  void note_reception(const std::vector<std::string>& addresses) override;
+  void note_reception(const protocol::Recipient& recipient) override;
   void close() override { epoch_.reset(); }
   std::int64_t iteration() override;
   bool was_idle() override;
@@ -90,7 +90,7 @@ class Crew final : public protocol::Crew {
   std::string draft_mark_ = setting_.job_name + unique_suffix();
   protocol::Member* member_ = nullptr;
   std::optional<EpochState> epoch_;
-  std::vector<std::string> reception_;
+  protocol::Recipient reception_;
   std::map<protocol::Epoch, std::string> piece_folders_;  // Where each may have left drafts.
   std::uint64_t operations_at_heartbeat_ = 0, operations_at_tick_ = 0;
   int disk_silence_ = 0;

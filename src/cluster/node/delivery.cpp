@@ -114,7 +114,7 @@ class Sender::Call {
 };
 
 Sender::Sender(const job::Job& job, const job::Tenure& tenure, const JobDirectory& directory,
-               std::function<bool()> has_ended, std::function<std::vector<std::string>()> reception)
+               std::function<bool()> has_ended, std::function<protocol::Recipient()> reception)
     : job_(job),
       // A job that is never saved has only one set of workers.
       tenure_(tenure.generation == 0 ? job::Tenure{} : tenure),
@@ -124,7 +124,7 @@ Sender::Sender(const job::Job& job, const job::Tenure& tenure, const JobDirector
       fences_(job.name) {}
 
 std::vector<std::string> Sender::addresses() const {
-  std::vector<std::string> latest = reception_();
+  std::vector<std::string> latest = reception_().addresses;
   return latest.empty() ? job_.submitter.addresses : latest;
 }
 
@@ -185,9 +185,17 @@ std::optional<std::string> Sender::claim(const std::string& path) {
   const std::string directory = directory_of(files::entry_of(path));
   std::error_code ignored;
   const std::string way = (fs::is_symlink(path, ignored) ? path : directory_of(path) + "/") + '\0';
+  const std::string recipient = reception_().life;
   const auto known = claims_.find(way + directory);
-  if (known != claims_.end() && !needs_mending(known->second.value_or(""), tenure_))
-    return known->second;
+  if (known != claims_.end() && !needs_mending(known->second.fence.value_or(""), tenure_)) {
+    Claim& claim = known->second;
+    if (claim.fence && claim.recipient != recipient) {
+      is_unanswered_ = false;
+      // The fence stays, since a write may be under way.
+      claim = {is_shared(path, *claim.fence) ? claim.fence : std::nullopt, recipient};
+    }
+    return claim.fence;
+  }
 
   files::expect_no_bait(path);
   OutputPlaces(directory_.folder()).add(directory);
@@ -205,7 +213,8 @@ std::optional<std::string> Sender::claim(const std::string& path) {
     if (fence) unlink(fence->c_str());
     throw;
   }
-  return claims_[way + directory] = fence;
+  claims_[way + directory] = {fence, recipient};
+  return fence;
 }
 
 Answer Sender::download(const Heading& heading, const std::string& into) {

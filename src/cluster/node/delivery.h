@@ -5,6 +5,8 @@
 // as soon as that is whole, and goes on only when the submitter has synced it. So no checkpoint is
 // ever later than a file that only one of the job's machines has.
 //
+// Each later submitter is asked again, since it may be on another machine.
+//
 // A job goes on without its submitter, so if that does not answer, its sign counts instead. A
 // snapshot of the whole file system has that too, so the submitter checks such outputs at the end.
 #pragma once
@@ -58,9 +60,9 @@ struct Answer {
 class Sender final : public job::Outlet {
  public:
   /// `has_ended` says whether the user has already been told how this run of the job ended.
-  /// `reception` gives the submitter's addresses, if any have been heard of since the job's.
+  /// `reception` gives the latest submitter that has been heard of, if any.
   Sender(const job::Job& job, const job::Tenure& tenure, const JobDirectory& directory,
-         std::function<bool()> has_ended, std::function<std::vector<std::string>()> reception);
+         std::function<bool()> has_ended, std::function<protocol::Recipient()> reception);
 
   std::optional<std::string> claim(const std::string& path) override;
   bool has_trusted_a_sign() const override { return has_trusted_a_sign_; }
@@ -71,6 +73,10 @@ class Sender final : public job::Outlet {
 
  private:
   class Call;
+  struct Claim {
+    std::optional<std::string> fence;
+    std::string recipient;  // The life of the submitter that was asked.
+  };
   using Exchange = std::function<Answer(Call&)>;
 
   std::vector<std::string> addresses() const;
@@ -84,9 +90,9 @@ class Sender final : public job::Outlet {
   job::Tenure tenure_;
   const JobDirectory& directory_;
   std::function<bool()> has_ended_;
-  std::function<std::vector<std::string>()> reception_;
+  std::function<protocol::Recipient()> reception_;
   files::Fences fences_;
-  std::map<std::string, std::optional<std::string>> claims_;
+  std::map<std::string, Claim> claims_;
   std::uint64_t base_seen_ = 0;
   std::int64_t deliveries_ = 0;
   bool is_unanswered_ = false;  // The last question.

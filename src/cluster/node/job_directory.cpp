@@ -149,7 +149,9 @@ void JobDirectory::invite_notes() const {
 void JobDirectory::leave(const protocol::Unheard& news) const {
   if (is_lost()) return;
   if_possible([&] {
-    const std::string note = encode_note(job_name_, CheckedNews{news, checksum_of(news)});
+    protocol::Unheard all = unheard();
+    all.include(news);
+    const std::string note = encode_note(job_name_, CheckedNews{all, checksum_of(all)});
     const FileDescriptor file = folder_->open("unheard", O_WRONLY);
     const bool is_new = file.size() == 0;
     file.write(note);

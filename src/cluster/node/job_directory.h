@@ -83,7 +83,7 @@ class JobDirectory {
   /// How an earlier run ended, if a coordinator had said so when this was made.
   std::optional<protocol::Outcome> earlier_dismissal() const;
 
-  /// A client makes `unheard`, so a copy of the keys has none. A coordinator overwrites and syncs
+  /// A client makes `unheard`, so a copy of the keys has none. A coordinator adds to and syncs
   /// it, if it can. One that is torn says nothing.
   void invite_notes() const;
   void leave(const protocol::Unheard& news) const;

@@ -65,9 +65,10 @@ std::optional<Outcome> Coordinator::ended() const {
 }
 
 std::optional<Unheard> Coordinator::unheard() const {
+  if (!clients_.empty() || is_over() || clients_.generation() == 0) return std::nullopt;
   const auto* phase = std::get_if<Leading>(&phase_);
-  if (!phase || !phase->leader.computing() || !clients_.empty()) return std::nullopt;
-  return Unheard{{clients_.saved(), 0, clients_.generation()}, phase->muster};
+  return Unheard{{clients_.saved(), 0, clients_.generation()},
+                 phase && phase->leader.computing() ? phase->muster : Muster{}};
 }
 
 void Coordinator::receive(const Peer& from, Message message) {
@@ -183,7 +184,8 @@ void Coordinator::attach(const Peer& client, const Attach& attach) {
   contacts_.insert(client);
   if (attach.archived) note_archive(*attach.archived);
   note(attach.memory);
-  job_.reception = attach.reception;
+  // Rank 0 must hear of it before any later save, from which on the client trusts its outputs.
+  if (std::exchange(job_.reception, attach.reception) != attach.reception) heartbeat();
   clients_.attach(client, attach);
   messenger_.send(client, make_heartbeat());
   if (ending()) return messenger_.send(client, End{ending()->outcome});

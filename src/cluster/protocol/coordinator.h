@@ -59,7 +59,7 @@ class Coordinator {
   std::optional<Outcome> ended() const;
   /// Whether the job has ended for good, and no client has recorded that in good time.
   bool has_last_word() const;
-  /// Nothing unless an epoch is at work, and no client listens.
+  /// Nothing if a client listens, or the job is over.
   std::optional<Unheard> unheard() const;
   LastWord last_word() const;
 
@@ -216,6 +216,7 @@ class Coordinator {
   void finish(Outcome outcome);
   void hear(Halting& phase, const Peer& peer, const Message& message);
   void tick(Halting& phase);
+  bool has_latest_record() const;
   bool confirms_stop(const Halting& phase) const;
   void announce(Outcome outcome);
   bool needs_these_disks(const Outcome& outcome) const;

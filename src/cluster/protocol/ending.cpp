@@ -82,14 +82,19 @@ void Coordinator::hear(Halting& phase, const Peer& peer, const Message& message)
   announce(std::move(phase.outcome));
 }
 
-/// Whether no epoch can begin now without a client. If the voters' disks have been erased, only the
-/// client's muster tells these machines from new ones that have joined while the voters run on.
+/// If clients know of a later epoch or save, that may have had other voters.
+bool Coordinator::has_latest_record() const {
+  const Witness& known = clients_.witnessed();
+  return record_ && record_->epoch >= accepted_by_client_ && record_->epoch.number >= known.epoch &&
+         (record_->generation > known.generation ||
+          record_->checkpoint.iteration >= known.iteration);
+}
+
+/// Whether no epoch can begin now without a client. A machine with an erased disk has no say.
 bool Coordinator::confirms_stop(const Halting& phase) const {
   if (ceiling_ || clients_.generation() == 0) return true;
-  if (muster_.epoch >= (record_ ? record_->epoch.number : 1) && phase.answers == muster_)
-    return true;
   const auto is_half = [](const auto& one) { return 2 * one.second >= one.first.size(); };
-  return !phase.halted.empty() && std::ranges::all_of(phase.halted, is_half);
+  return has_latest_record() && !phase.halted.empty() && std::ranges::all_of(phase.halted, is_half);
 }
 
 /// If too few have halted, the job has not finished or stopped. Any other end stands, since nothing
@@ -99,10 +104,15 @@ void Coordinator::tick(Halting& phase) {
   if (phase.outcome.stopped && !confirms_stop(phase)) {
     // A job that is paused has waited for the others already.
     if (!pause_ && now_ - *stopping_since_ < ticks::confirmation) return prepare_anew();
-    phase.outcome.message = fmt::format(
-        "{}: too few of its machines have confirmed the stop, and any that are out of "
-        "reach may still run; the same command resumes it",
-        kUnconfirmedStop);
+    const bool none_is_missing =
+        muster_.epoch >= (record_ ? record_->epoch.number : 1) && phase.answers == muster_;
+    phase.outcome.message =
+        (none_is_missing
+             ? fmt::format("{}. Any such", kForgetfulStop)
+             : fmt::format("{}: too few of its machines have confirmed the stop, and any that are "
+                           "out of reach",
+                           kUnconfirmedStop)) +
+        " may still run; the same command resumes it";
   }
   if (phase.outcome.status != ExitStatus::done) return announce(std::move(phase.outcome));
   clients_.tell({Event::Kind::failed, iteration_, "a machine was lost as the job finished"});

@@ -1,5 +1,7 @@
 #include "cluster/protocol/memory.h"
 
+#include <tuple>
+
 #include "base/hash.h"
 
 namespace tessel::protocol {
@@ -7,6 +9,13 @@ namespace tessel::protocol {
 void Muster::add(const NodeProfile& machine) {
   const std::string host = machine.dock.address.substr(0, machine.dock.address.rfind(':'));
   machines += hash_text(machine.name + '\0' + host + '\0' + machine.scratch);
+}
+
+void Unheard::include(const Unheard& other) {
+  if (std::tie(other.saved.generation, other.muster.epoch) >
+      std::tie(saved.generation, muster.epoch))
+    muster = other.muster;
+  saved.include(other.saved);
 }
 
 void Memory::include(const Unheard& news) {

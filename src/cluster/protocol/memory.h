@@ -30,6 +30,9 @@ struct Muster {
 struct Unheard {
   Witness saved;
   Muster muster;
+
+  /// Keeps the later of each, since a coordinator that has been replaced may speak last.
+  void include(const Unheard& other);
   bool operator==(const Unheard&) const = default;
   TESSEL_FIELDS(saved, muster)
 };

@@ -75,8 +75,8 @@ struct Heartbeat {
   int followers = 0;            // So that a successor knows how many to wait for.
   std::vector<Peer> newcomers;  // For the heirs: whom to call besides those in the roster.
   Archiving archiving;
-  Muster muster;                       // Of the epoch that it leads, if any.
-  std::vector<std::string> reception;  // As in `JobTerms`.
+  Muster muster;           // Of the epoch that it leads, if any.
+  Recipient reception;     // As in `JobTerms`.
   bool has_crash = false;  // It waits for the lines before that, so trouble must end no worker.
   TESSEL_FIELDS(claim, iteration, saved, logged_lines, printed_lines, probe, computing, followers,
                 newcomers, archiving, muster, reception, has_crash)
@@ -290,7 +290,7 @@ struct Attach {
   Consent consent;
   std::optional<std::vector<CheckpointId>> archived;  // If the client has been able to look.
   std::uint64_t serial = 0;
-  std::vector<std::string> reception;  // As in `JobTerms`.
+  Recipient reception;  // As in `JobTerms`.
   TESSEL_FIELDS(memory, logged_lines, consent, archived, serial, reception)
 };
 /// From here on the client misses no line. It may have missed some while it followed another.

@@ -64,6 +64,10 @@ struct Event {
 
 /// How the message of a stop begins if machines that are out of reach may be going on.
 inline constexpr char kUnconfirmedStop[] = "the job is perhaps not stopped yet";
+/// And if no machine is known to be out of reach, but those that answer have lost their records.
+inline constexpr char kForgetfulStop[] =
+    "the job is perhaps not stopped yet: all its known machines have left, but their disks are "
+    "erased or old, so they cannot tell if it has moved to others";
 
 struct Outcome {
   ExitStatus status = ExitStatus::done;

@@ -26,6 +26,15 @@ using checkpoint::TileRun;
 /// Names one life of one node or client, and says how to reach it. Empty for nobody.
 using Peer = std::string;
 
+/// Where a client takes outputs.
+struct Recipient {
+  std::vector<std::string> addresses;
+  std::string life;  // New with each client, which may see other directories than the last did.
+
+  bool operator==(const Recipient&) const = default;
+  TESSEL_FIELDS(addresses, life)
+};
+
 /// What the protocol needs to know of a job. The rest is in `payload`, for the workers.
 struct JobTerms {
   int processes = 1, tiles = 1, threads = 1, machines = 2, spares = 0;
@@ -37,8 +46,8 @@ struct JobTerms {
   int fan_out = 32;                    // Of the tree that carries an epoch's orders and reports.
   std::int64_t iterations = 0;         // At most, or 0 if that cannot be told beforehand.
   std::string payload;
-  std::uint64_t hash = 0;              // Of all that a client must share with its coordinator.
-  std::vector<std::string> reception;  // The addresses at which the latest client takes outputs.
+  std::uint64_t hash = 0;  // Of all that a client must share with its coordinator.
+  Recipient reception;     // The latest client's.
 
   bool has_archived(const CheckpointId& checkpoint) const;
   /// The archived checkpoint of this iteration, if there is one.

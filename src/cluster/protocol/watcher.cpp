@@ -94,7 +94,18 @@ void Watcher::answer(const Peer& from, const Invitation& invitation) {
   has_followed_ = has_met_job_ = true;
   silence_ = 0;
   alone_for_ = 0;
+  heed_notes();
   attach();
+}
+
+/// The job may have saved while this client was out of touch. Once the user has agreed to give its
+/// machines up, what they go on saving counts for nothing.
+bool Watcher::heed_notes() try {
+  if (!consent_.given) diary_.latest().include(desk_.notes());
+  return true;
+} catch (const WorldError& error) {
+  warn(fmt::format("{}. Until that is mended the job cannot begin", error.what()));
+  return false;
 }
 
 void Watcher::attach() {
@@ -179,6 +190,7 @@ void Watcher::hear(const Heartbeat& heartbeat) {
 }
 
 void Watcher::vote(const RequestVote& request) {
+  if (!request.adopted && !heed_notes()) return;  // It is asked again.
   Memory& memory = diary_.latest();
   memory.vote.promised = std::max(memory.vote.promised, request.epoch);
   if (request.adopted && request.epoch == memory.vote.promised &&

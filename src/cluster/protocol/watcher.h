@@ -67,6 +67,7 @@ class Watcher {
   void introduce(const Peer& seeker, const FindCoordinator& seek);
   void appoint(const Peer& seeker);
   void answer(const Peer& from, const Invitation& invitation);
+  bool heed_notes();
   void attach();
   void look_at_archive();
   void hear(const Heartbeat& heartbeat);

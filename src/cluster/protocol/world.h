@@ -50,6 +50,9 @@ class Desk {
 
   /// Calls back once it is synced. One call at a time.
   virtual void remember(const Memory& memory, std::function<void(std::string error)> then) = 0;
+  /// What coordinators and `tessel status` have noted there by now. This one waits for the disk,
+  /// and throws a WorldError if that fails.
+  virtual Unheard notes() = 0;
   /// Gives the checkpoints that seem whole in the archive. It may never call back.
   virtual void list_archive(
       std::function<void(std::vector<CheckpointId>, std::string error)> then) = 0;
@@ -72,8 +75,8 @@ class Crew {
   virtual void forget_lines(std::int64_t logged) = 0;
   /// So many printed lines have reached the coordinator.
   virtual void note_lines_out(std::int64_t /*count*/) {}
-  /// As `JobTerms::reception`, which changes if a client attaches from elsewhere.
-  virtual void note_reception(const std::vector<std::string>& /*addresses*/) {}
+  /// As `JobTerms::reception`, which changes with each client.
+  virtual void note_reception(const Recipient& /*recipient*/) {}
   /// Kills the workers.
   virtual void close() = 0;
 

@@ -60,6 +60,10 @@ void Node::tick() {
 /// As in node/node.cpp, but a tick late, so that a node may freeze first.
 void Node::use_directory() {
   const protocol::Coordinator* coordinator = machine.coordinator();
+  const auto news = coordinator ? coordinator->unheard() : std::nullopt;
+  if (news && std::exchange(noted_, news) != news)
+    after(clock_.about(cluster_.shape.disk_latency),
+          [=, this] { cluster_.unheard.include(*news); });
   const bool has_last_word = coordinator && coordinator->has_last_word();
   if (!std::exchange(has_left_word_, has_last_word) && has_last_word)
     cluster_.last_words.push_back(coordinator->last_word());
@@ -136,6 +140,8 @@ void Client::remember(const protocol::Memory& memory, std::function<void(std::st
   after(lasts + clock_.up_to(cluster_.shape.disk_latency),
         [=] { then(fails ? "the job's directory is full" : ""); });
 }
+
+protocol::Unheard Client::notes() { return cluster_.unheard; }
 
 void Client::list_archive(std::function<void(std::vector<CheckpointId>, std::string)> then) {
   const Archive& archive = cluster_.workshop.archive;

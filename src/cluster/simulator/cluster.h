@@ -30,6 +30,7 @@ class Node final : public Process {
   Cluster& cluster_;
   int dismissals_seen_;
   bool has_left_word_ = false;
+  std::optional<protocol::Unheard> noted_;
 };
 
 /// Its disk takes time to sync, and a power cut takes what it has not.
@@ -41,6 +42,7 @@ class Client final : public Process, public protocol::Desk {
   void lost(const Peer& peer) override { watcher.lost(peer); }
   void kill(bool power_cut) override;
   void remember(const protocol::Memory& memory, std::function<void(std::string)> then) override;
+  protocol::Unheard notes() override;
   void list_archive(std::function<void(std::vector<CheckpointId>, std::string)> then) override;
 
   protocol::Watcher watcher;
@@ -109,6 +111,7 @@ class Cluster {
   bool is_directory_shared = false;            // So the notes below are left and read.
   std::vector<protocol::LastWord> last_words;  // Each replaces the one before.
   std::vector<protocol::Outcome> dismissals;
+  protocol::Unheard unheard;
   std::uint64_t listed_input = 0;
   std::vector<std::string> log;
   protocol::Memory memory;  // As it is synced.

@@ -228,11 +228,15 @@ void FaultInjector::spoil_disk(int host) {
     return cluster_.hosts[pick_host()].node->crew.kill_a_worker();
   }
   kill_node(host);
-  bool rolls_back = host < std::ssize(backups_) && clock_.one_in(2);
-  say(rolls_back ? "restores an old disk" : "erases the disk", host);
-  contents = rolls_back ? backups_[host] : DiskContents{};
-  cluster_.hosts[host].drive.old = rolls_back;
+  replace_disk(host, host < std::ssize(backups_) && clock_.one_in(2));
   later([=, this] { cluster_.start_node(host); });
+}
+
+void FaultInjector::replace_disk(int host, bool rolls_back) {
+  say(rolls_back ? "restores an old disk" : "erases the disk", host);
+  cluster_.hosts[host].node->kill(false);
+  cluster_.hosts[host].drive.contents = rolls_back ? backups_[host] : DiskContents{};
+  cluster_.hosts[host].drive.old = rolls_back;
 }
 
 void FaultInjector::kill_everything() {

@@ -32,6 +32,8 @@ class FaultInjector {
   void take_a_domain_away();
   /// Remembers every disk, for a later rollback.
   void back_up();
+  /// Kills the host's node, and gives it the disk that it had then, or else an empty one.
+  void replace_disk(int host, bool rolls_back);
   /// Undoes all that can be undone. Dead nodes are left to the caller.
   void relent();
 

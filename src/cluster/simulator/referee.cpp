@@ -65,7 +65,7 @@ void Referee::forsake_all() {
 std::optional<std::int64_t> Referee::excuse_of(std::span<const Participant> seats) const {
   if (may_go_back_) return 0;
   if (std::ranges::none_of(seats, &Participant::has_old_disk)) return std::nullopt;
-  return std::ranges::max(seats, {}, &Participant::recorded).recorded;
+  return std::max(std::ranges::max(seats, {}, &Participant::recorded).recorded, noted_);
 }
 
 /// How much of what `earlier` has saved `later` must keep.

@@ -79,11 +79,14 @@ class Referee {
   void command_run() { told_finished_ = false; }
   /// The user has given up the last checkpoint, so the job may go back, once.
   void excuse_going_back() { may_go_back_ = true; }
+  /// The job's directory has had time to hear of all that is saved, so old disks excuse no less.
+  void expect_saves_noted() { noted_ = latest_saved_; }
   /// The user gives up all machines that have had a seat. They may go on, as a job of their own.
   void forsake_all();
 
   /// The latest epoch that has saved something.
   Epoch saving_epoch() const { return saving_epoch_; }
+  std::int64_t latest_saved() const { return latest_saved_; }
   /// The latest that has started workers.
   Epoch begun_epoch() const { return begun_epoch_; }
   Epoch latest_epoch() const { return epochs_.empty() ? Epoch{} : epochs_.rbegin()->first; }
@@ -117,7 +120,7 @@ class Referee {
   std::set<checkpoint::StoreId> seated_, forsaken_;
   std::optional<Epoch> writer_;  // Of the output as it is.
   Epoch saving_epoch_, begun_epoch_;
-  std::int64_t latest_saved_ = 0, told_saved_ = 0;
+  std::int64_t latest_saved_ = 0, told_saved_ = 0, noted_ = 0;
   bool may_go_back_ = false, told_finished_ = false;
 };
 

@@ -30,7 +30,9 @@ enum class Kind {
   unheard,
   haunted,
   edited,
-  forsaken
+  forsaken,
+  rewound,
+  deserted
 };
 
 bool loses_domains(Kind kind) { return kind == Kind::shaken || kind == Kind::racks; }
@@ -57,7 +59,7 @@ Shape draw_shape(Clock& clock, Kind kind) {
     job.archive = "archive";
     job.archive_period_s = clock.below(4);
   }
-  if (kind == Kind::muted || kind == Kind::slow || kind == Kind::haunted)
+  if (kind == Kind::muted || kind == Kind::slow || kind == Kind::haunted || kind == Kind::rewound)
     job.spares = 1 + clock.below(2);
   job.tiles = job.processes + clock.below(4);
   if (job.tiles % 4 == 0) job.save_period_s = job.processes % 2;  // Most saves are then hastened.
@@ -115,6 +117,7 @@ class Schedule {
     cluster_.note(fmt::format("{} processes on {} machines with {} spares", job.processes,
                               job.machines, job.spares));
     cluster_.is_directory_shared = kind_ == Kind::unheard || kind_ == Kind::haunted ||
+                                   kind_ == Kind::rewound ||
                                    (kind_ == Kind::edited && clock_.one_in(2));
     cluster_.workshop.input = kind_ == Kind::unheard || kind_ == Kind::edited;
     add_hosts(job.machines + job.spares);
@@ -136,7 +139,11 @@ class Schedule {
     if (kind_ == Kind::edited) play_changed_input();
     if (kind_ == Kind::edited && is_refused()) return;
     if (kind_ == Kind::forsaken && !play_new_machines()) return;
-    if ((kind_ == Kind::reckless || kind_ == Kind::orphaned) && !finished()) play_giving_up();
+    if (kind_ == Kind::deserted) return play_desertion();
+    if (kind_ == Kind::rewound) play_unheard_saves();
+    if ((kind_ == Kind::reckless || kind_ == Kind::orphaned || kind_ == Kind::rewound) &&
+        !finished())
+      play_giving_up();
     if (!finished()) throw Violation("the job did not finish");
     cluster_.referee.finished(cluster_.outcome->summary.outputs.at(0), cluster_.log);
     // The nodes may not share the job's directory, so nothing sends away those that missed the end.
@@ -333,10 +340,7 @@ class Schedule {
     await([&] { return cluster_.last[EventKind::paused].at_stake.has_value(); }, "a pause");
     if (finished()) return true;  // It had, and the client's slow disk held back the news.
     if (clock_.one_in(3)) {
-      cluster_.client->watcher.stop();
-      await([&] { return cluster_.outcome.has_value(); }, "the stop");
-      if (!cluster_.outcome->message.starts_with(protocol::kUnconfirmedStop))
-        throw Violation("new machines confirmed a stop while the old ones computed");
+      expect_unconfirmed_stop("new");
       return false;
     }
     cluster_.referee.forsake_all();
@@ -350,6 +354,80 @@ class Schedule {
     for (int host : old) cluster_.hosts[host].node->kill(false);
     run_for(120s);
     return true;
+  }
+
+  void expect_unconfirmed_stop(std::string_view machines) {
+    cluster_.client->watcher.stop();
+    await([&] { return cluster_.outcome.has_value(); }, "the stop");
+    if (!cluster_.outcome->message.starts_with(protocol::kUnconfirmedStop))
+      throw Violation(
+          fmt::format("{} machines confirmed a stop while others had the job", machines));
+  }
+
+  /// Until an epoch with all the living nodes has saved.
+  void force_a_recovery() {
+    run_for(1s);
+    const Epoch before = cluster_.referee.latest_epoch();
+    await(
+        [&] {
+          if (cluster_.referee.latest_epoch() == before)
+            for (Cluster::Host& host : cluster_.hosts) host.node->crew.kill_a_worker();
+          return cluster_.referee.saving_epoch() > before;
+        },
+        "a recovery");
+  }
+
+  /// Old disks are exposed only by a client that has seen the job move.
+  void play_desertion() {
+    cluster_.workshop.iteration_time = 2s;
+    await_a_save();
+    faults_.back_up();
+    const bool is_heard = clock_.one_in(2), rolls_back = is_heard && clock_.one_in(2);
+    if (!is_heard) cluster_.client->kill(false);
+    const std::vector<int> first = all_hosts();
+    std::vector<int> others;
+    while (others.size() <= first.size())
+      cluster_.start_node(others.emplace_back(cluster_.add_host()));
+    force_a_recovery();
+    for (int host : first) {
+      faults_.replace_disk(host, rolls_back);
+      force_a_recovery();
+    }
+    run_for(1s);
+    cluster_.client->kill(false);
+    faults_.keep_client_from(others);
+    for (int host : first) {
+      for (int other : others) cluster_.network.cut(host, other, Network::Cut::rejects);
+    }
+    const int pauses = cluster_.events[EventKind::paused];
+    run_the_command();
+    await([&] { return cluster_.events[EventKind::paused] > pauses; }, "a pause");
+    expect_unconfirmed_stop(rolls_back ? "old" : "erased");
+  }
+
+  /// The client is dead or only cut off. The last note may be a replaced coordinator's.
+  void play_unheard_saves() {
+    cluster_.workshop.iteration_time = 1s;
+    await_a_save();
+    faults_.back_up();
+    const auto coordinates = [](auto& host) { return host.node->machine.coordinates(); };
+    Node& first = *std::ranges::find_if(cluster_.hosts, coordinates)->node;
+    const bool is_replaced = clock_.one_in(3);
+    if (is_replaced) first.freeze();
+    clock_.one_in(2) ? cluster_.client->kill(false) : faults_.keep_client_from(all_hosts());
+    const std::int64_t heard = cluster_.referee.latest_saved();
+    await([&] { return cluster_.referee.latest_saved() > heard; }, "a save");
+    for (int host : all_hosts()) {  // So nothing more is saved, at once or in a moment.
+      for (int other : all_hosts()) {
+        if (host != other) cluster_.network.cut(host, other, Network::Cut::rejects);
+      }
+    }
+    run_for(6s);  // A client that is cut off is missed by then.
+    first.thaw();
+    run_for(8s);
+    cluster_.referee.expect_saves_noted();
+    for (int host : all_hosts()) faults_.replace_disk(host, /*rolls_back=*/true);
+    play_calm();
   }
 
   void play_giving_up() {
@@ -443,10 +521,11 @@ std::optional<std::string> run_schedule(std::uint64_t seed, Totals& totals, std:
   const Kind kind = seed % 8 < 2 ? Kind::lasting : seed % 8 < 7 ? Kind::stormy : Kind::reckless;
   const auto violation = Schedule(seed, kind, trace).run(totals);
   const std::map<std::uint64_t, Kind> seconds{
-      {3, Kind::divided}, {13, Kind::muted},   {5, Kind::slow},     {15, Kind::shaken},
-      {7, Kind::late},    {17, Kind::moved},   {9, Kind::racks},    {19, Kind::dusk},
-      {11, Kind::torn},   {1, Kind::orphaned}, {2, Kind::crammed},  {4, Kind::unheard},
-      {6, Kind::haunted}, {8, Kind::edited},   {10, Kind::forsaken}};
+      {3, Kind::divided},  {13, Kind::muted},   {5, Kind::slow},      {15, Kind::shaken},
+      {7, Kind::late},     {17, Kind::moved},   {9, Kind::racks},     {19, Kind::dusk},
+      {11, Kind::torn},    {1, Kind::orphaned}, {2, Kind::crammed},   {4, Kind::unheard},
+      {6, Kind::haunted},  {8, Kind::edited},   {10, Kind::forsaken}, {12, Kind::rewound},
+      {14, Kind::deserted}};
   if (violation || !seconds.contains(seed % 20)) return violation;
   return Schedule(seed, seconds.at(seed % 20), trace).run(totals);
 }

@@ -24,6 +24,9 @@
 //   edited     the input changes early on; the job must finish or be refused, and never mix the two
 //   forsaken   all machines go on out of reach, and new ones come; those may not confirm a stop,
 //              and once they have taken over, the old ones may not touch the output
+//   rewound    the job saves unheard, and all disks are put back; the shared directory must tell
+//   deserted   the job moves to new machines, and the first come back erased or old; those may not
+//              confirm a stop
 //
 // In each, a `Referee` checks the promises at every step.
 #pragma once

@@ -56,12 +56,12 @@ TEST_F(Memory, TheyDoIfItWasStoppedWithNothingSaved) {
   EXPECT_EQ(cluster.events[Kind::paused], 0);
 }
 
-TEST_F(Memory, TheJobsOwnMachinesConfirmAStopAlthoughTheirDisksAreErased) {
+TEST_F(Memory, TheJobsOwnMachinesConfirmNoStopIfTheirDisksAreErased) {
   ASSERT_TRUE(await(Kind::saved));
   replace_machines();
   ASSERT_TRUE(await(Kind::paused));
   stop();
-  EXPECT_THAT(cluster.outcome->message, HasSubstr("was stopped"));
+  EXPECT_THAT(cluster.outcome->message, testing::StartsWith(protocol::kForgetfulStop));
 }
 
 TEST_F(Memory, AnOldDirectoryAnnouncesNoSaveUntilItHasCaughtUp) {

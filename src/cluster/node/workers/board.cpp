@@ -169,22 +169,22 @@ std::optional<std::string> Board::address_of(int rank) const {
   return address;
 }
 
-void Board::post_reception(const std::vector<std::string>& addresses) {
-  const std::string text = encoding::encode(addresses);
+void Board::post_reception(const protocol::Recipient& recipient) {
+  const std::string text = encoding::encode(recipient);
   const std::uint64_t length = text.size();
   file_.write_at(addresses_end_, std::as_bytes(std::span(&length, 1)));
   file_.write_at(addresses_end_ + sizeof length, std::as_bytes(std::span(text)));
   notices().reception = std::exchange(addresses_end_, addresses_end_ + sizeof length + length);
 }
 
-std::vector<std::string> Board::reception() const {
+protocol::Recipient Board::reception() const {
   const std::uint64_t offset = notices().reception;
   if (offset == 0) return {};
   std::uint64_t length = 0;
   file_.read_at(offset, std::as_writable_bytes(std::span(&length, 1)));
   std::string text(length, '\0');
   file_.read_at(offset + sizeof length, std::as_writable_bytes(std::span(text)));
-  return encoding::decode<std::vector<std::string>>(text).value();
+  return encoding::decode<protocol::Recipient>(text).value();
 }
 
 std::uint32_t Board::posts() const { return notices().posts; }

@@ -10,6 +10,7 @@
 #include "cluster/checkpoint/manifest.h"
 #include "cluster/checkpoint/shared_mapping.h"
 #include "cluster/protocol/pacing.h"
+#include "cluster/protocol/roster.h"
 
 namespace tessel::node {
 
@@ -72,9 +73,9 @@ class Board {
   /// Nothing until it has been posted.
   std::optional<std::string> address_of(int rank) const;
 
-  /// The addresses at which the submitter takes outputs now. Empty if the node has not heard.
-  void post_reception(const std::vector<std::string>& addresses);
-  std::vector<std::string> reception() const;
+  /// Where the submitter takes outputs now. Empty if the node has not heard.
+  void post_reception(const protocol::Recipient& recipient);
+  protocol::Recipient reception() const;
 
   /// To wait for a post: read `posts`, test, and then `wait` with what was read.
   std::uint32_t posts() const;
