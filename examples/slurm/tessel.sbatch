@@ -18,6 +18,12 @@
 job=${TESSEL_JOB:-$PWD/tessel-$SLURM_JOB_ID}
 tessel=${TESSEL:-tessel}
 
+# Consent was for the job as it was submitted, not for whatever a later allocation finds.
+arguments=()
+for word; do
+  [[ $word == --accept-older && ${SLURM_RESTART_COUNT:-0} != 0 ]] || arguments+=("$word")
+done
+
 last_saved() {
   local saved
   saved=$("$tessel" status "$job" --json 2>/dev/null | grep -o '"saved":[0-9]*' | head -n 1)
@@ -35,7 +41,7 @@ warn() {
 trap warn USR1
 
 saved_before=$(last_saved)
-"$tessel" run "$@" --job "$job" --archive "$job/archive" &
+"$tessel" run "${arguments[@]}" --job "$job" --archive "$job/archive" &
 client=$!
 [[ -z ${warned:-} ]] || warn
 

@@ -7,8 +7,8 @@ rest are put back to 87. Every disk and process within reach is the same in both
 
 **Fix.** None is possible while a job goes on without its submitter. What could tell the histories apart is used: a machine that has run throughout, a machine with a later record, the archive, the client's memory,
 [the job's directory if the machines share it](shared_directory_misses_unheard_saves.md) (but for the last moment's saves),
-and [what `status` has shown](save_shown_by_status_is_forgotten.md). So no save that anybody was told of is lost. To wait for every machine after each restart would not help when all are put back, and would pause jobs that have lost one for good.
+and [what `status` has shown](save_shown_by_status_is_forgotten.md), both also by [a keeper that has run throughout](living_keeper_ignores_noted_saves.md). So no save that anybody was told of is lost. To wait for every machine after each restart would not help when all are put back, and would pause jobs that have lost one for good.
 
 **Cost.** Iterations are repeated.
 
-**Test.** `test_nor_is_one_that_nobody_was_told_of` in `tests/faults/test_memory.py`, expected to fail. It is the only excuse that the simulator's referee has besides consent.
+**Test.** `test_nor_is_one_that_nobody_was_told_of` in `tests/faults/test_memory.py`, expected to fail. It is the only excuse that the simulator's referee has besides consent, and does not cover what the directory has had time to note.

@@ -1,18 +1,20 @@
 """When the shipped sbatch script asks for another allocation. Here `scontrol` only notes that."""
 
 import os
+import shutil
 import signal
 
+import pytest
 from held import SIMULATED, printed
 
 from support import ROOT, TESSEL, wait_until
 
 
-def allocate(held, *options):
+def allocate(held, *options, requeues=0):
     (held.directory / "bin").mkdir(exist_ok=True)
     held.tessel.write('#!/bin/sh\necho "$@" >> requeued\n', "bin/scontrol").chmod(0o755)
     slurm = {"SLURM_JOB_ID": "7", "SLURM_JOB_NUM_NODES": "1", "TESSEL": str(TESSEL), "TESSEL_JOB": str(held.job),
-             "PATH": f"{held.directory}/bin:{os.environ['PATH']}"}
+             "PATH": f"{held.directory}/bin:{os.environ['PATH']}", "SLURM_RESTART_COUNT": str(requeues)}
     return held.tessel.start_other("bash", ROOT / "examples/slurm/tessel.sbatch", *held.arguments(*options), env=slurm)
 
 
@@ -45,3 +47,14 @@ def test_a_second_warning_does_not_cut_the_save_short(held):
     held.allow(200)
     script.wait(75)
     assert is_requeued(held)
+
+
+@pytest.mark.parametrize("requeues", [0, 1])
+def test_consent_is_not_repeated_in_later_allocations(held, requeues):
+    allocate(held, *SIMULATED)
+    held.run_to(120)
+    held.kill_everything()
+    shutil.rmtree(held.job / "scratch")
+    allocate(held, "--accept-older", *SIMULATED, requeues=requeues)
+    wait_until(lambda: held.events("paused") or held.events("resumed"), "the job to pause or go on")
+    assert bool(held.events("resumed")) == (requeues == 0)

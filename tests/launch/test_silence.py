@@ -111,6 +111,20 @@ def test_a_stop_outlasts_the_keeper(held, tessel):
     assert held.submit(*SIMULATED).wait().stdout == printed()
 
 
+def test_so_does_one_that_was_given_to_a_node(held):
+    run = held.submit(*SIMULATED)
+    held.run_to(120)
+    keepers = held.keepers()
+    send(keepers, signal.SIGSTOP)
+    send([held.tessel.status("job")["machines"][0]["pid"]], signal.SIGUSR1)
+    wait_until((held.job / "dismissal").exists, "the machines to stop")
+    starts = len(held.events("started"))
+    send(keepers, signal.SIGKILL)
+    wait_until(lambda: run.process.poll() is not None or len(held.events("started")) > starts, "the next keeper")
+    held.allow()
+    assert "stopped" in run.wait(75).stderr
+
+
 def test_a_stop_that_nobody_has_confirmed_says_so_although_the_keeper_dies(held, tessel):
     run = held.submit_and_join()
     held.run_to(120)

@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 from daemons import start_sshd
-from held import printed
+from held import JOINING, printed
 
 from support import events_in, wait_until
 
@@ -72,3 +72,18 @@ def test_the_same_command_restarts_a_host_whose_connection_outlived_it(held, tes
     wait_until(lambda: held.events("paused"), "the pause")
     held.allow()
     assert held.submit(*options).wait(timeout=120).stdout == printed()
+
+
+def test_nodes_leave_in_good_order_although_their_connections_have_closed(held, tessel):
+    """As when the submitter has rebooted, and nobody reads what they write."""
+    run = held.submit(*JOINING)
+    wait_until(lambda: "waiting for" in run.stderr, "the invitation")
+    words = ["--join", "job", "--scratch", "scratch/%n", "--simulated", "--allow-memory-scratch", "--interface", "lo"]
+    unread = ["sh", "-c", 'exec "$@" 2>/dev/full', "-"]
+    nodes = [tessel.start("node", "--name", name, *words, prefix=unread) for name in "ab"]
+    held.run_to(120)
+    held.kill_submitter(run)
+    assert "stopped" in tessel("stop", "job").stderr
+    for node in nodes:
+        node.wait(75)
+    assert not list(held.job.glob("addresses/[ab].*"))

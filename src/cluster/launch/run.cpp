@@ -187,6 +187,7 @@ class Visit {
       return run_locally(request_, std::move(door_));
     }
     if (!viewer_) viewer_.emplace(request_);
+    viewer_->look_for_dismissal();
     FileDescriptor keeper;
     if (lock_)
       keeper = start_keeper(request_, was_resumed_ ? earlier : std::nullopt, std::move(lock_));

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <sstream>
 
+#include "cluster/launch/desk.h"
 #include "cluster/net/frames.h"
 
 namespace tessel::launch {
@@ -39,6 +40,7 @@ Viewer::Viewer(const Request& request)
       lock_(ledger_.lock_as_viewer()),
       display_(request),
       last_stop_(ledger_.last_stop()) {
+  if (request.saves()) directory_.emplace(request.job_folder);
   std::signal(SIGINT, [](int) { ++interrupts; });
   std::signal(SIGUSR1, [](int) { ++warnings; });
 }
@@ -46,6 +48,11 @@ Viewer::Viewer(const Request& request)
 // The job has ended or been left, and the command is about to say which.
 Viewer::~Viewer() {
   for (const int number : {SIGINT, SIGUSR1}) std::signal(number, SIG_IGN);
+}
+
+void Viewer::look_for_dismissal() {
+  const auto outcome = directory_ ? directory_->new_dismissal() : std::nullopt;
+  is_dismissed_ |= outcome && outcome->stopped && !recall_memory(*directory_).is_past(*outcome);
 }
 
 void Viewer::open() {
@@ -154,9 +161,9 @@ void Viewer::read_events(bool catching_up) {
   if (pause && !outcome_) show(*pause);
 }
 
-/// The keeper that this command has put in a dead one's place must not undo a `tessel stop`.
+/// The keeper that this command has put in a dead one's place must not undo a stop.
 void Viewer::pass_on_stop() {
-  if (ledger_.last_stop() == last_stop_ || !is_same_job()) return;
+  if ((ledger_.last_stop() == last_stop_ && !is_dismissed_) || !is_same_job()) return;
   ledger_.give(KeeperOrder::stop);
   may_owe_a_stop_ = false;
 }

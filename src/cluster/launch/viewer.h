@@ -3,6 +3,7 @@
 #include "cluster/launch/appended_file.h"
 #include "cluster/launch/display.h"
 #include "cluster/launch/ledger.h"
+#include "cluster/node/job_directory.h"
 
 namespace tessel::launch {
 
@@ -13,6 +14,8 @@ class Viewer {
   explicit Viewer(const Request& request);
   ~Viewer();
 
+  /// Before another keeper starts: has the job been stopped through a node, unknown to the last?
+  void look_for_dismissal();
   /// Opens the files of the present keeper, and stays with them whatever becomes of their names.
   /// Call it while holding the directory's door.
   void open();
@@ -37,7 +40,9 @@ class Viewer {
   Ledger ledger_;
   FileDescriptor lock_;
   Display display_;
-  std::string last_stop_;        // When the command began.
+  std::string last_stop_;                        // When the command began.
+  std::optional<node::JobDirectory> directory_;  // Likewise, if the job has machines.
+  bool is_dismissed_ = false;
   bool may_owe_a_stop_ = false;  // A keeper has died, perhaps with such an order.
   AppendedFile events_{""};      // Unless the keeper writes to the same file.
   RunState first_;               // As it was when the files were opened.

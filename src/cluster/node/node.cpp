@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstdio>
 #include <map>
 #include <random>
 #include <thread>
@@ -245,7 +246,8 @@ class Node {
     if (!outcome) return;
     if (coordinator && coordinator->ended() && outcome->is_final())
       directory_.leave_dismissal(*outcome);
-    if (!outcome->message.empty()) fmt::print(stderr, "{}\n", outcome->message);
+    // This may fail: the submitter's disk may be full, or its `ssh` long gone.
+    if (!outcome->message.empty()) std::fputs((outcome->message + "\n").c_str(), stderr);
     leave(outcome->status);
   }
 

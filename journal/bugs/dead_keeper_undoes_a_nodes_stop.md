@@ -1,0 +1,11 @@
+# A stop that was given to a node was still undone if the keeper died
+
+**Showed.** SIGUSR1 to a node stopped the machines, and the keeper was killed before it had heard. The attached command started another, and the job ran to its end.
+
+**Cause.** [Only `tessel stop`](dead_keeper_undoes_a_stop.md) left word for that command.
+
+**Fix.** Before it starts another keeper, the command also looks for a new `dismissal` that tells of a stop and is not past. Machines that do not share the directory can leave none, so nothing there knows of such a stop.
+
+**Cost.** None.
+
+**Test.** `test_so_does_one_that_was_given_to_a_node` in `tests/launch/test_silence.py`.
