@@ -769,6 +769,21 @@ def test_they_follow_one_that_does_not_share_the_directory_as_the_last_did(machi
     assert np.load(own / "u.npy")[0] == 400
 
 
+def test_without_checkpoints_it_says_which_of_them_stayed_with_the_last(machines):
+    machines.own_folder("c")
+    machines.write('var u: [0..100] f64\niterate k in 0..90 { u += 1 + held(k); if k == 5 { write u to "early.npy" } }\noutput u')
+    machines.pace.hold(60)
+    machines.submit("--checkpoint", "off")
+    machines.join("ab")
+    machines.pace.wait_for(60)
+    machines.kill_submitter()
+    elsewhere = ["unshare", "-rmu", "sh", "-c", 'hostname other && mount --bind view-c view && exec "$@"', "sh"]
+    machines.submit("--checkpoint", "off", prefix=elsewhere)
+    wait_until(lambda: json.loads((machines.directory / "job/state.json").read_text())["state"] == "running", "the new keeper")
+    machines.pace.release(60)
+    assert "early.npy is not here" in machines.finish(75).stderr
+
+
 DIES_AT_THE_KEYS = """
 #include <signal.h>
 #include <stdio.h>

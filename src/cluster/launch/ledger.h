@@ -53,6 +53,7 @@ struct RunState {
   std::string events;            // The other file that the keeper writes them to.
   std::string life;              // New whenever the directory is given to another job.
   std::string host, boot;
+  bool has_moved = false;  // An earlier keeper of this job was on another host.
   int pid = 0;
   std::vector<int> workers;  // Their process ids, in a local run.
 };
