@@ -1,6 +1,6 @@
 # A function with `let` of a region could not be called for each element
 
-**Showed.** `let Inner = shrink(Line, 1)` in a function of `let`s was refused with `not-a-value` if the arguments differed by element. With `region` for `let` it ran.
+**Showed.** `let Inner = shrink(Line, 1)` in a function of `let`s was refused with `not-a-value` if the arguments differed by element. With `region` for `let` it ran. Likewise a `reshape` under `if ... then` was refused with `conditional-call`.
 
 **Cause.** Writing the function out in place took each `let` for a value, and its failure was reported.
 

@@ -193,6 +193,17 @@ def test_each_damping_value_gives_its_own_least_squares_model(tessel, way, steps
         assert misfit == pytest.approx(np.linalg.norm(t - A @ model))
 
 
+@pytest.mark.parametrize("rays", [6, 40])
+def test_tomography_without_damping_stays_out_of_the_null_space(tessel, rays):
+    random = np.random.default_rng(0)
+    A, t = random.random((rays, 5)) @ random.random((5, 27)), random.normal(size=rays)
+    np.save(tessel.directory / "A", A)
+    np.save(tessel.directory / "t", t)
+    sizes = dict(nx=3, ny=3, nz=3, histogram_low=-1, histogram_high=1, outer=3)
+    _, out = run(tessel, "tomography", "-n 2", damping=0, smoothing=0, scale=1e9, **sizes)
+    np.testing.assert_allclose(out["model"].ravel(), np.linalg.lstsq(A, t, rcond=1e-10)[0], atol=1e-8)
+
+
 @WAYS
 def test_shots_side_by_side_are_the_shots_one_at_a_time(tessel, way):
     shots, nx, nz, steps, sponge = 3, 18, 12, 70, 4

@@ -126,6 +126,8 @@ struct Domain {
   std::vector<std::pair<VariableId, VariableId>> namesakes;
   /// The position of the domain that has those outer indices, with the reduction's in their places.
   std::vector<VariableId> outer_position;
+  /// What the present statement, or the reduction, has read by position.
+  std::vector<BareRead> in_position;
   bool is_reduction = false;
   bool names_indices = false;
   bool has_adopted = false;  // No region was written, so all arrays read whole must agree.

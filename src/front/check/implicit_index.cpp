@@ -107,6 +107,17 @@ void require_in_order(const Context& context, const Dimensions& array, const Dim
             .help("name the indices and give it subscripts, as in `[i in X, j in Y] a = b[j, i]`");
 }
 
+/// The indices may have no names, as in `[1..n, 1..n] a = b`. So arrays are also held to each
+/// other.
+void require_in_order(Context& context, const BareRead& read) {
+  require_in_order(context, read.dimensions, run_over_by(context, read.indices), read.span);
+  for (const Domain& domain : context.domains)
+    for (const BareRead& earlier : domain.in_position)
+      if (earlier.indices == read.indices)
+        require_in_order(context, read.dimensions, earlier.dimensions, read.span);
+  if (read.indices.size() > 1) context.domains.back().in_position.push_back(read);
+}
+
 /// How well the best outer index suits dimension `d` of a read, of those with its name or position.
 std::optional<Fit> fit_outside(const Context& context, const Domain& reduction, Domains outer,
                                const BareRead& read, std::size_t d) {
@@ -377,8 +388,7 @@ std::vector<Expr> implicit_subscripts(Context& context, const ArrayView& array, 
                   quote(context, span), counted(region.rank(), "dimension"),
                   std::max(domains[0]->position.size(), domains[0]->indices.size()))
         .help("name the indices and give it subscripts, as in `[(i, j) in Grid] a = profile[j]`");
-  if (reading.by_position)
-    require_in_order(context, dimensions, run_over_by(context, reading.indices), span);
+  if (reading.by_position) require_in_order(context, {span, dimensions, reading.indices});
   note_read(context, {span, dimensions, reading.indices});
   return read_variables(context, reading.indices);
 }

@@ -105,7 +105,7 @@ std::optional<Expr> inline_call(Context& context, const syntax::Function& functi
   } catch (const Mistake& mistake) {
     // These come from writing it out, so the function can still be called for each element.
     for (const char* code : {"region-uses-index", "out-of-range", "bad-step", "too-complex",
-                             "not-a-value", "array-as-value"})
+                             "not-a-value", "array-as-value", "conditional-call"})
       if (mistake.diagnostic.code == code) return std::nullopt;
     throw;
   }

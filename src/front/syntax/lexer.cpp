@@ -31,18 +31,23 @@ bool ends_operand(const Token& token) {
 }
 
 /// Whether the tokens of a comment could follow Python's `//`: operands and operators in turn,
-/// with no word that is neither called nor among the `names` that could be meant.
+/// with no word that is neither called, subscripted, given a value later on, nor among the `names`
+/// that could be meant.
 bool reads_as_divisor(std::span<const Token> tokens, const Words& names) {
   bool after_operand = false;
   for (std::size_t i = 0; tokens[i].kind != Kind::end; ++i) {
     const Token& token = tokens[i];
     const bool is_operator = token.kind == Kind::symbol || token.kind == Kind::keyword;
-    const bool is_called = tokens[i + 1].text == "(" && tokens[i + 1].span.begin == token.span.end;
-    if (is_operator ? i == 0 && token.text != "(" : after_operand || !ends_operand(token))
-      return false;
-    if (token.kind == Kind::name && !is_called && !names.contains(token.text)) return false;
-    if (token.text == "{") return after_operand;
-    after_operand = ends_operand(token);
+    const Token& next = tokens[i + 1];
+    const bool touches = next.span.begin == token.span.end;
+    const bool is_used =
+        (touches && (next.text == "(" || next.text == "[")) || (i > 0 && next.text == "=");
+    const bool is_operand = ends_operand(token) || (i > 0 && token.kind == Kind::string);
+    const bool may_begin = token.text == "(" || (token.text == "-" && touches);
+    if (token.text == "{" || token.text == "#") return after_operand;
+    if (is_operator ? i == 0 && !may_begin : after_operand || !is_operand) return false;
+    if (token.kind == Kind::name && !is_used && !names.contains(token.text)) return false;
+    after_operand = is_operand;
   }
   return after_operand;
 }
