@@ -12,6 +12,6 @@ Not taken: external storage is found from the reader's working directory or by a
 chunks in the file itself. Giving the user's own dataset that type kept netCDF4 from opening the file.
 
 **Cost.** A change of format: the file lists one more dataset. The library's message does not name the piece. An output that holds booleans is written whole, since no conversion of an enumeration
-fails. A virtual dataset that is copied out of its file without the second one reads as NaN or -1, now also in the same folder.
+fails. A dataset that was copied out of its file [then needed another way to its pieces](dataset_copied_out_of_its_pieces_file_is_nan.md).
 
 **Test.** `test_h5py_gives_the_values_or_an_error` and the four after it in `tests/files/test_pieces.py`.

@@ -120,7 +120,7 @@ def test_h5py_reads_any_number_of_tiles_within_the_usual_limit_on_open_files(tes
         for name in "cube", "vectors", "picks":
             with h5py.File(tmp_path / f"out3/{name}.h5") as file:
                 np.testing.assert_array_equal(file[name][:], np.load(tmp_path / f"whole/{name}.npy"))
-            assert len(os.listdir(tmp_path / f"out3/{name}.h5.pieces/{name}")) <= 256
+            assert len(os.listdir(tmp_path / f"out3/{name}.h5.pieces/{name}")) <= 256 + 1  # And the index.
     finally:
         resource.setrlimit(resource.RLIMIT_NOFILE, limits)
     reader = ["run", tessel.write("input cube: [0..?, 0..?, 0..?] f32\nprint sum(f64(cube))", "reader.tsl"), "-n", 2, "--input"]
@@ -141,7 +141,7 @@ def test_only_pieces_that_nothing_names_are_removed(tessel, tmp_path):
     for path, name, value in ("model.h5", "first", 1), ("model.h5.bak", "model", 2), ("model.h5", "model", 4):
         with h5py.File(tmp_path / path) as file:
             assert (file[name][:] == value).all()
-    assert len(os.listdir(folder)) == 3 * 2 + 1
+    assert len(os.listdir(folder)) == 3 * (2 + 1) + 1
 
 
 def test_pieces_are_as_private_as_their_output(tessel, tmp_path):
@@ -169,7 +169,7 @@ def test_h5py_gives_the_values_or_an_error(tessel, tmp_path, trouble):
     tessel("run", tessel.write("var a, b, c, d: [0..512, 0..400] f64 = 1\noutput a, b, c, d"), "-n", 2, "--tiles", 256, "--pieces")
     limits = resource.getrlimit(resource.RLIMIT_NOFILE)
     if trouble == "a piece is lost":
-        next((tmp_path / "a.h5.pieces/a").iterdir()).unlink()
+        next((tmp_path / "a.h5.pieces/a").glob("[0-9]*")).unlink()
     else:
         resource.setrlimit(resource.RLIMIT_NOFILE, (min(1024, limits[0]), limits[1]))
     with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
@@ -204,7 +204,7 @@ def test_netcdf_reads_the_pieces_or_fails(tessel, tmp_path):
     tessel("run", tessel.write(MODEL), "--tiles", 4, "--pieces")
     with netCDF4.Dataset(tmp_path / "model.h5") as file:
         assert (file["model"][:] == 1).all()
-    next((tmp_path / "model.h5.pieces/model").iterdir()).unlink()
+    next((tmp_path / "model.h5.pieces/model").glob("[0-9]*")).unlink()
     with netCDF4.Dataset(tmp_path / "model.h5") as file, pytest.raises(RuntimeError):
         file["model"][:]
 
@@ -273,10 +273,66 @@ def test_a_machine_that_wakes_after_the_end_leaves_no_draft_among_the_pieces(mac
     assert not list(machines.data.rglob(".*.partial-*"))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/dataset_copied_out_of_its_pieces_file_is_nan.md")
-def test_a_dataset_that_is_copied_into_a_file_beside_gives_its_values_or_an_error(tessel, tmp_path):
-    tessel("run", tessel.write("var t: [0..200000] f64 = 7\noutput t"), "-n", 2, "--pieces")
-    with h5py.File(tmp_path / "t.h5") as file, h5py.File(tmp_path / "all.h5", "w") as other:
-        file.copy("t", other)
-    with h5py.File(tmp_path / "all.h5") as other, contextlib.suppress(OSError):
-        assert (other["t"][()] == 7).all()
+def copy_out(source, name, target):
+    with h5py.File(source) as file, h5py.File(target, "a") as other:
+        file.copy(name, other)
+
+
+@pytest.mark.parametrize("kind", ["f64", "i32"])
+def test_a_dataset_that_is_copied_into_a_file_beside_gives_its_values_or_an_error(tessel, tmp_path, kind):
+    source = f"var t: [0..1000, 0..300] {kind}\n[(i, j) in region_of(t)] t = {kind}(300 * i + j)\nwrite t to \"100%.h5\""
+    tessel("run", tessel.write(source), "-n", 2, "--tiles", 4, "--pieces", "--output", "out")
+    copy_out(tmp_path / "out/100%.h5", "t", tmp_path / "out/all.h5")
+    (tmp_path / "out/100%.h5").unlink()
+    folder = (tmp_path / "out").rename(tmp_path / "moved")
+    expected = np.arange(300000).reshape(1000, 300)
+    reader = ["run", tessel.write(f"input t: [0..?, 0..?] {kind}\nprint sum(int(t))", "reader.tsl"), "-n", 2, "--bind", "t=moved/all.h5"]
+    for library_file in h5py.File, netCDF4.Dataset:
+        with library_file(folder / "all.h5") as file:
+            np.testing.assert_array_equal(np.asarray(file["t"][:]), expected)
+    assert tessel(*reader).stdout == f"{expected.sum()}\n"
+
+    next((folder / "100%.h5.pieces/t").glob("2-*")).unlink()
+    for library_file in h5py.File, netCDF4.Dataset:
+        with library_file(folder / "all.h5") as file, pytest.raises((OSError, RuntimeError)):
+            file["t"][:]
+    assert "a part of this virtual dataset" in tessel(*reader, status=1).stderr
+    shutil.rmtree(folder / "100%.h5.pieces")
+    assert "a part of this virtual dataset" in tessel(*reader, status=1).stderr
+
+
+def test_the_pieces_of_such_a_copy_stay_as_long_as_it_does(tessel, tmp_path):
+    command = ["run", tessel.write(MODEL), "-n", 2, "--tiles", 2, "--pieces", "--set"]
+    tessel(*command, "value=1")
+    copy_out(tmp_path / "model.h5", "model", tmp_path / "all.h5")
+    tessel(*command, "value=2")
+    with h5py.File(tmp_path / "all.h5") as file:
+        assert (file["model"][:] == 1).all()
+    (tmp_path / "all.h5").unlink()
+    tessel(*command, "value=3")
+    assert len(os.listdir(tmp_path / "model.h5.pieces/model")) == 2 + 1
+
+
+def test_a_copy_fails_with_the_pieces_of_any_one_machine(job):  # noqa: F811
+    machines = Apart(job)
+    machines.copy()
+    job.expect(STEPS)
+    machines.start(-1, "--pieces")
+    job.run.wait()
+    copy_out(job.data / "m.h5", "m", job.data / "all.h5")
+    folders = list(job.directory.glob("[abc]/m.h5.pieces"))
+    assert len(folders) > 1
+    for folder in folders:
+        shutil.copytree(folder, job.data / "m.h5.pieces")
+        with h5py.File(job.data / "all.h5") as file, pytest.raises(OSError):
+            file["m"][:]
+        shutil.rmtree(job.data / "m.h5.pieces")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/copy_without_its_folder_of_pieces_is_nan.md")
+def test_a_dataset_that_is_copied_away_from_its_pieces_gives_its_values_or_an_error(tessel, tmp_path):
+    tessel("run", tessel.write(MODEL), "-n", 2, "--pieces", "--output", "out")
+    with contextlib.suppress(OSError):
+        copy_out(tmp_path / "out/model.h5", "model", tmp_path / "all.h5")
+        with h5py.File(tmp_path / "all.h5") as other:
+            assert (other["model"][()] == 1).all()

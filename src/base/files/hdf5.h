@@ -43,6 +43,11 @@ void finish_hdf5(const std::string& draft, const Location& output, const Declare
 /// The one dataset of a Piece's file.
 constexpr char kPieceDataset[] = "data";
 
+/// The path, like theirs, of one more file that a dataset of these pieces names: a dataset
+/// `kPieceDataset` of the same pieces, in their folder (hdf5_pieces.h). Empty for that one itself.
+std::string index_of(const std::vector<Piece>& pieces);
+constexpr char kIndexPrefix[] = "index-";
+
 std::string dataset_to_write(const Location& output, const Declared& array);
 
 }  // namespace tessel::files

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <limits>
 #include <set>
 
@@ -17,6 +18,17 @@ namespace {
 
 constexpr char kPrefix[] = "~pieces-";  // It is listed after the user's names.
 
+std::string pattern_for(const std::string& path) {
+  std::string pattern;
+  for (const char letter : path) pattern.append(letter == '%' ? 2 : 1, letter);
+  return pattern;
+}
+
+/// Pieces are named by their types and contents, so this stands for the values.
+std::uint64_t hash_of(const std::vector<Piece>& pieces) {
+  return hash_text(encoding::encode(pieces));
+}
+
 void map_piece(const Piece& piece, const Shape& shape, hid_t creation) {
   // Small arrays' dimensions are whole.
   Box here{Shape(shape.size()), shape};
@@ -29,10 +41,9 @@ void map_piece(const Piece& piece, const Shape& shape, hid_t creation) {
   const Hdf5Id whole = make_space(shape), part = make_space(stored);
   select(whole, here);
   select(part, there);
-  std::string pattern;
-  for (const char letter : piece.path) pattern.append(letter == '%' ? 2 : 1, letter);
-  hdf5_check(hdf5().H5Pset_virtual(creation, whole, pattern.c_str(), kPieceDataset, part),
-             "to name a piece");
+  hdf5_check(
+      hdf5().H5Pset_virtual(creation, whole, pattern_for(piece.path).c_str(), kPieceDataset, part),
+      "to name a piece");
 }
 
 void create_second(hid_t file, const std::string& name, const PlaceDataset& request, hid_t type) {
@@ -58,14 +69,20 @@ Hdf5Id unconvertible_number() {
 
 void map_pieces(hid_t file, const PlaceDataset& request, hid_t spoilt_type, hid_t creation) {
   const auto& h5 = hdf5();
-  // Pieces are named by their types and contents.
-  const std::string name =
-      fmt::format("{}{:016x}", kPrefix, hash_text(encoding::encode(request.pieces)));
+  const std::string name = fmt::format("{}{:016x}", kPrefix, hash_of(request.pieces));
   if (h5.H5Lexists(file, name.c_str(), H5P_DEFAULT) <= 0)
     create_second(file, name, request, spoilt_type);
   const Hdf5Id whole = make_space(request.shape);
   select(whole, {Shape(request.shape.size()), request.shape});
   hdf5_check(h5.H5Pset_virtual(creation, whole, ".", name.c_str(), whole), "to name the pieces");
+  if (const std::string index = pattern_for(index_of(request.pieces)); !index.empty())
+    hdf5_check(h5.H5Pset_virtual(creation, whole, index.c_str(), kPieceDataset, whole),
+               "to name the pieces");
+}
+
+std::string index_of(const std::vector<Piece>& pieces) {
+  const std::filesystem::path folder = std::filesystem::path(pieces.at(0).path).parent_path();
+  return folder.empty() ? "" : folder / fmt::format("{}{:016x}.h5", kIndexPrefix, hash_of(pieces));
 }
 
 void remove_unshown_pieces(hid_t file) {

@@ -5,6 +5,15 @@
 // that the user sees shows the whole of a second one, `~pieces-HASH`, which names the pieces, and
 // whose fill value the library cannot convert to any type. Values that are there never pass through
 // that type: they go straight from a piece to the reader.
+//
+// A dataset that is copied into another file leaves the second one behind. So it also shows the
+// whole of an index (`index_of`), a file among the pieces that is built in the same way:
+//
+//   model.h5:model -> model.h5:~pieces-HASH -----------------------------> the pieces
+//                  -> index-HASH.h5:data -> index-HASH.h5:~pieces-HASH --> the pieces
+//
+// The library reads each mapping whose source it can open. Both give the same values or an error,
+// so their order, which HDF5 does not define, cannot matter. It does read the values twice.
 #pragma once
 
 #include "base/files/hdf5_library.h"

@@ -253,7 +253,7 @@ class Placing {
       name_types(file_, request_.item, name >= "0u" ? "0type" : "+type");
     }
     if (!request_.pieces.empty()) {
-      // Only a copy that has been taken out of its file gives this: NaN, or -1.
+      // Only a copy that has left both its file and the index behind gives this: NaN, or -1.
       const Bytes all_ones(h5.H5Tget_size(type_), std::byte{0xff});
       h5.H5Pset_fill_value(creation_, type_, all_ones.data());
       map_pieces(file_, request_, packed_type(request_.item, unconvertible_number()), creation_);

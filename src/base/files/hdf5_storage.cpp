@@ -5,9 +5,12 @@
 #include <algorithm>
 #include <array>
 #include <climits>
+#include <filesystem>
 
 #include "base/files/elements.h"
+#include "base/files/hdf5.h"
 #include "base/files/hdf5_gate.h"
+#include "base/files/hdf5_pieces.h"
 #include "base/files/sandbox.h"
 
 namespace tessel::files {
@@ -116,6 +119,10 @@ StoredDataset::StoredDataset(Hdf5Id dataset, int depth)
   if (depth > kDeepest)
     throw Malformed("expected values, but found virtual datasets that lead round in a circle");
   for (std::size_t i = 0, count = count_mappings(creation_); i < count; ++i) add_mappings(i);
+  // A copy of a dataset in pieces has lost the first of its two ways to them (hdf5_pieces.h).
+  if (mappings_.size() == 2 && mappings_[0].file == "." && names_pieces(mappings_[0].dataset) &&
+      std::filesystem::path(mappings_[1].file).filename().string().starts_with(kIndexPrefix))
+    mappings_[0].is_tested = !open_source(mappings_[0]);
   const Hdf5Id space(hdf5().H5Dget_space(dataset_));
   if (hdf5().H5Sget_simple_extent_type(space) == H5S_NULL)
     throw Malformed("expected an array, but found a dataset with no shape");

@@ -241,12 +241,49 @@ void write_pieces(collectives::Team& team, const std::vector<Piece>& pieces, con
   }
 }
 
-/// The other pieces and drafts of pieces in the folder. Whatever else is there is the user's.
-OldPieces others_in(const Place& place, const std::vector<Piece>& pieces) {
-  static const std::regex kName(R"(\d+-[0-9a-f]{16}\.h5|\.\d+-[0-9a-f]{16}\.h5\.partial-.*)");
+/// Where each tile is, if the pieces are in `folder`.
+std::vector<files::Piece> mappings_of(const std::vector<Piece>& pieces, const fs::path& folder) {
+  std::vector<files::Piece> mappings;
+  for (const Piece& piece : pieces)
+    for (std::size_t i = 0; i < piece.tiles.size(); ++i)
+      mappings.push_back({folder / piece.name(), place_of(piece.tiles[i].box),
+                          place_of(piece.whole()).count, piece.first_row(i)});
+  return mappings;
+}
+
+/// Every disk with a piece gets the index, so that whoever has any piece is told of a missing one.
+/// The first writer goes ahead, which spares the others on a shared disk.
+void write_index(collectives::Team& team, const std::vector<Piece>& pieces, const Place& place,
+                 const std::string& name, const files::Declared& declared) {
+  const auto is_own = [&](const Piece& piece) {
+    return team.owner_of(TileId(piece.tiles[0].number)) == team.rank();
+  };
+  const auto write = [&](const OwnFolder& folder) {
+    files::Draft({folder.path(name)}, {files::kPieceDataset, declared.element, declared.shape},
+                 {.earlier_contents = [] { return ""; },
+                  .removes_earlier = false,
+                  .pieces = mappings_of(pieces, ""),
+                  .permissions_of = place.output})
+        .publish();
+  };
+  together(team, [&] {
+    if (is_own(pieces[0])) write(place.make());
+  });
+  together(team, [&] {
+    if (std::ranges::none_of(pieces, is_own)) return;
+    if (const std::optional<OwnFolder> folder = place.find(); folder && !folder->has(name))
+      write(*folder);
+  });
+}
+
+/// The other pieces, indexes and drafts in the folder. Whatever else is there is the user's.
+OldPieces others_in(const Place& place, const std::vector<Piece>& pieces,
+                    const std::string& index) {
+  static const std::regex kName(
+      R"((\d+|index)-[0-9a-f]{16}\.h5|\.(\d+|index)-[0-9a-f]{16}\.h5\.partial-.*)");
   OldPieces old{place.find()};
   if (!old.folder) return old;
-  std::set<std::string> wanted;
+  std::set<std::string> wanted{index};
   for (const Piece& piece : pieces) wanted.insert(piece.name());
   for (const std::string& name : old.folder->names())
     if (!wanted.contains(name) && std::regex_match(name, kName)) old.names.push_back(name);
@@ -281,6 +318,19 @@ std::optional<std::set<std::string>> pieces_in_use(const Place& place,
   return std::nullopt;
 }
 
+/// Keeps those that are `in_use`, and those that an index in use names.
+void spare(OldPieces& old, std::set<std::string> in_use) try {
+  std::vector<std::string> indexes;
+  for (const std::string& name : old.names)
+    if (name.starts_with(files::kIndexPrefix) && in_use.contains(name))
+      indexes.push_back(old.folder->path(name));
+  if (!indexes.empty())
+    for (const std::string& name : files::pieces_named_in(indexes)) in_use.insert(name);
+  std::erase_if(old.names, [&](const std::string& name) { return in_use.contains(name); });
+} catch (const std::runtime_error&) {
+  old.names.clear();
+}
+
 }  // namespace
 
 void OldPieces::remove() const try {
@@ -309,26 +359,24 @@ OldPieces write_in_pieces(collectives::Team& team, const files::Location& locati
   const std::vector<Piece> pieces = pieces_of(tiles);
 
   std::optional<files::Draft> draft;  // From now on no other job writes this output.
-  together(team, [&] {
-    if (team.rank() != 0) return;
-    for (const Piece& piece : pieces)
-      for (std::size_t i = 0; i < piece.tiles.size(); ++i)
-        options.pieces.push_back({place.from_output() / piece.name(), place_of(piece.tiles[i].box),
-                                  place_of(piece.whole()).count, piece.first_row(i)});
+  const std::string index = from_rank_0(team, [&] {
+    options.pieces = mappings_of(pieces, place.from_output());
     draft.emplace(location, declared, options);
+    return fs::path(files::index_of(options.pieces)).filename().string();
   });
   write_pieces(team, pieces, place, array, declared.element);
+  write_index(team, pieces, place, index, declared);
 
   // Listed now, so that a worker which freezes and wakes much later removes nothing newer.
   OldPieces old;
   together(team, [&] {
-    if (team.endpoint().seat() == 0) old = others_in(place, pieces);
+    if (team.endpoint().seat() == 0) old = others_in(place, pieces, index);
   });
   if (collectives::max_of_all(team, std::ssize(old.names)) > 0) {
     const std::string bytes = from_rank_0(
         team, [&] { return encoding::encode(pieces_in_use(place, draft->address().path)); });
     const auto in_use = encoding::decode<std::optional<std::set<std::string>>>(bytes).value();
-    std::erase_if(old.names, [&](const auto& name) { return !in_use || in_use->contains(name); });
+    in_use ? spare(old, *in_use) : old.names.clear();
   }
   together(team, [&] {
     if (draft) draft->publish();

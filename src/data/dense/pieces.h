@@ -26,6 +26,7 @@ std::string folder_of_pieces(const files::Location& location, const files::Decla
 ///
 ///   model.h5
 ///   model.h5.pieces/DATASET/TILE-HASH.h5
+///   model.h5.pieces/DATASET/index-HASH.h5   for copies of the dataset (files/hdf5_pieces.h)
 ///
 /// The HDF5 library holds every piece open, and a reader fails if it cannot open one. So there
 /// are at most 256: with more tiles, consecutive ones share a piece, each below the last, and the

@@ -1,0 +1,12 @@
+# Open: a dataset in pieces that is copied away from its folder reads as NaN
+
+**Showed.** A dataset was copied out of its file into one that has no folder of pieces beside it. h5py read NaN, or -1, from the copy, without an error; Tessel refuses to read it. The same happens
+beside the folder if the copy is open for writing while the original dataset is open for reading, since the library then wants to write to the index too. It has been so since there were pieces.
+
+**Cause.** The copy has only its own type, fill value and mappings. The HDF5 library takes every source that it cannot open for one that was never written.
+
+**Tried.** Such a read can fail only in converting the fill value. Giving the user's own dataset a type that cannot be converted keeps netCDF4 from opening the file, and no type of integers is like that.
+With unlimited mappings the copy would be an empty array, which is no error either. External storage does fail, but is found from the reader's working directory.
+[A copy beside the folder](dataset_copied_out_of_its_pieces_file_is_nan.md) has been mended.
+
+**Test.** `test_a_dataset_that_is_copied_away_from_its_pieces_gives_its_values_or_an_error` in `tests/files/test_pieces.py` is expected to fail.
