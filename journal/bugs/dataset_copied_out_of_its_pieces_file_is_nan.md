@@ -12,6 +12,6 @@ Not taken: naming the pieces themselves a second time leaves a copy with NaN for
 would spare the second reading, but a piece that only the test could open would be read as zeros.
 
 **Cost.** A change of format: one more file for each dataset. Readers read the values twice, the second time from the cache: 320 MB took h5py 0.58 s instead of 0.43, and Tessel 0.8 s instead of 0.7.
-The library refuses to change the dataset in place, which used to alter pieces that kept copies share. [A copy that cannot open the index](copy_without_its_folder_of_pieces_is_nan.md) still reads as NaN.
+[A copy that cannot open the index](copy_without_its_folder_of_pieces_is_nan.md) still reads as NaN.
 
 **Test.** `test_a_dataset_that_is_copied_into_a_file_beside_gives_its_values_or_an_error` and the two after it in `tests/files/test_pieces.py`.

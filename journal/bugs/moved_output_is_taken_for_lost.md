@@ -1,11 +1,13 @@
-# Open: an output that the user has moved is taken for lost after the submitter dies
+# An output that the user had moved was taken for lost after the submitter died
 
-**Showed.** The user moved an early output off the submitter's own disk, and the keeper was killed. The job finished, and the command ended with 75 and named that output.
+**Showed.** The user moved an early output off the submitter's own disk, and the keeper was killed, or the submitter rebooted. The job finished, and the command ended with 75 and named that output.
 
-**Cause.** Since [an old disk could lose an output](old_submitter_disk_loses_an_output.md), all earlier outputs on the submitter's own disks are checked after such a break. A moved file looks like a lost one.
+**Cause.** Since [an old disk could lose an output](old_submitter_disk_loses_an_output.md), all earlier outputs on the submitter's own disks were checked after such a break. A moved file looked like a lost one.
 
-**Fix.** **Open**; none was tried, since the error is on the safe side. The message now says that nothing is amiss if the user has moved the file. A cure would keep a mark of the last save beside the outputs, also while the job is stopped.
+**Fix.** At each save the keeper notes, in `.tessel-JOB-receipt` beside the outputs, the iterations whose outputs it saw arrive (`launch/receipts.h`). A disk that is put back has an older receipt, or none,
+so only what the receipt lacks is checked. Each keeper adds a run of its own, so a gap is never covered up.
 
-**Cost.** None yet.
+**Cost.** One more hidden file while the job runs or is stopped, and a small write without a sync for each save. An output that the job wrote while no keeper was attached, or since the last save that one
+saw, is still checked, so moving it gives the message, which says that nothing is amiss then. The test of an old disk used to remove only the output, as a user would; it now puts the whole folder back.
 
-**Test.** `test_also_if_the_keeper_is_then_killed` in `tests/files/test_deliveries.py` is expected to fail.
+**Test.** `test_also_if_the_keeper_is_then_killed` in `tests/files/test_deliveries.py`, and the next.

@@ -11,7 +11,7 @@ machine or boot, it adds all earlier outputs that are not on a file server. Thos
 Rank 0 reports each output to the coordinator as it writes it, and the checkpoint's when it resumes. So an end by the program's error, or by crashes, has the list too. It keeps its status,
 and its message names the output and says to start afresh. A stop checks nothing, since the run that follows does.
 
-**Cost.** Two or three small syncs for each resume or attachment, and a small message for each write. After a break the earlier outputs are read once more at the end. One that the user has
-moved away from the submitter's own disk is then reported too, with status 75 although the job has finished. Between a clean stop and a resume on the same boot, that is still taken for the user's doing.
+**Cost.** Two or three small syncs for each resume or attachment, and a small message for each write. After a break the earlier outputs are read once more at the end. One that the user had
+moved away was then reported too, [until there were receipts](moved_output_is_taken_for_lost.md). Between a clean stop and a resume on the same boot, a missing output is still taken for the user's doing.
 
 **Test.** `test_so_is_what_arrived_before_the_submitters_disk_was_put_back` in `tests/files/test_deliveries.py`, and the tests after it.

@@ -125,17 +125,33 @@ def test_so_is_what_arrived_before_the_submitters_disk_was_put_back(machines, co
     assert "u.npy here is not what it wrote" in machines.finish(75).stderr
 
 
-def test_so_is_what_was_on_the_submitters_own_disk_if_the_jobs_directory_lived_on(machines):
-    machines.write('var u: [0..100] f64\niterate k in 0..300 { u += 1 + held(k); if k == 10 { write u to "u.npy" } }')
-    machines.pace.hold(200)
+def wait_for_a_save_beyond(machines, iteration):
+    wait_until(lambda: json.loads((machines.directory / "job/state.json").read_text())["saved"] > iteration, "a late save")
+
+
+@pytest.mark.parametrize("commands", [1, 2])
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_so_is_what_was_on_the_submitters_own_disk_if_the_jobs_directory_lived_on(machines, disk, commands):
+    machines.write('var u: [0..100] f64\niterate k in 0..500 { u += 1 + held(k); if k == 110 { write u to "u.npy" } }')
+    machines.pace.hold(109, 250, 499)
     machines.submit()
     machines.join("ab")
-    machines.pace.wait_for(200)
-    wait_until(lambda: json.loads((machines.directory / "job/state.json").read_text())["saved"] > 100, "a late save")
+    machines.pace.wait_for(109)
+    wait_for_a_save_beyond(machines, 50)
+    earlier = machines.directory / "earlier"
+    shutil.copytree(machines.data, earlier) if disk == "old" else earlier.mkdir()
+    machines.pace.release(109)
+    wait_for_a_save_beyond(machines, 150)
     machines.kill_submitter()
-    (machines.data / "u.npy").unlink()
+    shutil.rmtree(machines.data)
+    earlier.rename(machines.data)
     machines.submit()
-    machines.pace.release(200)
+    machines.pace.release(250)
+    if commands == 2:
+        wait_for_a_save_beyond(machines, 400)
+        machines.kill_submitter()
+        machines.submit()
+    machines.pace.release(499)
     assert "u.npy here is not what it wrote" in machines.finish(75).stderr
 
 
@@ -191,19 +207,38 @@ def test_an_output_that_was_seen_to_arrive_may_be_moved_away_between_runs(machin
     machines.finish()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/moved_output_is_taken_for_lost.md")
-def test_also_if_the_keeper_is_then_killed(machines):
-    machines.write('var u: [0..100] f64\niterate k in 0..300 { u += 1 + held(k); if k == 10 { write u to "u.npy" } }')
+@pytest.mark.parametrize("path", ["u.npy", "early/u.npy", "{k}/u.npy"])
+def test_also_if_the_keeper_is_then_killed(machines, path):
+    machines.write(f'var u: [0..100] f64\niterate k in 0..300 {{ u += 1 + held(k); if k == 10 {{ write u to "{path}" }} }}')
     machines.pace.hold(200)
     machines.submit()
     machines.join("ab")
     machines.pace.wait_for(200)
-    wait_until(lambda: json.loads((machines.directory / "job/state.json").read_text())["saved"] > 100, "a late save")
-    (machines.data / "u.npy").rename(machines.directory / "kept.npy")
+    wait_for_a_save_beyond(machines, 100)
+    (machines.data / path.format(k=10).split("/")[0]).rename(machines.directory / "kept")
     machines.kill_submitter()
     machines.submit()
     machines.pace.release(200)
     machines.finish()
+    assert not os.listdir(machines.data)
+
+
+def test_or_if_the_submitter_is_rebooted_while_the_job_is_stopped(machines):
+    machines.write('var u: [0..100] f64\niterate k in 0..300 { u += 1 + held(k); if k == 10 { write u to "u.npy" } }')
+    machines.pace.hold(200)
+    machines.submit()
+    machines.join("ab")
+    wait_for_a_save_beyond(machines, 100)
+    machines.tessel("stop", "job")
+    machines.finish(75)
+    (machines.data / "u.npy").unlink()
+    state = machines.directory / "job/state.json"
+    state.write_text(json.dumps(json.loads(state.read_text()) | {"boot": "an earlier one"}))
+    machines.pace.release(200)
+    machines.submit()
+    machines.join("ab")
+    machines.finish()
+    assert not os.listdir(machines.data)
 
 
 def test_a_job_that_ends_with_an_error_names_an_output_that_an_old_disk_lacks(machines):

@@ -10,10 +10,11 @@
 
 namespace tessel::launch {
 
-BlindSpots::BlindSpots(node::JobFolder folder) : folder_(std::move(folder)) {
+BlindSpots::BlindSpots(node::JobFolder folder, Receipts& receipts)
+    : folder_(std::move(folder)), receipts_(receipts) {
   std::istringstream list(folder_->read(Ledger::kBlindSpots).value_or(""));
   list >> own_disks_doubted_before_;
-  for (Run run; list >> run.begin >> run.end;) runs_.push_back(run);
+  for (Iterations run; list >> run.begin >> run.end;) runs_.push_back(run);
 }
 
 void BlindSpots::doubt_own_disks_before(std::int64_t iteration) {
@@ -21,7 +22,7 @@ void BlindSpots::doubt_own_disks_before(std::int64_t iteration) {
 }
 
 void BlindSpots::begin_at(std::int64_t iteration) {
-  if (runs_.empty() || runs_.back().end != kEndless) runs_.push_back({iteration});
+  if (runs_.empty() || runs_.back().end != kEndless) runs_.push_back({iteration, kEndless});
   runs_.back().begin = std::min(runs_.back().begin, iteration);
   has_begun_ = true;
   write();
@@ -33,6 +34,10 @@ void BlindSpots::end_at(std::int64_t iteration) {
   write();
 }
 
+void BlindSpots::note_save(std::int64_t iteration) {
+  receipts_.write({has_begun_ ? runs_.back().end : 0, iteration});
+}
+
 void BlindSpots::mark(job::Summary& summary) const {
   std::map<std::string, checkpoint::Medium> media;
   const auto is_on_a_server = [&](const job::Output& output) {
@@ -41,10 +46,10 @@ void BlindSpots::mark(job::Summary& summary) const {
     return known->second == checkpoint::Medium::file_server;
   };
   for (job::Output& output : summary.contents) {
-    for (const auto [begin, end] : runs_)
-      output.is_unconfirmed |= begin <= output.iteration && output.iteration < end;
-    output.is_unconfirmed |=
-        output.iteration < own_disks_doubted_before_ && !is_on_a_server(output);
+    for (const Iterations run : runs_) output.is_unconfirmed |= run.has(output.iteration);
+    output.is_unconfirmed |= output.iteration < own_disks_doubted_before_ &&
+                             !is_on_a_server(output) &&
+                             !receipts_.covers(output.path, output.iteration);
   }
 }
 

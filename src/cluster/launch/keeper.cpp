@@ -161,6 +161,7 @@ class Keeper {
     // Only a coordinator that is at work knows the last save.
     if (event.kind == saved && last_heard_ && event.iteration > known_save_)
       blind_spots_.end_at(event.iteration + protocol::kMaxUnsavedIterations + 1);
+    if (event.kind == saved) blind_spots_.note_save(event.iteration);
   }
 
   Outcome marked(Outcome outcome) const {
@@ -178,6 +179,7 @@ class Keeper {
 
   void progress(std::int64_t iteration, std::int64_t saved) {
     last_heard_ = net::Clock::now();
+    blind_spots_.note_save(saved);
     writer_.progress(iteration, saved);
   }
 
@@ -287,6 +289,7 @@ class Keeper {
   void end(const Outcome& outcome) {
     if (std::exchange(ended_, true)) return;
     if (reception_) reception_->leave();
+    receipts_.end(outcome.status == ExitStatus::try_later && !writer_.has_lost_directory());
     writer_.end(checked(marked(outcome)));
     // Nodes that never got the job cannot hear that it has been stopped.
     if (outcome.stopped && !last_heard_) fleet_.signal(SIGTERM);
@@ -304,7 +307,8 @@ class Keeper {
   const std::optional<Json>& earlier_;
   Ledger ledger_;
   HeardInputs inputs_{ledger_};
-  BlindSpots blind_spots_{ledger_.folder()};
+  Receipts receipts_{request_};
+  BlindSpots blind_spots_{ledger_.folder(), receipts_};
   std::int64_t known_save_ = 0;  // To the directory, as this keeper found it.
   LedgerWriter& writer_;
   std::int64_t synced_lines_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/launch/ledger.h"
+#include "cluster/launch/receipts.h"
 #include "cluster/launch/reception.h"
 #include "cluster/node/job_directory.h"
 
@@ -15,8 +16,11 @@ void forget_machines(const Request& request) {
   std::set<std::string> places = request.output_places;
   places.insert(request.job.output_directory);
   if (const auto keys = folder.find_folder("keys");
-      keys && (folder.has("places") || keys->has("restarts")))
-    shut_out_writers(request.job_folder, node::JobDirectory(request.job_folder).job_name(), places);
+      keys && (folder.has("places") || keys->has("restarts"))) {
+    const std::string name = node::JobDirectory(request.job_folder).job_name();
+    shut_out_writers(request.job_folder, name, places);
+    Receipts::remove(request.job_folder, name, places);
+  }
   // The witness first, since it would hold a new job to the old one's saves.
   for (const char* name : {"witness", "dismissal", "last_word", "ended", "pulse", "unheard",
                            "places", "writer", Ledger::kBlindSpots, Ledger::kShown})

@@ -15,6 +15,7 @@
 #include "cluster/launch/keeper.h"
 #include "cluster/launch/local_run.h"
 #include "cluster/launch/log_file.h"
+#include "cluster/launch/receipts.h"
 #include "cluster/launch/reception.h"
 #include "cluster/launch/renaming.h"
 #include "cluster/launch/status.h"
@@ -284,8 +285,9 @@ class Visit {
   Outcome show_log() {
     const job::Summary summary = ledger_.summary().value_or(job::Summary{});
     // The keeper may have died before it could do this.
-    shut_out_writers(ledger_.folder(), node::JobDirectory(ledger_.folder()).job_name(),
-                     files::directories_of(summary.outputs));
+    const std::string name = node::JobDirectory(ledger_.folder()).job_name();
+    shut_out_writers(ledger_.folder(), name, files::directories_of(summary.outputs));
+    Receipts::remove(ledger_.folder(), name, request_.output_places);
     const std::string log = finished_log(ledger_);
     lock_.close();
     door_.close();

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+#include "cluster/launch/request.h"
+
+namespace tessel::launch {
+
+/// The iterations begin <= i < end.
+struct Iterations {
+  std::int64_t begin = 0, end = 0;
+  bool has(std::int64_t iteration) const { return begin <= iteration && iteration < end; }
+};
+
+/// Tells an output that the user has moved from one that an old disk has lost.
+///
+/// In each directory that the program is known to write in, `.tessel-JOB-receipt` lists the
+/// iterations whose outputs a keeper saw arrive. A disk that is put back has an older receipt, or
+/// none. No failure is reported and nothing is synced, since a receipt that lags is only cautious.
+class Receipts {
+ public:
+  /// Reads those that earlier keepers have left.
+  explicit Receipts(const Request& request);
+
+  /// Whether by those, the disk that has `path` got what was written there in that iteration.
+  bool covers(const std::string& path, std::int64_t iteration) const;
+  /// Adds what this keeper has seen so far.
+  void write(Iterations seen);
+
+  /// Unless the job has written outputs and may yet go on, they are removed.
+  void end(bool may_go_on);
+  /// `places` are in addition to those that the job's directory lists.
+  static void remove(const node::JobFolder& folder, const std::string& job,
+                     std::set<std::string> places);
+
+ private:
+  struct Receipt {
+    std::vector<Iterations> earlier;
+    FileDescriptor file;  // Stays open, so that it never speaks for a disk that took its place.
+  };
+
+  node::JobFolder folder_;
+  std::string job_;
+  std::map<std::string, Receipt> receipts_;  // By directory.
+  std::int64_t written_end_ = 0;
+};
+
+}  // namespace tessel::launch
