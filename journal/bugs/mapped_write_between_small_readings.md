@@ -7,6 +7,6 @@
 **Fix.** An input is written back before it is hashed, and again before its stamp is compared after a reading. One in memory is hashed after every reading.
 A change that another NFS client has not flushed is not in the file yet: the job reads the old values, and the flush changes the date.
 
-**Cost.** One `fdatasync` on each machine for each hashing, and a `sync_file_range` for each reading. A job that saves, and reads many small parts of one large file in `/dev/shm`, hashes all of it each time; on a disk it does not.
+**Cost.** One `fdatasync` on each machine for each hashing, and a `sync_file_range` for each reading. A job that saves, and reads many small parts of one large file in `/dev/shm`, hashes all of it each time [if it may have a writer](small_readings_from_memory_hash_the_whole_file.md); on a disk it does not.
 
 **Test.** `tests/files/test_inputs_by_contents.py`, `test_a_change_through_a_mapping_is_noticed_between_small_readings_of_a_large_file`.

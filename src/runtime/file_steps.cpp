@@ -1,5 +1,6 @@
 #include "runtime/file_steps.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <unistd.h>
 
@@ -8,6 +9,7 @@
 #include "base/encoding.h"
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/files/audience.h"
 #include "base/files/hdf5.h"
 #include "base/files/reader.h"
 #include "comm/collectives/setup.h"
@@ -50,7 +52,10 @@ FileToRead choose_file(Worker& worker, const plan::File& file) {
     location = files::find_input(file.name, job.input_directory, job.bindings,
                                  [&](auto& path) { return written.is_from_lost_iterations(path); });
   }
-  if (written.has_written(location.path)) {
+  const bool is_own = written.has_written(location.path);
+  // Then it may be read by another path, which shows none of the links on this one.
+  if (is_own || worker.host.saves()) files::open_input(location.path, O_PATH);
+  if (is_own) {
     const std::string own = written.begin_read(location);
     written.note_links(location, own);
     location.path = own;

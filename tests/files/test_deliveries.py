@@ -725,6 +725,19 @@ def test_a_job_does_not_succeed_with_anothers_values_in_its_output(machines, nam
     assert ("has been overwritten" in machines.run.wait(75 if is_overwritten else 0).stderr) == is_overwritten
 
 
+@pytest.mark.parametrize("iteration", [3, 59])
+def test_a_job_that_ends_with_an_error_names_an_output_that_was_overwritten(machines, iteration):
+    machines.write(f'var u: [0..100] f64\niterate k in 0..60 {{ u += 1; if k == {iteration} {{ write u to "u.npy" }} }}\nassert held(60) > sum(u)')
+    machines.pace.hold(60)
+    machines.submit()
+    machines.join("ab")
+    machines.pace.wait_for(60)
+    wait_until((machines.data / "u.npy").exists, "the write")
+    np.save(machines.data / "u.npy", np.zeros(100))
+    machines.pace.release(60)
+    assert "u.npy has been overwritten" in machines.finish(1).stderr
+
+
 KILLS_THE_SANDBOX_ONCE = r"""
 #define _GNU_SOURCE
 #include <signal.h>

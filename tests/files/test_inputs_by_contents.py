@@ -275,6 +275,30 @@ def test_a_change_through_a_mapping_is_noticed_between_small_readings_of_a_large
     assert "survey.h5 has changed" in machines.run.wait(None).stderr
 
 
+@pytest.mark.parametrize("is_unmapped", [True, False])
+def test_so_is_one_through_a_mapping_that_is_made_meanwhile(machines, folder, is_unmapped):
+    with h5py.File(folder / "survey.h5", "w") as file:
+        file["rest"], file["w"] = np.zeros(1 << 20), np.ones(100)
+        offset = file["w"].id.get_offset()
+    run_to(machines, 10, f'var w, m: [0..100] f64\niterate k in 0..30 {{ read w from "{folder}/survey.h5"; m += w + held(k) }}\nprint mean(m)')
+    w = np.memmap(folder / "survey.h5", "f8", "r+", offset, 100)
+    w += w.sum()  # A page that was read first can be written without a fault.
+    if is_unmapped:
+        del w
+    machines.pace.release(10)
+    assert "survey.h5 has changed" in machines.run.wait(None).stderr
+
+
+def test_small_readings_of_a_large_file_do_not_each_hash_it(machines, folder):
+    with h5py.File(folder / "survey.h5", "w") as file:
+        file["rest"], file["w"] = np.zeros(1 << 22), np.ones(100)
+    run_to(machines, 40, f'var w, m: [0..100] f64\niterate k in 0..41 {{ read w from "{folder}/survey.h5"; m += w + held(k) }}\nprint mean(m)')
+    workers = [worker["pid"] for machine in machines.tessel.status("job")["machines"] for worker in machine["workers"]]
+    bytes_read = sum(int(Path(f"/proc/{pid}/io").read_text().split()[1]) for pid in workers)
+    machines.pace.release(40)
+    assert machines.finish().stdout == "41\n" and bytes_read < 10 * (folder / "survey.h5").stat().st_size
+
+
 def test_a_library_is_known_also_by_a_path_through_a_link_and_up(tessel, tmp_path):
     (tmp_path / "tools/bin").mkdir(parents=True)
     (tmp_path / "bin").symlink_to("tools/bin")

@@ -191,6 +191,39 @@ def test_a_link_in_the_place_of_a_draft_is_not_followed(site):
     assert "another user's link" in run.stderr
 
 
+FLIP = r"""#define _GNU_SOURCE
+    #include <fcntl.h>
+    #include <stdio.h>
+    #include <unistd.h>
+    // A colleague who swaps the folder while the kernel looks up the first path, and back for the second.
+    int link(const char* from, const char* to) {
+      char self[64];
+      renameat2(AT_FDCWD, "PROJECT/results", AT_FDCWD, "PROJECT/bait", RENAME_EXCHANGE);
+      sprintf(self, "/proc/self/fd/%d", open(from, O_PATH));
+      renameat2(AT_FDCWD, "PROJECT/results", AT_FDCWD, "PROJECT/bait", RENAME_EXCHANGE);
+      return linkat(AT_FDCWD, self, AT_FDCWD, to, AT_SYMLINK_FOLLOW);
+    }"""
+
+
+def test_no_private_file_is_kept_as_an_original_in_a_folder_that_he_swaps(site):
+    secret = site.array(site.folder("home/private", USER, 0o700) / "x.h5", USER, 0o644)
+    site.array(site.folder("project/results", COLLEAGUE, 0o2775, GROUP) / "x.h5", USER, 0o664)
+    site.link(site.project / "bait", secret.parent)
+    build_library(site.root / "flip.so", FLIP.replace("PROJECT", str(site.project)))
+    before = secret.stat().st_ctime_ns  # A new link would change it.
+    site.run('var x: [0..4] f64 = 7\nwrite x to "x.h5"', *WAYS[2], "--output", site.project / "results",
+             env={"LD_PRELOAD": str(site.root / "flip.so"), "ASAN_OPTIONS": "verify_asan_link_order=0"})
+    assert secret.stat().st_ctime_ns == before
+
+
+@pytest.mark.parametrize("way", WAYS[1:], ids=["compiled", "saved"])
+def test_his_link_leads_to_no_private_file_that_the_job_has_written(site, way):
+    private = site.folder("home/private", USER, 0o700)
+    site.link(site.project / "x.npy", private / "x.npy")
+    source = f'var x: [0..4] f64 = 7\nwrite x to "{private}/x.npy"\nread x from "{site.project}/x.npy"\nwrite x to "{site.project}/y.npy"'
+    assert "no right to read" in site.run(source, *way, status=1).stderr
+
+
 def test_a_copy_of_the_command_loads_nothing_from_beside_itself(site):
     site.command = shutil.copy(site.command, site.tmp)
     needed = subprocess.check_output(["objdump", "-p", site.command], text=True).split()

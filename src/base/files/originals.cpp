@@ -9,7 +9,9 @@
 #include <iomanip>
 #include <sstream>
 
+#include "base/files/audience.h"
 #include "base/files/fingerprint.h"
+#include "base/files/temporary.h"
 #include "base/hash.h"
 #include "base/own_folder.h"
 
@@ -36,7 +38,7 @@ std::string name_after(const std::string& start, const std::string& path) {
 
 /// For a file system without hard links, or another user's file, which may not be linked.
 void copy_privately(const std::string& from, const std::string& to) {
-  const FileDescriptor source = FileDescriptor::open(from, O_RDONLY);
+  const FileDescriptor source = FileDescriptor::open(from, O_RDONLY | O_NOFOLLOW);
   const FileDescriptor copy = FileDescriptor::open(to, O_WRONLY | O_CREAT | O_EXCL, 0600);
   std::vector<std::byte> part;
   for (std::int64_t done = 0, bytes = source.size(); done < bytes; done += part.size()) {
@@ -44,6 +46,18 @@ void copy_privately(const std::string& from, const std::string& to) {
     source.read_at(done, part);
     copy.write(part);
   }
+}
+
+/// Gives the file that a write to `path` replaces a second name, and syncs both. That goes through
+/// one open folder: by two paths, whoever can swap the folder could have a private file linked out.
+void keep_beside(const std::string& path, const std::string& name) {
+  const fs::path target = target_of(path);
+  const FileDescriptor folder = open_output(directory_of(target), O_PATH | O_DIRECTORY);
+  if (!folder) throw_errno("cannot open " + directory_of(target));
+  const fs::path here = path_to(folder), file = here / target.filename(), kept = here / name;
+  if (link(file.c_str(), kept.c_str()) < 0) copy_privately(file, kept);
+  FileDescriptor::open(kept, O_RDONLY | O_NOFOLLOW).sync();
+  sync_directory(here);
 }
 
 /// The date of every record. A write changes it, and only the file's owner can put it back. It is
@@ -186,12 +200,7 @@ Originals::Record Originals::keep_original(const job::Write& write, std::uint64_
   if (hash != 0 && write.input_hash != 0 && hash != write.input_hash)
     throw Changed(job::Input{.path = write.path});
   const std::string name = hash == 0 ? "" : new_name(write.path, "original-");
-  if (!name.empty()) {
-    const std::string kept = beside(entry, name);
-    if (link(entry.c_str(), kept.c_str()) < 0) copy_privately(entry, kept);
-    FileDescriptor::open(kept, O_RDONLY | O_NOFOLLOW).sync();
-    sync_directory(directory_of(entry));
-  }
+  if (!name.empty()) keep_beside(write.path, name);
   std::ostringstream line;
   line << "original " << hash << ' ' << std::quoted(name);
   add_to_record(entry, line.str());

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <limits>
 #include <ranges>
 #include <set>
 
@@ -36,6 +37,16 @@ std::string name_missing_outputs(const job::Summary& summary) {
       *paths.begin() + " here is not what it wrote while this machine was out of its reach";
   if (paths.size() > 1) words += fmt::format(" (nor are {} more of its outputs)", paths.size() - 1);
   return words;
+}
+
+/// Of the first that is, among those that were confirmed and written before that iteration.
+std::string name_overwritten_output(const job::Summary& summary, std::int64_t before) {
+  for (const job::Output& output : summary.contents) {
+    if (!output.is_unconfirmed && output.iteration < before && files::is_overwritten(output))
+      return to_string(files::Location{output.path, output.dataset}) +
+             " has been overwritten since the job wrote it";
+  }
+  return "";
 }
 
 }  // namespace
@@ -77,24 +88,22 @@ LostOutputs lost_outputs(const job::Summary& summary) {
 }
 
 void require_arrived_outputs(const job::Summary& summary) {
-  for (const job::Output& output : summary.contents) {
-    if (!output.is_unconfirmed && output.iteration < summary.iterations &&
-        files::is_overwritten(output))
-      throw Refusal("the job has finished, but " +
-                    to_string(files::Location{output.path, output.dataset}) +
-                    " has been overwritten since the job wrote it. Its other results stand. The "
-                    "same command computes that again");
-  }
+  if (const std::string word = name_overwritten_output(summary, summary.iterations); !word.empty())
+    throw Refusal("the job has finished, but " + word +
+                  ". Its other results stand. The same command computes that again");
   if (const std::string missing = name_missing_outputs(summary); !missing.empty())
     throw Refusal("the job has finished, but " + missing +
                   ". If you have moved that away, nothing is amiss. If not, the same command "
                   "computes it again");
 }
 
-std::string word_of_missing_outputs(const job::Summary& summary) try {
-  const std::string missing = name_missing_outputs(summary);
-  if (missing.empty()) return "";
-  return "The job had written outputs before that, but " + missing +
+std::string word_of_lost_outputs(const job::Summary& summary, ExitStatus status) try {
+  std::string word = name_missing_outputs(summary);
+  // A crash may have come between a write and its report.
+  if (word.empty() && status == ExitStatus::mistake)
+    word = name_overwritten_output(summary, std::numeric_limits<std::int64_t>::max());
+  if (word.empty()) return "";
+  return "The job had written outputs before that, but " + word +
          ". To compute that again, start afresh with another --job";
 } catch (const std::runtime_error& error) {
   return fmt::format("The job's earlier outputs could not be checked: {}", error.what());

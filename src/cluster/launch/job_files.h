@@ -26,7 +26,7 @@ LostOutputs lost_outputs(const job::Summary& summary);
 void require_arrived_outputs(const job::Summary& summary);
 
 /// The same for a job that ends with an error: a sentence for its message, or nothing.
-std::string word_of_missing_outputs(const job::Summary& summary);
+std::string word_of_lost_outputs(const job::Summary& summary, ExitStatus status);
 
 /// Lists the inputs of which the keeper hears.
 class HeardInputs {

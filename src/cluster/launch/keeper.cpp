@@ -172,8 +172,8 @@ class Keeper {
   /// The outputs of a job that has finished are checked by each command, from its summary.
   static Outcome checked(Outcome outcome) {
     if (outcome.status == ExitStatus::done) return outcome;
-    if (const std::string word = word_of_missing_outputs(outcome.summary); !word.empty())
-      outcome.message += (outcome.message.ends_with('\n') ? "" : "\n") + word;
+    const std::string word = word_of_lost_outputs(outcome.summary, outcome.status);
+    if (!word.empty()) outcome.message += (outcome.message.ends_with('\n') ? "" : "\n") + word;
     return outcome;
   }
 

@@ -146,7 +146,11 @@ void InputFiles::close() {
   });
   if (stamps.sum != checks_[input->name()].stamps)
     throw WorldError(open_path_ + " was changed while the job read it");
-  if (stamps.is_in_memory) compare(*input, open_path_, stamps);
+  if (!stamps.is_in_memory) return;
+  const bool is_doubted = input->kind == Kind::linked_dataset ||
+                          (team_.endpoint().seat() == 0 && !writers_.has_had_none(open_path_));
+  if (collectives::max_of_all(team_, std::int64_t{is_doubted}) > 0)
+    compare(*input, open_path_, stamps);
 }
 
 std::string InputFiles::path_here(const job::Input& input) const {
@@ -170,7 +174,7 @@ void InputFiles::check(const job::Input& input, double bytes) {
   std::string path;
   const Stamps stamps = stamps_of([&] { return path = path_here(input); });
   Check& last = checks_[input.name()];
-  // One in memory is hashed after every reading instead.
+  // One in memory is hashed after a reading instead, unless it can have had no writer.
   const bool is_due = host_.saves() && last.bytes_read_since > 0 && !stamps.is_in_memory &&
                       (input.kind == Kind::linked_dataset ||
                        last.bytes_read_since >= kShareReadPerHash * stamps.bytes);

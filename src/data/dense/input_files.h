@@ -8,6 +8,7 @@
 
 #include "base/files/location.h"
 #include "base/files/originals.h"
+#include "base/files/writers_watch.h"
 #include "base/job/host.h"
 #include "comm/collectives/team.h"
 
@@ -65,6 +66,7 @@ class InputFiles {
   job::Host& host_;
   job::Guests guests_;
   files::Originals originals_;
+  files::WritersWatch writers_;
   Libraries libraries_;
   job::Inputs inputs_;
   std::map<std::string, Check> checks_;  // By name.
