@@ -4,8 +4,8 @@
 
 **Cause.** The command [checks earlier outputs](overwritten_output_is_not_noticed.md) at the end, when no recovery follows a failure.
 
-**Fix.** `files::hash_now` tries three times.
+**Fix.** `files::hash_now` tries three times. A command that is given again reads the pieces of an output through it too.
 
 **Cost.** None.
 
-**Test.** `tests/files/test_deliveries.py`: `test_a_finished_job_outlives_the_process_that_checks_its_dataset`.
+**Test.** `tests/files/test_deliveries.py`: `test_a_finished_job_outlives_the_process_that_checks_its_dataset`, and the next.

@@ -710,6 +710,28 @@ def test_it_then_reads_nothing_of_the_lost_iterations_and_leaves_an_undisturbed_
     assert (machines.data / "u.h5").read_bytes() == (machines.directory / "undisturbed.h5").read_bytes()
 
 
+RESHAPING = """iterate k in 0..20 {
+      var u: [0..1000 + 700 * (k % 5) + held(k)] f64 = k
+      if k >= 2 and k < 8 { write u to "u.h5" }
+    }"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/repeated_writes_move_values_in_a_shared_file.md")
+def test_nor_does_a_recovery_change_the_bytes_if_it_repeats_writes_of_other_shapes(machines):
+    machines.write(RESHAPING)
+    machines.pace.hold(8)
+    machines.submit("--save-period", 3600)
+    machines.join("ab")
+    machines.pace.wait_for(8)
+    add_picks(machines.data / "u.h5")
+    undisturbed = (machines.data / "u.h5").read_bytes()
+    os.kill(machines.first()["workers"][0]["pid"], signal.SIGKILL)
+    machines.pace.release(8)
+    machines.finish()
+    assert datasets(machines.data / "u.h5") == {"picks": 7, "u": 7}
+    assert (machines.data / "u.h5").read_bytes() == undisturbed
+
+
 @pytest.mark.parametrize("name", ["u.npy", "u.h5"])
 @pytest.mark.parametrize("is_overwritten", [True, False], ids=["overwritten", "moved away"])
 def test_a_job_does_not_succeed_with_anothers_values_in_its_output(machines, name, is_overwritten):
@@ -741,6 +763,7 @@ def test_a_job_that_ends_with_an_error_names_an_output_that_was_overwritten(mach
 KILLS_THE_SANDBOX_ONCE = r"""
 #define _GNU_SOURCE
 #include <signal.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/prctl.h>
@@ -767,6 +790,18 @@ def test_a_finished_job_outlives_the_process_that_checks_its_dataset(machines):
     machines.pace.release(55)
     machines.run.wait(0)
     assert not armed.exists()
+
+
+def test_or_its_pieces_when_it_is_run_again(tessel, tmp_path):
+    in_a_piece = """char self[64], path[4096] = "";
+      sprintf(self, "/proc/self/fd/%d", file);
+      if (readlink(self, path, sizeof path - 1) > 0 && strstr(path, ".pieces/") && prctl"""
+    build_library(tmp_path / "killer.so", KILLS_THE_SANDBOX_ONCE.replace("if (prctl", in_a_piece))
+    command = ["run", tessel.write("var u: [0..200000] f64 = 1\noutput u"), *SIMULATED, "--pieces"]
+    tessel(*command)
+    (tmp_path / "armed").touch()
+    tessel(*command, prefix=["env", f"LD_PRELOAD={tmp_path}/killer.so", f"ARMED={tmp_path}/armed", "ASAN_OPTIONS=verify_asan_link_order=0"])
+    assert not (tmp_path / "armed").exists()
 
 
 def test_a_netcdf_variable_that_a_longer_one_stretches_has_not_been_overwritten(machines):

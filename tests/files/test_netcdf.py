@@ -195,6 +195,16 @@ def test_a_variable_may_have_the_name_of_a_dimension_that_is_not_its_own(tmp_pat
         assert file[name].dimensions == ("station",) and file[name][:].tolist() == [7] * length
 
 
+@pytest.mark.filterwarnings("ignore::UserWarning")
+@pytest.mark.parametrize("field", ["Pick[2]", "c64[2]", "f32[2][3]", "(int, (int, f64)[2])"])
+def test_a_record_that_the_library_cannot_read_does_not_keep_it_from_the_rest(tessel, tmp_path, field):
+    write(tmp_path / "y.nc", random_array((5, 6)), "f4")
+    source = f'record Pick {{ shot: i32, at: f64 }}\nrecord Gather {{ part: {field}, gain: f64 }}\nvar x: [0..4] Gather\nwrite x to "y.nc"'
+    tessel("run", tessel.write(source + '\nread x from "y.nc"'), "--interpret")
+    with netCDF4.Dataset(tmp_path / "y.nc") as file:
+        assert file["heat"][:].shape == (5, 6)
+
+
 @pytest.mark.parametrize("is_new", [True, False])
 @pytest.mark.parametrize("name", ["Model", "0", "group/model"])
 @pytest.mark.parametrize("element, dtype", [("bool", "?"), ("c64", "c8"), ("c128", "c16"), ("Pick", [("at", "f8", 3), ("gain", "c16"), ("shot", "i8")])])

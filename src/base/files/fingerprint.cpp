@@ -154,7 +154,7 @@ bool is_overwritten(const job::Output& output) {
 
 bool stands(const job::Output& output) {
   return hash_now(output) == output.hash &&
-         (!output.is_in_pieces || hash_of_dataset(output.path, output.dataset));
+         (!output.is_in_pieces || hash_now({output.path, output.dataset}) != 0);
 }
 
 }  // namespace tessel::files

@@ -60,6 +60,13 @@ Hdf5Id packed_type(const Type& type, std::optional<hid_t> number) {
   return Hdf5Id(h5.H5Tarray_create2(packed_type(type.fields[0], number), 1, &length));
 }
 
+/// Whether its small arrays hold only real numbers. If a named type has any other, NetCDF or the
+/// `netCDF4` package cannot open the file at all.
+bool may_be_named(const Type& type) {
+  if (type.kind != Type::Kind::small) return std::ranges::all_of(type.fields, may_be_named);
+  return type.fields[0].is_integer() || type.fields[0].is_float();
+}
+
 /// NetCDF passes over a variable whose type, unless it is a number, is not among the named ones
 /// that it has met before. It may meet names in their order, so these start with `prefix`, and the
 /// parts of a type come first. Returns how deeply such types are nested.
@@ -248,7 +255,7 @@ class Placing {
     const Hdf5Id links(h5.H5Pcreate(*h5.H5P_CLS_LINK_CREATE_ID_g));
     h5.H5Pset_create_intermediate_group(links, true);
     // Only the first is a name that NetCDF would let a copy of the file have.
-    if (request_.is_netcdf) {
+    if (request_.is_netcdf && may_be_named(request_.item)) {
       const std::string_view name = name_ + (*name_ == '/');
       name_types(file_, request_.item, name >= "0u" ? "0type" : "+type");
     }
