@@ -1,10 +1,11 @@
-# Some loops still get whole copies of arrays of which they need little (open)
+# Two kinds of loop still get whole copies of arrays of which they need little (open)
 
-**Showed.** A loop that follows 300 links from one index, or that reads 40 neighbours of each, gives every process the whole array. The results are right.
+**Showed.** A loop that follows 3,000 links from one index, or a function that fills a band of a vast matrix, gives every process the whole array. The results are right.
 
-**Cause.** [Fetching](row_loop_ships_the_whole_vector.md) takes a pass and a round for each read that depends on the one before, and its look-ups are several times slower than those in a copy.
-So it gives up after ten passes, or after four look-ups on one process for each element. The sweeps of sparse products and of stores to sparse arrays have no version that fetches.
+**Cause.** Each link that leads to another process takes a round, so [the search](loops_that_need_little_take_whole_copies.md) is given up once it has cost more than the copy would.
+And a call that fetches stores a result for every index of its region, masked or not, which for a band is far more than the copy. One in a reduction inside a reduction has no version that fetches.
 
-**Fix.** None was tried, for want of time. Raising the limits would trade these bytes for passes and time.
+**Fix.** The limit on chains was raised from ten links to what the copy costs; without any, a chain of a million links would take a million rounds. For the band, fetching inside the sparse store itself was designed and not built:
+the rest of the statement would run on the zeros that stand in for missed elements, and could hang or call C on them.
 
-**Test.** `test_no_loop_that_needs_little_takes_a_whole_copy` in `tests/at_scale/test_fetched_tables.py`, expected to fail.
+**Test.** `test_not_even_these_take_a_whole_copy` in `tests/at_scale/test_fetched_tables.py`, expected to fail.

@@ -1,12 +1,11 @@
-# Some neighbouring reductions still take a round each (open)
+# Reductions whose loops might not end still take a round each (open)
 
-**Showed.** Three of any of these take three rounds or more. The results are right.
+**Showed.** Three reductions by key whose steps run Euclid's algorithm take nine rounds. The results are right.
 
-**Cause.**
-- `top_k` by key: its steps have loops that are not evidently short, so they may not run before the check of the previous reduction's keys is known to have held.
-- A reduction along a sparse array's dimensions that is traversed has an exchange of its own, as a product does. That is not counted as a round, and has no test.
-- A test with `and` or `or` whose reductions list a sparse array's entries: `hoist_tests` moves nothing that writes an array.
+**Cause.** A step that might never end [waits until every earlier check is known to have held](harmless_value_after_an_error_hangs.md), and a key is such a check.
 
-**Fix.** None was tried, for want of time. The first and the last would move code past a guard.
+**Fix.** Fixed for [the library's reductions and for loops over a small array](reductions_with_loops_wait_for_each_others_checks.md), for [tests that list nonzeros](listed_reductions_in_a_test_take_a_round_each.md)
+and [along a sparse array's dimensions](sparse_rows_take_an_exchange_each.md). What is left are loops whose end cannot be seen from their form. Running those without the wait was considered and not built: a job with an error would then hang
+in place of reporting it, which is the worse bug, unless a worker could be interrupted inside a kernel.
 
-**Test.** `test_all_neighbouring_reductions_share_a_round` in `tests/at_scale/test_ordinary_spellings.py`, expected to fail.
+**Test.** `test_reductions_whose_loops_may_not_end_share_a_round` in `tests/at_scale/test_ordinary_spellings.py`, expected to fail.

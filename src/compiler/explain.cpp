@@ -313,9 +313,8 @@ class Explainer {
         },
         [&](const Call& s) { tell("call `" + program_.procedures[s.procedure].name + "`"); },
         [&](const Traversal& s) {
-          const std::string work =
-              s.reduction ? (s.target ? "ROUND of " : "reduce ") + names({*s.reduction})
-                          : "store " + name(array_of(*s.target));
+          const std::string work = s.reduction ? "reduce " + names({*s.reduction})
+                                               : "store " + name(array_of(*s.target));
           tell(work + ", visiting where " + describe(s.pattern) +
                ", with exchanges planned once for each pattern" +
                (statement.remark.empty() ? "" : "; " + statement.remark));

@@ -31,6 +31,7 @@ bool makes_checks(const Program& program, const Statement& statement) {
 
 void add_cost(const Program& program, const Block& block, TripCost& cost) {
   EffectAnalysis effects(program);
+  effects.trust_library_reductions();
   for (const Statement& statement : block) {
     if (statement.as<Print>() || statement.as<Write>() || statement.as<Read>() ||
         settles_traps(program, effects, statement))
@@ -41,9 +42,7 @@ void add_cost(const Program& program, const Block& block, TripCost& cost) {
     if (const auto* sweep = statement.as<Sweep>())
       if (const auto* lines = std::get_if<Lines>(&sweep->tasks[0].work))
         cost.rounds += program.reductions[lines->reduction].is_scan();
-    const auto* traversal = statement.as<Traversal>();
-    cost.rounds += traversal && traversal->reduction && traversal->target;
-    cost.passes += statement.as<Sweep>() || statement.as<Recurrence>() || traversal;
+    cost.passes += statement.as<Sweep>() || statement.as<Recurrence>() || statement.as<Traversal>();
     const auto* branch = statement.as<If>();
     if (!branch ||
         (branch->asks != If::Asks::the_program && branch->asks != If::Asks::if_first_trip))

@@ -214,7 +214,10 @@ void Executor::execute(const plan::Traversal& traversal) {
   std::unique_ptr<Traverser>& traverser = kept_[current_].traverser;
   if (!traverser) traverser = std::make_unique<Traverser>(worker_, traversal);
   traverser->run();
-  if (!traversal.repeats) traverser.reset();
+  if (traversal.reduction && traversal.result.access)
+    traversed_[*traversal.reduction] = current_;
+  else if (!traversal.repeats)
+    traverser.reset();
   if (traversal.reduction) after_combining({&*traversal.reduction, 1});
 }
 
@@ -251,7 +254,21 @@ void Executor::execute(const plan::Round& round) {
   worker_.traps.poll();
 }
 
+bool Executor::deliver_traversals(const plan::Deliver& deliver) {
+  const std::size_t waiting = traversed_.size();
+  for (plan::ReductionId id : deliver.reductions) {
+    const auto found = traversed_.extract(id);
+    if (!found) continue;
+    std::unique_ptr<Traverser>& traverser = kept_[found.mapped()].traverser;
+    traverser->deliver();
+    if (!std::get<plan::Traversal>(worker_.plan.steps[found.mapped()].action).repeats)
+      traverser.reset();
+  }
+  return traversed_.size() < waiting;
+}
+
 void Executor::execute(const plan::Deliver& deliver) {
+  const std::int64_t rounds = worker_.team.rounds();
   std::vector<plan::ReductionId> ids = deliver.reductions;
   // A sweep along lines may have run where its results lie.
   std::erase_if(ids, [&](plan::ReductionId id) { return !worker_.groupings[id].target; });
@@ -265,6 +282,8 @@ void Executor::execute(const plan::Deliver& deliver) {
     if (!std::exchange(worker_.groupings[ids[i]], {}).replicated)
       dense::replicate(worker_.team, *deliveries[i].target);
   }
+  // Their states have been travelling since they were made, so one wait serves them all.
+  if (deliver_traversals(deliver) && worker_.team.rounds() == rounds) worker_.team.count_round();
   after_combining(deliver.reductions);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "data/dense/indirect.h"
@@ -68,6 +69,8 @@ class Executor {
   template <class Indirect>
   void run_indirect(std::unique_ptr<Indirect>& kept, plan::ArrayId from, plan::ArrayId positions,
                     plan::ArrayId to, auto... settings);
+  /// Returns whether any of them was a traversal's.
+  bool deliver_traversals(const plan::Deliver& deliver);
   void after_combining(std::span<const plan::ReductionId> reductions);
   std::string describe_common_state() const;
   [[noreturn]] void fail_here(Diagnostic diagnostic);
@@ -76,7 +79,8 @@ class Executor {
   Instances& instances_;
   plan::StepId current_;
   IdVector<plan::StepId, Kept> kept_;
-  std::vector<SharedInstance> delayed_halos_;  // Until the next round has started.
+  std::map<plan::ReductionId, plan::StepId> traversed_;  // Those that wait for their Deliver.
+  std::vector<SharedInstance> delayed_halos_;            // Until the next round has started.
 };
 
 }  // namespace tessel::runtime

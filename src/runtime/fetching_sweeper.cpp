@@ -11,15 +11,19 @@
 namespace tessel::runtime {
 namespace {
 
-/// A loop whose every read depends on the one before would need a pass for each trip.
-constexpr int kMostPasses = 10;
-/// A look-up costs several times as much as one in a copy. With more than this many for each
-/// element of the arrays on one worker, or with half of them wanted there, copies are better.
-const std::int64_t kMostLookUpsPerElement = threshold<std::int64_t>(4, 100);
+/// With more than this share of the arrays wanted on one worker, copies are no worse.
 const double kMostHeld = threshold(0.5, 1.0);
 
+/// Reads that each depend on the one before take a pass each. After some, the search goes on only
+/// while it has wasted less than copies would cost, which is reckoned in look-ups.
+const int kFreePasses = threshold(10, 3);
+const std::int64_t kCostOfCopiedElement = 16, kCostOfRound = threshold<std::int64_t>(1 << 14, 16);
+
+/// A pass ends early once a thread has made this many look-ups in vain, for each element.
+const double kMostInVain = threshold(4.0, 0.5);
+
 /// A loop may go on after a miss, to find more. It is on false values, so it must be cut short.
-std::int64_t trips_after_a_miss(int pass) { return std::int64_t{256} << std::min(3 * pass, 12); }
+std::int64_t trips_after_a_miss(int pass) { return std::int64_t{256} << 3 * std::min(pass, 4); }
 
 }  // namespace
 
@@ -86,12 +90,13 @@ class FetchingSweeper::RemoteElements {
 
 /// What one thread looks up one array through.
 struct alignas(64) FetchingSweeper::Finder : kernel::Fetcher {
-  Finder(const RemoteElements& remote, std::int64_t pass_trips, std::int64_t most_look_ups)
-      : remote(remote),
+  Finder(const RemoteElements& remote, std::int64_t pass_trips, std::int64_t most_in_vain)
+      : Fetcher{},
+        remote(remote),
         all(remote.source().region().box()),
         size(all.size()),
         tile(&remote.source().tiles().front()),
-        most_look_ups(most_look_ups),
+        most_in_vain(most_in_vain),
         zeros(remote.source().element_bytes(), Contents::zeros) {
     find = [](kernel::Fetcher* self, std::int64_t position) {
       return static_cast<Finder*>(self)->element_at(position);
@@ -102,28 +107,55 @@ struct alignas(64) FetchingSweeper::Finder : kernel::Fetcher {
 
   const char* element_at(std::int64_t position) {
     if (position < 0 || position >= size) return zeros.data();  // A check has failed.
-    if (++look_ups > most_look_ups) return nullptr;
+    if (first_miss && look_ups - *first_miss > most_in_vain) return nullptr;
     const dense::Point at = all.rank == 1 ? dense::Point{position} : all.position_at(position);
-    if (tile->box.contains(at)) return tile->patch.at(at);
+    if (tile->box.contains(at)) return in_own_row(position, at);
     if (const char* value = remote.find(position)) return value;
     const dense::Array& array = remote.source();
-    if (const TileId owner = array.layout().owner(at); array.owned().contains(owner))
-      return (tile = &array.tile(owner))->patch.at(at);
+    if (const TileId owner = array.layout().owner(at); array.owned().contains(owner)) {
+      tile = &array.tile(owner);
+      return in_own_row(position, at);
+    }
     missed.insert(position);
+    if (!first_miss) first_miss = look_ups;
     return nullptr;
+  }
+
+  const char* in_own_row(std::int64_t position, const dense::Point& at) {
+    const int last = all.rank - 1;
+    const std::int64_t before = at[last] - tile->box.low[last];
+    const char* const element = tile->patch.at(at);
+    first_at_hand = position - before;
+    count_at_hand = tile->box.extent(last);
+    at_hand = element - before * remote.source().element_bytes();
+    return element;
   }
 
   const RemoteElements& remote;
   const dense::Box all;
   const std::int64_t size;
   const dense::Tile* tile;  // The last that had what was wanted.
-  std::int64_t look_ups = 0, most_look_ups;
+  const std::int64_t most_in_vain;
+  std::optional<std::int64_t> first_miss;  // Which of this block's look-ups that was.
   Buffer zeros;
   std::unordered_set<std::int64_t> missed;
 };
 
+/// One thread, during one pass.
+struct alignas(64) FetchingSweeper::Searcher {
+  std::vector<std::unique_ptr<Finder>> finders;  // By array,
+  std::vector<kernel::Fetcher*> fetchers;        // and the same for the kernel.
+  std::vector<BlockName> finished;
+  std::int64_t useful = 0, in_vain = 0;
+};
+
 FetchingSweeper::FetchingSweeper(Worker& worker, const plan::Sweep& sweep)
-    : worker_(worker), step_(*sweep.fetching), sweeper_(worker, sweep) {}
+    : worker_(worker),
+      step_(*sweep.fetching),
+      sweeper_(worker, sweep,
+               [this](Workspace& workspace, TileId tile, std::int64_t number, const auto& run) {
+                 try_block(workspace, {tile, number}, run);
+               }) {}
 FetchingSweeper::~FetchingSweeper() = default;
 
 bool FetchingSweeper::run() {
@@ -137,7 +169,9 @@ bool FetchingSweeper::run() {
   while (arrays_.size() < step_.arrays.size())
     arrays_.push_back(std::make_unique<RemoteElements>());
 
-  for (int pass = 0; pass < kMostPasses; ++pass) {
+  finished_.clear();
+  useful_ = wasted_ = 0;
+  for (int pass = 0;; ++pass) {
     for (std::size_t i = 0; i < arrays_.size(); ++i)
       arrays_[i]->refresh(worker_.team,
                           worker_.instances.dense(worker_.instances[step_.arrays[i]]));
@@ -158,31 +192,53 @@ bool FetchingSweeper::run() {
   return false;
 }
 
+void FetchingSweeper::try_block(Workspace& workspace, BlockName name,
+                                const std::function<void()>& run) {
+  Searcher& searcher = searchers_[&workspace - worker_.workspaces.data()];
+  if (finished_.contains(name) || searcher.in_vain > searcher.finders[0]->most_in_vain) return;
+  run();
+  bool has_missed = false;
+  std::int64_t look_ups = 0;
+  for (const auto& finder : searcher.finders) {
+    has_missed |= std::exchange(finder->first_miss, std::nullopt).has_value();
+    look_ups += std::exchange(finder->look_ups, 0);
+  }
+  if (has_missed) searcher.in_vain += look_ups;
+  if (has_missed || workspace.first_trap) return;  // A trap is forgotten, so it must be met again.
+  searcher.useful += look_ups;
+  searcher.finished.push_back(name);
+}
+
 std::vector<std::int64_t> FetchingSweeper::run_once(int pass, std::int64_t elements) {
-  const std::int64_t most_look_ups = kMostLookUpsPerElement * elements;
-  std::vector<std::unique_ptr<Finder>> finders;
-  std::vector<kernel::Fetcher*> fetchers;  // By thread, then array.
-  for (std::size_t thread = 0; thread < worker_.workspaces.size(); ++thread)
+  searchers_ = std::vector<Searcher>(worker_.workspaces.size());
+  for (std::size_t thread = 0; Searcher & searcher : searchers_) {
     for (const auto& array : arrays_) {
-      finders.push_back(std::make_unique<Finder>(*array, trips_after_a_miss(pass), most_look_ups));
-      fetchers.push_back(finders.back().get());
+      searcher.finders.push_back(
+          std::make_unique<Finder>(*array, trips_after_a_miss(pass), kMostInVain * elements));
+      searcher.fetchers.push_back(searcher.finders.back().get());
     }
-  for (std::size_t thread = 0; Workspace & workspace : worker_.workspaces)
-    workspace.context.fetchers = &fetchers[thread++ * arrays_.size()];
+    worker_.workspaces[thread++].context.fetchers = searcher.fetchers.data();
+  }
   sweeper_.run({});
   for (Workspace& workspace : worker_.workspaces) workspace.context.fetchers = nullptr;
 
-  std::int64_t look_ups = 0, wanted = 0;
-  for (std::size_t i = 0; i < finders.size(); ++i) {
-    look_ups += finders[i]->look_ups;
-    arrays_[i % arrays_.size()]->missed.merge(finders[i]->missed);
+  for (const Searcher& searcher : std::exchange(searchers_, {})) {
+    useful_ += searcher.useful;
+    wasted_ += searcher.in_vain;
+    finished_.insert(searcher.finished.begin(), searcher.finished.end());
+    for (std::size_t i = 0; i < arrays_.size(); ++i)
+      arrays_[i]->missed.merge(searcher.finders[i]->missed);
   }
+  std::int64_t wanted = 0;
   std::vector<std::int64_t> lacks;
   for (const auto& array : arrays_) {
     lacks.push_back(!array->missed.empty());
     wanted += array->size() + array->missed.size();
   }
-  lacks.push_back(look_ups > most_look_ups || wanted > kMostHeld * elements);
+  wasted_ += kCostOfRound + wanted;  // The route is planned afresh.
+  const bool is_too_dear =
+      pass + 1 >= kFreePasses && wasted_ > kCostOfCopiedElement * elements + 2 * useful_;
+  lacks.push_back(std::ranges::count(lacks, 1) && (is_too_dear || wanted > kMostHeld * elements));
   worker_.team.count_round();
   collectives::combine_each(worker_.team, std::span(lacks), std::bit_or());
   return lacks;

@@ -52,7 +52,8 @@ bool skew_block(const kernel::Block& block, const Box& tile, const plan::Offsets
 
 }  // namespace
 
-Stages::Stages(Worker& worker, const plan::Sweep& sweep) : worker_(worker), sweep_(sweep) {
+Stages::Stages(Worker& worker, const plan::Sweep& sweep, BlockChooser chooser)
+    : worker_(worker), sweep_(sweep), chooser_(std::move(chooser)) {
   for (const plan::Stage& planned : sweep.stages) {
     Stage stage{.skew = planned.skew,
                 .follows_blocks = planned.skew == plan::Skew{},
@@ -277,8 +278,11 @@ void Stages::run_slab(Workspace& workspace, const Binding& binding, Pass pass,
         block.to_lead[d] = moved.to_lead[d] = moved.low[d] + lead.ahead[d] - block.low[d];
     }
     for (std::size_t i = 0; i < pass.size(); ++i) {
-      if (pass[i].follows_blocks)
-        run_actions(workspace, binding, pass[i], share.tile, number, block);
+      const auto run = [&] { run_actions(workspace, binding, pass[i], share.tile, number, block); };
+      if (chooser_)
+        chooser_(workspace, share.tile, number, run);
+      else if (pass[i].follows_blocks)
+        run();
       else if (skew_block(block, share.blocks.box(), pass[i].skew.ahead, workspace.boxes[i], moved))
         run_actions(workspace, binding, pass[i], share.tile, number, moved);
     }

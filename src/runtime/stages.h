@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "base/ids.h"
@@ -16,7 +17,12 @@ namespace tessel::runtime {
 /// single thread starts at whichever end of the arrays is still in cache.
 class Stages {
  public:
-  Stages(Worker& worker, const plan::Sweep& sweep);
+  /// Is given each block in turn, on the thread whose it is, and says by calling `run` that it is
+  /// wanted. Only for a sweep that does nothing but store.
+  using BlockChooser = std::function<void(Workspace&, TileId tile, std::int64_t number,
+                                          const std::function<void()>& run)>;
+
+  Stages(Worker& worker, const plan::Sweep& sweep, BlockChooser chooser = {});
 
   void run(const Binding& binding);
   void finish_seams(const Binding& binding, std::uint32_t stage);
@@ -75,6 +81,7 @@ class Stages {
 
   Worker& worker_;
   const plan::Sweep& sweep_;
+  BlockChooser chooser_;
   std::vector<Stage> stages_;
   std::vector<Action> actions_;
   std::vector<InLanes> in_lanes_;

@@ -10,8 +10,8 @@ constexpr std::size_t kMostBindings = 32;
 
 }  // namespace
 
-Sweeper::Sweeper(Worker& worker, const plan::Sweep& sweep)
-    : worker_(worker), sweep_(sweep), stages_(worker, sweep) {
+Sweeper::Sweeper(Worker& worker, const plan::Sweep& sweep, Stages::BlockChooser chooser)
+    : worker_(worker), sweep_(sweep), stages_(worker, sweep, std::move(chooser)) {
   const auto add_slot = [&](const plan::Integer& integer) {
     if (integer.slot && std::ranges::count(slots_, *integer.slot) == 0)
       slots_.push_back(*integer.slot);

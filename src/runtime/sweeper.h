@@ -13,7 +13,7 @@ namespace tessel::runtime {
 /// multigrid cycle, so a run usually allocates nothing and plans nothing.
 class Sweeper {
  public:
-  Sweeper(Worker& worker, const plan::Sweep& sweep);
+  Sweeper(Worker& worker, const plan::Sweep& sweep, Stages::BlockChooser chooser = {});
 
   /// If its last stages store nothing, it calls `meanwhile` before it waits for their seams' halos.
   void run(const std::function<void()>& meanwhile);

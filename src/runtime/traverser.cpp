@@ -327,8 +327,13 @@ void Traverser::reduce_along(plan::ReductionId id) {
     operation.reducer->identity(&context, states, size_of_table(step_.result, tile));
     return states;
   });
-
   result_.route->start();
+}
+
+void Traverser::deliver() {
+  const reductions::Operation operation = worker_.operation(*step_.reduction);
+  const std::size_t bytes = operation.state_bytes();
+  dense::Array& target = worker_.instances.for_writing(step_.result.access->array);
   result_.route->finish();
   Buffer states;
   for (int t = 0; const dense::Tile& tile : target.tiles()) {
@@ -346,7 +351,6 @@ void Traverser::reduce_along(plan::ReductionId id) {
   }
   target.mark_written();
   dense::replicate(worker_.team, target);
-  worker_.team.count_round();
 }
 
 void Traverser::store() {

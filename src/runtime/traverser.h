@@ -17,7 +17,10 @@ class Traverser {
  public:
   Traverser(Worker& worker, const plan::Traversal& step);
 
+  /// A reduction along dimensions only sends its states off, so that others' can travel with them.
   void run();
+  /// Waits for those, and fills the target.
+  void deliver();
 
  private:
   using Table = plan::Traversal::Table;

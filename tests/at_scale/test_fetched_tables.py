@@ -99,23 +99,63 @@ def test_large_results_are_not_stored_to_spare_a_small_copy(tessel):
     assert events_in(tessel.directory / "events", "finished")[-1]["rounds"] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/some_loops_still_ship_whole_arrays.md")
-@pytest.mark.parametrize("step", [
-    "[i in R] { var j = i; for hop in 0..(if i == 0 then 300 else 1) { j = (column[3 * j + 1] + 50021) % n }; y = 1 + j }",
-    "[i in R] { var s = 0.0; for e in 0..40 + i % 2 { s += x[(i + e) % n] }; y = s }",
-    "var A: sparse [R, R] f64\n[i in R] A[i, i] = row(i)\n[i in R] y = sum[j in R](A[i, j])"],
-    ids=["long chain", "many reads", "in a sparse store"])
+def chain(links):
+    return f"[i in R] {{ var j = i; for hop in 0..(if i == 0 then {links} else 1) {{ j = (column[3 * j + 1] + 50021) % n }}; y = 1 + j }}"
+
+
+SPARSE = "var A: sparse [R, R] f64\n"
+ROW_SUMS = "\n[i in R] y = sum[j in R](A[i, j])"
+NEEDING_LITTLE = {
+    "long chain": chain(300),
+    "many chains": "[i in R] { var j = i; for hop in 0..30 + i % 2 { j = column[3 * j + 1] }; y = 1 + j }",
+    "many reads": "[i in R] { var s = 0.0; for e in 0..40 + i % 2 { s += x[(i + e) % n] }; y = s }",
+    "many reads of a few": "[i in R] { var s = 0.0; for e in 0..30 + i % 2 { s += x[i % 50 + 6007 * e] }; y = s }",
+    "in a sparse store": SPARSE + "[i in R] A[i, i] = row(i)" + ROW_SUMS,
+    "in the mask of a sparse store": "var v: sparse [R] f64\n[i in R where row(i) > 4] v = 1\ny = x + v",
+    "in a product": SPARSE + "[i in R] A[i, i] = 2\n[i in R] y = sum[j in R](A[i, j] * row(j))",
+}
+
+
+@pytest.mark.parametrize("step", NEEDING_LITTLE.values(), ids=NEEDING_LITTLE)
 def test_no_loop_that_needs_little_takes_a_whole_copy(tessel, step):
+    test_only_what_is_read_travels(tessel, step)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/some_loops_still_ship_whole_arrays.md")
+@pytest.mark.parametrize("step", [chain(3000), SPARSE + "[i in R, j in R where abs(i - j) <= 1] A = row(j)" + ROW_SUMS],
+                         ids=["very long chain", "band"])
+def test_not_even_these_take_a_whole_copy(tessel, step):
     tessel("run", program(tessel, step), "-n", 4, "--events", "events")
     assert events_in(tessel.directory / "events", "finished")[-1]["max_received_bytes"] < VECTOR / 2
 
 
-def test_a_long_chain_of_reads_ends_on_whole_copies(tessel):
-    step = "[i in R] { var j = i; for hop in 0..(if i == 0 then 300 else 1) { j = (column[3 * j + 1] + 50021) % n }; y = 1 + j }"
+def test_a_very_long_chain_of_reads_ends_on_whole_copies(tessel):
+    command = ["run", program(tessel, chain(100_000)), "--tiles", 4]
+    printed = tessel(*command, "-n", 4, "--events", "events").stdout
+    assert events_in(tessel.directory / "events", "finished")[-1]["rounds"] < 400
+    assert printed == tessel(*command, "-n", 1).stdout
+
+
+def test_a_loop_that_reads_everything_soon_takes_a_copy(tessel):
+    step = "[i in R] { var s = 1.0; for e in 0..(if i % 1000 == 0 then n else 1) { s += x[e] }; y = s }"
     command = ["run", program(tessel, step), "--tiles", 4]
     printed = tessel(*command, "-n", 4, "--events", "events").stdout
-    assert events_in(tessel.directory / "events", "finished")[-1]["rounds"] < 40
+    finished = events_in(tessel.directory / "events", "finished")[-1]
+    assert finished["rounds"] < 20 and finished["max_received_bytes"] < 6 * VECTOR
     assert printed == tessel(*command, "-n", 1).stdout
+
+
+@pytest.mark.parametrize("spoil, value", [
+    ("column[3 * n - 1] = n", "1 div column[3 * i] + row(i)"),
+    ("column[3 * n - 1] = n", "row(i) + 1 div column[3 * i]"),
+    ("", "1 div column[3 * i] + halvings(i)")], ids=["before the call", "after the call", "before an endless call"])
+def test_a_call_that_fetches_does_not_overtake_an_error(tessel, spoil, value):
+    step = f"{spoil}\ncolumn[30] = 0\n[i in R where i > 0] y = {value}"
+    halvings = "fn halvings(i: int) -> int { var k = column[3 * i]; while k % 2 == 0 { k = k div 2 }; return k }\n"
+    text = ROWS.replace("STEP", step).replace("iterate", halvings + "iterate")
+    for options in (["--interpret"], ["-n", 4], ["-n", 1, "--tiles", 4]):
+        error = tessel("run", tessel.write(text), *options, status=1, prefix=["prlimit", "--cpu=40"]).stderr
+        assert "division by zero" in error and "at index 10" in error.replace("(", "")
 
 
 def test_the_first_failure_is_reported_though_it_waits_for_a_fetch(tessel):

@@ -157,13 +157,82 @@ def test_keyed_reductions_over_nonzeros_share_a_round(run, step):
     assert printed == run(text, "-n", 1, "--tiles", 4, "--no-fusion")[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/some_neighbouring_reductions_take_a_round_each.md")
-@pytest.mark.parametrize("step, rounds", [
-    (by_station(*(f"top_k({k})...[0].value" for k in (2, 3, 4)), over="Cells"), 2),
-    ("if " + " or ".join(f"histogram(700, 0, {top})[nonzero(observed)](e)[0] < 0" for top in (5, 10, 15)) + " { break }", 1)],
-    ids=["keyed top_k", "listed test"])
+OWN = """
+    reduction kth(k: int)(x: f64) commutative {
+      state { top: f64[k] }
+      accumulate { var j = k - 1; if x > top[j] { while j > 0 and x > top[j - 1] { top[j] = top[j - 1]; j -= 1 }; top[j] = x } }
+      combine(right) {
+        for r in 0..k {
+          var j = k - 1
+          if right.top[r] > top[j] { while j > 0 and right.top[r] > top[j - 1] { top[j] = top[j - 1]; j -= 1 }; top[j] = right.top[r] }
+        }
+      }
+      finalize { return top[k - 1] }
+    }
+    fn euclid(x: int, y: int) -> int { var (a, b) = (x, y); while b != 0 { (a, b) = (b, a % b) }; return a }
+    reduction divisor(scale: int)(x: f64) commutative {
+      state { d: int }
+      accumulate { d = euclid(d, int(scale * x)) }
+      combine(right) { d = euclid(d, right.d) }
+    }"""
+CHANGING = "A *= 0.5\n"
+
+
+def any_negative(*values):
+    return "if " + " or ".join(f"{value} < 0" for value in values) + " { break }"
+
+
+def along(kept, reduced, *reductions):
+    return f"total += sum[{kept}](" + " + ".join(one.replace("...", f"[{reduced}](A[i, j])") for one in reductions) + ")"
+
+
+NEIGHBOURS = {
+    "keyed top_k": (by_station(*(f"top_k({k})...[0].value" for k in (2, 3, 40)), over="Cells"), 2),
+    "keyed top_k of nonzeros": (by_station(*(f"top_k({k})...[0].index" for k in (2, 3, 4)), over="nonzero(observed)"), 2),
+    "keyed quantiles": (by_station(*(f"quantile_of(200, {q})..." for q in (0.25, 0.5, 0.75)), over="Cells"), 2),
+    "insertion": ("total += kth(2)(e) + kth(3)(e) + kth(4)(e)", 1),
+    "keyed insertion": (by_station("kth(2)...", "kth(3)...", "kth(4)...", over="Cells"), 2),
+    "listed test": (any_negative(*(f"histogram(700, 0, {top})[nonzero(observed)](e)[0]" for top in (5, 10, 15))), 1),
+    "listed test with zeros": (any_negative("max(A)", "histogram(700, 0, 5)(A)[0]", "top_k(300)(A)[0].value"), 1),
+    "traversed columns": (CHANGING + along("j in Cells", "i in 0..200", "max...", "norm...", "mean..."), 2),
+    "traversed rows": (CHANGING + along("i in 0..200", "j in Cells", "max...", "norm...", "mean..."), 2),
+    "rows by products": (along("i in 0..200", "j in Cells", "max...", "norm...", "mean..."), 1),
+}
+
+
+@pytest.mark.parametrize("step, rounds", NEIGHBOURS.values(), ids=NEIGHBOURS)
 def test_all_neighbouring_reductions_share_a_round(run, step, rounds):
-    assert run(MIXED.replace("STEP", step), "-n", 4)[1]["rounds"] <= 20 * rounds + 5
+    text = OWN + MIXED.replace("STEP", step)
+    printed, finished = run(text, "-n", 4)
+    assert finished["rounds"] <= 20 * rounds + 5
+    assert printed == run(text, "-n", 3, "--tiles", 4, "--no-fusion")[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/some_neighbouring_reductions_take_a_round_each.md")
+def test_reductions_whose_loops_may_not_end_share_a_round(run):
+    step = by_station("divisor(10)...", "divisor(20)...", "divisor(30)...", over="Cells")
+    assert run(OWN + MIXED.replace("STEP", step), "-n", 4)[1]["rounds"] <= 45
+
+
+def test_a_list_that_is_made_unasked_changes_no_bit(run):
+    """The list has 900 entries, and its layout is then the model for that of 0..1000."""
+    text = """
+        region Cells = [0..40_000]
+        var observed: sparse [Cells] f64
+        [k in 0..900] observed[44 * k] = k + 1
+        print max(observed) < 0 and histogram(700, 0, 5)(observed)[0] > 0
+        var x: [0..1000] f64
+        [i in 0..1000] x = random(1, i) * 10.0^(i % 9)
+        print "{sum(x):.17g} {norm(x):.17g}" """
+    assert run(text, "-n", 3)[0] == run(text, "-n", 3, "--no-fusion")[0]
+
+
+def test_a_sparse_array_that_cannot_be_listed_is_not_visited_unasked(run):
+    assert run("""
+        region R = [0..500_000]
+        var A: sparse [R, R] f64 border 1
+        [i in R] A[i, i] = 1
+        print max(A) > 5 and sum(A@(0, 1)) > 0""", "-n", 2, prefix=["prlimit", "--cpu=40"])[0] == "false"
 
 
 # Partial results are combined locally, and never land on one process.

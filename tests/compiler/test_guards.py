@@ -225,6 +225,19 @@ print sum(irfft(s, 200000 + zero))""", "cannot make"),
     "stand-in in scalar code": ("print halvings(1000 div zero)", DIVISION),
     "stand-in from another worker": ("[R] z = 1000 div x\n[i in R] y = halvings(z[99 - i])", DIVISION),
     "stand-in from a table": ("[i in R] z = x[100 - x] + 0\n[R] y = halvings(z)", "outside"),
+    "loop that only its subscript ends": ("""fn search(from: int) -> int {
+  var (marks, j) = ([0; 4], from)
+  while marks[j] == 0 { j += 1 }
+  return j
+}
+[R] y = search(x % 4)""", "4 is not in 0..4"),
+    "loop that skips its subscript": ("""fn search(step: int) -> int {
+  var (marks, j) = ([0; 4], 0)
+  while j < 3 { if step == 0 { continue }; marks[j] = step; j += 1 }
+  return marks[2]
+}
+[R] z = 1000 div x
+[i in R] y = search(z[99 - i])""", DIVISION),
     "stand-in for a region": ("""fn part(n: int) -> region {
   assert n > 0, "too short"
   return 0..n

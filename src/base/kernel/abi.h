@@ -42,6 +42,10 @@ struct Fetcher {
   const char* (*find)(Fetcher*, int64_t position);
   int64_t steps[kMaxRank];
   int64_t trips_after_a_miss;  // For one index, in all its loops.
+  int64_t look_ups;
+  /// Elements that lie side by side, around one that `find` has given. They need no call.
+  int64_t first_at_hand, count_at_hand;
+  const char* at_hand;
 };
 
 struct Context {

@@ -73,7 +73,12 @@ inline bool may_call_out(Attempt<Outer>& k) {
 template <class Outer, class T>
 inline T fetch(Attempt<Outer>& k, Table<T> table, int64_t distance) {
   if (k.is_lost) return T{};
-  const char* const found = table.fetcher->find(table.fetcher, add(table.origin, distance));
+  Fetcher& fetcher = *table.fetcher;
+  const int64_t position = add(table.origin, distance);
+  const uint64_t place = uint64_t(position) - uint64_t(fetcher.first_at_hand);
+  ++fetcher.look_ups;
+  if (place < uint64_t(fetcher.count_at_hand)) return ((const T*)fetcher.at_hand)[place];
+  const char* const found = fetcher.find(&fetcher, position);
   k.has_missed |= !found;
   return found ? *(const T*)found : T{};
 }

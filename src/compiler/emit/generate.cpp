@@ -20,7 +20,9 @@ using plan::StepId;
 class PlanWriter {
  public:
   explicit PlanWriter(const Program& program)
-      : program_(program), writer_(program), plan_(writer_.plan) {}
+      : program_(program), writer_(program), plan_(writer_.plan), trusting_(program) {
+    trusting_.trust_library_reductions();
+  }
 
   Generated write() && {
     describe_program();
@@ -77,7 +79,7 @@ class PlanWriter {
         write_scalars({next, end});
       }
       for (const auto last = std::max(end, next + 1); next != last; ++next)
-        if (settles_traps(program_, writer_.effects, *next))
+        if (settles_traps(program_, trusting_, *next))
           plan_.steps.items.back().settles_traps = true;
     }
   }
@@ -239,6 +241,7 @@ class PlanWriter {
   const Program& program_;
   Writer writer_;
   plan::Plan& plan_;
+  EffectAnalysis trusting_;
   Span span_;
   std::map<Label, std::vector<StepId>> exits_;
   std::vector<std::pair<StepId, ProcedureId>> calls_;

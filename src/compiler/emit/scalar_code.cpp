@@ -332,7 +332,8 @@ std::string Writer::loop(const tree::Loop& loop) {
         v, expression(counter->range), position, unrolling_of(loop), skip_idle_trips(loop));
   }
   // The values that stand in after a trap might never end the loop.
-  if (const Effects all = effects.of(tree::Stmt{loop}); all.may_not_end) {
+  if (const Effects all = effects.of(tree::Stmt{loop});
+      all.may_not_end || runs_into_a_check(program, loop)) {
     const std::string stop = "if (k.must_stop()) " + give_up_ + "\n";
     (all.can_fail ? body : head).insert(0, stop);
     if (!all.can_fail) body = "if (tk::has_run_out(k)) " + give_up_ + "\n";

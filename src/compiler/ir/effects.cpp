@@ -12,6 +12,8 @@
 namespace tessel::ir {
 namespace {
 
+constexpr std::int64_t kFewTrips = 1 << 20;
+
 template <class Thing>
 void merge_into(Touched<Thing>& into, const Touched<Thing>& from) {
   into.read.insert(from.read.begin(), from.read.end());
@@ -54,6 +56,46 @@ std::optional<std::int64_t> most_indices(const Program& program, const Expr& ran
   return kernel::range_make(from, to).count;
 }
 
+bool has_few_trips(const Program& program, const tree::Loop& loop) {
+  const auto trips = loop.counter ? most_indices(program, loop.counter->range) : std::nullopt;
+  return trips && *trips <= kFewTrips;
+}
+
+/// Whether an expression is sure to check that `counter` is among a few values. If it `holds`, so
+/// do both sides of an `and`.
+bool confines(const Program& program, const Expr& expr, VariableId counter, bool holds = false) {
+  if (expr.op == Op::within && is_variable(with_offset(program, expr.operands[0]).first, counter)) {
+    const auto high = value_of(program, expr.operands[2]);
+    if (value_of(program, expr.operands[1]) == 0 && high && *high <= kFewTrips) return true;
+  }
+  holds &= expr.op == Op::logical_and;
+  return std::ranges::any_of(holds ? std::span(expr.operands) : sure_operands(expr),
+                             [&](const Expr& e) { return confines(program, e, counter, holds); });
+}
+
+/// The variables that each trip moves by a constant, and changes in no other way.
+std::vector<VariableId> counters_of(const Program& program, const tree::Loop& loop) {
+  std::vector<VariableId> counters;
+  if (loop.counter) counters.push_back(loop.counter->variable);
+  std::map<VariableId, int> changes;
+  for (const tree::Block* block : {&loop.prelude, &loop.body})
+    for_each_statement(*block, [&](const tree::Stmt& stmt) {
+      if (const auto* assign = std::get_if<tree::Assign>(&stmt.node))
+        ++changes[root_of(assign->target)];
+      if (const auto* declare = std::get_if<tree::Declare>(&stmt.node))
+        ++changes[declare->variable];
+    });
+  for (const tree::Stmt& stmt : loop.body) {
+    const auto* assign = std::get_if<tree::Assign>(&stmt.node);
+    if (!assign || assign->target.op != Op::variable) continue;
+    const VariableId variable(assign->target.id);
+    const auto [from, step] = with_offset(program, assign->value);
+    if (is_variable(from, variable) && step != 0 && changes[variable] == 1)
+      counters.push_back(variable);
+  }
+  return counters;
+}
+
 /// Adds the effects of one operation, without its operands. Reads of arrays, reductions and calls
 /// of pure functions are left to the caller.
 void add_operation(Effects& effects, const Program& program, const Expr& part) {
@@ -94,6 +136,22 @@ bool needs_guard(const Program& program, const Expr& expr) {
 
 bool may_be_too_long(const Program& program, const Expr& range) {
   return value_of(program, range.operands[0]).value_or(-1) < 0 && !most_indices(program, range);
+}
+
+bool runs_into_a_check(const Program& program, const tree::Loop& loop) {
+  if (has_few_trips(program, loop)) return false;
+  bool skips = false;
+  for_each_statement(loop.body, [&](const tree::Stmt& stmt) {
+    skips |= std::holds_alternative<tree::Continue>(stmt.node);
+  });
+  return !skips && std::ranges::any_of(counters_of(program, loop), [&](VariableId counter) {
+    bool found = loop.condition && confines(program, *loop.condition, counter, true);
+    for (const tree::Stmt& stmt : loop.body)
+      if (!std::holds_alternative<tree::Loop>(stmt.node) &&
+          !std::holds_alternative<tree::Fail>(stmt.node))
+        for_each_expression(stmt, [&](const Expr& e) { found |= confines(program, e, counter); });
+    return found;
+  });
 }
 
 bool is_recursive(const tree::Program& source, tree::FunctionId function) {
@@ -181,14 +239,12 @@ Effects EffectAnalysis::of(const Product& described, bool with_fusion) {
 
 /// Adds the effects of one statement, without its expressions and the statements inside it.
 void EffectAnalysis::add_control(Effects& effects, const tree::Stmt& stmt) const {
-  constexpr std::int64_t kFewTrips = 1 << 20;
   if (std::holds_alternative<tree::Fail>(stmt.node)) effects.can_fail = effects.asserts = true;
   effects.has_open_loop |= std::holds_alternative<tree::Break>(stmt.node);
   const auto* loop = std::get_if<tree::Loop>(&stmt.node);
   if (!loop) return;
-  const auto trips = loop->counter ? most_indices(program_, loop->counter->range) : std::nullopt;
   effects.has_open_loop |= loop->condition || !loop->counter;
-  effects.may_not_end |= !trips || *trips > kFewTrips;
+  effects.may_not_end |= !has_few_trips(program_, *loop) && !runs_into_a_check(program_, *loop);
 }
 
 Effects EffectAnalysis::of(const Expr& expr) {
@@ -258,8 +314,10 @@ const Effects& EffectAnalysis::of(tree::ReductionId id) {
 void EffectAnalysis::trust_library_reductions() {
   const tree::Program& source = program_.source;
   for (const tree::ReductionId id : source.reductions.ids()) {
-    if (!source.sources[source.reductions[id].span.file].library || of(id).asserts) continue;
-    reductions_[id].can_fail = reductions_[id].may_not_end = false;
+    if (!source.sources[source.reductions[id].span.file].library) continue;
+    const bool asserts = of(id).asserts;
+    reductions_[id].can_fail = asserts;
+    reductions_[id].may_not_end = false;
   }
 }
 

@@ -57,7 +57,8 @@ class EffectAnalysis {
   explicit EffectAnalysis(const Program& program) : program_(program) {}
 
   /// Takes it on trust, from now on, that the steps of the library's reductions end and keep their
-  /// subscripts inside, whatever the elements. That is so, but a heap's loops do not show it.
+  /// subscripts inside, whatever the elements. That is so, but a heap's loops do not show it. For
+  /// what orders statements, and not for what writes their kernels.
   void trust_library_reductions();
 
   Effects of(const Statement& statement);
@@ -103,6 +104,10 @@ bool needs_guard(const Program& program, const Expr& expr);
 
 /// Whether the range low..high might have 2^63 indices or more, which is an error.
 bool may_be_too_long(const Program& program, const Expr& range);
+
+/// Whether all that keeps its trips few is that each subscripts a small array with a counter, as a
+/// sort by insertion does. Such a loop must stop when a check fails.
+bool runs_into_a_check(const Program& program, const tree::Loop& loop);
 
 /// Whether a pure function can come to call itself. If so it can fail, by going too deep.
 bool is_recursive(const tree::Program& source, tree::FunctionId function);

@@ -51,8 +51,9 @@ bool settles_traps(const Program& program, EffectAnalysis& effects, const Statem
   // be combined like any other, so that alone is not worth a round.
   return std::ranges::any_of(round ? round->reductions : deliver->reductions, [&](ReductionId id) {
     const Reduction& use = program.reductions[program.reductions[id].at_owners.value_or(id)];
-    return effects.of(program.source.reductions[use.declaration].finalize).may_do_harm() ||
-           (effects.of(use.declaration).may_do_harm() && program.reductions[id].inputs_can_fail);
+    return effects.of(use.declaration).may_do_harm() &&
+           (program.reductions[id].inputs_can_fail ||
+            effects.of(program.source.reductions[use.declaration].finalize).may_do_harm());
   });
 }
 

@@ -53,7 +53,7 @@ class Verifier {
         for (const Task& task : recurrence->sweep.tasks) check_types(task);
       if (const auto* traversal = statement.as<Traversal>()) {
         check_types(*traversal);
-        if (!traversal->target) under_way.insert(*traversal->reduction);
+        if (traversal->reduction) under_way.insert(*traversal->reduction);
       }
       if (const auto* scalar = statement.as<Scalar>()) {
         require(effects.arrays.read.empty(), "scalar code reads an array");

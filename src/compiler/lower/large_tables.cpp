@@ -7,6 +7,7 @@
 
 #include "base/thresholds.h"
 #include "compiler/ir/affine.h"
+#include "compiler/ir/effects.h"
 #include "compiler/ir/walk.h"
 #include "compiler/lower/values.h"
 
@@ -49,15 +50,9 @@ class LargeTables {
 
   /// Emits the sweep, and then `rest` if that ends its reduction. Both are emitted in two versions.
   void emit_in_versions(const Block& rest) {
-    const auto version = [&](bool fetches) {
+    const auto version = [&](bool is_large) {
       return builder_.collect([&] {
-        Sweep sweep = sweep_;
-        Task& task = sweep.tasks[0];
-        if (fetches && task.mask) replace(*task.mask, boolean(true));
-        for (Expr* value : fetches ? values_of(task) : std::vector<Expr*>())
-          if (!task.mask || value != &*task.mask)
-            replace(*value, task.mask.value_or(boolean(true)));
-        builder_.emit(std::move(sweep));
+        builder_.emit(is_large ? with_calls_made_first() : sweep_);
         builder_.append(rest);
       });
     };
@@ -65,7 +60,32 @@ class LargeTables {
                      If::Asks::if_table_fits});
   }
 
+  /// For a sweep that must be the only one of its kind, as one that feeds a product must.
+  void emit_in_one_version() {
+    copies_will_do_ = builder_.hold(copies_will_do());
+    builder_.emit(with_calls_made_first());
+  }
+
  private:
+  /// A part of the task that can fail, as it is evaluated: under its guard.
+  struct Check {
+    Expr value;
+    std::size_t calls_before;
+  };
+
+  Sweep with_calls_made_first() {
+    Sweep sweep = sweep_;
+    const auto for_each_value = [](Task& task, const auto& visit) {
+      for (Expr* value : values_of(task))
+        visit(*value, task.mask && value != &*task.mask ? *task.mask : boolean(true));
+    };
+    for_each_value(sweep.tasks[0],
+                   [&](Expr& value, const Expr& guard) { find_checks(value, guard); });
+    calls_ = 0;
+    for_each_value(sweep.tasks[0], [&](Expr& value, const Expr& guard) { replace(value, guard); });
+    return sweep;
+  }
+
   static std::int64_t most_copied() { return threshold<std::int64_t>(1 << 16, 4); }
 
   /// A bool: whether the tables are small, or smaller than a tile's share of the calls' results.
@@ -110,16 +130,55 @@ class LargeTables {
            std::ranges::any_of(call.operands, [&](const Expr& e) { return is_shared_table(e); });
   }
 
+  bool fetches(const Expr& expr) const {
+    return contains(expr, [&](const Expr& part) { return can_fetch(part); });
+  }
+
+  /// Notes the checks that need no result of a call. Those in its arguments go with it anyway.
+  void find_checks(const Expr& expr, const Expr& guard) {
+    if (expr.op == Op::element) return;
+    const bool is_check = expr.op == Op::within || expr.op == Op::nonzero || expr.op == Op::call;
+    if (is_check && !fetches(expr)) {
+      if (!fetches(guard) && effects_.of(expr).can_fail)
+        checks_.push_back({select(guard, expr, zero(expr.type)), calls_});
+      return;
+    }
+    for (std::size_t i = 0; i < expr.operands.size(); ++i) {
+      const Expr& operand = expr.operands[i];
+      if (fetches(operand) || (!can_fetch(expr) && effects_.of(operand).can_fail))
+        find_checks(operand, guard_of_operand(expr, i, guard));
+    }
+    calls_ += can_fetch(expr);
+  }
+
+  /// A call that is made first must not overtake a check that protects it, nor report its failure
+  /// before one at an earlier index. So its sweep makes the task's checks too, in their order.
+  Expr among_checks(const Expr& call) {
+    std::vector<Expr> parts;
+    for (const Check& check : checks_)
+      if (check.calls_before <= calls_) parts.push_back(check.value);
+    const std::uint32_t place = parts.size();
+    parts.push_back(call);
+    // A call that has missed an element may yet fail, and so protects nothing.
+    for (const Check& check : checks_)
+      if (check.calls_before > calls_ && !effects_.of(check.value).may_do_harm())
+        parts.push_back(check.value);
+    if (parts.size() == 1) return call;
+    std::vector<Type> types;
+    for (const Expr& part : parts) types.push_back(part.type);
+    return field(apply(Op::make_tuple, Type::tuple(std::move(types)), parts), place);
+  }
+
   void replace(Expr& expr, const Expr& guard) {
     for (std::size_t i = 0; i < expr.operands.size(); ++i)
-      if (contains(expr.operands[i], [&](const Expr& part) { return can_fetch(part); }))
-        replace(expr.operands[i], guard_of_operand(expr, i, guard));
+      if (fetches(expr.operands[i])) replace(expr.operands[i], guard_of_operand(expr, i, guard));
     if (!can_fetch(expr)) return;
     const Expr key = select(guard, expr, zero(expr.type));
     auto known =
         std::ranges::find_if(stored_, [&](const auto& one) { return same(one.first, key); });
     if (known == stored_.end()) known = stored_.insert(known, {key, store(expr, guard)});
     expr = known->second;
+    ++calls_;
   }
 
   Expr store(const Expr& call, const Expr& guard) {
@@ -127,13 +186,20 @@ class LargeTables {
         builder_.temporary("the results of a call", call.type, space_.region), space_);
     const auto storing = [&](const Expr& value) {
       return builder_.collect([&] {
-        builder_.emit_sweep(space_, {Store{result, select(guard, value, zero(call.type))}});
+        builder_.emit_sweep(space_,
+                            {Store{result, among_checks(select(guard, value, zero(call.type)))}});
       });
     };
     Fetching fetching{.done = builder_.new_variable("", Type::boolean())};
     fetching.sweep = *storing(with_fetched_tables(call, fetching.arrays)).back().as<Sweep>();
-    builder_.emit(fetching);
-    builder_.emit(If{fetching.done, {}, storing(call), If::Asks::if_fetching_pays});
+    Block fetch = builder_.collect([&] {
+      builder_.emit(fetching);
+      builder_.emit(If{fetching.done, {}, storing(call), If::Asks::if_fetching_pays});
+    });
+    if (copies_will_do_)
+      builder_.emit(If{*copies_will_do_, storing(call), std::move(fetch), If::Asks::if_table_fits});
+    else
+      builder_.append(std::move(fetch));
     return result;
   }
 
@@ -183,6 +249,10 @@ class LargeTables {
   std::set<ArrayId> arrays_;
   std::int64_t result_bytes_ = 0;              // Of all the calls at one index.
   std::vector<std::pair<Expr, Expr>> stored_;  // Equal calls share an array of results.
+  EffectAnalysis effects_{program_};
+  std::vector<Check> checks_;
+  std::size_t calls_ = 0;                     // That fetch, so far in the task.
+  std::optional<VariableId> copies_will_do_;  // If each call is to ask that for itself.
 };
 
 /// How many of the statements that follow a sweep must stay in its block, if it may have versions.
@@ -191,7 +261,7 @@ std::optional<int> statements_that_end(const Program& program, const Sweep& swee
   const auto& work = sweep.tasks[0].work;
   const auto* lines = std::get_if<Lines>(&work);
   if (lines && !lines->inners.empty()) return std::nullopt;
-  if (std::holds_alternative<Store>(work) ||
+  if (std::holds_alternative<Store>(work) || std::holds_alternative<Append>(work) ||
       (lines && program.reductions[lines->reduction].is_scan()))
     return 0;
   const bool reduces =
@@ -212,11 +282,16 @@ void lower_large_tables(Builder& builder, Block& block) {
       const Sweep* sweep = statement.as<Sweep>();
       const auto ending =
           sweep ? statements_that_end(builder.program, *sweep, {next, before.end()}) : std::nullopt;
-      if (!ending || !LargeTables(builder, *sweep).may_be_large()) {
+      const bool feeds = sweep && std::holds_alternative<Feed>(sweep->tasks[0].work);
+      if ((!ending && !feeds) || !LargeTables(builder, *sweep).may_be_large()) {
         builder.append({std::move(statement)});
         continue;
       }
       builder.span = statement.span;
+      if (feeds) {
+        LargeTables(builder, *sweep).emit_in_one_version();
+        continue;
+      }
       LargeTables(builder, *sweep).emit_in_versions({next, next + *ending});
       next += *ending;
     }

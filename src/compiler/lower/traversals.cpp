@@ -213,6 +213,8 @@ void TraversalLowering::emit(const std::string& remark) {
   if (work_.reduction) step_.reduction = use(*work_.reduction, work_.parameters);
   if (work_.target.op == Op::element) {
     builder_.use_sweep_indices(space_, step_.target.emplace(work_.target));
+    if (step_.reduction)
+      builder_.program.reductions[*step_.reduction].target = array_of(work_.target);
   } else {
     Reduction& whole = builder_.program.reductions[*step_.reduction];
     whole.form = Reduction::Form::whole;
@@ -221,7 +223,10 @@ void TraversalLowering::emit(const std::string& remark) {
   for (const Expr* value : values_of(step_))
     builder_.use_sweep_indices(space_, const_cast<Expr&>(*value));
   builder_.emit(step_, remark);
-  if (!step_.target) builder_.emit(Round{{*step_.reduction}});
+  if (!step_.target)
+    builder_.emit(Round{{*step_.reduction}});
+  else if (step_.reduction)
+    builder_.emit(Deliver{{*step_.reduction}});
 }
 
 }  // namespace tessel::lower

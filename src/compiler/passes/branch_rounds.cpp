@@ -39,7 +39,9 @@ class Cutter {
     Parts all;
     If before{branch->condition, {}, {}, branch->asks}, after = before;
     for (Block If::*arm : {&If::then, &If::otherwise}) {
-      Parts parts = cut(branch->*arm).value_or(Parts{.before = branch->*arm});
+      std::optional<Parts> found = cut(branch->*arm);
+      if (!found && is_choice(*branch)) found = cut_at_product(branch->*arm);
+      Parts parts = found.value_or(Parts{.before = branch->*arm});
       if (effects_of(parts.before).variables.written.contains(branch->condition))
         return std::nullopt;
       add_rounds(all, parts);
@@ -102,6 +104,23 @@ class Cutter {
     return parts;
   }
 
+  /// A product's exchange starts at its Multiply, and is waited for where its result is read.
+  std::optional<Parts> cut_at_product(const Block& block) {
+    const auto last = std::find_if(block.rbegin(), block.rend(),
+                                   [](const Statement& each) { return each.as<Multiply>(); });
+    if (last == block.rend() || std::ranges::any_of(block, has_round)) return std::nullopt;
+    Parts parts{.before = {block.begin(), last.base()}};
+    Effects awaited = effects_.of(*last);
+    for (const Statement& statement : std::span(last.base(), block.end())) {
+      const Effects effects = effects_.of(statement);
+      const bool stays = statement.as<Prepare>() && !conflict(awaited, effects);
+      (stays ? parts.before : parts.after).push_back(statement);
+      if (!stays) awaited.merge(effects);
+    }
+    if (parts_an_array(parts)) return std::nullopt;
+    return parts;
+  }
+
   /// Whether an array that is made before the cut is named after it. It exists only in its branch,
   /// and to declare it outside would count its memory where the branch is not taken.
   bool parts_an_array(const Parts& parts) {
@@ -109,8 +128,7 @@ class Cutter {
     later.merge(effects_.of(Statement{parts.deliver}));
     bool found = !later.vectors.read.empty();
     walk(parts.before, [&](const Statement& statement) {
-      if (!statement.as<Declare>() && !statement.as<Alias>() && !statement.as<ListPattern>() &&
-          !statement.as<Multiply>())
+      if (!statement.as<Declare>() && !statement.as<Alias>() && !statement.as<ListPattern>())
         return;
       const Effects effects = effects_.of(statement);
       for (ArrayId array : effects.arrays.written) found |= later.arrays.has(array);

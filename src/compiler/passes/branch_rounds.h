@@ -6,6 +6,7 @@
 //   if c { A } else { B };  Round a, b;  if c { S } else { T }
 //
 // No code runs that would not have, and the scheduler can join that round to its neighbours.
+// A version that is a product is cut likewise, between the start of its exchange and the wait.
 #pragma once
 
 #include "compiler/ir/program.h"

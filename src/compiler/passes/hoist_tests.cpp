@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "compiler/ir/affine.h"
 #include "compiler/ir/effects.h"
 #include "compiler/ir/expressions.h"
 #include "compiler/ir/walk.h"
@@ -96,13 +97,27 @@ class Hoister {
     return program_.arrays[array].region.axes == region.axes;
   }
 
+  /// Whether a leaf has an element for each index, and can be listed unless those are many anyway.
+  bool covers(const Expr& leaf, const Region& region) const {
+    const Array& array = program_.arrays[array_of(leaf)];
+    if (!is_over(region, array_of(leaf))) return false;
+    if (runs_over_axes(program_, leaf, program_.indices, region))
+      return !is_slice(leaf, std::span(program_.indices).first(region.rank()));
+    const auto outside = program_.constants.find(array.border_value);
+    return shift_of(program_, leaf, region.rank()) &&
+           constant_of(array.border) == int(Border::constant) &&
+           outside != program_.constants.end() && same(outside->second, zero(leaf.type));
+  }
+
   /// Whether it takes no longer than its companion, or than a pass over memory. The region of a
   /// sparse array may be vast, and the companion have visited little of it.
   bool is_affordable(const Statement& statement, const Statement& companion) {
+    if (const auto* test = statement.as<TestPattern>()) {
+      bool all = true;
+      test->pattern.for_each_leaf([&](const Expr& leaf) { all &= covers(leaf, test->region); });
+      return all;
+    }
     const std::set<ArrayId> arrays = effects_.of(statement).arrays.read;
-    // If such a test fails, some array over the region is dense.
-    if (const auto* test = statement.as<TestPattern>())
-      return std::ranges::all_of(arrays, [&](ArrayId id) { return is_over(test->region, id); });
     const Sweep* const sweep = plain_reduction(statement);
     if (!sweep || asks_for_a_list(statement)) return true;
     const auto is_dense = [&](ArrayId id) {
@@ -118,6 +133,16 @@ class Hoister {
     return statement.as<If>() && statement.as<If>()->asks == If::Asks::if_listable;
   }
 
+  /// The version over a list means the same as the one that visits every index. Its arrays are its
+  /// own, and the checks that it has besides are of indices that were listed, so they hold.
+  Effects effects_as_meant(const Statement& statement) {
+    if (!asks_for_a_list(statement)) return effects_.of(statement);
+    const If& choice = *statement.as<If>();
+    const auto lists = [](const Statement& each) { return each.as<ListPattern>(); };
+    if (std::ranges::none_of(choice.then, lists)) return effects_.of(statement);
+    return effects_.of(Statement{Scope{.body = choice.otherwise}});
+  }
+
   /// Whether it sets only names of its own, and does no harm where the program would not run it.
   bool may_run_unasked(const Statement& statement, const Statement& companion) {
     const auto* scalar = statement.as<Scalar>();
@@ -127,7 +152,7 @@ class Hoister {
                                     ? same_placement(program_, *sweep, *plain_reduction(companion))
                                     : statement.as<Round>() || statement.as<TestPattern>();
     if (!is_of_its_kind) return false;
-    const Effects effects = effects_.of(statement);
+    const Effects effects = effects_as_meant(statement);
     // Without an array, the region may be vast, and only the companion's mask make that cheap.
     return !effects.needs_guard() && !effects.trusts_sizes && !effects.settles &&
            effects.arrays.written.empty() && is_affordable(statement, companion);

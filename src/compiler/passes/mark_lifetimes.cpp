@@ -37,7 +37,11 @@ void mark_lifetimes(Program& program) {
   for_each_block(program, [&](Block& block) {
     for (Statement& statement : block) {
       const ArraySet& live = liveness.after(statement);
-      if (auto* iteration = statement.as<Iteration>()) iteration->live = {live.begin(), live.end()};
+      if (auto* iteration = statement.as<Iteration>()) {
+        iteration->live = {live.begin(), live.end()};
+        // One that is multiplied and read under two tests of one condition only seems to be live.
+        std::erase_if(iteration->live, [&](ArrayId id) { return program.arrays[id].product; });
+      }
       if (auto* declare = statement.as<Declare>())
         declare->overwritten = !live.contains(declare->array);
     }

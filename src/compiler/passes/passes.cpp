@@ -19,8 +19,9 @@ void optimise(ir::Program& program, bool fuse, const Observer& observer) {
   }
   run(keep_subscripts, "keep_subscripts");
   run(choose_layouts, "choose_layouts");
+  // A list that it moves settles a layout, and so decides bits.
+  if (fuse || !program.lists.empty()) run(hoist_tests, "hoist_tests");
   if (fuse) {
-    run(hoist_tests, "hoist_tests");
     // Temporaries go first, or the scheduler would compute them early and have to store them.
     run(substitute_arrays, "substitute_arrays");
     run(drop_dead_stores, "drop_dead_stores");

@@ -18,6 +18,7 @@ using namespace ir;
 class Scheduler {
  public:
   Scheduler(const Program& program, Block block) : program_(program), effects_(program) {
+    effects_.trust_library_reductions();
     for (Statement& statement : block)
       nodes_.push_back({effects_.of(statement), std::move(statement)});
     for (std::size_t i = 0; i < nodes_.size(); ++i)

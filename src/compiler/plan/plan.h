@@ -232,8 +232,8 @@ struct Round {
   std::vector<ReductionId> reductions;
 };
 
-/// Takes the states that Group and Lines actions made to their owners, and finalizes them into the
-/// targets.
+/// Takes the states that Group and Lines actions and traversals made to their owners, and finalizes
+/// them into the targets.
 struct Deliver {
   std::vector<ReductionId> reductions;
 };

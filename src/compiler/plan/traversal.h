@@ -31,7 +31,7 @@ struct Traversal {
   std::vector<Table> tables;
 
   /// With a reduction, `result` is a table of its states, which are combined in the order of their
-  /// tiles and finalized into its array, or if it has none, are left for a Round. Without,
+  /// tiles by a Deliver, into its array, or if it has none, by a Round. Without,
   /// it has a value for each entry, and those become all the nonzeros of its array.
   std::optional<ReductionId> reduction;
   Table result;
