@@ -41,7 +41,7 @@ const Words kOptionalFlags = {"-fno-loop-unroll-and-jam", "-fno-tree-pre",
                               "-fno-tree-sink",           "-fno-tree-loop-distribution",
                               "-mmove-max=512",           "-mstore-max=512",
                               "-fdump-tree-vect",         "-dP",
-                              "-fstack-reuse=none"};
+                              "-fstack-reuse=none",       "-mtune-ctrl="};
 
 /// The cures of miscompilations.h.
 const std::string kKeepBranches = "-fno-tree-loop-if-convert";
@@ -78,7 +78,10 @@ Words flags_for(const emit::KernelSource& source, const std::string& level) {
   if (level == "x86-64-v4")
     flags.insert(flags.end(), {"-mprefer-vector-width=512", "-mmove-max=512", "-mstore-max=512"});
   if (level == "x86-64-v4") flags.push_back("-dP");  // For `has_wrong_shuffle`.
-  if (level == "x86-64-v4" || level == "x86-64-v3") flags.push_back("-mtune=skylake-avx512");
+  // GCC's bug 108599, in 12.1 and 12.2, copies a constant such as {1, 1, 1, 0} as {1, 1, 1, 1}. Any
+  // pass may do that, and leaves no sure sign, so the second flag turns that broadcast off for all.
+  if (level == "x86-64-v4" || level == "x86-64-v3")
+    flags.insert(flags.end(), {"-mtune=skylake-avx512", "-mtune-ctrl=^inter_unit_moves_to_vec"});
   return flags;
 }
 

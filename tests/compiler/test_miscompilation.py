@@ -45,3 +45,11 @@ def check_shuffles(tessel, type, orders, **options):
 def test_components_may_be_shuffled_in_any_way(tessel, type, size):
     orders = list(itertools.product(range(size), repeat=size))
     check_shuffles(tessel, type, random.Random(size).sample(orders, min(len(orders), 27)))
+
+
+def test_a_constant_that_ends_in_zeros_is_not_broadcast(tessel):
+    """In memory the first range is 1, 1, 1, and the second starts with 0. GCC's bug 108599 made that a 1."""
+    program = tessel.write("""region Shots = [1..2, 0..2]
+        region Grid = [0..2, 1..10]
+        print sum[(a, b, c, d) in [Shots, Grid]](b)""")
+    assert tessel("run", program, "-n", 1).stdout == "18\n"

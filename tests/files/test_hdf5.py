@@ -223,3 +223,23 @@ def test_a_full_disk_is_no_mistake_of_the_users(tessel, tmp_path, old):
         }""")
     assert "No space left" in tessel("run", program, env={"LD_PRELOAD": str(tmp_path / "full.so")}, status=75).stderr
     assert files_in(tmp_path / "out") == before
+
+
+@pytest.mark.parametrize("kind", ["int", "f64"])
+def test_numbers_of_more_range_than_their_native_type_are_not_clipped(tmp_path, kind):
+    if kind == "int":
+        stored = h5py.h5t.STD_I64LE.copy()
+        stored.set_size(16)
+        stored.set_precision(128)
+    else:  # Four bytes, with the exponent of eight.
+        stored = h5py.h5t.IEEE_F64LE.copy()
+        stored.set_fields(31, 20, 11, 0, 20)
+        stored.set_precision(32)
+        stored.set_size(4)
+    large = (2**70).to_bytes(16, "little") if kind == "int" else np.float64(2.0**300).tobytes()[4:]
+    with h5py.File(tmp_path / "x.h5", "w") as file:
+        for name, value in (b"large", large), (b"zero", bytes(len(large))):
+            dataset = h5py.h5d.create(file.id, name, stored, h5py.h5s.create_simple((1,)))
+            dataset.write(h5py.h5s.ALL, h5py.h5s.ALL, np.frombuffer(value, f"V{len(value)}"), stored)
+    assert_reads_as(f"{tmp_path}/x.h5:zero", np.zeros(1), kind)
+    assert "conversion" in refusal(f"{tmp_path}/x.h5:large", (1,), kind)

@@ -262,7 +262,9 @@ def run_caller(tessel, compiler, name, source, *more):
         fn dense<R, C>(A: [R, C] f64) -> [R, C] f64 = A
         fn whole<R>(x: [R] int) = x
         record Place { x: f64, y: f64 }
-        fn place() = Place(1, 2)""", "same.tsl")
+        fn place() = Place(1, 2)
+        record Pick { ray: i32, time: f64 }
+        fn latest<R>(picks: [R] Pick) = max(picks.time)""", "same.tsl")
     subprocess.run([compiler, "-Wall", "-Werror", "-I", prefix / "include", *more, tessel.write(source, name), "-L", prefix / "lib",
                     f"-Wl,-rpath,{prefix}/lib", "-ltessel"], cwd=tessel.directory, check=True)
     return tessel.start_other("./a.out").wait().stdout.split()
@@ -346,3 +348,23 @@ def test_c_does_not_get_a_record_as_one_with_other_fields(tessel):
           tessel_free(job);
         }
         """) == "1 0  1 0  0 2  0 2".split()
+
+
+def test_cs_records_are_not_read_without_their_padding(tessel):
+    assert run_caller(tessel, "gcc", "padded.c", r"""
+        #include <stdio.h>
+        #include <tessel.h>
+        int main(void) {
+          const char* const descriptions[] = {"[('ray', '<i4'), ('time', '<f8')]", "[('ray', '<i4'), ('', '|V4'), ('time', '<f8')]"};
+          struct { int32_t ray; double time; } picks[] = {{1, 2.5}, {2, 7.5}};
+          tessel_job* job = tessel_new();
+          tessel_start(job, "same.tsl", (const char*[]){"-n", "1", NULL});
+          for (int i = 0; i < 2; ++i) {
+            double time = 0;
+            tessel_put(job, "picks", &(tessel_array){picks, TESSEL_OTHER, 1, {2}, .item_bytes = sizeof *picks, .description = descriptions[i]});
+            const int status = tessel_call(job, "latest") || tessel_get(job, "return", &(tessel_array){&time, TESSEL_F64});
+            printf("%d %g ", status, time);
+          }
+          tessel_free(job);
+        }
+        """) == "1 0  0 7.5".split()

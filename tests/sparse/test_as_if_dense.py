@@ -143,6 +143,21 @@ def test_entries_that_a_file_repeats_have_a_wide_total(tessel, kind):
     assert tessel("run", tessel.write(program.replace("STORAGE", "")), "--interpret").stdout == "1000 1000\n"
 
 
+@pytest.mark.parametrize("kind, large", [("i32", 2**31 - 1), ("int", 2**63 - 1)])
+def test_integers_that_a_file_repeats_do_not_wrap(tessel, kind, large):
+    def save(*values):
+        entries = np.array([-large, *values]), ([0, *[40] * len(values)], [0, *[7] * len(values)])
+        sparse.save_npz(tessel.directory / "A", sparse.coo_matrix(entries, shape=(50, 50)))
+
+    program = f"input A: STORAGE [0..50, 0..50] {kind}\nprint A[40, 7]"
+    save(large, large, -large, -1)
+    check(tessel, program, f"{large - 1}\n")
+    for sign in 1, -1:
+        save(sign * large, sign * 2)
+        for storage, how in ("sparse", ["-n", 3]), ("dense", ["-n", 3]), ("", ["--interpret"]):
+            assert "add up to more" in tessel("run", tessel.write(program.replace("STORAGE", storage)), *how, status=1).stderr
+
+
 def test_entries_that_a_row_repeats_have_a_wide_total(tessel):
     source = tessel.write("""#include <stdint.h>
 int64_t row(int64_t r, int64_t* positions, float* values, int64_t room) {

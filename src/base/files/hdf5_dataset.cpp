@@ -106,6 +106,17 @@ Element unfold_type(hid_t type, Shape& shape) {
   return unfold_type(Hdf5Id(hdf5().H5Tget_super(type)), shape);
 }
 
+/// A file may have numbers of more range than any native type, which the library would clip.
+Hdf5Id without_clipping() {
+  Hdf5Id transfer(hdf5().H5Pcreate(*hdf5().H5P_CLS_DATASET_XFER_ID_g));
+  const auto judge = [](H5T_conv_except_t kind, hid_t, hid_t, void*, void*, void*) {
+    const bool is_clipped = kind == H5T_CONV_EXCEPT_RANGE_HI || kind == H5T_CONV_EXCEPT_RANGE_LOW;
+    return is_clipped ? H5T_CONV_ABORT : H5T_CONV_UNHANDLED;
+  };
+  hdf5().H5Pset_type_conv_cb(transfer, judge, nullptr);
+  return transfer;
+}
+
 /// Appends a box of the packed array at `from`.
 void append_box(std::string& to, const char* from, std::span<const std::int64_t> shape,
                 const std::int64_t* begin, const std::int64_t* count, std::size_t bytes) {
@@ -157,7 +168,8 @@ std::string Hdf5Dataset::read_items(const Box& box, hid_t type) {
   if (volume(written.count) == 0) return bytes;
   select(from, written);
   stored_.expect_whole(from);
-  hdf5_check(h5.H5Dread(stored_.id(), type, to, from, H5P_DEFAULT, bytes.data()), "readable data");
+  hdf5_check(h5.H5Dread(stored_.id(), type, to, from, without_clipping(), bytes.data()),
+             "readable data");
   return bytes;
 }
 

@@ -26,6 +26,18 @@ std::map<std::string, std::pair<std::int64_t, std::int64_t>> list_members(int me
   return members;
 }
 
+/// A C caller states the size of a record apart from its description, which may lack the padding.
+std::unique_ptr<Source> open_exactly(std::unique_ptr<ByteSource> contents) {
+  auto array = open_npy(std::move(contents));
+  const std::int64_t count = volume(array->shape), bytes = array->contents->size() - array->offset;
+  if (count > 0 && bytes != count * std::int64_t(array->element.bytes))
+    throw Malformed(fmt::format(
+        "expected items of the {} bytes that are described, but found {}. Describe padding too, as "
+        "in ('', '|V4')",
+        array->element.bytes, bytes / count));
+  return array;
+}
+
 WireResult with_type(WireResult header, Number number) {
   header.kind = "biufc"[int(number.kind)];
   header.item_bytes = number.bytes;
@@ -52,7 +64,7 @@ std::unique_ptr<Source> open_argument(int memory, const std::string& name) {
   };
   const auto dense = members.find(name), sparse = members.find(name + "/format");
   if (sparse == members.end() || (dense != members.end() && dense->second > sparse->second))
-    return open_npy(open(name));
+    return open_exactly(open(name));
   return open_scipy_matrix([&](const std::string& part) { return open(name + "/" + part); });
 }
 

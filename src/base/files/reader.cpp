@@ -158,13 +158,16 @@ struct Reader::Opened {
         if (const auto at = offset_in(array, box, strides, entries.rows[i], entries.columns[i]))
           add(out + *at, entries.values + i * bytes);
     };
-    if (match.transposed) return sparse->read_entries({}, array.element, upright(visit));
     std::int64_t first = 0, last = 0;
     for (int d = 0; d < array.row_rank(); ++d) {
       first = first * array.shape[d] + box.begin[d];
       last = last * array.shape[d] + box.begin[d] + box.count[d] - 1;
     }
-    sparse->read_rows(first, last + 1, array.element, visit);
+    if (match.transposed)
+      sparse->read_entries({}, array.element, upright(visit));
+    else
+      sparse->read_rows(first, last + 1, array.element, visit);
+    if (add.has_wrapped()) refuse_totals(location, array);
   }
 
   Location location;
@@ -236,6 +239,14 @@ std::int64_t measure(const Location& location, const Declared& array, int dimens
           "a raw file has no shape, so it can give a `?` only to an array of one dimension. Make "
           "that size a parameter");
     return measure_source(*open_source(location, array), array, dimension);
+  });
+}
+
+void refuse_totals(const Location& location, const Declared& array) {
+  naming(location, array, [&] {
+    throw Malformed(fmt::format(
+        "expected values that {} holds, but found entries at one place that add up to more",
+        to_string(array.element)));
   });
 }
 

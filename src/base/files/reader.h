@@ -70,4 +70,7 @@ Description describe(const Location& location);
 std::uint32_t checksum_share(const Location& location, Share share);
 void expect_intact(const Location& location, std::uint32_t all_shares);
 
+/// Throws the UserError for entries that a file repeats, and whose total does not fit an element.
+void refuse_totals(const Location& location, const Declared& array);
+
 }  // namespace tessel::files

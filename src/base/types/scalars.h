@@ -31,14 +31,18 @@ class Adder {
 
   void operator()(std::byte* sum, const std::byte* term) { (this->*add_)(sum, term); }
   /// Says that the elements so far get no more terms, which frees their totals.
-  void finish() { totals_.clear(); }
+  void finish();
+  /// Whether some element does not hold the true total of its integers.
+  bool has_wrapped() const { return had_wrapped_ || !carries_.empty(); }
 
  private:
   template <class Number>
   void add(std::byte* sum, const std::byte* term);
 
   void (Adder::*add_)(std::byte*, const std::byte*);
-  std::map<const std::byte*, kernel::c128> totals_;  // Only of elements with several terms.
+  std::map<const std::byte*, kernel::c128> totals_;   // Only of elements with several terms.
+  std::map<const std::byte*, std::int64_t> carries_;  // Wraps up less wraps down, unless that is 0.
+  bool had_wrapped_ = false;                          // An element that is finished.
 };
 
 }  // namespace tessel

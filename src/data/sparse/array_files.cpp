@@ -44,8 +44,11 @@ std::optional<Sorted> read_entries(collectives::Team& team, const files::Locatio
     });
   });
   reader.reset();
-  Sorted sorted =
-      sort_entries(team, shape, declared.element, std::move(list), adding(declared.element));
+  bool has_wrapped = false;
+  Sorted sorted = sort_entries(team, shape, declared.element, std::move(list),
+                               adding(declared.element, &has_wrapped));
+  if (declared.element.is_integer() && collectives::max_of_all(team, has_wrapped))
+    files::refuse_totals(location, declared);
   if (only_if_sparse && !is_mostly_zero(sorted.count, shape)) return std::nullopt;
   return sorted;
 }

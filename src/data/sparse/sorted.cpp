@@ -103,12 +103,13 @@ std::int64_t Sorted::longest_whole_row(int tiles) const {
   return tiles == 1 ? count + 1 : std::max<std::int64_t>(8, count / (8 * std::int64_t{tiles}));
 }
 
-Merge adding(const Type& element) {
+Merge adding(const Type& element, bool* has_wrapped) {
   if (element.is_scalar())
-    return [add = Adder(element), last = static_cast<std::byte*>(nullptr)](
+    return [add = Adder(element), has_wrapped, last = static_cast<std::byte*>(nullptr)](
                std::byte* earlier, const std::byte* later) mutable {
       if (std::exchange(last, earlier) != earlier) add.finish();
       add(earlier, later);
+      if (has_wrapped) *has_wrapped = add.has_wrapped();
     };
   return [bytes = size_of(element)](std::byte* earlier, const std::byte* later) {
     std::memcpy(earlier, later, bytes);

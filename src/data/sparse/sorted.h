@@ -26,7 +26,8 @@ struct Sorted {
 /// Folds a later value for a key into the earlier one.
 using Merge = std::function<void(std::byte* earlier, const std::byte* later)>;
 /// Adds scalars as Adder does, and serves one sort. Of other types the later value wins.
-Merge adding(const Type& element);
+/// `has_wrapped` is kept as the Adder's, if any are added.
+Merge adding(const Type& element, bool* has_wrapped = nullptr);
 
 /// Takes entries held anywhere. Those with one key are merged in the order of their holders' ranks
 /// and then of the list. Entries that are in order already move only to even out the tiles.

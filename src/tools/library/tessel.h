@@ -51,7 +51,8 @@ typedef struct {
   int rank;
   int64_t shape[16];
   int is_column_major; /* As in Fortran. Either way, shape[0] is the program's first dimension. */
-  /* Only for TESSEL_OTHER. An example: 12, "[('ray', '<i4'), ('time', '<f8')]". */
+  /* Only for TESSEL_OTHER. For `struct { int32_t ray; double time; }`, which has padding, they are
+   * 16 and "[('ray', '<i4'), ('', '|V4'), ('time', '<f8')]". Results have no padding. */
   int item_bytes;
   const char* description;
 } tessel_array;
