@@ -101,8 +101,9 @@ struct BareRead {
   Span span;
   std::vector<Dimension> dimensions;
   std::vector<VariableId> indices;
-  bool reaches_out = false;  // Some of those are from outside the reduction.
-  bool is_input = true;      // It is not in the mask.
+  bool reaches_out = false;      // Some of those are from outside the reduction.
+  bool is_input = true;          // It is not in the mask.
+  std::optional<ArrayId> array;  // None for a scan.
 };
 
 /// A read of a name that has a value for each index of a block.
@@ -128,6 +129,8 @@ struct Domain {
   std::vector<VariableId> outer_position;
   /// What the present statement, or the reduction, has read by position.
   std::vector<BareRead> in_position;
+  /// The dimensions of arrays that it has used each of `indices` for, with or without subscripts.
+  std::vector<std::pair<VariableId, Dimension>> used_for;
   bool is_reduction = false;
   bool names_indices = false;
   bool has_adopted = false;  // No region was written, so all arrays read whole must agree.
@@ -140,9 +143,9 @@ struct Domain {
   std::vector<VariableId> scans_along;  // The outer indices that a scan's own stand for.
   std::optional<Span> takes_keys;       // A reduction by key inside it, whose keys are its indices.
   bool has_key = false;
-  bool spells_out_index = false;  // Some array is given `indices` as subscripts needlessly.
-  bool is_passed_by = false;      // A window or a scan inside it goes with an outer index.
-  std::vector<Domain> unjudged;   // The reductions inside that were complete while this was open.
+  std::vector<ArrayId> spelled_out;  // These are given `indices` as subscripts needlessly.
+  bool is_passed_by = false;         // A window or a scan inside it goes with an outer index.
+  std::vector<Domain> unjudged;  // The reductions inside that were complete while this was open.
 };
 
 /// What a function gives back: nothing, a value, or an array.

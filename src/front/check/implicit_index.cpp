@@ -118,9 +118,30 @@ void require_in_order(Context& context, const BareRead& read) {
   if (read.indices.size() > 1) context.domains.back().in_position.push_back(read);
 }
 
+void note_use(Context& context, VariableId index, const Dimension& dimension) {
+  for (Domain& domain : context.domains)
+    if (has(domain.indices, index)) domain.used_for.emplace_back(index, dimension);
+}
+
+/// An index also suits what it is used for. In `[1..n] y = ...` it runs over a part of y's region,
+/// though its range does not say so.
+Fit fit_as_used(const Context& context, const Dimension& dimension, const Domain& domain,
+                VariableId index) {
+  Fit best = fit(context, dimension, index);
+  for (const auto& [used, other] : domain.used_for) {
+    const Fit least = dimension.name && other.name ? Fit::name : Fit::bounds;
+    if (used == index && fit(dimension, other) >= least)
+      best = std::max(best, fit(dimension, other));
+  }
+  return best;
+}
+
+/// What an outer index is judged by.
+enum class By { range, range_and_use };
+
 /// How well the best outer index suits dimension `d` of a read, of those with its name or position.
 std::optional<Fit> fit_outside(const Context& context, const Domain& reduction, Domains outer,
-                               const BareRead& read, std::size_t d) {
+                               const BareRead& read, std::size_t d, By by) {
   std::vector<const Domain*> domains = {&reduction};
   domains.insert(domains.end(), outer.begin(), outer.end());
   const std::vector<Indices> visible = candidates(context, domains, reduction.scans_along);
@@ -128,7 +149,9 @@ std::optional<Fit> fit_outside(const Context& context, const Domain& reduction, 
   for (std::size_t level = 1; level < domains.size(); ++level) {
     const Indices& position = domains[level]->position;
     for (VariableId index : visible[level]) {
-      const Fit found = fit(context, read.dimensions[d], index);
+      const Fit found = by == By::range
+                            ? fit(context, read.dimensions[d], index)
+                            : fit_as_used(context, read.dimensions[d], *domains[level], index);
       const bool in_place = position.size() == read.indices.size() && position[d] == index;
       if (!has(read.indices, index) && (found >= Fit::name || in_place))
         best = std::max(best.value_or(found), found);
@@ -258,6 +281,7 @@ void refuse_second_reading(const Context& context, const Domain& reduction, Doma
     VariableId index;
     DimensionName to;
     Span span;
+    bool is_by_range;  // Else the outer index too is only meant as a part of `to`.
   };
   std::vector<Loan> loans;
   for (const BareRead& read : reduction.reads) {
@@ -267,14 +291,18 @@ void refuse_second_reading(const Context& context, const Domain& reduction, Doma
       if (!has(reduction.indices, index)) continue;
       ++taken;
       const Fit own = fit(context, read.dimensions[d], index);
-      std::optional<Fit> rival = fit_outside(context, reduction, outer, read, d);
+      std::optional<Fit> rival = fit_outside(context, reduction, outer, read, d, By::range_and_use);
       // A reduction by key cannot use an outer index, so only a wrong name shows that one is meant.
       if (rival && reduction.has_key &&
           (own >= Fit::name || *rival < Fit::name || !context.variables[index].dimension.name))
         rival.reset();
-      twofold += rival && (*rival > Fit::none || own <= Fit::none);
+      // A plain range may be a part of anything, which is likely in `x[j] < x`.
+      const bool is_also_spelled = std::ranges::count(reduction.spelled_out, read.array) > 0;
+      twofold += rival && (*rival > Fit::none || own <= Fit::none ||
+                           (*rival == Fit::none && is_also_spelled));
       if (rival && *rival > own)
-        loans.push_back({index, read.dimensions[d].name, read.span});
+        loans.push_back({index, read.dimensions[d].name, read.span,
+                         fit_outside(context, reduction, outer, read, d, By::range) > own});
       else
         at_work.push_back(index);
     }
@@ -288,9 +316,9 @@ void refuse_second_reading(const Context& context, const Domain& reduction, Doma
     auto is_to_another = [&](const Loan& other) {
       return other.index == loan.index && other.to != loan.to;
     };
-    const bool is_no_part =
-        own != loan.to && (!match_by_names(context, outer, {{own}}).empty() ||
-                           std::ranges::any_of(loans, is_to_another) || reads_outside);
+    const bool is_no_part = loan.is_by_range && own != loan.to &&
+                            (!match_by_names(context, outer, {{own}}).empty() ||
+                             std::ranges::any_of(loans, is_to_another) || reads_outside);
     if (has(at_work, loan.index) || reduction.is_passed_by || is_no_part)
       refuse_twofold(context, loan.span, kHelp);
   }
@@ -389,7 +417,11 @@ std::vector<Expr> implicit_subscripts(Context& context, const ArrayView& array, 
                   std::max(domains[0]->position.size(), domains[0]->indices.size()))
         .help("name the indices and give it subscripts, as in `[(i, j) in Grid] a = profile[j]`");
   if (reading.by_position) require_in_order(context, {span, dimensions, reading.indices});
-  note_read(context, {span, dimensions, reading.indices});
+  for (std::size_t d = 0; d < dimensions.size(); ++d)
+    note_use(context, reading.indices[d], dimensions[d]);
+  note_read(
+      context,
+      {.span = span, .dimensions = dimensions, .indices = reading.indices, .array = array.id});
   return read_variables(context, reading.indices);
 }
 
@@ -432,10 +464,15 @@ const Domain& domain_of_keys(Context& context, std::size_t rank, Span span) {
 }
 
 void note_subscripts(Context& context, const ArrayView& array, std::span<const Expr> subscripts) {
+  const Dimensions dimensions = dimensions_of(context, region_of(context, array));
+  for (std::size_t d = 0; d < subscripts.size(); ++d)
+    if (subscripts[d].op == Op::variable)
+      note_use(context, VariableId(subscripts[d].id), dimensions[d]);
   // Subscripts are not needless in `v[c][0]`, nor if they are an outer index inside an inner
   // reduction.
   if (context.domains.empty() || element_type(context, array).is_composite()) return;
-  context.domains.back().spells_out_index |= are_indices_of(context.domains.back(), subscripts);
+  if (Domain& domain = context.domains.back(); are_indices_of(domain, subscripts))
+    domain.spelled_out.push_back(array.id);
 }
 
 void note_name(Context& context, const Symbol& symbol, Span use) {
@@ -462,7 +499,7 @@ void require_one_reading(Context& context, const Domain& reduction) {
   if (context.domains.empty() || context.domains.back().region) return;
   // In `let r = count[j in N](x[j] < x)`, the plain `x` could be what makes `r` an array.
   for (const BareRead& read : reduction.reads)
-    if (reduction.spells_out_index && read.indices == reduction.indices && !reduction.has_key)
+    if (!reduction.spelled_out.empty() && read.indices == reduction.indices && !reduction.has_key)
       refuse_twofold(context, read.span,
                      "give it the reduction's index as a subscript; or for an array of results, "
                      "write `[i in R] r = count[j in R](x[j] < x[i])`");

@@ -158,6 +158,7 @@ void obey_prefix(Context& context, const syntax::Stmt& statement) {
   const Span span = statement.span;
   const Obeys obeys = how_it_obeys(context, statement);
   context.domains.back().in_position.clear();
+  context.domains.back().used_for.clear();
   const int allowed_masks = obeys == Obeys::if_anywhere ? context.routine.prefix_masks : 0;
   if (obeys != Obeys::at_each_index && context.routine.masks > allowed_masks)
     refuse_under_mask(span);
