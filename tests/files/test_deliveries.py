@@ -130,7 +130,7 @@ def wait_for_a_save_beyond(machines, iteration):
 
 
 @pytest.mark.parametrize("commands", [1, 2])
-@pytest.mark.parametrize("disk", ["old", "empty"])
+@pytest.mark.parametrize("disk", ["old", "empty", "from a backup"])
 def test_so_is_what_was_on_the_submitters_own_disk_if_the_jobs_directory_lived_on(machines, disk, commands):
     machines.write('var u: [0..100] f64\niterate k in 0..500 { u += 1 + held(k); if k == 110 { write u to "u.npy" } }')
     machines.pace.hold(109, 250, 499)
@@ -138,13 +138,17 @@ def test_so_is_what_was_on_the_submitters_own_disk_if_the_jobs_directory_lived_o
     machines.join("ab")
     machines.pace.wait_for(109)
     wait_for_a_save_beyond(machines, 50)
-    earlier = machines.directory / "earlier"
-    shutil.copytree(machines.data, earlier) if disk == "old" else earlier.mkdir()
+    earlier = {path: path.read_bytes() for path in machines.data.iterdir() if path.name.endswith("-receipt")}
     machines.pace.release(109)
     wait_for_a_save_beyond(machines, 150)
     machines.kill_submitter()
-    shutil.rmtree(machines.data)
-    earlier.rename(machines.data)
+    (machines.data / "u.npy").unlink()
+    if disk == "old":
+        for path, contents in earlier.items():
+            path.write_bytes(contents)
+    else:  # A slow backup has listed the folder before the write, and read the files after it.
+        broken = machines.data.rename(machines.directory / "broken")
+        machines.data.mkdir() if disk == "empty" else shutil.copytree(broken, machines.data)
     machines.submit()
     machines.pace.release(250)
     if commands == 2:

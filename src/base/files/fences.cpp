@@ -42,6 +42,26 @@ std::pair<std::uint64_t, std::uint64_t> mount_of(const std::string& directory) {
 
 }  // namespace
 
+std::string identity_of(const FileDescriptor& file) {
+  struct stat status;
+  if (fstat(file.get(), &status) < 0) throw_errno("cannot examine " + file.name());
+  return fmt::format("{}\n", status.st_ino);
+}
+
+/// A copy has another inode, and if its dates were kept, it has changed since it was written.
+std::optional<std::string> read_unless_copied(const std::string& path) try {
+  const std::optional<FileDescriptor> file = open_own_file(path, O_RDONLY);
+  struct stat status;
+  if (!file || fstat(file->get(), &status) < 0 || status.st_mtim.tv_sec != status.st_ctim.tv_sec ||
+      status.st_mtim.tv_nsec != status.st_ctim.tv_nsec)
+    return std::nullopt;
+  const std::string text = file->read_to_end(), identity = identity_of(*file);
+  if (!text.starts_with(identity)) return std::nullopt;
+  return text.substr(identity.size());
+} catch (const std::runtime_error&) {
+  return std::nullopt;
+}
+
 bool has_fallen(const std::string& fence) {
   return !fence.empty() && !FileDescriptor(open(fence.c_str(), O_RDONLY | O_CLOEXEC));
 }
@@ -84,22 +104,13 @@ void Fences::sign(const std::string& directory) const try {
   const std::string path = hidden_prefix(job_, directory) + "sign";
   unlink(path.c_str());
   const FileDescriptor sign = FileDescriptor::open(path, O_WRONLY | O_CREAT | O_EXCL, 0600);
-  struct stat status;
-  if (fstat(sign.get(), &status) == 0) sign.write(std::to_string(status.st_ino));
+  sign.write(identity_of(sign));
 } catch (const WorldError&) {
   // Workers then need the submitter's own word.
 }
 
-/// A copy has another inode, and if its dates were kept, it has changed since it was written.
-bool Fences::has_sign(const std::string& directory) const try {
-  const auto sign = open_own_file(hidden_prefix(job_, directory) + "sign", O_RDONLY);
-  struct stat status;
-  return sign && fstat(sign->get(), &status) == 0 &&
-         sign->read_to_end() == std::to_string(status.st_ino) &&
-         status.st_mtim.tv_sec == status.st_ctim.tv_sec &&
-         status.st_mtim.tv_nsec == status.st_ctim.tv_nsec;
-} catch (const std::runtime_error&) {
-  return false;
+bool Fences::has_sign(const std::string& directory) const {
+  return read_unless_copied(hidden_prefix(job_, directory) + "sign") == "";
 }
 
 bool Fences::is_signed(const std::string& directory) const {

@@ -9,9 +9,11 @@
 // Only this user's own files count.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/errors.h"
+#include "base/file.h"
 #include "base/job/tenure.h"
 
 namespace tessel::files {
@@ -30,6 +32,11 @@ inline void expect_not_before(const job::Tenure& writer, const job::Tenure& late
 bool has_fallen(const std::string& fence);
 /// Throws `Superseded` if so.
 void expect_unfenced(const std::string& fence);
+
+/// For a hidden file that counts only if it is no copy. It starts with its `identity_of`, and
+/// reading gives the rest.
+std::string identity_of(const FileDescriptor& file);
+std::optional<std::string> read_unless_copied(const std::string& path);
 
 class Fences {
  public:

@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "base/files/audience.h"
+#include "base/files/fences.h"
 #include "base/files/originals.h"
 #include "cluster/checkpoint/medium.h"
 #include "cluster/launch/reception.h"
@@ -36,14 +37,11 @@ std::set<std::string> places_of(const Request& request) {
   return places;
 }
 
-std::vector<Iterations> read_receipt(const std::string& path) try {
-  const std::optional<FileDescriptor> file = open_own_file(path, O_RDONLY);
-  std::istringstream list(file ? file->read_to_end() : "");
+std::vector<Iterations> read_receipt(const std::string& path) {
+  std::istringstream list(files::read_unless_copied(path).value_or(""));
   std::vector<Iterations> runs;
   for (Iterations run; list >> run.begin >> run.end;) runs.push_back(run);
   return runs;
-} catch (const std::runtime_error&) {
-  return {};
 }
 
 }  // namespace
@@ -94,7 +92,9 @@ void Receipts::write(Iterations seen) {
         unlink(path.c_str());
         receipt.file = files::open_output(path, O_WRONLY | O_CREAT | O_EXCL, 0600);
       }
-      if (receipt.file) receipt.file.write_at(0, std::as_bytes(std::span(list)));
+      if (!receipt.file) continue;
+      list.insert(0, files::identity_of(receipt.file));
+      receipt.file.write_at(0, std::as_bytes(std::span(list)));
     } catch (const std::runtime_error&) {
       // The outputs there are then checked.
     }

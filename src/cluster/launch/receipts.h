@@ -21,7 +21,8 @@ struct Iterations {
 ///
 /// In each directory that the program is known to write in, `.tessel-JOB-receipt` lists the
 /// iterations whose outputs a keeper saw arrive. A disk that is put back has an older receipt, or
-/// none. No failure is reported and nothing is synced, since a receipt that lags is only cautious.
+/// none. A copy does not count, since a backup may have passed the outputs before it came to that.
+/// No failure is reported and nothing is synced, since a receipt that lags is only cautious.
 class Receipts {
  public:
   /// Reads those that earlier keepers have left.
