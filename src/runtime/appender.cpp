@@ -47,7 +47,7 @@ void Appender::begin(const Binding& binding) {
         action_.positions
             ? std::min(most_stores(worker_, worker_.instances[action_.array]), kMostListed)
             : std::max(kAlwaysListed, box.size() / kListedShare);
-    most_listed_.push_back(action_.if_few ? few : box.size());
+    most_listed_.push_back(action_.is_search ? 0 : action_.if_few ? few : box.size());
     // Room that stays untouched costs nothing, and growing would copy.
     constexpr std::int64_t kMostReserved = 1 << 26;
     const std::size_t room =
@@ -92,12 +92,13 @@ void Appender::add_nonzeros(int tile, const dense::Box& block, const char* value
 }
 
 bool Appender::is_hopeless() const {
-  return action_.if_few && action_.positions && !action_.support &&
-         swept_.size() / worker_.team.tiles() > plan::kMostVisits;
+  return !action_.support &&
+         (action_.is_search || (action_.if_few && action_.positions &&
+                                swept_.size() / worker_.team.tiles() > plan::kMostVisits));
 }
 
 bool Appender::are_few() const {
-  if (is_hopeless()) return false;
+  if (is_hopeless()) return action_.is_search;
   const std::int64_t most = action_.positions
                                 ? most_stores(worker_, worker_.instances[action_.array])
                                 : swept_.size() / plan::few_share();
@@ -117,7 +118,7 @@ void Appender::end() {
   const bool is_wanted = !action_.if_few || are_few();
   if (action_.if_few) worker_.frame.set(*action_.if_few, is_wanted);
   sparse::Updates updates = std::exchange(updates_, {});
-  if (!is_wanted) return;
+  if (!is_wanted || action_.is_search) return;
   if (action_.replaces) run_step(worker_, plan::Clear{action_.array});
   worker_.instances.update_sparse(worker_.instances[action_.array], std::move(updates));
 }

@@ -19,6 +19,7 @@ class Appender {
   void end();
 
   const std::optional<plan::Support>& support() const { return action_.support; }
+  bool is_search() const { return action_.is_search; }
   /// Whether it has too many indices to look for few stores among. Its sweep need not run.
   bool is_hopeless() const;
   /// Whether the tile has found too many stores, so that none will be made.

@@ -36,6 +36,7 @@ class Binding {
   /// Refreshes ghosts, fetches copies and points the views at the elements.
   void open(std::span<Instance* const> arrays);
   bool expands() const { return !expanded_.empty(); }
+  bool expands(std::uint32_t operand) const { return expanded_.contains(operand); }
   /// Gives a block of that tile and stage views of its own, with the sparse operands written out.
   void expand(Workspace& workspace, TileId tile, std::uint32_t stage, kernel::Block& block) const;
   /// Records what a stage wrote, and starts the halos that later stages' seams wait for.

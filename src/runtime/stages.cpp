@@ -222,14 +222,21 @@ void Stages::run_supported(const Binding& binding) {
   constexpr std::int64_t kMostInVain = std::int64_t{1} << 32;
   const auto run_share = [&](int thread, std::int64_t i) {
     const Binding::Share& share = binding.shares()[i];
-    const Box& all = share.blocks.box();
-    for_each_supported(
-        *appender_->support(), worker_.frame, binding.region(), all, share.blocks.most_elements(),
-        [&](const Box& box) {
-          run_on(box, worker_.workspaces[thread], binding, stages_[0], share);
-          return all.size() <= kMostInVain ||
-                 !appender_->has_given_up(share.tile - worker_.team.own_tiles().begin);
-        });
+    SupportedShare all{*appender_->support(), worker_.frame,
+                       binding.region(),      {},
+                       share.blocks.box(),    share.blocks.most_elements()};
+    for (std::uint32_t k = 0; k < sweep_.operands.size(); ++k)
+      all.operands.push_back({binding.expands(k) ? nullptr : &share.views[k],
+                              worker_.plan.arrays[sweep_.operands[k].access.array].element.kind});
+    const auto run_block = [&](const Box& box) {
+      run_on(box, worker_.workspaces[thread], binding, stages_[0], share);
+      return (all.box.size() <= kMostInVain && !appender_->is_search()) ||
+             !appender_->has_given_up(share.tile - worker_.team.own_tiles().begin);
+    };
+    if (appender_->is_search())
+      for_each_if_few(all, run_block);
+    else
+      for_each_supported(all, run_block);
   };
   if (workspaces_used_ > 1) return worker_.threads.run(std::ssize(binding.shares()), run_share);
   for (std::size_t i = 0; i < binding.shares().size(); ++i) run_share(0, i);

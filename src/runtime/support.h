@@ -8,10 +8,26 @@
 
 namespace tessel::runtime {
 
-/// Visits boxes of at most `most` positions that cover all those of `box` where the support may
-/// hold or fail, each once, until `visit` gives false. It halves the box as a k-d tree would.
-void for_each_supported(const plan::Support& support, const Frame& frame,
-                        const dense::Region& region, const dense::Box& box, std::int64_t most,
+/// One tile's share of a sweep that has a support.
+struct SupportedShare {
+  struct Operand {
+    const kernel::View* view;  // Null if its elements are not in memory.
+    Type::Kind type;
+  };
+  const plan::Support& support;
+  const Frame& frame;
+  const dense::Region& region;
+  std::vector<Operand> operands;
+  dense::Box box;
+  std::int64_t most_in_block;
+};
+
+/// Visits blocks that cover all the positions where the support may hold or fail, each once. It
+/// halves the share as a k-d tree would, and stops if `visit` gives false.
+void for_each_supported(const SupportedShare& share,
                         const std::function<bool(const dense::Box&)>& visit);
+/// The same, if that takes about a second at most. Otherwise it visits only the first few blocks.
+void for_each_if_few(const SupportedShare& share,
+                     const std::function<bool(const dense::Box&)>& visit);
 
 }  // namespace tessel::runtime

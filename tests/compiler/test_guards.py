@@ -173,16 +173,57 @@ print sum(y)""")
     assert tessel("run", program, "-n", 2, prefix=["prlimit", "--cpu=100"]).stdout == "5000000\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/masked_reduction_that_can_fail_visits_zeros.md")
-def test_it_skips_them_under_a_mask_of_rows_too(tessel):
-    program = tessel.write(SCALED.format("assert by > 0", "") + """param by = 2
-region R = [0..10^6]
+# Each fails on an even row, which has a negative entry or only zeros.
+BY_ROWS = SCALED.format("assert by > 0", "") + """
+reduction checked(x: int) commutative {
+  state { total: int }
+  accumulate { assert x >= 0, "negative"; total += x }
+  combine(right) { total += right.total }
+}
+reduction last_place(x: int) {
+  state { place: int, length: int }
+  accumulate { assert x >= 0, "negative"; length += 1; if x != 0 { place = length } }
+  combine(right) { if right.place > 0 { place = length + right.place }; length += right.length }
+  finalize { assert place > 0, "only zeros"; return place }
+}
+param by = 2
+region R = [0..SIZE]
 var A: sparse [R, R] int
 var y: [R] int
-[i in R] A[i, 7 * i % 10^6] = 1
-[i in R where i % 2 == 0] y = scaled(by)[j in R](A[i, j])
+var Y: [R, 0..3] int
+[i in R where i % 4 != 0] A[i, 7 * i % SIZE] = if i % 2 == 0 then -1 else 1
+"""
+
+
+@pytest.mark.parametrize("statement, total", [
+    ("[i in R where i % 2 == 1] y = scaled(by)[j in R](A[i, j])", 10**6),
+    ("[i in R] y = if i % 2 == 1 then checked[j in R](A[i, j]) else 1", 10**6),
+    ("[j in R where j % 2 == 1] y = checked[i in R](A[i, j])", 500000),
+    ("[i in R where i % 2 == 1] y = last_place[j in R](A[i, j])", 500000 * 500001),
+    ("[i in R where i % 2 == 1] y = checked[j in R where A[i, j] != 0](A[i, j])", 500000),
+    ("[i in R where i % 2 == 1] y = checked[j in R where A[i, j] < 5](A[i, j])", 500000),
+    ("[i in R where i % 2 == 1] y = checked[j in R where j != i](A[i, j])", 500000),
+    ("[i in R where i % 2 == 1] y = sum[j in R where A[i, j] != 0](4 div (A[i, j] + 1))", 10**6),
+    ("[i in R, k in 0..3 where i % 2 == 1 and k > 0] Y = checked[j in R](A[i, j])", 10**6),
+    ("[i in R, k in 0..by - 2 where i > 5] Y = checked[j in R](A[i, j])", 0)],
+    ids=["identity", "if", "columns", "ordered", "nonzeros", "masked zeros", "counted zeros", "a sum", "a further index", "no index"])
+def test_it_skips_them_under_a_mask_of_rows_too(tessel, means_the_same, statement, total):
+    text = BY_ROWS + statement + "\nprint sum(y) + sum(Y)"
+    means_the_same(text.replace("SIZE", "40"))
+    program = tessel.write(text.replace("SIZE", "10^6"))
+    assert tessel("run", program, "-n", 2, prefix=["prlimit", "--cpu=100"]).stdout == f"{total}\n"
+
+
+@pytest.mark.parametrize("row, error", [(2, "negative"), (4, "only zeros")])
+def test_it_still_fails_on_a_row_that_is_wanted(means_the_same, row, error):
+    statement = f"[i in R where i % 2 == 1 or i == {row}] y = last_place[j in R](A[i, j])"
+    means_the_same(BY_ROWS.replace("SIZE", "40") + statement + "\nprint sum(y)", error)
+
+
+def test_nor_does_a_row_that_is_not_wanted_take_its_zeros(means_the_same):
+    means_the_same(PRELUDE + SPARSE + """[j in R] A[9, j] = 1 + j
+[i in R where i == 9] y = asserts_in_accumulate[j in R](A[i, j]) + in_accumulate[j in R](A[i, j])
 print sum(y)""")
-    assert tessel("run", program, "-n", 2, prefix=["prlimit", "--cpu=100"]).stdout == "1000000\n"
 
 
 def test_a_reduction_that_can_fail_is_not_stored_inside_another(tessel):

@@ -325,9 +325,19 @@ def test_a_key_or_store_outside_a_vast_array_is_reported_without_a_visit(tessel,
     assert "outside" in tessel("run", tessel.write(program), "-n", 2, status=1).stderr
 
 
-@pytest.mark.xfail(strict=True, reason="stray_key_at_a_zero_of_a_vast_array")
-def test_a_key_outside_at_one_zero_of_a_vast_array_is_an_error(tessel):
-    key = "if i * j == 999983 * 999979 then 9 else 0"
+@pytest.mark.parametrize("key", [
+    "if i * j == 999983 * 999979 then 9 else 0", "if i * j == 99991 * 99989 then 9 else 0", "int(9.00002 * x[i] * x[j])",
+    "if p[i] == j and i % 250000 == 77 then 9 else 0", "K", "8 div (K - 9) + 1"],
+    ids=["a corner", "a curve", "floats", "a permutation", "a sparse key", "a division"])
+def test_a_key_outside_at_one_zero_of_a_vast_array_is_an_error(tessel, key):
+    keys = "var p: [R] int\n[i in R] p = i * 3 + 1\nvar K: sparse [R, R] int\nK[5, 7] = 9\n"
+    program = tessel.write(VAST + keys + f"[0..9] h = sum[i in R, j in R per {key}](A)\nprint sum(h)")
+    assert "outside" in tessel("run", program, "-n", 2, status=1).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stray_key_at_a_zero_of_a_vast_array.md")
+def test_so_is_one_that_only_a_visit_can_find(tessel):
+    key = "if (i * 1000003 + j) * 6364136223846793005 == 3809116567361234524 then 9 else 0"  # At (777, 654321) alone.
     tessel("run", tessel.write(VAST + f"[0..9] h = sum[i in R, j in R per {key}](A)\nprint sum(h)"), status=1)
 
 
@@ -361,7 +371,6 @@ print sum(A)"""
     tessel("run", tessel.write(program), status=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/reduction_in_a_condition_strays_unreported.md")
 def test_so_is_a_read_outside_an_array_by_a_reduction_in_the_condition(tessel):
     program = """
 region R = [0..100]
@@ -397,8 +406,13 @@ print sum(B), sum(y)
     ("[i in R] y = sum[j in R where f(j)](A[i, j] * x[j])\nprint 1", "k != 77"),
     ("[i in R] y = sum[j in R where f(j - i)](A[i, j] * x[j])", "k != 77"),
     ("[i in 0..90, j in 0..90] B = if 1 div K > 0 then A else 0", "divi"),
-    ("[R] y = sum[i in R, j in R per 5 div (j - i - 7) % 3](A)", "divi|no value")],
-    ids=["a mask", "and", "a gather", "a small array", "a call", "a call with both indices", "by a zero", "a key"])
+    ("[R] y = sum[i in R, j in R per 5 div (j - i - 7) % 3](A)", "divi|no value"),
+    ("[i in R, j in R] B = if 1 div K > 0 then A else 0", "divi"),
+    ("[i in R, j in R] B = if sum[k in 0..3](x[abs(i - j) + k] * (i + j + k)) > 0 then A else 0", "outside"),
+    ("[i in R, j in R where max[k in 0..3 where k > 0](sum[m in 0..2](5 div (j - i - k - m))) < 9] B = A", "divi"),
+    ("print max[i in R, j in R where i != j](if 5 div (j - i - 7) > 0 then A else 0)", "divi")],
+    ids=["a mask", "and", "a gather", "a small array", "a call", "a call with both indices", "by a zero", "a key",
+         "by any zero", "a sum", "two reductions", "counted zeros"])
 def test_any_condition_that_fails_at_a_zero_is_an_error(tessel, statement, error):
     program = tessel.write(CONDITIONS.replace("STATEMENT", statement))
     for n in [100] if "f(j - i)" in statement else [100, 10**6]:
@@ -409,7 +423,10 @@ def test_any_condition_that_fails_at_a_zero_is_an_error(tessel, statement, error
     "[i in R, j in R where j != i + 7 and 5 div (j - i - 7) < 0] B = A",
     "[i in R, j in R] B = if p[j] < n and x[p[j]] > 0 then A else 0",
     "[i in R, j in R] B = if K != 0 and 4 div K > 1 then A else 0",
-    "[i in R, j in R] B = if i * j % (1 + i * j % 5) >= 0 then A else 0"], ids=["runs", "a gather", "a pattern", "bounds"])
+    "[i in R, j in R] B = if i * j % (1 + i * j % 5) >= 0 then A else 0",
+    "[i in R, j in R] B = if sum[k in 0..3 where j + k < n](x[j + k] * (i + 1)) > 0 then A else 0",
+    "[i in R, j in R] B = if sum[k in 0..n - size(R)](x[i + j]) == 0 then A else 0"],
+    ids=["runs", "a gather", "a pattern", "bounds", "a masked sum", "an empty sum"])
 def test_a_condition_that_is_guarded_is_no_error_and_needs_no_visit(tessel, statement):
     program = tessel.write(CONDITIONS.replace("STATEMENT", statement))
     for n in 100, 10**6:

@@ -96,15 +96,63 @@ def test_bounds_of_floats_allow_for_what_is_no_number(tessel):
         assert tessel("run", program, "--set", f"w={w}", "-n", 2, env=LOW).stdout == tessel("run", program, "--set", f"w={w}", "--interpret").stdout
 
 
-@pytest.mark.xfail(strict=True, reason="band_between_arrays_visits_every_index")
-def test_a_band_between_arrays_is_visited_only_within_its_bounds(tessel):
-    text = declared("") + "var low: [R] int\n[i in R] low = i\n[i in R, j in R where j >= low[i] and j <= low[i]] A = 1\nprint sum(A)"
-    tessel("run", tessel.write(text), "-n", 1, prefix=["prlimit", "--cpu=10"])
+BOUNDS = """
+var low, p: [R] int
+var start: [0..n + 1] i32
+var x: [R] f64
+var narrow: [R] f32
+var picked: [R] bool
+[i in R] { low = i; p = i * 7919 % n; x = i / 4; narrow = f32(i); picked = i % (n div 2) == 5 }
+[i in 0..n + 1] start = i32(i)
+"""
 
 
-@pytest.mark.xfail(strict=True, reason="complex_scaling_by_key_makes_an_array_dense")
-def test_a_scaling_by_key_leaves_complex_numbers_sparse(tessel):
-    printed(tessel, declared("sparse").replace("f64", "c128") + "A[1, 1] = 2\n[e in 0..6] A[e div 2, e div 2] *= 3\nprint sum(A)")
+@pytest.mark.parametrize("stores, total", [
+    ("[i in R, j in R where j >= low[i] and j <= low[i]] A = 1", N),
+    ("[i in R, j in R where j >= start[i] and j < start[i + 1]] A = 1", N),
+    ("[i in 1..n - 1, j in R where j >= low[i - 1] and j <= low[i + 1]] A += 1", 3 * N - 6),
+    ("[i in R, j in R where j == p[i] and x[j] >= 0] A = 1", N),
+    ("[i in R, j in R] A = if i == p[j] then 1 else 0", N),
+    ("[i in R, j in R where abs(x[i] - x[j]) < 0.3] A = 1", 3 * N - 2),
+    ("[i in R, j in R where abs(j - f64(narrow[i])) < 0.5] A = 1", N),
+    ("[i in R, j in R where picked[i]] A = 1", 2 * N)],
+    ids=["a band", "rows' starts", "neighbours", "a permutation", "of columns", "a distance", "f32", "some rows"])
+def test_a_band_between_arrays_is_visited_only_within_its_bounds(tessel, stores, total):
+    text = declared("") + BOUNDS + stores + "\nprint sum(A), sum(low) + sum(p) + sum(start) + sum(x) + sum(narrow) + count(picked) > 0"
+    assert printed(tessel, text, "-n", 2) == [str(total), "true"]
+
+
+def test_bounds_from_arrays_hide_no_error_and_no_nan(tessel):
+    text = f"param n = 300\nparam beyond = 0\nregion R = [0..n]\nvar A, B, C: [R, R] f64{BOUNDS}" + """
+        x[7] = nan; x[100] = inf; x[200] = 1e-320; x[250] = -0.0; low[9] = -2^62; low[10] = 2^62
+        [i in R, j in R where not (abs(x[i] - x[j]) > 1)] A = 1
+        [i in R, j in R where j - 2 * low[i] == -i or int(x[j]) == i - 200] B = i
+        [i in R, j in R where j < 5 and start[i + 1 + beyond] < 3] C = 1
+        print sum(A), sum(B), sum(C)"""
+    expected = printed(tessel, text, "--interpret")
+    for processes in 1, 3:
+        assert printed(tessel, text, "-n", processes, env=LOW) == expected
+        assert "outside" in tessel("run", tessel.write(text), "-n", processes, "--set", "beyond=1", env=LOW, status=1).stderr
+
+
+@pytest.mark.parametrize("word", ["sparse", ""])
+def test_a_scaling_by_key_leaves_complex_numbers_sparse(tessel, word):
+    text = declared(word).replace("f64", "c128") + """
+        A[1, 1] = complex(2, 1); A[2, 2] = 8; A[7, 7] = complex(inf, 0); A[8, 8] = complex(1, -0.0)
+        [e in 0..6] A[e div 2, e div 2] *= 3
+        [e in 0..2] A[2 + e div 2, 2] /= complex(0, 2)
+        [e in 0..2] A[7 + e div 2, 7] *= complex(0, 2 * e - 1)
+        print A[0, 0], A[1, 1], A[2, 2], A[7, 7], A[8, 8]"""
+    assert printed(tessel, text, "-n", 2) == printed(tessel, text, "--set", "n=9", "--interpret")
+
+
+def test_a_column_costs_a_search_in_each_row_and_not_a_pass_over_all_entries(tessel):
+    text = declared("") + """
+        [i in 0..4, j in 0..500000] A[i, 2 * j] = 1
+        var total = 0.0
+        for t in 0..20000 { total += sum[k in 0..n](A[k, t]) }
+        print total"""
+    assert printed(tessel, text, "-n", 1) == ["40000"]
 
 
 def test_products_either_way_leave_vast_vectors_sparse(tessel):

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "base/types/values.h"
 #include "compiler/ir/expressions.h"
@@ -26,8 +27,9 @@ Support square_of(Support number) {
   return {Kind::multiply, {size, size}};
 }
 
-bool has_index(const Support& formula) {
-  return formula.kind == Kind::index || std::ranges::any_of(formula.parts, has_index);
+bool varies(const Support& formula) {
+  return formula.kind == Kind::index || formula.kind == Kind::element ||
+         std::ranges::any_of(formula.parts, varies);
 }
 
 std::optional<Kind> kind_of(const Expr& expr) {
@@ -36,7 +38,7 @@ std::optional<Kind> kind_of(const Expr& expr) {
       {Op::multiply, Kind::multiply}, {Op::divide, Kind::divide},
       {Op::less, Kind::less},         {Op::less_equal, Kind::less_equal},
       {Op::equal, Kind::equal},       {Op::select, Kind::select},
-      {Op::nonzero, Kind::nonzero}};
+      {Op::nonzero, Kind::nonzero},   {Op::within, Kind::within}};
   static const std::map<Builtin, Kind> kFunctions = {{Builtin::remainder, Kind::remainder},
                                                      {Builtin::abs, Kind::abs},
                                                      {Builtin::min, Kind::min},
@@ -48,8 +50,10 @@ std::optional<Kind> kind_of(const Expr& expr) {
 
 class Translator {
  public:
-  Translator(const Writer& writer, const plan::Array& target)
+  Translator(const Writer& writer, const Operands& operands, int rank, const plan::Array& target)
       : writer_(writer),
+        operands_(operands),
+        rank_(rank),
         program_(writer.program),
         stores_signs_(target.keeps_zero_signs && target.storage != Storage::sparse) {}
 
@@ -60,6 +64,12 @@ class Translator {
     if (!is_whole(expr)) return anything(expr);
     if (const auto constant = constant_of(expr)) return number(*constant);
     if (expr.op == Op::variable) return of_variable(expr);
+    if (auto read = of_read(expr)) return std::move(*read);
+    if (auto bound = of_bound(expr)) return std::move(*bound);
+    if (expr.builtin == Builtin::after || expr.builtin == Builtin::checked_in_kernel)
+      return {Kind::after, {of(expr.operands[0]), of(expr.operands[1])}};
+    if (is_truncation(expr) && expr.operands[0].type == Type::real())
+      return {Kind::to_integer, {of_real(expr.operands[0])}};
     if (expr.builtin == Builtin::range_contains && expr.operands[0].op == Op::range &&
         !needs_guard(program_, expr)) {
       const Expr &range = expr.operands[0], &index = expr.operands[1];
@@ -118,6 +128,7 @@ class Translator {
     if (expr.op == Op::variable) return scalar(VariableId(expr.id));
     if (expr.op == Op::convert && expr.operands[0].type == Type::integer())
       return {Kind::to_real, {of(expr.operands[0])}};
+    if (auto read = of_read(expr)) return std::move(*read);
     const auto is_real = [](const Expr& part) { return part.type == Type::real(); };
     if (!std::ranges::all_of(expr.operands, is_real)) return anything(expr);
     const auto part = [&](int i) { return of_real(expr.operands[i]); };
@@ -131,8 +142,50 @@ class Translator {
     return {*kind_of(expr), {part(0), part(1)}};
   }
 
-  Support scalar(VariableId id) const {
-    return {Kind::scalar, {}, std::int64_t(writer_.slot(id).value)};
+  /// An element, perhaps checked and then widened. To know the bounds of one that follows all the
+  /// indices would take as long as the sweep.
+  std::optional<Support> of_read(const Expr& expr) const {
+    if (expr.builtin == Builtin::checked_in_kernel) {
+      const auto read = of_read(expr.operands[1]);
+      if (!read) return std::nullopt;
+      return Support{Kind::after, {of(expr.operands[0]), *read}};
+    }
+    if (expr.op == Op::convert) {
+      const Type::Kind from = expr.operands[0].type.kind;
+      const bool widens = (from == Type::Kind::i32 && expr.type == Type::integer()) ||
+                          (from == Type::Kind::f32 && expr.type == Type::real());
+      return widens ? of_read(expr.operands[0]) : std::nullopt;
+    }
+    if (expr.op != Op::element || is_table(expr) || program_.arrays[array_of(expr)].product)
+      return std::nullopt;
+    const Operands::Reference found = operands_.find(expr);
+    const auto moves = [&](int d) { return operands_.moves_along(found.operand, d); };
+    if (std::ranges::all_of(std::views::iota(0, rank_), moves)) return std::nullopt;
+    return Support{Kind::element, {number(found.distance)}, found.operand};
+  }
+
+  /// The first index, the count or the end of one dimension of a region in the frame.
+  std::optional<Support> of_bound(const Expr& expr) const {
+    if (expr.op != Op::builtin || expr.operands.size() != 1 || expr.operands[0].op != Op::axis ||
+        expr.operands[0].operands[0].op != Op::variable)
+      return std::nullopt;
+    const Expr& range = expr.operands[0];
+    const auto member = [&](std::size_t offset) {
+      return scalar(VariableId(range.operands[0].id), range.id * sizeof(kernel::Range) + offset);
+    };
+    const Support first = member(offsetof(kernel::Range, first)),
+                  count = member(offsetof(kernel::Range, count)),
+                  stride = member(offsetof(kernel::Range, stride));
+    if (expr.builtin == Builtin::range_first) return first;
+    if (expr.builtin == Builtin::range_count) return count;
+    if (expr.builtin != Builtin::range_end) return std::nullopt;
+    const Support span{Kind::multiply, {{Kind::subtract, {count, number(1)}}, stride}};
+    return choice({Kind::equal, {count, number(0)}}, first,
+                  {Kind::add, {{Kind::add, {first, span}}, number(1)}});
+  }
+
+  Support scalar(VariableId id, std::size_t offset = 0) const {
+    return {Kind::scalar, {}, std::int64_t(writer_.slot(id).value + offset)};
   }
 
   Support of_variable(const Expr& variable) const {
@@ -143,21 +196,24 @@ class Translator {
   }
 
   const Writer& writer_;
+  const Operands& operands_;
+  const int rank_;
   const Program& program_;
   const bool stores_signs_;
 };
 
 }  // namespace
 
-std::optional<plan::Support> support_of(const Writer& writer, const Append& append) {
+std::optional<plan::Support> support_of(const Writer& writer, const Operands& operands, int rank,
+                                        const Append& append) {
   // One that adds `if_few` has a single term for each element.
   if (append.adds && !append.if_few) return std::nullopt;
-  const Translator translator(writer, writer.program.arrays[append.array].info);
+  const Translator translator(writer, operands, rank, writer.program.arrays[append.array].info);
   Support support = translator.is_nonzero(append.value);
   if (append.position)
     support = either_of(support, {Kind::less_equal, {number(0), translator.of(*append.position)}});
   const bool may_skip = !append.position || append.position->op == Op::select;
-  return may_skip && has_index(support) ? std::optional(support) : std::nullopt;
+  return may_skip && varies(support) ? std::optional(support) : std::nullopt;
 }
 
 }  // namespace tessel::emit

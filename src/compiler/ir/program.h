@@ -138,6 +138,7 @@ struct Append {
   std::optional<Expr> position;
   bool adds = false, replaces = false;
   std::optional<VariableId> if_few;
+  bool is_search = false;
 };
 
 /// One thing that a sweep does at each of its indices.

@@ -359,15 +359,7 @@ std::optional<Expr> lower_with_guarded_finalize(Builder& builder, const Expr& ex
   auto [states, finalize] = split_off_finalize(builder, expr);
   finalize.operands.insert(finalize.operands.begin(), lower_reduce(builder, states, site));
   if (is_whole) return builder.read(builder.hold(select(guard, finalize, zero(expr.type))));
-  Space results;
-  std::vector<std::pair<Region, int>> dimensions;
-  for (int d = 0; d < std::ssize(site.space.indices); ++d) {
-    const auto index = std::span(site.space.indices).subspan(d, 1);
-    if (!uses(finalize, index) && !uses(guard, index)) continue;
-    results.indices.push_back(index[0]);
-    dimensions.emplace_back(site.space.region, d);
-  }
-  results.region = builder.product(dimensions);
+  const Space results = followed_by(builder, site.space, {finalize, guard});
   return builder.at_index(builder.materialise("a finalized result", results, finalize, guard),
                           results);
 }

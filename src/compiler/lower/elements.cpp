@@ -14,16 +14,6 @@ Expr check(Op op, std::vector<Expr> operands, std::string message, Span span) {
   return {op, Type::integer(), span, std::move(operands), 0, std::move(message)};
 }
 
-Expr has_indices(const Builder& builder, const Region& region) {
-  Expr all = boolean(true);
-  for (int d = 0; d < region.rank(); ++d) {
-    const Expr count =
-        builtin(Builtin::range_count, Type::integer(), {axis(builder.program, region, d)});
-    all = both(all, negation(equal(count, integer(0))));
-  }
-  return all;
-}
-
 /// A bool, for use in a sweep over `swept`. A border that repeats elements needs some to repeat.
 Expr lacks_values_outside(const Builder& builder, const Array& array, const Region& swept) {
   Expr is_empty = boolean(false);

@@ -48,8 +48,7 @@ Expr has_minus_sign(const Expr& x) {
                  zero(x.type));
 }
 
-/// Whether the flag is true at any index of the domain.
-Expr anywhere(const Builder& builder, tree::Domain domain, const Expr& flag) {
+Expr anywhere_in(const Builder& builder, tree::Domain domain, const Expr& flag) {
   Expr count = apply(Op::reduce, Type::integer(), {});
   count.span = builder.span;
   count.reduce = {{.reduction = builder.count,
@@ -132,8 +131,9 @@ class Bounds {
         !terms.require_below(reduce.inputs[0], exponent - room_for_terms(sum.type)))
       return false;
     for (const Expr& hazard : terms.hazards)
-      hazards.push_back(
-          uses(hazard, reduce.domain.indices) ? anywhere(builder_, reduce.domain, hazard) : hazard);
+      hazards.push_back(uses(hazard, reduce.domain.indices)
+                            ? anywhere_in(builder_, reduce.domain, hazard)
+                            : hazard);
     return true;
   }
 
@@ -163,21 +163,16 @@ Expr add_strays(const Builder& builder, const Expr& expr, const Space& space,
 }
 
 Expr lower_anywhere(Builder& builder, const Expr& hazard, const Space& space) {
-  tree::Domain domain;
-  std::vector<std::pair<Region, int>> dimensions;
-  for (int d = 0; const VariableId& index : space.indices) {
-    if (uses(hazard, {&index, 1})) {
-      domain.indices.push_back(index);
-      dimensions.emplace_back(space.region, d);
-    }
-    ++d;
-  }
-  if (dimensions.empty()) return lower_value(builder, hazard);
-  domain.region = builder.read(builder.product(dimensions).variable);
-  return lower_value(builder, anywhere(builder, std::move(domain), hazard));
+  const Space followed = followed_by(builder, space, {hazard});
+  return lower_value(builder,
+                     followed.indices.empty() ? hazard : anywhere(builder, followed, hazard));
 }
 
 }  // namespace
+
+Expr anywhere(const Builder& builder, const Space& space, const Expr& flag) {
+  return anywhere_in(builder, {space.indices, builder.read(space.region.variable)}, flag);
+}
 
 bool follows_fewer(const Expr& expr, std::span<const VariableId> indices) {
   return std::ranges::any_of(indices, [&](const VariableId& index) {

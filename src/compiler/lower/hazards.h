@@ -33,6 +33,9 @@ std::vector<Expr> of_regrouping(const std::vector<Expr>& factors);
 /// A bool: whether the value is anything but a zero, or with signs kept, anything but +0.
 Expr is_not_zero(const Expr& value, Signs signs);
 
+/// A bool, not yet lowered: whether the flag is true at any index of the space.
+Expr anywhere(const Builder& builder, const Space& space, const Expr& flag);
+
 bool follows_fewer(const Expr& expr, std::span<const VariableId> indices);
 
 /// Whether it can be evaluated with no risk of an error, even where the program would not.

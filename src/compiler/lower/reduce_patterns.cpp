@@ -15,7 +15,7 @@ using Form = tree::Reduce::Form;
 ReducePattern::ReducePattern(Builder& builder, const Expr& expr, const Site& outer)
     : builder_(builder),
       expr_(expr),
-      reduce_(expr.reduce[0]),
+      reduce_(expr_.reduce[0]),
       outer_(outer),
       is_sum_(is_sum(builder.program.source.reductions[reduce_.reduction])),
       sees_index_(builder.program.source.reductions[reduce_.reduction].sees_index) {
@@ -28,17 +28,23 @@ ReducePattern::ReducePattern(Builder& builder, const Expr& expr, const Site& out
   }
   kept_ = indices_.size();
   indices_.insert(indices_.end(), reduce_.domain.indices.begin(), reduce_.domain.indices.end());
-  // All results are computed or none, so they must need no guard that differs by index.
+  // Without a mask, all results are computed or none.
   const bool is_guarded = kept_ > 0 && !same(uniform_guard(builder, outer), outer.guard);
-  may_stray_ = is_guarded && may_stray(builder, expr, outer.space);
+  needs_mask_ = is_guarded && needs_guard(builder.program, expr);
+  may_stray_ = is_guarded && !needs_mask_ && may_stray(builder, expr, outer.space);
   const bool guard_suits = std::ranges::all_of(outer.space.indices, [&](const VariableId& index) {
     return uses(expr, {&index, 1}) || !uses(outer.guard, {&index, 1});
   });
   is_possible_ = reduce_.form <= Form::keyed && indices_.size() <= kernel::kMaxRank &&
-                 (!may_stray_ || guard_suits) &&
-                 !(is_guarded && needs_guard(builder.program, expr));
+                 (!may_stray_ || guard_suits);
   space_.indices = indices_;
   if (is_possible_) find_pattern();
+  heed_guard();
+}
+
+void ReducePattern::heed_guard() {
+  const auto is_safe = [&](const Expr& hazard) { return is_safe_anywhere(builder_, hazard); };
+  if (needs_mask_ && pattern_ && !std::ranges::all_of(pattern_->hazards, is_safe)) pattern_.reset();
 }
 
 bool ReducePattern::try_counting_gaps() {
@@ -46,6 +52,7 @@ bool ReducePattern::try_counting_gaps() {
   find_background();
   for (const Expr& mask : reduce_.domain.mask)
     pattern_ = only_if(builder_, mask, std::move(pattern_), indices_);
+  heed_guard();
   const auto hinders_counting = [&](const Expr& part) {
     return part.op == Op::reduce ||
            (part.op == Op::element && std::ranges::count(leaves_of(*pattern_), part.id, &Expr::id));

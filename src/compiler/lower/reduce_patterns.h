@@ -9,6 +9,7 @@ namespace tessel::lower {
 class ReducePattern {
  public:
   ReducePattern(Builder& builder, const Expr& expr, const Site& outer);
+  ReducePattern(const ReducePattern&) = delete;
 
   bool has_pattern() const { return pattern_ && !leaves_of(*pattern_).empty(); }
 
@@ -26,7 +27,7 @@ class ReducePattern {
   bool ignores_order() const;
 
   Builder& builder_;
-  const Expr& expr_;
+  Expr expr_;
   const tree::Reduce& reduce_;
   const Site& outer_;
   const bool is_sum_, sees_index_;
@@ -34,6 +35,8 @@ class ReducePattern {
   Space space_;  // Of those. Its region is known only once the query is emitted.
   std::size_t kept_ = 0;
   bool is_possible_ = false;
+  /// Whether it could go wrong for a result that nobody wants. The guard must then become its mask.
+  bool needs_mask_ = false;
   bool may_stray_ = false;  // Then only a traversal will do, since it tests its subscripts first.
   std::vector<std::pair<Region, int>> dimensions_;  // Of the enclosing ones.
   std::optional<Pattern> pattern_;
@@ -44,8 +47,9 @@ class ReducePattern {
   bool counts_gaps_ = false;
 
  private:
-  /// If it is computed for a result that nobody wants. Its steps' own loops end on any input.
   void find_pattern();
+  /// Drops a pattern whose hazards could fail where the guard is false.
+  void heed_guard();
   void find_background();
   /// Also of small arrays, which `is_sum` does not see through.
   bool is_library_sum() const;

@@ -38,19 +38,21 @@ class ReduceQuery : public ReducePattern {
 
   /// Says that it means the same as `original` if `condition` holds. That then visits every index.
   void stand_for(const Expr& original, Expr condition) {
-    original_ = &original;
+    original_ = original;
     condition_ = std::move(condition);
   }
 
   bool has_sparse_sums() const {
     Expr copy = expr_;
-    return is_possible_ && !may_stray_ && reduce_.form == Form::fold && !sums_in(copy).empty();
+    return is_possible_ && !needs_mask_ && !may_stray_ && reduce_.form == Form::fold &&
+           !sums_in(copy).empty();
   }
 
   /// Whether it is a sum whose results are zero wherever no entry falls. `wanted` says that the
   /// statement's target is sparse; otherwise this must be a product of sparse matrices.
   bool suits_sparse_result(bool wanted) const {
-    if (!is_sum_ || may_stray_ || reduce_.form > Form::keyed || has_gaps_) return false;
+    if (!is_sum_ || needs_mask_ || may_stray_ || reduce_.form > Form::keyed || has_gaps_)
+      return false;
     if (reduce_.form == Form::keyed)
       return (wanted || (has_pattern() && outer_.space.indices.size() > 1)) && !outer_.is_guarded();
     if (!has_pattern() || kept_ != outer_.space.indices.size()) return false;
@@ -79,11 +81,15 @@ class ReduceQuery : public ReducePattern {
     for (int d = 0; d < own_.rank(); ++d) dimensions.emplace_back(own_, d);
     if (is_possible_) space_ = {indices_, builder_.product(dimensions)};
     auto compute = [&] {
-      emit_query(builder_, counts_gaps_ ? counting_query() : query(sparse_result));
+      if (needs_mask_) make_guard_a_mask();
+      emit_query(builder_, counts_gaps_               ? counting_query()
+                           : has_gaps_ && needs_mask_ ? query_of_wanted_rows()
+                                                      : query(sparse_result));
     };
-    const Expr is_needed = !sparse_result && kept_ > 0 && !may_stray_ && may_read_outside()
-                               ? lower_guard_anywhere(builder_, outer_)
-                               : uniform_guard(builder_, outer_);
+    const Expr is_needed =
+        !sparse_result && kept_ > 0 && !needs_mask_ && !may_stray_ && may_read_outside()
+            ? lower_guard_anywhere(builder_, outer_)
+            : uniform_guard(builder_, outer_);
     if (constant_of(is_needed) == 1) return compute(), result_;
     const auto leave_zeros = [&] {
       if (sparse_result) builder_.emit(Clear{array_of(result_)});
@@ -101,15 +107,43 @@ class ReduceQuery : public ReducePattern {
             may_stray(builder_, expr_, lower_space(builder_, reduce_.domain)));
   }
 
-  Query query(bool sparse_result) {
-    Query query{.space = space_, .condition = condition_};
+  /// A result is wanted if the guard holds at any index that reads it.
+  void make_guard_a_mask() {
+    const Space all = followed_by(builder_, outer_.space, {expr_, outer_.guard});
+    const auto stored = [&](const Space& space, const Expr& flag) {
+      return builder_.at_index(builder_.materialise("a mask", space, flag), space);
+    };
+    is_wanted_ = stored(all, both(has_indices(builder_, outer_.space.region), outer_.guard));
+    if (all.indices.size() > kept_) {
+      std::vector<Expr> others = is_wanted_.operands;
+      std::erase_if(others, [&](const Expr& index) { return uses(index, results_.indices); });
+      const Expr any = anywhere(builder_, followed_by(builder_, all, others), is_wanted_);
+      is_wanted_ = stored(results_, lower_value(builder_, any, {results_}));
+    }
+    for (Expr* use : {&expr_, &original_}) {
+      std::vector<Expr>& mask = use->reduce[0].domain.mask;
+      mask = {mask.empty() ? is_wanted_ : both(is_wanted_, mask[0])};
+    }
+  }
+
+  /// What all forms of the query have in common. It has no traversal.
+  Query plain_query() {
+    Query query{.space = space_,
+                .work = [](const Pattern&) { return std::optional<EntryWork>(); },
+                .otherwise = [this] { store_dense(original_); },
+                .condition = condition_};
     if (has_pattern()) query.pattern = pattern_;
     if (reduce_.reduction != builder_.count) {  // That may be the search for such errors.
       query.mask = reduce_.domain.mask;
       query.values = reduce_.inputs;
     }
+    return query;
+  }
+
+  Query query(bool sparse_result) {
+    Query query = plain_query();
     // The keys of a window that has been turned round are inside by its mask.
-    if (skips_terms_ && original_->reduce[0].form == Form::keyed)
+    if (skips_terms_ && original_.reduce[0].form == Form::keyed)
       query.last_test = [this] {
         return lower_stays_inside(builder_, space_, reduce_.domain.mask, reduce_.keys,
                                   results_.region);
@@ -126,7 +160,7 @@ class ReduceQuery : public ReducePattern {
     };
     if (may_stray_) {
       query.otherwise = [this] {
-        store_value(lower_dense_reduce(builder_, *original_, {results_, outer_.guard}));
+        store_value(lower_dense_reduce(builder_, original_, {results_, outer_.guard}));
       };
       return query;
     }
@@ -160,28 +194,43 @@ class ReduceQuery : public ReducePattern {
       store(over(listed, listing));
     };
     query.otherwise = [=, this] {
-      if (sparse_result && original_->reduce[0].form == Form::keyed) return add_up_unless_crowded();
-      store_dense(*original_);
+      if (sparse_result && original_.reduce[0].form == Form::keyed) return add_up_unless_crowded();
+      store_dense(original_);
     };
     return query;
   }
 
-  Query counting_query() {
-    // Without elements there are no keys and no mask, so none may fail.
-    Expr condition = can_be_counted(builder_, expr_, space_.region);
-    // A state for each row must be small, or small beside the row.
+  /// A bool. A state for each row must be small, or small beside the row.
+  Expr has_room_for_states() const {
     constexpr std::int64_t kSmallState = 256, kLeastIndicesPerByte = 16;
-    if (const std::int64_t state = state_bytes(builder_, reduce_); kept_ > 0 && state > kSmallState)
-      condition = both(condition, apply(Op::less, Type::boolean(),
-                                        {as_real(integer(kLeastIndicesPerByte * state)),
-                                         times_size(builder_, integer(1), own_)}));
-    return {.space = space_,
-            .pattern = pattern_,
-            .work = [](const Pattern&) { return std::optional<EntryWork>(); },
-            .over_list = [this](const Listing& all) { store_with_one_gap(all, count_gaps(all)); },
-            .otherwise = [this] { store_dense(expr_); },
-            .condition = std::move(condition),
-            .remark = "its zeros are counted"};
+    const std::int64_t state = state_bytes(builder_, reduce_);
+    if (kept_ == 0 || state <= kSmallState) return boolean(true);
+    return apply(
+        Op::less, Type::boolean(),
+        {as_real(integer(kLeastIndicesPerByte * state)), times_size(builder_, integer(1), own_)});
+  }
+
+  Query counting_query() {
+    Query query = plain_query();
+    // Without elements there are no keys and no mask, so none may fail.
+    query.condition = both(can_be_counted(builder_, expr_, space_.region), has_room_for_states());
+    query.over_list = [this](const Listing& all) { store_with_one_gap(all, count_gaps(all)); };
+    query.remark = "its zeros are counted";
+    return query;
+  }
+
+  /// A row that the mask leaves out has no entries, and must not take its zeros either. It would do
+  /// so in `finalize`.
+  Query query_of_wanted_rows() {
+    Query query = plain_query();
+    query.condition = both(condition_, has_room_for_states());
+    const Expr listed = fill_gaps(builder_, expr_, own_, background_, query.remark);
+    query.over_list = [=, this](const Listing& listing) {
+      auto [states, call] = split_off_finalize(builder_, over(listed, listing));
+      call.operands.insert(call.operands.begin(), lower_dense_reduce(builder_, states, {results_}));
+      store_value(select(is_wanted_, call, zero(call.type)));
+    };
+    return query;
   }
 
   Shortcut as_product(Expr over_entries) {
@@ -212,7 +261,7 @@ class ReduceQuery : public ReducePattern {
   }
 
   void store_with_sums_first() {
-    Expr rest = *original_;
+    Expr rest = original_;
     sums_in(rest).compute_first(has_gaps_ ? std::nullopt : pattern_);
     store_value(lower_reduce(builder_, rest, {results_}));
   }
@@ -299,8 +348,9 @@ class ReduceQuery : public ReducePattern {
                   Scattering::add_to_zeros);
   }
 
-  const Expr* original_ = &expr_;
+  Expr original_ = expr_;
   Expr condition_ = boolean(true);
+  Expr is_wanted_;  // If it needs a mask: a bool for each result.
   Region own_;
   Space results_;
   Expr result_;

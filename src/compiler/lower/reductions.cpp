@@ -392,11 +392,8 @@ Expr with_guarded_settings(Builder& builder, Expr expr, const Site& site) {
 /// stores none of its results.
 Expr lower_is_wanted(Builder& builder, Form form, const Site& site) {
   if (form != Form::fold) return uniform_guard(builder, site);
-  Expr is_wanted = lower_guard_anywhere(builder, site);
-  for (int d = 0; d < std::ssize(site.space.indices); ++d)
-    is_wanted = both(is_wanted, apply(Op::less, Type::boolean(),
-                                      {integer(0), builder.count_of(site.space.region, d)}));
-  return builder.read(builder.hold(std::move(is_wanted)));
+  return builder.read(builder.hold(
+      both(lower_guard_anywhere(builder, site), has_indices(builder, site.space.region))));
 }
 
 }  // namespace

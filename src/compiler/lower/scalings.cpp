@@ -1,5 +1,6 @@
 #include "compiler/lower/scalings.h"
 
+#include "base/types/values.h"
 #include "compiler/lower/gaps.h"
 #include "compiler/lower/queries.h"
 #include "compiler/lower/sparse_zeros.h"
@@ -7,12 +8,32 @@
 namespace tessel::lower {
 namespace {
 
+bool is_complex_one(const Expr& number) {
+  return number.op == Op::literal && number.type.is_complex() &&
+         number.value == (number.type.kind == Type::Kind::c64 ? to_bytes(std::array{1.0f, 0.0f})
+                                                              : to_bytes(std::array{1.0, 0.0}));
+}
+
+/// Whether it calls a function like `(a, b) => if b == 1 then a else ...`. The checker scales
+/// complex numbers so, since multiplying by 1 may change them.
+bool spares_at_one(const Builder& builder, const Expr& call) {
+  if (call.op != Op::call || call.operands.size() != 2) return false;
+  const tree::Function& function = builder.program.source.functions[tree::FunctionId(call.id)];
+  const auto* result =
+      function.body.empty() ? nullptr : std::get_if<tree::Return>(&function.body[0].node);
+  if (!result || function.parameters.size() != 2 || result->value->op != Op::select) return false;
+  const Expr &test = result->value->operands[0], &spared = result->value->operands[1];
+  return test.op == Op::equal && is_variable(test.operands[0], function.parameters[1]) &&
+         is_complex_one(test.operands[1]) && is_variable(spared, function.parameters[0]);
+}
+
 /// The product by key, if the value is the target times that or over it. It is 1 for other keys.
 template <class AnyExpr>
 AnyExpr* product_in(const Builder& builder, AnyExpr& value, const Expr& target) {
   AnyExpr& scaled = value.builtin == Builtin::without_zero_sign ? value.operands[0] : value;
-  if ((!is_product(scaled) && scaled.op != Op::divide) || !same(scaled.operands[0], target))
-    return nullptr;
+  const bool scales = target.type.is_complex() ? spares_at_one(builder, scaled)
+                                               : is_product(scaled) || scaled.op == Op::divide;
+  if (!scales || !same(scaled.operands[0], target)) return nullptr;
   AnyExpr& factor = scaled.operands[1];
   AnyExpr& total = factor.op == Op::convert ? factor.operands[0] : factor;
   if (total.op != Op::reduce || total.reduce[0].form != tree::Reduce::Form::keyed ||
@@ -69,7 +90,7 @@ bool lower_scaling_by_key(Builder& builder, const tree::Domain& domain, const Ex
   const ArrayId array = array_of(target);
   const Expr* total = product_in(builder, value, target);
   if (!total || !builder.may_be_sparse.contains(array) || !domain.mask.empty() ||
-      !target.type.is_number() || target.type.is_complex() ||
+      !target.type.is_number() ||
       !std::ranges::equal(target.operands, domain.indices, is_variable) ||
       lower_space(builder, domain).region.axes != builder.program.arrays[array].region.axes)
     return false;

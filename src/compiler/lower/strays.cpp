@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <ranges>
 
+#include "compiler/ir/affine.h"
 #include "compiler/ir/effects.h"
 #include "compiler/lower/counts.h"
 #include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/hazards.h"
 #include "compiler/lower/patterns.h"
+#include "compiler/lower/queries.h"
 #include "compiler/lower/sparse_zeros.h"
 
 namespace tessel::lower {
@@ -15,6 +17,7 @@ namespace {
 
 /// A second or so. A statement on a vast array must not take for ever to rule out a mistake.
 constexpr std::int64_t kMostVisits = std::int64_t{1} << 30;
+constexpr std::int64_t kMostNumbered = std::int64_t{1} << 62;  // By a sweep.
 /// A few milliseconds, and it finds a mistake that shows at one index in ten thousand.
 constexpr std::int64_t kSampleSize = 1 << 16;
 
@@ -89,15 +92,8 @@ class Intervals {
           return part.op == Op::reduce;
         }))
       return std::nullopt;
-    tree::Domain domain;
-    std::vector<std::pair<Region, int>> dimensions;
-    for (int d = 0; d < space_.region.rank(); ++d) {
-      if (!uses(x, {&space_.indices[d], 1})) continue;
-      domain.indices.push_back(space_.indices[d]);
-      dimensions.emplace_back(space_.region, d);
-    }
-    const Region region = builder_.product(dimensions);
-    domain.region = builder_.read(region.variable);
+    const auto [indices, region] = followed_by(builder_, space_, {x});
+    const tree::Domain domain{indices, builder_.read(region.variable)};
     const VariableId low = builder_.new_variable("", x.type),
                      high = builder_.new_variable("", x.type);
     const auto look = [&] {
@@ -223,8 +219,10 @@ class Search {
                    guard);
     } else if (value.op == Op::element) {
       find_in_element(value, guard);
-    } else if (may_fail_inside(value)) {
-      find_unless(boolean(false), guard, {after(value, boolean(false))});
+    } else if (value.op == Op::reduce) {
+      find_in_reduction(value, guard);
+    } else if ((value.op == Op::call || value.op == Op::extern_call) && can_fail(value)) {
+      evaluate(value, guard);
     }
   }
 
@@ -232,8 +230,9 @@ class Search {
   Expr end(const std::string& what) {
     if (!none_) return boolean(true);
     const auto fail = [&] { builder_.emit(Fail{{{"at some index, " + what}}}); };
-    builder_.emit(If{
-        builder_.hold(either(builder_.read(*none_), is_in_reach())), {}, builder_.collect(fail)});
+    builder_.emit(If{builder_.hold(either(builder_.read(*none_), is_in_reach(space_))),
+                     {},
+                     builder_.collect(fail)});
     return builder_.read(*none_);
   }
 
@@ -244,13 +243,43 @@ class Search {
            (operand < 2 && constant_of(zero_wins(builder_, value, 1 - operand)) == 0);
   }
 
-  /// Then only evaluating it can tell.
-  bool may_fail_inside(const Expr& value) const {
-    if (value.op != Op::call && value.op != Op::extern_call && value.op != Op::reduce) return false;
-    if (value.op == Op::reduce && !uses(value, space_.indices)) return false;
-    return EffectAnalysis(builder_.program).of(value).can_fail ||
-           (value.op == Op::reduce && follows_fewer(value, space_.indices) &&
-            reduction_may_fail(builder_, value));
+  template <class Code>
+  bool can_fail(const Code& code) const {
+    return EffectAnalysis(builder_.program).of(code).can_fail;
+  }
+
+  /// For what cannot be looked into.
+  void evaluate(const Expr& value, const Expr& guard) {
+    find_unless(boolean(false), guard, {after(value, boolean(false))});
+  }
+
+  void find_in_reduction(const Expr& value, const Expr& guard) {
+    if (!uses(value, space_.indices)) return;
+    const tree::Reduce& reduce = value.reduce[0];
+    const tree::Domain& domain = reduce.domain;
+    const bool is_fold = reduce.form == tree::Reduce::Form::fold;
+    if (!is_fold || space_.indices.size() + domain.indices.size() > kernel::kMaxRank ||
+        names_array(domain.region) || needs_guard(builder_.program, domain.region)) {
+      if (can_fail(value) || ((is_fold || follows_fewer(value, space_.indices)) &&
+                              reduction_may_fail(builder_, value)))
+        evaluate(value, guard);
+      return;
+    }
+    const Space outer = space_, own = lower_space(builder_, domain);
+    std::vector<std::pair<Region, int>> dimensions;
+    for (const Region& region : {outer.region, own.region})
+      for (int d = 0; d < region.rank(); ++d) dimensions.emplace_back(region, d);
+    space_.region = builder_.product(dimensions);
+    space_.indices.insert(space_.indices.end(), own.indices.begin(), own.indices.end());
+    Expr taken = both(has_indices(builder_, own.region), guard);
+    for (const Expr& mask : domain.mask) {
+      find_in(mask, taken);
+      taken = both(taken, mask);
+    }
+    for (const Expr& input : reduce.inputs) find_in(input, taken);
+    space_ = outer;
+    for (const Expr& parameter : reduce.parameters) find_in(parameter, guard);
+    if (can_fail(reduce.reduction)) evaluate(value, guard);
   }
 
   void find_in_element(const Expr& element, const Expr& guard) {
@@ -274,9 +303,13 @@ class Search {
     builder_.emit(If{builder_.hold(is_needless), {}, builder_.collect(find)});
   }
 
-  /// Counts where the flag holds: by runs, or by a visit, or failing those in a sample.
+  /// Looks for an index where the flag holds, in the first way that is sure and quick. Failing
+  /// those, it tries two that are only quick.
   void require_none(const Expr& flag) {
-    const Expr count = count_where(space_, flag);
+    Space space = followed_by(builder_, space_, {flag});
+    if (space.indices.empty())
+      space = {{builder_.new_local("", Type::integer())}, unnamed_indices(builder_, 1)};
+    const Expr count = count_where(space, flag);
     const VariableId found = builder_.new_variable("", Type::integer());
     const auto count_if = [&](Expr condition, const std::function<Expr()>& way) {
       const Expr is_unknown = less(builder_.read(found), integer(0));
@@ -285,14 +318,60 @@ class Search {
                        {}});
     };
     builder_.assign(found, integer(-1));
-    const bool is_plain = !reads_sparse(builder_, flag) &&
-                          !contains(flag, [](const Expr& part) { return part.op == Op::reduce; });
-    if (is_plain)
-      count_if(can_be_counted(builder_, count, space_.region),
-               [&] { return lower_count(builder_, count, space_.region, {}, kMostVisits); });
-    count_if(is_in_reach(), [&] { return lower_value(builder_, count); });
-    if (is_plain) count_if(boolean(true), [&] { return lower_value(builder_, in_sample(flag)); });
+    const bool reduces = contains(flag, [](const Expr& part) { return part.op == Op::reduce; });
+    if (!reduces && !reads_sparse(builder_, flag))
+      count_if(can_be_counted(builder_, count, space.region),
+               [&] { return lower_count(builder_, count, space.region, {}, kMostVisits); });
+    count_if(either(is_in_reach(space), lower_is_listable(space, flag)),
+             [&] { return lower_value(builder_, count); });
+    if (!reduces) {
+      if (reads_only_lines(space, flag))
+        count_if(has_at_most(builder_, space.region, kMostNumbered),
+                 [&] { return select(lower_box_search(space, flag), integer(1), integer(-1)); });
+      count_if(boolean(true), [&] { return lower_value(builder_, in_sample(space, flag)); });
+    }
     builder_.assign(*none_, both(builder_.read(*none_), less(builder_.read(found), integer(1))));
+  }
+
+  /// A bool: whether the flag has one value at all the zeros of some arrays that are now sparse. To
+  /// count it then takes the time of their entries.
+  Expr lower_is_listable(const Space& space, const Expr& flag) {
+    auto pattern = mask_pattern(builder_, {.mask = {flag}}, space.indices);
+    if (const auto rest = background_of(builder_, flag, space.indices, Signs::ignored);
+        rest && !pattern)
+      pattern = rest->pattern;
+    const auto is_thin = [&](const Expr* leaf) { return follows_fewer(*leaf, space.indices); };
+    if (!pattern || leaves_of(*pattern).empty() ||
+        std::ranges::any_of(leaves_of(*pattern), is_thin))
+      return boolean(false);
+    return builder_.read(emit_test(builder_, space, *pattern));
+  }
+
+  /// Whether a sweep can read all that the flag does in place, however vast its space.
+  bool reads_only_lines(const Space& space, const Expr& flag) const {
+    const auto is_along_one = [&](const Expr& subscript) {
+      const auto line = affine_in(subscript, space.indices);
+      return line && line->dimensions().size() <= 1 &&
+             std::ranges::all_of(line->factors, &Term::is_near) &&
+             !needs_guard(builder_.program, subscript);
+    };
+    return !reads_sparse(builder_, flag) && !contains(flag, [&](const Expr& part) {
+      return part.op == Op::element &&
+             (is_table(part) || !std::ranges::all_of(part.operands, is_along_one));
+    });
+  }
+
+  /// A bool: whether the flag was seen to hold in a box that its support does not rule out.
+  Expr lower_box_search(const Space& space, const Expr& flag) {
+    const ArrayId errors = builder_.temporary("an error", Type::boolean(), space.region);
+    builder_.may_be_sparse.insert(errors);
+    const VariableId are_none = builder_.new_variable("", Type::boolean());
+    builder_.emit_sweep(space, {Append{.array = errors,
+                                       .value = lower_value(builder_, flag, {space}),
+                                       .replaces = true,
+                                       .if_few = are_none,
+                                       .is_search = true}});
+    return negation(builder_.read(are_none));
   }
 
   Expr count_where(const Space& space, const Expr& flag) const {
@@ -304,27 +383,29 @@ class Search {
   }
 
   /// The indices are scattered all over the space, and are the same in every run.
-  Expr in_sample(Expr flag) {
+  Expr in_sample(const Space& space, Expr flag) {
     const Space draws{{builder_.new_local("", Type::integer())},
                       unnamed_indices(builder_, kSampleSize)};
     rewrite(flag, [&](Expr& part) {
-      for (int d = 0; d < space_.region.rank(); ++d) {
-        if (!is_variable(part, space_.indices[d])) continue;
+      for (int d = 0; d < space.region.rank(); ++d) {
+        if (!is_variable(part, space.indices[d])) continue;
         const Expr bits =
             of_integers(Builtin::random_bits, {integer(d), builder_.read(draws.indices[0])});
         part = of_integers(
             Builtin::range_index,
-            {axis(builder_.program, space_.region, d),
-             of_integers(Builtin::remainder, {bits, builder_.count_of(space_.region, d)})});
+            {axis(builder_.program, space.region, d),
+             of_integers(Builtin::remainder, {bits, builder_.count_of(space.region, d)})});
       }
     });
     return count_where(draws, flag);
   }
 
-  Expr is_in_reach() const { return has_at_most(builder_, space_.region, kMostVisits); }
+  Expr is_in_reach(const Space& space) const {
+    return has_at_most(builder_, space.region, kMostVisits);
+  }
 
   Builder& builder_;
-  const Space& space_;
+  Space space_;  // Inside a reduction, it has that one's indices too.
   std::optional<VariableId> none_;
 };
 

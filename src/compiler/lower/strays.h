@@ -4,7 +4,9 @@
 //
 // The search costs nothing if the bounds of the numbers rule it out. Otherwise the indices at fault
 // are counted, as quickly as counts.h can. A vast space cannot be visited. There, one that is found
-// is an error at once; and if counting them would be as slow, only a sample is looked at.
+// is an error at once. If counting them would be as slow, the boxes that interval arithmetic cannot
+// rule out are visited, if they are few, and a sample is. No quick way can serve every formula
+// (journal/bugs/stray_key_at_a_zero_of_a_vast_array.md).
 #pragma once
 
 #include "compiler/lower/values.h"

@@ -116,6 +116,26 @@ Space lower_space(Builder& builder, const tree::Domain& domain) {
   return {domain.indices, builder.region(lower_value(builder, domain.region))};
 }
 
+Space followed_by(Builder& builder, const Space& space, const std::vector<Expr>& exprs) {
+  Space followed;
+  std::vector<std::pair<Region, int>> dimensions;
+  for (int d = 0; d < std::ssize(space.indices); ++d) {
+    const auto follows = [&](const Expr& expr) { return uses(expr, {&space.indices[d], 1}); };
+    if (std::ranges::none_of(exprs, follows)) continue;
+    followed.indices.push_back(space.indices[d]);
+    dimensions.emplace_back(space.region, d);
+  }
+  if (!dimensions.empty()) followed.region = builder.product(dimensions);
+  return followed;
+}
+
+Expr has_indices(const Builder& builder, const Region& region) {
+  Expr all = boolean(true);
+  for (int d = 0; d < region.rank(); ++d)
+    all = both(all, negation(equal(builder.count_of(region, d), integer(0))));
+  return all;
+}
+
 Site masked(Builder& builder, Site site, const tree::Domain& domain) {
   for (const Expr& mask : domain.mask)
     site.guard = both(site.guard, lower_value(builder, mask, site));

@@ -20,6 +20,9 @@ Expr lower_value(Builder& builder, Expr expr, const Site& site = {});
 /// The domain's indices and region. Its mask is left to the caller.
 Space lower_space(Builder& builder, const tree::Domain& domain);
 
+/// Those of the space's dimensions that any of the expressions follows. There may be none.
+Space followed_by(Builder& builder, const Space& space, const std::vector<Expr>& exprs);
+
 /// Narrows the site by the domain's mask.
 Site masked(Builder& builder, Site site, const tree::Domain& domain);
 /// Those of the guard's conditions that are the same at every index, and that scalar code can
@@ -30,6 +33,8 @@ Expr dear_conditions(const Builder& builder, const Site& site);
 /// A bool: whether the guard holds at any index. Unless it is uniform, that costs a round.
 Expr lower_guard_anywhere(Builder& builder, const Site& site);
 
+/// A bool: whether the region is not empty.
+Expr has_indices(const Builder& builder, const Region& region);
 Expr as_real(Expr whole);
 /// `each` times the number of indices in the region's dimensions from `first` on, as a float.
 Expr times_size(const Builder& builder, Expr each, const Region& region, int first = 0);

@@ -78,24 +78,12 @@ std::vector<EntryList> send_boxes(collectives::Team& team, const Sorted& matrix,
   const Coordinates coordinates(matrix.shape);
   EntryList inside(size_of(matrix.element));
   Bins tiles;
-  for (const auto& [tile, box] : boxes) {
-    if (box.empty()) continue;
-    Point last = box.high;
-    for (int d = 0; d < box.rank; ++d) --last[d];
-    const Key from = coordinates.key_of(box.low), to = coordinates.key_of(last);
-    for (const EntryList& list : matrix.tiles) {
-      auto run = std::ranges::lower_bound(list.runs(), from.row, {}, &EntryList::Run::row);
-      for (; run != list.runs().end() && run->row <= to.row; ++run) {
-        const auto columns = list.columns(*run);
-        auto column = std::ranges::lower_bound(columns, from.column);
-        for (; column != columns.end() && *column <= to.column; ++column) {
-          if (!box.contains(coordinates.position_of({run->row, *column}))) continue;
-          inside.append({run->row, *column}, list.value(run->begin + (column - columns.begin())));
-          tiles.push_back(tile);
-        }
-      }
-    }
-  }
+  for (const auto& wanted : boxes)
+    matrix.for_each_around(wanted.second, [&](Key key, const std::byte* value) {
+      if (!wanted.second.contains(coordinates.position_of(key))) return;
+      inside.append(key, value);
+      tiles.push_back(wanted.first);
+    });
   return redistribute(team, std::move(inside), std::move(tiles));
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <vector>
 
@@ -21,6 +22,26 @@ struct Sorted {
   std::int64_t held() const;
   /// No row this long or shorter is shared between tiles.
   std::int64_t longest_whole_row(int tiles) const;
+
+  /// Visits this worker's entries in a box of positions, and perhaps others between its first and
+  /// last rows and columns. It takes a search in each of those rows.
+  template <class Visit>
+  void for_each_around(const dense::Box& box, Visit&& visit) const {
+    if (box.empty()) return;
+    dense::Point last = box.high;
+    for (int d = 0; d < box.rank; ++d) --last[d];
+    const Coordinates coordinates(shape);
+    const Key from = coordinates.key_of(box.low), to = coordinates.key_of(last);
+    for (const EntryList& list : tiles) {
+      auto run = std::ranges::lower_bound(list.runs(), from.row, {}, &EntryList::Run::row);
+      for (; run != list.runs().end() && run->row <= to.row; ++run) {
+        const auto columns = list.columns(*run);
+        auto column = std::ranges::lower_bound(columns, from.column);
+        for (; column != columns.end() && *column <= to.column; ++column)
+          visit(Key{run->row, *column}, list.value(run->begin + (column - columns.begin())));
+      }
+    }
+  }
 };
 
 /// Folds a later value for a key into the earlier one.

@@ -25,16 +25,13 @@ std::optional<Point> preimage(const dense::Affine& map, const dense::Box& box, c
   return position;
 }
 
-/// The first and last rows of `shape` in which the map could find an entry.
-std::pair<std::int64_t, std::int64_t> rows_reached(const Shape& shape, const dense::Affine& indices,
-                                                   const dense::Box& box) {
-  const auto positions = to_positions(indices, shape.region);
-  dense::Box reached =
-      positions ? intersection(positions->image(box), shape.region.box()) : shape.region.box();
-  if (reached.empty()) return {0, -1};
-  for (int d = 0; d < reached.rank; ++d) --reached.high[d];
-  const Coordinates coordinates(shape);
-  return {coordinates.key_of(reached.low).row, coordinates.key_of(reached.high).row};
+/// The positions of `region` at which the map could find an entry.
+dense::Box box_reached(const dense::Region& region, const dense::Affine& indices,
+                       const dense::Box& box) {
+  const auto positions = to_positions(indices, region);
+  return positions && !positions->is_cut_off(box)
+             ? intersection(positions->image(box), region.box())
+             : region.box();
 }
 
 /// Adds the positions that `indices` maps beyond the source's region, to copies of its entries.
@@ -139,14 +136,10 @@ Relation select(Team& team, const Shape& shape, const Sorted& source, const dens
         preimage(indices, box, source.shape.region.index_at(from.position_of(key)));
     return position ? std::optional(to.key_of(*position)) : std::nullopt;
   };
-  const dense::Box box = shape.region.box();
-  const auto [first_row, last_row] = rows_reached(source.shape, indices, box);
-  for (const EntryList& tile : source.tiles)
-    for (auto run = std::ranges::lower_bound(tile.runs(), first_row, {}, &EntryList::Run::row);
-         run != tile.runs().end() && run->row <= last_row; ++run)
-      for (std::size_t i = run->begin; i < run->end; ++i)
-        if (const auto key = key_for({run->row, tile.columns()[i]}))
-          relation.entries.append(*key, tile.value(i));
+  source.for_each_around(box_reached(source.shape.region, indices, shape.region.box()),
+                         [&](Key at, const std::byte* value) {
+                           if (const auto key = key_for(at)) relation.entries.append(*key, value);
+                         });
   select_echoes(source, indices, border, relation);
   relation.count = collectives::sum_of_all(team, relation.entries.size());
   return relation;
