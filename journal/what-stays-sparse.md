@@ -91,7 +91,7 @@ interval unbounded, and a box in which anything might fail is run. Rewriting ove
 - An ordered reduction by key moves its elements if a state for each row and key would be over an eighth of their bytes. It may be that each row meets few of many keys, as with labels
   of patches; a table of only those would be fewer bytes, and is not built.
 - A reduction by key other than a sum has a result for every key. An array without the word `sparse` is dense if a loop spreads it, as in `a = a + a@(1, 1)`, unless it is vast; and if it holds a sum by key or is filled by single elements or by slices, unless it is large.
-- A masked store whose value has a reduction under a mask that reads a dense array, or has a gather from an array too large for each tile to hold, makes a dense temporary over its whole region. `*=` on a sparse array in a loop sorts it on every trip, and by key it makes an array of complex numbers dense.
+- A masked store whose value has a reduction under a mask that reads a dense array, or has a gather from an array too large for each tile to hold, makes a dense temporary over its whole region. `*=` on a sparse array in a loop sorts it on every trip.
 
 ## The sparse everyday programs
 Three sets of alternating runs on one process of a busy machine gave geometric means of 1.19, 1.21 and 1.28 times the twins, where 1.2 was wanted. `ray_matrix` (2.0 to 2.4)

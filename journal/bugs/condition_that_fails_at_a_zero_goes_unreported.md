@@ -6,6 +6,6 @@
 
 **Fix.** Before a query lists entries, the search of `lower/strays.cpp` goes through the checks in its conditions, each under its own guard. Bounds rule most out; otherwise the indices at fault are counted.
 
-**Cost.** Such a statement compiles more slowly. If bounds show nothing and the check follows all the indices, as a call that may fail can, up to 2^30 are visited each time. Beyond that, [some errors are still missed](stray_key_at_a_zero_of_a_vast_array.md). So is [a read outside an array by a reduction](reduction_in_a_condition_strays_unreported.md) that is inside a condition and follows all the indices.
+**Cost.** Such a statement compiles more slowly. If bounds show nothing and the check follows all the indices, as a call that may fail can, up to 2^30 are visited each time. Beyond that, [some errors are still missed](stray_key_at_a_zero_of_a_vast_array.md).
 
 **Test.** `tests/sparse/test_as_if_dense.py`: `test_a_condition_that_fails_at_a_zero_is_an_error`, and the two after it.

@@ -1,11 +1,11 @@
-# A reduction that can fail visits a sparse matrix's zeros under a mask of rows (open)
+# A reduction that can fail visited a sparse matrix's zeros under a mask of rows
 
-**Showed.** `[i in R where i % 2 == 0] y = scaled(by)[j in R](A[i, j])` is refused for lack of memory if `A` is vast and `scaled` has an `assert`. It ran at 7604032, so keeping such reductions within their guards caused it.
+**Showed.** `[i in R where i % 2 == 0] y = scaled(by)[j in R](A[i, j])` was refused for lack of memory if `A` was vast and `scaled` had an `assert` or an open loop. It ran at 7604032, so keeping such reductions within their guards caused it.
 
-**Cause.** The mask becomes one more input of the reduction, and a traversal of the nonzeros does not take that form.
+**Cause.** A query computed all rows or none, so a reduction that needs its guard could not be one.
 
-**Fix.** None yet, for want of time. The traversal should skip the rows that the mask leaves out. The guard is not undone, since without it programs hung or failed on rows that they had excluded.
+**Fix.** The guard is stored as a bool for each result, and becomes the reduction's mask (`make_guard_a_mask` in `lower/reduce_queries.cpp`). A row takes its zeros in `finalize`, so that runs under the mask too.
 
-**Cost.** None.
+**Cost.** A pass over the results. Where zeros count, the entries are listed, which takes ten to a hundred times as long as a product.
 
-**Test.** `tests/compiler/test_guards.py`: `test_it_skips_them_under_a_mask_of_rows_too`, expected to fail.
+**Test.** `tests/compiler/test_guards.py`: `test_it_skips_them_under_a_mask_of_rows_too`, and the two after it.

@@ -6,6 +6,6 @@
 
 **Fix.** A large array stays dense if a loop reads another row or window of it on each trip.
 
-**Cost.** It takes its dense memory, as it used to. One that is vast, or whose size is computed from data, is still sparse, and as slow to read so.
+**Cost.** It takes its dense memory, as it used to. One that is vast, or whose size is computed from data, is still sparse, and [a column of it costs a search in each row](column_of_a_sparse_matrix_takes_a_whole_pass.md).
 
 **Test.** `tests/sparse/test_staying_sparse.py`: `test_a_matrix_that_a_loop_reads_in_pieces_is_dense_if_it_fits`.

@@ -6,6 +6,6 @@
 
 **Fix.** The effects of a reduction include those of its steps, and a guarded one that is `needs_guard()` is no query.
 
-**Cost.** Such a reduction visits every index of its rows.
+**Cost.** Such a reduction visited every index of its rows, until [its guard became its mask](masked_reduction_that_can_fail_visits_zeros.md).
 
 **Test.** `tests/compiler/test_guards.py`, "of masked sparse rows".

@@ -310,7 +310,7 @@ class Chooser {
       entries += store.times * *made;
     }
     const auto is_named = [&](ArrayId child) { return uses_.named_in_loops.contains(child); };
-    // To read a piece of a sparse array takes a pass over all its entries.
+    // To read a piece of a sparse array takes searches, a list and a round.
     const auto is_sliced = [&](ArrayId child) { return uses_.read_in_pieces.contains(child); };
     if (is_known && std::ranges::any_of(descendants_of({id}), is_sliced)) return false;
     return entries > 0 && (!is_known || entries <= size / double(plan::few_share())) &&
