@@ -322,7 +322,8 @@ class Search {
     if (!reduces && !reads_sparse(builder_, flag))
       count_if(can_be_counted(builder_, count, space.region),
                [&] { return lower_count(builder_, count, space.region, {}, kMostVisits); });
-    count_if(either(is_in_reach(space), lower_is_listable(space, flag)),
+    // A reduction may take as long as all the indices that the flag does not follow.
+    count_if(either(is_in_reach(reduces ? space_ : space), lower_is_listable(space, flag)),
              [&] { return lower_value(builder_, count); });
     if (!reduces) {
       if (reads_only_lines(space, flag))
@@ -357,7 +358,8 @@ class Search {
     };
     return !reads_sparse(builder_, flag) && !contains(flag, [&](const Expr& part) {
       return part.op == Op::element &&
-             (is_table(part) || !std::ranges::all_of(part.operands, is_along_one));
+             (is_table(part) || builder_.sparse_temporaries.contains(array_of(part)) ||
+              !std::ranges::all_of(part.operands, is_along_one));
     });
   }
 
