@@ -60,7 +60,9 @@ STEPS = {
 
 
 def program(tessel, step):
-    return tessel.write(ROWS.replace("STEP", step).replace("var block:", "var block, wide:"))
+    matrix = "var twice: sparse [R, R] f64\n[i in R] twice[i, i] = 2\n" if "twice" in step else ""
+    text = ROWS.replace("iterate", matrix + "iterate").replace("STEP", step)
+    return tessel.write(text.replace("var block:", "var block, wide:"))
 
 
 @pytest.mark.parametrize("step", STEPS.values(), ids=STEPS)
@@ -112,7 +114,7 @@ NEEDING_LITTLE = {
     "many reads of a few": "[i in R] { var s = 0.0; for e in 0..30 + i % 2 { s += x[i % 50 + 6007 * e] }; y = s }",
     "in a sparse store": SPARSE + "[i in R] A[i, i] = row(i)" + ROW_SUMS,
     "in the mask of a sparse store": "var v: sparse [R] f64\n[i in R where row(i) > 4] v = 1\ny = x + v",
-    "in a product": SPARSE + "[i in R] A[i, i] = 2\n[i in R] y = sum[j in R](A[i, j] * row(j))",
+    "in a product": "[i in R] y = sum[j in R](twice[i, j] * row(j))",
 }
 
 
