@@ -14,13 +14,17 @@
 # Two minutes before the time limit, save and stop. Allow for copying a checkpoint to the archive.
 #SBATCH --signal=B:USR1@120
 
-# A requeued job keeps its number. To resume by hand, set TESSEL_JOB to its directory.
+# A requeued job keeps its number. To resume by hand, give --job, or set TESSEL_JOB to its directory.
 job=${TESSEL_JOB:-$PWD/tessel-$SLURM_JOB_ID}
 tessel=${TESSEL:-tessel}
 
-# Consent was for the job as it was submitted, not for whatever a later allocation finds.
 arguments=()
+previous=
 for word; do
+  [[ $previous == --job ]] && job=$word
+  [[ $word == --job=* ]] && job=${word#*=}
+  previous=$word
+  # Consent was for the job as it was submitted, not for whatever a later allocation finds.
   [[ $word == --accept-older && ${SLURM_RESTART_COUNT:-0} != 0 ]] || arguments+=("$word")
 done
 
@@ -41,7 +45,7 @@ warn() {
 trap warn USR1
 
 saved_before=$(last_saved)
-"$tessel" run "${arguments[@]}" --job "$job" --archive "$job/archive" &
+"$tessel" run --job "$job" --archive "$job/archive" "${arguments[@]}" &
 client=$!
 [[ -z ${warned:-} ]] || warn
 

@@ -58,3 +58,12 @@ def test_consent_is_not_repeated_in_later_allocations(held, requeues):
     allocate(held, "--accept-older", *SIMULATED, requeues=requeues)
     wait_until(lambda: held.events("paused") or held.events("resumed"), "the job to pause or go on")
     assert bool(held.events("resumed")) == (requeues == 0)
+
+
+@pytest.mark.parametrize("job", [["--job", "mine"], ["--job=mine"]])
+def test_the_users_own_directory_and_archive_are_used(held, job):
+    script = allocate(held, *SIMULATED, *job, "--archive", "safe")
+    held.run_to(120)
+    os.kill(script.pid, signal.SIGUSR1)
+    script.wait(75)
+    assert is_requeued(held) and not held.job.exists() and list(held.directory.glob("safe/job-*/iteration-*"))
