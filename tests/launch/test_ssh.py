@@ -87,3 +87,18 @@ def test_nodes_leave_in_good_order_although_their_connections_have_closed(held, 
     for node in nodes:
         node.wait(75)
     assert not list(held.job.glob("addresses/[ab].*"))
+
+
+def test_a_lost_host_is_restarted_although_the_job_has_saved_while_the_submitter_was_away(held, tessel):
+    here = tessel.write("#!/bin/sh\nexec sh\n", "here")
+    here.chmod(0o755)
+    options = ["--hosts", "a,b", "--ssh", here, "--simulated", "--allow-memory-scratch", "--pause-limit", 30]
+    run = held.submit(*options)
+    held.run_to(60)
+    held.kill_submitter(run)
+    held.run_to(220, saves=False)
+    follower = next(one["pid"] for one in tessel.status("job")["machines"] if not one["coordinator"])
+    os.kill(follower, signal.SIGKILL)
+    wait_until(lambda: tessel.status("job")["state"] != "running", "the loss")
+    held.allow()
+    assert held.submit(*options).wait().stdout == printed()

@@ -84,6 +84,7 @@ class Keeper {
   /// much for one that is still paused. A node that turns out to be there keeps its scratch.
   void ask_revival() {
     wants_revival_ = true;
+    revival_asked_ = net::Clock::now();
     revive();
   }
 
@@ -137,7 +138,9 @@ class Keeper {
     return {.on_event =
                 [this](const protocol::Event& event) {
                   if (event.kind == protocol::Event::Kind::started) progress(0, 0);
-                  if (event.kind == protocol::Event::Kind::saved) wants_revival_ = false;
+                  // A job that has lost a machine tells of its earlier saves too.
+                  if (event.kind == protocol::Event::Kind::saved && last_heard_ > revival_asked_)
+                    wants_revival_ = false;
                   if (event.kind == protocol::Event::Kind::paused) revive();
                   end_blind_spot(event);
                   writer_.note_stake(event);
@@ -317,7 +320,7 @@ class Keeper {
   bool wants_revival_ = false;  // Until the job is seen to run, or its machines are started.
   bool attached_ = false, ended_ = false, syncing_ = false, asking_ = false, reviving_ = false,
        stopping_ = false;
-  net::Clock::time_point nodes_started_;
+  net::Clock::time_point nodes_started_, revival_asked_;
 
   net::Loop loop_;
   Fleet fleet_;
