@@ -871,6 +871,28 @@ def test_without_checkpoints_it_says_which_of_them_stayed_with_the_last(machines
     assert "early.npy is not here" in machines.finish(75).stderr
 
 
+@pytest.mark.parametrize("output", ["v = u", "u"])
+def test_a_machine_that_missed_the_end_does_not_run_a_finished_job_again(machines, output):
+    np.save(machines.data / "u.npy", np.zeros(100))
+    machines.write(f"input u: [0..100] f64\niterate k in 0..200 {{ u += 1 + held(k) }}\nprint sum(u)\noutput {output}")
+    options = ["--spares", 1, "--pause-limit", 30]
+    machines.pace.hold(70)
+    machines.submit(*options)
+    machines.join("abc", scratch=False)
+    machines.pace.wait_for(70)
+    late = machines.nodes[machines.first()["name"]]
+    late.signal(signal.SIGSTOP)
+    machines.pace.release(70)
+    assert machines.run.wait().stdout == "20000\n"
+    for node in set(machines.nodes.values()) - {late}:
+        node.wait(None)
+    late.signal(signal.SIGCONT)
+    assert machines.tessel.status("job")["state"] == "finished"
+    again = machines.start(*options).wait()
+    assert again.stdout == "20000\n" and "finished earlier" in again.stderr
+    assert "not running" in machines.tessel("stop", "job").stderr
+
+
 DIES_AT_THE_KEYS = """
 #include <signal.h>
 #include <stdio.h>

@@ -233,7 +233,7 @@ class Visit {
     const bool saves = earlier && earlier->value("checkpoints", false);
     // Watching for a pulse takes seconds, and a job that is resumed as it was comes to no harm.
     const bool is_running =
-        live ? live->state != JobState::waiting
+        live ? live->state != JobState::waiting && !has_missed_the_end(ledger_, *live)
              : earlier && !(saves && has_same_terms(request_, *earlier)) && has_pulse(ledger_);
     const auto finished = earlier ? ledger_.finished_as() : std::nullopt;
     was_resumed_ = is_running || saves;
@@ -253,7 +253,7 @@ class Visit {
     } else if (saves && finished) {
       settle(request_, earlier, Approach::rerun);
       const Rerun rerun = judge_rerun(request_, ledger_, *finished);
-      if (rerun == Rerun::show_log) return show_log();
+      if (rerun == Rerun::show_log) return show_log(live && live->state != JobState::waiting);
       if (rerun == Rerun::from_the_start) start_again();
     } else if (saves) {
       settle(request_, earlier);
@@ -282,10 +282,12 @@ class Visit {
   }
 
   /// For a user who was detached when the job finished.
-  Outcome show_log() {
+  Outcome show_log(bool has_stragglers) {
     const job::Summary summary = ledger_.summary().value_or(job::Summary{});
     // The keeper may have died before it could do this.
-    const std::string name = node::JobDirectory(ledger_.folder()).job_name();
+    const node::JobDirectory directory(ledger_.folder());
+    const std::string& name = directory.job_name();
+    if (has_stragglers) directory.mark_end();
     shut_out_writers(ledger_.folder(), name, files::directories_of(summary.outputs));
     Receipts::remove(ledger_.folder(), name, request_.output_places);
     const std::string log = finished_log(ledger_);

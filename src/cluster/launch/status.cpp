@@ -18,6 +18,12 @@ constexpr char kStopped[] = "stopped; the same `tessel run` resumes the job";
 
 bool has_had_nodes(const Ledger& ledger) { return ledger.folder()->has("addresses"); }
 
+/// And no rerun is under way.
+bool is_finished(const Ledger& ledger) {
+  const RunState run = ledger.state().value_or(RunState{});
+  return run.ended && run.state == JobState::finished;
+}
+
 protocol::Status recorded_status(const Ledger& ledger) {
   const RunState run = ledger.state().value_or(RunState{});
   protocol::Status status{run.state, run.reason, run.iteration, run.saved};
@@ -82,7 +88,7 @@ Json machine_json(const protocol::Status::Machine& machine) {
 std::string stop_unheard(const Ledger& ledger) {
   const RunState run = ledger.state().value_or(RunState{});
   const auto description = ledger.description();
-  if (!has_had_nodes(ledger) || !description || (run.ended && run.state == JobState::finished) ||
+  if (!has_had_nodes(ledger) || !description || is_finished(ledger) ||
       (run.ended && run.state == JobState::stopped &&
        !run.reason.starts_with(protocol::kUnconfirmedStop)))
     return "the job is not running";
@@ -100,7 +106,7 @@ std::string forgetful_stop() {
 
 std::string stop_unconfirmed(const Ledger& ledger, StopAnswer answer) {
   const std::string words = stop_unheard(ledger);
-  if (answer == StopAnswer::none) return words;
+  if (answer == StopAnswer::none || is_finished(ledger)) return words;
   if (answer == StopAnswer::forgetful) return forgetful_stop();
   throw WorldError(
       fmt::format("{}: too few of its machines have confirmed the stop, and any "
@@ -120,9 +126,16 @@ std::optional<protocol::Status> live_status(const Ledger& ledger) {
   return status;
 }
 
+bool has_missed_the_end(const Ledger& ledger, const protocol::Status& live) {
+  const auto finished = ledger.finished_as();
+  return finished && finished->value("checkpoints", false) && live.state != JobState::waiting &&
+         live.state != JobState::ending && live.reason != protocol::kUnrecordedEnd;
+}
+
 Json status_of(const fs::path& job_directory) {
   const Ledger ledger = Ledger::find(job_directory);
-  const auto live = has_had_nodes(ledger) ? ask_status(ledger.folder()) : std::nullopt;
+  auto live = has_had_nodes(ledger) ? ask_status(ledger.folder()) : std::nullopt;
+  if (live && is_finished(ledger) && has_missed_the_end(ledger, *live)) live.reset();
   protocol::Status status = live ? *live : recorded_status(ledger);
   if (has_had_nodes(ledger)) add_what_is_witnessed(status, ledger, live.has_value());
   Json machines = Json::array();

@@ -309,7 +309,7 @@ Status Coordinator::status() const {
                                                      : JobState::recovering;
   if (has_last_word() && clients_.empty()) {
     status.state = JobState::paused;
-    status.reason = "the job has ended, and waits for the same `tessel run` to record that";
+    status.reason = kUnrecordedEnd;
   }
   for (const auto& [peer, follower] : followers_) {
     const NodeProfile& profile = follower.profile;

@@ -69,6 +69,10 @@ inline constexpr char kForgetfulStop[] =
     "the job is perhaps not stopped yet: all its known machines have left, but their disks are "
     "erased or old, so they cannot tell if it has moved to others";
 
+/// The reason of a pause in which the machines only keep the job's end for a client.
+inline constexpr char kUnrecordedEnd[] =
+    "the job has ended, and waits for the same `tessel run` to record that";
+
 struct Outcome {
   ExitStatus status = ExitStatus::done;
   std::string message;   // A whole explanation, unless it is done.
