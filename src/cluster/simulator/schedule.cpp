@@ -296,6 +296,8 @@ class Schedule {
     cluster_.on_dismissal = [&](int host) { (sleeper = cluster_.hosts[host].node)->freeze(); };
     for (Cluster::Host& host : cluster_.hosts) host.node->machine.stop_job();
     await([&] { return sleeper; }, "the stop");
+    cluster_.on_dismissal = {};
+    if (!sleeper) return;  // The job had finished before it was told to stop.
     run_for(1s);
     run_the_command();
     if (clock_.one_in(4)) sleeper->thaw();  // Before the new nodes have a seat.
