@@ -8,3 +8,9 @@ With those thresholds put into the source of 7604032, 7 of 20 such programs fail
 The first 200 on the mended source found [a crash](bugs/keyed_reduction_of_sixteen_complex_numbers_crashes.md) that nobody knew of.
 
 Not lowered: the size of a block, which buffers depend on; the length from which a transform is split, which changes its bits; and the sizes of the sparse formats.
+
+## Two errors in one program
+The generator draws at most one statement that fails, but an empty axis can make several divide by zero (seed 45). The interpreter reports the first, and a fused
+run may reach a later one before it. That cannot be otherwise while neighbouring reductions share a round: in `a = sum(x div max(y)); b = sum(u div v)`, the pass of `b` comes before the last pass of `a`.
+No document promised an order, and the manual now says that there is none. `compare.py` does not simply excuse the case. All else must be the same, and it
+takes out each blamed statement in turn: the other must then fail in the same place in the interpreter and in both compiled runs. So a missed or invented error still shows.

@@ -156,9 +156,34 @@ def find_difference(tessel, program, trial, directory):
     if meant.status != 0 and all(trial.sizes.values()) and not program.may_fail:
         return f"failed: {meant.message}"
     got = run(tessel, directory, trial.options + trial.settings())
-    return differs_from_meaning(meant, got) or differs_in_bits(
-        got, run(tessel, directory, trial.other_options + trial.settings())
-    )
+    other = run(tessel, directory, trial.other_options + trial.settings())
+    difference = differs_from_meaning(meant, got) or differs_in_bits(got, other)
+    if difference and has_two_errors(tessel, program, trial, directory, [meant, got, other]):
+        return None
+    return difference
+
+
+def has_two_errors(tessel, program, trial, directory, outcomes):
+    """Of two statements that both fail, fusion may run the later first. Then the runs differ in nothing but the
+    error's place, and each statement must fail alike in every way of running once the others are taken out."""
+    places = [re.search(r"error\[run\].*\n.*program.tsl:(\d+)", outcome.message) for outcome in outcomes]
+    first = outcomes[0]
+    if not all(places) or any((o.status, o.printed, o.files.keys()) != (1, first.printed, first.files.keys()) for o in outcomes):
+        return False
+    blamed = [int(place[1]) for place in places]
+    lines = program.text.splitlines(keepends=True)
+    if len(set(blamed)) == 1 or min(blamed) != blamed[0]:
+        return False
+    for kept in sorted(set(blamed)):
+        text = "".join("\n" if n in blamed and n != kept else line for n, line in enumerate(lines, 1))
+        alone = dataclasses.replace(program, text=text, may_fail=True)
+        with tempfile.TemporaryDirectory(dir=directory) as apart:
+            if find_difference(tessel, alone, trial, Path(apart)):
+                return False
+            meant = run(tessel, Path(apart), ["--interpret", *trial.settings()])
+        if not is_placed_alike(meant, outcomes[blamed.index(kept)]):
+            return False
+    return True
 
 
 def pieces_to_delete(lines):

@@ -12,7 +12,7 @@ def test_random_program(seed, tmp_path):
     assert not failure, f"{failure}\nTo shrink it: tests/random/compare.py {seed} --keep DIRECTORY"
 
 
-@pytest.mark.parametrize("seed", range(1000, 1080))
+@pytest.mark.parametrize("seed", [45, *range(1000, 1080)])
 def test_random_program_on_the_paths_of_large_ones(seed, tmp_path, monkeypatch):
     monkeypatch.setenv(LOW_THRESHOLDS, "1")
     failure = try_seed(TESSEL, seed, tmp_path)
