@@ -141,21 +141,60 @@ class Bounds {
   std::span<const VariableId> indices_;
 };
 
-/// Adds the hazards that an element outside the reductions is outside its array. Returns a bool
-/// that says that none is, tested in a safe order.
-Expr add_strays(const Builder& builder, const Expr& expr, const Space& space,
+/// If it is an element: for each subscript that might leave its array, a bool that says it does not.
+std::vector<Expr> tests_of_subscripts(const Builder& builder, const Expr& expr,
+                                      const Space& space) {
+  if (expr.op != Op::element) return {};
+  const Array& array = builder.program.arrays[array_of(expr)];
+  if (constant_of(array.border).value_or(int(Border::none)) != int(Border::none)) return {};
+  std::vector<Expr> tests;
+  for (std::size_t d = 0; d < expr.operands.size(); ++d)
+    if (!builder.runs_over_axis(space, expr, d))
+      tests.push_back(builtin(Builtin::range_contains, Type::boolean(),
+                              {axis(builder.program, array.region, d), expr.operands[d]}));
+  return tests;
+}
+
+Expr would_stray(Builder& builder, const Expr& expr, const Space& space);
+
+Expr would_stray_inside(Builder& builder, const tree::Reduce& reduce, Space space) {
+  const Space own = lower_space(builder, reduce.domain);
+  space.indices.insert(space.indices.end(), own.indices.begin(), own.indices.end());
+  space.region.axes.insert(space.region.axes.end(), own.region.axes.begin(), own.region.axes.end());
+  Expr flag = boolean(false);
+  for (const Expr& input : reduce.inputs) flag = either(flag, would_stray(builder, input, space));
+  for (const Expr& mask : reduce.domain.mask)
+    flag = either(would_stray(builder, mask, space),
+                  constant_of(flag) == 0 ? flag : both(mask, flag));
+  return uses(flag, own.indices) ? anywhere(builder, followed_by(builder, own, {flag}), flag) : flag;
+}
+
+/// A bool, which itself reads nothing outside an array: whether `expr` would.
+Expr would_stray(Builder& builder, const Expr& expr, const Space& space) {
+  if (expr.op == Op::reduce) return would_stray_inside(builder, expr.reduce[0], space);
+  Expr any = boolean(false);
+  for (std::size_t i = 0; i < expr.operands.size(); ++i)
+    if (const Expr flag = would_stray(builder, expr.operands[i], space); constant_of(flag) != 0)
+      any = either(any, both(guard_of_operand(expr, i, boolean(true)), flag));
+  for (const Expr& inside : tests_of_subscripts(builder, expr, space))
+    any = either(any, negation(inside));
+  return any;
+}
+
+/// Adds the hazards that an element is outside its array. Returns a bool that says that none is,
+/// tested in a safe order. A reduction that could fail in other ways is in no hazard that the
+/// program guards, so its errors are the program's.
+Expr add_strays(Builder& builder, const Expr& expr, const Space& space,
                 std::vector<Expr>& hazards) {
   Expr all = boolean(true);
   for (const Expr& operand : expr.operands)
     all = both(all, add_strays(builder, operand, space, hazards));
-  if (expr.op != Op::element) return all;
-  const Array& array = builder.program.arrays[array_of(expr)];
-  if (constant_of(array.border).value_or(int(Border::none)) != int(Border::none)) return all;
+  std::vector<Expr> tests = tests_of_subscripts(builder, expr, space);
+  if (expr.op == Op::reduce && is_safe_anywhere(builder, expr))
+    if (const Expr strays = would_stray(builder, expr, space); constant_of(strays) != 0)
+      tests.push_back(negation(strays));
   const Expr subscripts_are_readable = all;
-  for (std::size_t d = 0; d < expr.operands.size(); ++d) {
-    if (builder.runs_over_axis(space, expr, d)) continue;
-    const Expr inside = builtin(Builtin::range_contains, Type::boolean(),
-                                {axis(builder.program, array.region, d), expr.operands[d]});
+  for (const Expr& inside : tests) {
     hazards.push_back(both(subscripts_are_readable, negation(inside)));
     all = both(all, inside);
   }

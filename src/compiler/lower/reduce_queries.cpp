@@ -136,6 +136,7 @@ class ReduceQuery : public ReducePattern {
     if (reduce_.reduction != builder_.count) {  // That may be the search for such errors.
       query.mask = reduce_.domain.mask;
       query.values = reduce_.inputs;
+      if (!key_of_gaps_.empty()) std::ranges::copy(reduce_.keys, std::back_inserter(query.values));
     }
     return query;
   }

@@ -191,16 +191,21 @@ class Search {
                           negation(less(subscript, of_integers(Builtin::range_end, {range})))}
             : std::vector{
                   negation(builtin(Builtin::range_contains, Type::boolean(), {range, subscript}))};
-    find_unless(is_bounded_by(builder_, space_, subscript, range), guard, outsides);
+    const bool is_fixed =
+        !uses(range, space_.indices) && !names_array(range) && !needs_guard(builder_.program, range);
+    find_unless(is_fixed ? is_bounded_by(builder_, space_, subscript, range) : boolean(false), guard,
+                outsides);
   }
 
-  /// Those of the value's conditions. A pattern's hazards see to the rest of it.
-  void find_in_conditions(const Expr& value, const Expr& guard) {
+  /// Those of the value's conditions and whole factors. A pattern's hazards see to the rest of it.
+  void find_in_conditions(const Expr& value, const Expr& guard, bool is_factor = false) {
+    if (is_factor && is_whole_and_unseen(value)) return find_in(value, guard);
     for (std::size_t i = 0; i < value.operands.size(); ++i) {
       if (is_lazy(value) && i == 0)
         find_in(value.operands[0], guard);
       else if (is_always_evaluated(value, i))
-        find_in_conditions(value.operands[i], guard_of_operand(value, i, guard));
+        find_in_conditions(value.operands[i], guard_of_operand(value, i, guard),
+                           is_factor || is_product(value));
     }
   }
 
@@ -237,6 +242,15 @@ class Search {
   }
 
  private:
+  /// Zero times a whole number is zero, so no hazard looks at one that can only stray.
+  bool is_whole_and_unseen(const Expr& factor) const {
+    const bool is_whole = factor.op == Op::convert
+                              ? !factor.operands[0].type.is_float() &&
+                                    !factor.operands[0].type.is_complex()
+                              : factor.type.is_integer() && has_plain_subscripts(factor);
+    return is_whole && is_safe_anywhere(builder_, factor);
+  }
+
   /// A factor need not be, beside a zero that wins.
   bool is_always_evaluated(const Expr& value, std::size_t operand) const {
     return !is_product(value) ||

@@ -18,7 +18,7 @@ namespace tessel::lower {
 Expr lower_stays_inside(Builder& builder, const Space& space, const std::vector<Expr>& mask,
                         const std::vector<Expr>& subscripts, const Region& target);
 
-/// Likewise, whether the mask fails nowhere, nor under it the conditions in the values.
+/// Likewise, whether the mask fails nowhere, nor under it the values' conditions and whole factors.
 Expr lower_conditions_succeed(Builder& builder, const Space& space, const std::vector<Expr>& mask,
                               const std::vector<Expr>& values);
 

@@ -45,7 +45,7 @@ Expr stays_in(const Expr& range, const Expr& subscript, VariableId index, const 
 
 TraversalLowering::TraversalLowering(Builder& builder, const Space& space, const Pattern& pattern,
                                      EntryWork work)
-    : builder_(builder), pattern_(pattern), work_(std::move(work)), indices_(space.indices) {
+    : builder_(builder), pattern_(pattern), work_(std::move(work)), indices_(space.indices), space_(space) {
   for (int d = 0; VariableId index : space.indices) dimensions_[index] = {space.region, d++};
   order_indices();
   for (const Expr& mask : work_.mask) is_possible_ = is_possible_ && accept(mask, false, false);
@@ -105,6 +105,11 @@ bool TraversalLowering::is_shared_by_entries(const Expr& reduce) const {
   });
 }
 
+/// It is computed for all the indices that it follows, also those that an outer guard leaves out.
+bool TraversalLowering::can_go_first(const Expr& reduce, bool guarded) const {
+  return !may_stray(builder_, reduce, space_) && !(guarded && reduction_may_fail(builder_, reduce));
+}
+
 bool TraversalLowering::accept(const Expr& expr, bool guarded, bool is_inner) {
   const Effects effects = EffectAnalysis(builder_.program).of(expr);
   // Subscripts and reductions are evaluated before the conditions around them.
@@ -113,7 +118,7 @@ bool TraversalLowering::accept(const Expr& expr, bool guarded, bool is_inner) {
   if (expr.op == Op::element) return accept_element(expr, guarded);
   if (expr.op == Op::reduce)
     return !is_inner && expr.reduce[0].form == tree::Reduce::Form::fold &&
-           (is_shared_by_entries(expr) ? !guarded || !reduction_may_fail(builder_, expr)
+           (is_shared_by_entries(expr) ? can_go_first(expr, guarded)
                                        : accept_inner(expr.reduce[0], guarded));
   for (std::size_t i = 0; i < expr.operands.size(); ++i)
     if (!accept(expr.operands[i], guarded || (is_lazy(expr) && i > 0), is_inner)) return false;

@@ -33,6 +33,7 @@ class TraversalLowering {
   void order_indices();
   bool is_kept(VariableId index) const { return uses(work_.target, {&index, 1}); }
   bool is_shared_by_entries(const Expr& reduce) const;
+  bool can_go_first(const Expr& reduce, bool guarded) const;
 
   bool accept(const Expr& expr, bool guarded, bool is_inner);
   bool accept_element(const Expr& element, bool guarded);

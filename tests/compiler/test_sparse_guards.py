@@ -1,0 +1,52 @@
+"""Over a sparse array, what a guard keeps from failing does not fail, and what fails at a zero does."""
+
+import pytest
+
+PRELUDE = """
+region R = [0..24]
+region K = [0..5]
+var A, S, B: [R, R] f64
+var t: [K] int = 1
+var W: [K, K] f64 = 1
+var y: [R] f64
+var h: [K] f64
+[i in R where i != 3] { A[i, i div 2] = 1 + i; A[i, i] = 2; S[i, 5 * i % 24] = 2 }
+"""
+TOTAL = "\nprint sum(B), sum(y), sum(h)"
+
+
+@pytest.mark.parametrize("statement", [
+    "[i in R where i < 3] y = sum[j in R where j < i](A[i, j] * t[j])",
+    "[i in R where i < 3] y = sum[j in R where A[i, j] != 0](A[i, j] * t[j])",
+    "[i in R] y = if i < 3 then max[j in R](if A[i, j] > 0 then t[j] else 0) else 0",
+    "for s in 0..2 { [i in R where i < 3] y = sum[j in R where j <= i](A[i, j] * t[j]) }",
+    "[i in R, k in R where i < 3] B = sum[j in R](if A[i, j] != 0 then S[j, k] * t[j] else 0)"],
+    ids=["a triangle", "nonzeros", "two ifs", "in a loop", "two matrices"])
+def test_a_row_that_is_masked_out_reads_nothing(means_the_same, statement):
+    means_the_same(PRELUDE + statement + TOTAL)
+
+
+@pytest.mark.parametrize("statement", [
+    "[i in R, j in R where j < 5] B = if A != 0 then sum[k in K](W[k, j]) else 0",
+    "[i in R where i < 5] y = sum[j in R](if A[i, j] != 0 then sum[k in K](W[k, i]) else 0)",
+    "[i in R, j in R] B = if i < 5 and j < i then A * sum[k in K](W[k, j]) else 0",
+    "[i in R, j in R] B = if i < 5 and j < i then A / max[k in R where k <= j](W[k, k]) else 0",
+    "[i in R, j in R] B = if j > i + 30 then A * sum[k in R](W[k, k] * i) else 0"],
+    ids=["a mask", "a mask of rows", "a factor", "a masked divisor", "nowhere"])
+def test_nor_does_an_inner_reduction_where_it_is_not_wanted(means_the_same, statement):
+    means_the_same(PRELUDE + statement + TOTAL)
+
+
+@pytest.mark.parametrize("statement, error", [
+    ("[i in R, j in R] B = A * t[if i == 3 and j == 5 then 9 else 1]", "outside"),
+    ("[i in R] y = sum[j in R](A[i, j] * int(S[if i == 3 then -1 else i, j]))", "outside"),
+    ("[K] h = sum[i in R, j in R per j % 5](A * t[(i - j) div 23 + 4])", "outside"),
+    ("[K] h = max[i in R, j in R per if 10 div (i - 3) > 0 and A != 0 then 1 else 2](A)", "division")],
+    ids=["a whole factor", "a converted factor", "by key", "a key's condition"])
+def test_an_error_at_a_zero_is_reported(means_the_same, statement, error):
+    means_the_same(PRELUDE + statement + TOTAL, error)
+
+
+def test_a_condition_may_have_a_check_whose_bounds_follow_the_indices(means_the_same):
+    means_the_same(PRELUDE + "print sum[i in R, j in R where flatten((1, 1), [0..i + 2, 0..3]) > 0](A * t[int(A) % 5])")
+    means_the_same(PRELUDE + "print sum[i in R, j in R where unflatten(j, [0..i + 30, 0..3]).0 > 0](A * t[int(A) % 5])")
