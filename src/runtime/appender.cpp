@@ -138,7 +138,7 @@ void run_step(Worker& worker, const plan::TestRoom& test) {
 
 bool scatter_sparse(Worker& worker, const plan::Scatter& scatter) {
   Instance& target = worker.instances[scatter.target];
-  if (!target.is_sparse() ||
+  if (!target.is_sparse() || scatter.needs_dense ||
       (worker.plan.arrays[target.declared_as].is_sparse_by_size &&
        !has_room(worker, target, double(worker.instances[scatter.positions].region.size()))))
     return false;

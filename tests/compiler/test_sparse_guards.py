@@ -50,3 +50,13 @@ def test_an_error_at_a_zero_is_reported(means_the_same, statement, error):
 def test_a_condition_may_have_a_check_whose_bounds_follow_the_indices(means_the_same):
     means_the_same(PRELUDE + "print sum[i in R, j in R where flatten((1, 1), [0..i + 2, 0..3]) > 0](A * t[int(A) % 5])")
     means_the_same(PRELUDE + "print sum[i in R, j in R where unflatten(j, [0..i + 30, 0..3]).0 > 0](A * t[int(A) % 5])")
+
+
+@pytest.mark.parametrize("statement", [
+    "[i in 0..none] y = sum[j in R](A[i, j] * t[j])",
+    "[i in R, k in 0..none] B = sum[j in R](A[i, j] * t[j])",
+    "[i in R, k in 0..none] B = max[j in R](A[i, j] * t[j])",
+    "[i in R where y > 5] y = max[j in R](A[i, j] * sum[k in R](t[k] * j))"],
+    ids=["no rows", "no vectors", "a query", "a mask that holds nowhere"])
+def test_a_statement_without_indices_reads_nothing(means_the_same, statement):
+    means_the_same("param none = 0" + PRELUDE + f"for s in 0..2 {{ {statement} }}" + TOTAL)

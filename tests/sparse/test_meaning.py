@@ -133,3 +133,15 @@ var N: [Rays, Rays] f64
 print count(N != 0), sum(N)
 """
     assert tessel("run", tessel.write(program), "-n", 2).stdout == "1000 3000\n"
+
+
+def test_adding_zero_leaves_a_negative_zero_in_a_vector_from_a_file_of_entries(tessel):
+    tessel.write("%%MatrixMarket matrix coordinate real general\n120 1 1\n5 1 2.0\n", "v.mtx")
+    program = tessel.write("""
+input v: [0..120] f64
+[n in 0..3] v[7 * n * n] = -0.0
+[n in 0..3] v[7 * n * n] += 0.0
+print 1 / v[7], sum(v)
+""")
+    for options in ["--interpret"], ["-n", 1], ["-n", 3]:
+        assert tessel("run", program, "--input", ".", *options).stdout == "-inf 2\n"

@@ -141,7 +141,8 @@ class Bounds {
   std::span<const VariableId> indices_;
 };
 
-/// If it is an element: for each subscript that might leave its array, a bool that says it does not.
+/// If it is an element: for each subscript that might leave its array, a bool that says it does
+/// not.
 std::vector<Expr> tests_of_subscripts(const Builder& builder, const Expr& expr,
                                       const Space& space) {
   if (expr.op != Op::element) return {};
@@ -164,9 +165,10 @@ Expr would_stray_inside(Builder& builder, const tree::Reduce& reduce, Space spac
   Expr flag = boolean(false);
   for (const Expr& input : reduce.inputs) flag = either(flag, would_stray(builder, input, space));
   for (const Expr& mask : reduce.domain.mask)
-    flag = either(would_stray(builder, mask, space),
-                  constant_of(flag) == 0 ? flag : both(mask, flag));
-  return uses(flag, own.indices) ? anywhere(builder, followed_by(builder, own, {flag}), flag) : flag;
+    flag =
+        either(would_stray(builder, mask, space), constant_of(flag) == 0 ? flag : both(mask, flag));
+  return uses(flag, own.indices) ? anywhere(builder, followed_by(builder, own, {flag}), flag)
+                                 : flag;
 }
 
 /// A bool, which itself reads nothing outside an array: whether `expr` would.

@@ -234,8 +234,9 @@ class ProductLowering {
   ArrayId emit_lanes(const std::optional<Expr>& first) {
     // All rows share the vector, so it is wanted if any row is.
     const bool fails = std::ranges::any_of(vector_, [&](const Expr& e) { return may_fail(e); });
-    const Expr guard =
-        fails ? lower_guard_anywhere(builder_, site_) : uniform_guard(builder_, site_);
+    const Expr guard = fails ? both(has_indices(builder_, site_.space.region),
+                                    lower_guard_anywhere(builder_, site_))
+                             : uniform_guard(builder_, site_);
     const auto lowered = [&](const std::vector<Expr>& parts, const Space& space) {
       const Expr value = lower_value(builder_, in_lanes(parts, first), {space, guard});
       return select(guard, value, zero(value.type));

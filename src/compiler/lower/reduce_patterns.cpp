@@ -43,9 +43,10 @@ ReducePattern::ReducePattern(Builder& builder, const Expr& expr, const Site& out
   indices_.insert(indices_.end(), reduce_.domain.indices.begin(), reduce_.domain.indices.end());
   // Without a mask, all results are computed or none.
   const bool is_guarded = kept_ > 0 && !same(uniform_guard(builder, outer), outer.guard);
-  needs_mask_ = is_guarded && (needs_guard(builder.program, expr) ||
-                               (has_conditions_on(expr, outer.space.indices) &&
-                                reduction_may_fail(builder, expr)));
+  needs_mask_ =
+      is_guarded &&
+      (needs_guard(builder.program, expr) ||
+       (has_conditions_on(expr, outer.space.indices) && reduction_may_fail(builder, expr)));
   may_stray_ = is_guarded && !needs_mask_ && may_stray(builder, expr, outer.space);
   const bool guard_suits = std::ranges::all_of(outer.space.indices, [&](const VariableId& index) {
     return uses(expr, {&index, 1}) || !uses(outer.guard, {&index, 1});

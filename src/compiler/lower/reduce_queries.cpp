@@ -86,10 +86,14 @@ class ReduceQuery : public ReducePattern {
                            : has_gaps_ && needs_mask_ ? query_of_wanted_rows()
                                                       : query(sparse_result));
     };
-    const Expr is_needed =
+    Expr is_needed =
         !sparse_result && kept_ > 0 && !needs_mask_ && !may_stray_ && may_read_outside()
             ? lower_guard_anywhere(builder_, outer_)
             : uniform_guard(builder_, outer_);
+    // The statement may be empty along a dimension that the results lack.
+    if (kept_ > 0 && kept_ < outer_.space.indices.size() &&
+        (reduction_may_fail(builder_, expr_) || may_stray(builder_, expr_, outer_.space)))
+      is_needed = both(has_indices(builder_, outer_.space.region), is_needed);
     if (constant_of(is_needed) == 1) return compute(), result_;
     const auto leave_zeros = [&] {
       if (sparse_result) builder_.emit(Clear{array_of(result_)});
@@ -102,9 +106,7 @@ class ReduceQuery : public ReducePattern {
  private:
   /// Whether its own indices, or subscripts that it computes, might leave an array.
   bool may_read_outside() const {
-    return outer_.is_guarded() &&
-           (!has_plain_subscripts(expr_) ||
-            may_stray(builder_, expr_, lower_space(builder_, reduce_.domain)));
+    return outer_.is_guarded() && reduction_may_fail(builder_, expr_);
   }
 
   /// A result is wanted if the guard holds at any index that reads it.

@@ -37,7 +37,9 @@ void emit_scatter(Builder& builder, const Expr& target, Expr value, const Site& 
   TESSEL_CHECK(size_of(value.type) == size_of(array.info.element),
                "a scatter's values do not have its array's type");
   Expr position = position_stored(builder, target);
-  if (adds && array.info.keeps_zero_signs && builder.may_be_sparse.contains(array_of(target))) {
+  const bool minds_zeros = adds && array.info.keeps_zero_signs;
+  const bool may_be_sparse = builder.may_be_sparse.contains(array_of(target));
+  if (minds_zeros && may_be_sparse) {
     position =
         builtin(Builtin::min, Type::integer(),
                 {position, select(adds_nothing(value, how), integer(-1), integer(INT64_MAX))});
@@ -54,7 +56,8 @@ void emit_scatter(Builder& builder, const Expr& target, Expr value, const Site& 
       builder.materialise("the subscripts of " + array.info.name, site.space, position);
   const ArrayId values = builder.materialise("the values stored in " + array.info.name, site.space,
                                              std::move(value), site.guard);
-  builder.emit(Scatter{values, positions, array_of(target), adds});
+  // Any array may turn out to be sparse, by being read from a file of entries.
+  builder.emit(Scatter{values, positions, array_of(target), adds, minds_zeros && !may_be_sparse});
 }
 
 void emit_in_place(Builder& builder, const Expr& target, Expr value, Site site) {

@@ -191,10 +191,10 @@ class Search {
                           negation(less(subscript, of_integers(Builtin::range_end, {range})))}
             : std::vector{
                   negation(builtin(Builtin::range_contains, Type::boolean(), {range, subscript}))};
-    const bool is_fixed =
-        !uses(range, space_.indices) && !names_array(range) && !needs_guard(builder_.program, range);
-    find_unless(is_fixed ? is_bounded_by(builder_, space_, subscript, range) : boolean(false), guard,
-                outsides);
+    const bool is_fixed = !uses(range, space_.indices) && !names_array(range) &&
+                          !needs_guard(builder_.program, range);
+    find_unless(is_fixed ? is_bounded_by(builder_, space_, subscript, range) : boolean(false),
+                guard, outsides);
   }
 
   /// Those of the value's conditions and whole factors. A pattern's hazards see to the rest of it.
@@ -244,10 +244,10 @@ class Search {
  private:
   /// Zero times a whole number is zero, so no hazard looks at one that can only stray.
   bool is_whole_and_unseen(const Expr& factor) const {
-    const bool is_whole = factor.op == Op::convert
-                              ? !factor.operands[0].type.is_float() &&
-                                    !factor.operands[0].type.is_complex()
-                              : factor.type.is_integer() && has_plain_subscripts(factor);
+    const bool is_whole =
+        factor.op == Op::convert
+            ? !factor.operands[0].type.is_float() && !factor.operands[0].type.is_complex()
+            : factor.type.is_integer() && has_plain_subscripts(factor);
     return is_whole && is_safe_anywhere(builder_, factor);
   }
 

@@ -45,7 +45,11 @@ Expr stays_in(const Expr& range, const Expr& subscript, VariableId index, const 
 
 TraversalLowering::TraversalLowering(Builder& builder, const Space& space, const Pattern& pattern,
                                      EntryWork work)
-    : builder_(builder), pattern_(pattern), work_(std::move(work)), indices_(space.indices), space_(space) {
+    : builder_(builder),
+      pattern_(pattern),
+      work_(std::move(work)),
+      indices_(space.indices),
+      space_(space) {
   for (int d = 0; VariableId index : space.indices) dimensions_[index] = {space.region, d++};
   order_indices();
   for (const Expr& mask : work_.mask) is_possible_ = is_possible_ && accept(mask, false, false);
