@@ -6,6 +6,44 @@ commands. Its checks came from the documents. The code was read later, only to a
 
 ## The latest result
 
+A further checker, who wrote none of Tessel, repeated the check against [the frozen list](../tests/promises/PROMISES.md), on fresh seeds (from 8000000) and at a load of 130 to 280. `pc` is the reviewers' harness, and `tp` is ours.
+- *Newest paths* is `pc` on five new programs: loops that fetch entries, keyed reductions that share rounds, sparse storage that is chosen and that changes, and HDF5 and NetCDF outputs. They are held to NumPy, and to an undisturbed run's bytes.
+- *Mixes* are random loops of such statements, in floats, held to the same. Each is killed or stopped five times, and resumes on other processes and threads, often from its archive alone.
+- *Harsher* is `pc` with faults that it never draws: those of the check before, ssh hosts that reboot under `--accept-older`, stops that meet erased disks and splits, and a frozen keeper while disks are put back.
+
+| Runs (of those, struck) | `pc` | `tp` | Newest paths | Mixes | Harsher | 1,000 processes | Reproducers that pass | Findings |
+|---|---|---|---|---|---|---|---|---|
+| **`f565d24`** | 248 (248) | 33 (28) | 155 (155) | 206 | 86 (86) | 2 (2) | **238 of 238** | none |
+| `ca7fb4df` | 103 (102) | 24 (22) | 22 (22) | none | 130 (130) | none | not run | 41 |
+| `432a62ab` | 96 (96) | 19 (15) | 27 (27) | 36 | 30 (30) | none | not run | none |
+| `cd2d463f` | none | none | none | 164 | none | none | the 25 sparse ones | none |
+| **`1af0d731`** | 94 (94) | 10 (9) | none | none | none | none | not run | none |
+
+No job gave a wrong byte or line.
+
+| | Finding | Seeds | Now |
+|---|---|---|---|
+| 41 | **A finished job ran again from an old checkpoint**, 155 iterations back, because a machine that had missed the end still answered. `status` said that it was recovering, and a job that had replaced its input was told to start afresh. `f565d24` does the same | `pc` 8700039 | [Fixed](bugs/straggler_runs_a_finished_job_again.md) in `1af0d731` |
+
+**The other alarms** came from the harsher runs, and are ends that the manual describes. Outputs that the submitter's own disk had lost were named and computed again, unless it lost them after the command had ended. Such a disk also gave an old `status`,
+and brought back hidden files. In five runs `tessel stop` was cut off from the job, which ran on; it said that it might, but with status 0. In one, a node was told to stop while the command was cut off, which then waited out its pause limit.
+
+**The known false alarms were judged afresh.**
+
+| Alarm | At fault | Why |
+|---|---|---|
+| A second command waits after the program's error (2500643) | `pc` | The command came after the end, so it resumed the job, and `pc` started no nodes for it |
+| An ssh job reaches its pause limit (4000070, 4000158, 8000246) | `pc` | It gives no command to restart a host while a fault awaits its cure, or four are attached. Each job resumed once it had one. So did 16 aimed runs, with up to seven commands, and none lost a save |
+| Over 50 iterations are lost in `amnesia` weather | **Tessel** | It is no false alarm, but [an open bug](bugs/unheard_save_is_forgotten.md) |
+| A worker that was frozen in its first iteration has "lost iterations" | `tp`, and `tests/faults` | Both judged its start by how far the job was when it woke |
+
+The last is mended in `tests/faults/traces.py`, which both now use. A worker is excused only if it was born before the job was 50 iterations ahead, and never got beyond a save. `test_traces.py` shows the old alarm with a real worker,
+and that a loss of 51 is still seen. Two real losses of over 150 were caught too, one although the workers were killed at once. A second reader found it as strict.
+
+**Not covered:** separate machines, a hung disk, `aimed.py`, the times of P29, the processors of P58, and speed.
+
+## The second result after the review
+
 Someone else who wrote none of Tessel repeated the check against [the frozen list](../tests/promises/PROMISES.md), on fresh seeds and at a load of 100 to 600. `pc` is the reviewers' harness (seeds from 2000000), and `tp` is ours (from 3000000).
 *Harsher* is `pc` with faults that it never draws: the submitter's disk rolled back, emptied or failing, new addresses, swapped, cloned and rotten disks, garbled packets, one process frozen, a keeper killed during a stop, and finished jobs run again.
 
@@ -33,7 +71,7 @@ past [a save that nobody was told of](bugs/unheard_save_is_forgotten.md). One ru
 | 39 | After 36, outputs were still sent to the old address | 2121004 to 2121006 | [Fixed](bugs/outputs_go_to_the_submitters_old_address.md) in `84ec1e94` |
 | 40 | A finished job ended with 75, because the process that checked an output was killed | `pc` 4000267 | [Fixed](bugs/killed_check_fails_a_finished_job.md) |
 
-On `e1d14f00` two more runs (4000070, 4000158) reached their pause limit, since `pc` gave no command in time to restart a lost ssh host. That is a maintainer's reading, not the checker's.
+On `e1d14f00` two more runs (4000070, 4000158) reached their pause limit, since `pc` gave no command in time to restart a lost ssh host.
 The checker wrote the fixes of 37 and 38. The harsher runs' other alarms were documented ends: a lost output that is named and computed again, a directory that cannot be written, a disk that is another's clone.
 An old submitter's disk can also bring back hidden files, which then stay.
 
