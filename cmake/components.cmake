@@ -6,6 +6,17 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   # GCC 12 raises these falsely inside std::string and std::optional.
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized -Wno-psabi)
 endif()
+# With -march=native or the like in CXXFLAGS, these releases would copy a constant such as
+# {1, 1, 1, 0} as {1, 1, 1, 1}: GCC's bug 108599, which src/compiler/build.cpp keeps from the kernels.
+if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND CMAKE_CXX_COMPILER_VERSION MATCHES "^12\\.[12]\\."
+   AND CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  include(CheckCXXSymbolExists)
+  unset(TESSEL_BUILT_FOR_AVX CACHE)
+  check_cxx_symbol_exists(__AVX__ "" TESSEL_BUILT_FOR_AVX)
+  if(TESSEL_BUILT_FOR_AVX)
+    add_compile_options(-mtune-ctrl=^inter_unit_moves_to_vec)
+  endif()
+endif()
 if(TESSEL_WERROR)
   add_compile_options(-Werror)
 endif()

@@ -68,7 +68,7 @@ class Job:
         with tempfile.TemporaryDirectory(prefix="tessel-") as folder:
             self._request(self._library.tessel_begin_start, _program_path(program, Path(folder)), inputs, words)
         self._functions = json.loads(self._library.tessel_interface(self._handle))["functions"]
-        self.outputs.update(self._results())
+        self.outputs.update(self._load(self._whole_results()))
 
     def call(self, name, /, *arguments, **named):
         """Returns the function's result. An array that is `inout` is changed in place."""
@@ -85,13 +85,16 @@ class Job:
                 given[key] = _one_element(given[key])
         with self._lock:
             self._request(self._library.tessel_begin_call, name, given)
-            results = self._results(name)
+            found = self._whole_results()
+            # The `inout` parameters come last. An output may have the name of one.
+            cut = len(found) - sum(parameter["inout"] for parameter in parameters.values())
+            results, inouts = self._load(found[:cut], name), self._load(found[cut:])
         for key, array in changed.items():
-            changes = results.pop(key) if parameters[key]["array"] else results[key]
+            changes = inouts.pop(key) if parameters[key]["array"] or key in results else inouts[key]
             copy_into(array, changes.toarray() if hasattr(changes, "toarray") else changes)
         result = results.pop("return", None)
-        self.outputs.update(results)
-        return _value_of(result) if function["result"] == "value" else result
+        self.outputs.update({**results, **inouts})
+        return _value_of(result) if function.get("result") == "value" else result
 
     def replace(self, **inputs):
         """Gives inputs new values of the same shape. What the top level computed from them stays as it is."""
@@ -180,9 +183,12 @@ class Job:
             yield result.name.decode(), result
             index, result = index + 1, library.Result()
 
-    def _results(self, function=None):
+    def _whole_results(self):
+        return [(name, result) for name, result in self._each_result() if "." not in name]
+
+    def _load(self, results, function=None):
         return {name: library.from_result(result, (function if name == "return" else name) in self._sparse)
-                for name, result in dict(self._each_result()).items() if "." not in name}
+                for name, result in dict(results).items()}
 
 
 def operator(matrix, **options):

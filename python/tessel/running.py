@@ -1,5 +1,6 @@
 """Saves the inputs, runs the `tessel` command and loads the outputs."""
 import contextlib
+import errno
 import filecmp
 import json
 import os
@@ -54,7 +55,7 @@ def run(program, inputs=None, params=None, *, processes=None, sparse=(), echo=Fa
         job = options.get("job") and _own_folder(options["job"])
         given = _own_folder((job or scratch) / "python")
         output = _own_folder(job / "outputs") if job else scratch / "written/outputs"
-        bindings = {f"input:{name}": _save(value, given / name) for name, value in (inputs or {}).items()}
+        bindings = {f"input:{name}": _save(value, given / name, lasting=bool(job)) for name, value in (inputs or {}).items()}
         bindings.update({f"output:{name}": output / f"{name}.npz" for name in ([sparse] if isinstance(sparse, str) else sparse)})
         events = Path(options.pop("events", scratch / "events.jsonl"))
 
@@ -64,6 +65,9 @@ def run(program, inputs=None, params=None, *, processes=None, sparse=(), echo=Fa
             arguments += ["--set", f"{name}={spelling(value)}"]
         for name, path in bindings.items():
             arguments += ["--bind", f"{name}={path}"]
+        if job:  # A checkpoint is of no use after a power cut that has taken the inputs.
+            _sync(given)
+            _sync(job)
         earlier = _stamps(output)
         try:
             printed, messages = call(arguments + _flags(options), echo)
@@ -156,7 +160,7 @@ def _flags(options):
     return flags
 
 
-def _save(value, stem):
+def _save(value, stem, lasting):
     if isinstance(value, (str, os.PathLike)):
         return Path(value).absolute()  # Not `abspath`, for which "link/.." is not where it leads.
     path = Path(f"{stem}.npz" if hasattr(value, "tocsr") else f"{stem}.npy")
@@ -171,7 +175,20 @@ def _save(value, stem):
     if path.exists() and not filecmp.cmp(path, draft, shallow=False):
         draft.unlink()
         raise Mistake(f"the input `{stem.name}` differs from the job's {path}; choose another job directory")
+    if lasting:
+        _sync(draft)
     return draft.replace(path)
+
+
+def _sync(path):
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    except OSError as error:
+        if error.errno != errno.EINVAL:  # Some file systems cannot sync a directory.
+            raise
+    finally:
+        os.close(descriptor)
 
 
 def _stamps(folder):

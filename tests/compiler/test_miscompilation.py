@@ -1,7 +1,9 @@
 """Kernels are right even where the C++ compiler is known to be wrong."""
 
 import itertools
+import platform
 import random
+import subprocess
 
 import numpy as np
 import pytest
@@ -53,3 +55,17 @@ def test_a_constant_that_ends_in_zeros_is_not_broadcast(tessel):
         region Grid = [0..2, 1..10]
         print sum[(a, b, c, d) in [Shots, Grid]](b)""")
     assert tessel("run", program, "-n", 1).stdout == "18\n"
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="the bug is in GCC's code for x86")
+def test_tessel_itself_may_be_built_for_a_processor_with_wide_vectors(tessel):
+    tessel.write("""#include <cstring>
+        static const long kConstant[8] = {1, 1, 1, 1, 1, 1, 0, 0};
+        void copy(long* into) { std::memcpy(into, kConstant, sizeof kConstant); }""", "copy.cpp")
+    tessel.write(f"""cmake_minimum_required(VERSION 3.25)
+        project(Copy CXX)
+        include([[{ROOT}/cmake/components.cmake]])
+        add_library(copy OBJECT copy.cpp)""", "CMakeLists.txt")
+    for command in (["cmake", "-G", "Ninja", "-B", "build", "-DCMAKE_CXX_FLAGS=-O2 -march=skylake-avx512"], ["cmake", "--build", "build"]):
+        subprocess.run(command, cwd=tessel.directory, check=True, capture_output=True)
+    assert b"broadcast" not in subprocess.check_output(["objdump", "-d", tessel.directory / "build/CMakeFiles/copy.dir/copy.cpp.o"])

@@ -120,6 +120,23 @@ def test_a_variable_is_as_long_as_its_unlimited_dimension(tmp_path):
     assert "only (1,) written" in refusal(f"{path}:unfilled", [7])
 
 
+def test_a_coordinate_variable_may_have_further_unlimited_dimensions(tmp_path):
+    path = tmp_path / "x.nc"
+    with netCDF4.Dataset(path, "w") as file:
+        for name in "abc":
+            file.createDimension(name, None)
+        file.createGroup("g").createDimension("d", None)
+        written = {}
+        for name, dimensions, shape in ("a", "ab", (2, 5)), ("n", "b", (3,)), ("b", "bc", (1, 2)), ("g/d", "dc", (1, 4)), ("g/m", "ac", (1, 1)):
+            written[name] = random_array(shape)
+            file.createVariable(name, "f8", list(dimensions))[tuple(map(slice, shape))] = written[name]
+    with netCDF4.Dataset(path) as file:
+        for name, values in written.items():
+            expected = np.full(file[name].shape, np.nan)
+            expected[tuple(map(slice, values.shape))] = values
+            assert_reads_as(f"{path}:{name}", expected)
+
+
 def survey(path, format, storage):
     with netCDF4.Dataset(path, "w", format=format) as file:
         for name, length in ("time", None), ("depth", 4), ("bare", 2):

@@ -308,3 +308,38 @@ def test_what_could_not_be_rescued_stays_where_it_was_written(tmp_path, monkeypa
     with pytest.warns(UserWarning, match="could not be returned"), contextlib.suppress(KeyboardInterrupt):
         package.run(f'var m: [0..3] f64 = 7\nwrite m to "{path}"', processes=1, workspace=tmp_path)
     assert len(list(tmp_path.rglob("m.*"))) == 1
+
+
+def test_an_output_may_have_the_name_of_an_inout_parameter():
+    program = """fn step(inout x: [0..3] f64, inout n: int) {
+          output x = 10 * x
+          output n = 10 * n
+          x += 1
+          n += 1
+        }"""
+    x, n = np.arange(3.0), np.array([4])
+    with package.Job(program, processes=2) as job:
+        job.step(x, n.reshape(()))
+        assert (x.tolist(), job.outputs["x"].tolist()) == ([1, 2, 3], [0, 10, 20])
+        assert (n.tolist(), job.outputs["n"].tolist()) == ([5], [40])
+
+
+def test_a_resident_job_is_given_the_inputs_of_imported_files(tmp_path):
+    (tmp_path / "deep.tsl").write_text('region Line = [0..?]\ninput a: [Line] f64\ninput b: [Line] f64 from "absent.npy"')
+    (tmp_path / "near.tsl").write_text('import "deep.tsl"\ninput c: [Line] f64\nfn theirs() = sum(c)')
+    (tmp_path / "main.tsl").write_text('import "near.tsl"\nvar c: [Line] f64 = 7\nfn sums() = (sum(a), sum(b), sum(c), theirs())')
+    with package.Job("main.tsl", {"a": np.ones(3), "b": np.full(3, 2), "c": np.full(3, 3)}, processes=2) as job:
+        assert tuple(job.sums()) == (3, 6, 21, 9)
+        job.replace(a=np.full(3, 4))
+        job.call("b", b=np.full(3, 5))
+        with pytest.raises(package.Mistake, match="another file declares that name too"):
+            job.replace(c=np.zeros(3))
+        assert tuple(job.sums()) == (12, 15, 21, 9)
+
+
+def test_the_inputs_of_a_job_are_synced_before_it_starts(tmp_path, monkeypatch):
+    synced, seen, call = [], [], package.running.call
+    monkeypatch.setattr(os, "fsync", lambda file: synced.append(os.fstat(file).st_ino))
+    monkeypatch.setattr(package.running, "call", lambda *arguments: seen.extend(synced) or call(*arguments))
+    package.run("input x: [0..2] f64\noutput x", {"x": np.ones(2)}, processes=1, job="job")
+    assert seen == [(tmp_path / name).stat().st_ino for name in ("job/python/x.npy", "job/python", "job")]

@@ -368,3 +368,20 @@ def test_cs_records_are_not_read_without_their_padding(tessel):
           tessel_free(job);
         }
         """) == "1 0  0 7.5".split()
+
+
+def test_a_caller_may_have_closed_its_standard_output(tessel):
+    assert run_caller(tessel, "gcc", "closed.c", r"""
+        #include <stdio.h>
+        #include <tessel.h>
+        #include <unistd.h>
+        int main(void) {
+          const int kept = dup(1);
+          close(1);
+          tessel_job* job = tessel_new();
+          const int started = tessel_start(job, "same.tsl", (const char*[]){"-n", "1", NULL});
+          const int is_taken = write(1, "a line that goes nowhere\n", 25) > 0;
+          dprintf(kept, "%d %d %d\n", started, is_taken, is_taken || tessel_call(job, "place"));
+          tessel_free(job);
+        }
+        """) == "0 0 0".split()

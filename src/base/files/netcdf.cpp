@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/files/hdf5_objects.h"
+#include "base/files/sandbox.h"
 #include "base/types/values.h"
 
 namespace tessel::files {
@@ -129,17 +130,44 @@ void visit_referred(
 
 Shape shape_of(hid_t dataset) { return extents_of(Hdf5Id(hdf5().H5Dget_space(dataset))); }
 
+bool is_dimension(hid_t dataset) { return read_text(dataset, "CLASS") == "DIMENSION_SCALE"; }
+
+/// Shows `visit` each dimension in the file that holds `variable`.
+void visit_dimensions(hid_t variable, const std::function<void(hid_t dimension)>& visit) {
+  const Hdf5Id file(hdf5().H5Iget_file_id(variable));
+  for (const std::string& name : links_in(file, /*only_hard=*/true)) {
+    const hid_t opened = hdf5().H5Oopen(file, name.c_str(), H5P_DEFAULT);
+    if (opened < 0) continue;
+    const Hdf5Id object(opened);
+    if (hdf5().H5Iget_type(object) == H5I_DATASET && is_dimension(object)) visit(object);
+    Sandbox::note_progress();
+  }
+}
+
+/// A coordinate variable is its own first dimension. HDF5 lets it refer to no others, so it lists
+/// those only by their numbers. Gives the places in that list which `dimension` has.
+std::vector<std::size_t> places_in_coordinate(hid_t coordinate, hid_t dimension) {
+  const Numbers listed = read_numbers(coordinate, "_Netcdf4Coordinates").values;
+  std::vector<std::size_t> places;
+  for (std::size_t d = 1; d < listed.size(); ++d)
+    if (read_numbers(dimension, "_Netcdf4Dimid").values == Numbers{listed[d]}) places.push_back(d);
+  return places;
+}
+
 /// Each item of a dimension's REFERENCE_LIST is a variable, and which of its dimensions this is.
 std::int64_t length_of(hid_t dimension) {
   std::int64_t length = is_bare_dimension(dimension) ? 0 : shape_of(dimension).at(0);
-  visit_referred(dimension, "REFERENCE_LIST", [&](hid_t user, hid_t type, std::byte* item, auto) {
-    const auto d = from_bytes<std::uint32_t>(item + hdf5().H5Tget_member_offset(type, 1));
+  const auto include = [&](hid_t user, std::size_t d) {
     if (const Shape shape = shape_of(user); d < shape.size()) length = std::max(length, shape[d]);
+  };
+  visit_referred(dimension, "REFERENCE_LIST", [&](hid_t user, hid_t type, std::byte* item, auto) {
+    include(user, from_bytes<std::uint32_t>(item + hdf5().H5Tget_member_offset(type, 1)));
+  });
+  visit_dimensions(dimension, [&](hid_t coordinate) {
+    for (const std::size_t d : places_in_coordinate(coordinate, dimension)) include(coordinate, d);
   });
   return length;
 }
-
-bool is_dimension(hid_t dataset) { return read_text(dataset, "CLASS") == "DIMENSION_SCALE"; }
 
 }  // namespace
 
@@ -177,6 +205,10 @@ Shape netcdf_shape(hid_t variable) {
       shape[d] = std::max(shape[d], length_of(dimension));
   };
   if (is_dimension(variable)) extend(0, variable);
+  if (is_dimension(variable) && shape.size() > 1)
+    visit_dimensions(variable, [&](hid_t dimension) {
+      for (const std::size_t d : places_in_coordinate(variable, dimension)) extend(d, dimension);
+    });
   visit_referred(variable, "DIMENSION_LIST",
                  [&](hid_t dimension, hid_t, std::byte*, std::size_t d) { extend(d, dimension); });
   return shape;

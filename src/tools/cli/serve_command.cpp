@@ -40,11 +40,9 @@ std::jthread end_with(pid_t caller) {
 }
 
 void require_inputs(const resident::Interface& interface, const std::set<std::string>& given) {
-  for (const std::string& name : given) {
-    const auto entry = std::ranges::find(interface.entries, name, &resident::Entry::name);
-    if (entry == interface.entries.end() || entry->kind != resident::Entry::Kind::input)
+  for (const std::string& name : given)
+    if (!interface.find_input(name))
       throw UserError(fmt::format("the program has no input `{}`", name));
-  }
 }
 
 /// An input that is declared `from` a path comes from the caller instead, if he has given it.
@@ -55,8 +53,7 @@ void take_given_inputs(const resident::Interface& interface, const std::set<std:
     const auto* read = std::get_if<tree::Read>(&statement.node);
     if (!read) return;
     const std::string& name = program.arrays[read->array].name;
-    const auto entry = std::ranges::find(interface.entries, name, &resident::Entry::name);
-    if (given.contains(name) && entry->span.begin == statement.span.begin)
+    if (given.contains(name) && interface.find_input(name)->span.begin == statement.span.begin)
       names[read->array] = name;
   });
   std::set<tree::ArrayId> was_read;
@@ -98,8 +95,7 @@ ExitStatus serve_program(ServeOptions options) {
   take_descriptors();
   std::jthread watch = end_with(caller);
   LoadedProgram program = load(options.program, LoadFor::run);
-  resident::Driver driver =
-      resident::make_driver(options.program.path, program.parameters, program.tree.subnormals);
+  resident::Driver driver = resident::make_driver(program.tree, program.parameters);
   program.tree = std::move(driver.program);
   const std::set<std::string> given = files::argument_names(kWireArguments);
   require_inputs(driver.interface, given);

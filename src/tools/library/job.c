@@ -37,7 +37,8 @@ tessel_status fail(tessel_job* job, tessel_status status, const char* format, ..
   return status;
 }
 
-/// Moves a descriptor clear of the numbers that the server is to find them at.
+/// Moves a descriptor clear of the numbers that the server is to find them at, and of the standard
+/// streams, which the caller may have closed.
 static int out_of_the_way(int descriptor) {
   const int moved = fcntl(descriptor, F_DUPFD_CLOEXEC, kWireResults + 1);
   if (descriptor >= 0) close(descriptor);
@@ -180,13 +181,14 @@ tessel_status tessel_begin_start(tessel_job* job, const char* program, const cha
   for (int i = 0; i <= count; ++i) words[3 + i] = i < count ? options[i] : NULL;
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) < 0)
     return fail(job, TESSEL_TROUBLE, "cannot make a socket: %m");
-  const int its = out_of_the_way(ends[1]), error = spawn(job, words, its);
+  const int ours = out_of_the_way(ends[0]), its = out_of_the_way(ends[1]);
+  const int error = ours < 0 || its < 0 ? EMFILE : spawn(job, words, its);
   close(its);
   if (error) {
-    close(ends[0]);
+    close(ours);
     return fail(job, TESSEL_TROUBLE, "cannot start %s: %s", words[0], strerror(error));
   }
-  job->socket = ends[0];
+  job->socket = ours;
   job->phase = kBusy;
   return TESSEL_OK;
 }

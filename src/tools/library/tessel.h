@@ -98,7 +98,9 @@ tessel_status tessel_start(tessel_job* job, const char* program, const char* con
 tessel_status tessel_call(tessel_job* job, const char* name);
 
 /* Results last until the next call. They are "return", each `inout` parameter, and each `output`
- * that ran. A record's fields are also there by themselves, as in "return.iterations".
+ * that ran. A record's fields are also there by themselves, as in "return.iterations". Of
+ * several with one name the last counts, and the `inout` parameters come last; `tessel_result_at`
+ * gives them all.
  *
  * This copies one into an array of its shape, or of one dimension and its size, which is filled in
  * row-major order. Numbers are converted, but never to a kind that might not hold them. An integer

@@ -189,12 +189,13 @@ void describe_inouts(const tree::Program& program, Interface& interface) {
 
 }  // namespace
 
-Driver make_driver(const std::string& path, const check::Settings& settings,
-                   Subnormals subnormals) {
+Driver make_driver(const tree::Program& served, const check::Settings& settings) {
+  const std::string& path = served.sources[FileId{0}].name;
   const auto check = [&](const Interface& interface) {
-    return check::check_program("(the caller)", text_of(path, interface), settings, subnormals);
+    return check::check_program("(the caller)", text_of(path, interface), settings,
+                                served.subnormals);
   };
-  Driver driver{interface_of(path)};
+  Driver driver{interface_of(served.sources)};
   try {
     driver.program = check(driver.interface);
   } catch (const UserError&) {

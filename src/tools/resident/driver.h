@@ -9,7 +9,7 @@ struct Driver {
   tree::Program program;
 };
 
-/// The program at `path`, which must be sound, followed by a loop that serves calls to it.
-Driver make_driver(const std::string& path, const check::Settings& settings, Subnormals subnormals);
+/// A sound program, followed by a loop that serves calls to it.
+Driver make_driver(const tree::Program& served, const check::Settings& settings);
 
 }  // namespace tessel::resident

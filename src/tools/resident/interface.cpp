@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "base/file.h"
 #include "front/syntax/parse.h"
 
 namespace tessel::resident {
@@ -120,22 +119,39 @@ std::string Interface::to_json() const {
   return all.dump();
 }
 
-Interface interface_of(const std::string& path) {
-  Sources sources;
-  const FileId file = sources.add({path, read_file(path)});
+const Entry* Interface::find_input(const std::string& name) const {
+  const auto found = std::ranges::find_if(entries, [&](const Entry& entry) {
+    return entry.kind == Entry::Kind::input && entry.name == name;
+  });
+  return found == entries.end() ? nullptr : &*found;
+}
+
+Interface interface_of(const Sources& sources) {
+  const FileId own{0};
   std::vector<Diagnostic> none;
+  std::multiset<std::string> declared;
   Interface interface;
-  for (const syntax::Stmt& statement : syntax::parse(sources, file, none)) {
-    if (const auto* function = std::get_if<syntax::Function>(&statement.node);
-        function && !function->library)
-      interface.entries.push_back(entry_of(*function, sources[file].text));
-    const auto* input = std::get_if<syntax::Declare>(&statement.node);
-    if (input && input->kind == syntax::Declare::Kind::input)
-      interface.entries.push_back({.kind = Entry::Kind::input,
-                                   .name = input->pattern.text,
-                                   .span = statement.span,
-                                   .parameters = {{input->pattern.text}}});
+  for (const FileId file : sources.ids()) {
+    if (sources[file].library) continue;
+    for (const syntax::Stmt& statement : syntax::parse(sources, file, none)) {
+      if (const auto* function = std::get_if<syntax::Function>(&statement.node);
+          function && !function->library && file == own)
+        interface.entries.push_back(entry_of(*function, sources[file].text));
+      const auto* declare = std::get_if<syntax::Declare>(&statement.node);
+      if (!declare) continue;
+      for (const syntax::Expr* pattern : declare->patterns()) declared.insert(pattern->text);
+      const std::string& name = declare->pattern.text;
+      if (declare->kind == syntax::Declare::Kind::input && !interface.find_input(name))
+        interface.entries.push_back({.kind = Entry::Kind::input,
+                                     .name = name,
+                                     .span = statement.span,
+                                     .parameters = {{name}}});
+    }
   }
+  // The driver replaces an input by its name.
+  for (Entry& entry : interface.entries)
+    if (entry.span.file != own && declared.count(entry.name) > 1)
+      entry.obstacle = "it is imported, and another file declares that name too";
   return interface;
 }
 

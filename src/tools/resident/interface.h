@@ -1,4 +1,4 @@
-// What a resident job offers: the functions and inputs of its program's own file.
+// What a resident job offers: the functions of its program's own file, and all its inputs.
 #pragma once
 
 #include <optional>
@@ -51,11 +51,14 @@ struct Entry {
 struct Interface {
   std::vector<Entry> entries;
 
+  /// Null if there is none.
+  const Entry* find_input(const std::string& name) const;
   int request_length() const;
   std::string to_json() const;
 };
 
-/// From the syntax of a program that is known to be sound. Any result is taken for an array.
-Interface interface_of(const std::string& path);
+/// From the syntax of a sound program, whose own file is the first. Any result is taken for an
+/// array.
+Interface interface_of(const Sources& sources);
 
 }  // namespace tessel::resident
