@@ -8,6 +8,6 @@
 so only what the receipt lacks is checked. Each keeper adds a run of its own, so a gap is never covered up. A copy of a receipt does not count, since a backup is not made at one moment.
 
 **Cost.** One more hidden file while the job runs or is stopped, and a small write without a sync for each save. An output that the job wrote while no keeper was attached, or since the last save that one
-saw, is still checked, so moving it gives the message, which says that nothing is amiss then. The test of an old disk used to remove only the output, as a user would; it now puts the receipt back too.
+saw, is still checked, as is [one in a folder without a receipt](receipt_vouches_for_a_replaced_folder.md), so moving it gives the message, which says that nothing is amiss then. The test of an old disk used to remove only the output, as a user would; it now puts the receipt back too.
 
 **Test.** `test_also_if_the_keeper_is_then_killed` in `tests/files/test_deliveries.py`, and the next.

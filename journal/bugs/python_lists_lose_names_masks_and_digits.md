@@ -9,7 +9,7 @@
 
 **Fix.** `as_array` in `python/tessel/values.py` does all three for any sequence, and for whatever can make an array of itself.
 
-**Cost.** A list of named tuples no longer fills a matrix of numbers, and a list that NumPy would round raises TypeError.
+**Cost.** A list that NumPy would round raises TypeError.
 A small array of records is given as a list, and a tuple of them as a tuple.
 
 **Test.** `tests/python/test_exact_results.py`: `test_records_in_lists_are_matched_by_name`, `test_a_netcdf_variable_keeps_its_mask`, `test_the_integers_of_a_list_are_not_rounded`.

@@ -16,8 +16,8 @@ import numpy as np
 
 from . import library
 from .errors import Error, error_for
-from .running import _flags, _program_path
-from .values import as_array, as_records, copy_into, fields_of, holds, spelling
+from .running import _as_declared, _flags, _program_path
+from .values import as_array, as_records, copy_into, fields_of, holds, spelling, without_names
 
 PRODUCTS = """
 region Rows = [0..?]
@@ -61,13 +61,14 @@ class Job:
         words = _flags({"processes": processes, **options})
         for name, value in (params or {}).items():
             words += ["--set", f"{name}={spelling(value)}"]
-        inputs = dict(inputs or {})
+        inputs = _as_declared(inputs, program)
         for name in [name for name, value in inputs.items() if isinstance(value, (str, os.PathLike))]:
             words += ["--bind", f"input:{name}={Path(inputs.pop(name)).absolute()}"]
         words = (ctypes.c_char_p * (len(words) + 1))(*(os.fsencode(str(word)) for word in words))
         with tempfile.TemporaryDirectory(prefix="tessel-") as folder:
             self._request(self._library.tessel_begin_start, _program_path(program, Path(folder)), inputs, words)
-        self._functions = json.loads(self._library.tessel_interface(self._handle))["functions"]
+        interface = json.loads(self._library.tessel_interface(self._handle))
+        self._functions, self._plain_inputs = interface["functions"], interface.get("plain_inputs", [])
         self.outputs.update(self._load(self._whole_results()))
 
     def call(self, name, /, *arguments, **named):
@@ -80,8 +81,10 @@ class Job:
         changed = {key: given[key] for key in given if parameters.get(key, {}).get("inout")
                    and (parameters[key]["array"] or isinstance(given[key], np.ndarray))}
         _require_room(changed, parameters)
-        for key in given:
-            if not parameters.get(key, {"array": True})["array"]:
+        for key in given.keys() & parameters.keys():
+            if not parameters[key]["fields"]:
+                given[key] = without_names(given[key])
+            if not parameters[key]["array"]:
                 given[key] = _one_element(given[key])
         with self._lock:
             self._request(self._library.tessel_begin_call, name, given)
@@ -98,6 +101,7 @@ class Job:
 
     def replace(self, **inputs):
         """Gives inputs new values of the same shape. What the top level computed from them stays as it is."""
+        inputs = {name: without_names(value) if name in self._plain_inputs else value for name, value in inputs.items()}
         with self._lock:
             for name, value in list(inputs.items())[1:]:  # If any does not fit, none is replaced.
                 self._request(self._library.tessel_begin_describe, name, {name: value})

@@ -14,7 +14,7 @@ import numpy as np
 
 from .command import call
 from .errors import Error, Mistake
-from .values import as_array, spelling
+from .values import as_array, has_named_tuples, spelling, without_names
 
 
 class Result(dict):
@@ -55,7 +55,7 @@ def run(program, inputs=None, params=None, *, processes=None, sparse=(), echo=Fa
         job = options.get("job") and _own_folder(options["job"])
         given = _own_folder((job or scratch) / "python")
         output = _own_folder(job / "outputs") if job else scratch / "written/outputs"
-        bindings = {f"input:{name}": _save(value, given / name, lasting=bool(job)) for name, value in (inputs or {}).items()}
+        bindings = {f"input:{name}": _save(value, given / name, lasting=bool(job)) for name, value in _as_declared(inputs, program).items()}
         bindings.update({f"output:{name}": output / f"{name}.npz" for name in ([sparse] if isinstance(sparse, str) else sparse)})
         events = Path(options.pop("events", scratch / "events.jsonl"))
 
@@ -98,9 +98,16 @@ def explain(program):
 
 
 def names(program):
-    """The program's "inputs" and "parameters", also those of the files that it imports."""
+    """The program's "inputs" and "parameters", also those of the files that it imports. "plain_inputs" hold no records or tuples."""
     with tempfile.TemporaryDirectory(prefix="tessel-") as folder:
         return json.loads(call(["check", _program_path(program, Path(folder)), "--names"])[0])
+
+
+def _as_declared(inputs, program):
+    """Only the program can say whether a named tuple is a record or a row of numbers."""
+    inputs = dict(inputs or {})
+    plain = names(program)["plain_inputs"] if any(map(has_named_tuples, inputs.values())) else []
+    return {name: without_names(value) if name in plain else value for name, value in inputs.items()}
 
 
 @contextlib.contextmanager

@@ -21,6 +21,17 @@ def as_array(value):
     return array
 
 
+def has_named_tuples(value):
+    if not _is_list(value):
+        return False
+    return hasattr(value, "_asdict") or not _are_numbers(value) and any(map(has_named_tuples, value))
+
+
+def without_names(value):
+    """For an array of plain numbers, a named tuple is a row like any other."""
+    return [without_names(item) for item in value] if has_named_tuples(value) else value
+
+
 def as_records(fields, rank):
     """One structured array of the fields' arrays, whose first `rank` dimensions are its own."""
     shape = next(iter(fields.values())).shape[:rank]
@@ -34,6 +45,10 @@ def _is_list(value):
     return isinstance(value, Sequence) and not isinstance(value, (str, bytes, memoryview))
 
 
+def _are_numbers(items):
+    return all(issubclass(kind, Number) for kind in set(map(type, items)))
+
+
 def _field(value, name, rank):
     if rank > 0:
         return [_field(item, name, rank - 1) for item in value]
@@ -44,12 +59,15 @@ def _field(value, name, rank):
 
 
 def _any_is_rounded(numbers):
+    numbers = (n.item() if isinstance(n, np.ndarray) else n for n in numbers)
     return any(isinstance(n, Integral) and float(n) != int(n) for n in numbers)
 
 
 def _unmasked(value):
+    if fields_of(value):
+        raise TypeError(f"{value!r} is a record, but the first item is not")
     if _is_list(value):
-        return value if all(issubclass(kind, Number) for kind in set(map(type, value))) else [_unmasked(item) for item in value]
+        return value if _are_numbers(value) else [_unmasked(item) for item in value]
     if hasattr(value, "__array__"):  # A NetCDF variable shows its mask only now.
         value = np.asanyarray(value)
     if not isinstance(value, np.ma.MaskedArray):

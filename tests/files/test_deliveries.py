@@ -227,6 +227,27 @@ def test_also_if_the_keeper_is_then_killed(machines, path):
     assert not os.listdir(machines.data)
 
 
+@pytest.mark.parametrize("path, disk", [("early/u.npy", "empty"), ("early/u.npy", "from a backup"), ("{k}/u.npy", "empty"), ("u.npy", "late")])
+def test_a_receipt_does_not_vouch_for_a_folder_that_was_replaced(machines, path, disk):
+    """An empty folder is also what a disk leaves that is not mounted. A late one comes after the next command."""
+    machines.write(f'var u: [0..100] f64\niterate k in 0..400 {{ u += 1 + held(k); if k == 10 {{ write u to "{path}" }} }}')
+    machines.pace.hold(200)
+    machines.submit()
+    machines.join("ab")
+    machines.pace.wait_for(200)
+    wait_for_a_save_beyond(machines, 100)
+    machines.kill_submitter()
+    if disk == "late":
+        machines.submit()
+    folder = (machines.data / path.format(k=10)).parent
+    broken = folder.rename(machines.directory / "broken")
+    shutil.copytree(broken, folder, ignore=shutil.ignore_patterns("u.npy")) if disk == "from a backup" else folder.mkdir()
+    if disk != "late":
+        machines.submit()
+    machines.pace.release(200)
+    assert "u.npy here is not what it wrote" in machines.finish(75).stderr
+
+
 def test_or_if_the_submitter_is_rebooted_while_the_job_is_stopped(machines):
     machines.write('var u: [0..100] f64\niterate k in 0..300 { u += 1 + held(k); if k == 10 { write u to "u.npy" } }')
     machines.pace.hold(200)

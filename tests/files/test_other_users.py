@@ -166,6 +166,19 @@ def test_his_file_is_still_his_work_once_the_user_has_added_to_it(site, way, gro
         site.shell.start_other("setpriv", f"--reuid={user}", f"--regid={USER}", f"--groups={GROUP},{COLLEAGUE}", "cp", path, "/dev/null").wait(status)
 
 
+def test_his_file_beside_an_output_in_pieces_is_not_shown_to_the_library(site):
+    """It would fail on the damaged one, and then no old piece would go. His copy still keeps those that it names."""
+    (site.tmp / "bait.h5").write_bytes(b"\x89HDF\r\n\x1a\n" + b"\xff" * 4096)
+    site.give(site.tmp / "bait.h5", COLLEAGUE, 0o644)
+    for value in 1, 2, 3:
+        site.run(f"var m: [0..200000] f64 = {value}\noutput m", "-n", 2, "--tiles", 2, "--pieces", "--output", site.tmp)
+        if value == 1:
+            site.give(Path(shutil.copy(site.tmp / "m.h5", site.tmp / "his.h5")), COLLEAGUE, 0o644)
+    with h5py.File(site.tmp / "his.h5") as file:
+        assert (file["m"][:] == 1).all()
+    assert len(os.listdir(site.tmp / "m.h5.pieces/m")) == 2 * (2 + 1)
+
+
 SWAP = r"""#define _GNU_SOURCE
     #include <stdio.h>
     #include <string.h>

@@ -3,6 +3,7 @@
 import os
 import stat
 import struct
+import subprocess
 
 import h5py
 import numpy as np
@@ -85,6 +86,21 @@ def test_an_output_has_the_old_files_acl_and_not_the_directorys(tessel, tmp_path
     tessel("run", program, "--output", "out")
     assert os.getxattr(tmp_path / "out/m.npy", "system.posix_acl_access") == acl(1234)
     assert "system.posix_acl_access" not in os.listxattr(tmp_path / "out/m.h5")
+
+
+@pytest.mark.parametrize("group", [None, pytest.param(5000, marks=as_root)], ids=["own group", "project's group"])
+def test_in_a_container_that_cannot_name_those_of_the_acl_it_is_private(tessel, tmp_path, group):
+    if subprocess.run(["unshare", "-r", "true"]).returncode:
+        pytest.skip("there are no user namespaces here")
+    np.save(tmp_path / "m.npy", [0.0])
+    os.chown(tmp_path / "m.npy", -1, group or -1)
+    entries = [(0x01, 6, -1), (0x02, 6, 1234), (0x04, 0, -1), (0x10, 6, -1), (0x20, 0, -1)]
+    try:
+        os.setxattr(tmp_path / "m.npy", "system.posix_acl_access", struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries))
+    except OSError:
+        pytest.skip("this file system has no ACLs")
+    tessel("run", tessel.write("output m = [1.0]"), "--interpret", prefix=["unshare", "-r"])
+    assert np.load(tmp_path / "m.npy") == [1] and stat.S_IMODE((tmp_path / "m.npy").stat().st_mode) == 0o600
 
 
 @WAYS

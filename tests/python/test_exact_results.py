@@ -119,9 +119,29 @@ def test_records_in_lists_are_matched_by_name():
             job.total([points[0], (1, 2)])
 
 
+def test_a_record_after_a_plain_tuple_is_not_matched_by_position():
+    point = collections.namedtuple("Point", "z x")
+    with pytest.raises(TypeError, match="record"):
+        package.run("record Point { x: f64, z: f64 }\ninput p: [0..?] Point\noutput p", {"p": [(1, 2), point(z=3, x=4)]}, interpret=True)
+
+
+def test_named_tuples_are_rows_where_plain_numbers_are_declared():
+    point = collections.namedtuple("Point", "z x")
+    points = [point(1, 2.5), point(3, 4)]
+    for declared, given in ("[0..?, 0..2] f64", points), ("[0..?] f64[2]", points), ("[0..2] f64", points[0]):
+        np.testing.assert_array_equal(package.run(f"input p: {declared}\noutput p", {"p": given}, interpret=True)["p"], given)
+    with package.Job("""record Point { x: f64, z: f64 }
+                        input stations: [0..?, 0..2] f64
+                        fn named(p: [0..2] Point) = sum(p.x)
+                        fn plain(shift: f64[2], p: [0..2, 0..2] f64) = shift[0] + sum(p * stations)""", {"stations": points}) as job:
+        assert (job.named(points), job.plain(points[1], points)) == (6.5, 35.25)
+        job.replace(stations=[point(1, 1)] * 2)
+        assert job.plain(points[1], points) == 13.5
+
+
 def test_the_integers_of_a_list_are_not_rounded():
     run = lambda element, given: package.run(f"input t: [0..?] {element}\noutput t", {"t": given}, interpret=True)["t"].tolist()
-    for given in [2**60 + 1, 0.0], [np.uint64(2**60 + 1), -1]:
+    for given in [2**60 + 1, 0.0], [np.uint64(2**60 + 1), -1], [np.int64(2**60 + 1), np.array(1.0)]:
         with pytest.raises(TypeError, match="integers"):
             run("int", given)
     assert run("int", [2**60 + 1, 0]) == [2**60 + 1, 0] and run("f64", [2**60, 1e300, math.inf]) == [2**60, 1e300, math.inf]

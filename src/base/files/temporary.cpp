@@ -64,14 +64,6 @@ bool is_unchanged(const std::optional<struct stat>& a, const std::optional<struc
          a->st_mtim.tv_sec == b->st_mtim.tv_sec && a->st_mtim.tv_nsec == b->st_mtim.tv_nsec;
 }
 
-/// Whether it is another user's, in a directory such as /tmp where users cannot replace one
-/// another's files.
-bool is_strangers(const std::string& path, const struct stat& status) {
-  struct stat directory;
-  return !has_trusted_owner(status) && stat(directory_of(path).c_str(), &directory) == 0 &&
-         (directory.st_mode & S_ISVTX) && directory.st_uid != geteuid();
-}
-
 /// The old file's status, if there is one. Refuses whatever may not be replaced.
 std::optional<struct stat> expect_replaceable(const std::string& target) {
   const std::optional<struct stat> old = status_of(target);
@@ -89,7 +81,7 @@ std::optional<struct stat> expect_replaceable(const std::string& target) {
   return old;
 }
 
-/// Gives a private file the old one's permissions, or fewer where its group cannot be had.
+/// Gives a private file the old one's permissions, or fewer where they cannot be had.
 void inherit_permissions(const FileDescriptor& file, const std::string& target,
                          const struct stat& old) {
   const std::string acl = acl_of(target);
@@ -101,9 +93,10 @@ void inherit_permissions(const FileDescriptor& file, const std::string& target,
     struct stat heir;
     if (fstat(file.get(), &heir) < 0) cannot_write(target, errno);
     const std::string kept = acl_for_heir(acl, old, heir);
-    if (fsetxattr(file.get(), kAclAttribute, kept.data(), kept.size(), 0) < 0)
-      cannot_write(target, errno);
-    return;  // That sets the mode too.
+    // That sets the mode too.
+    if (fsetxattr(file.get(), kAclAttribute, kept.data(), kept.size(), 0) == 0) return;
+    if (errno != EINVAL) cannot_write(target, errno);
+    mode &= S_IRWXU;  // In a container, other users and groups may have no numbers.
   }
   if (!has_group) {
     const mode_t for_all = (mode >> 3) & mode & S_IRWXO;
@@ -208,6 +201,12 @@ std::string target_of(const std::string& path) {
     target = target.parent_path() / std::string(text, length);
   }
   return target;
+}
+
+bool is_strangers(const std::string& path, const struct stat& status) {
+  struct stat directory;
+  return !has_trusted_owner(status) && stat(directory_of(path).c_str(), &directory) == 0 &&
+         (directory.st_mode & S_ISVTX) && directory.st_uid != geteuid();
 }
 
 FileDescriptor open_draft(const std::string& path, int flags) {

@@ -19,6 +19,10 @@ namespace tessel::files {
 /// another user's link, through which nothing is written.
 std::string target_of(const std::string& path);
 
+/// Whether it is another user's, in a directory such as /tmp where users cannot replace one
+/// another's files.
+bool is_strangers(const std::string& path, const struct stat& status);
+
 /// Opens a Temporary's file by its path. In a folder that a group shares, a colleague could have
 /// put a link in its place.
 FileDescriptor open_draft(const std::string& path, int flags);

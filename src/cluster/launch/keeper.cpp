@@ -292,8 +292,9 @@ class Keeper {
   void end(const Outcome& outcome) {
     if (std::exchange(ended_, true)) return;
     if (reception_) reception_->leave();
+    const Outcome told = checked(marked(outcome));  // While the receipts are there.
     receipts_.end(outcome.status == ExitStatus::try_later && !writer_.has_lost_directory());
-    writer_.end(checked(marked(outcome)));
+    writer_.end(told);
     // Nodes that never got the job cannot hear that it has been stopped.
     if (outcome.stopped && !last_heard_) fleet_.signal(SIGTERM);
     const auto give_up = [this] {

@@ -52,27 +52,20 @@ Receipts::Receipts(const Request& request) : folder_(request.job_folder) {
     job_ = node::JobDirectory(folder_).job_name();
     for (const std::string& place : places_of(request))
       if (checkpoint::medium_of(place) != checkpoint::Medium::file_server)
-        receipts_[place].earlier = read_receipt(receipt_in(place, job_));
+        receipts_.try_emplace(place);
   } catch (const std::runtime_error&) {
     // The keeper says what is wrong with the job's directory.
   }
 }
 
-/// The nearest receipt decides, at or above the output's directory and on the same disk.
+/// The nearest directory that is still there decides. A receipt says nothing of what is inside
+/// another, which may have been put back alone, or be the place of a disk that is not mounted.
 bool Receipts::covers(const std::string& path, std::int64_t iteration) const try {
-  std::optional<dev_t> disk;
-  for (fs::path place = files::entry_of(path); place != place.parent_path();) {
+  fs::path place = directory_of(files::entry_of(path));
+  while (!status_if_present(place, LastLink::kept) && place.has_relative_path())
     place = place.parent_path();
-    const std::optional<struct stat> status = status_if_present(place, LastLink::kept);
-    if (!status) continue;
-    if (!S_ISDIR(status->st_mode) || disk.value_or(status->st_dev) != status->st_dev) return false;
-    disk = status->st_dev;
-    if (const auto found = receipts_.find(place);
-        found != receipts_.end() && !found->second.earlier.empty())
-      return std::ranges::any_of(found->second.earlier,
-                                 [&](Iterations run) { return run.has(iteration); });
-  }
-  return false;
+  return std::ranges::any_of(read_receipt(receipt_in(place, job_)),
+                             [&](Iterations run) { return run.has(iteration); });
 } catch (const WorldError&) {
   return false;
 }
@@ -81,19 +74,19 @@ void Receipts::write(Iterations seen) {
   if (seen.end <= std::max(seen.begin, written_end_)) return;
   written_end_ = seen.end;
   for (auto& [place, receipt] : receipts_) {
-    std::string list;
-    for (const auto [begin, end] : receipt.earlier) list += fmt::format("{} {}\n", begin, end);
-    list += fmt::format("{:19} {:19}\n", seen.begin, seen.end);  // It never gets shorter.
     try {
       if (!receipt.file) {
         const std::string path = receipt_in(place, job_);
         files::expect_no_bait(path);
         node::OutputPlaces(folder_).add(place);
+        receipt.earlier = read_receipt(path);
         unlink(path.c_str());
         receipt.file = files::open_output(path, O_WRONLY | O_CREAT | O_EXCL, 0600);
       }
       if (!receipt.file) continue;
-      list.insert(0, files::identity_of(receipt.file));
+      std::string list = files::identity_of(receipt.file);
+      for (const auto [begin, end] : receipt.earlier) list += fmt::format("{} {}\n", begin, end);
+      list += fmt::format("{:19} {:19}\n", seen.begin, seen.end);  // It never gets shorter.
       receipt.file.write_at(0, std::as_bytes(std::span(list)));
     } catch (const std::runtime_error&) {
       // The outputs there are then checked.

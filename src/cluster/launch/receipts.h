@@ -25,10 +25,9 @@ struct Iterations {
 /// No failure is reported and nothing is synced, since a receipt that lags is only cautious.
 class Receipts {
  public:
-  /// Reads those that earlier keepers have left.
   explicit Receipts(const Request& request);
 
-  /// Whether by those, the disk that has `path` got what was written there in that iteration.
+  /// Whether the directory that is now at `path` got what was written there in that iteration.
   bool covers(const std::string& path, std::int64_t iteration) const;
   /// Adds what this keeper has seen so far.
   void write(Iterations seen);

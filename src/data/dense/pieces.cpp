@@ -1,5 +1,6 @@
 #include "data/dense/pieces.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <unistd.h>
 
@@ -290,12 +291,25 @@ OldPieces others_in(const Place& place, const std::vector<Piece>& pieces,
   return old;
 }
 
+/// A stranger's file may be made to attack the library, and the user has not asked to read it. So
+/// it is only searched, and no further than a copy of an output in pieces would reach.
+void add_names_in_bytes(const std::string& path, const Place& place, std::set<std::string>& names) {
+  constexpr std::int64_t kMostBytes = 16 << 20, kLongestName = 64;
+  const FileDescriptor file = FileDescriptor::open(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
+  std::string bytes(std::min(file.size(), kMostBytes), '\0');
+  file.read_at(0, std::as_writable_bytes(std::span(bytes)));
+  const std::string folder = ".pieces/" + place.dataset + "/";
+  for (std::size_t at = 0; (at = bytes.find(folder, at)) != bytes.npos;)
+    names.insert(bytes.substr(at += folder.size(), kLongestName).c_str());
+}
+
 /// The pieces that are still named: in the draft, by a dataset that the user renamed to keep it, or
 /// in a copy or an original of the output beside it. Nothing if that cannot be told.
 std::optional<std::set<std::string>> pieces_in_use(const Place& place,
                                                    const std::string& draft) try {
   const std::string own_name = fs::path(place.output).filename();
   std::vector<std::string> files{draft};
+  std::set<std::string> names;
   for (const fs::path& path : all_paths_in(directory_of(place.output))) {
     const std::string name = path.filename();
     const bool is_tessels = name.find(".partial-") != name.npos ||
@@ -305,11 +319,14 @@ std::optional<std::set<std::string>> pieces_in_use(const Place& place,
         (files::has_known_ending(name) && files::format_of({name}) == files::Format::hdf5);
     if (!may_be_copy || is_tessels || name == own_name) continue;
     const std::optional<struct stat> status = status_if_present(path, LastLink::kept);
-    if (status && S_ISREG(status->st_mode) &&
-        (access(path.c_str(), R_OK) == 0 || !is_absence(errno)))
+    if (!status || !S_ISREG(status->st_mode) ||
+        (access(path.c_str(), R_OK) < 0 && is_absence(errno)))
+      continue;
+    if (files::is_strangers(path, *status))
+      add_names_in_bytes(path, place, names);
+    else
       files.push_back(path);
   }
-  std::set<std::string> names;
   for (const std::string& source : files::pieces_named_in(files))
     if (fs::path(source).parent_path().string().ends_with(place.from_output().string()))
       names.insert(fs::path(source).filename());

@@ -6,6 +6,7 @@
 #include "cluster/launch/run.h"
 #include "compiler/compiler.h"
 #include "front/interpret/laws.h"
+#include "front/tree/walk.h"
 #include "tools/cli/file_checks.h"
 #include "tools/cli/program.h"
 #include "tools/cli/watching_externs.h"
@@ -22,7 +23,14 @@ nlohmann::json names_in(const tree::Program& program) {
   std::vector<std::string> parameters;
   for (const tree::Parameter& each : program.parameters)
     parameters.push_back(program.variables[each.variable].name);
-  return {{"parameters", parameters}, {"inputs", input_names(program)}};
+  std::set<std::string> plain;
+  tree::for_each_node<tree::Read>(program, [&](const tree::Read& read, Span) {
+    std::vector<std::int64_t> small_extents;
+    if (unfold(program.arrays[read.array].element, small_extents).is_scalar() &&
+        !read.file.name.empty())
+      plain.insert(read.file.name);
+  });
+  return {{"parameters", parameters}, {"inputs", input_names(program)}, {"plain_inputs", plain}};
 }
 
 /// Storage is chosen from the inputs, so this runs the program's beginning.

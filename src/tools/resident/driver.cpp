@@ -187,6 +187,25 @@ void describe_inouts(const tree::Program& program, Interface& interface) {
   });
 }
 
+/// The driver reads each of an entry's parameters once, in any order, and then the next entry's.
+void find_fields(const tree::Program& program, Interface& interface) {
+  std::vector<Parameter*> unread;
+  for (Entry& entry : interface.entries)
+    for (Parameter& parameter : entry.parameters)
+      if (entry.obstacle.empty()) unread.push_back(&parameter);
+  tree::for_each_statement(program.main, [&](const tree::Stmt& statement) {
+    const auto* read = std::get_if<tree::Read>(&statement.node);
+    if (!read || read->file.path.empty()) return;
+    const auto first = std::ranges::find_if(unread, [&](const Parameter* each) {
+      return read->file.path[0].literal == std::string(job::kCallerPrefix) + each->name;
+    });
+    if (first == unread.end()) return;
+    std::vector<std::int64_t> small_extents;
+    (*first)->has_fields = !unfold(program.arrays[read->array].element, small_extents).is_scalar();
+    unread.erase(first);
+  });
+}
+
 }  // namespace
 
 Driver make_driver(const tree::Program& served, const check::Settings& settings) {
@@ -213,6 +232,7 @@ Driver make_driver(const tree::Program& served, const check::Settings& settings)
     if (entry.result == Entry::Result::array && !gives_array(driver.program, entry))
       entry.result = Entry::Result::value;
   describe_inouts(driver.program, driver.interface);
+  find_fields(driver.program, driver.interface);
   return driver;
 }
 

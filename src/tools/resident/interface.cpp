@@ -104,6 +104,7 @@ std::string Interface::to_json() const {
   for (const Entry& entry : entries) {
     if (entry.kind == Entry::Kind::input) {
       all["inputs"].push_back(entry.name);
+      if (!entry.parameters[0].has_fields) all["plain_inputs"].push_back(entry.name);
       continue;
     }
     nlohmann::json parameters = nlohmann::json::array();
@@ -112,6 +113,7 @@ std::string Interface::to_json() const {
                             {"array", each.is_array},
                             {"inout", each.is_inout},
                             {"element", each.element},
+                            {"fields", each.has_fields},
                             {"optional", each.default_value.has_value()}});
     all["functions"][entry.name] = {{"parameters", parameters},
                                     {"result", kResults[int(entry.result)]}};

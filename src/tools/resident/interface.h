@@ -18,6 +18,7 @@ struct Parameter {
   /// The other parameters that its type and its default name.
   std::set<std::string> type_uses, default_uses;
   std::string element;  // Of an `inout` array, as NumPy describes it.
+  bool has_fields = true;  // False if it is known to hold no records or tuples.
 };
 
 /// A `string`, `fn` or `region` parameter. No caller can give one, so it has its default.
