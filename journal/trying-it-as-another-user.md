@@ -23,4 +23,4 @@ The process that parses HDF5 keeps the user's rights, so a flaw in that library 
 
 ## Failing calls while a file is replaced
 Each call on the output's directory failed in turn with ENOSPC, and each read and write was cut short, in seven formats, interpreted and compiled. The file was always the
-old one or the new, whole and with its mode, and the new one whenever the status was 0. A compiled run that fails may leave an HDF5 draft, as one that is killed does.
+old one or the new, whole and with its mode, and the new one whenever the status was 0. A compiled run that failed [could leave an HDF5 draft](bugs/full_disk_keeps_a_draft.md).

@@ -7,6 +7,8 @@ beside the folder if the copy is open for writing while the original dataset is 
 
 **Tried.** Such a read can fail only in converting the fill value. Giving the user's own dataset a type that cannot be converted keeps netCDF4 from opening the file, and no type of integers is like that.
 With unlimited mappings the copy would be an empty array, which is no error either. External storage does fail, but is found from the reader's working directory.
+Naming the index by its absolute path too would serve a copy on the same machine, but the file's bytes would depend on its directory, and an output that was gathered elsewhere would fail on the
+pieces that its first place lacks. The copying itself can be made to fail only by an attribute that cannot be read, on which every tool that lists attributes would fail too.
 [A copy beside the folder](dataset_copied_out_of_its_pieces_file_is_nan.md) has been mended.
 
 **Test.** `test_a_dataset_that_is_copied_away_from_its_pieces_gives_its_values_or_an_error` in `tests/files/test_pieces.py` is expected to fail.

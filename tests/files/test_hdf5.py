@@ -225,6 +225,21 @@ def test_a_full_disk_is_no_mistake_of_the_users(tessel, tmp_path, old):
     assert files_in(tmp_path / "out") == before
 
 
+def test_no_draft_stays_on_a_disk_that_fills_while_the_values_are_written(tessel, tmp_path):
+    """Removing a large file takes a moment, in which the other worker would report the failure."""
+    build_library(tmp_path / "full.so", """#include <errno.h>
+        #include <string.h>
+        #include <sys/syscall.h>
+        long syscall(long, ...), usleep(unsigned);
+        long pwrite(int file, void* bytes, size_t count, long at) {
+          return count >= 8 && *(double*)bytes == 1234.5 ? (errno = ENOSPC, -1) : syscall(SYS_pwrite64, file, bytes, count, at);
+        }
+        int unlink(const char* path) { return usleep(strstr(path, ".partial-") ? 50000 : 0), syscall(SYS_unlinkat, -100, path, 0); }""")
+    program = tessel.write('var a: [0..100000] f64 = 1234.5\nwrite a to "out/a.h5"')
+    assert "No space left" in tessel("run", program, "-n", 2, env={"LD_PRELOAD": str(tmp_path / "full.so")}, status=75).stderr
+    assert not files_in(tmp_path / "out")
+
+
 @pytest.mark.parametrize("kind", ["int", "f64"])
 def test_numbers_of_more_range_than_their_native_type_are_not_clipped(tmp_path, kind):
     if kind == "int":

@@ -24,6 +24,14 @@ namespace says = node::says;
 
 constexpr char kRemoved[] = "the job's directory has been removed, so the job is ended";
 
+/// The first failure that is reported ends all the workers. Rank 0 may have the same one, and
+/// removes its drafts on the way to reporting it.
+void give_rank_0_time(transport::Endpoint& endpoint) {
+  const auto due = std::chrono::steady_clock::now() + node::kTimeForRankZero;
+  for (; std::chrono::steady_clock::now() < due; std::this_thread::sleep_for(2ms))
+    endpoint.progress();
+}
+
 /// One machine cannot save anything, so its workers' host only passes reports on.
 class LocalHost final : public job::Host {
  public:
@@ -62,12 +70,9 @@ class LocalHost final : public job::Host {
 
   /// For a rank other than 0, which may still need this one's messages to get as far.
   [[noreturn]] void report(const UserError& error, transport::Endpoint& endpoint) const {
-    const auto due = std::chrono::steady_clock::now() + node::kTimeForRankZero;
-    for (bool has_told = false;; std::this_thread::sleep_for(2ms)) {
-      endpoint.progress();
-      if (std::chrono::steady_clock::now() < due || std::exchange(has_told, true)) continue;
-      node::tell(channel_, says::Failed{protocol::Fault::Kind::mistake, error.what(), last_line_});
-    }
+    give_rank_0_time(endpoint);
+    node::tell(channel_, says::Failed{protocol::Fault::Kind::mistake, error.what(), last_line_});
+    for (;; std::this_thread::sleep_for(2ms)) endpoint.progress();
   }
 
   void end_iteration(std::int64_t iteration, const std::function<job::Snapshot()>&,
@@ -177,6 +182,9 @@ class LocalRun {
       activities_.note_end(start.index);
     } catch (const UserError& error) {
       if (start.index != 0) host.report(error, endpoint);
+      throw;
+    } catch (const WorldError&) {
+      if (start.index != 0) give_rank_0_time(endpoint);
       throw;
     }
   }

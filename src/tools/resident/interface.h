@@ -17,7 +17,7 @@ struct Parameter {
   bool is_array = false, is_inout = false;
   /// The other parameters that its type and its default name.
   std::set<std::string> type_uses, default_uses;
-  std::string element;  // Of an `inout` array, as NumPy describes it.
+  std::string element;     // Of an `inout` array, as NumPy describes it.
   bool has_fields = true;  // False if it is known to hold no records or tuples.
 };
 
