@@ -81,6 +81,12 @@ def test_records_are_matched_by_name(saved):
     assert "expected records with the fields (depth)" in refusal(saved(array), [3, 4], {"depth": "f64"})
 
 
+def test_a_field_with_a_title_is_known_by_its_name(saved):
+    path = saved(np.array([(1, 2)], [(("Easting", "x"), "f8"), (("Northing", "y"), "f8")]))
+    assert read(path, [1], {"y": "f64", "x": "f64"}).tolist() == [(2, 1)]
+    assert "found records with the fields (x, y)" in refusal(path, [1])
+
+
 def test_small_arrays_and_tuples_come_from_further_dimensions(saved):
     array = np.asfortranarray(random_array((6, 3)))
     np.testing.assert_array_equal(read(saved(array), [None], ["f32", 3]), array)

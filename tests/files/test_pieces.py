@@ -3,6 +3,7 @@
 import contextlib
 import os
 import resource
+import shlex
 import shutil
 import signal
 
@@ -11,11 +12,11 @@ import netCDF4
 import numpy as np
 import pytest
 from machines import machines  # noqa: F401
-from test_changed_files import Apart, job, kill_first_machine  # noqa: F401
+from test_changed_files import Apart, build_library, job, kill_first_machine  # noqa: F401
 from test_replacing import as_root
 
 from faults.jobs import library
-from support import SANITIZED, wait_until
+from support import SANITIZED, TESSEL, wait_until
 
 SHAPES = """
 param shift = 0
@@ -142,6 +143,29 @@ def test_only_pieces_that_nothing_names_are_removed(tessel, tmp_path):
         with h5py.File(tmp_path / path) as file:
             assert (file[name][:] == value).all()
     assert len(os.listdir(folder)) == 3 * (2 + 1) + 1
+
+
+OTHER_RUN_AFTER_PUBLISHING = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdlib.h>
+#include <string.h>
+int rename(const char* from, const char* to) {
+  const int result = ((typeof(&rename))dlsym(RTLD_NEXT, "rename"))(from, to);
+  if (strcmp(basename(to), "model.h5") == 0) system(getenv("OTHER_RUN"));
+  return result;
+}
+"""
+
+
+def test_old_pieces_that_another_run_has_written_again_are_not_removed(tessel, tmp_path):
+    command = ["run", tessel.write(MODEL).name, "-n", "2", "--tiles", "2", "--pieces", "--set"]
+    tessel(*command, "value=1")
+    build_library(tmp_path / "spy.so", OTHER_RUN_AFTER_PUBLISHING)
+    other = shlex.join(["env", "-u", "LD_PRELOAD", "-C", str(tmp_path), str(TESSEL), *command, "value=1"])
+    tessel(*command, "value=2", env={"LD_PRELOAD": str(tmp_path / "spy.so"), "OTHER_RUN": other})
+    with h5py.File(tmp_path / "model.h5") as file:
+        assert (file["model"][:] == 1).all()
 
 
 def test_pieces_are_as_private_as_their_output(tessel, tmp_path):

@@ -122,7 +122,7 @@ def test_matrix_market_shares_meet_at_every_byte(tmp_path):
 @pytest.mark.parametrize("body, message", [
     ("2 2 2\n1 1 1\n", "truncated: expected 2 entries"), ("2 2 1\n1 1 1\n2 2 1\n", "expected 1 entries"),
     ("2 2 1\n3 1 1\n", "row index in the range 1 to 2"), ("2 2 1\n1 0 1\n", "column index"),
-    ("2 2 1\n1 1 one\n", 'found the line "1 1 one"'), ("", "a count of rows")])
+    ("2 2 1\n1 1 one\n", 'found the line "1 1 one"'), ("", "a count of rows"), ("2 2 1\n1 1 +-2\n", "a value")])
 def test_malformed_matrix_market_is_refused(tmp_path, body, message):
     (tmp_path / "A.mtx").write_text("%%MatrixMarket matrix coordinate real general\n" + body)
     assert message in refusal(tmp_path / "A.mtx", [2, 2])

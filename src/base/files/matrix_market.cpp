@@ -87,7 +87,7 @@ class Words {
   template <class T>
   T number(std::string_view expected) {
     word_ = next();
-    if (word_.starts_with('+')) word_.remove_prefix(1);
+    if (word_.starts_with('+') && !word_.starts_with("+-")) word_.remove_prefix(1);
     T value{};
     const auto [end, error] = std::from_chars(word_.begin(), word_.end(), value);
     if (error != std::errc() || end != word_.end()) fail(expected);

@@ -68,10 +68,13 @@ Element parse_type(const Literal& descr) {
   if (descr.kind == Literal::Kind::text) return parse_simple_type(descr.text);
   Element record;
   for (const Literal& field : descr.items) {
-    if (field.items.size() < 2 || field.items[0].text.size() > 255) damaged("a field of a record");
+    if (field.items.size() < 2) damaged("a field of a record");
+    const Literal& label = field.items[0];  // A name, or a title and a name.
+    const std::string& name = (label.items.empty() ? label : label.items.back()).text;
+    if (name.size() > 255) damaged("a field of a record");
     Element member = parse_type(field.items[1]);
     if (field.items.size() > 2) member = repeated(member, parse_shape(field.items[2]));
-    record.add(field.items[0].text, member, record.bytes);
+    record.add(name, member, record.bytes);
     record.bytes += member.bytes;
   }
   if (record.bytes == 0) damaged("a type");

@@ -277,6 +277,13 @@ void write_index(collectives::Team& team, const std::vector<Piece>& pieces, cons
   });
 }
 
+/// Changes when a file is replaced.
+std::pair<ino_t, std::int64_t> stamp_of(const OwnFolder& folder, const std::string& name) {
+  struct stat status;
+  if (fstatat(folder.descriptor().get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) < 0) return {};
+  return {status.st_ino, status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
+}
+
 /// The other pieces, indexes and drafts in the folder. Whatever else is there is the user's.
 OldPieces others_in(const Place& place, const std::vector<Piece>& pieces,
                     const std::string& index) {
@@ -288,6 +295,7 @@ OldPieces others_in(const Place& place, const std::vector<Piece>& pieces,
   for (const Piece& piece : pieces) wanted.insert(piece.name());
   for (const std::string& name : old.folder->names())
     if (!wanted.contains(name) && std::regex_match(name, kName)) old.names.push_back(name);
+  for (const std::string& name : old.names) old.stamps[name] = stamp_of(*old.folder, name);
   return old;
 }
 
@@ -351,7 +359,8 @@ void spare(OldPieces& old, std::set<std::string> in_use) try {
 }  // namespace
 
 void OldPieces::remove() const try {
-  for (const std::string& name : names) folder->remove(name);
+  for (const std::string& name : names)
+    if (stamp_of(*folder, name) == stamps.at(name)) folder->remove(name);
 } catch (const WorldError&) {
   // They only take up room, and the next write tries again.
 }

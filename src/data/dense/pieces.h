@@ -1,6 +1,8 @@
 // An output that never passes through one machine.
 #pragma once
 
+#include <map>
+
 #include "base/files/writer.h"
 #include "base/own_folder.h"
 #include "comm/collectives/team.h"
@@ -12,8 +14,10 @@ namespace tessel::dense {
 struct OldPieces {
   std::optional<OwnFolder> folder;
   std::vector<std::string> names;
+  std::map<std::string, std::pair<ino_t, std::int64_t>> stamps;  // Of each, when it was listed.
 
-  /// As far as it can. Not before the submitter has the new output.
+  /// As far as it can. Not before the submitter has the new output. By then another run may have
+  /// written one of them again, for its own output, and that one stays.
   void remove() const;
 };
 

@@ -1,0 +1,11 @@
+# A run removed the pieces of another that wrote the same output just after it
+
+**Showed.** Two runs wrote `model.h5` with `--pieces`, the later with the values that the file had before both. Both ended with status 0, and the output could not be read.
+
+**Cause.** A run lists the old pieces while it has the output to itself, but removes them after publishing. Pieces are named by their contents, so the next run may have written the same names again.
+
+**Fix.** The list has each file's inode and date, and a file that has been replaced stays. The test and the removal are two calls, one after the other, so an instant remains.
+
+**Cost.** Two `stat`s for each old piece.
+
+**Test.** `tests/files/test_pieces.py`: `test_old_pieces_that_another_run_has_written_again_are_not_removed`.
