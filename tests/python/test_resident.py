@@ -385,3 +385,28 @@ def test_a_caller_may_have_closed_its_standard_output(tessel):
           tessel_free(job);
         }
         """) == "0 0 0".split()
+
+
+def test_c_never_gets_another_calls_result(tessel):
+    assert run_caller(tessel, "gcc", "stale.c", r"""
+        #include <stdio.h>
+        #include <sys/wait.h>
+        #include <tessel.h>
+        #include <unistd.h>
+        int main(void) {
+          double x;
+          const tessel_array into = {&x, TESSEL_F64};
+          tessel_job* job = tessel_new();
+          tessel_start(job, "same.tsl", (const char*[]){"-n", "1", NULL});
+          tessel_call(job, "place");
+          if (fork() == 0) _exit(tessel_get(job, "return.x", &into));  // The parent's next call would change it.
+          int child;
+          while (wait(&child) < 0) {}
+          printf("%d ", WEXITSTATUS(child));
+          tessel_stop(job);
+          printf("%d ", tessel_get(job, "return.x", &into));
+          printf("%d ", tessel_call(job, "whole"));
+          printf("%d\n", tessel_get(job, "return.x", &into));
+          tessel_free(job);
+        }
+        """) == "1 0 1 1".split()

@@ -37,6 +37,11 @@ tessel_status fail(tessel_job* job, tessel_status status, const char* format, ..
   return status;
 }
 
+tessel_status require_owner(tessel_job* job) {
+  if (job->owner == getpid()) return TESSEL_OK;
+  return fail(job, TESSEL_MISTAKE, "the job belongs to the process that this one was forked from");
+}
+
 /// Moves a descriptor clear of the numbers that the server is to find them at, and of the standard
 /// streams, which the caller may have closed.
 static int out_of_the_way(int descriptor) {
@@ -194,9 +199,8 @@ tessel_status tessel_begin_start(tessel_job* job, const char* program, const cha
 }
 
 static tessel_status begin(tessel_job* job, enum WireKind kind, const char* name) {
-  if (job->owner != getpid())
-    return fail(job, TESSEL_MISTAKE,
-                "the job belongs to the process that this one was forked from");
+  job->has_results = 0;
+  if (require_owner(job)) return TESSEL_MISTAKE;
   if (job->phase != kReady)
     return fail(job, TESSEL_MISTAKE, "the job %s",
                 job->phase == kNew    ? "has not been started"
@@ -204,7 +208,6 @@ static tessel_status begin(tessel_job* job, enum WireKind kind, const char* name
                                       : "has ended");
   const struct WireHeading heading = {kind, strlen(name)};
   job->phase = kBusy;
-  job->has_results = 0;
   // If these fail the server is gone, and the wait will say why.
   TEMP_FAILURE_RETRY(send(job->socket, &heading, sizeof heading, MSG_NOSIGNAL));
   TEMP_FAILURE_RETRY(send(job->socket, name, heading.bytes, MSG_NOSIGNAL));
@@ -225,6 +228,7 @@ static int receive(int socket, void* into, int64_t bytes) {
 }
 
 tessel_status tessel_wait(tessel_job* job, int most_milliseconds) {
+  if (require_owner(job)) return TESSEL_MISTAKE;
   if (job->phase != kBusy) return fail(job, TESSEL_MISTAKE, "no call is under way");
   if (poll(&(struct pollfd){job->socket, POLLIN, 0}, 1, most_milliseconds) <= 0)
     return TESSEL_WAITING;

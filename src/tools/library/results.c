@@ -47,6 +47,7 @@ static tessel_result result_of(const tessel_job* job, const struct WireResult* w
 }
 
 int tessel_result_at(tessel_job* job, int index, tessel_result* result) {
+  if (require_owner(job)) return 0;
   const struct WireResult* wire = next_result(job, NULL);
   for (; wire && index > 0; --index) wire = next_result(job, wire);
   if (wire) *result = result_of(job, wire);
@@ -54,6 +55,7 @@ int tessel_result_at(tessel_job* job, int index, tessel_result* result) {
 }
 
 tessel_status tessel_find(tessel_job* job, const char* name, tessel_result* result) {
+  if (require_owner(job)) return TESSEL_MISTAKE;
   const struct WireResult* last = NULL;
   for (const struct WireResult* wire = NULL; (wire = next_result(job, wire));)
     if (strcmp(wire->member.name, name) == 0) last = wire;

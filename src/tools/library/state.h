@@ -24,6 +24,9 @@ struct tessel_job {
 tessel_status fail(tessel_job* job, tessel_status status, const char* format, ...)
     __attribute__((format(printf, 3, 4)));
 
+/// Refuses a forked process, whose copy of the job shares the socket and the memory.
+tessel_status require_owner(tessel_job* job);
+
 /// By tessel_type, up to TESSEL_OTHER: NumPy's letter, and the size.
 extern const struct NumberType {
   char kind;
