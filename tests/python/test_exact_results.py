@@ -363,3 +363,23 @@ def test_the_inputs_of_a_job_are_synced_before_it_starts(tmp_path, monkeypatch):
     monkeypatch.setattr(package.running, "call", lambda *arguments: seen.extend(synced) or call(*arguments))
     package.run("input x: [0..2] f64\noutput x", {"x": np.ones(2)}, processes=1, job="job")
     assert seen == [(tmp_path / name).stat().st_ino for name in ("job/python/x.npy", "job/python", "job")]
+
+
+@pytest.mark.parametrize("function, arguments, expected", [
+    ("f(x: [0..(n)] f64, b: int = n, n: int = 3) = 10 * b + n", {"x": [1, 1, 1]}, 93),
+    ("f(r: region = [0..n], n: int = 4, x: [r] f64 = n) = sum(x)", {}, 36),
+    ("f(x: [0..m] f64, n: int, m: int = n) = m", {"x": [1, 1], "n": 2}, 2),
+    ("f(x: [r] f64, n: int, r: region = [0..n]) = sum(x)", {"x": [1, 1], "n": 2}, 2),
+    ("f(k: int = size(Line), Line: region = [0..2]) = 10 * k + size(Line)", {}, 52),
+    ("f(a: int = max(1, 2), max: int = 5, b: int = max[i in 0..2](i + max)) = 10 * a + b", {}, 26),
+    ("f(x: [region_of(x)] f64 = x) = sum(x)\nvar x: [Line] f64 = 2", {}, 10),
+    ("f(x: f64, g: fn = twice, y: f64 = g(x)) = y\nfn twice(x: f64) = 2 * x", {"x": 4}, 8),
+])
+def test_a_default_sees_only_the_parameters_before_it(function, arguments, expected):
+    with package.Job(f"let n = 9\nregion Line = [0..5]\nfn {function}", processes=1) as job:
+        assert job.f(**arguments) == expected
+
+
+def test_an_outputs_name_is_not_cut_short():
+    with pytest.raises(package.Mistake, match="too long to hand to the caller"):
+        package.Job(f"output {'a' * 127}b = 1", processes=1)

@@ -101,6 +101,8 @@ Results::Room Results::add(const std::string& name, const Declared& array, bool 
   const std::int64_t bytes = volume(Shape{entries.value_or(volume(array.shape)),
                                           std::int64_t(packed_bytes(element_of(array.element)))});
   if (bytes >> 48) throw UserError(fmt::format("`{}` is too large to hand to the caller", name));
+  if (name.size() >= kWireNameBytes)
+    throw UserError(fmt::format("the name `{}` is too long to hand to the caller", name));
 
   const std::int64_t start = end_, fields = element.is_record() ? element.fields.size() : 0;
   const auto take = [&](std::int64_t count) {

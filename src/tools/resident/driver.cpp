@@ -26,12 +26,6 @@ std::string quoted(const std::string& text) {
   return result + "\"";
 }
 
-/// The driver's own name for what was given, so that a default which names a top-level array or
-/// value finds that, and not the parameter itself.
-std::string given_name(const Entry& entry, const Parameter& parameter) {
-  return fmt::format("caller_gave_{}_to_{}", parameter.name, entry.name);
-}
-
 /// Writes the statements that take one function's arguments and call it.
 class CallWriter {
  public:
@@ -44,7 +38,7 @@ class CallWriter {
     std::vector<std::string> arguments;
     for (const Parameter& parameter : entry_.parameters) {
       declare(parameter.name);
-      arguments.push_back(fmt::format("{0} = {0}", parameter.name));
+      arguments.push_back(fmt::format("{} = {}", parameter.name, parameter.local));
     }
     go_on_if(job::kArgumentsWereRead);
     const std::string call = fmt::format("{}({})", entry_.name, fmt::join(arguments, ", "));
@@ -53,7 +47,7 @@ class CallWriter {
     else
       add("write {} to {}", call, caller_path("return"));
     for (const Parameter& parameter : entry_.parameters)
-      if (parameter.is_inout) add("write {} to {}", parameter.name, caller_path(parameter.name));
+      if (parameter.is_inout) add("write {} to {}", parameter.local, caller_path(parameter.name));
     for (; open_blocks_ > 0; --open_blocks_) add("}}");
     return std::move(text_);
   }
@@ -71,26 +65,19 @@ class CallWriter {
     add("if caller_may_{}[0] == 1 {{", open_blocks_);
   }
 
-  /// Parameters come in their order, but after those that their types and defaults use. Any other
-  /// name is left alone.
+  /// Parameters come in their order, but after those that their types and defaults use.
   void declare(const std::string& name) {
     if (!declared_.insert(name).second) return;
     const auto fixed = std::ranges::find(entry_.fixed, name, &FixedParameter::name);
-    if (fixed != entry_.fixed.end()) return add("{}", fixed->declaration);
     const auto parameter = std::ranges::find(entry_.parameters, name, &Parameter::name);
-    if (parameter == entry_.parameters.end()) return;
-
     bool uses_arguments = false;
-    for (const std::string& used : parameter->type_uses) {
+    for (const std::string& used : fixed != entry_.fixed.end() ? fixed->uses : parameter->uses) {
       declare(used);
-      uses_arguments |= std::ranges::count(entry_.parameters, used, &Parameter::name);
-    }
-    for (const std::string& used : parameter->default_uses) {
-      if (std::ranges::count(entry_.fixed, used, &FixedParameter::name)) declare(used);
       uses_arguments |= std::ranges::count(entry_.parameters, used, &Parameter::name);
     }
     // Nothing is computed from an argument that was refused, since that might fail.
     if (uses_arguments) go_on_if(job::kArgumentsFit);
+    if (fixed != entry_.fixed.end()) return add("{}", fixed->declaration);
     const std::string count =
         fmt::format("caller_request[{}]", 1 + (parameter - entry_.parameters.begin()));
     if (!parameter->is_array) return take_value(*parameter, count);
@@ -100,13 +87,13 @@ class CallWriter {
 
   /// A value arrives as an array of one element. It may narrow, as in any call.
   void take_value(const Parameter& parameter, const std::string& count) {
-    const std::string given = given_name(entry_, parameter);
+    const std::string given = fmt::format("caller_gave_{}_to_{}", parameter.name, entry_.name);
     add("var {}: [0..1] {}", given,
         parameter.type == "f32"   ? "f64"
         : parameter.type == "c64" ? "c128"
                                   : parameter.type);
     add("if {} >= 0 {{ read {} from {} }}", count, given, caller_path(parameter.name));
-    add("{} {}: {} = {}", parameter.is_inout ? "var" : "let", parameter.name, parameter.type,
+    add("{} {}: {} = {}", parameter.is_inout ? "var" : "let", parameter.local, parameter.type,
         parameter.default_value
             ? fmt::format("if {} >= 0 then {}[0] else ({})", count, given, *parameter.default_value)
             : given + "[0]");
@@ -123,15 +110,13 @@ class CallWriter {
   }
 
   void take_array(const Parameter& parameter, const std::string& count) {
-    const bool hides = parameter.default_uses.contains(parameter.name);
-    const std::string array = hides ? given_name(entry_, parameter) : parameter.name;
+    const std::string& array = parameter.local;
     add("var {}: {}", array, parameter.type);
     if (parameter.default_value)
       add("if {0} >= 0 {{ read {1} from {2} }} else {{ {1} = {3} }}", count, array,
           caller_path(parameter.name), *parameter.default_value);
     else
       add("read {} from {}", array, caller_path(parameter.name));
-    if (hides) add("var {}: {} = {}", parameter.name, parameter.type, array);
   }
 
   const Entry& entry_;

@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "front/syntax/parse.h"
 
@@ -39,45 +41,108 @@ std::optional<GenericRegion> find_region(const syntax::Function& function,
   return guess;
 }
 
-void add_names(const syntax::Expr& expr, std::set<std::string>& names) {
-  if (expr.kind == syntax::Expr::Kind::name) names.insert(expr.text);
-  for (const syntax::Expr& operand : expr.operands) add_names(operand, names);
+/// A name that is called, as in `max(a, b)` or `max[R](a)`, cannot mean a value.
+struct Use {
+  std::string name;
+  bool is_called = false;
+};
+using Names = std::map<Span, Use>;
+
+void add_names(const syntax::Expr& expr, Names& names, bool is_called = false) {
+  using Kind = syntax::Expr::Kind;
+  if (expr.kind == Kind::name) names[expr.span] = {expr.text, is_called};
+  bool calls_first = expr.kind == Kind::call || (expr.kind == Kind::subscript && is_called);
+  for (const syntax::Expr& operand : expr.operands)
+    add_names(operand, names, std::exchange(calls_first, false));
 }
 
-void add_names(const syntax::TypeExpr& type, std::set<std::string>& names) {
+void add_names(const syntax::TypeExpr& type, Names& names) {
   if (type.extent) add_names(*type.extent, names);
   if (type.border) add_names(*type.border, names);
   for (const syntax::TypeExpr& part : type.parts) add_names(part, names);
 }
 
+/// Spells a function's types and defaults for the driver, where all its parameters share a scope.
+class Speller {
+ public:
+  Speller(const syntax::Function& function, const std::string& source) : source_(source) {
+    std::set<std::string> in_defaults;
+    for (const syntax::Parameter& parameter : function.parameters) {
+      Names names;
+      if (parameter.default_value) add_names(*parameter.default_value, names);
+      for (const auto& [span, use] : names) in_defaults.insert(use.name);
+      const std::string& name = parameter.name.text;
+      Local local{name, in_defaults.contains(name) ? "caller_names_" + name : name,
+                  parameter.type.kind == TypeKind::function};
+      // A function cannot be given a second name, so its default stands in its place.
+      if (std::set<std::string> uses; local.is_function && parameter.default_value)
+        local.spelling = spell(*parameter.default_value, Part::default_value, locals_.size(), uses);
+      locals_.push_back(std::move(local));
+    }
+  }
+
+  const std::string& local(std::size_t parameter) const { return locals_[parameter].spelling; }
+
+  /// A parameter's type sees all the others, and its default those before it. Adds the ones that it
+  /// names to `uses`.
+  enum class Part { type, default_value };
+  std::string spell(const auto& written, Part part, std::size_t parameter,
+                    std::set<std::string>& uses) const {
+    Names names;
+    add_names(written, names);
+    std::string text;
+    std::size_t done = written.span.begin;
+    for (const auto& [span, use] : names)
+      for (std::size_t i = 0; i < (part == Part::type ? locals_.size() : parameter); ++i) {
+        const auto& [name, local, is_function] = locals_[i];
+        if (i == parameter || name != use.name || (use.is_called && !is_function)) continue;
+        if (!is_function) uses.insert(name);
+        if (local == name) continue;
+        const std::size_t at = source_.find(name, span.begin);  // The span may have brackets.
+        text += source_.substr(done, at - done) + local;
+        done = at + name.size();
+      }
+    return text + source_.substr(done, written.span.end - done);
+  }
+
+ private:
+  struct Local {
+    std::string name, spelling;
+    bool is_function;
+  };
+
+  const std::string& source_;
+  std::vector<Local> locals_;
+};
+
 Entry entry_of(const syntax::Function& function, const std::string& source) {
-  const auto text = [&](Span span) { return source.substr(span.begin, span.end - span.begin); };
+  const Speller speller(function, source);
   Entry entry{.name = function.name.text, .span = function.name.span};
   if (syntax::returns_value(function.body)) entry.result = Entry::Result::array;
-  for (const syntax::Parameter& parameter : function.parameters) {
+  for (std::size_t i = 0; i < function.parameters.size(); ++i) {
+    const syntax::Parameter& parameter = function.parameters[i];
     const syntax::TypeExpr& type = parameter.type;
-    if (type.kind == TypeKind::function || type.kind == TypeKind::region || type.is_string()) {
-      if (!parameter.default_value) {
-        entry.obstacle =
-            fmt::format("its parameter `{}` is not a number or an array", parameter.name.text);
-        continue;
-      }
+    Parameter added{.name = parameter.name.text,
+                    .local = speller.local(i),
+                    .is_array = type.kind == TypeKind::array,
+                    .is_inout = parameter.inout};
+    if (parameter.default_value)
+      added.default_value =
+          speller.spell(*parameter.default_value, Speller::Part::default_value, i, added.uses);
+    if (type.kind != TypeKind::function && type.kind != TypeKind::region && !type.is_string()) {
+      added.type = speller.spell(type, Speller::Part::type, i, added.uses);
+      if (added.is_array)
+        added.region = speller.spell(*type.extent, Speller::Part::type, i, added.uses);
+      entry.parameters.push_back(std::move(added));
+    } else if (!added.default_value) {
+      entry.obstacle = fmt::format("its parameter `{}` is not a number or an array", added.name);
+    } else if (type.kind != TypeKind::function) {
       entry.fixed.push_back(
-          {parameter.name.text,
-           fmt::format("{} {} = {}", type.kind == TypeKind::region ? "region" : "let",
-                       parameter.name.text, text(parameter.default_value->span))});
-      continue;
+          {added.name,
+           fmt::format("{} {} = {}", type.kind == TypeKind::region ? "region" : "let", added.local,
+                       *added.default_value),
+           added.uses});
     }
-    Parameter& added =
-        entry.parameters.emplace_back(Parameter{.name = parameter.name.text,
-                                                .type = text(type.span),
-                                                .is_array = type.kind == TypeKind::array,
-                                                .is_inout = parameter.inout});
-    add_names(type, added.type_uses);
-    if (added.is_array) added.region = text(type.extent->span);
-    if (!parameter.default_value) continue;
-    added.default_value = text(parameter.default_value->span);
-    add_names(*parameter.default_value, added.default_uses);
   }
   for (const syntax::Name& generic : function.generics) {
     if (const auto region = find_region(function, generic.text))

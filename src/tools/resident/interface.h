@@ -11,19 +11,22 @@
 namespace tessel::resident {
 
 struct Parameter {
-  std::string name, type;  // As the program spells them, as are the next two.
+  std::string name;
+  /// The driver's name for it. It differs if a default that cannot see the parameter uses its name.
+  std::string local;
+  std::string type;  // As the program spells it, but with `local` names, as are the next two.
   std::optional<std::string> default_value;
   std::string region;  // Of an array.
   bool is_array = false, is_inout = false;
-  /// The other parameters that its type and its default name.
-  std::set<std::string> type_uses, default_uses;
-  std::string element;     // Of an `inout` array, as NumPy describes it.
-  bool has_fields = true;  // False if it is known to hold no records or tuples.
+  std::set<std::string> uses;  // The other parameters that its type and its default name.
+  std::string element;         // Of an `inout` array, as NumPy describes it.
+  bool has_fields = true;      // False if it is known to hold no records or tuples.
 };
 
-/// A `string`, `fn` or `region` parameter. No caller can give one, so it has its default.
+/// A `string` or `region` parameter. No caller can give one, so it has its default.
 struct FixedParameter {
   std::string name, declaration;  // The latter is a statement that gives the name its value.
+  std::set<std::string> uses;
 };
 
 /// A generic region, which is one-dimensional and as long as this dimension of an argument.
