@@ -5,7 +5,7 @@
 **Cause.** `Coordinator::confirms_stop` believed the machines of the client's muster even if they had no record. The muster is of the last epoch that the client has heard of.
 
 **Fix.** Only voters confirm a stop, so an erased machine confirms nothing. The command says that the job is perhaps not stopped, and shuts all writers out.
-The muster now decides only the exit status of `tessel stop`. If every known machine has answered, that is 0, as when a dead job has no machine to answer; if one is missing, it is 75.
+The muster now decides only the exit status of `tessel stop`. If every known machine has answered, that is 0; if one is missing, it is 75.
 No rule can give another status here than to a job that has simply died on those machines, since all within reach is the same.
 
 **Cost.** A job whose disks were erased is never said to be stopped. Unless it is paused already, its stop takes 15 s.

@@ -5,7 +5,7 @@
 **Cause.** Rank 0 asked once in each epoch whether the submitter sees a directory, and the new keeper trusted all that was written after the first save that it heard of.
 
 **Fix.** Each keeper gives its addresses under a new name (`Recipient::life`), which reaches rank 0 before any later save. Rank 0 then asks again, and sends its files if the answer is no.
-Earlier outputs are checked at the end as before. A job without checkpoints has no hashes for that, so once its keeper has changed hosts it checks only that each output is there.
+Earlier outputs are checked at the end as before. So are [those of a job without checkpoints](unsaved_job_takes_an_old_file_for_its_output.md).
 
 **Cost.** One question for each directory and keeper, a few bytes in each heartbeat, and one more heartbeat when a new keeper attaches. The directory that is no longer shared keeps an empty fence.
 

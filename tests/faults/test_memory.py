@@ -80,6 +80,11 @@ def get_to(job, iteration):
     wait_until(lambda: job.status()["saved"] >= iteration, f"a save of iteration {iteration}")
 
 
+def take_no_notes(job):
+    """As if the machines did not share the directory."""
+    (job.directory / "job" / "unheard").unlink()
+
+
 def signal_submitter(job, number):
     keepers = [pid for pid, name in job.tessel.processes().items() if name == "tessel-keeper"]
     for pid in job.client.pid, *keepers:
@@ -319,6 +324,8 @@ def test_a_full_set_of_new_machines_cannot_confirm_a_stop(job):
 @pytest.mark.parametrize("is_shared", [True, False])
 def test_nor_can_the_first_ones_if_the_job_has_left_them_unheard_and_they_are_erased(integer_job, is_shared):
     job = integer_job.start(spares=1)
+    if not is_shared:
+        take_no_notes(job)
     kill_submitter(job)
     for old, new in ("m0", "m3"), ("m1", "m4"), ("m2", "m5"):
         job.start_node(new)
@@ -328,8 +335,6 @@ def test_nor_can_the_first_ones_if_the_job_has_left_them_unheard_and_they_are_er
         wait_until(lambda before=job.status()["saved"]: job.status()["saved"] > before + 50, "later saves")
     for name in "m3", "m4", "m5":
         job.freeze(name)
-    if not is_shared:
-        (job.directory / "job" / "unheard").unlink(missing_ok=True)
     job.submit()
     for name in "m0", "m1", "m2":
         job.start_node(name)
@@ -352,7 +357,7 @@ def test_nor_can_they_with_the_disks_that_they_had_before_it_left_them(integer_j
         job.start_node(name)
     wait_until(lambda: "do not know of it" in job.status()["reason"], "the pause")
     assert "may still run" in job.tessel("stop", "job", status=75).stderr
-    assert "may still run" in job.tessel("stop", "job").stderr
+    assert "may still run" in job.tessel("stop", "job", status=75).stderr
 
 
 def test_nor_can_a_first_coordinator_that_has_slept_through_the_start(integer_job):
@@ -385,6 +390,29 @@ def test_a_save_that_only_status_has_told_of_is_not_forgotten(integer_job):
     assert job.status()["saved"] == shown
     job.restart()
     assert f"iteration {shown} was saved" in job.wait_for("paused")["reason"]
+
+
+def test_nor_one_that_only_a_stop_has_heard_of(integer_job):
+    job = integer_job.start(spares=0)
+    take_no_notes(job)
+    kill_submitter(job)
+    wait_until(lambda before=furthest(job): furthest(job) > before + 200, "later saves")
+    reached = furthest(job)
+    job.tessel("stop", "job")
+    wait_until(lambda: not job.living(), "the nodes to leave")
+    (job.directory / "job" / "dismissal").unlink()
+    assert job.status()["saved"] >= reached - 50
+
+
+def test_status_tells_of_no_save_that_it_cannot_note(integer_job, spoil):
+    job = integer_job.start(spares=0)
+    take_no_notes(job)
+    kill_submitter(job)
+    known = job.status()["saved"]
+    wait_until(lambda: furthest(job) > known + 200, "later saves")
+    spoil.write_text("fails job/shown")
+    status = job.status()
+    assert status["saved"] == known and status["may_be_behind"] and "No space" in status["reason"]
 
 
 def furthest(job):
@@ -446,16 +474,30 @@ def test_nor_when_a_replaced_coordinator_wakes_and_leaves_its_own_note(integer_j
     assert job.status()["saved"] == noted
 
 
+def test_nor_when_it_had_frozen_in_the_middle_of_one(integer_job):
+    """It writes what it had read before, and no note comes after that."""
+    job = integer_job.start(spares=0)
+    kill_submitter(job)
+    wait_for_notes(job, 1)
+    note = job.directory / "job" / "unheard"
+    early = note.read_bytes()
+    wait_for_notes(job, 4)
+    job.kill(*job.nodes)
+    noted = job.status()["saved"]
+    note.write_bytes(early)
+    assert job.status()["saved"] == noted
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unheard_save_is_forgotten.md")
 def test_nor_is_one_that_nobody_was_told_of(integer_job):
     job = integer_job.start(spares=0)
+    take_no_notes(job)
     kill_submitter(job)
     with job.standing_still():
         shutil.copytree(job.directory / "scratch", job.directory / "earlier")
     wait_until(lambda before=furthest(job): furthest(job) > before + 110, "later saves")
     job.kill(*job.nodes)
     reached = furthest(job)
-    (job.directory / "job" / "unheard").unlink(missing_ok=True)  # As if the machines did not share the directory.
     shutil.rmtree(job.directory / "scratch")
     (job.directory / "earlier").rename(job.directory / "scratch")
     job.restart()

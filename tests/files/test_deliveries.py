@@ -877,19 +877,51 @@ def test_they_follow_one_that_does_not_share_the_directory_as_the_last_did(machi
     assert np.load(own / "u.npy")[0] == 400
 
 
-def test_without_checkpoints_it_says_which_of_them_stayed_with_the_last(machines):
-    machines.own_folder("c")
-    machines.write('var u: [0..100] f64\niterate k in 0..90 { u += 1 + held(k); if k == 5 { write u to "early.npy" } }\noutput u')
+def attach_from_elsewhere(machines, *options):
+    machines.kill_submitter()
+    machines.submit(*options, prefix=["unshare", "-rmu", "sh", "-c", 'hostname other && mount --bind view-c view && exec "$@"', "sh"])
+    wait_until(lambda: json.loads((machines.directory / "job/state.json").read_text())["state"] == "running", "the new keeper")
+
+
+@pytest.mark.parametrize("early, has_an_old_one", [("early.npy", False), ("early.npy", True), ("all.h5", False)])
+@pytest.mark.parametrize("is_shared", [True, False])
+def test_without_checkpoints_it_says_which_of_them_stayed_with_the_last(machines, early, has_an_old_one, is_shared):
+    own = machines.own_folder("c")
+    if has_an_old_one:
+        np.save(own / early, np.zeros(100))
+    for name in "ab" * (not is_shared):
+        machines.own_folder(name)
+    machines.write(f"""var u: [0..100] f64
+        iterate k in 0..90 {{ u += 1 + held(k); if k == 5 {{ write u to "{early}" }} }}
+        var v = u
+        write v to "all.h5" """)
     machines.pace.hold(60)
     machines.submit("--checkpoint", "off")
     machines.join("ab")
     machines.pace.wait_for(60)
-    machines.kill_submitter()
-    elsewhere = ["unshare", "-rmu", "sh", "-c", 'hostname other && mount --bind view-c view && exec "$@"', "sh"]
-    machines.submit("--checkpoint", "off", prefix=elsewhere)
-    wait_until(lambda: json.loads((machines.directory / "job/state.json").read_text())["state"] == "running", "the new keeper")
+    attach_from_elsewhere(machines, "--checkpoint", "off")
     machines.pace.release(60)
-    assert "early.npy is not here" in machines.finish(75).stderr
+    assert f"{early} here is not what it wrote" in machines.finish(75).stderr
+
+
+@pytest.mark.parametrize("name", ["u.npy", "u.h5"])
+def test_nor_does_it_read_back_an_old_file_of_the_new_submitter(machines, name):
+    own = machines.own_folder("c")
+    np.save(own / "u.npy", np.zeros(100))
+    with h5py.File(own / "u.h5", "w") as file:
+        file["u"] = np.zeros(100)
+    location = name + ":u" * name.endswith("h5")
+    machines.write(f"""var u: [0..100] f64
+        iterate k in 0..90 {{ u += 1 + held(k); if k == 5 {{ write u to "{location}" }} }}
+        read u from "{location}"
+        print sum(u)""")
+    machines.pace.hold(60)
+    machines.submit("--checkpoint", "off")
+    machines.join("ab")
+    machines.pace.wait_for(60)
+    attach_from_elsewhere(machines, "--checkpoint", "off")
+    machines.pace.release(60)
+    assert machines.finish(None).stdout == "600\n"
 
 
 @pytest.mark.parametrize("output", ["v = u", "u"])
@@ -912,6 +944,30 @@ def test_a_machine_that_missed_the_end_does_not_run_a_finished_job_again(machine
     again = machines.start(*options).wait()
     assert again.stdout == "20000\n" and "finished earlier" in again.stderr
     assert "not running" in machines.tessel("stop", "job").stderr
+
+
+@pytest.mark.parametrize("lost", ["early.npy", "u.npy"])
+def test_nor_does_it_hinder_a_rerun(machines, lost):
+    machines.write('var u: [0..100] f64\niterate k in 0..200 { u += 1 + held(k); if k == 5 { write u to "early.npy" } }\noutput u')
+    machines.pace.hold(70)
+    machines.submit("--spares", 1)
+    machines.join("abc")
+    machines.pace.wait_for(70)
+    late = machines.first()["name"]
+    machines.nodes[late].signal(signal.SIGSTOP)
+    machines.pace.release(70)
+    machines.run.wait()
+    others = set("abc") - {late}
+    for name in others:
+        machines.nodes[name].wait(None)
+    machines.nodes[late].signal(signal.SIGCONT)
+    (machines.data / lost).unlink()
+    keeper = machines.keeper()
+    run = machines.start("--spares", 1)
+    wait_until(lambda: machines.keeper() != keeper and (machines.directory / "job/addresses/client").exists(), "the next keeper")
+    machines.join(others)
+    run.wait()
+    assert np.load(machines.data / "early.npy")[0] == 6 and np.load(machines.data / "u.npy")[0] == 200
 
 
 DIES_AT_THE_KEYS = """

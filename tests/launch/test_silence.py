@@ -69,7 +69,7 @@ def test_machines_that_missed_a_stop_can_do_no_harm(held, tessel, has_keeper):
     held.signal_nodes(signal.SIGSTOP)
     if not has_keeper:
         held.kill_submitter(run)
-    assert "may still" in tessel("stop", "job", status=None).stderr
+    assert "may still" in tessel("stop", "job", status=75).stderr
     held.allow()
     tessel("run", "held.tsl", "--set", "step=2", "--output", "out")
     held.signal_nodes(signal.SIGCONT)
@@ -111,13 +111,21 @@ def test_a_stop_outlasts_the_keeper(held, tessel):
     assert held.submit(*SIMULATED).wait().stdout == printed()
 
 
-def test_so_does_one_that_was_given_to_a_node(held):
+UNDONE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/dead_keeper_undoes_an_unshared_nodes_stop.md")
+
+
+@pytest.mark.parametrize("is_shared", [True, pytest.param(False, marks=UNDONE)])
+def test_so_does_one_that_was_given_to_a_node(held, is_shared):
     run = held.submit(*SIMULATED)
     held.run_to(120)
     keepers = held.keepers()
     send(keepers, signal.SIGSTOP)
     send([held.tessel.status("job")["machines"][0]["pid"]], signal.SIGUSR1)
     wait_until((held.job / "dismissal").exists, "the machines to stop")
+    if not is_shared:
+        wait_until(lambda: not held.tessel.status("job")["machines"], "them to leave")
+        for name in "dismissal", "last_word":
+            (held.job / name).unlink(missing_ok=True)
     starts = len(held.events("started"))
     send(keepers, signal.SIGKILL)
     wait_until(lambda: run.process.poll() is not None or len(held.events("started")) > starts, "the next keeper")
@@ -133,7 +141,7 @@ def test_a_stop_that_nobody_has_confirmed_says_so_although_the_keeper_dies(held,
     stop = tessel.start("stop", "job")
     wait_until((held.job / "order.stop").exists, "the order")
     held.kill_submitter(run)
-    assert "may still" in stop.wait(None).stderr
+    assert "may still" in stop.wait(75).stderr
 
 
 def test_a_job_without_checkpoints_is_never_started_twice(held, tessel):

@@ -1,10 +1,7 @@
 #include "cluster/launch/desk.h"
 
 #include <fcntl.h>
-#include <fmt/core.h>
 
-#include <cinttypes>
-#include <cstdio>
 #include <cstring>
 
 #include "base/encoding.h"
@@ -64,29 +61,6 @@ Found read_witness(const node::JobDirectory& directory) {
   return found;
 }
 
-std::optional<protocol::Witness> parse_shown(const std::string& name, const std::string& job) {
-  protocol::Witness saved;
-  if (!name.starts_with(job) ||
-      std::sscanf(&name[job.size()], "-%u-%" SCNd64, &saved.generation, &saved.iteration) != 2)
-    return std::nullopt;
-  return saved;
-}
-
-protocol::Witness latest_shown(const node::JobDirectory& directory) {
-  protocol::Witness latest;
-  if (const auto shown = directory.folder()->find_folder(Ledger::kShown)) {
-    for (const std::string& name : shown->names())
-      latest.include(parse_shown(name, directory.job_name()).value_or(latest));
-  }
-  return latest;
-}
-
-protocol::Unheard notes_in(const node::JobDirectory& directory) {
-  protocol::Unheard notes = directory.unheard();
-  notes.include({latest_shown(directory)});
-  return notes;
-}
-
 /// Adds what the rest of the directory proves, since the witness may be old, damaged or gone.
 protocol::Memory completed(const Found& found, const node::JobDirectory& directory,
                            const job::Tenure& writer) {
@@ -94,7 +68,7 @@ protocol::Memory completed(const Found& found, const node::JobDirectory& directo
   // A coordinator may have ended the job while no client listened.
   if (const auto outcome = directory.earlier_dismissal()) memory.note_end(*outcome);
   memory.shown = {};
-  memory.include(notes_in(directory));
+  memory.include(directory.unheard());
   // A new generation must outrank whoever has written outputs.
   memory.witnessed.include({.generation = writer.generation});
   if (writer.generation == memory.witnessed.generation) memory.note_running(writer.epoch);
@@ -120,22 +94,6 @@ protocol::Memory recall_memory(const node::JobDirectory& directory) {
 
 std::int64_t last_witnessed_save(const node::JobDirectory& directory) {
   return read_witness(directory).memory.witnessed.iteration;
-}
-
-void note_shown(const node::JobDirectory& directory, const protocol::Witness& saved) try {
-  const OwnFolder shown = directory.folder()->make_folder(Ledger::kShown);
-  const std::string& job = directory.job_name();
-  shown.open(fmt::format("{}-{}-{}", job, saved.generation, saved.iteration), O_WRONLY | O_CREAT)
-      .sync();
-  shown.sync();
-  directory.folder()->sync();
-  for (const std::string& name : shown.names()) {
-    const protocol::Witness other = parse_shown(name, job).value_or(saved);
-    if (std::tie(other.generation, other.iteration) < std::tie(saved.generation, saved.iteration))
-      shown.remove(name);
-  }
-} catch (const WorldError&) {
-  // A full or read-only directory is no reason to keep the machines' word from the user.
 }
 
 Desk::Desk(net::Loop& loop, const node::JobDirectory& directory, const protocol::JobTerms& job)
@@ -195,7 +153,7 @@ void Desk::write(const protocol::Memory& memory) {
   ++serial_;
 }
 
-protocol::Unheard Desk::notes() { return saves_ ? notes_in(directory_) : protocol::Unheard{}; }
+protocol::Unheard Desk::notes() { return saves_ ? directory_.unheard() : protocol::Unheard{}; }
 
 void Desk::list_archive(
     std::function<void(std::vector<protocol::CheckpointId>, std::string)> then) {

@@ -2,9 +2,6 @@
 // overwritten in turn, so a write takes one sync, needs no room, and if torn leaves the one before:
 //
 //   checksum of the rest | serial number | length | the job's name, and the memory | zeros
-//
-// `tessel status` may hear of a save that no client has. It adds that to the folder `shown`, as an
-// empty file JOB-GENERATION-ITERATION, so any number of them may do so at once and without a lock.
 #pragma once
 
 #include "cluster/net/background.h"
@@ -19,8 +16,6 @@ protocol::Memory recall_memory(const node::JobDirectory& directory);
 
 /// The last save that a client with this very copy of the directory has heard of.
 std::int64_t last_witnessed_save(const node::JobDirectory& directory);
-/// Makes sure that no later client forgets this save, if the directory can be written.
-void note_shown(const node::JobDirectory& directory, const protocol::Witness& saved);
 
 /// The submitter's real disks, kept off the keeper's loop.
 class Desk final : public protocol::Desk {

@@ -84,7 +84,20 @@ class Inquiry {
     return is_sure ? StopAnswer::confirmed : StopAnswer::unconfirmed;
   }
 
-  void note(const protocol::Outcome& outcome) { answer_ = std::max(answer_, judge(outcome)); }
+  void note(const protocol::Outcome& outcome) {
+    const StopAnswer answer = judge(outcome);
+    if (outcome.stopped && answer == StopAnswer::confirmed && answer_ != answer)
+      note_save(outcome.saved);
+    answer_ = std::max(answer_, answer);
+  }
+
+  /// The machines are leaving, and this command may be the only one that has heard of their save.
+  void note_save(const protocol::Witness& saved) const try {
+    if (memory_->witnessed.generation > 0 && saved.iteration > memory_->witnessed.iteration)
+      directory_.note_save(saved);
+  } catch (const WorldError&) {
+    // The job has stopped all the same, and no iteration is named.
+  }
 
   bool is_over() {
     if (const auto outcome = directory_.new_dismissal()) note(*outcome);

@@ -24,7 +24,7 @@ constexpr const char* kJobsFiles[] = {
     "program.tsl", "log",     "log.length",  "events.jsonl", "state.json",        "summary.json",
     "inputs",      "keys",    "addresses",   "nodes",        "witness",           "dismissal",
     "last_word",   "ended",   "client.port", "output.port",  "printed",           "pulse",
-    "last_stop",   "unheard", "places",      "writer",       Ledger::kBlindSpots, Ledger::kShown};
+    "last_stop",   "unheard", "places",      "writer",       Ledger::kBlindSpots, "shown"};
 
 /// By its path, since opening a folder for a job already changes who may write to it.
 bool is_present(const fs::path& path) {
@@ -68,7 +68,7 @@ bool is_locked(const OwnFolder& folder, off_t byte) {
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunState, state, ended, reason, iteration, saved, at_stake,
-                                   first_event, events, life, host, boot, has_moved, pid, workers)
+                                   first_event, events, life, host, boot, pid, workers)
 
 bool is_named(const OwnFolder& folder, const char* name, const FileDescriptor& file) {
   struct stat named, open;

@@ -53,7 +53,6 @@ struct RunState {
   std::string events;            // The other file that the keeper writes them to.
   std::string life;              // New whenever the directory is given to another job.
   std::string host, boot;
-  bool has_moved = false;  // An earlier keeper of this job was on another host.
   int pid = 0;
   std::vector<int> workers;  // Their process ids, in a local run.
 };
@@ -71,8 +70,7 @@ bool is_named(const OwnFolder& folder, const char* name, const FileDescriptor& f
 class Ledger {
  public:
   static constexpr char kPrinted[] = "printed", kLog[] = "log", kLogLength[] = "log.length",
-                        kEvents[] = "events.jsonl", kBlindSpots[] = "blind_spots",
-                        kShown[] = "shown";
+                        kEvents[] = "events.jsonl", kBlindSpots[] = "blind_spots";
 
   explicit Ledger(node::JobFolder folder) : folder_(std::move(folder)) {}
   /// Makes the directory if need be. One that is not a job's, but has a file with the name of one

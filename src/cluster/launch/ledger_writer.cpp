@@ -57,7 +57,6 @@ void LedgerWriter::open_ledger() {
             .life = earlier.life.empty() ? unique_suffix() : earlier.life,
             .host = net::host_name(),
             .boot = boot,
-            .has_moved = earlier.has_moved || (earlier.pid && earlier.host != net::host_name()),
             .pid = ::getpid()};
   ledger_->set_state(state_);
 }

@@ -22,8 +22,9 @@ void forget_machines(const Request& request) {
     Receipts::remove(request.job_folder, name, places);
   }
   // The witness first, since it would hold a new job to the old one's saves.
-  for (const char* name : {"witness", "dismissal", "last_word", "ended", "pulse", "unheard",
-                           "places", "writer", Ledger::kBlindSpots, Ledger::kShown})
+  for (const char* name :
+       {"witness", "dismissal", "last_word", "ended", "pulse", "unheard", "places", "writer",
+        Ledger::kBlindSpots, node::JobDirectory::kNotedSaves})
     folder.remove(name);
   folder.sync();
 }

@@ -197,23 +197,10 @@ class Visit {
     const std::optional<Outcome> outcome = viewer_->follow(keeper.get());
     if (!outcome || outcome->status != ExitStatus::done || !viewer_->is_same_job()) return outcome;
     require_arrived_outputs(ledger_.summary().value_or(job::Summary{}));
-    require_outputs_of_unsaved_job();
     // Machines that did not answer at first may have been running all along.
     if (!has_attached_ && !viewer_->has_seen_start())
       require_unchanged_inputs(ledger_, /*has_results=*/true);
     return outcome;
-  }
-
-  /// Such a job keeps no hashes. But what it gave to a keeper on another host may have stayed
-  /// there.
-  void require_outputs_of_unsaved_job() const {
-    if (request_.saves() || !ledger_.state().value_or(RunState{}).has_moved) return;
-    const job::Summary summary = ledger_.summary().value_or(job::Summary{});
-    for (const std::string& path : summary.outputs) {
-      if (!status_if_present(path))
-        throw Refusal("the job has finished, but " + path +
-                      " is not here. Look for it on the machine from which the job was submitted");
-    }
   }
 
   void attach(const Json& running) {
@@ -244,8 +231,9 @@ class Visit {
       // It may have written files, and only the user can say that it may be run twice.
       viewer_->read_log();
       if (finished) {
-        require_outputs_of_unsaved_job();
-        return Outcome{.summary = ledger_.summary().value_or(job::Summary{})};
+        const job::Summary summary = ledger_.summary().value_or(job::Summary{});
+        require_arrived_outputs(summary);
+        return Outcome{.summary = summary};
       }
       return Outcome{ExitStatus::try_later,
                      "the process that kept the job was killed, and no machine answers. Nothing "

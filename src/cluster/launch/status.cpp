@@ -42,17 +42,27 @@ protocol::Status recorded_status(const Ledger& ledger) {
 }
 
 /// Nodes that have no coordinator, or one that has just started, know less than was announced.
-void add_what_is_witnessed(protocol::Status& status, const Ledger& ledger, bool is_live) {
+/// Returns false if they know of a later save, which must wait because it cannot be noted.
+bool add_what_is_witnessed(protocol::Status& status, const Ledger& ledger, bool is_live) {
   const node::JobDirectory directory(ledger.folder());
   const protocol::Memory memory = recall_memory(directory);
   protocol::Witness saved = memory.witnessed;
   saved.include(memory.shown);
-  if (saved.generation == 0) return;  // No client has been here: the directory may be a copy.
+  if (saved.generation == 0) return true;  // No client has been here: the directory may be a copy.
   const std::int64_t known = saved.iteration;
   if (is_live) saved.include({status.saved, 0, status.generation});
-  if (saved.iteration > known) note_shown(directory, saved);
-  status.saved = saved.iteration;
-  status.iteration = std::max(status.iteration, status.saved);
+  status.iteration = std::max(status.iteration, saved.iteration);
+  try {
+    if (saved.iteration > known) directory.note_save(saved);
+    status.saved = saved.iteration;
+    return true;
+  } catch (const WorldError& error) {
+    status.saved = known;
+    if (status.reason.empty())
+      status.reason =
+          fmt::format("later saves are not shown until they can be noted: {}", error.what());
+    return false;
+  }
 }
 
 /// Machines save while no client listens, and the directory may be an old one. So only machines
@@ -84,34 +94,32 @@ Json machine_json(const protocol::Status::Machine& machine) {
           {"gauges", machine.health ? health_json(*machine.health) : Json::object()}};
 }
 
-/// Machines that do not answer may be frozen or cut off, and not dead.
-std::string stop_unheard(const Ledger& ledger) {
-  const RunState run = ledger.state().value_or(RunState{});
-  const auto description = ledger.description();
-  if (!has_had_nodes(ledger) || !description || is_finished(ledger) ||
-      (run.ended && run.state == JobState::stopped &&
-       !run.reason.starts_with(protocol::kUnconfirmedStop)))
-    return "the job is not running";
-  const node::JobDirectory directory(ledger.folder());
-  directory.mark_end();
-  shut_out_writers(ledger.folder(), directory.job_name());
-  return "no machine answers, so the job is not running or is out of reach. Machines may still "
-         "run; they can no longer write its outputs, and leave when they next see its directory";
-}
-
 std::string forgetful_stop() {
   return fmt::format("{}. Any such may still run, but can no longer write its outputs",
                      protocol::kForgetfulStop);
 }
 
+/// Machines that do not answer may be frozen or cut off, and not dead.
 std::string stop_unconfirmed(const Ledger& ledger, StopAnswer answer) {
-  const std::string words = stop_unheard(ledger);
-  if (answer == StopAnswer::none || is_finished(ledger)) return words;
+  const RunState run = ledger.state().value_or(RunState{});
+  const bool may_run = has_had_nodes(ledger) && ledger.description() &&
+                       !(run.ended && run.state == JobState::stopped &&
+                         !run.reason.starts_with(protocol::kUnconfirmedStop));
+  if (is_finished(ledger) || (!may_run && answer == StopAnswer::none))
+    return "the job is not running";
+  if (may_run) {
+    const node::JobDirectory directory(ledger.folder());
+    directory.mark_end();
+    shut_out_writers(ledger.folder(), directory.job_name());
+  }
   if (answer == StopAnswer::forgetful) return forgetful_stop();
-  throw WorldError(
-      fmt::format("{}: too few of its machines have confirmed the stop, and any "
-                  "that are out of reach may still run",
-                  protocol::kUnconfirmedStop));
+  throw WorldError(fmt::format(
+      "{}: {}", protocol::kUnconfirmedStop,
+      answer == StopAnswer::none
+          ? "no machine answers, so it is not running or is out of reach. Machines may still run; "
+            "they can no longer write its outputs, and leave when they next see its directory"
+          : "too few of its machines have confirmed the stop, and any that are out of reach may "
+            "still run"));
 }
 
 }  // namespace
@@ -137,12 +145,13 @@ Json status_of(const fs::path& job_directory) {
   auto live = has_had_nodes(ledger) ? ask_status(ledger.folder()) : std::nullopt;
   if (live && is_finished(ledger) && has_missed_the_end(ledger, *live)) live.reset();
   protocol::Status status = live ? *live : recorded_status(ledger);
-  if (has_had_nodes(ledger)) add_what_is_witnessed(status, ledger, live.has_value());
+  const bool is_noted =
+      !has_had_nodes(ledger) || add_what_is_witnessed(status, ledger, live.has_value());
   Json machines = Json::array();
   for (const auto& machine : status.machines) machines.push_back(machine_json(machine));
   Json said{{"state", status.state}, {"reason", status.reason}, {"iteration", status.iteration},
             {"saved", status.saved}, {"machines", machines},    {"joining", status.joining}};
-  if (!is_current(status, ledger, live.has_value())) said["may_be_behind"] = true;
+  if (!is_noted || !is_current(status, ledger, live.has_value())) said["may_be_behind"] = true;
   return said;
 }
 

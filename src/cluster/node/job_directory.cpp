@@ -4,8 +4,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cinttypes>
+#include <cstdio>
 #include <random>
 #include <thread>
+#include <tuple>
 
 #include "base/encoding.h"
 #include "base/errors.h"
@@ -60,6 +63,14 @@ struct CheckedNews {
 
 std::uint64_t checksum_of(const protocol::Unheard& news) {
   return hash_text(encoding::encode(news));
+}
+
+std::optional<protocol::Witness> parse_save(const std::string& name, const std::string& job) {
+  protocol::Witness saved;
+  if (!name.starts_with(job) ||
+      std::sscanf(&name[job.size()], "-%u-%" SCNd64, &saved.generation, &saved.iteration) != 2)
+    return std::nullopt;
+  return saved;
 }
 
 int restarts_in(const OwnFolder& folder) {
@@ -149,6 +160,9 @@ void JobDirectory::invite_notes() const {
 void JobDirectory::leave(const protocol::Unheard& news) const {
   if (is_lost()) return;
   if_possible([&] {
+    if (folder_->has("unheard")) note_save(news.saved);
+  });
+  if_possible([&] {
     protocol::Unheard all = unheard();
     all.include(news);
     const std::string note = encode_note(job_name_, CheckedNews{all, checksum_of(all)});
@@ -163,7 +177,26 @@ void JobDirectory::leave(const protocol::Unheard& news) const {
 
 protocol::Unheard JobDirectory::unheard() const {
   const auto note = decode_note<CheckedNews>(job_name_, folder_->read("unheard").value_or(""));
-  return note && note->checksum == checksum_of(note->news) ? note->news : protocol::Unheard{};
+  protocol::Unheard news;
+  if (note && note->checksum == checksum_of(note->news)) news = note->news;
+  if (const auto saves = folder_->find_folder(kNotedSaves)) {
+    for (const std::string& name : saves->names())
+      if (const auto saved = parse_save(name, job_name_)) news.include({*saved});
+  }
+  return news;
+}
+
+void JobDirectory::note_save(const protocol::Witness& saved) const {
+  const OwnFolder saves = folder_->make_folder(kNotedSaves);
+  const std::string own = fmt::format("{}-{}-{}", job_name_, saved.generation, saved.iteration);
+  saves.open(own, O_WRONLY | O_CREAT).sync();
+  saves.sync();
+  folder_->sync();
+  for (const std::string& name : saves.names()) {
+    const protocol::Witness other = parse_save(name, job_name_).value_or(saved);
+    if (std::tie(other.generation, other.iteration) < std::tie(saved.generation, saved.iteration))
+      saves.remove(name);
+  }
 }
 
 void JobDirectory::beat() const {

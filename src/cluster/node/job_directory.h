@@ -8,6 +8,8 @@
 //   places, writer   see output_places.h
 //   pulse            changes each second while an epoch is at work
 //   unheard          the last save and machines of a coordinator to which no client listened
+//   shown/           the last save that such a one, `status` or `stop` knew of, as an empty file
+//                    JOB-GENERATION-ITERATION. So any number may add one at once, and undo nothing
 //   ended            changes whenever a client has seen the job end, so that all nodes leave
 //   dismissal        how a coordinator ended it, for nodes that missed that. It may be an old one
 //   last_word        the same with the last lines, for a client that was out of touch
@@ -38,7 +40,7 @@ struct KeysReplaced : WorldError {
 
 class JobDirectory {
  public:
-  static constexpr char kClientName[] = "client";
+  static constexpr char kClientName[] = "client", kNotedSaves[] = "shown";
 
   /// Throws a UserError if it has no usable keys. The job is known to have had so many restarts.
   explicit JobDirectory(JobFolder folder, int least_restarts = 0);
@@ -87,6 +89,9 @@ class JobDirectory {
   /// it, if it can. One that is torn says nothing.
   void invite_notes() const;
   void leave(const protocol::Unheard& news) const;
+  /// Makes sure that no later client forgets this save, or throws.
+  void note_save(const protocol::Witness& saved) const;
+  /// What both of those have left.
   protocol::Unheard unheard() const;
 
   /// The coordinator calls the first each second while an epoch is at work, and then the second.

@@ -79,6 +79,9 @@ std::optional<std::string> WrittenFiles::claim(const std::string& path) {
   return "";
 }
 
+/// A job that never saves may still be attached to from a machine that has other files.
+bool WrittenFiles::hashes() const { return host_.saves() || !job_.submitter.addresses.empty(); }
+
 std::string WrittenFiles::private_path(const std::string& path) {
   if (!folder_) folder_.emplace(path);
   return folder_->path() / fs::path(path).filename();
@@ -99,9 +102,16 @@ std::string WrittenFiles::find_intact(const File& file, const std::vector<std::s
   const std::string kept = files::Originals::find_version(file.path, file.version.name);
   if (is_intact(file, kept, datasets)) return kept;
   const bool is_shared = claim(file.path).has_value();
-  const std::string path = is_shared ? file.path : private_path(file.path);
-  if (!is_shared) host_.outlet()->fetch(file.path, file.version, path);
-  if (!host_.saves() || (!is_shared && is_intact(file, path, datasets))) return path;
+  // It may have been written here for an earlier submitter.
+  if (!host_.saves() && (is_shared || is_intact(file, file.path, datasets))) return file.path;
+  if (!is_shared) {
+    const std::string path = private_path(file.path);
+    host_.outlet()->fetch(file.path, file.version, path);
+    if (is_intact(file, path, datasets)) return path;
+  }
+  if (!host_.saves())
+    throw UserError(fmt::format(
+        "cannot read {}: the submitter's file is no longer what the job wrote", file.path));
   throw files::Changed::since_written(file.path);
 }
 
@@ -184,7 +194,7 @@ files::DraftOptions WrittenFiles::begin_write(const std::string& path, bool may_
 }
 
 std::string WrittenFiles::before_publishing(const std::string& draft) {
-  if (host_.saves()) write_.next.hash = files::hash_share(draft);
+  if (hashes()) write_.next.hash = files::hash_share(draft);
   files::expect_unfenced(*fence_);  // Whoever takes over after this will remove the draft.
   claim(write_.path);               // The job may have ended meanwhile.
   if (!write_.merges) originals_.prepare(write_);
@@ -212,7 +222,8 @@ bool WrittenFiles::end_write(const std::string& dataset, bool is_in_pieces) {
   file.version = write_.next;
   file.iteration = iteration_;
   file.may_be_read = write_.may_be_read;
-  if (host_.saves()) note_contents(file, dataset, is_in_pieces);
+  stamps_.erase(file.path);
+  if (hashes()) note_contents(file, dataset, is_in_pieces);
   folder_.reset();
   return true;
 }
@@ -226,8 +237,10 @@ void WrittenFiles::note_contents(File& file, const std::string& dataset, bool is
                    .is_unconfirmed = is_unconfirmed};
   if (!dataset.empty()) {
     part.dataset = full_name(dataset);
-    const std::string whole = fence_ ? files::Originals::find_version(file.path, file.version.name)
-                                     : private_path(write_.path);
+    const std::string whole = !fence_ ? private_path(write_.path)
+                              : host_.saves()
+                                  ? files::Originals::find_version(file.path, file.version.name)
+                                  : file.path;
     part.hash = files::hash_now({.path = whole, .dataset = dataset, .is_in_pieces = is_in_pieces});
     const auto earlier = file.contents | std::views::keys;
     std::vector<std::string> names =
@@ -258,7 +271,7 @@ void WrittenFiles::summarise(job::Summary& summary) const {
     summary.outputs.push_back(file.path);
     for (const auto& [dataset, part] : file.contents) {
       summary.contents.push_back(part);
-      summary.has_pieces |= part.is_in_pieces;
+      summary.has_pieces |= part.is_in_pieces && host_.saves();
     }
     if (file.version.name.empty()) continue;
     summary.reads_own_files |= file.may_be_read;

@@ -31,7 +31,7 @@ class WrittenFiles {
     job::Version version;
     std::int64_t iteration = 0;  // Of the last write.
     bool may_be_read = false;
-    std::map<std::string, job::Output> contents;  // By dataset, if the job saves.
+    std::map<std::string, job::Output> contents;  // By dataset, if the job `hashes`.
     TESSEL_FIELDS(path, version, iteration, may_be_read, contents)
   };
   /// What a snapshot holds. Paths are as the program spelt them, since links may lead elsewhere on
@@ -81,6 +81,7 @@ class WrittenFiles {
   bool is_intact(const File& file, const std::string& kept,
                  const std::vector<std::string>& datasets);
   std::optional<std::string> claim(const std::string& path);
+  bool hashes() const;
   std::string private_path(const std::string& path);
   std::string before_publishing(const std::string& draft);
   void note_contents(File& file, const std::string& dataset, bool is_in_pieces);
