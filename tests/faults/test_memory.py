@@ -318,7 +318,7 @@ def test_a_full_set_of_new_machines_cannot_confirm_a_stop(job):
     for name in "m2", "m3":
         job.start_node(name)
     wait_until(lambda: {one["name"] for one in job.status()["machines"]} == {"m2", "m3"}, "the new machines")
-    assert "may still run" in job.tessel("stop", "job", status=None).stderr
+    assert "may still run" in job.tessel("stop", "job", status=75).stderr
 
 
 @pytest.mark.parametrize("is_shared", [True, False])
@@ -339,7 +339,7 @@ def test_nor_can_the_first_ones_if_the_job_has_left_them_unheard_and_they_are_er
     for name in "m0", "m1", "m2":
         job.start_node(name)
     job.wait_for("paused")
-    assert "may still run" in job.tessel("stop", "job", status=None).stderr
+    assert "may still run" in job.tessel("stop", "job", status=75 if is_shared else None).stderr
 
 
 def test_nor_can_they_with_the_disks_that_they_had_before_it_left_them(integer_job):
