@@ -235,6 +235,21 @@ def test_a_sparse_array_that_cannot_be_listed_is_not_visited_unasked(run):
         print max(A) > 5 and sum(A@(0, 1)) > 0""", "-n", 2, prefix=["prlimit", "--cpu=40"])[0] == "false"
 
 
+@pytest.mark.parametrize("region, second", [
+    ("0..10^6, 0..10^6", "placed(A)[0]"), ("0..10^6, 0..10^6", "in_order(700)(A)[0]"), ("0..10^6, 0..10^6", "in_order(2)(A)[0]"),
+    ("0..10^13 by 2", "top_k(2)(A)[0].value"), ("0..10^13 by 2", "top_k(300)(A)[0].value")])
+def test_zeros_are_not_taken_one_by_one_unasked(run, region, second):
+    assert run(f"""
+        reduction placed(x: f64) commutative {{
+          state {{ totals: f64[700] }}
+          accumulate {{ totals[clamp(index % 700, 0, 699)] += x + 1 }}
+          combine(right) {{ for j in 0..700 {{ totals[j] += right.totals[j] }} }}
+        }}
+        var A: sparse [{region}] f64
+        [i in 0..1000] A[{"i, i" if "," in region else "2 * i"}] = 1
+        print max(A) > 5 and {second} > 0""", "-n", 2, prefix=["prlimit", "--cpu=40"])[0] == "false"
+
+
 # Partial results are combined locally, and never land on one process.
 
 SAMPLES = """

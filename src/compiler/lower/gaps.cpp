@@ -25,8 +25,9 @@ Expr minus(Expr left, Expr right) { return apply(Op::subtract, Type::integer(), 
 
 class GapWriter {
  public:
-  GapWriter(Builder& builder, tree::ReductionId id)
+  GapWriter(Builder& builder, tree::ReductionId id, bool may_be_strided = false)
       : builder_(builder),
+        may_be_strided_(may_be_strided),
         original_(builder.program.source.reductions[id]),
         inner_(builder.read(original_.state).type) {
     std::vector<VariableId> step_inputs{original_.state};
@@ -92,6 +93,8 @@ class GapWriter {
     out.finalize.push_back({tree::Return{call(finalize_, {total})}});
     return builder_.program.source.reductions.add(std::move(out));
   }
+
+  bool may_visit_zeros() const { return original_.sees_index && (!run_ || may_be_strided_); }
 
   const char* method() const {
     if (run_) return "each gap of zeros is one accumulate_run";
@@ -173,7 +176,7 @@ class GapWriter {
       arguments.push_back(minus(to, from));
       // A run's indices are consecutive, which those of a strided region are not.
       code = {assign(state, call(*run_, std::move(arguments)))};
-      if (original_.sees_index) code = {when(equal(stride_, integer(1)), code, one_by_one)};
+      if (may_visit_zeros()) code = {when(equal(stride_, integer(1)), code, one_by_one)};
     } else if (original_.sees_index) {
       code = one_by_one;
     } else {
@@ -196,6 +199,7 @@ class GapWriter {
   }
 
   Builder& builder_;
+  const bool may_be_strided_;
   const tree::Reduction original_;
   const Type inner_;
   tree::FunctionId identity_, accumulate_, combine_, finalize_;
@@ -232,10 +236,12 @@ Expr fill_gaps(Builder& builder, Expr use, const Region& region,
   for (int d = 0; d < region.rank(); ++d)
     position = add(multiply(position, builder.count_of(region, d)),
                    of_axis(Builtin::range_position, d, {builder.read(reduce.domain.indices[d])}));
-  GapWriter writer(builder, reduce.reduction);
+  const bool is_line = region.rank() == 1;
+  GapWriter writer(builder, reduce.reduction, is_line && !region.axes[0].unit_stride);
   method = writer.method();
   reduce.reduction = writer.write();
-  const bool is_line = region.rank() == 1;
+  // Its steps may then take any time, so it must not be trusted as one of the library's.
+  if (writer.may_visit_zeros()) builder.program.source.reductions[reduce.reduction].span = use.span;
   reduce.parameters.insert(reduce.parameters.end(), background.begin(), background.end());
   reduce.parameters.insert(
       reduce.parameters.end(),

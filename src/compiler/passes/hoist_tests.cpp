@@ -134,13 +134,16 @@ class Hoister {
   }
 
   /// The version over a list means the same as the one that visits every index. Its arrays are its
-  /// own, and the checks that it has besides are of indices that were listed, so they hold.
+  /// own, and the checks that it has besides are of indices that were listed, so they hold. But it
+  /// may go through the zeros one by one.
   Effects effects_as_meant(const Statement& statement) {
     if (!asks_for_a_list(statement)) return effects_.of(statement);
     const If& choice = *statement.as<If>();
     const auto lists = [](const Statement& each) { return each.as<ListPattern>(); };
     if (std::ranges::none_of(choice.then, lists)) return effects_.of(statement);
-    return effects_.of(Statement{Scope{.body = choice.otherwise}});
+    Effects meant = effects_.of(Statement{Scope{.body = choice.otherwise}});
+    meant.may_not_end = effects_.of(statement).may_not_end;
+    return meant;
   }
 
   /// Whether it sets only names of its own, and does no harm where the program would not run it.
