@@ -1,6 +1,6 @@
-# Two kinds of loop still get whole copies of arrays of which they need little (open)
+# Three kinds of loop still get whole copies of arrays of which they need little (open)
 
-**Showed.** A loop that follows 3,000 links from one index, or a function that fills a band of a vast matrix, gives every process the whole array. The results are right.
+**Showed.** A loop that follows 3,000 links from one index, a function that fills a band of a vast matrix, or one in a reduction inside a reduction, gives every process the whole array. The results are right.
 
 **Cause.** Each link that leads to another process takes a round, so [the search](loops_that_need_little_take_whole_copies.md) is given up once it has cost more than the copy would.
 And a call that fetches stores a result for every index of its region, masked or not, which for a band is far more than the copy. One in a reduction inside a reduction has no version that fetches.

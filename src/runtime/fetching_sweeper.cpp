@@ -18,6 +18,11 @@ const double kMostHeld = threshold(0.5, 1.0);
 /// while it has wasted less than copies would cost, which is reckoned in look-ups.
 const int kFreePasses = threshold(10, 3);
 const std::int64_t kCostOfCopiedElement = 16, kCostOfRound = threshold<std::int64_t>(1 << 14, 16);
+/// Each pass plans its route afresh, and fetches again all that is wanted.
+const std::int64_t kCostOfWantedElement = threshold<std::int64_t>(4 * kCostOfCopiedElement, 1);
+/// Waste is carried from run to run, or a chain that keeps changing would cost a copy in each,
+/// though one copy might serve them all. This many runs write off as much as a copy costs.
+constexpr std::int64_t kRunsPerCopy = 64;
 
 /// A pass ends early once a thread has made this many look-ups in vain, for each element.
 const double kMostInVain = threshold(4.0, 0.5);
@@ -170,7 +175,8 @@ bool FetchingSweeper::run() {
     arrays_.push_back(std::make_unique<RemoteElements>());
 
   finished_.clear();
-  useful_ = wasted_ = 0;
+  useful_ = 0;
+  wasted_ = std::max<std::int64_t>(0, wasted_ - kCostOfCopiedElement * elements / kRunsPerCopy);
   for (int pass = 0;; ++pass) {
     for (std::size_t i = 0; i < arrays_.size(); ++i)
       arrays_[i]->refresh(worker_.team,
@@ -235,10 +241,11 @@ std::vector<std::int64_t> FetchingSweeper::run_once(int pass, std::int64_t eleme
     lacks.push_back(!array->missed.empty());
     wanted += array->size() + array->missed.size();
   }
-  wasted_ += kCostOfRound + wanted;  // The route is planned afresh.
+  const bool has_missed = std::ranges::count(lacks, 1);
+  if (has_missed) wasted_ += kCostOfRound + kCostOfWantedElement * wanted;
   const bool is_too_dear =
       pass + 1 >= kFreePasses && wasted_ > kCostOfCopiedElement * elements + 2 * useful_;
-  lacks.push_back(std::ranges::count(lacks, 1) && (is_too_dear || wanted > kMostHeld * elements));
+  lacks.push_back(has_missed && (is_too_dear || wanted > kMostHeld * elements));
   worker_.team.count_round();
   collectives::combine_each(worker_.team, std::span(lacks), std::bit_or());
   return lacks;

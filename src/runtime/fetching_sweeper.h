@@ -40,11 +40,12 @@ class FetchingSweeper {
   Sweeper sweeper_;
   std::vector<std::unique_ptr<RemoteElements>> arrays_;
   std::int64_t given_up_on_ = -1;  // How many elements the arrays had then.
+  std::int64_t wasted_ = 0;        // In look-ups, as `useful_` is.
 
   // Of the current run.
   std::vector<Searcher> searchers_;  // By thread.
   std::set<BlockName> finished_;
-  std::int64_t useful_ = 0, wasted_ = 0;  // In look-ups.
+  std::int64_t useful_ = 0;
 };
 
 }  // namespace tessel::runtime

@@ -124,8 +124,9 @@ def test_no_loop_that_needs_little_takes_a_whole_copy(tessel, step):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/some_loops_still_ship_whole_arrays.md")
-@pytest.mark.parametrize("step", [chain(3000), SPARSE + "[i in R, j in R where abs(i - j) <= 1] A = row(j)" + ROW_SUMS],
-                         ids=["very long chain", "band"])
+@pytest.mark.parametrize("step", [chain(3000), SPARSE + "[i in R, j in R where abs(i - j) <= 1] A = row(j)" + ROW_SUMS,
+                                  "[i in R] y = max[a in 0..2](sum[b in 0..20](row((i + a + b) % n)))"],
+                         ids=["very long chain", "band", "nested reduction"])
 def test_not_even_these_take_a_whole_copy(tessel, step):
     tessel("run", program(tessel, step), "-n", 4, "--events", "events")
     assert events_in(tessel.directory / "events", "finished")[-1]["max_received_bytes"] < VECTOR / 2
@@ -135,6 +136,23 @@ def test_a_very_long_chain_of_reads_ends_on_whole_copies(tessel):
     command = ["run", program(tessel, chain(100_000)), "--tiles", 4]
     printed = tessel(*command, "-n", 4, "--events", "events").stdout
     assert events_in(tessel.directory / "events", "finished")[-1]["rounds"] < 400
+    assert printed == tessel(*command, "-n", 1).stdout
+
+
+@pytest.mark.parametrize("chains, links", [(1, 200), (60, 100)])
+def test_chains_that_keep_changing_cost_little_more_than_a_copy(tessel, chains, links):
+    """As rays do, in a model that each iteration improves."""
+    command = ["run", tessel.write(f"""
+        param n = 600_000
+        var next: [0..n] int
+        var ends: [0..{chains}] int
+        [i in 0..n] next = int(n * random(1, i))
+        fn walk(from: int) -> int {{ var j = from; for link in 0..{links} {{ j = next[(j + link) % n] }}; return j }}
+        iterate k in 0..20 {{ [i in 0..{chains}] ends = walk(ends + 100 * k + i) }}
+        print sum(ends)"""), "--tiles", 4]
+    printed = tessel(*command, "-n", 4, "--events", "events").stdout
+    finished = events_in(tessel.directory / "events", "finished")[-1]
+    assert finished["rounds"] < 400 and finished["max_received_bytes"] < 6 * VECTOR
     assert printed == tessel(*command, "-n", 1).stdout
 
 

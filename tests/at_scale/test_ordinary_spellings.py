@@ -246,7 +246,7 @@ def test_zeros_are_not_taken_one_by_one_unasked(run, region, second):
           combine(right) {{ for j in 0..700 {{ totals[j] += right.totals[j] }} }}
         }}
         var A: sparse [{region}] f64
-        [i in 0..1000] A[{"i, i" if "," in region else "2 * i"}] = 1
+        [i in 0..1000] A[{"i, i" if "," in region else "2 * i"}] = -1
         print max(A) > 5 and {second} > 0""", "-n", 2, prefix=["prlimit", "--cpu=40"])[0] == "false"
 
 
