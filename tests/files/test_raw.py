@@ -63,3 +63,24 @@ def test_a_fortran_record_in_subrecords(tmp_path, order, longest):
     if longest < 4000:
         os.truncate(tmp_path / "one.dat", 3008)
         assert "only some" in refusal(one + "4", [None])
+
+
+@pytest.mark.parametrize("order", ["little", "big"])
+@pytest.mark.parametrize("marker", [4, 8])
+@pytest.mark.parametrize("first, length", [("", 0), ("7, 8", 8)])
+def test_no_marker_between_fortran_records_is_read_as_data(tmp_path, order, marker, first, length):
+    (tmp_path / "w.f90").write_text(f"""real :: a(10) = [(i, i = 0, 9)]
+        open(1, file='two.dat', form='unformatted'); write(1) {first}; write(1) a
+        end""")
+    subprocess.run(["gfortran", "w.f90", f"-frecord-marker={marker}", f"-fconvert={order}-endian"], cwd=tmp_path, check=True)
+    subprocess.run(["./a.out"], cwd=tmp_path, check=True)
+    two = f"{tmp_path}/two.dat:float32,{order},trailing={marker},skip="
+    assert "expected one Fortran record, but found 2" in refusal(f"{two}{marker}", [None])
+    np.testing.assert_array_equal(read(f"{two}{3 * marker + length}", [None]), np.arange(10.0))
+
+
+@pytest.mark.parametrize("count", [2, 4, 1000])
+@pytest.mark.parametrize("header", [4, 8])
+def test_zeros_are_no_fortran_records(tmp_path, count, header):
+    (tmp_path / "x.bin").write_bytes(bytes(4 * count + 2 * header))
+    np.testing.assert_array_equal(read(f"{tmp_path}/x.bin:float32,skip={header},trailing={header}", [None]), np.zeros(count))

@@ -61,27 +61,32 @@ class Joined : public ByteSource {
 
 /// Fortran puts a record's length before and after it. A long one is cut into subrecords, and the
 /// length before each but the last is negative. Gives the data of the record that fills `whole` and
-/// the four bytes at each side of it, or nothing if the bytes there are no such lengths.
-std::vector<Stretch> fortran_record(const FileDescriptor& file, Stretch whole, bool big_endian) {
-  constexpr std::int64_t kMarkerBytes = 4, kUsualSubrecord = 2147483639;
+/// a marker at each side of it, or nothing if the bytes there are no such lengths.
+std::vector<Stretch> fortran_record(const FileDescriptor& file, Stretch whole, bool big_endian,
+                                    std::int64_t marker_bytes) {
+  constexpr std::int64_t kUsualSubrecord = 2147483639;
+  constexpr std::int64_t kMostEmptyAtFirst = 8;  // Plain zeros look like empty records.
   const auto marker_at = [&](std::int64_t offset) -> std::int64_t {
-    std::uint32_t bits;
-    file.read_at(offset, std::as_writable_bytes(std::span(&bits, 1)));
-    return std::int32_t(big_endian ? __builtin_bswap32(bits) : bits);
+    std::uint64_t bits = 0;
+    file.read_at(offset, std::as_writable_bytes(std::span(&bits, 1)).first(marker_bytes));
+    if (marker_bytes == 4) return std::int32_t(big_endian ? __builtin_bswap32(bits) : bits);
+    return std::max(std::int64_t(big_endian ? __builtin_bswap64(bits) : bits), -INT64_MAX);
   };
   const std::int64_t end = whole.offset + whole.bytes;
-  const std::int64_t first = marker_at(whole.offset - kMarkerBytes);
+  const std::int64_t first = marker_at(whole.offset - marker_bytes);
   std::vector<Stretch> stretches;
   std::int64_t records = 0, at = whole.offset, marker = first;
-  for (; at <= end; at += std::abs(marker) + 2 * kMarkerBytes) {
-    marker = marker_at(at - kMarkerBytes);
+  bool has_data = false;
+  for (; at <= end; at += std::abs(marker) + 2 * marker_bytes) {
+    marker = marker_at(at - marker_bytes);
     const std::int64_t bytes = std::abs(marker);
-    if ((bytes == 0 && first == 0) || bytes > end - at || std::abs(marker_at(at + bytes)) != bytes)
-      break;
+    if (bytes > end - at || std::abs(marker_at(at + bytes)) != bytes) break;
+    has_data |= bytes > 0;
+    if (!has_data && records == kMostEmptyAtFirst) break;
     if (records == 0) stretches.push_back({at, bytes});
     records += marker >= 0;
   }
-  const bool is_whole = at == end + 2 * kMarkerBytes && marker >= 0;
+  const bool is_whole = has_data && at == end + 2 * marker_bytes && marker >= 0;
   if (is_whole && records > 1)
     throw Malformed(fmt::format(
         "expected one Fortran record, but found {}, of which the first has {} bytes. Choose one "
@@ -98,9 +103,10 @@ std::unique_ptr<ByteSource> elements_in(FileDescriptor file, const RawLayout& la
     throw Malformed(fmt::format("expected more than the {} bytes to skip, but found {}",
                                 layout.skipped + layout.trailing, file.size()));
   std::vector<Stretch> stretches;
-  for (const bool big_endian : {layout.number.big_endian, !layout.number.big_endian})
-    if (stretches.empty() && layout.skipped >= 4 && layout.trailing >= 4)
-      stretches = fortran_record(file, whole, big_endian);
+  for (const std::int64_t marker_bytes : {4, 8})
+    for (const bool big_endian : {layout.number.big_endian, !layout.number.big_endian})
+      if (stretches.empty() && std::min(layout.skipped, layout.trailing) >= marker_bytes)
+        stretches = fortran_record(file, whole, big_endian, marker_bytes);
   return std::make_unique<Joined>(std::move(file),
                                   stretches.empty() ? std::vector{whole} : stretches);
 }
