@@ -4,7 +4,7 @@
 
 **Cause.** The power method that sets the step started from a flat vector, which is there an eigenvector of the least eigenvalue.
 
-**Fix.** It also starts from noise, and takes the larger estimate.
+**Fix.** It also starts from noise, and takes that estimate if it is over 5% larger. Otherwise no bit changes; a first fix changed those of every run.
 
 **Cost.** Twenty more pairs of products.
 

@@ -38,6 +38,18 @@ def test_nas_cg_gives_the_published_eigenvalue(tessel, size, way):
     assert float(printed.split()[-1]) == pytest.approx(published[size], rel=1e-10)
 
 
+def test_nas_cg_survives_an_exact_solve(tessel):
+    np.save(tessel.directory / "A", 2 * np.eye(4))
+    printed, _ = run(tessel, "nas_cg", "--interpret", shift=10, sweeps=2)
+    assert float(printed.split()[-1]) == 12
+
+
+@pytest.mark.parametrize("name, sizes", [("wave", dict(ny=6)), ("shots", dict(shots=2))])
+def test_waves_need_no_sponge(tessel, name, sizes):
+    printed, _ = run(tessel, name, "--interpret", nx=6, nz=6, steps=4, sponge=0, **sizes)
+    assert 0 < float(printed.split()[-1]) < np.inf
+
+
 def shot(shape, steps, sponge):
     i, j, k = np.indices(shape)
     courant = ((1500 + 500 * (4 * k // shape[2])) * 0.001 / 10) ** 2
@@ -191,6 +203,18 @@ def test_each_damping_value_gives_its_own_least_squares_model(tessel, way, steps
     for damping, model, misfit in zip(out["damping"], out["models"], out["misfit"]):
         np.testing.assert_allclose(model, np.linalg.solve(A.T @ A + damping**2 * np.eye(12), A.T @ t), atol=1e-9)
         assert misfit == pytest.approx(np.linalg.norm(t - A @ model))
+
+
+@pytest.mark.parametrize("unit", [2.0**-570, 2.0**570])
+def test_damping_sweep_takes_data_of_any_size(tessel, unit):
+    random = np.random.default_rng(0)
+    np.save(tessel.directory / "A", random.random((9, 4)))
+    t, outputs = random.normal(size=9), []
+    for scale in (1, unit):
+        np.save(tessel.directory / "t", scale * t)
+        outputs.append(run(tessel, "damping_sweep", "--interpret", steps=10)[1])
+    for name in ("models", "misfit", "length"):
+        np.testing.assert_allclose(outputs[1][name] / unit, outputs[0][name], rtol=1e-6)
 
 
 @pytest.mark.parametrize("rays", [6, 40])

@@ -109,3 +109,18 @@ def test_a_poor_guess_does_not_loosen_the_test(tessel, start):
 def test_a_constant_in_the_value_does_not_loosen_the_test(tessel, start, offset):
     bounds = (np.full(2, -np.inf), np.full(2, np.inf))
     assert np.allclose(minimise(tessel, bounds, np.array(start, float), tolerance=1e-8, offset=offset)[0], 1, atol=1e-4)
+
+
+@pytest.mark.parametrize("guess, condition", [(1e100, 100), (1e20, 1e4), (3, 1e12), (3, 1e15), (0, 1e20)])
+def test_neither_a_vast_guess_nor_a_steep_valley_passes_for_the_minimum(tessel, guess, condition):
+    program = tessel.write(f"""import solvers
+        region Line = [0..6]
+        var x, w: [Line] f64
+        [i in Line] {{ w = {condition}^(i / 5); x = {guess} * (1 + 0.3 * i) }}
+        fn bowl(v: [Line] f64, inout gradient: [Line] f64) -> f64 {{
+          gradient = 2 * w * (v - 1)
+          return sum(w * (v - 1)^2)
+        }}
+        let least = lbfgs(bowl, x)
+        print least.converged, max_abs(x - 1) < 1e-4""")
+    assert tessel("run", program, "--interpret").stdout == "true true\n"

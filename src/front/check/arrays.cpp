@@ -79,6 +79,25 @@ const Expr* tested_element(const Context& context, const Expr& value) {
   return is_of_block ? &element : nullptr;
 }
 
+/// A block's `let` that is made only of indices is computed at each use. To be shifted, it is
+/// stored.
+Entity check_shifted(Context& context, const Syntax& shifted) {
+  Entity entity = check_entity(context, shifted);
+  const Expr* value = std::get_if<Expr>(&entity);
+  if (shifted.kind != Kind::name || !value || value->op == Op::element) return entity;
+  const Symbol& symbol = look_up(context, name_of(shifted), NameKind::anything);
+  const auto owner = std::ranges::find_if(context.domains, [&](const Domain& domain) {
+    return !find_free_index(context, *value, domain.indices);
+  });
+  if (symbol.role != Symbol::Role::per_element || owner == context.domains.end()) return entity;
+  const Domain block{owner->region, owner->indices, symbol.mask};
+  Expr element = store_hidden(context, block, {shifted.text, symbol.span}, *value);
+  ArrayFacts& facts = context.arrays[ArrayId(element.id)];
+  facts.access = ArrayFacts::Access::constant;
+  if (!block.mask.empty()) facts.masked_block = to_tree(block);
+  return element;
+}
+
 BorderRule border_like(Context& context, const Syntax& model, const Type& element) {
   const ArrayView array = as_array(context, check_entity(context, model), model.span);
   BorderRule border = border_of(context, array.id, model.span);
@@ -221,7 +240,7 @@ void require_subscript_count(const Context& context, const ArrayView& array, std
 
 Expr check_shift(Context& context, const Syntax& written) {
   const Syntax& shifted = written.operands[0];
-  const Entity entity = check_entity(context, shifted);
+  const Entity entity = check_shifted(context, shifted);
   refuse_matrix_product(context, entity, written);
   const Expr* earlier = std::get_if<Expr>(&entity);
   if (const Expr* element = earlier ? tested_element(context, *earlier) : nullptr)

@@ -152,12 +152,12 @@ class Binder {
 
   bool is_array(std::size_t i) const { return signature_.parameters[i]->type.kind == Kind::array; }
 
-  /// A parameter sees those before it. An array also sees all values, and its type all the rest.
+  /// A parameter sees those before it. An array's type also sees the rest.
   bool needs(std::size_t i, std::size_t j) const {
     const syntax::Parameter& parameter = *signature_.parameters[i];
     const std::string& name = signature_.parameters[j]->name.text;
     if (i != j && (j < i || is_array(i)) && mentions(parameter.type, name)) return true;
-    return (j < i || (is_array(i) && !is_array(j))) && !arguments_[i] && parameter.default_value &&
+    return j < i && !arguments_[i] && parameter.default_value &&
            mentions(*parameter.default_value, name);
   }
 

@@ -88,6 +88,9 @@ Savepoint::Savepoint(const Context& context)
 
 void Savepoint::roll_back(Context& context) const {
   std::erase_if(context.size_uses, [&](const auto& use) { return use.array.value >= arrays; });
+  for (Domain& domain : context.domains)
+    std::erase_if(domain.unjudged,
+                  [&](const Domain& reduction) { return reduction.indices[0].value >= variables; });
   context.program.variables.items.resize(variables);
   context.variables.items.resize(variables);
   context.program.arrays.items.resize(arrays);

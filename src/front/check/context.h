@@ -127,10 +127,11 @@ struct Domain {
   std::vector<std::pair<VariableId, VariableId>> namesakes;
   /// The position of the domain that has those outer indices, with the reduction's in their places.
   std::vector<VariableId> outer_position;
-  /// What the present statement, or the reduction, has read by position.
+  /// What the reduction has read by position; or the statement, its masks and earlier `let`s.
   std::vector<BareRead> in_position;
   /// The dimensions of arrays that it has used each of `indices` for, with or without subscripts.
   std::vector<std::pair<VariableId, Dimension>> used_for;
+  std::vector<std::pair<VariableId, Dimension>> block_used_for;  // The same, of all statements.
   bool is_reduction = false;
   bool names_indices = false;
   bool has_adopted = false;  // No region was written, so all arrays read whole must agree.
@@ -143,9 +144,10 @@ struct Domain {
   std::vector<VariableId> scans_along;  // The outer indices that a scan's own stand for.
   std::optional<Span> takes_keys;       // A reduction by key inside it, whose keys are its indices.
   bool has_key = false;
-  std::vector<ArrayId> spelled_out;  // These are given `indices` as subscripts needlessly.
-  bool is_passed_by = false;         // A window or a scan inside it goes with an outer index.
-  std::vector<Domain> unjudged;  // The reductions inside that were complete while this was open.
+  std::vector<BareRead> spelled_out;  // These are given `indices` as subscripts needlessly.
+  bool is_passed_by = false;          // A window or a scan inside it goes with an outer index.
+  /// The reductions inside that were complete while this was open, or its index had no use yet.
+  std::vector<Domain> unjudged;
 };
 
 /// What a function gives back: nothing, a value, or an array.

@@ -226,6 +226,7 @@ const Syntax* check_domain(Context& context, const Syntax& bracket) {
           .help("as in `[Buckets] counts = sum[Grid per (z, bin)](1)`");
   }
   for (BareRead& read : domain.reads) read.is_input = false;
+  for (BareRead& read : domain.spelled_out) read.is_input = false;
   domain.has_key = key != nullptr;
   return key;
 }

@@ -80,6 +80,7 @@ struct Symbol {
   Entity entity;
   Span span;
   Role role = Role::plain;
+  std::vector<Expr> mask;  // Of a `per_element` name: that under which it was declared.
 };
 using Scope = std::map<std::string, Symbol, std::less<>>;
 
@@ -90,6 +91,8 @@ struct Module {
   /// each before those that it imports.
   std::vector<Module*> imports;
   std::set<const Module*> direct_imports;
+  /// What each name that is not local was first found to mean, by its text and its offset.
+  std::map<std::pair<std::string, std::uint32_t>, const Symbol*> first_meanings;
   bool is_library = false;
 };
 

@@ -120,7 +120,8 @@ void require_in_order(Context& context, const BareRead& read) {
 
 void note_use(Context& context, VariableId index, const Dimension& dimension) {
   for (Domain& domain : context.domains)
-    if (has(domain.indices, index)) domain.used_for.emplace_back(index, dimension);
+    if (has(domain.indices, index))
+      domain.block_used_for.push_back(domain.used_for.emplace_back(index, dimension));
 }
 
 /// An index also suits what it is used for. In `[1..n] y = ...` it runs over a part of y's region,
@@ -296,8 +297,11 @@ void refuse_second_reading(const Context& context, const Domain& reduction, Doma
       if (rival && reduction.has_key &&
           (own >= Fit::name || *rival < Fit::name || !context.variables[index].dimension.name))
         rival.reset();
-      // A plain range may be a part of anything, which is likely in `x[j] < x`.
-      const bool is_also_spelled = std::ranges::count(reduction.spelled_out, read.array) > 0;
+      // A plain range may be a part of anything. That is likely in `x[j] < x`, but not in
+      // `sum[j in X where x[j] > 0](x)`.
+      const bool is_also_spelled = std::ranges::any_of(reduction.spelled_out, [&](auto& spelled) {
+        return spelled.array == read.array && spelled.is_input == read.is_input;
+      });
       twofold += rival && (*rival > Fit::none || own <= Fit::none ||
                            (*rival == Fit::none && is_also_spelled));
       if (rival && *rival > own)
@@ -326,16 +330,23 @@ void refuse_second_reading(const Context& context, const Domain& reduction, Doma
 
 /// Keys have no names. So in `[Stations] y = max[f in Bands](w[f] * mean[Rays per station](e))`,
 /// where the reduction's index has other work, they could be bands or stations.
-void refuse_second_keys(Context& context, const Domain& reduction) {
+void refuse_second_keys(const Context& context, const Domain& reduction) {
   const auto takes_index = [&](const BareRead& read) {
     return std::ranges::find_first_of(read.indices, reduction.indices) != read.indices.end();
   };
   const bool has_work =
       !reduction.written.empty() || std::ranges::any_of(reduction.reads, takes_index);
   if (!reduction.takes_keys || !has_work) return;
-  const ValueNumbers own = value_numbers(context, reduction.region->box);
+  Indices replaced = reduction.scans_along;
+  for (const auto& [inner, outer] : reduction.namesakes) replaced.push_back(outer);
+  const auto is_no_rival = [&](VariableId outer, const Dimension& own) {
+    const Dimension& other = context.variables[outer].dimension;
+    return has(replaced, outer) || (other.name == own.name && other.bounds == own.bounds);
+  };
+  const Dimensions own = run_over_by(context, reduction.indices);
   for (const Domain* outer : visible_domains(context))
-    if (outer->indices.size() == own.size() && value_numbers(context, outer->region->box) != own)
+    if (outer->indices.size() == own.size() &&
+        !std::ranges::equal(outer->indices, own, is_no_rival))
       refuse_twofold(context, *reduction.takes_keys,
                      "store its results in an array first, and read that with a subscript");
 }
@@ -472,7 +483,7 @@ void note_subscripts(Context& context, const ArrayView& array, std::span<const E
   // reduction.
   if (context.domains.empty() || element_type(context, array).is_composite()) return;
   if (Domain& domain = context.domains.back(); are_indices_of(domain, subscripts))
-    domain.spelled_out.push_back(array.id);
+    domain.spelled_out.push_back({.array = array.id});
 }
 
 void note_name(Context& context, const Symbol& symbol, Span use) {
@@ -496,7 +507,11 @@ void require_one_reading(Context& context, const Domain& reduction) {
   refuse_second_keys(context, reduction);
   if (reduction.has_adopted) return;
   refuse_second_reading(context, reduction, visible_domains(context));
-  if (context.domains.empty() || context.domains.back().region) return;
+  if (context.domains.empty()) return;
+  if (Domain& around = context.domains.back(); around.region) {
+    if (!around.is_reduction && around.used_for.empty()) around.unjudged.push_back(reduction);
+    return;
+  }
   // In `let r = count[j in N](x[j] < x)`, the plain `x` could be what makes `r` an array.
   for (const BareRead& read : reduction.reads)
     if (!reduction.spelled_out.empty() && read.indices == reduction.indices && !reduction.has_key)
@@ -504,6 +519,14 @@ void require_one_reading(Context& context, const Domain& reduction) {
                      "give it the reduction's index as a subscript; or for an array of results, "
                      "write `[i in R] r = count[j in R](x[j] < x[i])`");
   context.domains.back().unjudged.push_back(reduction);
+}
+
+void require_one_reading_in_block(Context& context, Span span) {
+  Domain& block = context.domains.back();
+  block.used_for = std::exchange(block.block_used_for, {});
+  for (const Domain& reduction : std::exchange(block.unjudged, {}))
+    attempt(context, span,
+            [&] { refuse_second_reading(context, reduction, visible_domains(context)); });
 }
 
 void require_names_in_order(Context& context, const Region& array, const Region& wanted,

@@ -32,6 +32,9 @@ void note_name(Context& context, const Symbol& symbol, Span use);
 /// Throws if what a complete `reduction` reads without subscripts could be meant in two ways, or
 /// stands still while the reduction runs. The reduction must have left `context.domains`.
 void require_one_reading(Context& context, const Domain& reduction);
+/// At a block's end: a statement such as `let r = ...` has used the index for nothing, so its
+/// reductions are judged again by what the whole block has used it for.
+void require_one_reading_in_block(Context& context, Span span);
 
 /// Throws if a name is in one place in `array`'s dimensions and in another in `wanted`'s. On a
 /// square grid nothing else would notice the transpose.

@@ -50,14 +50,32 @@ SourceFile imported_source(const Context& context, const syntax::Name& name) {
       .note("a path starts from the folder of the file that imports it");
 }
 
-/// What the user's files among the module's imports declare at their top level.
+void add_fields(const syntax::TypeExpr& type, syntax::Words& names) {
+  for (const syntax::Name& field : type.field_names) names.insert(field.text);
+  for (const syntax::TypeExpr& part : type.parts) add_fields(part, names);
+}
+
+void add_names(const Syntax& written, Syntax::Kind kind, syntax::Words& names) {
+  if (written.kind == kind) names.insert(written.text);
+  for (const Syntax& part : written.operands) add_names(part, kind, names);
+}
+
+/// What the user's files among the module's imports declare at their top level, and its fields.
 syntax::Words imported_values(const Module& module) {
   syntax::Words names;
-  for (const Module* other : module.imports)
-    for (const syntax::Stmt& statement : other->syntax)
-      if (const auto* declare = std::get_if<syntax::Declare>(&statement.node);
-          declare && !other->is_library)
-        for (const Syntax* pattern : declare->patterns()) names.insert(pattern->text);
+  for (const Module* other : module.imports) {
+    if (other->is_library) continue;
+    for (const syntax::Stmt& statement : other->syntax) {
+      if (const auto* record = std::get_if<syntax::Record>(&statement.node))
+        add_fields(record->fields, names);
+      const auto* declare = std::get_if<syntax::Declare>(&statement.node);
+      if (!declare) continue;
+      for (const Syntax* pattern : declare->patterns())
+        add_names(*pattern, Syntax::Kind::name, names);
+      if (declare->type) add_fields(*declare->type, names);
+      if (declare->value) add_names(*declare->value, Syntax::Kind::named, names);
+    }
+  }
   return names;
 }
 

@@ -69,6 +69,17 @@ void require_one_import(const Context& context, const syntax::Name& name, NameKi
   }
 }
 
+/// A function is checked again for each way of calling it. Its names keep their first meanings,
+/// though its file may since have hidden an imported one.
+const Symbol* first_meaning(const Names& names, const syntax::Name& name, NameKind wanted,
+                            const Symbol* found) {
+  for (const Scope& scope : names.scopes)
+    if (find_in(scope, name.text, wanted)) return found;
+  const Symbol* first =
+      names.module->first_meanings.try_emplace({name.text, name.span.begin}, found).first->second;
+  return suits(first->entity, wanted) ? first : found;
+}
+
 const Syntax* declaration_at_top(const Module& module, std::string_view name) {
   for (const syntax::Stmt& statement : module.syntax)
     if (const auto* declare = std::get_if<syntax::Declare>(&statement.node))
@@ -144,6 +155,7 @@ void declare(Context& context, const syntax::Name& name, Entity entity, Symbol::
     throw Mistake("duplicate-name", name.span, "`{}` is declared twice", name.text)
         .see(place->second.span, "the other declaration")
         .help("rename one of them; to change a `var`, just assign to it");
+  if (role == Symbol::Role::per_element) place->second.mask = context.domains.back().mask;
 }
 
 void declare_broken(Context& context, const Syntax& pattern) {
@@ -165,6 +177,7 @@ bool is_builtin(const Context& context, std::string_view name, NameKind wanted) 
 
 const Symbol& look_up(const Context& context, const syntax::Name& name, NameKind wanted) {
   if (const Symbol* symbol = find_symbol(context, name.text, wanted)) {
+    symbol = first_meaning(context.names, name, wanted, symbol);
     if (std::holds_alternative<Broken>(symbol->entity)) throw Mistake();
     require_one_import(context, name, wanted, *symbol);
     return *symbol;

@@ -6,6 +6,7 @@
 #include "front/check/domains.h"
 #include "front/check/effects.h"
 #include "front/check/facts.h"
+#include "front/check/implicit_index.h"
 #include "front/check/regions.h"
 #include "front/check/statements.h"
 #include "front/tree/walk.h"
@@ -73,8 +74,12 @@ void check_prefixed(Context& context, const syntax::Prefixed& prefixed) {
     for (Expr& mask : std::exchange(domain->mask, {}))
       domain->mask = {store_hidden(context, *domain, {"", span}, std::move(mask))};
   };
-  check_hopefully(
-      context, [&] { append(context, check_block(context, prefixed.body)); }, is_unsafe, fix);
+  const auto check = [&] {
+    Temporarily reads(domain->in_position, domain->in_position);
+    append(context, check_block(context, prefixed.body));
+  };
+  check_hopefully(context, check, is_unsafe, fix);
+  require_one_reading_in_block(context, span);
 }
 
 void check_masked_if(Context& context, const syntax::If& branch, Expr condition) {

@@ -157,7 +157,11 @@ void dispatch(Context& context, const syntax::Stmt& statement) {
 void obey_prefix(Context& context, const syntax::Stmt& statement) {
   const Span span = statement.span;
   const Obeys obeys = how_it_obeys(context, statement);
-  context.domains.back().in_position.clear();
+  // What a declaration reads, like what a mask does, meets the arrays of the statements after it.
+  std::vector<BareRead>& in_position = context.domains.back().in_position;
+  std::optional<Temporarily<std::vector<BareRead>>> own_reads;
+  if (!std::holds_alternative<syntax::Declare>(statement.node))
+    own_reads.emplace(in_position, in_position);
   context.domains.back().used_for.clear();
   const int allowed_masks = obeys == Obeys::if_anywhere ? context.routine.prefix_masks : 0;
   if (obeys != Obeys::at_each_index && context.routine.masks > allowed_masks)

@@ -44,7 +44,8 @@ bool reads_as_divisor(std::span<const Token> tokens, const Words& names) {
         (touches && (next.text == "(" || next.text == "[")) || (i > 0 && next.text == "=");
     const bool is_operand = ends_operand(token) || (i > 0 && token.kind == Kind::string);
     const bool may_begin = token.text == "(" || (token.text == "-" && touches);
-    if (token.text == "{" || token.text == "#") return after_operand;
+    if (token.text == "{" || token.text == "#" || (token.text == ";" && next.kind == Kind::end))
+      return after_operand;
     if (is_operator ? i == 0 && !may_begin : after_operand || !is_operand) return false;
     if (token.kind == Kind::name && !is_used && !names.contains(token.text)) return false;
     after_operand = is_operand;
@@ -209,10 +210,12 @@ class Lexer {
 
 std::vector<Token> tokenize(std::string_view text, Span within, Comments comments,
                             const Words& imported) {
-  Words names = imported;
+  Words outside = imported;
+  outside.insert("pi");
+  Words names = outside;
   for (const Token& token : Lexer(text, within, comments).run())
     if (token.kind == Kind::name) names.insert(token.text);
-  return Lexer(text, within, comments, imported, std::move(names)).run();
+  return Lexer(text, within, comments, std::move(outside), std::move(names)).run();
 }
 
 std::size_t end_of_hole(std::string_view text, std::size_t open) {
