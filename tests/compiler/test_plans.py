@@ -320,3 +320,16 @@ def test_kernels_use_no_builtin_that_gcc_10_lacks_unless_they_ask():
     for path in [*(ROOT / "src/base/kernel").glob("*.h"), *(ROOT / "src/compiler/emit").glob("*.cpp")]:
         text = re.sub(r"#if[^\n]*__has_builtin.*?#endif", "", path.read_text(), flags=re.DOTALL)
         assert not re.search("__builtin_(bit_cast|shufflevector|assoc_barrier)", text), path
+
+
+def test_a_round_names_a_traversed_reduction_once(tessel):
+    told = tessel("explain", tessel.write("""
+        region R = [0..1000]
+        var A: sparse [R, R] f64
+        var y: [R] f64
+        iterate k in 0..3 {
+          [i in R] A[i, (i + k) % 1000] = 1
+          [j in R] y += max[i in R](A[i, j]) + norm[i in R](A[i, j])
+        }
+        output y""")).stdout
+    assert "ROUND that takes max, norm to" in told

@@ -159,7 +159,7 @@ class ReduceQuery : public ReducePattern {
         return std::nullopt;
       const tree::Reduce& reduce = listed.reduce[0];
       return EntryWork{reduce.inputs, reduce.domain.mask, reduce.reduction, reduce.parameters,
-                       result_};
+                       result_,       expr_.span};
     };
     if (may_stray_) {
       query.otherwise = [this] {

@@ -219,7 +219,10 @@ void TraversalLowering::emit(const std::string& remark) {
            .repeats = builder_.loop_depth > 0};
   for (const Expr& input : work_.inputs) step_.inputs.push_back(lower(input));
   for (const Expr& mask : work_.mask) step_.mask = lower(mask);
-  if (work_.reduction) step_.reduction = use(*work_.reduction, work_.parameters);
+  if (work_.reduction) {
+    step_.reduction = use(*work_.reduction, work_.parameters);
+    builder_.program.reductions[*step_.reduction].span = work_.span;
+  }
   if (work_.target.op == Op::element) {
     builder_.use_sweep_indices(space_, step_.target.emplace(work_.target));
     if (step_.reduction)

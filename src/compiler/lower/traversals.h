@@ -14,6 +14,7 @@ struct EntryWork {
   std::optional<tree::ReductionId> reduction;
   std::vector<Expr> parameters;
   Expr target;  // An element at the kept indices, or the variable for a whole reduction.
+  Span span;    // Of the reduction, as its other versions have it.
 };
 
 /// A traversal is possible if nothing in it can fail, all subscripts follow one index each, and
