@@ -18,6 +18,15 @@ const std::int64_t kListedShare = 8, kAlwaysListed = threshold<std::int64_t>(1 <
 const std::int64_t kLeastSize = threshold<std::int64_t>(1 << 16, 2);
 /// No tile lists more for an array that could be dense instead. That is gigabytes.
 constexpr std::int64_t kMostListed = 1 << 28;
+/// A search may take about a second once, but only milliseconds on each trip of a loop.
+constexpr std::int64_t kMostBoxes = 1 << 18, kBoxesPerRun = 1 << 9;
+
+/// Checks of subscripts do not count, since they skip nothing.
+bool names_index(const plan::Support& formula) {
+  using Kind = plan::Support::Kind;
+  return formula.kind == Kind::index ||
+         (formula.kind != Kind::within && std::ranges::any_of(formula.parts, names_index));
+}
 
 /// How many stores one statement may list for an array, which then stays sparse.
 std::int64_t most_stores(const Worker& worker, const Instance& array) {
@@ -41,6 +50,8 @@ void Appender::begin(const Binding& binding) {
   swept_ = binding.region().box();
   updates_ = no_updates(worker_, swept_, action_.adds);
   is_replica_ = binding.layout().is_replicated() && worker_.team.rank() != 0;
+  allowances_.resize(binding.boxes().size(), kMostBoxes);
+  for (std::int64_t& boxes : allowances_) boxes = std::min(boxes + kBoxesPerRun, kMostBoxes);
   most_listed_.clear();
   for (std::size_t t = 0; const dense::Box& box : binding.boxes()) {
     const std::int64_t few =
@@ -91,10 +102,17 @@ void Appender::add_nonzeros(int tile, const dense::Box& block, const char* value
   });
 }
 
+bool Appender::has_too_many_indices() const {
+  return action_.if_few && action_.positions &&
+         swept_.size() / worker_.team.tiles() > plan::kMostVisits;
+}
+
 bool Appender::is_hopeless() const {
-  return !action_.support &&
-         (action_.is_search || (action_.if_few && action_.positions &&
-                                swept_.size() / worker_.team.tiles() > plan::kMostVisits));
+  return !action_.support && (action_.is_search || has_too_many_indices());
+}
+
+bool Appender::hopes_in_arrays() const {
+  return action_.support && has_too_many_indices() && !names_index(*action_.support);
 }
 
 bool Appender::are_few() const {

@@ -22,21 +22,28 @@ class Appender {
   bool is_search() const { return action_.is_search; }
   /// Whether it has too many indices to look for few stores among. Its sweep need not run.
   bool is_hopeless() const;
-  /// Whether the tile has found too many stores, so that none will be made.
+  /// Whether it would be so, but for what the values of arrays may let it skip.
+  bool hopes_in_arrays() const;
+  /// Whether the tile has found too many stores or indices, so that no store will be made.
   bool has_given_up(int tile) const {
-    return updates_.tiles[tile].positions.size() > most_listed_[tile];
+    return std::ssize(updates_.tiles[tile].positions) > most_listed_[tile];
   }
+  void give_up(int tile) { most_listed_[tile] = -1; }
+  /// How many boxes the tile's search may still look at. Each run adds a few.
+  std::int64_t& allowance(int tile) { return allowances_[tile]; }
 
  private:
   void add_nonzeros(int tile, const dense::Box& block, const char* values);
+  bool has_too_many_indices() const;
   bool are_few() const;
 
   Worker& worker_;
   const plan::Append& action_;
   dense::Box swept_;
   sparse::Updates updates_;
-  std::vector<std::size_t> most_listed_;  // By tile. Beyond that many, it gives up.
-  bool is_replica_ = false;               // Another worker has the same blocks.
+  std::vector<std::int64_t> most_listed_;  // By tile. Beyond that many, it gives up.
+  std::vector<std::int64_t> allowances_;
+  bool is_replica_ = false;  // Another worker has the same blocks.
 };
 
 /// Whether the array is stored sparsely, and should stay so if it takes so many more stores. That

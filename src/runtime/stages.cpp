@@ -228,13 +228,16 @@ void Stages::run_supported(const Binding& binding) {
     for (std::uint32_t k = 0; k < sweep_.operands.size(); ++k)
       all.operands.push_back({binding.expands(k) ? nullptr : &share.views[k],
                               worker_.plan.arrays[sweep_.operands[k].access.array].element.kind});
+    const int tile = share.tile - worker_.team.own_tiles().begin;
     const auto run_block = [&](const Box& box) {
       run_on(box, worker_.workspaces[thread], binding, stages_[0], share);
       return (all.box.size() <= kMostInVain && !appender_->is_search()) ||
-             !appender_->has_given_up(share.tile - worker_.team.own_tiles().begin);
+             !appender_->has_given_up(tile);
     };
     if (appender_->is_search())
-      for_each_if_few(all, run_block);
+      for_each_if_few(all, appender_->allowance(tile), run_block);
+    else if (appender_->hopes_in_arrays() && skips_little(all))
+      appender_->give_up(tile);
     else
       for_each_supported(all, run_block);
   };

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 #include <map>
+#include <random>
 
 #include "base/kernel/ranges.h"
 
@@ -170,7 +171,9 @@ class Extremes {
       return operand.type == Type::Kind::f32 ? scan_as<float>(*operand.view, distance, box)
                                              : scan_as<double>(*operand.view, distance, box);
     else
-      return operand.type == Type::Kind::boolean ? scan_as<bool>(*operand.view, distance, box)
+      // A bool that a mask has left unwritten may be any byte.
+      return operand.type == Type::Kind::boolean
+                 ? scan_as<std::uint8_t>(*operand.view, distance, box)
              : operand.type == Type::Kind::i32
                  ? scan_as<std::int32_t>(*operand.view, distance, box)
                  : scan_as<std::int64_t>(*operand.view, distance, box);
@@ -201,10 +204,20 @@ class Extremes {
 
 class Search {
  public:
-  Search(const SupportedShare& share, const std::function<bool(const Box&)>& visit,
-         std::int64_t most_boxes)
-      : share_(share), visit_(visit), boxes_left_(most_boxes) {
+  explicit Search(const SupportedShare& share, std::function<bool(const Box&)> visit = {},
+                  std::int64_t most_boxes = INT64_MAX)
+      : share_(share), visit_(std::move(visit)), boxes_left_(most_boxes) {
     note_elements(share.support);
+  }
+
+  std::int64_t boxes_left() const { return std::max<std::int64_t>(boxes_left_, 0); }
+
+  /// Whether `run` would come to the block that one way down leads to. Each bit picks a half.
+  bool reaches(const Box& box, std::uint64_t way) {
+    if (rules_out(evaluate(share_.support, box))) return false;
+    if (box.size() <= share_.most_in_block) return true;
+    const auto [first, second] = halves_of(box, choose_cut(box, false));
+    return reaches(way % 2 ? first : second, way / 2);
   }
 
   bool run(const Box& box, bool holds) {
@@ -303,7 +316,7 @@ class Search {
   }
 
   const SupportedShare& share_;
-  const std::function<bool(const Box&)>& visit_;
+  const std::function<bool(const Box&)> visit_;
   std::int64_t boxes_left_;
   std::array<bool, dense::kMaxRank> is_followed_{};  // By the support's elements.
   Extremes<Interval> integers_;
@@ -313,21 +326,31 @@ class Search {
 }  // namespace
 
 void for_each_supported(const SupportedShare& share, const std::function<bool(const Box&)>& visit) {
-  Search(share, visit, INT64_MAX).run(share.box, false);
+  Search(share, visit).run(share.box, false);
 }
 
-void for_each_if_few(const SupportedShare& share, const std::function<bool(const Box&)>& visit) {
-  constexpr std::int64_t kMostBoxes = 1 << 18;
+void for_each_if_few(const SupportedShare& share, std::int64_t& allowance,
+                     const std::function<bool(const Box&)>& visit) {
   constexpr std::size_t kFirstFew = 256;
   std::vector<Box> blocks;
-  const std::function<bool(const Box&)> note = [&](const Box& block) {
+  const auto note = [&](const Box& block) {
     blocks.push_back(block);
     return true;
   };
-  if (!Search(share, note, kMostBoxes).run(share.box, false))
-    blocks.resize(std::min(blocks.size(), kFirstFew));
+  Search search(share, note, allowance);
+  if (!search.run(share.box, false)) blocks.resize(std::min(blocks.size(), kFirstFew));
+  allowance = search.boxes_left();
   for (const Box& block : blocks)
     if (!visit(block)) return;
+}
+
+bool skips_little(const SupportedShare& share) {
+  constexpr int kSampleSize = 64;
+  Search search(share);
+  std::mt19937_64 ways;
+  int reached = 0;
+  for (int k = 0; k < kSampleSize; ++k) reached += search.reaches(share.box, ways());
+  return reached > kSampleSize / 8;
 }
 
 }  // namespace tessel::runtime

@@ -335,6 +335,12 @@ def test_a_key_outside_at_one_zero_of_a_vast_array_is_an_error(tessel, key):
     assert "outside" in tessel("run", program, "-n", 2, status=1).stderr
 
 
+def test_a_search_that_settles_nothing_is_short_on_later_trips(tessel):
+    key = "if (i * 1000003 + j + t) * 6364136223846793005 == 12345 then 9 else 0"
+    program = VAST + f"for t in 0..1000 {{ [0..9] h = sum[i in 0..10^5, j in 0..10^5 per {key}](A) }}\nprint sum(h)"
+    assert tessel("run", tessel.write(program), "-n", 1, prefix=["prlimit", "--cpu=60"]).stdout == "100000\n"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stray_key_at_a_zero_of_a_vast_array.md")
 def test_so_is_one_that_only_a_visit_can_find(tessel):
     key = "if (i * 1000003 + j) * 6364136223846793005 == 3809116567361234524 then 9 else 0"  # At (777, 654321) alone.

@@ -122,6 +122,28 @@ def test_a_band_between_arrays_is_visited_only_within_its_bounds(tessel, stores,
     assert printed(tessel, text, "-n", 2) == [str(total), "true"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/gathered_bound_visits_every_index.md")
+def test_so_is_one_whose_bounds_are_gathered(tessel):
+    text = declared("") + BOUNDS + "[i in R, j in R where j == low[p[i]]] A = 1\nprint sum(A)"
+    tessel("run", tessel.write(text), "-n", 1, prefix=["prlimit", "--cpu=10"])
+
+
+def test_an_array_read_along_diagonals_is_not_scanned_for_bounds(tessel):
+    text = declared("sparse").replace("[R, R]", "[R, R, 0..3]") + """
+        var x: [0..2 * n] f64 = 1
+        [i in R, j in R, k in 0..3 where i == j and x[i + j] > 0] A = 1
+        print sum(A)"""
+    assert printed(tessel, text, "-n", 1) == [str(3 * N)]
+
+
+@pytest.mark.parametrize("mask", ["sin(f64(i) * j) > 2", "p[i] * p[j] % 1009 * (p[i] + p[j]) % 1013 * 2 == 77"], ids=["a sine", "arrays"])
+@pytest.mark.parametrize("processes", [1, 3])
+def test_a_vast_update_that_can_skip_nothing_is_refused_at_once(tessel, mask, processes):
+    text = declared("sparse") + BOUNDS + f"A[1, 1] = 1\n[i in R, j in R where {mask}] A += 1\nprint sum(A)"
+    refusal = tessel("run", tessel.write(text), "-n", processes, prefix=["prlimit", "--cpu=100"], status=1)
+    assert "error[memory]" in refusal.stderr
+
+
 def test_bounds_from_arrays_hide_no_error_and_no_nan(tessel):
     text = f"param n = 300\nparam beyond = 0\nregion R = [0..n]\nvar A, B, C: [R, R] f64{BOUNDS}" + """
         x[7] = nan; x[100] = inf; x[200] = 1e-320; x[250] = -0.0; low[9] = -2^62; low[10] = 2^62

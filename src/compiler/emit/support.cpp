@@ -143,7 +143,7 @@ class Translator {
   }
 
   /// An element, perhaps checked and then widened. To know the bounds of one that follows all the
-  /// indices would take as long as the sweep.
+  /// indices would take as long as the sweep, and of `x[i + j]` far longer than to read `x`.
   std::optional<Support> of_read(const Expr& expr) const {
     if (expr.builtin == Builtin::checked_in_kernel) {
       const auto read = of_read(expr.operands[1]);
@@ -160,7 +160,14 @@ class Translator {
       return std::nullopt;
     const Operands::Reference found = operands_.find(expr);
     const auto moves = [&](int d) { return operands_.moves_along(found.operand, d); };
-    if (std::ranges::all_of(std::views::iota(0, rank_), moves)) return std::nullopt;
+    const auto mixes_indices = [](const plan::Subscript& subscript) {
+      return std::ssize(subscript.factors) -
+                 std::ranges::count(subscript.factors, plan::Integer{}) >
+             1;
+    };
+    if (std::ranges::all_of(std::views::iota(0, rank_), moves) ||
+        std::ranges::any_of(operands_.list()[found.operand].access.subscripts, mixes_indices))
+      return std::nullopt;
     return Support{Kind::element, {number(found.distance)}, found.operand};
   }
 
