@@ -214,6 +214,33 @@ def test_it_skips_them_under_a_mask_of_rows_too(tessel, means_the_same, statemen
     assert tessel("run", program, "-n", 2, prefix=["prlimit", "--cpu=100"]).stdout == f"{total}\n"
 
 
+@pytest.mark.parametrize("statement, total", [
+    ("[i in R, j in R where A > 0] B = checked[k in R](A[i, k])", 500000),
+    ("[i in R, j in R] B = if i % 2 == 1 then A * checked[k in R](A[i, k]) else 0", 500000),
+    ("[i in R, j in R] B = if j % 2 == 1 and checked[k in R](A[k, j]) > 0 then A else 0", 500000),
+    ("[i in R, j in R] B = A * checked[k in R](abs(A[i, k]))", 250000)],
+    ids=["a mask of entries", "a branch", "a condition", "a factor"])
+def test_so_it_does_where_a_rows_entries_share_it(tessel, means_the_same, statement, total):
+    text = BY_ROWS + f"var B: sparse [R, R] int\n{statement}\nprint sum(B)"
+    means_the_same(text.replace("SIZE", "40"))
+    program = tessel.write(text.replace("SIZE", "10^6"))
+    assert tessel("run", program, "-n", 2, prefix=["prlimit", "--cpu=100"]).stdout == f"{total}\n"
+
+
+def test_its_mask_reads_nothing_where_there_is_no_index(means_the_same):
+    statement = "[i in R, k in 0..by - 2 where y[i + 1] > 0] Y = checked[j in R](A[i, j])"
+    means_the_same(BY_ROWS.replace("SIZE", "40") + statement + "\nprint sum(Y)")
+
+
+@pytest.mark.parametrize("statement", [
+    pytest.param("[i in R, k in 0..zero where x[i + 1] > 0] Y = max[j in R](D[i, j])",
+                 marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/statement_without_indices_may_report_an_error.md")),
+    "[i in R, k in 0..zero] S = F * sum[j in R](F[i, j] * (4 div x[i]))"], ids=["a mask", "a factor"])
+def test_nor_does_any_statement_without_indices_fail(means_the_same, statement):
+    arrays = "var D: [R, R] int = 1\nvar Y: [R, 0..3] int\nvar S, F: sparse [R, R] f64\nF[0, 1] = 2\n"
+    means_the_same(PRELUDE + arrays + statement + "\nprint sum(Y), sum(S)")
+
+
 @pytest.mark.parametrize("row, error", [(2, "negative"), (4, "only zeros")])
 def test_it_still_fails_on_a_row_that_is_wanted(means_the_same, row, error):
     statement = f"[i in R where i % 2 == 1 or i == {row}] y = last_place[j in R](A[i, j])"

@@ -115,7 +115,7 @@ class ReduceQuery : public ReducePattern {
     const auto stored = [&](const Space& space, const Expr& flag) {
       return builder_.at_index(builder_.materialise("a mask", space, flag), space);
     };
-    is_wanted_ = stored(all, both(has_indices(builder_, outer_.space.region), outer_.guard));
+    is_wanted_ = stored(all, outer_.guard);
     if (all.indices.size() > kept_) {
       std::vector<Expr> others = is_wanted_.operands;
       std::erase_if(others, [&](const Expr& index) { return uses(index, results_.indices); });

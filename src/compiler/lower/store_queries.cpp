@@ -4,6 +4,7 @@
 
 #include "compiler/lower/patterns.h"
 #include "compiler/lower/queries.h"
+#include "compiler/lower/shared_rows.h"
 #include "compiler/lower/sparse_zeros.h"
 #include "compiler/lower/storage.h"
 #include "compiler/lower/strays.h"
@@ -315,7 +316,19 @@ void lower_parallel(Builder& builder, tree::Domain domain, Expr target, Expr val
   const Space space = lower_space(builder, domain);
   domain.region = builder.read(space.region.variable);
   write_out_sparse_windows(builder, value, {space});
-  StoreQuery(builder, space, std::move(domain), std::move(target), std::move(value)).emit();
+  const auto emit = [&] { StoreQuery(builder, space, domain, target, value).emit(); };
+  SharedRows rows(builder, space);
+  const Expr rows_go_first = builder.may_be_sparse.contains(array_of(target))
+                                 ? rows.are_worth_storing(domain.mask, value)
+                                 : boolean(false);
+  if (constant_of(rows_go_first) == 0) return emit();
+  Block as_written = builder.collect(emit);
+  Block rows_first = builder.collect([&] {
+    rows.compute(domain.mask, value);
+    emit();
+  });
+  builder.emit(If{builder.hold(rows_go_first), std::move(rows_first), std::move(as_written),
+                  If::Asks::if_listable});
 }
 
 }  // namespace tessel::lower
