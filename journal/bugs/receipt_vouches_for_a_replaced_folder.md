@@ -7,6 +7,6 @@ So it did if the output directory itself was replaced just after the next comman
 
 **Fix.** Only the nearest directory that still exists is asked, and its receipt is read when the job ends.
 
-**Cost.** A file that the user moves out of a folder whose name the program computes, leaving the folder, is reported after the submitter has died. Moving the whole folder is not.
+**Cost.** A file that the user moves out of a folder whose name the program computes, leaving the folder, [is reported](output_moved_from_a_computed_folder.md) after the submitter has died. Moving the whole folder is not.
 
 **Test.** `test_a_receipt_does_not_vouch_for_a_folder_that_was_replaced` in `tests/files/test_deliveries.py`.

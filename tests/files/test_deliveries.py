@@ -227,6 +227,21 @@ def test_also_if_the_keeper_is_then_killed(machines, path):
     assert not os.listdir(machines.data)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/output_moved_from_a_computed_folder.md")
+def test_and_also_out_of_a_folder_whose_name_is_computed(machines):
+    machines.write('var u: [0..100] f64\niterate k in 0..300 { u += 1 + held(k); if k == 10 { write u to "{k}/u.npy" } }')
+    machines.pace.hold(200)
+    machines.submit()
+    machines.join("ab")
+    machines.pace.wait_for(200)
+    wait_for_a_save_beyond(machines, 100)
+    (machines.data / "10/u.npy").rename(machines.directory / "kept.npy")
+    machines.kill_submitter()
+    machines.submit()
+    machines.pace.release(200)
+    machines.finish()
+
+
 @pytest.mark.parametrize("path, disk", [("early/u.npy", "empty"), ("early/u.npy", "from a backup"), ("{k}/u.npy", "empty"), ("u.npy", "late")])
 def test_a_receipt_does_not_vouch_for_a_folder_that_was_replaced(machines, path, disk):
     """An empty folder is also what a disk leaves that is not mounted. A late one comes after the next command."""

@@ -1,0 +1,10 @@
+# Open: an output that is moved out of a folder with a computed name is taken for lost
+
+**Showed.** The program wrote `"{k}/u.npy"`, the user moved that file and left its folder, and the keeper was killed. The job finished, and the command ended with 75 and named the output.
+
+**Cause.** Only the folders that the program's text names have [receipts](moved_output_is_taken_for_lost.md). Without one, an emptied folder looks like one that a fault has replaced.
+
+**Tried.** The receipt above the folder spoke for it, but then [a lost output passed with status 0](receipt_vouches_for_a_replaced_folder.md), which is worse. A receipt in every such folder
+would cost the keeper an open file, and a write at each save, for each of perhaps thousands.
+
+**Test.** `test_and_also_out_of_a_folder_whose_name_is_computed` in `tests/files/test_deliveries.py` is expected to fail.
