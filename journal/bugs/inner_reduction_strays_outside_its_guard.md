@@ -6,7 +6,7 @@ So did `if j < 5 then A * sum[k in K](W[k, j]) else 0`.
 **Cause.** A reduction whose subscripts are plain indices was taken to be safe anywhere, though an index may run over more than its array has.
 A traversal computed it beforehand for all indices, and so did the test that a factor is finite.
 
-**Fix.** A traversal refuses it (`can_go_first`). The test of hazards first asks whether it would stray (`would_stray`), as it does of any other read.
+**Fix.** A traversal refuses it (`can_go_first`). The test of hazards first asks whether it would stray (`lower_reductions_stay_inside`), as it does of any other read.
 
 **Cost.** Only where an index's range is not evidently its array's: a list in place of a traversal, and one more test.
 

@@ -4,8 +4,8 @@
 
 **Cause.** The compiler leaves out terms of zero only for arrays that it expects to be sparse, which a vector that is read is not. The runtime kept it sparse all the same.
 
-**Fix.** Such a scatter says that it `needs_dense`.
+**Fix.** Such a scatter says that it `has_zero_terms`, and the runtime adds those as -0.
 
-**Cost.** It makes that vector dense, if the program could show its zeros' signs. A plan has one more field.
+**Cost.** A plan has one more field. To make the vector dense instead refused vast ones.
 
 **Test.** `tests/sparse/test_meaning.py`: `test_adding_zero_leaves_a_negative_zero_in_a_vector_from_a_file_of_entries`.

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/thresholds.h"
+#include "base/types/values.h"
 #include "comm/collectives/setup.h"
 #include "compiler/plan/sparseness.h"
 #include "runtime/query_steps.h"
@@ -42,6 +43,20 @@ sparse::Updates no_updates(Worker& worker, const dense::Box& swept, bool adds) {
 
 std::span<const std::int64_t> row_of(const char* positions, const dense::Box& box) {
   return {reinterpret_cast<const std::int64_t*>(positions), std::size_t(box.extent(box.rank - 1))};
+}
+
+/// Adding -0 changes nothing, not even a -0. Each part of a complex number counts by itself.
+void make_zeros_negative(sparse::Updates& updates, const Type& element) {
+  if (!element.is_float() && !element.is_complex()) return;
+  const auto in_parts = [&](auto negative_zero) {
+    using Part = decltype(negative_zero);
+    for (sparse::UpdateList& list : updates.tiles)
+      for (std::size_t at = 0; at < list.values.size(); at += sizeof(Part))
+        if (from_bytes<Part>(&list.values[at]) == 0)
+          std::memcpy(&list.values[at], &negative_zero, sizeof(Part));
+  };
+  const bool is_single = element.kind == Type::Kind::f32 || element.kind == Type::Kind::c64;
+  is_single ? in_parts(-0.0f) : in_parts(-0.0);
 }
 
 }  // namespace
@@ -156,7 +171,7 @@ void run_step(Worker& worker, const plan::TestRoom& test) {
 
 bool scatter_sparse(Worker& worker, const plan::Scatter& scatter) {
   Instance& target = worker.instances[scatter.target];
-  if (!target.is_sparse() || scatter.needs_dense ||
+  if (!target.is_sparse() ||
       (worker.plan.arrays[target.declared_as].is_sparse_by_size &&
        !has_room(worker, target, double(worker.instances[scatter.positions].region.size()))))
     return false;
@@ -172,6 +187,8 @@ bool scatter_sparse(Worker& worker, const plan::Scatter& scatter) {
                    values.tiles()[t].patch.at(at), values.element_bytes());
     });
   }
+  if (scatter.has_zero_terms)
+    make_zeros_negative(updates, worker.plan.arrays[scatter.target].element);
   worker.instances.update_sparse(target, std::move(updates));
   return true;
 }

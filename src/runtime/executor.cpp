@@ -301,7 +301,7 @@ void Executor::execute(const plan::Gather& gather) {
 void Executor::execute(const plan::Scatter& scatter) {
   if (scatter_sparse(worker_, scatter)) return;
   Kept& kept = kept_[current_];
-  const auto [values, positions, target, adds, needs_dense] = scatter;
+  const auto [values, positions, target, adds, has_zero_terms] = scatter;
   if (!adds) return run_indirect(kept.scatter, values, positions, target);
   run_indirect(kept.scatter_add, values, positions, target,
                worker_.plan.arrays[target].element.kind);

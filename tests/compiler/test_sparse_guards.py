@@ -60,3 +60,35 @@ def test_a_condition_may_have_a_check_whose_bounds_follow_the_indices(means_the_
     ids=["no rows", "no vectors", "a query", "a mask that holds nowhere"])
 def test_a_statement_without_indices_reads_nothing(means_the_same, statement):
     means_the_same("param none = 0" + PRELUDE + f"for s in 0..2 {{ {statement} }}" + TOTAL)
+
+
+@pytest.mark.parametrize("mask, inner, error", [
+    ("y[i] > 5", "sum[l in R](t[l] * k)", None),
+    ("y[i] > 5", "sum[l in K](W[k, l])", None),
+    ("i > j + 30", "t[k]", None),
+    ("i != j", "sum[l in R where l < 5](t[l] * k)", None),
+    ("i != j", "sum[l in K](W[k, l])", "outside"),
+    ("i != j", "t[k]", "outside")])
+def test_a_product_of_sparse_matrices_fails_only_if_it_is_wanted(means_the_same, mask, inner, error):
+    statement = f"[i in R, j in R where {mask}] B = sum[k in R](A[i, k] * S[k, j] * {inner})"
+    means_the_same(PRELUDE + statement + TOTAL, error)
+
+
+VAST = """
+param n = 1000000
+param m = 1000000
+region R = [0..n]
+var A, S, B: [R, R] f64
+var q: [0..m] f64 = 2
+var U: [R, 0..4] f64 = 1
+[e in 0..200] { A[400 * e, 7 * e] = 1; S[7 * e, e] = 3 }
+"""
+
+
+@pytest.mark.parametrize("statement, total", [
+    ("[i in R, j in R] B = A * sum[k in R where k < j](S[j, k] * q[k])", 6 * 199),
+    ("[i in R, j in R where i != j] B = sum[k in R](A[i, k] * S[k, j] * sum[l in 0..3](U[k, l]))", 9 * 199)],
+    ids=["a factor", "a masked product"])
+def test_a_sum_that_only_seems_to_stray_leaves_a_vast_statement_sparse(tessel, statement, total):
+    program = tessel.write(VAST + statement + "\nprint sum(B)")
+    assert tessel("run", program, "-n", 2, timeout=120).stdout == f"{total}\n"

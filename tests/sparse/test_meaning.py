@@ -145,3 +145,14 @@ print 1 / v[7], sum(v)
 """)
     for options in ["--interpret"], ["-n", 1], ["-n", 3]:
         assert tessel("run", program, "--input", ".", *options).stdout == "-inf 2\n"
+
+
+def test_adding_to_a_vast_vector_from_a_file_of_entries_leaves_it_sparse(tessel):
+    tessel.write("%%MatrixMarket matrix coordinate complex general\n1000000000000 1 1\n5 1 2.0 1.0\n", "v.mtx")
+    program = tessel.write("""
+input v: [0..1000000000000] c128
+[n in 0..3] v[7 * n * n] = complex(-0.0, 1.0)
+[n in 0..3] v[7 * n * n] += complex(0.0, 1.0)
+print 1 / real(v[7]), imag(v[7])
+""")
+    assert tessel("run", program, "--input", ".", "-n", 3).stdout == "-inf 2\n"

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstring>
+#include <map>
 
 #include "compiler/ir/effects.h"
 #include "compiler/lower/factors.h"
@@ -156,60 +157,114 @@ std::vector<Expr> tests_of_subscripts(const Builder& builder, const Expr& expr,
   return tests;
 }
 
-Expr would_stray(Builder& builder, const Expr& expr, const Space& space);
-
-Expr would_stray_inside(Builder& builder, const tree::Reduce& reduce, Space space) {
-  const Space own = lower_space(builder, reduce.domain);
-  space.indices.insert(space.indices.end(), own.indices.begin(), own.indices.end());
-  space.region.axes.insert(space.region.axes.end(), own.region.axes.begin(), own.region.axes.end());
-  Expr flag = boolean(false);
-  for (const Expr& input : reduce.inputs) flag = either(flag, would_stray(builder, input, space));
-  for (const Expr& mask : reduce.domain.mask)
-    flag =
-        either(would_stray(builder, mask, space), constant_of(flag) == 0 ? flag : both(mask, flag));
-  return uses(flag, own.indices) ? anywhere(builder, followed_by(builder, own, {flag}), flag)
-                                 : flag;
-}
-
-/// A bool, which itself reads nothing outside an array: whether `expr` would.
-Expr would_stray(Builder& builder, const Expr& expr, const Space& space) {
-  if (expr.op == Op::reduce) return would_stray_inside(builder, expr.reduce[0], space);
-  Expr any = boolean(false);
-  for (std::size_t i = 0; i < expr.operands.size(); ++i)
-    if (const Expr flag = would_stray(builder, expr.operands[i], space); constant_of(flag) != 0)
-      any = either(any, both(guard_of_operand(expr, i, boolean(true)), flag));
-  for (const Expr& inside : tests_of_subscripts(builder, expr, space))
-    any = either(any, negation(inside));
-  return any;
-}
-
-/// Adds the hazards that an element is outside its array. Returns a bool that says that none is,
-/// tested in a safe order. A reduction that could fail in other ways is in no hazard that the
-/// program guards, so its errors are the program's.
-Expr add_strays(Builder& builder, const Expr& expr, const Space& space,
+/// Adds the hazards that an element outside the reductions is outside its array. Returns a bool
+/// that says that none is, tested in a safe order.
+Expr add_strays(const Builder& builder, const Expr& expr, const Space& space,
                 std::vector<Expr>& hazards) {
   Expr all = boolean(true);
   for (const Expr& operand : expr.operands)
     all = both(all, add_strays(builder, operand, space, hazards));
-  std::vector<Expr> tests = tests_of_subscripts(builder, expr, space);
-  if (expr.op == Op::reduce && is_safe_anywhere(builder, expr))
-    if (const Expr strays = would_stray(builder, expr, space); constant_of(strays) != 0)
-      tests.push_back(negation(strays));
   const Expr subscripts_are_readable = all;
-  for (const Expr& inside : tests) {
+  for (const Expr& inside : tests_of_subscripts(builder, expr, space)) {
     hazards.push_back(both(subscripts_are_readable, negation(inside)));
     all = both(all, inside);
   }
   return all;
 }
 
-Expr lower_anywhere(Builder& builder, const Expr& hazard, const Space& space) {
-  const Space followed = followed_by(builder, space, {hazard});
-  return lower_value(builder,
-                     followed.indices.empty() ? hazard : anywhere(builder, followed, hazard));
+/// Emits what finds whether any of the flags holds anywhere in the space, and returns that bool.
+Expr lower_anywhere(Builder& builder, const std::vector<Expr>& flags, const Space& space) {
+  Expr any = boolean(false);
+  for (auto flag = flags.begin(); flag != flags.end(); ++flag) {
+    if (std::any_of(flags.begin(), flag, [&](const Expr& earlier) { return same(earlier, *flag); }))
+      continue;
+    const Space followed = followed_by(builder, space, {*flag});
+    any = either(std::move(any), lower_value(builder, followed.indices.empty()
+                                                          ? *flag
+                                                          : anywhere(builder, followed, *flag)));
+  }
+  return any;
 }
 
+/// Finds whether the reductions in some expressions would read outside an array. One that could
+/// fail in other ways is in no hazard that the program guards, so its errors are the program's.
+class InnerStrays {
+ public:
+  InnerStrays(Builder& builder, const Space& space) : builder_(builder), space_(space) {
+    note_ranges(space);
+  }
+
+  void look_in(const Expr& expr) {
+    for (const Expr& operand : expr.operands) look_in(operand);
+    if (expr.op != Op::reduce || !is_safe_anywhere(builder_, expr) ||
+        std::ranges::any_of(seen_, [&](const Expr& earlier) { return same(earlier, expr); }))
+      return;
+    seen_.push_back(expr);
+    flags.push_back(would_stray(expr, space_));
+  }
+
+  /// Bools over the space, which themselves read nothing outside an array. They may be dear.
+  std::vector<Expr> flags;
+  /// A scalar bool without which no flag holds: that some index has a value that its array lacks.
+  Expr are_possible = boolean(false);
+
+ private:
+  Expr would_stray(const Expr& expr, const Space& space) {
+    if (expr.op == Op::reduce) return would_stray_inside(expr.reduce[0], space);
+    Expr any = boolean(false);
+    for (std::size_t i = 0; i < expr.operands.size(); ++i)
+      if (const Expr flag = would_stray(expr.operands[i], space); constant_of(flag) != 0)
+        any = either(any, both(guard_of_operand(expr, i, boolean(true)), flag));
+    for (const Expr& inside : tests_of_subscripts(builder_, expr, space)) {
+      any = either(any, negation(inside));
+      are_possible = either(are_possible, negation(always_holds(inside)));
+    }
+    return any;
+  }
+
+  Expr would_stray_inside(const tree::Reduce& reduce, Space space) {
+    const Space own = lower_space(builder_, reduce.domain);
+    note_ranges(own);
+    space.indices.insert(space.indices.end(), own.indices.begin(), own.indices.end());
+    std::ranges::copy(own.region.axes, std::back_inserter(space.region.axes));
+    Expr flag = boolean(false);
+    for (const Expr& input : reduce.inputs) flag = either(flag, would_stray(input, space));
+    for (const Expr& mask : reduce.domain.mask)
+      flag = either(would_stray(mask, space), constant_of(flag) == 0 ? flag : both(mask, flag));
+    return uses(flag, own.indices) ? anywhere(builder_, followed_by(builder_, own, {flag}), flag)
+                                   : flag;
+  }
+
+  void note_ranges(const Space& space) {
+    for (int d = 0; const VariableId index : space.indices)
+      ranges_.insert_or_assign(index, axis(builder_.program, space.region, d++));
+  }
+
+  /// `inside` says that a range contains a variable, which may be an index.
+  Expr always_holds(const Expr& inside) const {
+    const auto found = ranges_.find(VariableId(inside.operands[1].id));
+    if (found == ranges_.end()) return inside;
+    const Expr &all = found->second,
+               shared = builtin(Builtin::range_meet, all.type, {all, inside.operands[0]});
+    return equal(builtin(Builtin::range_count, Type::integer(), {shared}),
+                 builtin(Builtin::range_count, Type::integer(), {all}));
+  }
+
+  Builder& builder_;
+  const Space& space_;
+  std::map<VariableId, Expr> ranges_;  // Of the indices.
+  std::vector<Expr> seen_;
+};
+
 }  // namespace
+
+Expr lower_either(Builder& builder, const Expr& first, const std::function<Expr()>& second) {
+  if (constant_of(first)) return constant_of(first) == 1 ? first : second();
+  const VariableId result = builder.new_variable("", Type::boolean());
+  builder.assign(result, first);
+  builder.emit(If{result, {}, builder.collect([&] { builder.assign(result, second()); })});
+  return builder.read(result);
+}
 
 Expr anywhere(const Builder& builder, const Space& space, const Expr& flag) {
   return anywhere_in(builder, {space.indices, builder.read(space.region.variable)}, flag);
@@ -310,12 +365,25 @@ bool may_stray(const Builder& builder, const Expr& expr, const Space& space) {
   });
 }
 
+bool can_only_stray(const Builder& builder, const Expr& reduce) {
+  return is_safe_anywhere(builder, reduce) && !contains(reduce, [](const Expr& part) {
+           return part.op == Op::reduce && names_array(part.reduce[0].domain.region);
+         });
+}
+
 bool reduction_may_fail(Builder& builder, const Expr& reduce) {
-  return !is_safe_anywhere(builder, reduce) || contains(reduce, [&](const Expr& part) {
+  return !can_only_stray(builder, reduce) || contains(reduce, [&](const Expr& part) {
     return part.op == Op::reduce &&
-           (names_array(part.reduce[0].domain.region) ||
-            may_stray(builder, part, lower_space(builder, part.reduce[0].domain)));
+           may_stray(builder, part, lower_space(builder, part.reduce[0].domain));
   });
+}
+
+Expr lower_reductions_stay_inside(Builder& builder, const std::vector<Expr>& exprs,
+                                  const Space& space) {
+  InnerStrays strays(builder, space);
+  for (const Expr& expr : exprs) strays.look_in(expr);
+  return lower_either(builder, negation(strays.are_possible),
+                      [&] { return negation(lower_anywhere(builder, strays.flags, space)); });
 }
 
 Expr lower_hazard_test(Builder& builder, const std::vector<Expr>& hazards, const Space& space) {
@@ -324,12 +392,9 @@ Expr lower_hazard_test(Builder& builder, const std::vector<Expr>& hazards, const
     const Expr is_readable = add_strays(builder, hazard, space, all);
     all.push_back(both(is_readable, hazard));
   }
-  Expr any = boolean(false);
-  for (auto hazard = all.begin(); hazard != all.end(); ++hazard)
-    if (std::none_of(all.begin(), hazard,
-                     [&](const Expr& earlier) { return same(earlier, *hazard); }))
-      any = either(std::move(any), lower_anywhere(builder, *hazard, space));
-  return negation(std::move(any));
+  return negation(lower_either(builder,
+                               negation(lower_reductions_stay_inside(builder, hazards, space)),
+                               [&] { return lower_anywhere(builder, all, space); }));
 }
 
 }  // namespace tessel::lower

@@ -4,6 +4,7 @@
 // a query. If the test fails, the statement visits every index.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -33,6 +34,9 @@ std::vector<Expr> of_regrouping(const std::vector<Expr>& factors);
 /// A bool: whether the value is anything but a zero, or with signs kept, anything but +0.
 Expr is_not_zero(const Expr& value, Signs signs);
 
+/// A bool: `first or second()`. What `second` emits is run only if the first is false.
+Expr lower_either(Builder& builder, const Expr& first, const std::function<Expr()>& second);
+
 /// A bool, not yet lowered: whether the flag is true at any index of the space.
 Expr anywhere(const Builder& builder, const Space& space, const Expr& flag);
 
@@ -45,6 +49,12 @@ bool is_safe_anywhere(const Builder& builder, const Expr& hazard);
 bool may_stray(const Builder& builder, const Expr& expr, const Space& space);
 /// Whether computing a reduction might be an error, also by reading outside an array.
 bool reduction_may_fail(Builder& builder, const Expr& reduce);
+/// Whether its only possible error is that an index, as a subscript, leaves an array.
+bool can_only_stray(const Builder& builder, const Expr& reduce);
+/// Emits what finds whether no such reduction in the expressions would do so anywhere in the space,
+/// and returns that bool. It takes no pass if the indices' ranges lie within the arrays'.
+Expr lower_reductions_stay_inside(Builder& builder, const std::vector<Expr>& exprs,
+                                  const Space& space);
 
 /// Emits what finds whether no hazard holds anywhere in the space, and returns that bool. Each
 /// costs a pass over the dimensions that it follows, and they share a round.

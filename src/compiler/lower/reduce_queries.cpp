@@ -56,8 +56,7 @@ class ReduceQuery : public ReducePattern {
     if (reduce_.form == Form::keyed)
       return (wanted || (has_pattern() && outer_.space.indices.size() > 1)) && !outer_.is_guarded();
     if (!has_pattern() || kept_ != outer_.space.indices.size()) return false;
-    // It is computed before its statement, so only the guard's uniform part can protect it.
-    if (!same(uniform_guard(builder_, outer_), outer_.guard) && may_read_outside()) return false;
+    if (is_guarded_by_index() && !can_only_stray(builder_, expr_)) return false;
     return wanted || (kept_ > 1 && leaves_of(*pattern_).size() > 1 && binds_results(*pattern_));
   }
 
@@ -86,10 +85,10 @@ class ReduceQuery : public ReducePattern {
                            : has_gaps_ && needs_mask_ ? query_of_wanted_rows()
                                                       : query(sparse_result));
     };
-    Expr is_needed =
-        !sparse_result && kept_ > 0 && !needs_mask_ && !may_stray_ && may_read_outside()
-            ? lower_guard_anywhere(builder_, outer_)
-            : uniform_guard(builder_, outer_);
+    const bool must_ask = kept_ > 0 && !needs_mask_ && !may_stray_ && may_read_outside();
+    Expr is_needed = !must_ask       ? uniform_guard(builder_, outer_)
+                     : sparse_result ? lower_is_harmless_or_wanted()
+                                     : lower_guard_anywhere(builder_, outer_);
     // The statement may be empty along a dimension that the results lack.
     if (kept_ > 0 && kept_ < outer_.space.indices.size() &&
         (reduction_may_fail(builder_, expr_) || may_stray(builder_, expr_, outer_.space)))
@@ -107,6 +106,18 @@ class ReduceQuery : public ReducePattern {
   /// Whether its own indices, or subscripts that it computes, might leave an array.
   bool may_read_outside() const {
     return outer_.is_guarded() && reduction_may_fail(builder_, expr_);
+  }
+
+  bool is_guarded_by_index() const { return !same(uniform_guard(builder_, outer_), outer_.guard); }
+
+  /// A sparse result is computed before its statement, whose space may be vast. So the guard is
+  /// looked at only if the sum would fail.
+  Expr lower_is_harmless_or_wanted() {
+    if (!is_guarded_by_index()) return outer_.guard;
+    const Expr is_harmless = lower_reductions_stay_inside(builder_, {expr_}, outer_.space);
+    return both(uniform_guard(builder_, outer_), lower_either(builder_, is_harmless, [&] {
+                  return lower_value(builder_, anywhere(builder_, outer_.space, outer_.guard));
+                }));
   }
 
   /// A result is wanted if the guard holds at any index that reads it.

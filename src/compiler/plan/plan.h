@@ -248,8 +248,8 @@ struct Gather {
 struct Scatter {
   ArrayId values, positions, target;
   bool adds = false;  // The values are instead added to the target, which has numbers.
-  /// Its terms of zero have not been left out, and would spoil a -0 among stores that wait.
-  bool needs_dense = false;
+  /// Its terms of zero have not been left out, and must leave a -0 as it is.
+  bool has_zero_terms = false;
 };
 
 /// As tree::Fourier.
