@@ -9,7 +9,7 @@ import subprocess
 import pytest
 from test_changed_files import build_library
 
-from support import wait_until
+from support import copy_keys, wait_until
 
 # Iteration k does not end while the file `hold-k` exists in the folder $PACE. A worker that fails or finishes leaves `left-PID`.
 PACER = """
@@ -91,8 +91,7 @@ class Machines:
         """Each machine has only a copy of the job's keys and addresses."""
         for name in names:
             shutil.rmtree(self.directory / f"job-{name}", ignore_errors=True)
-            for part in "keys", "addresses":
-                shutil.copytree(self.directory / "job" / part, self.directory / f"job-{name}" / part)
+            copy_keys(self.directory / "job", self.directory / f"job-{name}")
             (self.directory / f"tmp-{name}").mkdir(exist_ok=True)
             mounts = f"mount --bind view-{name} view && {'true' if scratch else f'mount --bind tmp-{name} /var/tmp'}"
             own_view = ["unshare", "-rm", "sh", "-c", f'{mounts} && exec "$@"', "sh"]

@@ -13,7 +13,7 @@ import h5py
 import numpy as np
 import pytest
 
-from support import events_in, files_in, wait_until
+from support import copy_keys, events_in, files_in, wait_until
 
 CLUSTER = ["-n", 2, "--simulate-machines", 2, "--spares", 1, "--job", "job", "--events", "events"]
 
@@ -230,8 +230,7 @@ def submit_to_copies(job, names, *options):
     nodes = []
     for name in names:
         shutil.rmtree(job.directory / name, ignore_errors=True)
-        for part in "keys", "addresses":
-            shutil.copytree(job.directory / "job" / part, job.directory / name / part)
+        copy_keys(job.directory / "job", job.directory / name)
         nodes.append(job.tessel.start("node", "--join", name, "--name", name, "--scratch", "scratch/%n", "--simulated", "--interface", "lo"))
     return run, nodes
 

@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from support import events_in, files_in, wait_until
+from support import copy_keys, events_in, files_in, wait_until
 
 TWO = ["-n", 4, "--simulate-machines", 2]
 
@@ -141,8 +141,7 @@ def test_nodes_may_be_started_by_anyone_from_a_copy_that_lasts(tessel, persisten
     run = tessel.start(*command)
     wait_until(lambda: "tessel node --join" in run.stderr, "the invitation")
     for name in "ab":
-        for part in "keys", "addresses":
-            shutil.copytree(tmp_path / "job" / part, tmp_path / name / part)
+        copy_keys(tmp_path / "job", tmp_path / name)
     start_nodes()
     persistent.wait_for_checkpoint(run)
 
@@ -159,8 +158,7 @@ def test_a_copy_lasts_although_the_submitters_port_is_taken(tessel, persistent, 
     run = tessel.start(*command)
     wait_until(lambda: "tessel node --join" in run.stderr, "the invitation")
     for name in "ab":
-        for part in "keys", "addresses":
-            shutil.copytree(tmp_path / "job" / part, tmp_path / name / part)
+        copy_keys(tmp_path / "job", tmp_path / name)
     tessel.kill_all()
 
     def take_the_port():  # The killed client, or another test's job, may still have it.

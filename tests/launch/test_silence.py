@@ -1,6 +1,5 @@
 """Silence is not death, and one machine's trouble is not the job's."""
 
-import shutil
 import signal
 import time
 
@@ -8,7 +7,7 @@ import numpy as np
 import pytest
 from held import JOINING, SIMULATED, elsewhere, printed, send
 
-from support import wait_until
+from support import copy_keys, wait_until
 
 
 def test_a_refused_command_that_cannot_reach_the_job_changes_nothing(held):
@@ -80,8 +79,7 @@ def test_machines_that_missed_a_stop_can_do_no_harm(held, tessel, has_keeper):
 def test_a_keeper_that_missed_a_stop_does_not_wait_for_the_machines(held, tessel):
     run = held.submit(*JOINING)
     wait_until(lambda: "waiting for" in run.stderr, "the invitation")
-    for part in "keys", "addresses":
-        shutil.copytree(held.job / part, held.directory / "copy" / part)
+    copy_keys(held.job, held.directory / "copy")
     options = ["--scratch", "scratch/%n", "--simulated", "--allow-memory-scratch", "--interface", "lo"]
     nodes = [tessel.start("node", "--join", "copy", "--name", name, *options) for name in "ab"]
     held.run_to(120)

@@ -3,6 +3,7 @@
 import fcntl
 import hashlib
 import json
+import shutil
 import time
 from contextlib import contextmanager
 from pathlib import Path
@@ -34,3 +35,9 @@ def locked(path):
     with open(path, "w") as file:
         fcntl.flock(file, fcntl.LOCK_EX)
         yield
+
+
+def copy_keys(job, destination):
+    """Copies what a machine needs to join a running job. Its drafts come and go, so are left out."""
+    for part in "keys", "addresses":
+        shutil.copytree(job / part, destination / part, ignore=shutil.ignore_patterns("*.partial"))
