@@ -9,7 +9,7 @@ import pytest
 from held import JOINING, SIMULATED, printed
 from test_security import listeners
 
-from support import wait_until
+from support import copy_keys, wait_until
 
 
 def test_a_job_whose_description_is_gone_leaves_no_checkpoint_to_the_next(held):
@@ -122,8 +122,8 @@ def test_copies_of_the_keys_serve_a_job_that_runs_from_the_start_again(held, tes
         run = held.submit(*JOINING)
         wait_until(lambda: "waiting for" in run.stderr, "the invitation")
         for name in "ab":
-            for part in ["keys", "addresses"] * (attempt == 0):
-                shutil.copytree(held.job / part, held.directory / name / part)
+            if attempt == 0:
+                copy_keys(held.job, held.directory / name)
             options = ["--scratch", "scratch/%n", "--simulated", "--allow-memory-scratch", "--interface", "lo"]
             tessel.start("node", "--join", name, "--name", name, *options, prefix=() if is_writable else read_only(f"{name}/keys"))
         assert run.wait(timeout=120).stdout == printed()
