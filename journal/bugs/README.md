@@ -25,10 +25,10 @@ writer, and none of the formats' rarer features.
 
 | Cause | The rule's home | Bugs |
 |---|---|---|
-| A file was replaced carelessly | `base/files/temporary` | [acl in a container blocks the write](acl_in_a_container_blocks_the_write.md), [added dataset stops a job that reads](added_dataset_stops_a_job_that_reads.md), [base is fetched while h5py writes](base_is_fetched_while_h5py_writes.md), [full disk keeps a draft](full_disk_keeps_a_draft.md), [full disk under hdf5 ends the job](full_disk_under_hdf5_ends_the_job.md), [hdf5 through a link differs after a recovery](hdf5_through_a_link_differs_after_a_recovery.md), [output ignores old files mode](output_ignores_old_files_mode.md), [output replaces symbolic link](output_replaces_symbolic_link.md), [protected output is refused at the end](protected_output_is_refused_at_the_end.md), [removed output folder ends the job](removed_output_folder_ends_the_job.md), [report ignores the file it replaces](report_ignores_the_file_it_replaces.md), [run removes the pieces of the next](run_removes_the_pieces_of_the_next.md), [runs lose each others datasets](runs_lose_each_others_datasets.md), [saving job drops newer datasets](saving_job_drops_newer_datasets.md), [sign is left by a power cut](sign_is_left_by_a_power_cut.md), [unsynced output destroys the old file](unsynced_output_destroys_the_old_file.md) |
+| A file was replaced carelessly | `base/files/temporary` | [acl in a container blocks the write](acl_in_a_container_blocks_the_write.md), [added dataset stops a job that reads](added_dataset_stops_a_job_that_reads.md), [base is fetched while h5py writes](base_is_fetched_while_h5py_writes.md), [full disk keeps a draft](full_disk_keeps_a_draft.md), [full disk under hdf5 ends the job](full_disk_under_hdf5_ends_the_job.md), [hdf5 through a link differs after a recovery](hdf5_through_a_link_differs_after_a_recovery.md), [output ignores old files mode](output_ignores_old_files_mode.md), [output replaces symbolic link](output_replaces_symbolic_link.md), [piece is rewritten just before its removal](piece_is_rewritten_just_before_its_removal.md) **(open)**, [protected output is refused at the end](protected_output_is_refused_at_the_end.md), [removed output folder ends the job](removed_output_folder_ends_the_job.md), [report ignores the file it replaces](report_ignores_the_file_it_replaces.md), [run removes a living runs draft](run_removes_a_living_runs_draft.md) **(open)**, [run removes the pieces of the next](run_removes_the_pieces_of_the_next.md), [runs lose each others datasets](runs_lose_each_others_datasets.md), [saving job drops newer datasets](saving_job_drops_newer_datasets.md), [sign is left by a power cut](sign_is_left_by_a_power_cut.md), [unsynced output destroys the old file](unsynced_output_destroys_the_old_file.md) |
 | A write changed more, or less, than its dataset | `base/files/hdf5_write` | [copy without its folder of pieces is nan](copy_without_its_folder_of_pieces_is_nan.md) **(open)**, [dataset copied out of its pieces file is nan](dataset_copied_out_of_its_pieces_file_is_nan.md), [dataset takes the compilers name](dataset_takes_the_compilers_name.md), [h5py reads fill for a piece it cannot open](h5py_reads_fill_for_a_piece_it_cannot_open.md), [hdf5 user block destroys file](hdf5_user_block_destroys_file.md), [hdf5 write through linked group](hdf5_write_through_linked_group.md), [many pieces read as fill values](many_pieces_read_as_fill_values.md), [nested record ruins a netcdf file](nested_record_ruins_a_netcdf_file.md), [netcdf output is scaled twice](netcdf_output_is_scaled_twice.md), [netcdf variable named as a dimension](netcdf_variable_named_as_a_dimension.md), [pieces of a kept dataset are removed](pieces_of_a_kept_dataset_are_removed.md), [repeated writes move values in a shared file](repeated_writes_move_values_in_a_shared_file.md) **(open)**, [replaced variable ruins netcdf file](replaced_variable_ruins_netcdf_file.md), [values share one dataset](values_share_one_dataset.md) |
 | A reader guessed, cropped or filled in | `base/files` | [appended npz member is ignored](appended_npz_member_is_ignored.md), [extern library with hdf5 zeroes a read](extern_library_with_hdf5_zeroes_a_read.md), [fortran markers are read as data](fortran_markers_are_read_as_data.md), [hdf5 array type and lzf are not read](hdf5_array_type_and_lzf_are_not_read.md), [hdf5 clips numbers of unusual types](hdf5_clips_numbers_of_unusual_types.md), [hdf5 source on a failing disk read as fill](hdf5_source_on_a_failing_disk_read_as_fill.md), [hdf5 source that gained rows is refused](hdf5_source_that_gained_rows_is_refused.md), [input bound to an own file is refused](input_bound_to_an_own_file_is_refused.md), [interpreter reads input for own file](interpreter_reads_input_for_own_file.md), [long fortran record misread](long_fortran_record_misread.md), [missing hdf5 parts read as fill](missing_hdf5_parts_read_as_fill.md), [netcdf coordinate with two unlimited dimensions](netcdf_coordinate_with_two_unlimited_dimensions.md), [netcdf does not see a complex output](netcdf_does_not_see_a_complex_output.md), [netcdf fill value rounds large integers](netcdf_fill_value_rounds_large_integers.md), [netcdf masks differ from library](netcdf_masks_differ_from_library.md), [netcdf short record variable](netcdf_short_record_variable.md), [netcdf small array of integers is unpacked](netcdf_small_array_of_integers_is_unpacked.md), [npy fields with titles lose their names](npy_fields_with_titles_lose_their_names.md), [raw fortran order skips small arrays](raw_fortran_order_skips_small_arrays.md), [record field is cropped](record_field_is_cropped.md), [repeated integers of a file wrap](repeated_integers_of_a_file_wrap.md), [segy irregular survey read as cube](segy_irregular_survey_read_as_cube.md), [segy layout fields ignored](segy_layout_fields_ignored.md), [segy refused for two regions](segy_refused_for_two_regions.md), [segy single line mixes its gathers](segy_single_line_mixes_its_gathers.md), [segy writes large samples as infinity](segy_writes_large_samples_as_infinity.md), [unfit format is refused after the work](unfit_format_is_refused_after_the_work.md) |
-| A caller got other than this call's results | `python/tessel`, `tools/resident` | [c caller gets a record as another](c_caller_gets_a_record_as_another.md), [c caller gets changed numbers](c_caller_gets_changed_numbers.md), [c gets another calls result](c_gets_another_calls_result.md), [c records are read without their padding](c_records_are_read_without_their_padding.md), [callers output goes into the jobs socket](callers_output_goes_into_the_jobs_socket.md), [copy of a job uses freed memory](copy_of_a_job_uses_freed_memory.md), [ctrl c in python leaves the job running](ctrl_c_in_python_leaves_the_job_running.md), [fortran associate passes other elements](fortran_associate_passes_other_elements.md), [generic region after a grid is refused](generic_region_after_a_grid_is_refused.md), [magic misses parameters](magic_misses_parameters.md), [misfit argument ends resident job](misfit_argument_ends_resident_job.md), [operator changes its vector](operator_changes_its_vector.md), [output named like an inout is dropped](output_named_like_an_inout_is_dropped.md), [python deletes what it cannot load](python_deletes_what_it_cannot_load.md), [python discards written files](python_discards_written_files.md), [python does not sync a jobs inputs](python_does_not_sync_a_jobs_inputs.md), [python fails on a nested record](python_fails_on_a_nested_record.md), [python inout checked too late](python_inout_checked_too_late.md), [python inout small array is not changed](python_inout_small_array_is_not_changed.md), [python inout twice loses an update](python_inout_twice_loses_an_update.md), [python job hides changed inputs](python_job_hides_changed_inputs.md), [python keeps two files under one name](python_keeps_two_files_under_one_name.md), [python lists lose names masks and digits](python_lists_lose_names_masks_and_digits.md), [python misses failure without sigchld](python_misses_failure_without_sigchld.md), [python overwrites input file](python_overwrites_input_file.md), [python reads another file past a link](python_reads_another_file_past_a_link.md), [python record parameter by position](python_record_parameter_by_position.md), [python refuses named tuples as rows](python_refuses_named_tuples_as_rows.md), [python returns stale outputs](python_returns_stale_outputs.md), [python unmasks a list of rows](python_unmasks_a_list_of_rows.md), [python writes through links in the jobs directory](python_writes_through_links_in_the_jobs_directory.md), [refused replace changes an input](refused_replace_changes_an_input.md), [resident default hidden by parameter](resident_default_hidden_by_parameter.md), [resident default sees a later parameter](resident_default_sees_a_later_parameter.md), [resident ignores given input](resident_ignores_given_input.md), [resident job refuses imported inputs](resident_job_refuses_imported_inputs.md) |
+| A caller got other than this call's results | `python/tessel`, `tools/resident` | [c caller gets a record as another](c_caller_gets_a_record_as_another.md), [c caller gets changed numbers](c_caller_gets_changed_numbers.md), [c gets another calls result](c_gets_another_calls_result.md), [c records are read without their padding](c_records_are_read_without_their_padding.md), [callers output goes into the jobs socket](callers_output_goes_into_the_jobs_socket.md), [copy of a job uses freed memory](copy_of_a_job_uses_freed_memory.md), [ctrl c in python leaves the job running](ctrl_c_in_python_leaves_the_job_running.md), [fortran associate passes other elements](fortran_associate_passes_other_elements.md), [fortran empty array is refused](fortran_empty_array_is_refused.md) **(open)**, [generic region after a grid is refused](generic_region_after_a_grid_is_refused.md), [magic misses parameters](magic_misses_parameters.md), [misfit argument ends resident job](misfit_argument_ends_resident_job.md), [operator changes its vector](operator_changes_its_vector.md), [output named like an inout is dropped](output_named_like_an_inout_is_dropped.md), [python deletes what it cannot load](python_deletes_what_it_cannot_load.md), [python discards written files](python_discards_written_files.md), [python does not sync a jobs inputs](python_does_not_sync_a_jobs_inputs.md), [python fails on a nested record](python_fails_on_a_nested_record.md), [python inout checked too late](python_inout_checked_too_late.md), [python inout small array is not changed](python_inout_small_array_is_not_changed.md), [python inout twice loses an update](python_inout_twice_loses_an_update.md), [python job hides changed inputs](python_job_hides_changed_inputs.md), [python keeps two files under one name](python_keeps_two_files_under_one_name.md), [python lists lose names masks and digits](python_lists_lose_names_masks_and_digits.md), [python misses failure without sigchld](python_misses_failure_without_sigchld.md), [python overwrites input file](python_overwrites_input_file.md), [python reads another file past a link](python_reads_another_file_past_a_link.md), [python record parameter by position](python_record_parameter_by_position.md), [python refuses named tuples as rows](python_refuses_named_tuples_as_rows.md), [python returns stale outputs](python_returns_stale_outputs.md), [python unmasks a list of rows](python_unmasks_a_list_of_rows.md), [python writes through links in the jobs directory](python_writes_through_links_in_the_jobs_directory.md), [refused replace changes an input](refused_replace_changes_an_input.md), [resident default hidden by parameter](resident_default_hidden_by_parameter.md), [resident default sees a later parameter](resident_default_sees_a_later_parameter.md), [resident ignores given input](resident_ignores_given_input.md), [resident job refuses imported inputs](resident_job_refuses_imported_inputs.md) |
 | An `extern` library was not the one meant, or changed something else | `base/running_externs.h` | [cached plan calls another directorys library](cached_plan_calls_another_directorys_library.md), [changed library past a link is not noticed](changed_library_past_a_link_is_not_noticed.md), [extern fn is taken from the system](extern_fn_is_taken_from_the_system.md), [extern function leaves its mode behind](extern_function_leaves_its_mode_behind.md), [extern library gets the systems namesake](extern_library_gets_the_systems_namesake.md), [fast math library flushes subnormals](fast_math_library_flushes_subnormals.md), [interpreter exits with extern](interpreter_exits_with_extern.md), [relative library is found in each nodes directory](relative_library_is_found_in_each_nodes_directory.md) |
 
 ## Other users, and the wire
@@ -36,7 +36,7 @@ writer, and none of the formats' rarer features.
 
 | Cause | The rule's home | Bugs |
 |---|---|---|
-| A path was believed, whoever had made it | `base/own_folder.h` | [events are appended through a strangers link](events_are_appended_through_a_strangers_link.md), [failed build leaves a public report](failed_build_leaves_a_public_report.md), [forged archive changes the answer](forged_archive_changes_the_answer.md), [input is a strangers link to a private file](input_is_a_strangers_link_to_a_private_file.md), [job directory of another user is trusted](job_directory_of_another_user_is_trusted.md), [kept files evade the test of links](kept_files_evade_the_test_of_links.md), [output copy left readable on machines](output_copy_left_readable_on_machines.md), [own file that a colleague can write is believed](own_file_that_a_colleague_can_write_is_believed.md), [pieces folder of another user removes files](pieces_folder_of_another_user_removes_files.md), [pieces on machines are more readable](pieces_on_machines_are_more_readable.md), [planted original replaces an input](planted_original_replaces_an_input.md), [python saves through a strangers link](python_saves_through_a_strangers_link.md), [store in shared scratch is trusted](store_in_shared_scratch_is_trusted.md), [stranger fills a free path on a machine](stranger_fills_a_free_path_on_a_machine.md), [stranger fills a path that a parameter names](stranger_fills_a_path_that_a_parameter_names.md), [strangers link among the folders is followed](strangers_link_among_the_folders_is_followed.md) |
+| A path was believed, whoever had made it | `base/own_folder.h` | [events are appended through a strangers link](events_are_appended_through_a_strangers_link.md), [failed build leaves a public report](failed_build_leaves_a_public_report.md), [forged archive changes the answer](forged_archive_changes_the_answer.md), [input is a strangers link to a private file](input_is_a_strangers_link_to_a_private_file.md), [job directory of another user is trusted](job_directory_of_another_user_is_trusted.md), [kept files evade the test of links](kept_files_evade_the_test_of_links.md), [output copy left readable on machines](output_copy_left_readable_on_machines.md), [own file that a colleague can write is believed](own_file_that_a_colleague_can_write_is_believed.md), [pieces folder of another user removes files](pieces_folder_of_another_user_removes_files.md), [pieces on machines are more readable](pieces_on_machines_are_more_readable.md), [planted original replaces an input](planted_original_replaces_an_input.md), [python saves through a strangers link](python_saves_through_a_strangers_link.md), [store in shared scratch is trusted](store_in_shared_scratch_is_trusted.md), [stranger fills a free path on a machine](stranger_fills_a_free_path_on_a_machine.md), [stranger fills a path that a parameter names](stranger_fills_a_path_that_a_parameter_names.md), [stranger takes the name of a record](stranger_takes_the_name_of_a_record.md) **(open)**, [strangers link among the folders is followed](strangers_link_among_the_folders_is_followed.md) |
 | Code or settings came from a guessed place | `comm/transport/ucx`, `python/tessel/command.py` | [c library runs a command from outside](c_library_runs_a_command_from_outside.md), [command loads libraries from its folder](command_loads_libraries_from_its_folder.md), [compiler is taken from a guessed place](compiler_is_taken_from_a_guessed_place.md), [empty search path entry runs code](empty_search_path_entry_runs_code.md), [python runs a command from outside its folder](python_runs_a_command_from_outside_its_folder.md), [ucx conf in working directory runs code](ucx_conf_in_working_directory_runs_code.md) |
 | A data file was trusted | `base/files/hdf5_gate` | [added dataset makes a colleagues file trusted](added_dataset_makes_a_colleagues_file_trusted.md), [hdf5 author by acl reaches private files](hdf5_author_by_acl_reaches_private_files.md), [hdf5 author hides in his folder](hdf5_author_hides_in_his_folder.md), [hdf5 input reads memory through proc](hdf5_input_reads_memory_through_proc.md), [hdf5 input reads the owners private files](hdf5_input_reads_the_owners_private_files.md), [hdf5 link to a pipe hangs](hdf5_link_to_a_pipe_hangs.md), [hdf5 short chunk behind a plugin](hdf5_short_chunk_behind_a_plugin.md), [hdf5 short chunk leaks memory](hdf5_short_chunk_leaks_memory.md), [hdf5 short chunk of packed bits](hdf5_short_chunk_of_packed_bits.md), [strangers file reaches the hdf5 library](strangers_file_reaches_the_hdf5_library.md) |
 | Damage or strangers got through | `comm/transport/frames`, `cluster/checkpoint/bulk` | [dock never proves itself](dock_never_proves_itself.md), [garbled header spoils a saved copy](garbled_header_spoils_a_saved_copy.md), [garbled message changes the answer](garbled_message_changes_the_answer.md), [idle connections kill a node](idle_connections_kill_a_node.md) |
@@ -72,7 +72,7 @@ every subscript out, and the solvers met only well-posed problems.
 | Neighbouring reductions took a round each | `compiler/passes` | [convergence test with and is not fused](convergence_test_with_and_is_not_fused.md), [explain names a reduction twice](explain_names_a_reduction_twice.md), [keyed reductions over nonzeros take a round each](keyed_reductions_over_nonzeros_take_a_round_each.md), [large states take a round each](large_states_take_a_round_each.md), [listed reductions in a test take a round each](listed_reductions_in_a_test_take_a_round_each.md), [reductions with loops wait for each others checks](reductions_with_loops_wait_for_each_others_checks.md), [some neighbouring reductions take a round each](some_neighbouring_reductions_take_a_round_each.md) **(open)**, [sparse reductions never share a round](sparse_reductions_never_share_a_round.md), [sparse rows take an exchange each](sparse_rows_take_an_exchange_each.md) |
 | Partial results landed on one process | `data/sparse/updates`, `data/reductions` | [histogram of two keys lands on one process](histogram_of_two_keys_lands_on_one_process.md), [histograms of sparse columns land on one root](histograms_of_sparse_columns_land_on_one_root.md), [hot key sends all elements to one process](hot_key_sends_all_elements_to_one_process.md) |
 | Nonzeros were not shared out, or too much was sent | `data/sparse/placing` | [changing chains cost many copies](changing_chains_cost_many_copies.md), [gather from sparse asks once for each reader](gather_from_sparse_asks_once_for_each_reader.md), [loops that need little take whole copies](loops_that_need_little_take_whole_copies.md), [one tile holds all the nonzeros](one_tile_holds_all_the_nonzeros.md), [row loop ships the whole vector](row_loop_ships_the_whole_vector.md), [row loop that calls c ships the whole vector](row_loop_that_calls_c_ships_the_whole_vector.md), [some loops still ship whole arrays](some_loops_still_ship_whole_arrays.md) **(open)**, [stored results outgrow the copy](stored_results_outgrow_the_copy.md) |
-| Sparse data was stored densely | `compiler/lower/storage` | [band between arrays visits every index](band_between_arrays_visits_every_index.md), [band by formula visits every index](band_by_formula_visits_every_index.md), [band within a float visits every index](band_within_a_float_visits_every_index.md), [bounds of a diagonal read take for ever](bounds_of_a_diagonal_read_take_for_ever.md), [column of a sparse matrix takes a whole pass](column_of_a_sparse_matrix_takes_a_whole_pass.md), [complex scaling by key makes an array dense](complex_scaling_by_key_makes_an_array_dense.md), [formula on a part makes a vast array dense](formula_on_a_part_makes_a_vast_array_dense.md), [gathered bound visits every index](gathered_bound_visits_every_index.md) **(open)**, [product with a vast sparse vector is refused](product_with_a_vast_sparse_vector_is_refused.md), [row that entries share is refused](row_that_entries_share_is_refused.md), [rows of a large matrix are slow to read](rows_of_a_large_matrix_are_slow_to_read.md), [scattered field declared dense is refused](scattered_field_declared_dense_is_refused.md), [small store makes a declared sparse array dense](small_store_makes_a_declared_sparse_array_dense.md), [sparse data declared dense is refused](sparse_data_declared_dense_is_refused.md), [sum that seems to stray visits every index](sum_that_seems_to_stray_visits_every_index.md), [sum under a mask makes a vast array](sum_under_a_mask_makes_a_vast_array.md), [vast update that skips nothing is no longer refused](vast_update_that_skips_nothing_is_no_longer_refused.md), [vast vector from entries refused at plus equals](vast_vector_from_entries_refused_at_plus_equals.md) |
+| Sparse data was stored densely | `compiler/lower/storage` | [band between arrays visits every index](band_between_arrays_visits_every_index.md), [band by formula visits every index](band_by_formula_visits_every_index.md), [band within a float visits every index](band_within_a_float_visits_every_index.md), [bounds of a diagonal read take for ever](bounds_of_a_diagonal_read_take_for_ever.md), [column of a sparse matrix takes a whole pass](column_of_a_sparse_matrix_takes_a_whole_pass.md), [complex scaling by key makes an array dense](complex_scaling_by_key_makes_an_array_dense.md), [formula on a part makes a vast array dense](formula_on_a_part_makes_a_vast_array_dense.md), [gathered bound visits every index](gathered_bound_visits_every_index.md) **(open)**, [masked product of three visits every index](masked_product_of_three_visits_every_index.md) **(open)**, [product with a vast sparse vector is refused](product_with_a_vast_sparse_vector_is_refused.md), [row that entries share is refused](row_that_entries_share_is_refused.md), [rows of a large matrix are slow to read](rows_of_a_large_matrix_are_slow_to_read.md), [scattered field declared dense is refused](scattered_field_declared_dense_is_refused.md), [small store makes a declared sparse array dense](small_store_makes_a_declared_sparse_array_dense.md), [sparse data declared dense is refused](sparse_data_declared_dense_is_refused.md), [sum that seems to stray visits every index](sum_that_seems_to_stray_visits_every_index.md), [sum under a mask makes a vast array](sum_under_a_mask_makes_a_vast_array.md), [vast update that skips nothing is no longer refused](vast_update_that_skips_nothing_is_no_longer_refused.md), [vast vector from entries refused at plus equals](vast_vector_from_entries_refused_at_plus_equals.md) |
 
 ## The tests themselves
 **Why the old tests missed them.** They failed only under load.

@@ -4,7 +4,7 @@
 
 **Cause.** A run lists the old pieces while it has the output to itself, but removes them after publishing. Pieces are named by their contents, so the next run may have written the same names again.
 
-**Fix.** The list has each file's inode and date, and a file that has been replaced stays. The test and the removal are two calls, one after the other, so an instant remains.
+**Fix.** The list has each file's inode and date, and a file that has been replaced stays. The test and the removal are two calls, one after the other, so [an instant remains](piece_is_rewritten_just_before_its_removal.md).
 
 **Cost.** Two `stat`s for each old piece.
 

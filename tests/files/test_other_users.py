@@ -284,6 +284,24 @@ def test_a_path_that_is_free_on_a_machines_own_disk_is_not_his_to_fill(site, pla
     assert marker.exists() == (planted != "library")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stranger_takes_the_name_of_a_record.md")
+def test_he_cannot_end_a_job_by_taking_the_name_of_its_record(site):
+    build_library(site.home / "gate.so", f"""int access(const char*, int), usleep(unsigned);
+        double gate(void) {{ while (access("{site.home}/open", 0)) usleep(1000); return 1; }}""")
+    site.give(site.home / "gate.so", USER, 0o755)
+    run = site.start(f"""extern fn gate() -> f64 from "{site.home}/gate.so"
+                         var x: [0..4] f64
+                         write x to "first.h5:x"
+                         x = gate()
+                         write x to "second.h5:x" """, *WAYS[2], "--output", site.tmp)
+    first = wait_until(lambda: next(site.tmp.glob(".tessel-*-record-first.h5"), None), "the first record")
+    second = first.with_name(first.name.replace("first", "second"))
+    second.touch(exist_ok=False)
+    site.give(second, COLLEAGUE, 0o644)
+    (site.home / "open").touch()
+    run.wait()
+
+
 def test_the_report_of_a_failed_build_is_private(site):
     compiler = site.shell.write('#!/bin/sh\ncase "$*" in *-fsyntax-only*|*-dump*|*--version*) exec g++ "$@" ;; esac\necho secret; exit 1\n', "failing")
     site.give(compiler, USER, 0o755)

@@ -168,6 +168,31 @@ def test_old_pieces_that_another_run_has_written_again_are_not_removed(tessel, t
         assert (file["model"][:] == 1).all()
 
 
+OTHER_RUN_BEFORE_REMOVING = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdlib.h>
+#include <string.h>
+int unlinkat(int folder, const char* name, int flags) {
+  static int times;
+  if (name[0] != '.' && strstr(name, ".h5") && times++ == 0) system(getenv("OTHER_RUN"));
+  return ((typeof(&unlinkat))dlsym(RTLD_NEXT, "unlinkat"))(folder, name, flags);
+}
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/piece_is_rewritten_just_before_its_removal.md")
+def test_nor_is_one_that_is_written_again_just_before_its_removal(tessel, tmp_path):
+    command = ["run", tessel.write(MODEL).name, "-n", "1", "--tiles", "2", "--pieces", "--set"]
+    tessel(*command, "value=1")
+    folder = tmp_path / "model.h5.pieces/model"
+    needed = set(os.listdir(folder))
+    build_library(tmp_path / "spy.so", OTHER_RUN_BEFORE_REMOVING)
+    other = shlex.join(["env", "-u", "LD_PRELOAD", "-C", str(tmp_path), str(TESSEL), *command, "value=1"])
+    tessel(*command, "value=2", env={"LD_PRELOAD": str(tmp_path / "spy.so"), "OTHER_RUN": other})
+    assert needed <= set(os.listdir(folder))
+
+
 def test_pieces_are_as_private_as_their_output(tessel, tmp_path):
     command = ["run", tessel.write(MODEL), "-n", 2, "--pieces", "--set"]
     tessel(*command, "value=1")

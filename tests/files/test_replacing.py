@@ -1,6 +1,7 @@
 """How an output takes the place of the user's file."""
 
 import os
+import shlex
 import stat
 import struct
 import subprocess
@@ -9,6 +10,8 @@ import h5py
 import numpy as np
 import pytest
 from test_changed_files import build_library
+
+from support import TESSEL
 
 WAYS = pytest.mark.parametrize("way", [["-n", 2], ["--interpret"], ["-n", 2, "--simulate-machines", 2]], ids=["workers", "interpreter", "saving"])
 ENDINGS = ["npy", "npz", "mtx", "h5", "sgy", "bin:float64"]
@@ -149,6 +152,27 @@ def test_runs_that_write_one_hdf5_file_at_once_keep_each_others_datasets(tessel,
     with h5py.File(tmp_path / "out/shots.h5") as file:
         assert all(file[f"s{shot}/k{k}"][-1] == shot for shot in range(6) for k in range(20))
     assert os.listdir(tmp_path / "out") == ["shots.h5"]
+
+
+OTHER_RUN_BEFORE_PUBLISHING = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdlib.h>
+#include <string.h>
+int rename(const char* from, const char* to) {
+  if (strcmp(basename(to), "m.npz") == 0) system(getenv("OTHER_RUN"));
+  return ((typeof(&rename))dlsym(RTLD_NEXT, "rename"))(from, to);
+}
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/run_removes_a_living_runs_draft.md")
+def test_runs_that_write_one_file_of_another_format_at_once_both_succeed(tessel, tmp_path):
+    command = ["run", tessel.write('param value = 1\nvar m: [0..4, 0..4] f64 = value\nwrite m to "m.npz"').name, "-n", "1", "--set"]
+    build_library(tmp_path / "spy.so", OTHER_RUN_BEFORE_PUBLISHING)
+    other = shlex.join(["env", "-u", "LD_PRELOAD", "-C", str(tmp_path), str(TESSEL), *command, "value=1"])
+    tessel(*command, "value=2", env={"LD_PRELOAD": str(tmp_path / "spy.so"), "OTHER_RUN": other})
+    assert (np.load(tmp_path / "m.npz")["data"] == 2).all()
 
 
 def test_an_hdf5_file_is_not_replaced_under_a_program_that_writes_it(tessel, tmp_path):

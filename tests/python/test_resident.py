@@ -296,6 +296,25 @@ def test_fortran_may_pass_a_section_under_an_associated_name(tessel):
         """, TESSEL.parents[1] / "include/tessel.f90") == "2 0 4 0 6 0  0 0 6 0 4 0 2 0 0".split()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/fortran_empty_array_is_refused.md")
+def test_fortran_may_pass_an_empty_array_whatever_its_bounds(tessel):
+    assert run_caller(tessel, "gfortran", "empty.f90", """
+        program empty
+          use tessel
+          type(tessel_job) :: job
+          real(8), allocatable :: usual(:), reversed(:)
+          integer :: statuses(2)
+          allocate(usual(1:0), reversed(5:2))
+          job = tessel_new()
+          call tessel_start(job, "same.tsl", "-n 1")
+          call tessel_put(job, "x", usual, statuses(1))
+          call tessel_put(job, "x", reversed, statuses(2))
+          print *, statuses
+          call tessel_free(job)
+        end program
+        """, TESSEL.parents[1] / "include/tessel.f90") == ["0", "0"]
+
+
 def test_what_c_is_refused_changes_nothing(tessel):
     assert run_caller(tessel, "gcc", "refused.c", r"""
         #include <stdint.h>

@@ -128,6 +128,17 @@ def test_so_is_one_whose_bounds_are_gathered(tessel):
     tessel("run", tessel.write(text), "-n", 1, prefix=["prlimit", "--cpu=10"])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/masked_product_of_three_visits_every_index.md")
+def test_a_product_of_three_factors_stays_sparse_under_a_mask_of_its_sum(tessel):
+    program = tessel.write(declared("") + """
+        var S, B: [R, R] f64
+        var q: [R] f64 = 2
+        [e in 0..10] { A[e, 2 * e] = 1; S[2 * e, e + 1] = 3 }
+        [i in R, j in R where i != j] B = sum[k in R where k != j](A[i, k] * S[k, j] * q[k])
+        print sum(B)""")
+    assert tessel("run", program, "-n", 1, prefix=["prlimit", "--cpu=20"]).stdout == "54\n"
+
+
 def test_an_array_read_along_diagonals_is_not_scanned_for_bounds(tessel):
     text = declared("sparse").replace("[R, R]", "[R, R, 0..3]") + """
         var x: [0..2 * n] f64 = 1
