@@ -17,16 +17,22 @@ A further checker, who wrote none of Tessel, repeated the check against [the fro
 | `ca7fb4df` | 103 (102) | 24 (22) | 22 (22) | none | 130 (130) | none | not run | 41 |
 | `432a62ab` | 96 (96) | 19 (15) | 27 (27) | 36 | 30 (30) | none | not run | none |
 | `cd2d463f` | none | none | none | 164 | none | none | the 25 sparse ones | none |
-| **`1af0d731`** | 94 (94) | 10 (9) | none | none | none | none | not run | none |
+| `1af0d731` | 94 (94) | 10 (9) | none | none | none | none | not run | none |
+| **`34f61e9e`** | 414 (414) | 104 (95) | 97 (97) | 116 | none | none | **238 of 238** | none |
 
 No job gave a wrong byte or line.
+
+**After the last fix** (`34f61e9e`, seeds from 9000000; 83 of the `pc` runs were aimed at stops), 2,446 faults raised no alarm, and at most 50 iterations were lost. `tessel stop` now ends with 75 when no machine answers.
+The list's broken rows are the README's known issues, which no random run met. The reproducer of [stopped_job_runs_on](bugs/stopped_job_runs_on.md) had once counted 6 iterations after a stop, under load.
+It thaws a machine that was frozen through the stop, whose worker needs no message to go on, and so computes until its node hears of the end. Waking the worker first gave 4 to 37 iterations in four runs, and 34 on `f565d24`.
+Only that worker ran, no output or announced save changed, and each job resumed from its save to the right answer. So that count depends on who wakes first, and is no broken promise.
 
 | | Finding | Seeds | Now |
 |---|---|---|---|
 | 41 | **A finished job ran again from an old checkpoint**, 155 iterations back, because a machine that had missed the end still answered. `status` said that it was recovering, and a job that had replaced its input was told to start afresh. `f565d24` does the same | `pc` 8700039 | [Fixed](bugs/straggler_runs_a_finished_job_again.md) in `1af0d731` |
 
 **The other alarms** came from the harsher runs, and are ends that the manual describes. Outputs that the submitter's own disk had lost were named and computed again, unless it lost them after the command had ended. Such a disk also gave an old `status`,
-and brought back hidden files. In five runs `tessel stop` was cut off from the job, which ran on; it said that it might, but with status 0. In one, a node was told to stop while the command was cut off, which then waited out its pause limit.
+and brought back hidden files. In five runs `tessel stop` was cut off from the job, which ran on; it said that it might, but with status 0 (now 75). In one, a node was told to stop while the command was cut off, which then waited out its pause limit.
 
 **The known false alarms were judged afresh.**
 
