@@ -15,7 +15,7 @@ three times each. Tessel's seconds for the whole command, every run:
 | Over MPI's, geometric mean | 0.73, 0.71, 0.71 | 0.76, 0.73, 0.76 | 1.07 |
 
 Only `grid`'s medians differ by more than the runs do. Its saves are the largest, and [are no longer made smaller by guesses](bugs/nan_makes_a_checkpoint_unreadable_elsewhere.md), which is the likely cause.
-These runs have two simulated machines with TCP between them, so they include [the checksums of messages](bugs/garbled_message_changes_the_answer.md). Those were not timed alone.
+These runs have two simulated machines with TCP between them, so they include [the checksums of messages](bugs/garbled_message_changes_the_answer.md).
 
 ### Once `A * w * u` is multiplied as written
 [That fix](bugs/fading_product_stops_the_job.md) came later, and is in the main job's inner loop. The same command for two shapes, with 7604032 and 2cdc9ed in turn, on a disturbed host:
@@ -37,6 +37,23 @@ So all four were measured again, with 7604032 and cb75c4c in turn, four times ea
 | `latency` | 0.65, 0.34, 0.31, 0.30 | 0.40, 0.32, 0.32, 0.29 | 1.00 |
 | `skew` | 3.29, 2.56, 3.24, 2.53 | 5.81, 3.06, 3.06, 2.95 | 1.04, but 1.17 between the best runs |
 | Over MPI's, geometric mean | 0.68, 0.89, 0.73, 0.74 | 0.97, 0.77, 0.77, 0.75 | 1.03 |
+
+### With the later fixes, and the checksums alone
+The same command, with 7604032 and 623cc04 in turn, three times each. That includes [the flag against a bug of GCC's](bugs/gcc_broadcasts_a_constant_that_ends_in_zeros.md). The host was disturbed, most in the first run after:
+MPI's own times varied by up to a factor of three.
+
+| | Before | After | Medians, after over before | Over MPI's, before | Over MPI's, after |
+|---|---|---|---|---|---|
+| `grid` | 9.24, 8.76, 8.75 | 10.27, 8.99, 10.09 | 1.15 | 0.90, 0.82, 0.82 | 0.92, 0.86, 0.86 |
+| `rays` | 5.97, 5.28, 4.70 | 7.54, 4.57, 5.02 | 0.95 | 0.94, 0.89, 0.79 | 0.98, 0.79, 0.81 |
+| `latency` | 0.33, 0.50, 0.36 | 0.89, 0.35, 0.34 | 0.97 | 0.55, 0.62, 0.56 | 0.45, 0.60, 0.58 |
+| `skew` | 2.87, 3.28, 5.34 | 6.93, 3.21, 4.89 | 1.49 | 0.83, 0.81, 1.32 | 1.07, 0.90, 1.21 |
+| Geometric mean | | | | 0.79, 0.78, 0.83 | 0.81, 0.78, 0.84 |
+
+`skew` varies twofold on both sides, so its median says little. Its best runs differ by 12%.
+
+After each of those runs, `grid`, which sends the most, ran again with a build that does not hash its messages: 9.11, 9.61 and 9.14 s, or 0.87, 0.94 and 0.84 of MPI's time. So the checksums cost it
+10% by the medians of the seconds, and nothing by those of the ratios. The runs differ by as much, so all that can be said is that they cost at most about a tenth.
 
 ## The everyday programs
 `bench/everyday/versus.py -n 1 --repeats 1`, with 7604032 and 2117b2f in turn, three times each. All checksums were right. The geometric mean over plain C++ was 1.14, 1.12 and 1.15 before, and

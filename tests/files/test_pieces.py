@@ -171,26 +171,44 @@ def test_old_pieces_that_another_run_has_written_again_are_not_removed(tessel, t
 OTHER_RUN_BEFORE_REMOVING = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <signal.h>
 #include <stdlib.h>
 #include <string.h>
-int unlinkat(int folder, const char* name, int flags) {
+static int is_first_to_go(const char* name) {
   static int times;
-  if (name[0] != '.' && strstr(name, ".h5") && times++ == 0) system(getenv("OTHER_RUN"));
+  if (name[0] == '.' || !strstr(name, ".h5") || times++ > 0) return 0;
+  system(getenv("OTHER_RUN"));
+  return 1;
+}
+int unlinkat(int folder, const char* name, int flags) {
+  is_first_to_go(name);
   return ((typeof(&unlinkat))dlsym(RTLD_NEXT, "unlinkat"))(folder, name, flags);
+}
+int renameat(int folder, const char* name, int other_folder, const char* other) {
+  const int is_first = is_first_to_go(name);
+  const int result = ((typeof(&renameat))dlsym(RTLD_NEXT, "renameat"))(folder, name, other_folder, other);
+  if (is_first && *getenv("IS_KILLED") == '1') raise(SIGKILL);
+  return result;
 }
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/piece_is_rewritten_just_before_its_removal.md")
-def test_nor_is_one_that_is_written_again_just_before_its_removal(tessel, tmp_path):
+STAYS_HIDDEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/piece_is_rewritten_just_before_its_removal.md")
+
+
+@pytest.mark.parametrize("is_killed", [0, pytest.param(1, marks=STAYS_HIDDEN)])
+def test_nor_is_one_that_is_written_again_just_before_its_removal(tessel, tmp_path, is_killed):
     command = ["run", tessel.write(MODEL).name, "-n", "1", "--tiles", "2", "--pieces", "--set"]
     tessel(*command, "value=1")
     folder = tmp_path / "model.h5.pieces/model"
     needed = set(os.listdir(folder))
     build_library(tmp_path / "spy.so", OTHER_RUN_BEFORE_REMOVING)
     other = shlex.join(["env", "-u", "LD_PRELOAD", "-C", str(tmp_path), str(TESSEL), *command, "value=1"])
-    tessel(*command, "value=2", env={"LD_PRELOAD": str(tmp_path / "spy.so"), "OTHER_RUN": other})
+    spied = {"LD_PRELOAD": str(tmp_path / "spy.so"), "OTHER_RUN": other, "IS_KILLED": str(is_killed)}
+    tessel(*command, "value=2", env=spied, status=None if is_killed else 0)
     assert needed <= set(os.listdir(folder))
+    with h5py.File(tmp_path / "model.h5") as file:
+        assert (file["model"][:] == 1).all()
 
 
 def test_pieces_are_as_private_as_their_output(tessel, tmp_path):

@@ -296,7 +296,6 @@ def test_fortran_may_pass_a_section_under_an_associated_name(tessel):
         """, TESSEL.parents[1] / "include/tessel.f90") == "2 0 4 0 6 0  0 0 6 0 4 0 2 0 0".split()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/fortran_empty_array_is_refused.md")
 def test_fortran_may_pass_an_empty_array_whatever_its_bounds(tessel):
     assert run_caller(tessel, "gfortran", "empty.f90", """
         program empty

@@ -356,13 +356,24 @@ void spare(OldPieces& old, std::set<std::string> in_use) try {
   old.names.clear();
 }
 
+/// It may be replaced at any moment, so it is judged again under a name that nobody else writes.
+void remove_unless_replaced(const OwnFolder& folder, const std::string& name,
+                            std::pair<ino_t, std::int64_t> stamp) try {
+  if (stamp_of(folder, name) != stamp) return;
+  const std::string aside =
+      (name.starts_with('.') ? name : "." + name + ".partial-") + unique_suffix();
+  folder.rename(name, aside);
+  if (stamp_of(folder, aside) == stamp) return folder.remove(aside);
+  folder.rename(aside, name);
+  folder.sync();
+} catch (const WorldError&) {
+  // Another machine on this disk was quicker. Or it only takes up room, until the next write.
+}
+
 }  // namespace
 
-void OldPieces::remove() const try {
-  for (const std::string& name : names)
-    if (stamp_of(*folder, name) == stamps.at(name)) folder->remove(name);
-} catch (const WorldError&) {
-  // They only take up room, and the next write tries again.
+void OldPieces::remove() const {
+  for (const std::string& name : names) remove_unless_replaced(*folder, name, stamps.at(name));
 }
 
 std::string folder_of_pieces(const files::Location& location, const files::Declared& declared) {

@@ -156,7 +156,7 @@ contains
     integer(c_int), intent(in) :: type
     integer(c_int64_t), intent(in) :: extents(:)
     array = c_array(data, type, size(extents), 0, 1, 0, c_null_ptr)
-    array%shape(:size(extents)) = extents
+    array%shape(:size(extents)) = max(extents, 0_c_int64_t)  ! gfortran 12 gives e(5:2) the extent -2.
   end function
 
   ! gfortran 12 takes the name in `associate (row => a(i, :))` for contiguous, and passes it unpacked even to a
