@@ -61,3 +61,7 @@ After each of those runs, `grid`, which sends the most, ran again with a build t
 
 They were measured again in the same way at ded36d5, after the fixes for storage and rounds: 1.17, 1.15 and 1.15 before, and 1.14, 1.14 and 1.15 after, with all checksums right. This time
 `locate_events` was 3.60, 4.62 and 4.04 before, and 3.87, 4.56 and 4.44 after, so its earlier difference is within the noise.
+
+## Other checks of the fixed source
+- **The simulator:** seeds 30,000,000 to 31,999,999 are clean with the protocol of 344a30e. Two batches first crashed, and passed once a schedule that expected a stop allowed for a job that has finished (seed 30124886).
+- **A minimal Debian 12 root,** with nothing but a clone of 8de79b9: `scripts/demo` gave the right answer. `scripts/test` passed but for [one race in a test](bugs/copy_of_addresses_races_with_a_draft.md), since mended.
