@@ -12,8 +12,17 @@ endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 
 option(TESSEL_TESTS "Build the unit tests" ON)
+# Keeps warnings out of the source; the gain was not measured. Off, so that another compiler's new
+# warning stops no user's build. CI turns it on. No journal entry weighs it; journal/old-systems.md
+# has the compilers that must work.
 option(TESSEL_WERROR "Treat warnings as errors" OFF)
+# Finds inputs that crash a parser; 10.1 million inputs to the file readers found none. Off, since
+# it needs Clang 16 and libFuzzer. Turn it on after changing a parser or a reader. See
+# journal/array-files.md and journal/testing-the-language.md.
 option(TESSEL_FUZZ "Build the libFuzzer targets, with Clang" OFF)
+# Finds bad addresses, undefined behaviour and races; the gain was not measured. Off, since it slows
+# every process. scripts/sanitize turns it on: run that after changing code that has threads or raw
+# memory. See journal/testing-the-language.md.
 set(TESSEL_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined or thread")
 
 include(cmake/libraries.cmake)

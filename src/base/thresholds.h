@@ -7,6 +7,8 @@
 
 namespace tessel {
 
+/// With it, 7 of 20 small random programs showed bugs of large arrays. Off, since those paths do
+/// not pay on small arrays. Only for tests. See journal/random-tests-with-low-thresholds.md.
 inline bool has_low_thresholds() {
   static const bool is_set = std::getenv("TESSEL_LOW_THRESHOLDS") != nullptr;
   return is_set;

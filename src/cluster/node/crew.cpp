@@ -49,6 +49,9 @@ void Crew::start(const checkpoint::CheckpointId& from, const protocol::Begin& be
 WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
                             const protocol::Begin& begin) const {
   const protocol::Roster& roster = epoch_->roster;
+  // RDMA should shorten messages between machines, but no gain was measured: Tessel has never run
+  // on such a fabric. It is off for that reason, and because it trusts all who can reach the
+  // fabric. Try it on a private InfiniBand or RoCE network. See journal/strangers-at-the-port.md.
   const char* rdma = std::getenv("TESSEL_RDMA");
   WorkerOrder order{
       .job = epoch_->job.payload,

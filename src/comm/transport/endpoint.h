@@ -149,6 +149,9 @@ class Endpoint {
   int machine_;
   std::byte* shared_;
   Tag last_tag_ = 0;
+  /// Turns workers that decide differently into an error at once, instead of a hang. Off, since it
+  /// adds a message to every step and collective; neither that cost nor the gain was measured. Turn
+  /// it on in tests, and when a job hangs. See journal/what-is-saved-and-when.md.
   bool checks_lockstep_ = std::getenv("TESSEL_LOCKSTEP") != nullptr;
   Counters counters_;
   std::unique_ptr<Parts> parts_;

@@ -77,7 +77,12 @@ void add_inputs(CLI::App& command, ProgramOptions& program) {
   option(command, "--input", "DIR", program.input_directory, "`input A` is DIR/A.*");
   repeated(command, "--bind", "NAME=PATH", program.bindings,
            "The file of one input or output; PATH may end in :dataset");
+  // Tells a fault of fusion from any other, and gains no speed. Off, since the main job would take
+  // nine rounds an iteration instead of two. For hunting a compiler bug. See journal/fusion.md.
   command.add_flag("--no-fusion", program.no_fusion, "Fuse nothing; results are the same");
+  // Spares Intel's processors a slow path: without it, `spreading_pulse` took 3.9 times as long as
+  // its flushing twin on a Xeon. Off, since tiny results would differ from NumPy's. Turn it on for
+  // waves and diffusion into a field of zeros. See journal/subnormals.md.
   command.add_flag("--flush-subnormals", program.flush_subnormals,
                    "As if the program said `flush subnormals`");
 }
@@ -92,6 +97,9 @@ void add_machines(CLI::App& command, RunOptions& run) {
   option(command, "--machines", "M", run.joining_machines, "Wait for M of `tessel node --join`")
       ->check(positive)
       ->excludes(simulate->check(positive)->excludes(hosts), hosts);
+  // A spare lets the job go on without a pause when a machine is lost; the time saved was not
+  // measured. None by default, since it is a machine that computes nothing. Ask for one or more for
+  // any long job. See journal/spares-and-saves.md.
   option(command, "--spares", "S", machines.spares, "Idle machines that replace lost ones")
       ->check(natural);
   option(command, "--ssh", "COMMAND", machines.ssh_command, "The ssh command, with its options");
@@ -100,6 +108,9 @@ void add_machines(CLI::App& command, RunOptions& run) {
       ->allow_extra_args(false);
   option(command, "--interface", "NAME|SUBNET", machines.interface, "The network to use");
   option(command, "--ports", "FIRST-LAST", machines.ports, "Listen only on these ports");
+  // Lets one host rehearse a cluster; there is no gain to measure. Off, since both copies of a
+  // checkpoint could then be lost with that host. Only for tests and rehearsals. See
+  // journal/separate-machines.md for what such machines hide.
   command.add_flag("--simulated", machines.simulated, "Count nodes on one host as machines");
 }
 
@@ -113,13 +124,25 @@ void add_checkpoints(CLI::App& command, RunOptions& run) {
       ->check(natural);
   option(command, "--pause-limit", "SECONDS", run.pause_limit_s, "Give up a pause after (600)")
       ->check(CLI::Range(0.0, 1e9));
+  // Resumes on the machines that are left, with the same bits, instead of waiting for more; the
+  // time saved was not measured. Off, since a job must never shrink unasked. Turn it on when the
+  // old number of processes is not to be had. See journal/recovery-protocol.md.
   command.add_flag("--allow-resize", request.allow_resize, "Resume with another -n");
+  // Ends a pause for a checkpoint that no machine within reach has; there is no gain to measure.
+  // Off, since it gives up work that was called saved. Turn it on only when the machines that the
+  // pause names will not come back. See journal/checking-the-promises.md.
   command.add_flag("--accept-older", request.consent.given,
                    "Give up the checkpoint that a pause names, and resume from an older");
+  // Lets a job outlive all its machines' disks; neither that gain nor its cost was measured. Off,
+  // since it needs a shared directory, and loads its server. Turn it on when the next allocation
+  // may have other machines. See journal/bugs/archive_is_taken_for_the_latest_save.md.
   option(command, "--archive", "DIR", request.archive,
          "Also copy checkpoints to this shared directory, to resume on other machines");
   option(command, "--archive-period", "SECONDS", run.archive_period_s, "How often (600)")
       ->check(natural);
+  // Lets machines without disks save; any gain in speed was not measured. Off, since a power cut
+  // would lose checkpoints that were called saved. Turn it on only for such machines, with an
+  // archive. See journal/the-disk.md.
   command.add_flag("--allow-memory-scratch", request.machines.allow_memory_scratch,
                    "Accept scratch that a power cut would lose");
 }
@@ -130,9 +153,16 @@ void add_job(CLI::App& command, ProgramOptions& program, job::Job& job) {
          "By default one a machine, or under Slurm one a core")
       ->check(positive);
   option(command, "--tiles", "T", job.tiles, "By default one a process")->check(positive);
+  // Threads even out cores of unequal speed: on `grid`, 2 processes of 16 took 3.3-3.6 s where 32
+  // of one took 4.0-4.1 s, on one shared Xeon. One by default, since some sweeps keep a tile on one
+  // thread. Try more where cores are uneven. See journal/lending-cores.md and
+  // journal/blocks-and-slabs.md.
   option(command, "--threads", "K", job.threads, "In each process (1)")->check(positive);
   add_inputs(command, program);
   option(command, "--output", "DIR", job.output_directory, "`output m` is DIR/m.npy");
+  // Says which lines take the time and send the messages. Off, since it times every step and adds a
+  // table to the output; that cost was not measured, and it gains no speed itself. Turn it on when
+  // a program is slower than expected. See journal/the-main-job.md.
   command.add_flag("--profile", job.profile, "Show time and messages by source line");
 }
 
@@ -147,7 +177,13 @@ void add_options(CLI::App& command, RunOptions& run) {
   option(command, "--job", "DIR", request.job_directory, "Holds the job's log, state and keys");
   option(command, "--events", "FILE", request.events, "Append what happens, as JSON lines");
   command.add_flag("-q,--quiet", request.quiet, "Show no progress");
+  // Gives the program's meaning without the optimiser or a C++ compiler; any gain in time to start
+  // was not measured. Off, since it is slow, runs on one process and saves nothing. Turn it on to
+  // check a doubtful result on small inputs. See journal/testing-the-language.md.
   command.add_flag("--interpret", run.interpret, "Use the slow reference interpreter");
+  // 512 MB from three simulated machines with their own directories took 0.28 s instead of 2.1-3.7
+  // s. Off, since on a shared directory it gained nothing, and one file is easier to keep. Turn it
+  // on for vast outputs where no directory is shared. See journal/outputs-in-pieces.md.
   command
       .add_flag("--pieces", request.job.pieces,
                 "`output m` is m.h5, whose values stay on the machines in pieces")
@@ -159,6 +195,9 @@ void add_options(CLI::App& command, RunOptions& run) {
 
 void add_options(CLI::App& command, CheckOptions& check) {
   add_program(command, check.program);
+  // Finds a reduction whose answer would depend on the tiles, as it did in a new user's trial; how
+  // often was not measured. Off, since it runs the program's code, which a plain check never does.
+  // Turn it on after writing or changing a reduction. See journal/a-new-users-trial.md.
   command.add_flag("--laws", check.laws, "Try each reduction's laws on random inputs");
   command.add_flag("--names", check.names)->group("");  // For the Python package.
   command.footer("Example:\n  tessel check solver.tsl --laws");
@@ -169,6 +208,9 @@ void add_options(CLI::App& command, ExplainOptions& explain) {
   add_inputs(command, explain.program);
   option(command, "-n,--processes", "N", explain.processes, "As in `run`")->check(positive);
   option(command, "--tiles", "T", explain.tiles, "As in `run`")->check(positive);
+  // These four only choose what is shown, and gain nothing else. They are off to keep the answer
+  // short enough for a person, and are for tools and for work on the compiler. See
+  // journal/loop-ir.md and journal/kernels-and-plan.md.
   command.add_flag("--all", explain.all, "Also temporaries, and the versions for dense data");
   command.add_flag("--json", explain.json, "For programs to read");
   command.add_flag("--dump-ir", explain.dump_ir, "Show the IR after each pass, and the loop nests");
@@ -186,10 +228,14 @@ void add_options(CLI::App& command, NodeOptions& node) {
   option(command, "--interface", "NAME|SUBNET", node.interface, "The network to use");
   option(command, "--ports", "FIRST-LAST", node.ports, "Listen only on these ports");
   option(command, "--failure-domain", "LABEL", node.domain, "Its rack; by default Slurm's switch");
+  // Lets the job go on without a spare; the time saved was not measured. Off, since the extra
+  // workers need memory and cores that only the operator knows of. Turn it on for a machine with
+  // room left. See journal/checking-the-promises.md.
   option(command, "--slots", "N", node.slots, "Take up to N workers when another machine is lost")
       ->check(natural);
   option(command, "--patience", "SECONDS", node.patience_s, "Leave a silent job after (600)")
       ->check(natural);
+  // Both are off by default for the reasons given at the same options of `run`, above.
   command.add_flag("--simulated", node.simulated, "Count as a machine although the host is shared");
   command.add_flag("--allow-memory-scratch", node.allow_memory_scratch,
                    "Accept scratch that a power cut would lose");
