@@ -4,8 +4,8 @@
 
 **Cause.** A run lists the old pieces while it has the output to itself, but removes them after publishing. Pieces are named by their contents, so the next run may have written the same names again.
 
-**Fix.** The list has each file's inode and date, and a file that has been replaced stays. The test and the removal are two calls, one after the other, so [an instant remains](piece_is_rewritten_just_before_its_removal.md).
+**Fix.** At first the list had each file's inode and date, and a file that had been replaced stayed. That left an instant between the test and the removal, so [another fix](piece_is_rewritten_just_before_its_removal.md) has taken its place.
 
-**Cost.** Two `stat`s for each old piece.
+**Cost.** See there.
 
 **Test.** `tests/files/test_pieces.py`: `test_old_pieces_that_another_run_has_written_again_are_not_removed`.

@@ -296,7 +296,7 @@ void run_step(Worker& worker, const plan::Write& write) {
   if (!again.empty()) return run_step(worker, write);
   if (!old_pieces) return;
   old_pieces->remove();
-  collectives::barrier(worker.team);  // The next write may bring one of them back.
+  collectives::barrier(worker.team);  // The next write would put a stop to that.
 }
 
 }  // namespace tessel::runtime

@@ -187,28 +187,74 @@ int unlinkat(int folder, const char* name, int flags) {
 int renameat(int folder, const char* name, int other_folder, const char* other) {
   const int is_first = is_first_to_go(name);
   const int result = ((typeof(&renameat))dlsym(RTLD_NEXT, "renameat"))(folder, name, other_folder, other);
-  if (is_first && *getenv("IS_KILLED") == '1') raise(SIGKILL);
+  if (is_first && getenv("THEN")) system(getenv("THEN"));
   return result;
 }
 """
 
 
-STAYS_HIDDEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/piece_is_rewritten_just_before_its_removal.md")
-
-
-@pytest.mark.parametrize("is_killed", [0, pytest.param(1, marks=STAYS_HIDDEN)])
-def test_nor_is_one_that_is_written_again_just_before_its_removal(tessel, tmp_path, is_killed):
+@pytest.mark.parametrize("then", ["goes on", "is killed", "waits for a third run"])
+def test_nor_is_one_that_is_written_again_just_before_its_removal(tessel, tmp_path, then):
     command = ["run", tessel.write(MODEL).name, "-n", "1", "--tiles", "2", "--pieces", "--set"]
     tessel(*command, "value=1")
     folder = tmp_path / "model.h5.pieces/model"
     needed = set(os.listdir(folder))
     build_library(tmp_path / "spy.so", OTHER_RUN_BEFORE_REMOVING)
-    other = shlex.join(["env", "-u", "LD_PRELOAD", "-C", str(tmp_path), str(TESSEL), *command, "value=1"])
-    spied = {"LD_PRELOAD": str(tmp_path / "spy.so"), "OTHER_RUN": other, "IS_KILLED": str(is_killed)}
-    tessel(*command, "value=2", env=spied, status=None if is_killed else 0)
-    assert needed <= set(os.listdir(folder))
-    with h5py.File(tmp_path / "model.h5") as file:
-        assert (file["model"][:] == 1).all()
+    other = shlex.join(["env", "-u", "LD_PRELOAD", "-C", str(tmp_path), str(TESSEL), *command])
+    keep_a_copy = f"cp {tmp_path}/model.h5 {tmp_path}/kept.h5"
+    after = {"goes on": "true", "is killed": "kill -KILL $PPID", "waits for a third run": f"{other} value=3"}[then]
+    spied = {"LD_PRELOAD": str(tmp_path / "spy.so"), "OTHER_RUN": f"{other} value=1 && {keep_a_copy}", "THEN": after}
+    tessel(*command, "value=2", env=spied, status=None if then == "is killed" else 0)
+    assert needed <= set(os.listdir(folder)) and not list(folder.glob(".*"))
+    for name, value in ("kept.h5", 1), ("model.h5", 3 if then == "waits for a third run" else 1):
+        with h5py.File(tmp_path / name) as file:
+            assert (file["model"][:] == value).all()
+
+
+def test_what_a_run_leaves_when_it_is_killed_among_the_old_pieces_goes_with_the_next(tessel, tmp_path):
+    command = ["run", tessel.write(MODEL).name, "-n", "1", "--tiles", "2", "--pieces", "--set"]
+    tessel(*command, "value=1")
+    build_library(tmp_path / "spy.so", OTHER_RUN_BEFORE_REMOVING)
+    tessel(*command, "value=2", env={"LD_PRELOAD": str(tmp_path / "spy.so"), "OTHER_RUN": "true", "THEN": "kill -KILL $PPID"}, status=None)
+    tessel(*command, "value=3")
+    assert len(os.listdir(tmp_path / "model.h5.pieces/model")) == 2 + 1
+
+
+HELD_BEFORE_DELIVERY = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <string.h>
+#include <unistd.h>
+int rename(const char* from, const char* to) {
+  if (strcmp(basename(to), "model.h5") == 0)
+    while (close(creat("HERE/reached", 0600)), access("HERE/hold", F_OK) == 0) usleep(1000);
+  return ((typeof(&rename))dlsym(RTLD_NEXT, "rename"))(from, to);
+}
+"""
+
+
+def test_a_job_writes_its_pieces_again_if_another_has_meanwhile_delivered_the_old_values(machines, tmp_path):
+    def start(name, value, *prefix):
+        run = machines.tessel.start("run", "program.tsl", "-n", 1, "--machines", 1, "--checkpoint", "off", "--interface", "lo", "--job", name,
+                                    "--output", "view/data", "--pieces", "--set", f"value={value}")
+        wait_until(lambda: "tessel node --join" in run.stderr, "the invitation")
+        own_view = ["unshare", "-rm", "sh", "-c", 'mount --bind view-a view && exec "$@"', "sh"]
+        machines.tessel.start("node", "--join", name, "--scratch", "scratch", "--simulated", "--interface", "lo", prefix=[*prefix, *own_view])
+        return run
+
+    own = machines.own_folder("a")
+    machines.write(MODEL)
+    start("first", 1).wait()
+    (tmp_path / "hold").touch()
+    held = start("held", 2, "env", f"LD_PRELOAD={library(machines.tessel, 'spy.so', HELD_BEFORE_DELIVERY)}", "ASAN_OPTIONS=verify_asan_link_order=0")
+    wait_until((tmp_path / "reached").exists, "the pieces")
+    (machines.data / "model.h5").unlink()
+    start("again", 1).wait()  # The file has the bytes that it had, and the other job's pieces are gone.
+    (tmp_path / "hold").unlink()
+    held.wait()
+    shutil.copytree(own / "model.h5.pieces", machines.data / "model.h5.pieces")
+    assert machines.tessel("run", machines.tessel.write("input model: [0..?, 0..?] f64\nprint sum(model)", "reader.tsl"), "--input", "data").stdout == "320000\n"
 
 
 def test_pieces_are_as_private_as_their_output(tessel, tmp_path):

@@ -222,7 +222,7 @@ Temporary::Temporary(const std::string& path, bool anonymous, const std::string&
   folder_ = make_output_folder(directory);
   if (!folder_) cannot_write(target_, errno);
   old_ = expect_replaceable(target_);
-  hidden_ = directory / (hidden_prefix(target_) + process_mark + unique_suffix());
+  hidden_ = directory / (hidden_prefix(target_) + new_suffix());
 
   if (anonymous) {
     file_ = FileDescriptor(openat(folder_.get(), ".", O_TMPFILE | O_RDWR | O_CLOEXEC, first_mode()),
@@ -264,6 +264,8 @@ void Temporary::mark_all(std::string job, std::string mark) {
   process_job = job.empty() ? mark : std::move(job);
   process_mark = std::move(mark);
 }
+
+std::string Temporary::new_suffix() { return process_mark + unique_suffix(); }
 
 void Temporary::remove_marked(const std::string& directory, const std::string& mark) {
   std::error_code ignored;
@@ -361,7 +363,7 @@ void Temporary::publish(const std::string& second_name) {
 PrivateFolder::PrivateFolder(const std::string& path) {
   const fs::path directory = fs::absolute(directory_of(target_of(path)));
   if (!make_output_folder(directory)) cannot_write(path, errno);
-  path_ = directory / (".partial-" + process_mark + unique_suffix());
+  path_ = directory / (".partial-" + Temporary::new_suffix());
   if (mkdir(path_.c_str(), S_IRWXU) < 0) cannot_write(path, errno);
 }
 

@@ -47,6 +47,8 @@ class Temporary {
   /// Puts `mark`, which starts with the job's name, in the names of all that this process makes
   /// from now on, so that whoever outlives it can remove them.
   static void mark_all(std::string job, std::string mark);
+  /// What follows `.partial-` in such a name. It is new each time.
+  static std::string new_suffix();
   static void remove_marked(const std::string& directory, const std::string& mark);
 
   /// For a write that keeps part of the old file; to be called first, on one that has a name. Waits

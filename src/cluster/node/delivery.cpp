@@ -8,6 +8,7 @@
 #include "base/files/audience.h"
 #include "base/files/fingerprint.h"
 #include "base/files/temporary.h"
+#include "base/hash.h"
 
 namespace tessel::node {
 
@@ -39,6 +40,16 @@ struct NoAnswer : std::runtime_error {
 /// epoch, but any other has no later workers, and must put it up again as it did the first.
 bool needs_mending(const std::string& fence, const job::Tenure& tenure) {
   return tenure == job::Tenure{} && files::has_fallen(fence);
+}
+
+/// Changes with each write, even of the same bytes, since that may have removed another's pieces.
+/// Unlike a stamp, it does not change when the file gains or loses a second name.
+std::uint64_t edition_of(const std::string& path, std::uint64_t hash) {
+  const std::optional<struct stat> status = status_if_present(path);
+  if (!status) return hash;
+  const std::int64_t facts[] = {std::int64_t(status->st_ino), status->st_mtim.tv_sec,
+                                status->st_mtim.tv_nsec};
+  return hash_bytes(std::as_bytes(std::span(facts)), hash);
 }
 
 Answer answer_to(const std::runtime_error& error) {
@@ -384,7 +395,7 @@ void Receiver::begin(Transfer& transfer) {
   std::string path = write.path;
   if (heading.verb == Verb::fetch_base) {
     transfer.turn.emplace(path, /*anonymous=*/false).lock();
-    answer.seen = files::hash_of(path);
+    answer.seen = edition_of(path, files::hash_of(path));
     if (struct stat old;
         stat(path.c_str(), &old) == 0 && files::acl_of(files::target_of(path)).empty())
       answer.readers = old.st_mode & (S_IRGRP | S_IROTH), answer.group = old.st_gid;
@@ -410,7 +421,7 @@ bool Receiver::publish(Transfer& transfer) {
   if (write.merges) {
     // It may be this very write, if the answer to an earlier attempt was lost.
     const std::uint64_t now = files::hash_of(write.path);
-    if (now != heading.base_seen && now != write.next.hash) return false;
+    if (edition_of(write.path, now) != heading.base_seen && now != write.next.hash) return false;
   } else {
     originals_.prepare(write);
   }

@@ -50,7 +50,7 @@ struct Answer {
   Kind kind = Kind::yes;
   std::string text;
   std::int64_t bytes = 0;
-  std::uint64_t seen = 0;  // The hash of the submitter's file, which need not be the base.
+  std::uint64_t seen = 0;  // Tells if the submitter's file, which need not be the base, changes.
   std::uint32_t readers = 0, group = 0;  // Of that file: its bits for reading, and its group.
   bool is_ahead = false;                 // As in job::Base.
   TESSEL_FIELDS(kind, text, bytes, seen, readers, group, is_ahead)

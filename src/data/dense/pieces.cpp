@@ -171,10 +171,12 @@ struct Place {
                      : fmt::format("-{:02x}", std::uint8_t(letter));
   }
 
+  /// From now on no earlier write removes anything from it.
   OwnFolder make() const {
     const OwnFolder above = OwnFolder::make(direct_path(), kFolderMode);
     OwnFolder folder = above.make_folder(dataset, kFolderMode);
     if (readers) readers->keep_others_out_of(folder);
+    files::Trash::revoke_all(folder);
     above.sync();
     sync_directory(directory_of(output));
     return folder;
@@ -277,26 +279,17 @@ void write_index(collectives::Team& team, const std::vector<Piece>& pieces, cons
   });
 }
 
-/// Changes when a file is replaced.
-std::pair<ino_t, std::int64_t> stamp_of(const OwnFolder& folder, const std::string& name) {
-  struct stat status;
-  if (fstatat(folder.descriptor().get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) < 0) return {};
-  return {status.st_ino, status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
-}
-
 /// The other pieces, indexes and drafts in the folder. Whatever else is there is the user's.
-OldPieces others_in(const Place& place, const std::vector<Piece>& pieces,
-                    const std::string& index) {
+std::vector<std::string> others_in(const OwnFolder& folder, const std::vector<Piece>& pieces,
+                                   const std::string& index) {
   static const std::regex kName(
       R"((\d+|index)-[0-9a-f]{16}\.h5|\.(\d+|index)-[0-9a-f]{16}\.h5\.partial-.*)");
-  OldPieces old{place.find()};
-  if (!old.folder) return old;
   std::set<std::string> wanted{index};
   for (const Piece& piece : pieces) wanted.insert(piece.name());
-  for (const std::string& name : old.folder->names())
-    if (!wanted.contains(name) && std::regex_match(name, kName)) old.names.push_back(name);
-  for (const std::string& name : old.names) old.stamps[name] = stamp_of(*old.folder, name);
-  return old;
+  std::vector<std::string> others;
+  for (const std::string& name : folder.names())
+    if (!wanted.contains(name) && std::regex_match(name, kName)) others.push_back(name);
+  return others;
 }
 
 /// A stranger's file may be made to attack the library, and the user has not asked to read it. So
@@ -343,38 +336,23 @@ std::optional<std::set<std::string>> pieces_in_use(const Place& place,
   return std::nullopt;
 }
 
-/// Keeps those that are `in_use`, and those that an index in use names.
-void spare(OldPieces& old, std::set<std::string> in_use) try {
+/// Spares those that are `in_use`, and those that an index in use names. Or all, if in doubt.
+OldPieces unused_among(std::vector<std::string> names, OwnFolder folder,
+                       std::set<std::string> in_use) try {
   std::vector<std::string> indexes;
-  for (const std::string& name : old.names)
+  for (const std::string& name : names)
     if (name.starts_with(files::kIndexPrefix) && in_use.contains(name))
-      indexes.push_back(old.folder->path(name));
+      indexes.push_back(folder.path(name));
   if (!indexes.empty())
     for (const std::string& name : files::pieces_named_in(indexes)) in_use.insert(name);
-  std::erase_if(old.names, [&](const std::string& name) { return in_use.contains(name); });
+  std::erase_if(names, [&](const std::string& name) { return in_use.contains(name); });
+  if (names.empty()) return {};
+  return {std::move(names), std::make_unique<files::Trash>(std::move(folder))};
 } catch (const std::runtime_error&) {
-  old.names.clear();
-}
-
-/// It may be replaced at any moment, so it is judged again under a name that nobody else writes.
-void remove_unless_replaced(const OwnFolder& folder, const std::string& name,
-                            std::pair<ino_t, std::int64_t> stamp) try {
-  if (stamp_of(folder, name) != stamp) return;
-  const std::string aside =
-      (name.starts_with('.') ? name : "." + name + ".partial-") + unique_suffix();
-  folder.rename(name, aside);
-  if (stamp_of(folder, aside) == stamp) return folder.remove(aside);
-  folder.rename(aside, name);
-  folder.sync();
-} catch (const WorldError&) {
-  // Another machine on this disk was quicker. Or it only takes up room, until the next write.
+  return {};
 }
 
 }  // namespace
-
-void OldPieces::remove() const {
-  for (const std::string& name : names) remove_unless_replaced(*folder, name, stamps.at(name));
-}
 
 std::string folder_of_pieces(const files::Location& location, const files::Declared& declared) {
   const Place place(location, declared);
@@ -405,15 +383,21 @@ OldPieces write_in_pieces(collectives::Team& team, const files::Location& locati
   write_index(team, pieces, place, index, declared);
 
   // Listed now, so that a worker which freezes and wakes much later removes nothing newer.
-  OldPieces old;
+  std::optional<OwnFolder> folder;
+  std::vector<std::string> others;
   together(team, [&] {
-    if (team.endpoint().seat() == 0) old = others_in(place, pieces, index);
+    if (team.endpoint().seat() == 0) folder = place.find();
+    if (folder) others = others_in(*folder, pieces, index);
   });
-  if (collectives::max_of_all(team, std::ssize(old.names)) > 0) {
+  OldPieces old;
+  if (collectives::max_of_all(team, std::ssize(others)) > 0) {
     const std::string bytes = from_rank_0(
         team, [&] { return encoding::encode(pieces_in_use(place, draft->address().path)); });
     const auto in_use = encoding::decode<std::optional<std::set<std::string>>>(bytes).value();
-    in_use ? spare(old, *in_use) : old.names.clear();
+    // Every trash is there before the next write can begin, so that one finds them all.
+    together(team, [&] {
+      if (folder && in_use) old = unused_among(std::move(others), std::move(*folder), *in_use);
+    });
   }
   together(team, [&] {
     if (draft) draft->publish();

@@ -1,10 +1,10 @@
 // An output that never passes through one machine.
 #pragma once
 
-#include <map>
+#include <memory>
 
+#include "base/files/trash.h"
 #include "base/files/writer.h"
-#include "base/own_folder.h"
 #include "comm/collectives/team.h"
 #include "data/dense/array.h"
 
@@ -12,13 +12,14 @@ namespace tessel::dense {
 
 /// The pieces on this worker's machine that no dataset names any more.
 struct OldPieces {
-  std::optional<OwnFolder> folder;
   std::vector<std::string> names;
-  std::map<std::string, std::pair<ino_t, std::int64_t>> stamps;  // Of each, when it was listed.
+  std::unique_ptr<files::Trash> trash;  // Made before the new output is published.
 
-  /// As far as it can. Not before the submitter has the new output. By then another run may have
-  /// written one of them again, for its own output, and that one stays.
-  void remove() const;
+  /// As far as it can. Not before the submitter has the new output. By then the next write may have
+  /// begun, and may need one of these names again. It has then revoked the trash, and they stay.
+  void remove() const {
+    if (trash) trash->remove(names);
+  }
 };
 
 /// Where `write_in_pieces` puts them, and their drafts.
