@@ -1,7 +1,6 @@
 """How an output takes the place of the user's file."""
 
 import os
-import shlex
 import stat
 import struct
 import subprocess
@@ -11,7 +10,8 @@ import numpy as np
 import pytest
 from test_changed_files import build_library
 
-from support import TESSEL
+from faults.jobs import library
+from support import wait_until
 
 WAYS = pytest.mark.parametrize("way", [["-n", 2], ["--interpret"], ["-n", 2, "--simulate-machines", 2]], ids=["workers", "interpreter", "saving"])
 ENDINGS = ["npy", "npz", "mtx", "h5", "sgy", "bin:float64"]
@@ -154,25 +154,63 @@ def test_runs_that_write_one_hdf5_file_at_once_keep_each_others_datasets(tessel,
     assert os.listdir(tmp_path / "out") == ["shots.h5"]
 
 
-OTHER_RUN_BEFORE_PUBLISHING = r"""
+# With HOLD, a run waits for the file `go` before it renames its output. With WAITING, it makes that file once it has
+# twice found another's hidden file in use. With HURRY, each such look takes it an hour.
+TWO_RUNS = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <fcntl.h>
+#include <stdarg.h>
 #include <stdlib.h>
 #include <string.h>
+#include <time.h>
+#include <unistd.h>
+#define NEXT(f) ((typeof(&f))dlsym(RTLD_NEXT, #f))
+static int looks;
 int rename(const char* from, const char* to) {
-  if (strcmp(basename(to), "m.npz") == 0) system(getenv("OTHER_RUN"));
-  return ((typeof(&rename))dlsym(RTLD_NEXT, "rename"))(from, to);
+  if (getenv("HOLD") && strncmp(basename(to), "m.", 2) == 0)
+    while (close(creat("HERE/held", 0600)), access("HERE/go", F_OK)) usleep(1000);
+  return NEXT(rename)(from, to);
+}
+int fcntl(int file, int command, ...) {
+  va_list rest;
+  va_start(rest, command);
+  struct flock* lock = va_arg(rest, void*);
+  const int result = NEXT(fcntl)(file, command, lock);
+  if (command == F_OFD_GETLK && lock->l_type != F_UNLCK && ++looks >= 2 && getenv("WAITING")) close(creat("HERE/go", 0600));
+  return result;
+}
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  const int result = NEXT(clock_gettime)(clock, time);
+  if (getenv("HURRY")) time->tv_sec += 3600 * looks;
+  return result;
 }
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/run_removes_a_living_runs_draft.md")
-def test_runs_that_write_one_file_of_another_format_at_once_both_succeed(tessel, tmp_path):
-    command = ["run", tessel.write('param value = 1\nvar m: [0..4, 0..4] f64 = value\nwrite m to "m.npz"').name, "-n", "1", "--set"]
-    build_library(tmp_path / "spy.so", OTHER_RUN_BEFORE_PUBLISHING)
-    other = shlex.join(["env", "-u", "LD_PRELOAD", "-C", str(tmp_path), str(TESSEL), *command, "value=1"])
-    tessel(*command, "value=2", env={"LD_PRELOAD": str(tmp_path / "spy.so"), "OTHER_RUN": other})
-    assert (np.load(tmp_path / "m.npz")["data"] == 2).all()
+def two_runs(tessel, name, way, manner):
+    """Returns the first, which is let go at the latest when the second has finished."""
+    program = tessel.write(f'param value = 1\nvar m: [0..4, 0..4] f64 = value\nwrite m to "{name}"')
+    spy = {"LD_PRELOAD": str(library(tessel, "spy.so", TWO_RUNS)), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+    tessel("run", program, "--output", "out")
+    first = tessel.start("run", program, *way, "--output", "out", "--set", "value=2", env=spy | {"HOLD": "1"})
+    wait_until((tessel.directory / "held").exists, "the first run")
+    tessel("run", program, "--interpret", "--output", "out", "--set", "value=3", env=spy | {manner: "1"})
+    (tessel.directory / "go").touch()
+    return first
+
+
+@pytest.mark.parametrize("name", ["m.npz", "m.mtx", "m.npy"])
+@pytest.mark.parametrize("way", [["-n", 2], ["-n", 2, "--simulate-machines", 2, "--checkpoint", "off"]], ids=["workers", "machines"])
+def test_runs_that_write_one_file_of_another_format_at_once_both_succeed(tessel, tmp_path, name, way):
+    two_runs(tessel, name, way, "WAITING").wait()
+    reader = tessel.write("input m: [0..4, 0..4] f64\nprint sum(m)", "reader.tsl")
+    assert tessel("run", reader, "--interpret", "--input", "out").stdout == "48\n" and os.listdir(tmp_path / "out") == [name]
+
+
+def test_but_one_that_is_frozen_cannot_undo_the_others_write(tessel, tmp_path):
+    two_runs(tessel, "m.npz", ["-n", 2], "HURRY").wait(75)
+    assert (np.load(tmp_path / "out/m.npz")["data"] == 3).all()
 
 
 def test_an_hdf5_file_is_not_replaced_under_a_program_that_writes_it(tessel, tmp_path):

@@ -18,7 +18,6 @@
 
 #include "base/errors.h"
 #include "base/files/audience.h"
-#include "base/files/originals.h"
 #include "base/own_folder.h"
 
 namespace tessel::files {
@@ -228,7 +227,10 @@ Temporary::Temporary(const std::string& path, bool anonymous, const std::string&
     file_ = FileDescriptor(openat(folder_.get(), ".", O_TMPFILE | O_RDWR | O_CLOEXEC, first_mode()),
                            target_);
     path_ = fmt::format("/proc/{}/fd/{}", getpid(), file_.get());
-    if (file_ && access(path_.c_str(), W_OK) == 0) return;
+    if (file_ && access(path_.c_str(), W_OK) == 0) {
+      show_life();  // It has a hidden name for a moment, as it is published.
+      return;
+    }
   }
   create_named();
 }
@@ -243,8 +245,12 @@ void Temporary::create_named() {
   const int number = open(hidden_.c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, first_mode());
   if (number < 0) cannot_write(target_, errno);
   file_ = FileDescriptor(number, target_);
+  show_life();
+}
+
+void Temporary::show_life() const {
   struct flock lock = sign_of_life();
-  fcntl(number, F_OFD_SETLK, &lock);
+  fcntl(file_.get(), F_OFD_SETLK, &lock);
 }
 
 Temporary::~Temporary() { unlink(hidden_.c_str()); }
@@ -252,12 +258,6 @@ Temporary::~Temporary() { unlink(hidden_.c_str()); }
 void Temporary::expect_allowed(const std::string& path) {
   expect_no_bait(directory_of(target_of(path)));
   expect_replaceable(target_of(path));
-}
-
-void Temporary::remove_earlier(const std::string& path) {
-  const std::string target = target_of(path);
-  expect_no_bait(directory_of(target));
-  remove_prefixed(fs::path(directory_of(target)) / hidden_prefix(target));
 }
 
 void Temporary::mark_all(std::string job, std::string mark) {
@@ -276,23 +276,36 @@ void Temporary::remove_marked(const std::string& directory, const std::string& m
       S_ISDIR(status.st_mode) ? fs::remove_all(path, ignored) : unlink(path.c_str());
 }
 
-void Temporary::lock() {
-  TESSEL_CHECK(path_ == hidden_, "an anonymous file cannot be a lock");
+void Temporary::take_turn() {
   Rivals rivals(target_, hidden_);
+  if (is_anonymous()) {
+    if (!rivals.list().empty()) Temporary(target_, /*anonymous=*/false).take_turn();
+    return;
+  }
   std::minstd_rand random(std::random_device{}());
   for (int most_ms = 20;; most_ms = std::min(2 * most_ms, 1000)) {
     // Each makes its file before it looks for others', so of any two at least one sees the other.
     const std::vector<fs::path> others = rivals.list();
     if (!rivals.any_is_busy(others) && status_of(hidden_)) {
       for (const fs::path& other : others) unlink(other.c_str());
-      old_file_ = keep_library_out(target_);
-      const bool is_private = std::exchange(old_, expect_replaceable(target_)).has_value();
-      if (is_private || !old_) break;
+      return;
     }
     unlink(hidden_.c_str());
     do std::this_thread::sleep_for(random() % most_ms * 1ms);
     while (rivals.any_is_busy(rivals.list()));
     old_ = expect_replaceable(target_);
+    create_named();
+  }
+}
+
+void Temporary::lock() {
+  TESSEL_CHECK(!is_anonymous(), "an anonymous file cannot be a lock");
+  while (true) {
+    take_turn();
+    old_file_ = keep_library_out(target_);
+    const bool is_private = std::exchange(old_, expect_replaceable(target_)).has_value();
+    if (is_private || !old_) break;
+    unlink(hidden_.c_str());
     create_named();
   }
   is_locked_ = true;
@@ -305,7 +318,7 @@ void Temporary::copy(const std::string& from) const {
 }
 
 bool Temporary::link_as(const std::string& name) const {
-  const int follow = path_ == hidden_ ? 0 : AT_SYMLINK_FOLLOW;
+  const int follow = is_anonymous() ? AT_SYMLINK_FOLLOW : 0;
   return linkat(AT_FDCWD, path_.c_str(), AT_FDCWD, in_folder(name).c_str(), follow) == 0;
 }
 
@@ -343,7 +356,7 @@ void Temporary::publish(const std::string& second_name) {
     throw WorldError(fmt::format(
         "cannot write {}: another program changed it meanwhile, and it is left as it is", target_));
 
-  const bool named = path_ == hidden_;
+  const bool named = !is_anonymous();
   if (named || !link_as(target_)) {
     if ((!named && !link_as(hidden_)) ||
         std::rename(in_folder(hidden_).c_str(), in_folder(target_).c_str()) < 0)

@@ -41,9 +41,6 @@ class Temporary {
   /// Throws what the constructor would of the old file, and makes nothing.
   static void expect_allowed(const std::string& path);
 
-  /// Removes those that were left by a crash, or belong to a worker that has been replaced.
-  static void remove_earlier(const std::string& path);
-
   /// Puts `mark`, which starts with the job's name, in the names of all that this process makes
   /// from now on, so that whoever outlives it can remove them.
   static void mark_all(std::string job, std::string mark);
@@ -51,9 +48,13 @@ class Temporary {
   static std::string new_suffix();
   static void remove_marked(const std::string& directory, const std::string& mark);
 
-  /// For a write that keeps part of the old file; to be called first, on one that has a name. Waits
-  /// for other jobs' writes, deposes this job's earlier ones, and keeps the HDF5 library's writers
-  /// out. If the target changes all the same, `publish` throws a WorldError.
+  /// To be called first. Waits for other jobs' writes, and removes the other hidden files: those of
+  /// a crash, of this job's earlier workers, and of a job that is frozen. Later writes wait for
+  /// this one in turn, unless it is anonymous, and so in nobody's way.
+  void take_turn();
+  /// In place of that, for a write that keeps part of the old file, on one that has a name. It also
+  /// keeps the HDF5 library's writers out. If the target changes all the same, `publish` throws a
+  /// WorldError.
   void lock();
   /// Fills it with the contents of a file, if there is one.
   void copy(const std::string& from) const;
@@ -61,6 +62,7 @@ class Temporary {
   /// By which other processes can open it: if it is anonymous, only those on this machine.
   const std::string& path() const { return path_; }
   const FileDescriptor& file() const { return file_; }
+  bool is_anonymous() const { return path_ != hidden_; }
 
   /// When this returns, the contents and the name would survive a power cut. If `second_name` is
   /// given, the file has that path too, and has it first.
@@ -72,6 +74,7 @@ class Temporary {
   mode_t first_mode() const { return old_ || model_ != target_ ? 0600 : 0666; }
   std::string in_folder(const std::string& path) const;
   void create_named();
+  void show_life() const;
   void complete(const std::string& second_name);
   void link_as_second(const std::string& second_name) const;
   bool link_as(const std::string& name) const;

@@ -87,11 +87,11 @@ Draft::Draft(Location location, Declared array, DraftOptions options)
   naming(location_, [&] {
     expect_writable(location_, array_);
     const bool is_hdf5 = format_of(location_) == Format::hdf5;
-    if (options.removes_earlier && !is_hdf5) Temporary::remove_earlier(path_);
     // The HDF5 library opens only files that have names.
     file_ =
         std::make_unique<Temporary>(path_, options.one_machine && !is_hdf5, options.permissions_of);
     if (options.removes_earlier && is_hdf5) file_->lock();
+    if (options.removes_earlier && !is_hdf5) file_->take_turn();
     if (is_hdf5) file_->copy(options.earlier_contents ? options.earlier_contents() : path_);
     address_.kernel = kernel_id();
     address_.entries = options.entries;
@@ -118,6 +118,9 @@ void Draft::publish() {
   const Format format = format_of(location_);
   if (!lists_entries(format)) return publish(*file_);
   const SparseDraft list(array_, address_.entries);
+  // It cannot be `finished` that keeps others waiting, since libzip puts another file in its place.
+  std::optional<Temporary> turn;
+  if (file_->is_anonymous()) turn.emplace(path_, /*anonymous=*/false).take_turn();
   Temporary finished(path_, /*anonymous=*/false);
   if (format == Format::npz)
     list.copy_to_npz(path_to(file_->file()), finished.path());

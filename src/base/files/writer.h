@@ -59,7 +59,8 @@ void expect_format_to_hold(const Location& location, const Type& element, int ra
 ///
 /// No two drafts share a name, and each removes the earlier drafts of its output. So a worker that
 /// wakes after it was replaced can neither write into its successor's draft nor publish its own.
-/// A draft of an HDF5 file first waits for other jobs' drafts, since it must keep their datasets.
+/// It first waits for other jobs' drafts, unless they are frozen. So an HDF5 file keeps their
+/// datasets.
 class Draft {
  public:
   /// Makes the output's directory if need be. Throws a UserError if the output cannot be there, or
