@@ -4,7 +4,7 @@
 
 **Cause.** [Only `tessel stop`](dead_keeper_undoes_a_stop.md) left word for that command.
 
-**Fix.** Before it starts another keeper, the command also looks for a new `dismissal` that tells of a stop and is not past. Machines that do not share the directory can leave none, so [such a stop is still undone](dead_keeper_undoes_an_unshared_nodes_stop.md).
+**Fix.** Before it starts another keeper, the command also looks for a new `dismissal` that tells of a stop and is not past. Machines that do not share the directory can leave none, so [they keep the stop on their own disks](dead_keeper_undoes_an_unshared_nodes_stop.md).
 
 **Cost.** None.
 

@@ -139,6 +139,24 @@ PLANTED = {
         "",
         "a node of a later run away",
     ),
+    "a node that does not tell of an unheard stop": (
+        "machine.cpp",
+        ", .stop = earlier_stop_}",
+        "}",
+        "successor undid a stop",
+    ),
+    "heeding one that the user has overruled with a new client": (
+        "watcher.cpp",
+        "replaced_.contains(seek.stop->client)",
+        "!replaced_.empty()",
+        "an old stop ended a later run",
+    ),
+    "or with the same": (
+        "watcher.cpp",
+        "!diary_.latest().is_past(seek.stop->outcome)",
+        "true",
+        "an old stop ended a later run",
+    ),
     "taking any machines for the job's own": (
         "ending.cpp",
         "if (ceiling_ || clients_.generation() == 0) return true;",

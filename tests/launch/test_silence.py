@@ -109,10 +109,7 @@ def test_a_stop_outlasts_the_keeper(held, tessel):
     assert held.submit(*SIMULATED).wait().stdout == printed()
 
 
-UNDONE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/dead_keeper_undoes_an_unshared_nodes_stop.md")
-
-
-@pytest.mark.parametrize("is_shared", [True, pytest.param(False, marks=UNDONE)])
+@pytest.mark.parametrize("is_shared", [True, False])
 def test_so_does_one_that_was_given_to_a_node(held, is_shared):
     run = held.submit(*SIMULATED)
     held.run_to(120)
@@ -129,6 +126,23 @@ def test_so_does_one_that_was_given_to_a_node(held, is_shared):
     wait_until(lambda: run.process.poll() is not None or len(held.events("started")) > starts, "the next keeper")
     held.allow()
     assert "stopped" in run.wait(75).stderr
+    assert held.submit(*SIMULATED).wait().stdout == printed()
+
+
+def test_a_stop_that_the_user_has_overruled_does_not(held, tessel):
+    run = held.submit(*SIMULATED)
+    held.run_to(120)
+    send(held.keepers(), signal.SIGSTOP)
+    send([tessel.status("job")["machines"][0]["pid"]], signal.SIGUSR1)
+    wait_until(lambda: len(list(held.job.glob("scratch/*/*/stop"))) == 2, "the machines to stop")
+    held.kill_everything()
+    run = held.submit(*SIMULATED)
+    held.run_to(200)
+    doomed = set(tessel.processes()) - {run.pid}
+    for number in signal.SIGSTOP, signal.SIGKILL:
+        send(sorted(doomed, key=held.keepers().count), number)
+    held.allow()
+    assert run.wait().stdout == printed()
 
 
 def test_a_stop_that_nobody_has_confirmed_says_so_although_the_keeper_dies(held, tessel):

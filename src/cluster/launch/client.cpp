@@ -30,7 +30,7 @@ protocol::JobTerms terms_of(const Request& request, const job::Job& job) {
                            .iterations = request.expected_iterations,
                            .payload = encoding::encode(job),
                            .hash = terms_hash(request),
-                           .reception = {job.submitter.addresses, unique_suffix()}};
+                           .reception = {job.submitter.addresses, request.keeper}};
   if (request.archive.empty() || !terms.saves) return terms;
   terms.archive = std::filesystem::absolute(request.archive) / ("job-" + job.name);
   return terms;

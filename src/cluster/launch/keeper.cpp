@@ -60,9 +60,10 @@ class Keeper {
     const bool leaves_signs = machines.launcher != Launcher::simulated;
     if (request_.saves() && leaves_signs) ledger_.sync();
     reception_.emplace(request_);
-    client_.emplace(loop_, request_, *reception_,
-                    protocol::Watcher::Told{synced_lines_, ledger_.last_told_save()}, handlers(),
-                    std::bind_front(&Keeper::follow_restart, this));
+    client_.emplace(
+        loop_, request_, *reception_,
+        protocol::Watcher::Told{synced_lines_, ledger_.last_told_save(), request_.dead_keepers},
+        handlers(), std::bind_front(&Keeper::follow_restart, this));
     if (attached_) {
       if (!live->machines.empty()) notice("attached to the running job");
       ask_revival();

@@ -68,7 +68,7 @@ bool is_locked(const OwnFolder& folder, off_t byte) {
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunState, state, ended, reason, iteration, saved, at_stake,
-                                   first_event, events, life, host, boot, pid, workers)
+                                   first_event, events, life, keeper, host, boot, pid, workers)
 
 bool is_named(const OwnFolder& folder, const char* name, const FileDescriptor& file) {
   struct stat named, open;

@@ -52,6 +52,7 @@ struct RunState {
   std::int64_t first_event = 0;  // Where this run starts in events.jsonl.
   std::string events;            // The other file that the keeper writes them to.
   std::string life;              // New whenever the directory is given to another job.
+  std::string keeper;            // New with each keeper of a job on several machines.
   std::string host, boot;
   int pid = 0;
   std::vector<int> workers;  // Their process ids, in a local run.

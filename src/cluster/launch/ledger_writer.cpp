@@ -55,6 +55,7 @@ void LedgerWriter::open_ledger() {
             .first_event = all_events_.file().size(),
             .events = request_.events,
             .life = earlier.life.empty() ? unique_suffix() : earlier.life,
+            .keeper = request_.keeper,
             .host = net::host_name(),
             .boot = boot,
             .pid = ::getpid()};

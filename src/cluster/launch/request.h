@@ -66,6 +66,9 @@ struct Request {
   std::chrono::seconds pause_limit{600};
   bool allow_resize = false;
   protocol::Consent consent;
+  /// The name of the keeper that the command starts, and those of the dead ones that it replaces.
+  std::string keeper;
+  std::set<std::string> dead_keepers;
   std::string archive;
   std::chrono::seconds archive_period{600}, save_period{60};
 

@@ -162,6 +162,9 @@ class Visit {
     for (int keepers = 0; keepers < kMostKeepers; ++keepers) {
       if (const auto outcome = follow_one_keeper()) return *outcome;
       request_.consent = {};  // It was for the job as the user found it, not for a later pause.
+      // A user who starts the nodes again by hand means the job to go on.
+      if (request_.machines.launcher != Launcher::user)
+        request_.dead_keepers.insert(viewer_->keeper());
     }
     throw WorldError(fmt::format("the process that keeps the job's records keeps dying; see {}",
                                  ledger_.node_logs().path("keeper.log")));
@@ -189,6 +192,7 @@ class Visit {
     }
     if (!viewer_) viewer_.emplace(request_);
     viewer_->look_for_dismissal();
+    request_.keeper = unique_suffix();
     FileDescriptor keeper;
     if (lock_)
       keeper = start_keeper(request_, was_resumed_ ? earlier : std::nullopt, std::move(lock_));

@@ -22,6 +22,8 @@ class Viewer {
   /// Until that keeper has gone. Returns nothing if it went without ending the run; both may then
   /// be called again for the next. `keeper` is the socket of `start_keeper`, or -1.
   std::optional<Outcome> follow(int keeper);
+  /// The name of the keeper whose files are open.
+  const std::string& keeper() const { return first_.keeper; }
   /// Whether the directory still holds the job that has been shown so far.
   bool is_same_job() const;
   /// Whether it has seen a keeper start the workers, which then check the job's inputs.

@@ -10,6 +10,7 @@
 #include <random>
 #include <thread>
 
+#include "base/encoding.h"
 #include "base/hash.h"
 #include "base/process.h"
 #include "cluster/checkpoint/medium.h"
@@ -71,6 +72,20 @@ std::vector<OwnFolder> occupy_stores(const NodeOptions& options, const JobDirect
   return locks;
 }
 
+constexpr char kStopFile[] = "stop";
+
+/// These two do without a disk that fails: the other machines have the same note.
+std::optional<protocol::UnheardStop> stop_in(const OwnFolder& store) try {
+  return encoding::decode<protocol::UnheardStop>(store.read(kStopFile).value_or(""));
+} catch (const std::runtime_error&) {
+  return std::nullopt;
+}
+
+void keep_stop(const OwnFolder& store, const protocol::UnheardStop& stop) try {
+  store.replace(kStopFile, encoding::encode(stop));
+} catch (const std::runtime_error&) {
+}
+
 /// A thread that waits for a hung disk must not keep a node that has left for ever.
 void exit_soon(ExitStatus status) {
   std::thread([status] {
@@ -103,8 +118,8 @@ class Node {
                directory_.end_mark(), directory_.credentials().key}),
         dock_(loop_, host_, options.ports, store_.directory(),
               [this](auto& copy, auto socket) { crew_.take_delivery(copy, std::move(socket)); }),
-        machine_({mesh_, disk_, crew_}, profile(), store_.hard_state(), std::random_device()(),
-                 options.patience.count()),
+        machine_({mesh_, disk_, crew_}, profile(), store_.hard_state(), stop_in(locks_.front()),
+                 std::random_device()(), options.patience.count()),
         mark_reader_(loop_),
         noter_(loop_) {
     crew_.report_to(machine_.member());
@@ -134,6 +149,7 @@ class Node {
         std::max(directory_.restarts_now(), unwritten_restarts_) > directory_.restarts())
       throw KeysReplaced(unwritten_restarts_);
     exit_soon(*status_);
+    if (const auto stop = machine_.unheard_stop()) keep_stop(locks_.front(), *stop);
     return *status_;
   }
 

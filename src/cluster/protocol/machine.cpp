@@ -18,13 +18,15 @@ bool is(const Message& message) {
 }  // namespace
 
 Machine::Machine(World world, NodeProfile profile, checkpoint::HardState hard_state,
-                 std::uint32_t tag, std::int64_t patience_s)
+                 std::optional<UnheardStop> earlier_stop, std::uint32_t tag,
+                 std::int64_t patience_s)
     : world_(world),
       profile_(std::move(profile)),
       tag_(tag),
       last_named_(StoreId{tag} << 32),
       patience_s_(patience_s),
-      member_(world, profile_.peer, std::move(hard_state)) {}
+      member_(world, profile_.peer, std::move(hard_state)),
+      earlier_stop_(std::move(earlier_stop)) {}
 
 const JobTerms* Machine::job() const {
   return member_.job() ? &*member_.job() : handed_job_ ? &*handed_job_ : nullptr;
@@ -122,6 +124,7 @@ void Machine::obey(Message message) {
 void Machine::hear(const Heartbeat& heartbeat) {
   followed_ = heartbeat.claim;
   joining_ = false;
+  client_ = heartbeat.reception.life;
   if (heartbeat.claim.working) last_heartbeat_ = heartbeat;
   if (heartbeat.computing) profile_.resigned.reset();
   world_.messenger.send(followed_.coordinator, member_.answer(heartbeat));
@@ -200,7 +203,8 @@ void Machine::tick() {
 
 void Machine::seek() {
   for (const Peer& peer : world_.messenger.look_up()) {
-    if (peer != profile_.peer) world_.messenger.send(peer, FindCoordinator{.wants_job = !job()});
+    if (peer != profile_.peer)
+      world_.messenger.send(peer, FindCoordinator{.wants_job = !job(), .stop = earlier_stop_});
   }
 }
 
@@ -235,6 +239,11 @@ void Machine::saw_dismissal(const Outcome& outcome) {
   if (ended_ || !concerns_it) return;
   member_.leave();
   ended_ = outcome;
+}
+
+std::optional<UnheardStop> Machine::unheard_stop() const {
+  if (!ended_ || !ended_->stopped || ended_->heard || client_.empty()) return std::nullopt;
+  return UnheardStop{client_, *ended_};
 }
 
 void Machine::stop_job() {

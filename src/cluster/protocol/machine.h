@@ -17,8 +17,8 @@ namespace tessel::protocol {
 class Machine {
  public:
   /// `tag` is drawn at random. It gives up after `patience_s` without a coordinator.
-  Machine(World world, NodeProfile profile, checkpoint::HardState hard_state, std::uint32_t tag,
-          std::int64_t patience_s);
+  Machine(World world, NodeProfile profile, checkpoint::HardState hard_state,
+          std::optional<UnheardStop> earlier_stop, std::uint32_t tag, std::int64_t patience_s);
 
   void receive(const Peer& from, Message message);
   void lost(const Peer& peer);
@@ -32,6 +32,8 @@ class Machine {
   Member& member() { return member_; }
   /// Once this is set, the node should flush its messages and exit.
   const std::optional<Outcome>& ended() const { return ended_; }
+  /// If it has ended so, the node should keep this for its machine's next.
+  std::optional<UnheardStop> unheard_stop() const;
   /// It coordinates, and an epoch is at work.
   bool leads() const { return coordinator_ && coordinator_->leads(); }
   bool coordinates() const { return coordinator_ != nullptr; }
@@ -60,6 +62,8 @@ class Machine {
   Member member_;
   std::unique_ptr<Coordinator> coordinator_;
   std::optional<Outcome> ended_;
+  std::optional<UnheardStop> earlier_stop_;
+  std::string client_;  // As in `UnheardStop`.
 
   Claim followed_;  // Its own, if it coordinates. Nobody's while it has no coordinator.
   Heartbeat last_heartbeat_;

@@ -29,10 +29,18 @@ struct Claim {
   TESSEL_FIELDS(generation, working, ready, saved, term, coordinator, terms)
 };
 
+/// A stop that no client had recorded when a node left. The node keeps it on its disk.
+struct UnheardStop {
+  std::string client;  // The `Recipient::life` of the last that the job had.
+  Outcome outcome;
+  TESSEL_FIELDS(client, outcome)
+};
+
 /// Asks who coordinates. A coordinator answers with `Invitation`, and anyone else with `Redirect`.
 struct FindCoordinator {
-  bool wants_job = false;  // The sender is a node that has not been given the job.
-  TESSEL_FIELDS(wants_job)
+  bool wants_job = false;           // The sender is a node that has not been given the job.
+  std::optional<UnheardStop> stop;  // That its machine's earlier node has left, however long ago.
+  TESSEL_FIELDS(wants_job, stop)
 };
 /// The sender does not coordinate, or no longer does. It names the one that it knows of, if any.
 struct Redirect {

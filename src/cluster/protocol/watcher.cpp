@@ -25,6 +25,7 @@ Watcher::Watcher(Messenger& messenger, Desk& desk, JobTerms job, const Memory& m
       next_line_(told.logged_lines),
       logged_lines_(told.logged_lines),
       told_saved_(std::min(told.saved, memory.witnessed.iteration)),
+      replaced_(std::move(told.replaced)),
       consent_(consent),
       look_{.is_wanted = !job_.archive.empty()} {}
 
@@ -54,6 +55,9 @@ void Watcher::receive(const Peer& from, Message message) {
 }
 
 void Watcher::introduce(const Peer& seeker, const FindCoordinator& seek) {
+  if (seek.stop && replaced_.contains(seek.stop->client) &&
+      !diary_.latest().is_past(seek.stop->outcome))
+    stop();
   if (followed_.coordinator.empty()) {
     if (look_.is_under_way && !look_.is_known && look_.age < ticks::recent) return;
     // Nodes that have the job elect one of themselves, so give them time.

@@ -37,6 +37,9 @@ class Watcher {
   /// What earlier clients have passed on. One may have died between syncing a save and telling it.
   struct Told {
     std::int64_t logged_lines = 0, saved = 0;
+    /// The lives of those that have died, if this one takes their place without the user's asking.
+    /// It then owes the job any stop that they have missed.
+    std::set<std::string> replaced;
   };
 
   /// `memory` and `told` are what the job's directory says.
@@ -94,6 +97,7 @@ class Watcher {
   Desk& desk_;
   Diary diary_;
   std::int64_t next_line_, logged_lines_, told_saved_;
+  std::set<std::string> replaced_;
   Consent consent_;
 
   // Consent takes the best checkpoint that is left, so it waits for a fresh look at the archive.

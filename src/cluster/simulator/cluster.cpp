@@ -29,6 +29,11 @@ std::string describe(const Message& message) {
   return kind;
 }
 
+protocol::JobTerms submitted_by(const Peer& client, protocol::JobTerms job) {
+  job.reception.life = client;
+  return job;
+}
+
 }  // namespace
 
 Node::Node(Cluster& cluster, int host, Drive& drive, const std::string& domain)
@@ -41,8 +46,10 @@ Node::Node(Cluster& cluster, int host, Drive& drive, const std::string& domain)
                .domain = domain,
                .kernel = std::to_string(host),
                .slots = clock_.one_in(6) ? cluster.shape.job.processes : 0},
-              drive.contents.read_hard_state(), clock_.draw(), cluster.shape.job.pause_limit_s),
+              drive.contents.read_hard_state(), drive.contents.stop, clock_.draw(),
+              cluster.shape.job.pause_limit_s),
       cluster_(cluster),
+      drive_(drive),
       dismissals_seen_(cluster.dismissals.size()) {
   crew.report_to(machine.member());
   after(clock_.up_to(50ms), [this] { start_ticking(); });
@@ -54,6 +61,7 @@ void Node::lost(const Peer& peer) { machine.lost(peer); }
 
 void Node::tick() {
   if (cluster_.is_directory_shared) use_directory();
+  if (auto stop = machine.unheard_stop(); stop && !drive_.full) drive_.contents.stop = stop;
   machine.ended() ? kill(false) : machine.tick();
 }
 
@@ -74,11 +82,11 @@ void Node::use_directory() {
   if (machine.ended()) cluster_.referee.sent_away(crew.last_epoch(), *machine.ended());
 }
 
-Client::Client(Cluster& cluster, protocol::Consent consent)
+Client::Client(Cluster& cluster, protocol::Consent consent, std::set<std::string> replaced)
     : Process(cluster.clock, cluster.network, Cluster::kClientHost),
       watcher(
-          *this, *this, cluster.shape.job, cluster.memory,
-          {std::ssize(cluster.log), cluster.told_saved}, consent,
+          *this, *this, submitted_by(peer(), cluster.shape.job), cluster.memory,
+          {std::ssize(cluster.log), cluster.told_saved, std::move(replaced)}, consent,
           {.on_event = [this](const protocol::Event& event) { hear(event); },
            .on_lines = [this](const std::vector<std::string>& lines) { log(lines); },
            .on_progress = [](std::int64_t, std::int64_t) {},
@@ -205,8 +213,16 @@ void Cluster::start_twin(int host) {
 void Cluster::start_client(protocol::Consent consent) {
   if (client && client->alive()) return;
   referee.command_run();
-  client = &clients_.emplace_back(*this, consent);
+  replaced_.clear();
+  client = &clients_.emplace_back(*this, consent, replaced_);
   note(client->peer() + " starts as the client");
+}
+
+void Cluster::replace_client() {
+  client->kill(false);
+  replaced_.insert(client->peer());
+  client = &clients_.emplace_back(*this, protocol::Consent{}, replaced_);
+  note(client->peer() + " takes the client's place");
 }
 
 bool Cluster::all_are_listed() const {

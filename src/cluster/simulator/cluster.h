@@ -28,6 +28,7 @@ class Node final : public Process {
   void use_directory();
 
   Cluster& cluster_;
+  Drive& drive_;
   int dismissals_seen_;
   bool has_left_word_ = false;
   std::optional<protocol::Unheard> noted_;
@@ -36,7 +37,7 @@ class Node final : public Process {
 /// Its disk takes time to sync, and a power cut takes what it has not.
 class Client final : public Process, public protocol::Desk {
  public:
-  Client(Cluster& cluster, protocol::Consent consent);
+  Client(Cluster& cluster, protocol::Consent consent, std::set<std::string> replaced);
 
   void receive(const Peer& from, Message message) override { watcher.receive(from, message); }
   void lost(const Peer& peer) override { watcher.lost(peer); }
@@ -87,6 +88,8 @@ class Cluster {
   /// A second node on the same host, with a drive of its own. It must not count as a machine.
   void start_twin(int host);
   void start_client(protocol::Consent consent = {});
+  /// Kills the client, and starts another as the command that follows it would.
+  void replace_client();
   /// The hosts that hold tiles in the last epoch that was proposed, by seat.
   const std::vector<int>& holders() const { return holders_; }
   /// Whether a running job's `status` lists the living node of every host.
@@ -130,6 +133,7 @@ class Cluster {
   std::multimap<int, Host> twins_;
   std::list<Node> nodes_;
   std::list<Client> clients_;
+  std::set<std::string> replaced_;  // Since the user last ran the command.
 };
 
 }  // namespace tessel::simulator

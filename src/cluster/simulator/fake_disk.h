@@ -22,6 +22,7 @@ struct Image {
 struct DiskContents {
   checkpoint::HardState hard_state;
   CheckpointId committed;
+  std::optional<protocol::UnheardStop> stop;
   std::map<checkpoint::CopyName, std::array<Image, 2>> copies;
 
   checkpoint::HardState read_hard_state() const;

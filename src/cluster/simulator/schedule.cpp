@@ -32,7 +32,8 @@ enum class Kind {
   edited,
   forsaken,
   rewound,
-  deserted
+  deserted,
+  succeeded
 };
 
 bool loses_domains(Kind kind) { return kind == Kind::shaken || kind == Kind::racks; }
@@ -136,6 +137,7 @@ class Schedule {
     if (kind_ == Kind::crammed) play_full_directory();
     if (kind_ == Kind::unheard) play_unheard_end();
     if (kind_ == Kind::haunted) play_late_notes();
+    if (kind_ == Kind::succeeded) play_unheard_stop();
     if (kind_ == Kind::edited) play_changed_input();
     if (kind_ == Kind::edited && is_refused()) return;
     if (kind_ == Kind::forsaken && !play_new_machines()) return;
@@ -306,6 +308,42 @@ class Schedule {
     sleeper->thaw();
     if (clock_.one_in(2)) faults_.keep_client_from(all_hosts());
     run_for(7s);
+    play_calm();
+  }
+
+  /// The nodes' notes of the stop stay on their disks, also once the user has resumed the job.
+  void play_unheard_stop() {
+    cluster_.workshop.iteration_time = 1s;
+    await([&] { return cluster_.events[EventKind::started] > 0; }, "the start");
+    run_for(clock_.up_to(40s));
+    faults_.keep_client_from(all_hosts());
+    cluster_.hosts[clock_.below(cluster_.hosts.size())].node->machine.stop_job();
+    run_for(30s);  // Until the news of it is lost.
+    faults_.relent();
+    const auto is_up = &Cluster::Host::up;
+    if (std::ranges::all_of(cluster_.hosts, is_up)) throw Violation("a stop was ignored");
+    // A node that has missed its dismissal has no note, and may be the first that a client meets.
+    if (std::ranges::any_of(cluster_.hosts, is_up)) return play_calm();
+    Epoch last = cluster_.referee.begun_epoch();
+    const auto goes_on = [&] { return cluster_.referee.begun_epoch() > last; };
+    enum { by_nobody, by_the_same_client, by_a_new_one };
+    const int resumed = clock_.below(3);
+    if (resumed == by_the_same_client) {
+      run_the_command();
+      await(goes_on, "the next run");
+      cluster_.kill_nodes(false);
+      last = cluster_.referee.begun_epoch();
+    } else if (resumed == by_a_new_one) {
+      cluster_.client->kill(false);
+      cluster_.start_client();
+    }
+    cluster_.replace_client();
+    run_the_command();
+    await([&] { return goes_on() || cluster_.outcome; }, "the next client");
+    if (goes_on() && resumed == by_nobody)
+      throw Violation("a dead client's successor undid a stop");
+    if (!goes_on() && resumed != by_nobody) throw Violation("an old stop ended a later run");
+    run_for(2s);
     play_calm();
   }
 
@@ -523,11 +561,11 @@ std::optional<std::string> run_schedule(std::uint64_t seed, Totals& totals, std:
   const Kind kind = seed % 8 < 2 ? Kind::lasting : seed % 8 < 7 ? Kind::stormy : Kind::reckless;
   const auto violation = Schedule(seed, kind, trace).run(totals);
   const std::map<std::uint64_t, Kind> seconds{
-      {3, Kind::divided},  {13, Kind::muted},   {5, Kind::slow},      {15, Kind::shaken},
-      {7, Kind::late},     {17, Kind::moved},   {9, Kind::racks},     {19, Kind::dusk},
-      {11, Kind::torn},    {1, Kind::orphaned}, {2, Kind::crammed},   {4, Kind::unheard},
-      {6, Kind::haunted},  {8, Kind::edited},   {10, Kind::forsaken}, {12, Kind::rewound},
-      {14, Kind::deserted}};
+      {3, Kind::divided},   {13, Kind::muted},    {5, Kind::slow},      {15, Kind::shaken},
+      {7, Kind::late},      {17, Kind::moved},    {9, Kind::racks},     {19, Kind::dusk},
+      {11, Kind::torn},     {1, Kind::orphaned},  {2, Kind::crammed},   {4, Kind::unheard},
+      {6, Kind::haunted},   {8, Kind::edited},    {10, Kind::forsaken}, {12, Kind::rewound},
+      {14, Kind::deserted}, {16, Kind::succeeded}};
   if (violation || !seconds.contains(seed % 20)) return violation;
   return Schedule(seed, seconds.at(seed % 20), trace).run(totals);
 }

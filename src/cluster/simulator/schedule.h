@@ -27,6 +27,7 @@
 //   rewound    the job saves unheard, and all disks are put back; the shared directory must tell
 //   deserted   the job moves to new machines, and the first come back erased or old; those may not
 //              confirm a stop
+//   succeeded  a stop is unheard, and the client is replaced; only the user may resume the job
 //
 // In each, a `Referee` checks the promises at every step.
 #pragma once
