@@ -139,6 +139,12 @@ PLANTED = {
         "",
         "a node of a later run away",
     ),
+    "a stop that waits for the job's end": (
+        "ending.cpp",
+        "    phase->leader.stop();\n",
+        "    if (!clients_.empty()) phase->leader.stop();\n",
+        "the job computed on after a stop",
+    ),
     "a node that does not tell of an unheard stop": (
         "machine.cpp",
         ", .stop = earlier_stop_}",

@@ -291,15 +291,17 @@ class Schedule {
 
   void play_late_notes() {
     await_a_save();
+    if (finished()) return;
     cluster_.workshop.iteration_time = 200ms;
     cluster_.client->kill(false);
     run_for(6s);  // Until it is no longer missed.
     Node* sleeper = nullptr;
     cluster_.on_dismissal = [&](int host) { (sleeper = cluster_.hosts[host].node)->freeze(); };
     for (Cluster::Host& host : cluster_.hosts) host.node->machine.stop_job();
-    await([&] { return sleeper; }, "the stop");
-    cluster_.on_dismissal = {};
-    if (!sleeper) return;  // The job had finished before it was told to stop.
+    // The job may reach its end during its last save, but a stop waits for that only 5 s.
+    const Time limit = clock_.now() + 12s;
+    await([&] { return sleeper || clock_.now() > limit; }, "the stop");
+    if (!sleeper) throw Violation("the job computed on after a stop");
     run_for(1s);
     run_the_command();
     if (clock_.one_in(4)) sleeper->thaw();  // Before the new nodes have a seat.
