@@ -130,8 +130,13 @@ void Ledger::describe(const Json& description) const {
   if (folder_->read("job.json") != text) folder_->replace("job.json", text);
 }
 
-std::optional<RunState> Ledger::state() const {
-  return read_json<RunState>(*folder_, "state.json");
+std::optional<RunState> Ledger::state() const try {
+  // An earlier build wrote fewer fields.
+  nlohmann::json fields = RunState{};
+  fields.update(nlohmann::json::parse(folder_->read("state.json").value_or("")));
+  return fields.get<RunState>();
+} catch (const Json::exception&) {
+  return std::nullopt;  // As in `read_json`.
 }
 
 void Ledger::set_state(const RunState& state) const {
