@@ -127,8 +127,9 @@ struct Summary {
   std::vector<StepProfile> steps;                           // If a profile was asked for.
   std::vector<double> busy_s;                               // By rank, if a profile was asked for.
   std::vector<std::string> outputs;                         // The paths written.
-  std::vector<Output> contents;                             // Of those, if the job saves.
-  bool reads_own_files = false, has_pieces = false;         // Likewise.
+  /// Of those, if the job saves or has a submitter to take its outputs.
+  std::vector<Output> contents;
+  bool reads_own_files = false, has_pieces = false;  // Only if it saves.
   /// How the names start of the files beside the outputs that only a recovery needs, if there are
   /// any. The launcher removes them once the end is recorded.
   std::string leftovers;
