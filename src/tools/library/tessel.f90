@@ -159,22 +159,35 @@ contains
     array%shape(:size(extents)) = max(extents, 0_c_int64_t)  ! gfortran 12 gives e(5:2) the extent -2.
   end function
 
+  ! Likewise for what may be of assumed size, as x(*) is. Its last extent is -1, which the library refuses.
+  type(c_array) function any_array_at(data, type, extents) result(array)
+    type(c_ptr), intent(in) :: data
+    integer(c_int), intent(in) :: type
+    integer(c_int64_t), intent(in) :: extents(:)
+    array = array_at(data, type, extents)
+    if (array%rank == 0) return
+    if (extents(array%rank) == -1) array%shape(array%rank) = -1
+  end function
+
   ! gfortran 12 takes the name in `associate (row => a(i, :))` for contiguous, and passes it unpacked even to a
   ! `contiguous` dummy. But a bind(c) procedure looks at the strides itself, and packs what it must.
-  integer(c_int) function put_packed(job, name, x, type) bind(c, name="")
+  ! The extents come from the caller, since in here x(0:*) looks empty.
+  integer(c_int) function put_packed(job, name, x, extents, type) bind(c, name="")
     type(c_ptr), value :: job
     character(kind=c_char), intent(in) :: name(*)
     type(*), intent(in), contiguous, target :: x(..)
+    integer(c_int64_t), intent(in) :: extents(:)
     integer(c_int), value :: type
-    put_packed = c_put(job, name, array_at(c_loc(x), type, shape(x, c_int64_t)))
+    put_packed = c_put(job, name, any_array_at(c_loc(x), type, extents))
   end function
 
-  integer(c_int) function get_packed(job, name, x, type) bind(c, name="")
+  integer(c_int) function get_packed(job, name, x, extents, type) bind(c, name="")
     type(c_ptr), value :: job
     character(kind=c_char), intent(in) :: name(*)
     type(*), intent(inout), contiguous, target :: x(..)
+    integer(c_int64_t), intent(in) :: extents(:)
     integer(c_int), value :: type
-    get_packed = c_get(job, name, array_at(c_loc(x), type, shape(x, c_int64_t)))
+    get_packed = c_get(job, name, any_array_at(c_loc(x), type, extents))
   end function
 
   integer(c_int) function put_packed_sparse(job, name, format, row_count, column_count, rows, columns, values, type) &
@@ -194,7 +207,7 @@ contains
     character(*), intent(in) :: name
     real(c_double), intent(in), contiguous, target :: x(..)
     integer, intent(out), optional :: status
-    call finish(job, put_packed(job%handle, trim(name) // c_null_char, x, f64), status)
+    call finish(job, put_packed(job%handle, trim(name) // c_null_char, x, shape(x, c_int64_t), f64), status)
   end subroutine
 
   subroutine put_f32(job, name, x, status)
@@ -202,7 +215,7 @@ contains
     character(*), intent(in) :: name
     real(c_float), intent(in), contiguous, target :: x(..)
     integer, intent(out), optional :: status
-    call finish(job, put_packed(job%handle, trim(name) // c_null_char, x, f32), status)
+    call finish(job, put_packed(job%handle, trim(name) // c_null_char, x, shape(x, c_int64_t), f32), status)
   end subroutine
 
   subroutine put_i64(job, name, x, status)
@@ -210,7 +223,7 @@ contains
     character(*), intent(in) :: name
     integer(c_int64_t), intent(in), contiguous, target :: x(..)
     integer, intent(out), optional :: status
-    call finish(job, put_packed(job%handle, trim(name) // c_null_char, x, i64), status)
+    call finish(job, put_packed(job%handle, trim(name) // c_null_char, x, shape(x, c_int64_t), i64), status)
   end subroutine
 
   subroutine put_i32(job, name, x, status)
@@ -218,7 +231,7 @@ contains
     character(*), intent(in) :: name
     integer(c_int32_t), intent(in), contiguous, target :: x(..)
     integer, intent(out), optional :: status
-    call finish(job, put_packed(job%handle, trim(name) // c_null_char, x, i32), status)
+    call finish(job, put_packed(job%handle, trim(name) // c_null_char, x, shape(x, c_int64_t), i32), status)
   end subroutine
 
   subroutine put_c128(job, name, x, status)
@@ -226,7 +239,7 @@ contains
     character(*), intent(in) :: name
     complex(c_double_complex), intent(in), contiguous, target :: x(..)
     integer, intent(out), optional :: status
-    call finish(job, put_packed(job%handle, trim(name) // c_null_char, x, c128), status)
+    call finish(job, put_packed(job%handle, trim(name) // c_null_char, x, shape(x, c_int64_t), c128), status)
   end subroutine
 
   subroutine put_c64(job, name, x, status)
@@ -234,7 +247,7 @@ contains
     character(*), intent(in) :: name
     complex(c_float_complex), intent(in), contiguous, target :: x(..)
     integer, intent(out), optional :: status
-    call finish(job, put_packed(job%handle, trim(name) // c_null_char, x, c64), status)
+    call finish(job, put_packed(job%handle, trim(name) // c_null_char, x, shape(x, c_int64_t), c64), status)
   end subroutine
 
   subroutine get_f64(job, name, x, status)
@@ -242,7 +255,7 @@ contains
     character(*), intent(in) :: name
     real(c_double), intent(inout), contiguous, target :: x(..)
     integer, intent(out), optional :: status
-    call finish(job, get_packed(job%handle, trim(name) // c_null_char, x, f64), status)
+    call finish(job, get_packed(job%handle, trim(name) // c_null_char, x, shape(x, c_int64_t), f64), status)
   end subroutine
 
   subroutine get_f32(job, name, x, status)
@@ -250,7 +263,7 @@ contains
     character(*), intent(in) :: name
     real(c_float), intent(inout), contiguous, target :: x(..)
     integer, intent(out), optional :: status
-    call finish(job, get_packed(job%handle, trim(name) // c_null_char, x, f32), status)
+    call finish(job, get_packed(job%handle, trim(name) // c_null_char, x, shape(x, c_int64_t), f32), status)
   end subroutine
 
   subroutine get_i64(job, name, x, status)
@@ -258,7 +271,7 @@ contains
     character(*), intent(in) :: name
     integer(c_int64_t), intent(inout), contiguous, target :: x(..)
     integer, intent(out), optional :: status
-    call finish(job, get_packed(job%handle, trim(name) // c_null_char, x, i64), status)
+    call finish(job, get_packed(job%handle, trim(name) // c_null_char, x, shape(x, c_int64_t), i64), status)
   end subroutine
 
   subroutine get_i32(job, name, x, status)
@@ -266,7 +279,7 @@ contains
     character(*), intent(in) :: name
     integer(c_int32_t), intent(inout), contiguous, target :: x(..)
     integer, intent(out), optional :: status
-    call finish(job, get_packed(job%handle, trim(name) // c_null_char, x, i32), status)
+    call finish(job, get_packed(job%handle, trim(name) // c_null_char, x, shape(x, c_int64_t), i32), status)
   end subroutine
 
   subroutine get_c128(job, name, x, status)
@@ -274,7 +287,7 @@ contains
     character(*), intent(in) :: name
     complex(c_double_complex), intent(inout), contiguous, target :: x(..)
     integer, intent(out), optional :: status
-    call finish(job, get_packed(job%handle, trim(name) // c_null_char, x, c128), status)
+    call finish(job, get_packed(job%handle, trim(name) // c_null_char, x, shape(x, c_int64_t), c128), status)
   end subroutine
 
   subroutine get_c64(job, name, x, status)
@@ -282,7 +295,7 @@ contains
     character(*), intent(in) :: name
     complex(c_float_complex), intent(inout), contiguous, target :: x(..)
     integer, intent(out), optional :: status
-    call finish(job, get_packed(job%handle, trim(name) // c_null_char, x, c64), status)
+    call finish(job, get_packed(job%handle, trim(name) // c_null_char, x, shape(x, c_int64_t), c64), status)
   end subroutine
 
   subroutine get_logical(job, name, x, status)
