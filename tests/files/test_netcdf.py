@@ -197,6 +197,25 @@ def test_integers_keep_their_mark_for_missing_values(tmp_path):
     assert contents(path)[1]["heat"][2] == [[1, None]]
 
 
+@pytest.mark.parametrize("dtype, element", [("i1", "i32"), ("u1", "int"), ("i2", "i32"), ("u2", "i32"), ("i4", "i32"), ("i4", "int"), ("u4", "int")])
+@pytest.mark.parametrize("attributes", [{}, dict(missing_value=3)], ids=str)
+def test_integers_keep_the_default_mark_of_their_old_type(tmp_path, dtype, element, attributes):
+    path = write(tmp_path / "x.nc", np.array([[1, netCDF4.default_fillvals[dtype], 3]]), dtype, attributes)
+    expected = [[1, None, None if attributes else 3]]
+    for _ in range(2):
+        copy(path, f"{path}:heat", [1, 3], element)
+        with netCDF4.Dataset(path) as file:
+            assert file["heat"][:].tolist() == expected
+        assert_reads_as(path, np.array(expected, float))
+
+
+@pytest.mark.parametrize("dtype, value, attributes, fill", [("u1", 255, {}, False), ("i2", 32769, dict(_Unsigned="true"), None)], ids=str)
+def test_a_value_does_not_become_a_mark(tmp_path, dtype, value, attributes, fill):
+    path = write(tmp_path / "x.nc", np.array([[1, value]]), dtype, attributes, fill_value=fill)
+    copy(path, f"{path}:heat", [1, 2], "int")
+    assert contents(path)[1]["heat"][2] == [[1, value]]
+
+
 @pytest.mark.parametrize("name", ["depth", "line/depth"])
 @pytest.mark.parametrize("length", [2, 3])
 def test_a_variable_may_have_the_name_of_a_dimension_that_is_not_its_own(tmp_path, name, length):

@@ -113,6 +113,13 @@ Stored default_fill(Number stored) {
                                       : from_the_end - span_of(stored) / 2;
 }
 
+/// What marks the missing values of a variable without a `_FillValue`. Any byte may be a value,
+/// unless the variable was filled.
+Numbers implied_marks(hid_t variable, Number stored) {
+  if (stored.bytes == 1 && !has_fill_value(Hdf5Id(hdf5().H5Dget_create_plist(variable)))) return {};
+  return {default_fill(stored)};
+}
+
 /// The datasets that an attribute of references leads to, each with the reference's place in it.
 void visit_referred(
     hid_t dataset, const char* name,
@@ -255,10 +262,7 @@ std::optional<NetcdfPacking> packing_of(hid_t variable) {
     return values;
   };
   packing.missing = as_stored("_FillValue");
-  // Any byte may be a value, unless the variable was filled.
-  if (packing.missing.empty() &&
-      (stored->bytes > 1 || has_fill_value(Hdf5Id(h5.H5Dget_create_plist(variable)))))
-    packing.missing = {default_fill(*stored)};
+  if (packing.missing.empty()) packing.missing = implied_marks(variable, *stored);
   std::ranges::copy(as_stored("missing_value"), std::back_inserter(packing.missing));
   Numbers lowest = as_stored("valid_min"), highest = as_stored("valid_max");
   if (const Numbers range = as_stored("valid_range"); range.size() == 2)
@@ -294,6 +298,10 @@ void prepare_for_values(hid_t variable, const std::string& name, hid_t type) {
     if (is_integer && old) {
       values = read_numbers(variable, mark.data()).values;
       for (Stored& value : values) value += value < 0 ? old->wrap : 0;
+      // Another type implies another mark, so the old one must now be stated.
+      const Number stored = *number_of(Hdf5Id(h5.H5Dget_type(variable)));
+      if (mark == "_FillValue" && values.empty() && stored != number_of(type) && old->wrap == 0)
+        values = implied_marks(variable, stored);
       std::erase_if(values, [&](Stored value) { return !holds(*number_of(type), value); });
     }
     if (is_real && is_marked && mark == "_FillValue") values = {NAN};
