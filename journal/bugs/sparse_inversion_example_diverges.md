@@ -8,4 +8,5 @@
 
 **Cost.** Twenty more pairs of products.
 
-**Test.** `test_sparse_inversion_of_differences` in `tests/examples/test_examples.py`.
+**Test.** In `tests/examples/test_examples.py`: `test_sparse_inversion_of_differences`, `test_sparse_inversion_of_rays_that_cross_no_cell`, and
+`test_sparse_inversion_keeps_the_step_of_a_flat_start_that_is_nearly_right`, which the first fix fails.

@@ -180,15 +180,27 @@ def test_sparse_inversion_and_its_residuals_by_station(tessel, way):
         assert out["drift"][s] == pytest.approx((np.diff(e) ** 2).sum() / (e**2).sum())
 
 
+def invert_sparsely(tessel, G, d, **parameters):
+    for name, array in dict(G=G, d=d, station=np.arange(len(d)) % 2).items():
+        np.save(tessel.directory / name, array)
+    return run(tessel, "sparse_inversion", "--interpret", **parameters)[1]["model"]
+
+
 @pytest.mark.parametrize("own", [1, 2])
 def test_sparse_inversion_of_differences(tessel, own):
     """A flat model is an eigenvector here, of the least eigenvalue."""
     G = own * np.eye(12) - np.roll(np.eye(12), 1, axis=1)
-    np.save(tessel.directory / "G", G)
-    np.save(tessel.directory / "d", G[:, 4])
-    np.save(tessel.directory / "station", np.arange(12) % 2)
-    _, out = run(tessel, "sparse_inversion", "--interpret")
-    np.testing.assert_allclose(out["model"], np.eye(12)[4], atol=0.02)
+    np.testing.assert_allclose(invert_sparsely(tessel, G, G[:, 4]), np.eye(12)[4], atol=0.02)
+
+
+def test_sparse_inversion_keeps_the_step_of_a_flat_start_that_is_nearly_right(tessel):
+    """The least eigenvalue is within 5% of the largest, and three steps are too few to hide their length."""
+    G = (np.eye(12) - 0.01 * np.roll(np.eye(12), 1, axis=1)) / np.hypot(1, 0.01)
+    np.testing.assert_allclose(invert_sparsely(tessel, G, G[:, 4], steps=3), fista(G, G[:, 4], 0.01, 3), atol=1e-12)
+
+
+def test_sparse_inversion_of_rays_that_cross_no_cell(tessel):
+    assert invert_sparsely(tessel, np.zeros((4, 3)), np.ones(4)).tolist() == [0, 0, 0]
 
 
 @WAYS
