@@ -238,7 +238,10 @@ def _one_element(value):
 
 @functools.lru_cache
 def _record_type(names):
-    return collections.namedtuple("Record", names, rename=True)
+    """A field that Python does not allow as an attribute, such as `lambda`, keeps its name in `_asdict`."""
+    record = collections.namedtuple("Record", names, rename=True)
+    record._asdict = lambda self: dict(zip(names, self))
+    return record
 
 
 def _value_of(array):

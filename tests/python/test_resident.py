@@ -92,6 +92,17 @@ def test_values_records_and_generic_regions(job):
     assert job.ramp(3, [5, 6, 7]) == 20
 
 
+def test_a_record_comes_back_whatever_python_thinks_of_its_fields_names():
+    with package.Job("""
+        record Lame { mu: f64, lambda: f64, _rho: f64 }
+        fn guess() = Lame(1, 2, 3)
+        fn modulus(rock: Lame) = rock.lambda + 2 * rock.mu
+        fn total<R>(rocks: [R] Lame) = sum(rocks.lambda)""", processes=1) as job:
+        rock = job.guess()
+        assert rock._asdict() == {"mu": 1, "lambda": 2, "_rho": 3}
+        assert (job.modulus(rock), job.modulus(rock._replace(mu=5)), job.total([rock, rock])) == (4, 12, 4)
+
+
 def test_a_generic_region_may_follow_one_of_several_dimensions(job):
     np.testing.assert_array_equal(job.layers(np.ones((4, 3, 2, 5))), np.full(5, 24))
 
