@@ -1,8 +1,10 @@
 """HDF5 files, against h5py."""
 
+import shutil
 import time
 
 import h5py
+import netCDF4
 import numpy as np
 import pytest
 from copying import DTYPES, assert_reads_as, copy, random_array, read, refusal
@@ -71,6 +73,22 @@ def test_writing_again_later_gives_the_same_bytes(tmp_path):
     for name in "aabab":
         copy(tmp_path / "x.npy", f"{tmp_path}/again.h5:group/{name}", [9])
     assert (tmp_path / "once.h5").read_bytes() == (tmp_path / "again.h5").read_bytes()
+
+
+def test_so_it_does_in_a_users_file_whose_groups_are_dated(tmp_path):
+    np.save(tmp_path / "x.npy", random_array(9))
+    netCDF4.Dataset(tmp_path / "first.nc", "w").close()
+    h5py.File(tmp_path / "latest.h5", "w", libver="latest").close()
+    h5py.File(tmp_path / "ordered.h5", "w", track_order=True).close()
+    names = "first.nc", "latest.h5", "ordered.h5"
+    for run in "ab":
+        time.sleep(1.1 * (run == "b"))
+        for name in names:
+            shutil.copy(tmp_path / name, tmp_path / f"{run}-{name}")
+            copy(tmp_path / "x.npy", f"{tmp_path}/{run}-{name}:group/x", [9])
+    assert [name for name in names if (tmp_path / f"a-{name}").read_bytes() != (tmp_path / f"b-{name}").read_bytes()] == []
+    with netCDF4.Dataset(tmp_path / "a-first.nc") as file:
+        assert (file["group/x"][:] == np.load(tmp_path / "x.npy")).all()
 
 
 def test_damage_is_refused(tmp_path):

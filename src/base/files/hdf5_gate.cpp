@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
+#include <sys/time.h>
 #include <unistd.h>
 
 #include <map>
@@ -121,6 +122,17 @@ int examine_for_library(const char* path, struct stat* status) {
   return -1;
 }
 
+/// The library's clock stands at zero, so that an output's bytes do not depend on when it was
+/// written. No setting keeps it from dating the groups that a user's file has already.
+int time_of_day_for_library(timeval* now, void*) {
+  *now = {};
+  return 0;
+}
+time_t time_for_library(time_t* now) {
+  if (now) *now = 0;
+  return 0;
+}
+
 /// The value of a variable of the library's, in which a leading ${ORIGIN} is the file's directory.
 std::string prefix_from(const char* variable, const fs::path& directory) {
   constexpr std::string_view kOrigin = "${ORIGIN}";
@@ -168,6 +180,8 @@ bool redirect(void* library, const std::set<std::string_view>& names, void* repl
 void install(void* library) {
   redirect(library, {"pread", "pread64"}, reinterpret_cast<void*>(read_for_library));
   redirect(library, {"lstat", "lstat64"}, reinterpret_cast<void*>(examine_for_library));
+  redirect(library, {"gettimeofday"}, reinterpret_cast<void*>(time_of_day_for_library));
+  redirect(library, {"time"}, reinterpret_cast<void*>(time_for_library));
   if (!redirect(library, {"open", "open64", "__open_2", "__open64_2"},
                 reinterpret_cast<void*>(open_for_library)))
     throw Malformed("this build of the HDF5 library cannot be kept from opening other files");

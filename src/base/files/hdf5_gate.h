@@ -17,7 +17,7 @@
 
 namespace tessel::files::hdf5_gate {
 
-/// `library` is as dlopen gave it.
+/// `library` is as dlopen gave it. This also stops its clock.
 void install(void* library);
 
 /// A file that the user has named. No other can be written.
