@@ -772,6 +772,38 @@ def test_nor_does_a_recovery_change_the_bytes_if_it_repeats_writes_of_other_shap
     assert (machines.data / "u.h5").read_bytes() == undisturbed
 
 
+LENGTHENING = """iterate k in 0..9 {
+      var t, misfit: [0..k + 1] f64 = k + held(k)
+      write t to "s.nc"
+      write misfit to "s.nc"
+      READ
+    }
+    var misfit: [0..8] f64
+    write misfit to "s.nc" """
+
+
+@pytest.mark.parametrize("is_shared, reads", [(True, False), (False, False), (True, True)])
+def test_a_recovery_repeats_the_shorter_writes_of_a_variable_that_has_grown(machines, is_shared, reads):
+    with netCDF4.Dataset(machines.data / "s.nc", "w") as file:
+        file.createDimension("t", None)
+        for name in "t", "misfit":
+            file.createVariable(name, "f8", ("t",))
+    for name in "ab" * (not is_shared):
+        machines.own_folder(name)
+    machines.write(LENGTHENING.replace("READ", 'read t from "s.nc"' * reads))
+    machines.pace.hold(6)
+    machines.submit("--save-period", 3600)
+    machines.join("ab")
+    machines.pace.wait_for(6)
+    with netCDF4.Dataset(machines.data / "s.nc", "a") as file:
+        file.createVariable("note", "f8")[...] = 7
+    os.kill(machines.first()["workers"][0]["pid"], signal.SIGKILL)
+    machines.pace.release(6)
+    assert "(9,), which other datasets may share, but this array has (8,)" in machines.finish(1).stderr  # That one is no repetition.
+    with netCDF4.Dataset(machines.data / "s.nc") as file:
+        assert file["t"][:].tolist() == file["misfit"][:].tolist() == [8] * 9 and file["note"][...] == 7
+
+
 @pytest.mark.parametrize("name", ["u.npy", "u.h5"])
 @pytest.mark.parametrize("is_overwritten", [True, False], ids=["overwritten", "moved away"])
 def test_a_job_does_not_succeed_with_anothers_values_in_its_output(machines, name, is_overwritten):

@@ -34,11 +34,13 @@ std::vector<std::string> aliases_among(const Location& location, std::vector<std
 /// virtual one of those instead.
 ///
 /// A variable along an unlimited dimension lies in chunks, and has no offset. Its packed elements
-/// go into a file of their own, `values`, from which `finish_hdf5` copies them.
+/// go into a file of their own, `values`, from which `finish_hdf5` copies them. It may only
+/// grow, unless the write `is_repeated`: then the file may hold the job's later writes.
 std::optional<std::int64_t> start_hdf5(const std::string& draft, const Location& output,
-                                       const Declared& array, const std::vector<Piece>& pieces);
+                                       const Declared& array, const std::vector<Piece>& pieces,
+                                       bool is_repeated);
 void finish_hdf5(const std::string& draft, const Location& output, const Declared& array,
-                 const std::string& values);
+                 const std::string& values, bool is_repeated);
 
 /// The one dataset of a Piece's file.
 constexpr char kPieceDataset[] = "data";

@@ -180,8 +180,11 @@ class Placing {
     const Shape shape = request_.is_netcdf ? netcdf_shape(old) : extents_of(space);
     const std::vector<hsize_t> limits = limits_of(space);
     bool fits = shape.size() == request_.shape.size();
-    for (std::size_t d = 0; fits && d < shape.size(); ++d)
-      fits = request_.shape[d] >= shape[d] && hsize_t(request_.shape[d]) <= limits[d];
+    for (std::size_t d = 0; fits && d < shape.size(); ++d) {
+      const bool may_shrink = request_.may_shrink && limits[d] == H5S_UNLIMITED;
+      fits =
+          (may_shrink || request_.shape[d] >= shape[d]) && hsize_t(request_.shape[d]) <= limits[d];
+    }
     if (!fits)
       throw Malformed(fmt::format(
           "{} has dimensions of the shape {}, which other datasets may share, but this array has "

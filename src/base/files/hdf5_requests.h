@@ -64,7 +64,8 @@ struct PlaceDataset {
   Shape shape;
   std::vector<Piece> pieces;
   std::string values;
-  TESSEL_FIELDS(draft, name, is_netcdf, item, shape, pieces, values)
+  bool may_shrink = false;  // Along an unlimited dimension.
+  TESSEL_FIELDS(draft, name, is_netcdf, item, shape, pieces, values, may_shrink)
 };
 
 using Hdf5Request =

@@ -30,9 +30,11 @@ std::string dataset_to_write(const Location& output, const Declared& array) {
 }
 
 std::optional<std::int64_t> start_hdf5(const std::string& draft, const Location& output,
-                                       const Declared& array, const std::vector<Piece>& pieces) {
+                                       const Declared& array, const std::vector<Piece>& pieces,
+                                       bool is_repeated) {
   PlaceDataset request = request_for(draft, output, array);
   request.pieces = pieces;
+  request.may_shrink = is_repeated;
   const auto offset = Hdf5Process().ask_for<std::optional<std::int64_t>>(request);
   const std::int64_t bytes = volume(array.shape) * packed_bytes(element_of(array.element));
   if (offset && bytes > 0 && pieces.empty())
@@ -41,9 +43,10 @@ std::optional<std::int64_t> start_hdf5(const std::string& draft, const Location&
 }
 
 void finish_hdf5(const std::string& draft, const Location& output, const Declared& array,
-                 const std::string& values) {
+                 const std::string& values, bool is_repeated) {
   PlaceDataset request = request_for(draft, output, array);
   request.values = values;
+  request.may_shrink = is_repeated;
   Hdf5Process().ask(request);
 }
 

@@ -119,10 +119,11 @@ std::string hidden_prefix(const std::string& job, const std::string& directory) 
 }
 
 /// A record is only ever added to, so a worker that wakes after it was replaced can undo nothing.
-/// Its lines are `original HASH "NAME" ;`, of which the first counts, and `then HASH "" ;`.
+/// Its lines are `original HASH "NAME" ;`, of which the first counts, and `then HASH "NUMBER" ;`.
 struct Originals::Record {
   job::Version original;  // Empty if there was no file.
   std::vector<std::uint64_t> writes;
+  std::int64_t highest_number = 0;
 
   bool has_written(std::uint64_t hash) const {
     return hash != kByAnother && std::ranges::count(writes, hash) > 0;
@@ -146,7 +147,10 @@ std::optional<Originals::Record> Originals::record_of(const std::string& entry) 
     job::Version version;
     std::istringstream(line) >> kind >> version.hash >> std::quoted(version.name) >> end;
     if (end == ";" && kind == "original" && !record) record = {version};
-    if (end == ";" && kind == "then" && record) record->writes.push_back(version.hash);
+    if (end != ";" || kind != "then" || !record) continue;
+    record->writes.push_back(version.hash);
+    record->highest_number =
+        std::max<std::int64_t>(record->highest_number, std::atoll(version.name.c_str()));
   }
   return record;
 } catch (const Untrusted&) {
@@ -212,8 +216,15 @@ Originals::Record Originals::keep_original(const job::Write& write, std::uint64_
 
 job::Base Originals::prepare(const job::Write& write) const {
   if (write.next.name.empty()) return {write.path};
+  const std::optional<Record> earlier = record_of(entry_of(write.path));
+  job::Base base = choose_base(write, earlier);
+  base.is_repeated = earlier && write.number <= earlier->highest_number;
+  return base;
+}
+
+job::Base Originals::choose_base(const job::Write& write,
+                                 const std::optional<Record>& earlier) const {
   const std::string entry = entry_of(write.path);
-  const std::optional<Record> earlier = record_of(entry);
   if (earlier && !write.merges && !write.is_input) return {write.path};
   const std::uint64_t now = hash_of(entry);
   const Record record = earlier ? *earlier : keep_original(write, now);
@@ -252,7 +263,8 @@ job::Base Originals::prepare(const job::Write& write) const {
 std::string Originals::announce(const job::Write& write) const {
   if (write.next.name.empty()) return "";
   const std::string entry = entry_of(write.path);
-  if (!write.is_only_a_version) add_to_record(entry, fmt::format("then {} \"\"", write.next.hash));
+  if (!write.is_only_a_version)
+    add_to_record(entry, fmt::format("then {} \"{}\"", write.next.hash, write.number));
   return beside(entry, write.next.name);
 }
 

@@ -75,6 +75,7 @@ class Originals {
   std::string record_path(const std::string& entry) const;
   std::optional<Record> record_of(const std::string& entry) const;
   void add_to_record(const std::string& entry, const std::string& line) const;
+  job::Base choose_base(const job::Write& write, const std::optional<Record>& earlier) const;
   Record keep_original(const job::Write& write, std::uint64_t hash) const;
 
   std::string job_;

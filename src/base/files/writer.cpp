@@ -43,7 +43,8 @@ void expect_writable(const Location& location, const Declared& array) {
 
 /// Returns where the elements start, or nothing if they need a file of their own.
 std::optional<std::int64_t> start_file(const Temporary& draft, const Location& location,
-                                       const Declared& array, const DraftOptions& options) {
+                                       const Declared& array, const DraftOptions& options,
+                                       bool is_repeated) {
   const Format format = format_of(location);
   if (lists_entries(format)) {
     SparseDraft(array, options.entries).start(draft.file());
@@ -55,7 +56,7 @@ std::optional<std::int64_t> start_file(const Temporary& draft, const Location& l
     throw Malformed(fmt::format("the shape {} is too large for a dense file. Write .npz or .mtx",
                                 to_string(array.shape)));
   if (format == Format::hdf5) {
-    return start_hdf5(draft.path(), location, array, options.pieces);
+    return start_hdf5(draft.path(), location, array, options.pieces, is_repeated);
   }
   if (format == Format::raw) {
     draft.file().resize(bytes);
@@ -92,10 +93,16 @@ Draft::Draft(Location location, Declared array, DraftOptions options)
         std::make_unique<Temporary>(path_, options.one_machine && !is_hdf5, options.permissions_of);
     if (options.removes_earlier && is_hdf5) file_->lock();
     if (options.removes_earlier && !is_hdf5) file_->take_turn();
-    if (is_hdf5) file_->copy(options.earlier_contents ? options.earlier_contents() : path_);
+    if (is_hdf5) {
+      const job::Base base =
+          options.earlier_contents ? options.earlier_contents() : job::Base{path_};
+      file_->copy(base.path);
+      is_repeated_ = base.is_repeated;
+    }
     address_.kernel = kernel_id();
     address_.entries = options.entries;
-    const std::optional<std::int64_t> offset = start_file(*file_, location_, array_, options);
+    const std::optional<std::int64_t> offset =
+        start_file(*file_, location_, array_, options, is_repeated_);
     address_.data_offset = offset.value_or(0);
     if (offset) return;
     values_ = std::make_unique<Temporary>(path_, /*anonymous=*/false, file_->path());
@@ -110,7 +117,8 @@ Draft::~Draft() = default;
 
 void Draft::publish() {
   if (values_)
-    naming(location_, [&] { finish_hdf5(file_->path(), location_, array_, values_->path()); });
+    naming(location_,
+           [&] { finish_hdf5(file_->path(), location_, array_, values_->path(), is_repeated_); });
   const auto publish = [&](Temporary& whole) {
     const std::string second_name = before_publishing_ ? before_publishing_(whole.path()) : "";
     keeps_target_ ? whole.keep_as(second_name) : whole.publish(second_name);

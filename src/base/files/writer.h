@@ -15,6 +15,7 @@
 #include "base/files/elements.h"
 #include "base/files/location.h"
 #include "base/files/shapes.h"
+#include "base/job/outlet.h"
 
 namespace tessel::files {
 
@@ -39,7 +40,7 @@ struct DraftOptions {
   std::string instead;
   /// If given, says which file's other contents an HDF5 output keeps, in place of those of the file
   /// that it replaces. An empty path stands for no contents. No other job writes meanwhile.
-  std::function<std::string()> earlier_contents;
+  std::function<job::Base()> earlier_contents;
   /// If given, it gets the path of the finished draft, and may throw. It returns a path that the
   /// file is to have too, and first, or an empty one.
   std::function<std::string(const std::string&)> before_publishing;
@@ -80,6 +81,7 @@ class Draft {
   std::string path_;
   std::function<std::string(const std::string&)> before_publishing_;
   bool keeps_target_;
+  bool is_repeated_ = false;  // As in job::Base.
   std::unique_ptr<Temporary> file_;
   std::unique_ptr<Temporary> values_;  // What Writers fill, if that cannot be `file_`.
   DraftAddress address_;

@@ -30,10 +30,11 @@ struct Write {
   bool may_be_read = false, is_input = false;
   std::uint64_t input_hash = 0;  // Of the whole file, if the job has read it so.
   Version previous, next;        // The job's last write to it, if any, and this one.
+  std::int64_t number = 0;       // Among the job's writes to this file, from 1.
   std::vector<OldVersion> obsolete;
   /// It makes `next` out of `previous`, and leaves the file itself alone. See Base::is_ahead.
   bool is_only_a_version = false;
-  TESSEL_FIELDS(path, merges, may_be_read, is_input, input_hash, previous, next, obsolete,
+  TESSEL_FIELDS(path, merges, may_be_read, is_input, input_hash, previous, next, number, obsolete,
                 is_only_a_version)
 };
 
@@ -43,6 +44,7 @@ struct Base {
   /// It has both what others added, which must be kept, and what lost iterations wrote, which the
   /// job must not read yet. So the write is made once more, to a version that has neither.
   bool is_ahead = false;
+  bool is_repeated = false;  // Lost iterations have made this write already.
 };
 
 /// Any of these throws a WorldError if later workers have taken over, or if it needs the submitter
@@ -60,8 +62,8 @@ class Outlet {
 
   /// Copies a version that the submitter keeps, or the file itself if that has no name.
   virtual void fetch(const std::string& path, const Version& version, const std::string& into) = 0;
-  /// Copies what a write that merges is to build on, if there is anything. Returns Base::is_ahead.
-  [[nodiscard]] virtual bool fetch_base(const Write& write, const std::string& into) = 0;
+  /// Copies what a write that merges is to build on, if there is anything.
+  [[nodiscard]] virtual Base fetch_base(const Write& write, const std::string& into) = 0;
   /// Returns once the submitter has synced it. False if the file there has changed since
   /// `fetch_base`, so that the write must be made again.
   virtual bool deliver(const Write& write, const std::string& from) = 0;

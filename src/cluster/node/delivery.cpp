@@ -247,13 +247,13 @@ void Sender::fetch(const std::string& path, const job::Version& version, const s
   download({Verb::fetch, tenure_, {.path = path, .previous = version}}, into);
 }
 
-bool Sender::fetch_base(const job::Write& write, const std::string& into) {
+job::Base Sender::fetch_base(const job::Write& write, const std::string& into) {
   const Answer answer = download({Verb::fetch_base, tenure_, write}, into);
   base_seen_ = answer.seen;
   // The copy is in a private folder, but tells who may read the pieces that stay on the machines.
   const bool has_group = chown(into.c_str(), -1, answer.group) == 0;
   chmod(into.c_str(), 0600 | (has_group || (answer.readers & S_IROTH) ? answer.readers : 0));
-  return answer.is_ahead;
+  return {into, answer.is_ahead, answer.is_repeated};
 }
 
 bool Sender::deliver(const job::Write& write, const std::string& from) {
@@ -402,6 +402,7 @@ void Receiver::begin(Transfer& transfer) {
     const job::Base base = originals_.prepare(write);
     path = base.path;
     answer.is_ahead = base.is_ahead;
+    answer.is_repeated = base.is_repeated;
   } else if (!write.previous.name.empty()) {
     path = files::Originals::find_version(path, write.previous.name);
   }

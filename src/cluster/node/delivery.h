@@ -51,9 +51,9 @@ struct Answer {
   std::string text;
   std::int64_t bytes = 0;
   std::uint64_t seen = 0;  // Tells if the submitter's file, which need not be the base, changes.
-  std::uint32_t readers = 0, group = 0;  // Of that file: its bits for reading, and its group.
-  bool is_ahead = false;                 // As in job::Base.
-  TESSEL_FIELDS(kind, text, bytes, seen, readers, group, is_ahead)
+  std::uint32_t readers = 0, group = 0;        // Of that file: its bits for reading, and its group.
+  bool is_ahead = false, is_repeated = false;  // As in job::Base.
+  TESSEL_FIELDS(kind, text, bytes, seen, readers, group, is_ahead, is_repeated)
 };
 
 /// Rank 0's end.
@@ -68,7 +68,7 @@ class Sender final : public job::Outlet {
   bool has_trusted_a_sign() const override { return has_trusted_a_sign_; }
   void fetch(const std::string& path, const job::Version& version,
              const std::string& into) override;
-  bool fetch_base(const job::Write& write, const std::string& into) override;
+  job::Base fetch_base(const job::Write& write, const std::string& into) override;
   bool deliver(const job::Write& write, const std::string& from) override;
 
  private:

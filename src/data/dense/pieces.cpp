@@ -99,7 +99,7 @@ class PieceWriter {
         declared_{files::kPieceDataset, type, place_of(piece.whole()).count},
         draft_(location_, declared_,
                {.dense = true,
-                .earlier_contents = [] { return ""; },
+                .earlier_contents = [] { return job::Base{}; },
                 .removes_earlier = false,
                 .permissions_of = output}),
         writer_(location_, declared_, draft_.address()) {}
@@ -263,7 +263,7 @@ void write_index(collectives::Team& team, const std::vector<Piece>& pieces, cons
   };
   const auto write = [&](const OwnFolder& folder) {
     files::Draft({folder.path(name)}, {files::kPieceDataset, declared.element, declared.shape},
-                 {.earlier_contents = [] { return ""; },
+                 {.earlier_contents = [] { return job::Base{}; },
                   .removes_earlier = false,
                   .pieces = mappings_of(pieces, ""),
                   .permissions_of = place.output})

@@ -153,6 +153,7 @@ files::DraftOptions WrittenFiles::begin_write(const std::string& path, bool may_
             .merges = files::format_of({path}) == files::Format::hdf5,
             .may_be_read = may_be_read || read_.contains(entry),
             .is_input = read_.contains(entry),
+            .number = 1,
             .is_only_a_version = !ahead_.empty()};
   is_ahead_ = false;
   if (!ahead_.empty()) write_.obsolete.push_back({path, ahead_});
@@ -164,6 +165,7 @@ files::DraftOptions WrittenFiles::begin_write(const std::string& path, bool may_
   if (numbers_.contains(entry)) {
     const File& file = state_.files[numbers_.at(entry)];
     write_.previous = file.version;
+    write_.number = file.writes + 1;
     if (!file.version.name.empty() && file.iteration >= last_snapshot_)
       write_.obsolete.push_back({path, file.version.name});  // No snapshot has seen it.
   }
@@ -172,7 +174,9 @@ files::DraftOptions WrittenFiles::begin_write(const std::string& path, bool may_
     write_.obsolete.push_back(old->second);
 
   if (!fence_) {
-    if (write_.merges) is_ahead_ = host_.outlet()->fetch_base(write_, private_path(path));
+    job::Base fetched{private_path(path)};
+    if (write_.merges) fetched = host_.outlet()->fetch_base(write_, fetched.path);
+    is_ahead_ = fetched.is_ahead;
     // The submitter need not have a copy of an input, but its other datasets must be kept.
     if (write_.merges && read_.contains(entry) && !numbers_.contains(entry) &&
         !status_if_present(private_path(path)) && status_if_present(path)) {
@@ -180,13 +184,13 @@ files::DraftOptions WrittenFiles::begin_write(const std::string& path, bool may_
       base.copy(path);
       base.publish();
     }
-    return {.instead = private_path(path)};
+    return {.instead = fetched.path, .earlier_contents = [fetched] { return fetched; }};
   }
   files::expect_unfenced(*fence_);
   const auto earlier_contents = [this] {
     const job::Base base = originals_.prepare(write_);
     is_ahead_ = base.is_ahead;
-    return base.path;
+    return base;
   };
   return {.earlier_contents = earlier_contents,
           .before_publishing = std::bind_front(&WrittenFiles::before_publishing, this),
@@ -221,6 +225,7 @@ bool WrittenFiles::end_write(const std::string& dataset, bool is_in_pieces) {
     state_.superseded.emplace(iteration_, job::OldVersion{file.path, file.version.name});
   file.version = write_.next;
   file.iteration = iteration_;
+  file.writes = write_.number;
   file.may_be_read = write_.may_be_read;
   stamps_.erase(file.path);
   if (hashes()) note_contents(file, dataset, is_in_pieces);

@@ -30,9 +30,10 @@ class WrittenFiles {
     std::string path;
     job::Version version;
     std::int64_t iteration = 0;  // Of the last write.
+    std::int64_t writes = 0;
     bool may_be_read = false;
     std::map<std::string, job::Output> contents;  // By dataset, if the job `hashes`.
-    TESSEL_FIELDS(path, version, iteration, may_be_read, contents)
+    TESSEL_FIELDS(path, version, iteration, writes, may_be_read, contents)
   };
   /// What a snapshot holds. Paths are as the program spelt them, since links may lead elsewhere on
   /// another machine or day.
