@@ -275,6 +275,45 @@ def test_defaults_mean_what_they_do_in_a_call():
         assert job.cells() == 3
 
 
+KEPT = """region R = [0..3]
+var model, b, c, d: [R] f64
+var ring: [R] f64 border wrap
+[i in R] ring = i
+var none: sparse [R] f64
+fn make() -> [R] f64 border 7 = 1
+let made = make()
+fn total() = sum(model)
+"""
+
+
+def test_an_inout_default_is_changed_itself():
+    with package.Job(KEPT + """fn step(inout u: [R] f64 = model, inout v: [R] f64 = b, by_: f64 = size(u)) { u += by_; v += 1 }
+                               fn many(inout model: [R] f64 = model, inout x: [R] f64 = b, inout y: [R] f64 = c, inout z: [R] f64 = d) { model += 1 }
+                               fn twice(inout u: [R] f64 = model) { u += model }""", processes=2) as job:
+        own = np.zeros(3)
+        job.step()
+        assert (job.total(), job.outputs["u"].tolist()) == (9, [3, 3, 3])
+        job.step(own)
+        assert (job.total(), own.tolist(), job.outputs["v"].tolist()) == (9, [3, 3, 3], [2, 2, 2])
+        job.step(v=own, by_=1)
+        job.many()
+        job.twice(own)
+        assert (job.total(), own.tolist()) == (15, [9, 9, 9])
+        for call, said in (lambda: job.many(own), "all or none"), (job.twice, "another name"), (lambda: job.step(v=np.zeros(2)), "shape"):
+            with pytest.raises(package.Mistake, match=said):
+                call()
+        assert job.total() == 15
+
+
+def test_a_default_keeps_its_border_and_the_word_sparse():
+    with package.Job(KEPT + """fn shifted(a: [R] f64 = ring, ring: [R] f64 = a@1) = sum[R](a@2 * ring)
+                               fn scaled(a: [R] f64 = none, k: f64 = inf) = sum(a * k)
+                               fn edges(x: [R] f64 border 5, y: [R] f64 = x, a: [R] f64 = made, b: [R] f64 = make()) = sum[R](y@3 + a@3 + b@3)
+                               fn any_length<S>(x: [S] f64, a: [S] f64 = ring) = sum[S](x * a@1)""", processes=2) as job:
+        assert (job.shifted(), job.shifted(ring=[1, 0, 0]), job.edges([0, 0, 0]), job.any_length([1, 0, 0])) == (2, 2, 57, 1)
+        assert (job.scaled(), job.scaled([1, 2, 3], 2)) == (0, 12)
+
+
 def test_a_given_input_takes_the_place_of_its_file():
     np.save("times.npy", np.ones(4))
     program = 'input t: [0..?] f64 from "times.npy"\nfn total() = sum(t)'

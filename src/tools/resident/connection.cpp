@@ -20,8 +20,27 @@ bool receive(const FileDescriptor& socket, void* into, std::int64_t bytes) {
 template <class Named>
 std::string list_of(const std::vector<Named>& all) {
   std::vector<std::string> names;
-  for (const Named& each : all) names.push_back(each.name);
+  for (const Named& each : all)
+    if (names.empty() || names.back() != each.name) names.push_back(each.name);
   return names.empty() ? "none" : fmt::format("{}", fmt::join(names, ", "));
+}
+
+/// The function's own entry, or its variant for the arguments that are given.
+const Entry* variant_for(const Interface& interface, const Entry& function,
+                         const std::set<std::string>& given) {
+  for (const Entry& entry : interface.entries)
+    if (entry.span == function.span &&
+        std::ranges::all_of(entry.parameters, [&](const Parameter& each) {
+          return !each.needs_own_default || each.is_left_out != given.contains(each.name);
+        }))
+      return &entry;
+  std::vector<Parameter> together = function.parameters;
+  std::erase_if(together, [](const Parameter& each) { return !each.needs_own_default; });
+  throw UserError(
+      fmt::format("`{}` needs all or none of the arguments {}, since so many defaults are `inout`, "
+                  "`sparse` or have a border. "
+                  "To mix them, call it from another function of the program",
+                  function.name, list_of(together)));
 }
 
 }  // namespace
@@ -49,10 +68,12 @@ job::Caller::Request Connection::next_request(const std::string& refusal) {
 
 std::vector<std::int64_t> Connection::numbers_for(const std::string& name,
                                                   bool wants_shapes) const {
-  const auto entry = std::ranges::find(interface_.entries, name, &Entry::name);
-  if (entry == interface_.entries.end())
+  const auto named = std::ranges::find(interface_.entries, name, &Entry::name);
+  if (named == interface_.entries.end())
     throw UserError(fmt::format("the program has no function or input `{}`; it has {}", name,
                                 list_of(interface_.entries)));
+  std::set<std::string> given = files::argument_names(arguments().get());
+  const Entry* entry = wants_shapes ? &*named : variant_for(interface_, *named, given);
   if (!entry->obstacle.empty())
     throw UserError(
         fmt::format("`{}` cannot be called from outside, because {}", name, entry->obstacle));
@@ -62,8 +83,7 @@ std::vector<std::int64_t> Connection::numbers_for(const std::string& name,
   const auto shape_of = [&](const std::string& argument) {
     return files::describe(files::in_memory(arguments().get(), argument)).shape;
   };
-  std::set<std::string> given = files::argument_names(arguments().get());
-  std::vector<std::int64_t> numbers{entry - interface_.entries.begin() + 1};
+  std::vector<std::int64_t> numbers{entry - interface_.entries.data() + 1};
   for (const Parameter& parameter : entry->parameters) {
     const bool is_given = given.erase(parameter.name);
     numbers.push_back(is_given ? files::volume(shape_of(parameter.name)) : -1);

@@ -38,7 +38,8 @@ class CallWriter {
     std::vector<std::string> arguments;
     for (const Parameter& parameter : entry_.parameters) {
       declare(parameter.name);
-      arguments.push_back(fmt::format("{} = {}", parameter.name, parameter.local));
+      if (!parameter.is_left_out)
+        arguments.push_back(fmt::format("{} = {}", parameter.name, parameter.local));
     }
     go_on_if(job::kArgumentsWereRead);
     const std::string call = fmt::format("{}({})", entry_.name, fmt::join(arguments, ", "));
@@ -78,6 +79,7 @@ class CallWriter {
     // Nothing is computed from an argument that was refused, since that might fail.
     if (uses_arguments) go_on_if(job::kArgumentsFit);
     if (fixed != entry_.fixed.end()) return add("{}", fixed->declaration);
+    if (parameter->is_left_out) return;
     const std::string count =
         fmt::format("caller_request[{}]", 1 + (parameter - entry_.parameters.begin()));
     if (!parameter->is_array) return take_value(*parameter, count);
@@ -177,7 +179,7 @@ void find_fields(const tree::Program& program, Interface& interface) {
   std::vector<Parameter*> unread;
   for (Entry& entry : interface.entries)
     for (Parameter& parameter : entry.parameters)
-      if (entry.obstacle.empty()) unread.push_back(&parameter);
+      if (entry.obstacle.empty() && !parameter.is_left_out) unread.push_back(&parameter);
   tree::for_each_statement(program.main, [&](const tree::Stmt& statement) {
     const auto* read = std::get_if<tree::Read>(&statement.node);
     if (!read || read->file.path.empty()) return;

@@ -65,7 +65,9 @@ void add_names(const syntax::TypeExpr& type, Names& names) {
 /// Spells a function's types and defaults for the driver, where all its parameters share a scope.
 class Speller {
  public:
-  Speller(const syntax::Function& function, const std::string& source) : source_(source) {
+  Speller(const syntax::Function& function, const std::string& source,
+          const std::set<std::string>& left_out)
+      : source_(source) {
     std::set<std::string> in_defaults;
     for (const syntax::Parameter& parameter : function.parameters) {
       Names names;
@@ -74,8 +76,9 @@ class Speller {
       const std::string& name = parameter.name.text;
       Local local{name, in_defaults.contains(name) ? "caller_names_" + name : name,
                   parameter.type.kind == TypeKind::function};
-      // A function cannot be given a second name, so its default stands in its place.
-      if (std::set<std::string> uses; local.is_function && parameter.default_value)
+      // A function or an array cannot be given a second name, so its default stands in its place.
+      if (std::set<std::string> uses;
+          parameter.default_value && (local.is_function || left_out.contains(name)))
         local.spelling = spell(*parameter.default_value, Part::default_value, locals_.size(), uses);
       locals_.push_back(std::move(local));
     }
@@ -115,9 +118,40 @@ class Speller {
   std::vector<Local> locals_;
 };
 
-Entry entry_of(const syntax::Function& function, const std::string& source) {
-  const Speller speller(function, source);
-  Entry entry{.name = function.name.text, .span = function.name.span};
+bool is_marked(const syntax::TypeExpr& type) {
+  return type.border || type.storage == Storage::sparse;
+}
+
+/// Only a name or a call hands on a border or the word `sparse`.
+bool is_marked(const syntax::Expr& value, const std::set<std::string>& marked) {
+  const syntax::Expr& head = value.kind == syntax::Expr::Kind::call ? value.operands[0] : value;
+  return head.kind == syntax::Expr::Kind::name && marked.contains(head.text);
+}
+
+/// The arrays and the functions that may give a border or the word `sparse` to a parameter.
+std::set<std::string> marked_names(const std::map<FileId, syntax::Block>& files) {
+  std::set<std::string> marked;
+  for (const auto& [file, statements] : files)
+    for (const syntax::Stmt& statement : statements)
+      if (const auto* function = std::get_if<syntax::Function>(&statement.node);
+          function && function->result && is_marked(*function->result))
+        marked.insert(function->name.text);
+  const std::set<std::string> functions = marked;
+  for (const auto& [file, statements] : files)
+    for (const syntax::Stmt& statement : statements)
+      if (const auto* declare = std::get_if<syntax::Declare>(&statement.node);
+          declare && ((declare->type && is_marked(*declare->type)) ||
+                      (declare->value && is_marked(*declare->value, functions))))
+        for (const syntax::Expr* pattern : declare->patterns()) marked.insert(pattern->text);
+  return marked;
+}
+
+Entry entry_of(const syntax::Function& function, const std::string& source,
+               std::set<std::string> marked, const std::set<std::string>& left_out = {}) {
+  const Speller speller(function, source, left_out);
+  Entry entry{.kind = left_out.empty() ? Entry::Kind::function : Entry::Kind::variant,
+              .name = function.name.text,
+              .span = function.name.span};
   if (syntax::returns_value(function.body)) entry.result = Entry::Result::array;
   for (std::size_t i = 0; i < function.parameters.size(); ++i) {
     const syntax::Parameter& parameter = function.parameters[i];
@@ -125,7 +159,11 @@ Entry entry_of(const syntax::Function& function, const std::string& source) {
     Parameter added{.name = parameter.name.text,
                     .local = speller.local(i),
                     .is_array = type.kind == TypeKind::array,
-                    .is_inout = parameter.inout};
+                    .is_inout = parameter.inout,
+                    .is_left_out = left_out.contains(parameter.name.text)};
+    added.needs_own_default = added.is_array && parameter.default_value &&
+                              (parameter.inout || is_marked(*parameter.default_value, marked));
+    if (added.needs_own_default || is_marked(type)) marked.insert(added.name);
     if (parameter.default_value)
       added.default_value =
           speller.spell(*parameter.default_value, Speller::Part::default_value, i, added.uses);
@@ -154,6 +192,25 @@ Entry entry_of(const syntax::Function& function, const std::string& source) {
   return entry;
 }
 
+/// What each of a function's variants leaves out. Each is compiled, so of many parameters it is
+/// all.
+std::vector<std::set<std::string>> choices_to_leave_out(const Entry& function) {
+  constexpr int kMostToCombine = 3;
+  std::set<std::string> all;
+  for (const Parameter& parameter : function.parameters)
+    if (parameter.needs_own_default) all.insert(parameter.name);
+  if (all.size() > kMostToCombine) return {all};
+  std::vector<std::set<std::string>> choices;
+  for (const std::string& name : all) {
+    for (std::set<std::string> choice : std::vector(choices)) {
+      choice.insert(name);
+      choices.push_back(std::move(choice));
+    }
+    choices.push_back({name});
+  }
+  return choices;
+}
+
 }  // namespace
 
 int Interface::request_length() const {
@@ -167,6 +224,7 @@ std::string Interface::to_json() const {
   constexpr const char* kResults[] = {"none", "value", "array"};
   nlohmann::json all{{"functions", nlohmann::json::object()}, {"inputs", nlohmann::json::array()}};
   for (const Entry& entry : entries) {
+    if (entry.kind == Entry::Kind::variant) continue;
     if (entry.kind == Entry::Kind::input) {
       all["inputs"].push_back(entry.name);
       if (!entry.parameters[0].has_fields) all["plain_inputs"].push_back(entry.name);
@@ -198,12 +256,18 @@ Interface interface_of(const Sources& sources) {
   std::vector<Diagnostic> none;
   std::multiset<std::string> declared;
   Interface interface;
-  for (const FileId file : sources.ids()) {
-    if (sources[file].library) continue;
-    for (const syntax::Stmt& statement : syntax::parse(sources, file, none)) {
+  std::map<FileId, syntax::Block> files;
+  for (const FileId file : sources.ids())
+    if (!sources[file].library) files[file] = syntax::parse(sources, file, none);
+  const std::set<std::string> marked = marked_names(files);
+  for (const auto& [file, statements] : files) {
+    for (const syntax::Stmt& statement : statements) {
       if (const auto* function = std::get_if<syntax::Function>(&statement.node);
-          function && !function->library && file == own)
-        interface.entries.push_back(entry_of(*function, sources[file].text));
+          function && !function->library && file == own) {
+        interface.entries.push_back(entry_of(*function, sources[file].text, marked));
+        for (const auto& left_out : choices_to_leave_out(interface.entries.back()))
+          interface.entries.push_back(entry_of(*function, sources[file].text, marked, left_out));
+      }
       const auto* declare = std::get_if<syntax::Declare>(&statement.node);
       if (!declare) continue;
       for (const syntax::Expr* pattern : declare->patterns()) declared.insert(pattern->text);

@@ -21,6 +21,10 @@ struct Parameter {
   std::set<std::string> uses;  // The other parameters that its type and its default name.
   std::string element;         // Of an `inout` array, as NumPy describes it.
   bool has_fields = true;      // False if it is known to hold no records or tuples.
+  /// Whether a copy of its default would not do: it is `inout`, or may be `sparse` or have a
+  /// border.
+  bool needs_own_default = false;
+  bool is_left_out = false;  // Then `local` is its default.
 };
 
 /// A `string` or `region` parameter. No caller can give one, so it has its default.
@@ -35,8 +39,11 @@ struct GenericRegion {
   int dimension = 0;  // If negative, counted from the end: -1 is the last.
 };
 
+/// An argument that is not given is mostly a copy of its default, so that one call serves either
+/// way. A **variant** follows its function's entry, and calls it without some of the parameters for
+/// which a copy would not do.
 struct Entry {
-  enum class Kind { function, input };
+  enum class Kind { function, variant, input };
   enum class Result { none, value, array };
 
   Kind kind = Kind::function;
