@@ -1,6 +1,7 @@
 """A job whose workers, arrays and operator plans stay alive between calls."""
 import ast
 import collections
+import contextlib
 import ctypes
 import functools
 import itertools
@@ -86,27 +87,33 @@ class Job:
                 given[key] = without_names(given[key])
             if not parameters[key]["array"]:
                 given[key] = _one_element(given[key])
-        with self._lock:
+        with self._lock, self._ending_at(KeyboardInterrupt):
             self._request(self._library.tessel_begin_call, name, given)
             found = self._whole_results()
             # The `inout` parameters come last. An output may have the name of one.
             cut = len(found) - sum(parameter["inout"] for parameter in parameters.values())
             results, inouts = self._load(found[:cut], name), self._load(found[cut:])
-        for key, array in changed.items():
-            changes = inouts.pop(key) if parameters[key]["array"] or key in results else inouts[key]
-            copy_into(array, changes.toarray() if hasattr(changes, "toarray") else changes)
-        result = results.pop("return", None)
-        self.outputs.update({**results, **inouts})
+            for key, array in changed.items():
+                changes = inouts.pop(key) if parameters[key]["array"] or key in results else inouts[key]
+                copy_into(array, changes.toarray() if hasattr(changes, "toarray") else changes)
+            result = results.pop("return", None)
+            self.outputs.update({**results, **inouts})
         return _value_of(result) if function.get("result") == "value" else result
 
     def replace(self, **inputs):
         """Gives inputs new values of the same shape. What the top level computed from them stays as it is."""
         inputs = {name: without_names(value) if name in self._plain_inputs else value for name, value in inputs.items()}
-        with self._lock:
-            for name, value in list(inputs.items())[1:]:  # If any does not fit, none is replaced.
-                self._request(self._library.tessel_begin_describe, name, {name: value})
-            for name, value in inputs.items():
-                self._request(self._library.tessel_begin_call, name, {name: value})
+
+        def request_each(begin, names):
+            for name in names:
+                self._request(begin, name, {name: inputs[name]})
+
+        first, others = list(inputs)[:1], list(inputs)[1:]
+        with self._lock, self._ending_at(KeyboardInterrupt):
+            request_each(self._library.tessel_begin_describe, others)  # If any does not fit, none is replaced.
+            request_each(self._library.tessel_begin_call, first)
+            with self._ending_at(BaseException):
+                request_each(self._library.tessel_begin_call, others)
 
     def operator(self, forward, adjoint=None):
         """A SciPy LinearOperator made of two functions of one array, on flattened arrays."""
@@ -159,6 +166,15 @@ class Job:
         if status > 0:
             raise error_for(status, self._message(), self.printed)
 
+    @contextlib.contextmanager
+    def _ending_at(self, exception):
+        """A call cannot be left half done, so the job ends."""
+        try:
+            yield
+        except exception:
+            self._library.tessel_stop(self._handle)
+            raise
+
     def _request(self, begin, name, arguments, *rest):
         self.printed, lines = "", []
         self._library.tessel_clear(self._handle)
@@ -167,7 +183,7 @@ class Job:
                 self._check(self._library.tessel_put_sparse(self._handle, key.encode(), library.to_sparse(value)))
             else:
                 self._check(self._library.tessel_put(self._handle, key.encode(), library.to_array(value)))
-        try:
+        with self._ending_at(BaseException):
             status = begin(self._handle, os.fsencode(name), *rest) or library.WAITING
             while status < 0:
                 status = self._library.tessel_wait(self._handle, 50)
@@ -175,9 +191,6 @@ class Job:
                     lines.append(self._message() + "\n")
                     if self._echo:
                         sys.stdout.write(lines[-1])
-        except BaseException:  # Such as Ctrl-C. A call cannot be left half done, so the job ends.
-            self._library.tessel_stop(self._handle)
-            raise
         self.printed = "".join(lines)
         self._check(status)
 

@@ -218,6 +218,31 @@ def test_ctrl_c_ends_a_call_but_not_an_idle_job(tessel, program, waiting, then):
     assert not tessel.processes()
 
 
+@pytest.mark.parametrize("exception", [KeyboardInterrupt, MemoryError])
+def test_a_job_does_not_go_on_with_half_of_its_inputs_replaced(exception):
+    class FailsOnceTheFirstIsReplaced:
+        def __array__(self):
+            if job.first() == 1:
+                raise exception
+            return np.ones(2)
+
+    with package.Job("input a, b: [0..2] f64\nfn first() = a[0]", {"a": [0, 0], "b": [0, 0]}, processes=1) as job:
+        with pytest.raises(exception):
+            job.replace(a=[1, 1], b=FailsOnceTheFirstIsReplaced())
+        assert not job.is_running
+
+
+def test_ctrl_c_ends_a_call_whose_inout_arrays_are_being_filled():
+    class Interrupted(np.ndarray):
+        def __setitem__(self, *_):
+            raise KeyboardInterrupt
+
+    with package.Job("fn step(inout x: [0..2] f64) { x += 1 }", processes=1) as job:
+        with pytest.raises(KeyboardInterrupt):
+            job.step(np.zeros(2).view(Interrupted))
+        assert not job.is_running
+
+
 def test_a_lost_worker_is_an_exception(tessel, program):
     python = start_python(tessel, program, "job.for_ever()")
     os.kill(max(pid for pid, name in tessel.processes().items() if name == "tessel-worker"), signal.SIGKILL)
