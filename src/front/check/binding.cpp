@@ -139,6 +139,12 @@ class Binder {
       if (!needs(i, j)) continue;
       bind(j);
       const syntax::Name& name = signature_.parameters[j]->name;
+      if (j < i && is_array(i) && parameter.inout && !signature_.parameters[j]->inout &&
+          !arguments_[i] && parameter.default_value && parameter.default_value->is_name(name.text))
+        throw Mistake("bad-inout", parameter.default_value->span,
+                      "`{}` is `inout`, so its default cannot be `{}`, which is not",
+                      parameter.name.text, name.text)
+            .help("pass a `var` array for it, or copy the other into a `var` in the function");
       scope[name.text] = {binding_.arguments[j], name.span};
     }
     Temporarily names(context_.names, {signature_.module, {std::move(scope)}});
