@@ -1,11 +1,13 @@
-# Open: a statement that has no index may report an error of its mask
+# A statement that had no index reported an error of its mask
 
-**Showed.** `[i in R, k in 0..0 where x[i + 1] > 0] Y = max[j in R](D[i, j])` reports a read outside `x`, as it did at 7604032. The interpreter reads nothing. With any `k` the error is a true one.
+**Showed.** `[i in R, k in 0..0 where x[i + 1] > 0] Y = max[j in R](D[i, j])` reported a read outside `x`, and with `4 div x[i] > 0` a division by zero. The interpreter evaluates nothing.
 
-**Cause.** What does not follow `k` is computed by a sweep without it. That `k` has no values is at best one more condition of that sweep (`has_results_` in `lower/reductions.cpp`), and the runtime checks the mask's reads before it.
+**Cause.** What does not follow `k` is computed by a sweep without it, under the statement's mask. That `k` has no values was the last condition of that sweep (`has_results_` in `lower/reductions.cpp`), and the runtime checked the mask's reads before it.
 
-**Fix.** None was tried, for want of time. [Masked sparse rows](mask_of_rows_is_read_in_an_empty_region.md) are put in a branch, but to do so with every statement would part neighbouring reductions.
+**Fix.** It is the first condition, and the mask's reads are checked in the kernel, as any under a guard are (`with_reads_checked`). There is no branch, so neighbouring reductions still share their round.
 
-**Cost.** None.
+**Cost.** In such a reduction, a comparison for each of the mask's reads that might be outside its array.
 
-**Test.** `tests/compiler/test_guards.py`: the first case of `test_nor_does_any_statement_without_indices_fail` is expected to fail.
+**Test.** `tests/compiler/test_guards.py`: `test_nor_does_any_statement_without_indices_fail` and `test_with_indices_it_does`.
+
+**Found by** attacking [an earlier fix](mask_of_rows_is_read_in_an_empty_region.md).

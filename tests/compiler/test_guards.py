@@ -233,12 +233,18 @@ def test_its_mask_reads_nothing_where_there_is_no_index(means_the_same):
 
 
 @pytest.mark.parametrize("statement", [
-    pytest.param("[i in R, k in 0..zero where x[i + 1] > 0] Y = max[j in R](D[i, j])",
-                 marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/statement_without_indices_may_report_an_error.md")),
-    "[i in R, k in 0..zero] S = F * sum[j in R](F[i, j] * (4 div x[i]))"], ids=["a mask", "a factor"])
+    "[i in R, k in 0..zero where x[i + 1] > 0] Y = max[j in R](D[i, j])",
+    "[i in R, k in 0..zero] Y = if 4 div x[i] > 0 then max[j in R](D[i, j]) else 0",
+    "[i in R] y = sum[k in 0..zero where x[x[i + 1]] > 0](k + max[j in R](D[i, j]))",
+    "[i in R, k in 0..zero] S = F * sum[j in R](F[i, j] * (4 div x[i]))"], ids=["a mask", "a condition", "a gather in a sum's mask", "a factor"])
 def test_nor_does_any_statement_without_indices_fail(means_the_same, statement):
     arrays = "var D: [R, R] int = 1\nvar Y: [R, 0..3] int\nvar S, F: sparse [R, R] f64\nF[0, 1] = 2\n"
     means_the_same(PRELUDE + arrays + statement + "\nprint sum(Y), sum(S)")
+
+
+def test_with_indices_it_does(means_the_same):
+    statement = "[i in R, k in 0..zero + 1 where x[i + 1] > 0] Y = max[j in R](D[i, j])"
+    means_the_same(PRELUDE + "var D: [R, R] int = 1\nvar Y: [R, 0..3] int\n" + statement + "\nprint sum(Y)", "is outside `x`")
 
 
 @pytest.mark.parametrize("row, error", [(2, "negative"), (4, "only zeros")])

@@ -46,6 +46,17 @@ bool is_sparse_diagonal(const Builder& builder, const Expr& element, const Space
          });
 }
 
+/// Marks an affine element, unless it cannot be outside its array in a sweep over the space.
+Expr with_check(const Builder& builder, Expr element, const Space& space) {
+  if (runs_over_axes(builder.program, element, space.indices, space.region)) return element;
+  const Array& array = builder.program.arrays[array_of(element)];
+  const Expr can_stray = lacks_values_outside(builder, array, space.region);
+  if (constant_of(can_stray) == 0) return element;
+  const Expr position = checked_position(builder, array.region, element.operands,
+                                         builder.program.quoted_as_written(element), element.span);
+  return checked_in_kernel(select(can_stray, position, integer(0)), element);
+}
+
 }  // namespace
 
 Expr has_border(const Array& array, Border border) {
@@ -144,15 +155,16 @@ Expr lower_element(Builder& builder, Expr element, const Site& site) {
     return computed_read(std::move(element));
   // This alone decides who checks a read. The runtime checks the box of every element before the
   // sweep, unless it is marked here: under a guard only the kernel knows which are really read.
-  if (!site.is_guarded() ||
-      runs_over_axes(builder.program, element, site.space.indices, site.space.region))
-    return element;
-  const Array& array = builder.program.arrays[array_of(element)];
-  const Expr can_stray = lacks_values_outside(builder, array, site.space.region);
-  if (constant_of(can_stray) == 0) return element;
-  const Expr position = checked_position(builder, array.region, element.operands,
-                                         builder.program.quoted_as_written(element), element.span);
-  return checked_in_kernel(select(can_stray, position, integer(0)), element);
+  return site.is_guarded() ? with_check(builder, std::move(element), site.space) : element;
+}
+
+Expr with_reads_checked(const Builder& builder, Expr lowered, const Space& space) {
+  if (is_table(lowered) || lowered.builtin == Builtin::checked_in_kernel) return lowered;
+  if (lowered.op == Op::element && !is_computed(lowered))
+    return with_check(builder, std::move(lowered), space);
+  for (Expr& operand : lowered.operands)
+    operand = with_reads_checked(builder, std::move(operand), space);
+  return lowered;
 }
 
 }  // namespace tessel::lower

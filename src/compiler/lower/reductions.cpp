@@ -69,8 +69,9 @@ class ReduceLowering {
     id_ = add_use(written, expr_.span);
     site_.guard = reduce_.form == Form::fold && !kept_.empty() ? outer_.guard
                                                                : uniform_guard(builder_, outer_);
-    if (reduce_.form != Form::keyed && (reduce_.form != Form::fold || !kept_.empty()))
-      site_.guard = both(site_.guard, has_results_);
+    if (reduce_.form != Form::keyed && (reduce_.form != Form::fold || !kept_.empty()) &&
+        constant_of(has_results_) != 1)
+      site_.guard = both(has_results_, with_reads_checked(builder_, site_.guard, site_.space));
     site_ = masked(builder_, site_, written.domain);
     for (const Expr& input : written.inputs) inputs_.push_back(lower_value(builder_, input, site_));
   }
@@ -350,7 +351,7 @@ class ReduceLowering {
   Site site_;
   std::vector<int> kept_, reduced_;  // Dimensions of the site, each in the order written.
   /// Whether the statement has indices along the dimensions that the reduction does not use. If
-  /// not, no result is wanted, and none may fail.
+  /// not, no result is wanted, and neither one of them nor the statement's guard may fail.
   Expr has_results_ = boolean(true);
   ReductionId id_;
   std::vector<Expr> inputs_;

@@ -45,6 +45,9 @@ Expr times_size(const Builder& builder, Expr each, const Region& region, int fir
 /// computed read.
 Expr lower_element(Builder& builder, Expr element, const Site& site);
 
+/// Lets a value that was lowered without a guard be put under one, in a sweep over `space`.
+Expr with_reads_checked(const Builder& builder, Expr lowered, const Space& space);
+
 /// Puts affine subscripts in normal form. Returns false, having changed nothing, for others.
 bool normalise_subscripts(Builder& builder, Expr& element, const Site& site);
 
