@@ -1,13 +1,15 @@
-# Open: a vast product of three factors, under a mask of its sum, does not end
+# A vast product of three factors, under a mask of its sum, did not end
 
-**Showed.** With matrices of a million rows that are mostly zeros but not declared `sparse`, `[i in R, j in R] B = sum[k in R where k != j](A[i, k] * S[k, j] * q[k])` runs on and on, also at 7604032.
-With `sum[l in 0..3](U[k, l])` for `q[k]`, and `where i != j`, f565d24 refused it for memory before the work; since [that result stays sparse](sum_that_seems_to_stray_visits_every_index.md), it starts, and runs on until memory fails (with 6 GB).
-It takes seconds without the sum's mask, without the third factor, or with the matrices declared `sparse`.
+**Showed.** With matrices of a million rows that are mostly zeros but not declared `sparse`, `[i in R, j in R] B = sum[k in R where k != j](A[i, k] * S[k, j] * q[k])` ran on and on.
+With a third factor over another region than `R`, and `where i != j`, it ran until memory failed.
 
-**Cause.** Not traced to its line. `explain` shows that with the mask, which follows an index of the result, the sum is no longer run as a product of two sparse matrices.
+**Cause.** Zeros may be skipped only if `q` is finite. That hazard was narrowed by the mask, to `k != j and q[k] is not finite`, and so took a visit to every `k` and `j`.
+And a masked sum that might read outside an array lost its sparse result, since the statement's mask was stored for it.
 
-**Fix.** No fix was tried. The mask could go into the factor whose indices it follows, as a user can do: `[k in R, j in R] S = if k != j then S else 0`.
+**Fix.** A hazard whose mask brings in more indices is tested without it first (`lower_hazard_test`). A product of sparse matrices that can fail only by such a read keeps its sparse result, and has the mask stored only if it would fail without.
 
-**Cost.** None.
+**Cost.** More kernels to compile for such statements: from 2% to 64% more code in three examples. If `q` does hold a NaN, or is too short, every index is visited as before, after one more round.
 
-**Test.** `tests/sparse/test_staying_sparse.py`: `test_a_product_of_three_factors_stays_sparse_under_a_mask_of_its_sum` is expected to fail.
+**Test.** `tests/sparse/test_staying_sparse.py`: `test_a_product_of_three_factors_stays_sparse_under_a_mask_of_its_sum` and `test_its_masks_still_hide_a_nan_and_a_missing_element`.
+
+**Found by** attacking [an earlier fix](sum_that_seems_to_stray_visits_every_index.md).

@@ -7,6 +7,7 @@
 
 #include "compiler/ir/effects.h"
 #include "compiler/lower/factors.h"
+#include "compiler/lower/patterns.h"
 #include "compiler/lower/sparse_zeros.h"
 #include "compiler/lower/values.h"
 
@@ -256,6 +257,31 @@ class InnerStrays {
   std::vector<Expr> seen_;
 };
 
+/// A mask may have narrowed the hazard: `k != j and q[k] is not finite`. If that has brought in
+/// more indices, and no entries to visit in their place, this gives the hazard without the mask.
+Expr without_dear_mask(const Builder& builder, const Expr& hazard, const Space& space) {
+  if (hazard.op != Op::logical_and || !is_safe_anywhere(builder, hazard)) return hazard;
+  const Expr &mask = hazard.operands[0],
+             rest = without_dear_mask(builder, hazard.operands[1], space);
+  std::vector<VariableId> own, others;
+  for (const VariableId& index : space.indices)
+    (uses(rest, {&index, 1}) ? own : others).push_back(index);
+  const auto entries = nonzero_pattern(builder, mask, space.indices);
+  const bool is_dear = uses(mask, others) && !(entries && !indices_bound(*entries, own).empty());
+  return is_dear ? rest : both(mask, rest);
+}
+
+Expr lower_none_holds(Builder& builder, const std::vector<Expr>& hazards, const Space& space) {
+  std::vector<Expr> all;
+  for (const Expr& hazard : hazards) {
+    const Expr is_readable = add_strays(builder, hazard, space, all);
+    all.push_back(both(is_readable, hazard));
+  }
+  return negation(lower_either(builder,
+                               negation(lower_reductions_stay_inside(builder, hazards, space)),
+                               [&] { return lower_anywhere(builder, all, space); }));
+}
+
 }  // namespace
 
 Expr lower_either(Builder& builder, const Expr& first, const std::function<Expr()>& second) {
@@ -387,14 +413,11 @@ Expr lower_reductions_stay_inside(Builder& builder, const std::vector<Expr>& exp
 }
 
 Expr lower_hazard_test(Builder& builder, const std::vector<Expr>& hazards, const Space& space) {
-  std::vector<Expr> all;
-  for (const Expr& hazard : hazards) {
-    const Expr is_readable = add_strays(builder, hazard, space, all);
-    all.push_back(both(is_readable, hazard));
-  }
-  return negation(lower_either(builder,
-                               negation(lower_reductions_stay_inside(builder, hazards, space)),
-                               [&] { return lower_anywhere(builder, all, space); }));
+  const auto exactly = [&] { return lower_none_holds(builder, hazards, space); };
+  std::vector<Expr> wider;
+  for (const Expr& hazard : hazards) wider.push_back(without_dear_mask(builder, hazard, space));
+  if (same(wider, hazards)) return exactly();
+  return lower_either(builder, lower_none_holds(builder, wider, space), exactly);
 }
 
 }  // namespace tessel::lower

@@ -57,7 +57,8 @@ Expr lower_reductions_stay_inside(Builder& builder, const std::vector<Expr>& exp
                                   const Space& space);
 
 /// Emits what finds whether no hazard holds anywhere in the space, and returns that bool. Each
-/// costs a pass over the dimensions that it follows, and they share a round.
+/// costs a pass over the dimensions that it follows, and they share a round. One whose mask follows
+/// further dimensions is tested without it first.
 Expr lower_hazard_test(Builder& builder, const std::vector<Expr>& hazards, const Space& space);
 
 }  // namespace tessel::lower

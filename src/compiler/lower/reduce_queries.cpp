@@ -51,13 +51,14 @@ class ReduceQuery : public ReducePattern {
   /// Whether it is a sum whose results are zero wherever no entry falls. `wanted` says that the
   /// statement's target is sparse; otherwise this must be a product of sparse matrices.
   bool suits_sparse_result(bool wanted) const {
-    if (!is_sum_ || needs_mask_ || may_stray_ || reduce_.form > Form::keyed || has_gaps_)
-      return false;
+    if (!is_sum_ || may_stray_ || reduce_.form > Form::keyed || has_gaps_) return false;
     if (reduce_.form == Form::keyed)
       return (wanted || (has_pattern() && outer_.space.indices.size() > 1)) && !outer_.is_guarded();
     if (!has_pattern() || kept_ != outer_.space.indices.size()) return false;
     if (is_guarded_by_index() && !can_only_stray(builder_, expr_)) return false;
-    return wanted || (kept_ > 1 && leaves_of(*pattern_).size() > 1 && binds_results(*pattern_));
+    if (needs_mask_ && may_stray(builder_, expr_, outer_.space)) return false;
+    return (wanted && !needs_mask_) ||
+           (kept_ > 1 && leaves_of(*pattern_).size() > 1 && binds_results(*pattern_));
   }
 
   Expr emit(bool sparse_result, std::optional<Wanted> wanted = {}) {
@@ -80,6 +81,7 @@ class ReduceQuery : public ReducePattern {
     for (int d = 0; d < own_.rank(); ++d) dimensions.emplace_back(own_, d);
     if (is_possible_) space_ = {indices_, builder_.product(dimensions)};
     auto compute = [&] {
+      if (needs_mask_ && sparse_result) return compute_all_unless_one_strays();
       if (needs_mask_) make_guard_a_mask();
       emit_query(builder_, counts_gaps_               ? counting_query()
                            : has_gaps_ && needs_mask_ ? query_of_wanted_rows()
@@ -118,6 +120,17 @@ class ReduceQuery : public ReducePattern {
     return both(uniform_guard(builder_, outer_), lower_either(builder_, is_harmless, [&] {
                   return lower_value(builder_, anywhere(builder_, outer_.space, outer_.guard));
                 }));
+  }
+
+  /// For a sparse result that needs a mask only because it might read outside an array. That mask
+  /// would be as vast as the statement's space, so it is made only if some result does.
+  void compute_all_unless_one_strays() {
+    const auto only_wanted = [&] {
+      store_value(lower_value(builder_, select(outer_.guard, expr_, zero(expr_.type)), {results_}));
+    };
+    builder_.emit(If{builder_.hold(lower_reductions_stay_inside(builder_, {expr_}, outer_.space)),
+                     builder_.collect([&] { emit_query(builder_, query(true)); }),
+                     builder_.collect(only_wanted), If::Asks::if_listable});
   }
 
   /// A result is wanted if the guard holds at any index that reads it.
