@@ -54,6 +54,14 @@ class StoreQuery {
   /// Whether the store covers a sparse array, whose old nonzeros can then simply be dropped.
   bool replaces_all() const { return covers_sparse_array_ && domain_.mask.empty(); }
 
+  bool reads_target() const {
+    const auto is_target = [&](const Expr& part) {
+      return part.op == Op::element && part.id == target_.id;
+    };
+    return contains(value_, is_target) ||
+           (!domain_.mask.empty() && contains(domain_.mask[0], is_target));
+  }
+
   bool is_sparse_by_size() const { return builder_.program.arrays[array_].info.is_sparse_by_size; }
 
   /// Whether its form alone shows that it stores to few of the array's elements.
@@ -211,7 +219,11 @@ class StoreQuery {
       return keep_nonzeros(std::nullopt);
     if (is_formula && storage_ == Storage::automatic)
       return try_first(
-          is_over_all_of_target(), [&](VariableId done) { keep_nonzeros(done); },
+          is_over_all_of_target(),
+          [&](VariableId done) {
+            if (reads_target()) start_target_sparse();
+            keep_nonzeros(done);
+          },
           [&] {
             if (covers_sparse_array_) return store_densely();
             start_target_sparse();
