@@ -248,6 +248,7 @@ class Explainer {
         {If::Asks::if_inner_results_are_many,
          {"if the inner results would outgrow their data", "else"}},
         {If::Asks::if_updates_are_few, {"if the updates are few beside their target", "else"}},
+        {If::Asks::if_rows_are_long, {"if the rows are long enough to store their bounds", "else"}},
         {If::Asks::if_rows_are_whole,
          {"", "or, if there are too few rows to keep each on one tile"}},
         {If::Asks::if_fetching_pays, {"", "or, if that would cost more than whole copies"}},

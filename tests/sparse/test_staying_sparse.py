@@ -122,21 +122,58 @@ def test_a_band_between_arrays_is_visited_only_within_its_bounds(tessel, stores,
     assert printed(tessel, text, "-n", 2) == [str(total), "true"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/gathered_bound_visits_every_index.md")
-def test_so_is_one_whose_bounds_are_gathered(tessel):
-    text = declared("") + BOUNDS + "[i in R, j in R where j == low[p[i]]] A = 1\nprint sum(A)"
-    tessel("run", tessel.write(text), "-n", 1, prefix=["prlimit", "--cpu=10"])
+@pytest.mark.parametrize("stores, total", [
+    ("[i in R, j in R where j == low[p[i]]] A = 1", N),
+    ("[i in 1..n, j in R where j >= start[low[i - 1]] and j < start[low[i] + 1]] A = 1", 2 * N - 2),
+    ("[i in R, j in R where low[i] > 5 and abs(x[j] - x[low[low[i] - 6]]) < 0.1] A = 1", N - 6),
+    ("var V: sparse [R, R] int\n[i in R] V[i, 0] = i\n[i in R, j in R where j == V[i, 0]] A = 1", N)],
+    ids=["a permutation", "rows' starts", "nested and guarded", "from a vast matrix"])
+def test_so_is_one_whose_bounds_are_gathered(tessel, stores, total):
+    test_a_band_between_arrays_is_visited_only_within_its_bounds(tessel, stores, total)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/masked_product_of_three_visits_every_index.md")
-def test_a_product_of_three_factors_stays_sparse_under_a_mask_of_its_sum(tessel):
-    program = tessel.write(declared("") + """
-        var S, B: [R, R] f64
-        var q: [R] f64 = 2
-        [e in 0..10] { A[e, 2 * e] = 1; S[2 * e, e + 1] = 3 }
-        [i in R, j in R where i != j] B = sum[k in R where k != j](A[i, k] * S[k, j] * q[k])
-        print sum(B)""")
-    assert tessel("run", program, "-n", 1, prefix=["prlimit", "--cpu=20"]).stdout == "54\n"
+def test_a_gathered_bound_fails_only_where_it_is_read(tessel):
+    program = tessel.write("""
+        param first: int
+        region R = [0..40]
+        var A: sparse [R, R] int
+        var low, p: [R] int
+        [i in R] { low = i; p = 7 * i % 40 }
+        [i in R, j in R where i + j >= first and j < 9 and j == low[40 div p[i] - 1] and j != low[p[i] + 1]] A = 1 + i
+        print sum(A)""")
+    for first, error in (8, "division by zero"), (9, "is outside `low`"), (26, ""):
+        meant = tessel("run", program, "--set", f"first={first}", "--interpret", status=1 if error else 0)
+        got = tessel("run", program, "--set", f"first={first}", "-n", 1, env=LOW, status=1 if error else 0)
+        assert got.stdout == meant.stdout and error in meant.stderr and error in got.stderr
+
+
+@pytest.mark.parametrize("store", ["[i in R, j in R where i == j] A += 1", "[i in R, j in R where i == j and A == 0] A = 1"], ids=["value", "mask"])
+def test_a_formula_may_read_the_zeros_that_it_replaces(tessel, store):
+    assert printed(tessel, declared("") + store + "\nprint sum(A)", "-n", 2) == [str(N)]
+
+
+THREE_FACTORS = """
+var S, B: [R, R] f64
+var q: [R] f64 = 2
+var r: [0..n + extra] f64 = 2
+[e in 0..10] { A[e, 2 * e] = 1; S[2 * e, e + 1] = 3 }
+"""
+
+
+@pytest.mark.parametrize("factor", ["q[k]", "r[k]"], ids=["over the same region", "over a longer one"])
+def test_a_product_of_three_factors_stays_sparse_under_a_mask_of_its_sum(tessel, factor):
+    product = f"[i in R, j in R where i != j] B = sum[k in R where k != j](A[i, k] * S[k, j] * {factor})"
+    assert printed(tessel, declared("") + "param extra = 5" + THREE_FACTORS + product + "\nprint sum(B)", "-n", 1) == ["54"]
+
+
+def test_its_masks_still_hide_a_nan_and_a_missing_element(tessel):
+    program = tessel.write(declared("") + "param extra: int\nparam bad: int" + THREE_FACTORS + """
+        r[bad] = 0 / 0.0
+        [i in R, j in R where j < 22] B = sum[k in R where k < j](A[i, k] * S[k, j] * r[k])
+        print count(B != B), sum[R, R where B == B](B)""")
+    for extra, bad, status in (0, 23, 0), (0, 4, 0), (-3, 20, 0), (-4, 0, 1):
+        command = ["run", program, "--set", "n=24", "--set", f"extra={extra}", "--set", f"bad={bad}"]
+        assert tessel(*command, "-n", 2, env=LOW, status=status).stdout == tessel(*command, "--interpret", status=status).stdout
 
 
 def test_an_array_read_along_diagonals_is_not_scanned_for_bounds(tessel):

@@ -145,7 +145,7 @@ class Translator {
   /// An element, perhaps checked and then widened. To know the bounds of one that follows all the
   /// indices would take as long as the sweep, and of `x[i + j]` far longer than to read `x`.
   std::optional<Support> of_read(const Expr& expr) const {
-    if (expr.builtin == Builtin::checked_in_kernel) {
+    if (expr.builtin == Builtin::after || expr.builtin == Builtin::checked_in_kernel) {
       const auto read = of_read(expr.operands[1]);
       if (!read) return std::nullopt;
       return Support{Kind::after, {of(expr.operands[0]), *read}};

@@ -194,12 +194,13 @@ struct If {
   Block then, otherwise;
   enum class Asks {
     the_program,
-    // In these five both branches mean the same, and `then` is the faster where it serves.
+    // In these six both branches mean the same, and `then` is the faster where it serves.
     if_listable,
     if_table_fits,
     if_less_moves,
     if_inner_results_are_many,
     if_updates_are_few,
+    if_rows_are_long,
     if_rows_are_whole,  // Has only an `otherwise`, which does what a Recurrence could not.
     if_fetching_pays,   // Likewise for a Fetching.
     if_first_trip,      // Has only a `then`, whose results a loop keeps.

@@ -24,12 +24,9 @@ Table table_for(const Builder& builder, const Expr& element, const Space& space)
 
 void gather_into(Builder& builder, ArrayId values, const Expr& element, const Site& site) {
   const Array source = builder.program.arrays[array_of(element)];
-  const Expr position =
-      checked_position(builder, source.region, fold_into(builder, source, element.operands),
-                       builder.program.quoted_as_written(element), element.span);
-  const ArrayId positions = builder.materialise(
-      "the subscripts of " + source.info.name, site.space,
-      select(site.guard, unless_on_border(builder, element, position, integer(-1)), integer(-1)));
+  const ArrayId positions =
+      builder.materialise("the subscripts of " + source.info.name, site.space,
+                          select(site.guard, position_gathered(builder, element), integer(-1)));
   builder.emit(Gather{array_of(element), positions, values});
   const Expr missing =
       apply(Op::less, Type::boolean(), {builder.at_index(positions, site.space), integer(0)});
@@ -163,6 +160,15 @@ bool is_computed(const Expr& expr) {
 Expr computed_read(Expr element) {
   element.operands[0] = builtin(Builtin::computed, Type::integer(), {element.operands[0]});
   return element;
+}
+
+Expr position_gathered(const Builder& builder, Expr element) {
+  if (is_computed(element)) element = unmarked(std::move(element));
+  const Array& source = builder.program.arrays[array_of(element)];
+  const Expr position =
+      checked_position(builder, source.region, fold_into(builder, source, element.operands),
+                       builder.program.quoted_as_written(element), element.span);
+  return unless_on_border(builder, element, position, integer(-1));
 }
 
 void lower_computed_reads(Builder& builder, Block& block) {

@@ -6,6 +6,7 @@
 #include "compiler/ir/constants.h"
 #include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/lower.h"
+#include "compiler/lower/row_bounds.h"
 #include "compiler/lower/scalings.h"
 #include "compiler/lower/sparse_zeros.h"
 #include "compiler/lower/strands.h"
@@ -37,6 +38,7 @@ Program StatementLowering::run() && {
   builder_.program.procedures[kMain].body = std::move(body);
   for (ProcedureId id : builder_.program.procedures.ids()) {
     builder_.procedure = id;
+    store_row_bounds(builder_, builder_.program.procedures[id].body);
     lower_computed_reads(builder_, builder_.program.procedures[id].body);
     lower_large_tables(builder_, builder_.program.procedures[id].body);
   }

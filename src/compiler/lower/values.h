@@ -78,6 +78,8 @@ Expr checked_position(const Builder& builder, const Region& region, int dimensio
 /// read it like any other, until `lower_computed_reads` has seen all the sweeps of a procedure.
 Expr computed_read(Expr element);
 bool is_computed(const Expr& expr);
+/// Where the element is in its array, or -1 for a constant border. It fails if there is none.
+Expr position_gathered(const Builder& builder, Expr element);
 void lower_computed_reads(Builder& builder, Block& block);
 
 // large_tables.cpp
