@@ -77,6 +77,14 @@ void require_unchanged_inputs(const Ledger& ledger, bool has_results) {
   }
 }
 
+std::optional<job::Input> missing_input(const Ledger& ledger) {
+  for (const auto& [name, input] : ledger.inputs().read()) {
+    if (input.kind != job::Input::Kind::library && files::stamp_of(input.path).value == 0)
+      return input;
+  }
+  return std::nullopt;
+}
+
 LostOutputs lost_outputs(const job::Summary& summary) {
   LostOutputs lost = LostOutputs::none;
   for (const job::Output& output : summary.contents) {

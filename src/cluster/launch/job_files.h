@@ -13,6 +13,9 @@ namespace tessel::launch {
 /// `has_results` that stand, the inputs that those have replaced are left out.
 void require_unchanged_inputs(const Ledger& ledger, bool has_results);
 
+/// One that the job has read, and that this machine does not have. Only the machines may ever have.
+std::optional<job::Input> missing_input(const Ledger& ledger);
+
 /// Which of a finished job's outputs are no longer what it wrote.
 enum class LostOutputs {
   none,

@@ -43,12 +43,14 @@ void make_keys(const Request& request, const Ledger& ledger) {
 }
 
 /// Whether a finished job has left no checkpoint to repeat its end from, or needs none. The default
-/// scratch is cleared unless pieces may have to be written again, and so are the versions of its
-/// own files that a checkpoint would read.
+/// scratch is cleared, and so are the versions of its own files that a checkpoint would read.
 bool is_spent(const Request& request, const job::Summary& summary, LostOutputs lost) {
   const Machines& machines = request.machines;
+  // But not if there are pieces, and a user's nodes may have another. So it is worth asking them.
+  const bool may_be_kept =
+      summary.has_pieces || machines.launcher == Launcher::user || !request.archive.empty();
   const bool cleared = machines.scratch.empty() && !machines.simulated &&
-                       !(summary.has_pieces && lost == LostOutputs::last);
+                       !(may_be_kept && lost == LostOutputs::last);
   // Without its versions, an HDF5 file would get the same values, but might get other bytes.
   return cleared || summary.reads_own_files ||
          (lost == LostOutputs::none && !summary.leftovers.empty());
@@ -64,11 +66,20 @@ Rerun judge_rerun(const Request& request, const Ledger& ledger, const Json& fini
                            finished.value("output", "") == request.job.output_directory;
   const LostOutputs lost = is_in_place ? lost_outputs(summary) : LostOutputs::earlier;
   const bool spent = is_spent(request, summary, lost);
-  const Rerun rerun = spent && lost == LostOutputs::none      ? Rerun::show_log
-                      : spent || lost == LostOutputs::earlier ? Rerun::from_the_start
-                                                              : Rerun::repeat_end;
+  // A run that failed for want of an input would leave earlier results in place of the last.
+  const std::optional<job::Input> missing = missing_input(ledger);
+  const Rerun rerun = (spent || missing) && lost == LostOutputs::none ? Rerun::show_log
+                      : spent || lost == LostOutputs::earlier         ? Rerun::from_the_start
+                                                                      : Rerun::repeat_end;
   // The workers would notice too, but by then the job would no longer count as finished.
   require_unchanged_inputs(ledger, /*has_results=*/rerun == Rerun::show_log);
+  if (missing && rerun == Rerun::from_the_start) {
+    throw Refusal(fmt::format(
+        "the job finished earlier, but not all its outputs are as it left them. It would have to "
+        "run from the start, and {} is not here. Put that back, or if only its machines have it, "
+        "remove {} to run it afresh",
+        missing->description(), ledger.directory().string()));
+  }
   return rerun;
 }
 
@@ -260,8 +271,8 @@ class Visit {
     }
     const RunState last = ledger_.state().value_or(RunState{});
     complete_consent(request_.consent, last, live);
-    // Whatever is left of a finished job will do, since running it again cannot lose anything.
-    request_.consent.given |= saves && finished;
+    // Whatever is left of a finished job will do, if it can compute all the rest again.
+    request_.consent.given |= saves && finished && !missing_input(ledger_);
     while (ledger_.take_order()) continue;
     // A checkpoint lists its own inputs, so a user may mend a bad one that nothing else has come
     // of.
