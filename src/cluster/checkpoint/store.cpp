@@ -48,6 +48,10 @@ OwnFolder Store::occupy(const std::filesystem::path& directory) {
                   directory.string()));
 }
 
+bool Store::is_foreign() const {
+  return hard_states_.value() && !encoding::decode<HardState>(*hard_states_.value());
+}
+
 std::vector<Holding> Store::holdings() const {
   std::vector<Holding> holdings;
   for (const CopyName& name : copies_in(directory_)) {
@@ -71,15 +75,17 @@ void Store::write(const HardState& hard_state) {
 
 void Store::commit(const CheckpointId& checkpoint) { commits_.write(encoding::encode(checkpoint)); }
 
-void prune(const std::filesystem::path& directory, Epoch first, Epoch end) try {
+void prune(const std::filesystem::path& directory,
+           std::span<const std::filesystem::path> other_disks, Epoch first, Epoch end) try {
   for (const CopyName& name : copies_in(directory)) {
     if (name.epoch < first || name.epoch >= end) continue;
-    const std::vector<std::filesystem::path> files = files_of_copy(directory / name.file_name());
     // Backwards, so that whatever a crash leaves can still be found.
-    for (std::size_t disk = files.size(); disk-- > 0;) {
-      remove_if_present(files[disk]);
-      if (disk > 0) remove_if_present(link_to_disk(files[0], disk));
-    }
+    for (const std::filesystem::path& other : other_disks)
+      remove_if_present(other / name.file_name());
+    const std::filesystem::path file = directory / name.file_name();
+    for (std::size_t disk = files_of_copy(file).size(); --disk > 0;)
+      remove_if_present(link_to_disk(file, disk));
+    remove_if_present(file);
   }
 } catch (const WorldError&) {
   // What is left only takes room, and the next epoch tries again.

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
 
 #include "base/own_folder.h"
 #include "cluster/checkpoint/copy.h"
@@ -29,6 +30,8 @@ class Store {
   const std::filesystem::path& directory() const { return directory_; }
   /// As it was found.
   const HardState& hard_state() const { return hard_state_; }
+  /// Its hard state is intact, but in the format of another build.
+  bool is_foreign() const;
   std::vector<Holding> holdings() const;
 
   void write(const HardState& hard_state);
@@ -40,7 +43,9 @@ class Store {
   HardState hard_state_;
 };
 
-/// Removes the copies of the epochs first <= e < end. Any thread may call it.
-void prune(const std::filesystem::path& directory, Epoch first, Epoch end);
+/// Removes the copies of the epochs first <= e < end. Any thread may call it. It follows no link,
+/// which in a store that has been copied may lead to the original's stripes.
+void prune(const std::filesystem::path& directory,
+           std::span<const std::filesystem::path> other_disks, Epoch first, Epoch end);
 
 }  // namespace tessel::checkpoint

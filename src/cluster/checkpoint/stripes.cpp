@@ -2,9 +2,11 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <climits>
 
+#include "cluster/checkpoint/copy.h"
 #include "cluster/checkpoint/folders.h"
 
 namespace tessel::checkpoint {
@@ -24,6 +26,30 @@ std::vector<std::filesystem::path> files_of_copy(const std::filesystem::path& fi
       throw WorldError(link.string() + " does not lead to a part of its copy");
   }
   return files;
+}
+
+void turn_links_to(std::span<const std::filesystem::path> other_disks,
+                   const std::filesystem::path& store) try {
+  if (other_disks.empty()) return;
+  for (const CopyName& name : copies_in(store)) {
+    const std::vector<std::filesystem::path> files = files_of_copy(store / name.file_name());
+    for (std::size_t disk = 1; disk < files.size() && disk <= other_disks.size(); ++disk) {
+      const auto has_it = [&](const std::filesystem::path& other) {
+        std::error_code ignored;
+        return std::filesystem::equivalent(other, files[disk].parent_path(), ignored);
+      };
+      const std::filesystem::path own = other_disks[disk - 1] / name.file_name();
+      if (std::ranges::any_of(other_disks, has_it) || !open_to_read(own)) continue;
+      const OwnFolder folder = make_folder(store);
+      const std::string link = link_to_disk(name.file_name(), disk), draft = link + ".new";
+      folder.remove(draft);
+      if (::symlinkat(own.c_str(), folder.descriptor().get(), draft.c_str()) != 0)
+        throw_errno("cannot make " + folder.path(draft));
+      folder.rename(draft, link);
+    }
+  }
+} catch (const WorldError&) {
+  // Such a copy is read where its links lead, or else the partner's is.
 }
 
 }  // namespace tessel::checkpoint

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <filesystem>
+#include <span>
 #include <vector>
 
 namespace tessel::checkpoint {
@@ -33,5 +34,10 @@ inline std::filesystem::path link_to_disk(const std::filesystem::path& file, std
 
 /// The copy's own file, and then those that its links lead to. Throws a WorldError.
 std::vector<std::filesystem::path> files_of_copy(const std::filesystem::path& file);
+
+/// For a store that has been moved or copied with its `other_disks`: a link that leads to none of
+/// those is turned to the one in its place, if that has the file. It does what the disks allow.
+void turn_links_to(std::span<const std::filesystem::path> other_disks,
+                   const std::filesystem::path& store);
 
 }  // namespace tessel::checkpoint

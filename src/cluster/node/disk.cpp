@@ -55,7 +55,7 @@ void Disk::archive(const protocol::JobTerms& job, const checkpoint::CheckpointId
 
 void Disk::prune(checkpoint::Epoch first, checkpoint::Epoch end) {
   sweeper_.run([=, this]() -> net::Callback {
-    checkpoint::prune(store_.directory(), first, end);
+    checkpoint::prune(store_.directory(), other_disks_, first, end);
     return nullptr;
   });
 }

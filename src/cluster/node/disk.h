@@ -12,8 +12,10 @@ namespace tessel::node {
 /// A node's real store, kept off its loop.
 class Disk final : public protocol::Disk {
  public:
-  Disk(net::Loop& loop, checkpoint::Store& store, std::shared_ptr<Activity> activity)
+  Disk(net::Loop& loop, checkpoint::Store& store, std::vector<std::filesystem::path> other_disks,
+       std::shared_ptr<Activity> activity)
       : store_(store),
+        other_disks_(std::move(other_disks)),
         activity_(std::move(activity)),
         writer_(loop),
         sweeper_(loop),
@@ -30,6 +32,7 @@ class Disk final : public protocol::Disk {
   void run(std::function<void(Written&)> write, OnWritten then);
 
   checkpoint::Store& store_;
+  std::vector<std::filesystem::path> other_disks_;
   std::shared_ptr<Activity> activity_;
   net::BackgroundThread writer_;
   net::BackgroundThread sweeper_;  // Removing a large file is slow, and no save should wait for it.

@@ -14,6 +14,7 @@
 #include "base/hash.h"
 #include "base/process.h"
 #include "cluster/checkpoint/medium.h"
+#include "cluster/checkpoint/stripes.h"
 #include "cluster/node/crew.h"
 #include "cluster/node/disk.h"
 #include "cluster/node/dock.h"
@@ -112,7 +113,7 @@ class Node {
                      leave_if_ended();
                    },
                .on_restart = [this](int restarts) { follow_restart(restarts); }}),
-        disk_(loop_, store_, activity_),
+        disk_(loop_, store_, other_stores(options, directory_.job_name()), activity_),
         crew_(loop_, zygote,
               {options, directory_.job_name(), options.name, host_, store_.directory(), activity_,
                directory_.end_mark(), directory_.credentials().key}),
@@ -122,6 +123,7 @@ class Node {
                  std::random_device()(), options.patience.count()),
         mark_reader_(loop_),
         noter_(loop_) {
+    checkpoint::turn_links_to(other_stores(options, directory_.job_name()), store_.directory());
     crew_.report_to(machine_.member());
   }
 
