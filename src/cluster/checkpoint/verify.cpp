@@ -67,6 +67,7 @@ void verify_store(const std::filesystem::path& directory, nlohmann::json& result
   }
 
   std::string job = directory.filename().string().substr(std::size("job-") - 1);
+  if (Store(directory).is_foreign()) result["other_builds"].push_back(job);
   if (record) result["records"].push_back(describe(job, *record));
   for (const auto& [checkpoint, findings] : found) {
     result["checkpoints"].push_back({{"job", job},

@@ -8,10 +8,11 @@ namespace tessel::checkpoint {
 /// What this user's stores under `scratch` really hold, with every checksum recomputed:
 ///
 ///   {"checkpoints": [{"job", "epoch", "iteration", "recorded", "tiles": [...], "damaged": [...]}],
-///    "records": [{"job", "epoch", "iteration", "voters"}]}
+///    "records": [{"job", "epoch", "iteration", "voters"}], "other_builds": [job, ...]}
 ///
 /// `tiles` are the intact ones. `recorded` says that this store's record names the checkpoint; one
 /// that it does not name is half written or half overwritten, so damage there means nothing.
+/// That is not known of the jobs of `other_builds`, whose records cannot be read.
 /// A store may be in use meanwhile. Throws a UserError if `scratch` is not a directory.
 nlohmann::json verify(const std::filesystem::path& scratch);
 

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/version.h"
 #include "cluster/launch/desk.h"
 #include "cluster/launch/inquiry.h"
 #include "cluster/launch/reception.h"
@@ -71,6 +72,15 @@ bool is_current(const protocol::Status& status, const Ledger& ledger, bool is_li
   const auto description = ledger.description();
   if (description && !description->value("checkpoints", false)) return true;
   return status.state == (is_live ? JobState::running : JobState::finished);
+}
+
+/// Machines of another build may be at work, and not be understood.
+void name_other_build(protocol::Status& status, const Ledger& ledger) {
+  const std::string build =
+      ledger.description().value_or(Json::object()).value("version", version());
+  if (build == version()) return;
+  status.reason += fmt::format("{}the job is of Tessel {}, and only that build can tell for sure",
+                               status.reason.empty() ? "" : "; ", build);
 }
 
 Json health_json(const protocol::Health& health) {
@@ -145,6 +155,7 @@ Json status_of(const fs::path& job_directory) {
   auto live = has_had_nodes(ledger) ? ask_status(ledger.folder()) : std::nullopt;
   if (live && is_finished(ledger) && has_missed_the_end(ledger, *live)) live.reset();
   protocol::Status status = live ? *live : recorded_status(ledger);
+  if (!live && has_had_nodes(ledger) && !is_finished(ledger)) name_other_build(status, ledger);
   const bool is_noted =
       !has_had_nodes(ledger) || add_what_is_witnessed(status, ledger, live.has_value());
   Json machines = Json::array();

@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <set>
+
 #include "base/file.h"
 #include "base/files/temporary.h"
 #include "base/version.h"
@@ -111,17 +113,26 @@ ExitStatus write_report(const ReportOptions& options) {
 }
 
 ExitStatus verify_scratch(const DirectoryOptions& options) {
+  become_owner_if_root(options.directory);
   const nlohmann::json found = checkpoint::verify(options.directory);
   if (options.json) {
     fmt::print("{}", launch::to_line(found));
     return ExitStatus::done;
   }
+  const auto foreign = found.value("other_builds", std::set<std::string>());
+  for (const std::string& job : foreign)
+    fmt::print("job {} is another build's, and only that can tell what is saved\n", job);
   for (const nlohmann::json& each : found["checkpoints"]) {
+    const bool may_be_saved = each["recorded"] || foreign.contains(each["job"]);
     fmt::print("job {}, iteration {}: {} tiles intact, {} damaged{}\n", each.value("job", ""),
                each["iteration"].dump(), each["tiles"].size(), each["damaged"].size(),
-               each["recorded"] ? "" : " (not recorded as saved)");
+               may_be_saved ? "" : " (not recorded as saved)");
   }
-  if (found["checkpoints"].empty()) fmt::print("no checkpoints\n");
+  if (found["checkpoints"].empty()) {
+    fmt::print(
+        "no checkpoints of yours, if this is one machine's scratch as `tessel status` names it. "
+        "Nothing deeper has been looked at: no other machine's folder, and no archive\n");
+  }
   return ExitStatus::done;
 }
 

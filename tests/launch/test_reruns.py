@@ -1,0 +1,102 @@
+"""A finished or stopped job is given its command again, after its user has tidied up or moved it."""
+
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+
+import numpy as np
+import pytest
+from held import SIMULATED, printed
+
+from support import wait_until
+
+BANDS = """var model, data: [0..100] f64
+iterate k in 0..120 {
+  if k == 0 or k == 116 { read data from "band{k}.npy" }
+  model = model * 0.5 + data + f64(k)
+  if k == 10 { write model to "early.npy" }
+  if k == 10 or k == 115 or k == 119 { write model to "model.npy" }
+}
+write data to "last.npy"
+"""
+
+
+@pytest.mark.parametrize("lost, status", [("", 0), ("early.npy", 75), ("last.npy", 75)])
+def test_a_rerun_that_lacks_an_input_spoils_no_result(tessel, tmp_path, lost, status):
+    for k in 0, 116:
+        np.save(tmp_path / f"band{k}.npy", np.arange(100.0) + k)
+    command = ["run", tessel.write(BANDS), *SIMULATED, "--job", "job", "--output", "out"]
+    tessel(*command)
+    model = (tmp_path / "out/model.npy").read_bytes()
+    (tmp_path / "band116.npy").rename(tmp_path / "away")
+    if lost:
+        (tmp_path / "out" / lost).unlink()
+    if lost == "last.npy":
+        wait_until(lambda: not tessel.processes(), "the nodes to leave")
+        shutil.rmtree(tmp_path / "job/scratch")
+    tessel(*command, "--pause-limit", 1, status=status)
+    assert (tmp_path / "out/model.npy").read_bytes() == model
+    (tmp_path / "away").rename(tmp_path / "band116.npy")
+    tessel(*command)
+    assert (tmp_path / "out/model.npy").read_bytes() == model and (tmp_path / "out" / lost).exists()
+
+
+def test_the_checkpoint_in_a_scratch_that_only_the_nodes_were_given_is_used(held):
+    held.allow()
+    held.submit_and_join().wait()
+    held.wait_until_gone()
+    (held.out / "u.npy").unlink()
+    assert held.submit_and_join().wait().stdout == printed()
+    assert held.events("resumed")[0]["iteration"] >= 250 and (held.out / "u.npy").exists()
+
+
+@pytest.mark.parametrize("carry", [shutil.move, lambda old, new: shutil.copytree(old, new, symlinks=True)], ids=["moved", "copied"])
+def test_a_job_on_two_disks_is_carried_elsewhere(held, carry):
+    held.write(
+        """var u: [0..2000000] int
+        [i in 0..2000000] u = i * 6364136223846793005
+        iterate k in 0..60 {
+          let step = 1 + held(k)
+          u = 6364136223846793005 * u + u div 65536 + step
+        }"""
+    )
+    disks = lambda place: [*SIMULATED, "--scratch", f"{place}/1", "--scratch", f"{place}/2"]
+    stripes = lambda place: {path: path.stat().st_size for path in (held.directory / place).glob("2/*/*/*.copy")}
+    held.submit(*disks("old"))
+    held.run_to(55)
+    held.kill_everything()
+    assert any(stripes("old").values())
+    carry(held.directory / "old", held.directory / "elsewhere")
+    left = stripes("old")
+    held.allow()
+    held.submit(*disks("elsewhere"), "--pause-limit", 30).wait()
+    assert held.events("resumed")[0]["iteration"] > 0 and stripes("old") == left
+
+
+def test_the_tools_do_not_deny_the_saves_of_another_build(held, tessel):
+    held.submit(*SIMULATED)
+    held.run_to(120)
+    tessel("stop", "job")
+    held.wait_until_gone()
+    saved = tessel.status("job")["saved"]
+    for name, change in ("state.json", lambda fields: fields.pop("boot")), ("job.json", lambda fields: fields.update(version="0.0.1")):
+        fields = json.loads((held.job / name).read_text())
+        change(fields)
+        (held.job / name).write_text(json.dumps(fields))
+    (held.job / "witness").write_text("another format")
+    status = tessel.status("job")
+    assert status["saved"] == saved > 0 and "0.0.1" in status["reason"]
+
+
+def test_verify_says_where_it_has_not_looked(held, tessel):
+    held.allow()
+    held.submit(*SIMULATED).wait()
+    assert "one machine's scratch" in tessel("verify", "job/scratch").stdout
+    if os.geteuid() == 0:
+        held.wait_until_gone()
+        with tempfile.TemporaryDirectory() as place:
+            shutil.copytree(held.job / "scratch/machine0", place, dirs_exist_ok=True)
+            subprocess.run(["chown", "-R", "65534", place], check=True)
+            assert "intact" in tessel("verify", place).stdout
