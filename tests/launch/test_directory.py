@@ -96,6 +96,29 @@ def test_a_job_without_a_name_keeps_its_checkpoint_after_an_error(held):
     assert list(held.out.glob("*/keys"))
 
 
+def test_and_the_original_of_an_input_that_it_has_replaced(held, tessel):
+    held.write("""input model: [0..100] int
+var m, band: [0..100] int
+m = model
+iterate k in 0..3 {
+  read band from "band{k}.npy"
+  m = 2 * m + band
+  write m to "model.npy"
+}""")
+    held.out.mkdir()
+    for name in "model", "band0", "band1":
+        np.save(held.out / name, np.arange(100))
+    command = ["run", *held.arguments(*SIMULATED, "--input", "out")]
+    message = tessel(*command, status=1).stderr
+    (original,) = held.out.glob(".tessel-*-original-*-model.npy")
+    assert (np.load(original) == np.arange(100)).all()
+    (job,) = held.out.glob("tessel-job-*")
+    assert f"To resume, add: --job {job}" in message
+    np.save(held.out / "band2", np.arange(100))
+    tessel(*command, "--job", job)
+    assert (np.load(held.out / "model.npy") == 15 * np.arange(100)).all()
+
+
 @pytest.mark.parametrize("options", [[], SIMULATED, [*SIMULATED, "--checkpoint", "off"]])
 @pytest.mark.parametrize("removal", ["rm -r job", "mv job old", "rm -f job/* || true"])
 def test_a_removed_job_leaves_the_next_one_alone(held, tessel, options, removal):

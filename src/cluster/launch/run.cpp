@@ -336,10 +336,15 @@ bool is_output_out() {
 }
 
 /// For a job that can never be resumed.
-void remove_hidden_files(const Request& request) {
+/// False, and nothing is removed, if one may be the only copy of a file that the job has replaced.
+bool remove_hidden_files(const Request& request) {
   const std::string name = node::JobDirectory(request.job_folder).job_name();
-  for (const std::string& place : node::OutputPlaces(request.job_folder).all(request.job))
-    files::remove_prefixed(files::hidden_prefix(name, place));
+  const std::set<std::string> places = node::OutputPlaces(request.job_folder).all(request.job);
+  for (const std::string& place : places)
+    for (const std::string& original : files::originals_left_in(place))
+      if (original.starts_with(files::hidden_prefix(name, place))) return false;
+  for (const std::string& place : places) files::remove_prefixed(files::hidden_prefix(name, place));
+  return true;
 }
 
 /// The directory is where other machines are likely to see it, and is kept only if it is of use.
@@ -364,13 +369,11 @@ Outcome run_in_new_directory(Request& request) {
         "{}/log",
         directory);
   }
-  const bool is_useless =
-      outcome.status == ExitStatus::done ||
-      (outcome.status == ExitStatus::mistake && is_output_out() &&
-       Ledger(request.job_folder).state().value_or(RunState{.saved = 1}).saved == 0);
-  if (is_useless) {
+  const bool has_failed_unsaved =
+      outcome.status == ExitStatus::mistake && is_output_out() &&
+      Ledger(request.job_folder).state().value_or(RunState{.saved = 1}).saved == 0;
+  if (outcome.status == ExitStatus::done || (has_failed_unsaved && remove_hidden_files(request))) {
     std::error_code ignored;
-    if (!is_done) remove_hidden_files(request);
     fs::remove_all(directory, ignored);
   } else if (!is_done || request.saves()) {
     if (outcome.message.ends_with('\n')) outcome.message.pop_back();
