@@ -11,7 +11,7 @@
 #SBATCH --open-mode=append
 # Keep the allocation when a node is lost: a spare takes its place.
 #SBATCH --no-kill
-# Two minutes before the time limit, save and stop. Allow for copying a checkpoint to the archive.
+# Two minutes before the time limit, save and stop. Allow a minute for the save, and time to archive it.
 #SBATCH --signal=B:USR1@120
 
 # A requeued job keeps its number. To resume by hand, give --job, or set TESSEL_JOB to its directory.

@@ -61,6 +61,10 @@ class Namespaces:
         for pid in self.machines.values():
             self._run(pid, f"nft 'add rule ip cuts in ip saddr {self.addresses[name]} numgen random mod 100 < {percent} drop'")
 
+    def narrow(self, name, megabits):
+        """What this machine can send in a second."""
+        self._run(self.machine(name), f"tc qdisc add dev wire root tbf rate {megabits}mbit burst 32k latency 100ms")
+
     def mute_workers(self, name, nodes, how):
         """Cuts a machine off from the others, but for the ports on which `nodes` (pids by name) listen."""
         ports = set()

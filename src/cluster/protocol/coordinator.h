@@ -204,6 +204,7 @@ class Coordinator {
   void suspect(const Waits& waits);
   void handle(Leading& phase, Follower& follower, const Fault& fault);
   void fail_if_crashed(Leading& phase);
+  std::int64_t reached_by_all(const Leading& phase) const;
   bool are_all_idle(const Leading& phase) const;
   std::string cut_between(Follower& accuser, Follower& accused);
   void lose(Leading& phase, const Peer& peer, const std::string& what);

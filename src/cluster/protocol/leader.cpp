@@ -167,12 +167,33 @@ void Leader::stop() {
   if (!job_.saves || (!computing_ && job_.archive.empty())) stopped_ = true;
 }
 
-void Leader::tick() {
+void Leader::time_iterations(std::int64_t reached) {
+  since_iteration_ += computing_;
+  const std::int64_t ended = reached - std::max(reached_, origin().iteration);
+  if (ended <= 0) return;
+  reached_ = reached;
+  iteration_took_ = std::exchange(since_iteration_, 0) / ended;
+}
+
+/// A worker may never end its iteration. But once all have, only disks and links are left to wait
+/// for, and if those hang the epoch fails. With an archive the machines may be taken away soon, so
+/// time must be left to copy an earlier save.
+bool Leader::awaits_last_save() const {
+  if (reached_ >= gate_.next_save && computing_)
+    return job_.archive.empty() || *stopping_for_ < ticks::longest_last_save;
+  return *stopping_for_ <
+         std::min<std::int64_t>(ticks::last_save + 2 * iteration_took_, ticks::longest_last_save);
+}
+
+void Leader::tick(std::int64_t reached) {
+  time_iterations(reached);
   replicator_.tick();
   go_on_if_chosen();                 // A smaller configuration may need fewer spares.
   if (awaits_client_) ask_client();  // It may be a new one.
   if (++since_save_ >= job_.save_period_s * ticks::second || stopping_for_) hasten();
-  if (!stopping_for_ || ++*stopping_for_ < ticks::last_save || committing_) return;
+  if (!stopping_for_) return;
+  ++*stopping_for_;
+  if (committing_ || awaits_last_save()) return;
   if (saved_ && !job_.archive.empty() && !last_commit_) return commit(*saved_);
   stopped_ = true;
 }

@@ -29,10 +29,11 @@ class Leader {
   void hear_client_accept();
   /// False if the epoch cannot go on without that machine.
   bool lose(const Peer& peer);
-  void tick();
+  /// `reached` is the iteration that every worker has completed.
+  void tick(std::int64_t reached);
   /// Brings the next save forward, to the end of the current iteration. See pacing.h.
   void hasten();
-  /// Makes one more save if that is quick, archives the latest, and then is `stopped`.
+  /// Makes one more save if the workers come to it, archives the latest, and then is `stopped`.
   void stop();
   /// Tells clients that the workers are computing, unless they have been told.
   void announce_computing();
@@ -65,6 +66,8 @@ class Leader {
   void release(const Report& recorded);
   void note_archived(const std::string& error);
   void retime(const Report& held);
+  void time_iterations(std::int64_t reached);
+  bool awaits_last_save() const;
 
   Messenger& messenger_;
   Clients& clients_;
@@ -84,6 +87,7 @@ class Leader {
   Gate gate_;
   bool hastened_ = false;  // The save that `gate_` names.
   std::int64_t since_save_ = 0;
+  std::int64_t reached_ = 0, since_iteration_ = 0, iteration_took_ = 0;
   std::optional<int> stopping_for_;
   bool last_commit_ = false, is_archiving_ = false;
 };

@@ -61,7 +61,9 @@ void Coordinator::tick(Leading& phase) {
     phase.crash->idle_for += are_all_idle(phase);
     return fail_if_crashed(phase);
   }
-  phase.leader.tick();
+  phase.leader.tick(reached_by_all(phase));
+  // However long the last save takes, time must be left to have the stop confirmed.
+  if (stopping_since_) stopping_since_ = std::max(*stopping_since_, now_ - ticks::last_save);
   record_ = phase.leader.record();
   note_progress(phase);
   if (leading() && !awaits_client) watch_for_stall(phase);
@@ -104,6 +106,17 @@ void Coordinator::note_progress(Leading& phase) {
   }
   if (phase.leader.stopped()) return stop();
   if (phase.leader.computing()) admit_newcomers(phase);
+}
+
+std::int64_t Coordinator::reached_by_all(const Leading& phase) const {
+  const Roster& roster = phase.leader.roster();
+  std::int64_t least = INT64_MAX;
+  for (const auto& [number, seat] : roster.seats) {
+    if (roster.ranks_of(number).size() == 0) continue;
+    const HeartbeatReply& reply = followers_.at(seat.peer).reply;
+    least = std::min(least, reply.epoch == epoch_ ? reply.iteration : 0);
+  }
+  return least;
 }
 
 bool Coordinator::are_all_idle(const Leading& phase) const {

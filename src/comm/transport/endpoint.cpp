@@ -270,8 +270,8 @@ void Endpoint::wait_asleep(Condition done, Rank rank, Clock::time_point start) {
   Network* network = parts_->network.get();
   Sleeper sleeper(parts_->shared_header, parts_->seat);
   const bool is_far = rank >= 0 && !is_near(rank);
-  for (Clock::time_point next_report = start + kNap;;) {
-    progress();
+  for (Clock::time_point quiet_since = start, next_report = start + kNap;;) {
+    while (parts_->poll()) quiet_since = Clock::now();
     if (done()) return;
     if (is_far) network->expect_alive(rank);
     const int descriptor = network ? network->arm() : -1;
@@ -281,7 +281,7 @@ void Endpoint::wait_asleep(Condition done, Rank rank, Clock::time_point start) {
     parts_->trim_if_due(now);
     if (now < next_report || !parts_->options.while_waiting) continue;
     next_report = now + kNap;
-    parts_->options.while_waiting(seconds(now - start), rank);
+    parts_->options.while_waiting(seconds(now - quiet_since), rank);
   }
 }
 

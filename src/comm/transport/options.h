@@ -23,8 +23,9 @@ struct Options {
   std::string rdma;
   /// The same for all workers of an epoch, and known to nobody else.
   std::string secret;
-  /// Called about ten times a second during a long wait, with its length so far in seconds, and
-  /// the rank that is waited for, or -1. It may throw to end the wait.
+  /// Called about ten times a second during a long wait, with the seconds for which none of this
+  /// worker's bytes have moved, and the rank that is waited for, or -1. It may throw to end the
+  /// wait.
   std::function<void(double seconds, Rank rank)> while_waiting;
 };
 
