@@ -1,5 +1,6 @@
 """How an output takes the place of the user's file."""
 
+import fcntl
 import os
 import stat
 import struct
@@ -221,6 +222,44 @@ def test_an_hdf5_file_is_not_replaced_under_a_program_that_writes_it(tessel, tmp
         file["after"] = 2
     with h5py.File(tmp_path / "m.h5") as file:
         assert list(file) == ["after", "before"]
+
+
+# Once its output has the name, a run's tenth pause makes the file `paused`, and each pause takes STEP seconds by its clock.
+PAUSES_AFTER_PUBLISHING = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <stdlib.h>
+#include <string.h>
+#include <time.h>
+#include <unistd.h>
+#define NEXT(f) ((typeof(&f))dlsym(RTLD_NEXT, #f))
+static int has_published, pauses;
+int rename(const char* from, const char* to) { return has_published |= !strcmp(basename(to), "m.h5"), NEXT(rename)(from, to); }
+int nanosleep(const struct timespec* time, struct timespec* left) {
+  if (has_published && ++pauses == 10) close(creat("HERE/paused", 0600));
+  return NEXT(nanosleep)(time, left);
+}
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  if (!has_published) return NEXT(clock_gettime)(clock, time);
+  return *time = (struct timespec){(1L << 30) + pauses * atoi(getenv("STEP"))}, 0;
+}
+"""
+NO_CURE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/h5py_addition_is_lost_at_the_rename.md")
+
+
+@pytest.mark.parametrize("waits_for_the_end", [False, pytest.param(True, marks=NO_CURE)])
+def test_nor_can_one_that_has_just_opened_it_lock_the_file_that_was_replaced(tessel, tmp_path, waits_for_the_end):
+    """These are the HDF5 library's two steps. Unless the run is to end, its clock stands still."""
+    h5py.File(tmp_path / "m.h5", "w").close()
+    pauses = library(tessel, "spy.so", PAUSES_AFTER_PUBLISHING)
+    with open(tmp_path / "m.h5", "r+") as old:
+        run = tessel.start("run", tessel.write('let m: [0..4] f64 = 1\nwrite m to "m.h5"'), "--interpret",
+                           env={"LD_PRELOAD": str(pauses), "ASAN_OPTIONS": "verify_asan_link_order=0", "STEP": str(int(waits_for_the_end))})
+        wait_until(lambda: run.process.poll() is not None or (not waits_for_the_end and (tmp_path / "paused").exists()), "the write")
+        with pytest.raises(BlockingIOError):
+            fcntl.flock(old, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    run.wait()
 
 
 @WAYS

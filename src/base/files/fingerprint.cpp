@@ -19,12 +19,7 @@ namespace {
 /// Tells this machine's own file systems from every other, even from a clone of the same image.
 /// It is 0 for one that other machines may mount.
 std::uint64_t disk_of(const FileDescriptor& file, const struct stat& status) {
-  constexpr long kOwnKinds[] = {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC,       BTRFS_SUPER_MAGIC,
-                                TMPFS_MAGIC,      OVERLAYFS_SUPER_MAGIC, SQUASHFS_MAGIC,
-                                F2FS_SUPER_MAGIC, RAMFS_MAGIC,           0x2fc12fc1 /* ZFS */};
-  struct statfs system;
-  if (fstatfs(file.get(), &system) < 0 || std::ranges::count(kOwnKinds, system.f_type) == 0)
-    return 0;
+  if (!is_on_own_disk(file)) return 0;
   static const std::string kernel = read_file("/proc/sys/kernel/random/boot_id");
   return hash_text(kernel, status.st_dev);
 }
@@ -36,6 +31,14 @@ bool is_in_memory(const FileDescriptor& file) {
 }
 
 }  // namespace
+
+bool is_on_own_disk(const FileDescriptor& file) {
+  constexpr long kOwnKinds[] = {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC,       BTRFS_SUPER_MAGIC,
+                                TMPFS_MAGIC,      OVERLAYFS_SUPER_MAGIC, SQUASHFS_MAGIC,
+                                F2FS_SUPER_MAGIC, RAMFS_MAGIC,           0x2fc12fc1 /* ZFS */};
+  struct statfs system;
+  return fstatfs(file.get(), &system) == 0 && std::ranges::count(kOwnKinds, system.f_type) > 0;
+}
 
 Stamp stamp_of(const std::string& path) {
   // By a descriptor, because only opening a file makes NFS ask its server.

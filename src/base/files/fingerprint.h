@@ -6,12 +6,16 @@
 #include <string>
 #include <vector>
 
+#include "base/file.h"
 #include "base/files/location.h"
 #include "base/files/originals.h"
 #include "base/files/shapes.h"
 #include "base/job/job.h"
 
 namespace tessel::files {
+
+/// Whether its file system is of a kind that only this machine can have mounted.
+bool is_on_own_disk(const FileDescriptor& file);
 
 /// What can be told of a file without reading it. All is 0 if there is none that may be read.
 struct Stamp {

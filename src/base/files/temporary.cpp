@@ -18,6 +18,8 @@
 
 #include "base/errors.h"
 #include "base/files/audience.h"
+#include "base/files/fingerprint.h"
+#include "base/files/writers_watch.h"
 #include "base/own_folder.h"
 
 namespace tessel::files {
@@ -180,6 +182,17 @@ FileDescriptor keep_library_out(const std::string& target) {
     std::this_thread::sleep_for(20ms);
   }
   return file;
+}
+
+/// The library opens a file and then locks it. One that opened this before it was replaced must
+/// still find it locked, or it would write where nobody will look. It then closes the file.
+void outlast_writers(const FileDescriptor& replaced) {
+  const bool can_tell = is_on_own_disk(replaced) && has_writer(replaced).has_value();
+  // A program counts as a writer only once its `open` is nearly done.
+  std::this_thread::sleep_for(can_tell ? 2ms : 100ms);
+  const auto give_up = Clock::now() + 10s;
+  while (can_tell && has_writer(replaced) == true && Clock::now() < give_up)
+    std::this_thread::sleep_for(2ms);
 }
 
 }  // namespace
@@ -362,11 +375,13 @@ void Temporary::publish(const std::string& second_name) {
         std::rename(in_folder(hidden_).c_str(), in_folder(target_).c_str()) < 0)
       throw_errno("cannot write " + target_);
   }
-  old_file_.close();
   struct flock lock = sign_of_life();
   lock.l_type = F_UNLCK;
   fcntl(file_.get(), F_OFD_SETLK, &lock);
+  file_.close();  // Or the next write would wait for it.
   sync_directory(directory_of(target_));
+  if (old_file_) outlast_writers(old_file_);
+  old_file_.close();
   // Once is enough, and a job may write at every iteration.
   thread_local std::string last_directory;
   if (last_directory != directory_of(target_)) sync_ancestors(directory_of(target_));

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <csignal>
 #include <utility>
 
@@ -15,12 +16,19 @@ bool has_no_writer(const FileDescriptor& file) {
   struct stat status;
   // The maker of a file that never had a name (memfd) does not count as a writer.
   if (fstat(file.get(), &status) < 0 || status.st_nlink == 0) return false;
-  // A writer who comes during the lease would send SIGIO, which kills. This one is ignored.
-  return fcntl(file.get(), F_SETSIG, SIGURG) == 0 && fcntl(file.get(), F_SETLEASE, F_RDLCK) == 0 &&
-         fcntl(file.get(), F_SETLEASE, F_UNLCK) == 0;
+  return has_writer(file) == false;
 }
 
 }  // namespace
+
+std::optional<bool> has_writer(const FileDescriptor& file) {
+  // A writer who comes during the lease would send SIGIO, which kills. This one is ignored.
+  if (fcntl(file.get(), F_SETSIG, SIGURG) == 0 && fcntl(file.get(), F_SETLEASE, F_RDLCK) == 0 &&
+      fcntl(file.get(), F_SETLEASE, F_UNLCK) == 0)
+    return false;
+  if (errno == EAGAIN) return true;
+  return std::nullopt;
+}
 
 bool WritersWatch::has_had_none(const std::string& path) {
   if (!events_) events_ = FileDescriptor(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));

@@ -1,11 +1,16 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "base/file.h"
 
 namespace tessel::files {
+
+/// Whether a program on this machine has it open for writing. Nothing if that cannot be told, as of
+/// another user's file. `file` is open for reading only, and on a disk of this machine's own.
+std::optional<bool> has_writer(const FileDescriptor& file);
 
 /// Rules out changes to files in memory, whose stamps do not show a write through a mapping.
 ///
