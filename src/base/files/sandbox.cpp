@@ -11,6 +11,7 @@
 
 #include "base/errors.h"
 #include "base/files/elements.h"
+#include "base/version.h"
 
 namespace tessel::files {
 namespace {
@@ -75,7 +76,7 @@ std::map<std::string, std::string> environment_for_child() {
 
 void Sandbox::serve(const Server& server) noexcept {
   isolate();
-  send_message(kChildSocket, Kind::data, "ready");
+  send_message(kChildSocket, Kind::data, version());
   for (std::string request; receive_message(kChildSocket, request);) {
     note_progress();
     try {
@@ -107,14 +108,18 @@ bool Sandbox::start(const char* word) {
     throw_errno("cannot make a socket for " + library_);
   socket_ = FileDescriptor(ends[0]);
   FileDescriptor theirs(ends[1]);
-  // Not by the program's path, at which there may be another version by now.
+  // Not by the program's path, at which there may be another version by now. A bundle has no other
+  // way, so the child says what it is.
   const char* launcher = std::getenv(kLauncherVariable);
   child_.emplace(Command{.words = {launcher ? launcher : "/proc/self/exe", word},
                          .environment = environment_for_child(),
                          .inherits_environment = false,
                          .input_descriptor = theirs.get()});
   theirs.close();
-  return receive_message(socket_.get(), answer_).has_value();
+  if (!receive_message(socket_.get(), answer_)) return false;
+  if (answer_ == version()) return true;
+  throw WorldError(fmt::format("{} is no longer Tessel {}, which runs this job; put that back",
+                               own_program(), version()));
 }
 
 std::string_view Sandbox::ask(std::string_view request) {

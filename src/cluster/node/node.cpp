@@ -13,6 +13,7 @@
 #include "base/encoding.h"
 #include "base/hash.h"
 #include "base/process.h"
+#include "base/version.h"
 #include "cluster/checkpoint/medium.h"
 #include "cluster/checkpoint/stripes.h"
 #include "cluster/node/crew.h"
@@ -315,7 +316,12 @@ std::vector<std::filesystem::path> other_stores(const NodeOptions& options,
   return stores;
 }
 
-void run_as_zygote() { become_zygote(run_worker); }
+void run_as_zygote(const char* nodes_version) {
+  if (nodes_version == version()) become_zygote(run_worker);
+  fmt::print(stderr, "{} is no longer Tessel {}, which runs this job; put that back\n",
+             own_program(), nodes_version);
+  ::_exit(static_cast<int>(ExitStatus::try_later));
+}
 
 ExitStatus run(const NodeOptions& given) {
   NodeOptions options = given;

@@ -42,8 +42,9 @@ std::vector<std::filesystem::path> other_stores(const NodeOptions& options,
 /// Throws a UserError if the options cannot work.
 ExitStatus run(const NodeOptions& options);
 
-/// To replace a zygote that has died, a node runs its own program with this one argument.
+/// To replace a zygote that has died, a node runs its own program with this argument and its
+/// version. Another build may have been installed there by now, and that one exits.
 constexpr const char* kZygoteWord = "--as-zygote";
-[[noreturn]] void run_as_zygote();
+[[noreturn]] void run_as_zygote(const char* nodes_version);
 
 }  // namespace tessel::node

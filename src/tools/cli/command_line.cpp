@@ -340,7 +340,7 @@ void complain(ExitStatus status, std::string message) {
 }
 
 ExitStatus run(int count, char** words) {
-  if (count == 2 && std::string_view(words[1]) == node::kZygoteWord) node::run_as_zygote();
+  if (count == 3 && std::string_view(words[1]) == node::kZygoteWord) node::run_as_zygote(words[2]);
   if (count > 1 && std::string_view(words[1]) == "run") exit_when_interrupted();
   anchor_search_paths();
   // A bundle is started through the loader, whose name `ps` would show.

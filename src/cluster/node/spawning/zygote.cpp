@@ -16,6 +16,7 @@
 #include "base/errors.h"
 #include "base/process.h"
 #include "base/running_externs.h"
+#include "base/version.h"
 #include "cluster/net/frames.h"
 #include "cluster/node/spawning/cores.h"
 
@@ -230,13 +231,14 @@ void close_all_but(int one, int other) {
 constexpr int kControl = 3, kEnds = 4;
 
 /// Between a fork and an exec, so it takes no lock.
-[[noreturn]] void run_afresh(pid_t parent, int control, int ends, const char* word) {
+[[noreturn]] void run_afresh(pid_t parent, int control, int ends, const char* word,
+                             const char* build) {
   die_with(parent);
   control = ::fcntl(control, F_DUPFD, kEnds + 1);
   ends = ::fcntl(ends, F_DUPFD, kEnds + 1);
   const char* launcher = std::getenv(kLauncherVariable);
   if (::dup2(control, kControl) >= 0 && ::dup2(ends, kEnds) >= 0)
-    ::execl(launcher ? launcher : "/proc/self/exe", "tessel", word, nullptr);
+    ::execl(launcher ? launcher : "/proc/self/exe", "tessel", word, build, nullptr);
   ::_exit(1);
 }
 
@@ -258,10 +260,11 @@ void Zygote::fork_zygote(const char* word) {
   auto [control, its_control] = net::socket_pair();
   auto [ends, its_ends] = net::socket_pair();
   const pid_t parent = ::getpid();
+  const char* build = version().c_str();
   std::fflush(nullptr);
   pid_ = ::fork();
   if (pid_ < 0) throw_errno("cannot start a process");
-  if (pid_ == 0 && word) run_afresh(parent, its_control.get(), its_ends.get(), word);
+  if (pid_ == 0 && word) run_afresh(parent, its_control.get(), its_ends.get(), word, build);
   if (pid_ == 0) run_zygote(parent, its_control.get(), its_ends.get(), main_);
   control_ = std::move(control);
   ends_ = std::move(ends);
