@@ -1,17 +1,19 @@
-"""A finished or stopped job is given its command again, after its user has tidied up or moved it."""
+"""A finished or stopped job is given its command again, after its user has tidied up, moved it, upgraded or rebooted."""
 
 import json
 import os
+import re
 import shutil
 import subprocess
 import tempfile
 
 import numpy as np
 import pytest
-from held import SIMULATED, printed
+from held import SIMULATED, elsewhere, printed
 
-from support import wait_until
+from support import TESSEL, wait_until
 
+OWN_MACHINE = ["--simulated", "--allow-memory-scratch"]
 BANDS = """var model, data: [0..100] f64
 iterate k in 0..120 {
   if k == 0 or k == 116 { read data from "band{k}.npy" }
@@ -100,3 +102,39 @@ def test_verify_says_where_it_has_not_looked(held, tessel):
             shutil.copytree(held.job / "scratch/machine0", place, dirs_exist_ok=True)
             subprocess.run(["chown", "-R", "65534", place], check=True)
             assert "intact" in tessel("verify", place).stdout
+
+
+def test_a_job_starts_no_process_of_another_build(tessel, tmp_path):
+    version = re.search(r"\S+ \(build (\w+)\)", tessel("--version").stdout)
+    other = tmp_path / "other"
+    other.write_bytes(TESSEL.read_bytes().replace(bytes.fromhex(version[1]), bytes(6)))
+    other.chmod(0o700)
+    program = tessel.write('var u: [0..10] int\nwrite u to "u.h5"')
+    assert "no longer Tessel" in tessel("run", program, env={"TESSEL_COMMAND": str(other)}, status=75).stderr
+    assert "no longer Tessel" in tessel.start_other(other, "--as-zygote", version[0]).wait(75).stderr
+
+
+def test_after_a_reboot_the_commands_may_come_before_the_network(held, tessel):
+    holder = tessel.start_other(*elsewhere(), "sh", "-c", "echo ready && exec sleep 600")
+    wait_until(lambda: holder.stdout, "the namespace")
+    inside = ["nsenter", "--target", holder.pid, "--user", "--preserve-credentials", "--net"]
+    ip = lambda words: tessel.start_other(*inside, "sh", "-c", f"PATH=$PATH:/usr/sbin:/sbin; ip {words}").wait(None)
+    if ip("link add wire type veth peer name end").returncode:
+        pytest.skip("there are no virtual links here")
+    ip("addr add 10.201.0.1/24 dev wire")
+    ip("link set wire up")
+    submit = lambda: tessel.start("run", "held.tsl", "-n", 2, "--machines", 2, "--job", "job", prefix=inside)
+    join = lambda name, *more: tessel.start("node", "--join", "job", "--name", name, "--scratch", "scratch/%n", *OWN_MACHINE, *more, prefix=inside)
+    run = submit()
+    wait_until(lambda: "waiting for" in run.stderr, "the invitation")
+    held.kill_submitter(run)
+    ip("link set wire down")
+    assert "no network" in join("a", "--patience", 1).wait(75).stderr
+    run, *_ = submit(), join("a"), join("b")
+    join("c", "--patience", 1).wait(75)  # The others have had as long to take a wrong address.
+    ip("link set wire up")
+    held.run_to(10)
+    assert all(one["address"].startswith("10.") for one in json.loads(tessel("status", "job", "--json", prefix=inside).stdout)["machines"])
+    assert (held.job / "addresses/client").read_text().startswith("10.")
+    held.allow()
+    assert run.wait().stdout == printed()

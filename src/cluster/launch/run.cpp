@@ -21,6 +21,7 @@
 #include "cluster/launch/status.h"
 #include "cluster/launch/viewer.h"
 #include "cluster/node/job_directory.h"
+#include "cluster/node/mesh.h"
 
 namespace tessel::launch {
 namespace {
@@ -151,6 +152,16 @@ FileDescriptor lock_unless_running(const Request& request, const Ledger& ledger)
   return lock;
 }
 
+/// Other commands wait a minute for this one.
+void await_network(const Request& request, const Ledger& ledger) {
+  const Launcher launcher = request.machines.launcher;
+  if (launcher == Launcher::none || launcher == Launcher::simulated ||
+      !ledger.folder()->has("addresses") || ledger.finished_as())
+    return;
+  node::await_network(request.machines.interface, node::JobDirectory(ledger.folder()).addresses(1),
+                      45s);
+}
+
 /// Whoever starts afresh after such a job may not know that the inputs are no longer what they
 /// were.
 void warn_of_replaced_inputs(const Request& request) {
@@ -231,8 +242,9 @@ class Visit {
 
   /// Makes the directory ready for a new keeper, unless the command ends here.
   std::optional<Outcome> prepare(std::optional<Json>& earlier) {
-    const auto live = earlier ? live_status(ledger_) : std::nullopt;
     const bool saves = earlier && earlier->value("checkpoints", false);
+    if (saves) await_network(request_, ledger_);
+    const auto live = earlier ? live_status(ledger_) : std::nullopt;
     // Watching for a pulse takes seconds, and a job that is resumed as it was comes to no harm.
     const bool is_running =
         live ? live->state != JobState::waiting && !has_missed_the_end(ledger_, *live)

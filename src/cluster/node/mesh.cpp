@@ -1,6 +1,7 @@
 #include "cluster/node/mesh.h"
 
 #include <algorithm>
+#include <thread>
 
 namespace tessel::node {
 namespace {
@@ -8,6 +9,20 @@ namespace {
 constexpr std::size_t kAddressesPerLook = 8;
 
 }  // namespace
+
+void await_network(const std::string& interface, const std::vector<protocol::Peer>& peers,
+                   std::chrono::seconds patience) {
+  const auto is_local = [](const std::string& address) { return address.starts_with("127."); };
+  if (!interface.empty() || std::ranges::all_of(peers, is_local)) return;
+  for (const auto end = net::Clock::now() + patience; is_local(net::own_host(""));) {
+    if (net::Clock::now() > end) {
+      throw WorldError(
+          "this machine has no network, and the job's other addresses are on one. Try again once "
+          "it is up, or add --interface lo if the whole job is to run here");
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  }
+}
 
 Mesh::Mesh(net::Loop& loop, const JobDirectory& directory, const std::string& host,
            net::PortRange ports, Handlers handlers, const std::string& nonce)

@@ -10,6 +10,12 @@
 
 namespace tessel::node {
 
+/// A process keeps its address for life, and just after a reboot its machine may have none but
+/// loopback. If one of `peers` has another, and no `interface` is named, this waits for the
+/// network, and throws a WorldError if it does not come.
+void await_network(const std::string& interface, const std::vector<protocol::Peer>& peers,
+                   std::chrono::seconds patience);
+
 /// Carries the protocol's messages over the job's authenticated connections, made as needed.
 ///
 /// A peer is named "HOST:PORT/NONCE". A connection's first frame names both of its ends, so that

@@ -74,6 +74,14 @@ std::vector<OwnFolder> occupy_stores(const NodeOptions& options, const JobDirect
   return locks;
 }
 
+std::string own_host(const NodeOptions& options, const JobDirectory& directory) {
+  // The client's is the latest, and the nodes' may be left from an earlier run.
+  std::vector<protocol::Peer> peers = directory.addresses(1);
+  if (peers.size() > 1) peers.pop_back();
+  await_network(options.interface, peers, options.patience);
+  return net::own_host(options.interface);
+}
+
 constexpr char kStopFile[] = "stop";
 
 /// These two do without a disk that fails: the other machines have the same note.
@@ -105,7 +113,7 @@ class Node {
         locks_(occupy_stores(options, directory_)),
         caveat_(judge_scratch(options)),
         store_(store_path()),
-        host_(net::own_host(options.interface)),
+        host_(own_host(options, directory_)),
         mesh_(loop_, directory_, host_, options.ports,
               {.on_message = [this](auto& from, auto message) { hear(from, std::move(message)); },
                .on_lost =
