@@ -7,6 +7,7 @@
 **Fix.** Only voters confirm a stop, so an erased machine confirms nothing. The command says that the job is perhaps not stopped, and shuts all writers out.
 The muster now decides only the exit status of `tessel stop`. If every known machine has answered, that is 0; if one is missing, it is 75.
 No rule can give another status here than to a job that has simply died on those machines, since all within reach is the same.
+So the status is 0 also if the job has moved, unheard and unnoted, to machines that are out of reach. The words are then still "perhaps not stopped", and those machines are shut out. It stays 0 because the usual case is a job that waits for `--accept-older`, whose stop is complete.
 
 **Cost.** A job whose disks were erased is never said to be stopped. Unless it is paused already, its stop takes 15 s.
 
