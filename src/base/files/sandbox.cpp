@@ -98,8 +98,9 @@ Sandbox::Sandbox(std::string library, const char* word) : library_(std::move(lib
   // Until the child is ready, a signal that is meant for its parent, such as Ctrl-C, ends it.
   for (int tries = 0; tries < 3; ++tries)
     if (start(word)) return;
-  throw WorldError(
-      fmt::format("the process for {} {} as it started", library_, child_->wait().describe()));
+  throw WorldError(fmt::format(
+      "the process for {} {} as it started{}", library_, child_->wait().describe(),
+      std::getenv(kLauncherVariable) ? "; has Tessel been reinstalled meanwhile?" : ""));
 }
 
 bool Sandbox::start(const char* word) {
