@@ -1,5 +1,6 @@
 """A job's directory is its user's and its own, and lasts while anything in it is of use."""
 
+import json
 import os
 import shutil
 import signal
@@ -169,6 +170,29 @@ def test_events_are_not_appended_through_another_users_link(tessel, tmp_path):
     os.lchown(tmp_path / "events", 65534, 65534)
     assert "another user's link" in tessel(*command, "events", status=1).stderr
     assert (tmp_path / "profile").read_text() == before
+
+
+@pytest.mark.parametrize("path", ["/dev/stdout", "/dev/fd/3"])
+def test_events_reach_a_descriptor_of_the_command(held, path):
+    held.allow()
+    through_a_pipe = ["bash", "-o", "pipefail", "-c", '"$@" 3>&1 | cat', "-"]
+    lines = held.submit(*SIMULATED, "--events", path, prefix=through_a_pipe).wait().stdout.splitlines()
+    events = [json.loads(line)["event"] for line in lines if line.startswith("{")]
+    assert events.count("started") == events.count("finished") == 1 and "saved" in events
+
+
+def test_a_recovery_waits_until_keys_that_were_opened_to_a_group_are_closed(held, tessel):
+    run = held.submit_and_join()
+    held.run_to(60)
+    subprocess.run(["chmod", "-R", "g+rwX", held.job], check=False)  # Drafts come and go.
+    workers = [pid for pid, name in tessel.processes().items() if name == "tessel-worker"]
+    assert workers
+    send(workers[:1], signal.SIGKILL)
+    wait_until(lambda: held.events("paused"), "the pause")
+    assert "chmod -R go=" in held.events("paused")[0]["reason"]
+    subprocess.run(["chmod", "-R", "go=", held.job], check=False)
+    held.allow()
+    assert run.wait().stdout == printed()
 
 
 @pytest.mark.parametrize("is_made_by_the_user", [False, True])

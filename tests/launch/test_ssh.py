@@ -31,6 +31,17 @@ def test_a_job_over_ssh_survives_a_lost_machine(tessel, persistent, ssh):
     wait_until(lambda: "tessel" not in tessel.processes().values(), "the nodes to leave")
 
 
+def test_a_command_that_names_other_hosts_is_told_that_the_job_keeps_its_own(held, ssh):
+    options = ["--simulated", "--allow-memory-scratch", "--ssh", ssh, "--scratch", "scratch"]
+    run = held.submit(*options, "--hosts", "127.0.0.1,localhost")
+    held.run_to(60)
+    other = held.submit(*options, "--hosts", "127.0.0.1,127.0.0.1")
+    wait_until(lambda: "attached" in other.stderr, "the attachment")
+    assert '--hosts stays ["127.0.0.1","localhost"]' in other.stderr
+    held.allow()
+    assert run.wait().stdout == printed()
+
+
 @pytest.fixture
 def apart(tessel, ssh, tmp_path):
     """Options for two hosts that see empty directories in place of the submitter's."""

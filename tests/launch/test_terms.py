@@ -115,11 +115,12 @@ def read_only(folder):
     return ["unshare", "-rm", "sh", "-ec", f'mount --bind -o ro {folder} {folder}; exec "$@"', "-"]
 
 
+@pytest.mark.parametrize("checkpoints", ["on", "off"])
 @pytest.mark.parametrize("is_writable", [True, False])
-def test_copies_of_the_keys_serve_a_job_that_runs_from_the_start_again(held, tessel, is_writable):
+def test_copies_of_the_keys_serve_a_job_that_runs_from_the_start_again(held, tessel, is_writable, checkpoints):
     held.allow()
     for attempt in range(3):
-        run = held.submit(*JOINING)
+        run = held.submit(*JOINING, "--checkpoint", checkpoints)
         wait_until(lambda: "waiting for" in run.stderr, "the invitation")
         for name in "ab":
             if attempt == 0:

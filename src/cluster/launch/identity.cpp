@@ -51,6 +51,9 @@ constexpr Term kSettings[] = {{"processes", "the number of processes (-n)"},
                               {"pieces", "whether outputs may stay in pieces (--pieces)"},
                               {"ports", "the range of ports (--ports)"}};
 constexpr Term kHabits[] = {{"machines", "the number of machines"},
+                            {"hosts", "--hosts"},
+                            {"ssh", "--ssh"},
+                            {"interface", "--interface"},
                             {"spares", "--spares"},
                             {"scratch", "--scratch"},
                             {"pause_limit", "--pause-limit"},
@@ -130,6 +133,9 @@ Json describe(const Request& request) {
                               {"tiles", job.tiles},
                               {"threads", job.threads},
                               {"machines", request.machines.count},
+                              {"hosts", request.machines.hosts},
+                              {"ssh", request.machines.ssh_command},
+                              {"interface", request.machines.interface},
                               {"spares", request.machines.spares},
                               {"scratch", request.machines.scratch},
                               {"pause_limit", request.pause_limit.count()},
@@ -175,8 +181,10 @@ std::string word_of_ignored_options(const Request& request, const Json& running)
   const Json now = describe(request);
   std::vector<std::string> kept;
   for (const auto& [key, name] : kHabits) {
-    if (const Json was = running.value(key, now[key]); was != now[key])
-      kept.push_back(fmt::format("{} stays {}", name, was.dump()));
+    constexpr std::size_t kLongest = 200;  // There may be thousands of hosts.
+    const std::string was = running.value(key, now[key]).dump();
+    if (was != now[key].dump())
+      kept.push_back(fmt::format("{} stays {}", name, was.size() > kLongest ? "as it was" : was));
   }
   if (kept.empty()) return "";
   return fmt::format("the job is running, so {}. To change that, stop it and run it again",

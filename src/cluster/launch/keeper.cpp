@@ -345,9 +345,15 @@ void leave_terminal(const Ledger& ledger, std::initializer_list<int> kept) {
   ::closefrom(std::max(kept) + 1);
 }
 
-[[noreturn]] void keep(const Request& request, const std::optional<Json>& earlier, int lock,
-                       int starter) {
+/// Such a path means nothing to a process that has left the command's descriptors behind.
+bool names_a_descriptor(const std::string& path) {
+  const auto begins = [&](const char* start) { return path.starts_with(start); };
+  return std::ranges::any_of(std::array{"/dev/std", "/dev/tty", "/dev/fd/", "/proc/self/"}, begins);
+}
+
+[[noreturn]] void keep(Request request, const std::optional<Json>& earlier, int lock, int starter) {
   try {
+    if (names_a_descriptor(request.events)) request.events.clear();  // The viewer writes them.
     leave_terminal(Ledger(request.job_folder),
                    {lock, starter, request.job_folder->descriptor().get()});
     allow_many_descriptors();

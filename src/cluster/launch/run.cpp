@@ -278,7 +278,10 @@ class Visit {
       settle(request_);
       if (earlier || has_used_keys(ledger_)) {
         ledger_.clear();
-        if (!live) forget_keys(request_);
+        const bool may_be_copied = earlier && request_.machines.launcher == Launcher::user &&
+                                   earlier->value("version", "") == version();
+        if (!live && may_be_copied) forget_earlier_run(request_);
+        if (!live && !may_be_copied) forget_keys(request_);
       }
     }
     const RunState last = ledger_.state().value_or(RunState{});
