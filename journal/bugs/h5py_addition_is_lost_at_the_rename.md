@@ -10,7 +10,7 @@ Where no lease can tell, as on a network file system or of another user's file, 
 What remains: a program that stands still between its two calls for longer than that, or a job that is killed at that moment; and a program that makes the file, where there was none, just before the rename.
 The library never looks at the name again, and the old file cannot be spoilt, since it may have readers and other names.
 
-**Cost.** 2 ms for each write that replaces an HDF5 file, or 100 ms where no lease can tell. Ten seconds, once, if a program that takes no locks keeps the old file open for writing.
+**Cost.** 2 ms for each write that replaces an HDF5 file, or 100 ms where no lease can tell.
 
 **Test.** `tests/files/test_replacing.py`: `test_nor_can_one_that_has_just_opened_it_lock_the_file_that_was_replaced`. Its case that waits for the end of the run is expected to fail.
 

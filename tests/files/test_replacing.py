@@ -214,8 +214,9 @@ def test_but_one_that_is_frozen_cannot_undo_the_others_write(tessel, tmp_path):
     assert (np.load(tmp_path / "out/m.npz")["data"] == 3).all()
 
 
-def test_an_hdf5_file_is_not_replaced_under_a_program_that_writes_it(tessel, tmp_path):
-    with h5py.File(tmp_path / "m.h5", "w", locking=True) as file:
+@pytest.mark.parametrize("locking", [True, False])
+def test_an_hdf5_file_is_not_replaced_under_a_program_that_writes_it(tessel, tmp_path, locking):
+    with h5py.File(tmp_path / "m.h5", "w", locking=locking) as file:
         file["before"] = 1
         file.flush()
         assert "open for writing" in tessel("run", tessel.write(EVERY_FORMAT), status=75).stderr
@@ -224,8 +225,9 @@ def test_an_hdf5_file_is_not_replaced_under_a_program_that_writes_it(tessel, tmp
         assert list(file) == ["after", "before"]
 
 
-# Once its output has the name, a run's tenth pause makes the file `paused`, and each pause takes STEP seconds by its clock.
-PAUSES_AFTER_PUBLISHING = r"""
+# A run makes the file `reached` before it renames its output, and waits for `go`. With AFTER, it does that after the rename.
+# Its tenth pause after that makes the file `paused`, and each pause takes STEP seconds by its clock.
+AROUND_PUBLISHING = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -235,7 +237,14 @@ PAUSES_AFTER_PUBLISHING = r"""
 #include <unistd.h>
 #define NEXT(f) ((typeof(&f))dlsym(RTLD_NEXT, #f))
 static int has_published, pauses;
-int rename(const char* from, const char* to) { return has_published |= !strcmp(basename(to), "m.h5"), NEXT(rename)(from, to); }
+static void hold(void) { while (close(creat("HERE/reached", 0600)), access("HERE/go", F_OK)) usleep(1000); }
+int rename(const char* from, const char* to) {
+  if (strcmp(basename(to), "m.h5")) return NEXT(rename)(from, to);
+  if (!getenv("AFTER")) hold();
+  const int result = NEXT(rename)(from, to);
+  hold();
+  return has_published = 1, result;
+}
 int nanosleep(const struct timespec* time, struct timespec* left) {
   if (has_published && ++pauses == 10) close(creat("HERE/paused", 0600));
   return NEXT(nanosleep)(time, left);
@@ -248,18 +257,29 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
 NO_CURE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/h5py_addition_is_lost_at_the_rename.md")
 
 
+def hold_at_the_rename(tessel, **manner):
+    h5py.File(tessel.directory / "m.h5", "w").close()
+    spy = {"LD_PRELOAD": str(library(tessel, "spy.so", AROUND_PUBLISHING)), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+    run = tessel.start("run", tessel.write('let m: [0..4] f64 = 1\nwrite m to "m.h5"'), "--interpret", env=spy | manner)
+    wait_until((tessel.directory / "reached").exists, "the rename")
+    return run
+
+
 @pytest.mark.parametrize("waits_for_the_end", [False, pytest.param(True, marks=NO_CURE)])
 def test_nor_can_one_that_has_just_opened_it_lock_the_file_that_was_replaced(tessel, tmp_path, waits_for_the_end):
     """These are the HDF5 library's two steps. Unless the run is to end, its clock stands still."""
-    h5py.File(tmp_path / "m.h5", "w").close()
-    pauses = library(tessel, "spy.so", PAUSES_AFTER_PUBLISHING)
+    run = hold_at_the_rename(tessel, STEP=str(int(waits_for_the_end)))
     with open(tmp_path / "m.h5", "r+") as old:
-        run = tessel.start("run", tessel.write('let m: [0..4] f64 = 1\nwrite m to "m.h5"'), "--interpret",
-                           env={"LD_PRELOAD": str(pauses), "ASAN_OPTIONS": "verify_asan_link_order=0", "STEP": str(int(waits_for_the_end))})
+        (tmp_path / "go").touch()
         wait_until(lambda: run.process.poll() is not None or (not waits_for_the_end and (tmp_path / "paused").exists()), "the write")
         with pytest.raises(BlockingIOError):
             fcntl.flock(old, fcntl.LOCK_EX | fcntl.LOCK_NB)
     run.wait()
+
+
+def test_a_run_that_is_frozen_after_its_write_is_not_taken_for_such_a_program(tessel, tmp_path):
+    hold_at_the_rename(tessel, STEP="0", AFTER="1")
+    tessel("run", tessel.write('write 1 to "m.h5:other"', "other.tsl"), "--interpret")
 
 
 @WAYS

@@ -120,15 +120,20 @@ void copy_contents(const FileDescriptor& from, const FileDescriptor& to) {
   }
 }
 
-/// A hidden file's maker holds this for as long as it lives.
-struct flock sign_of_life() {
-  return {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_len = 1};
+/// A hidden file's maker holds this, as a read lock, for as long as it lives.
+struct flock sign_of_life(short type) {
+  return {.l_type = type, .l_whence = SEEK_SET, .l_len = 1};
+}
+
+void show_life(const FileDescriptor& file, short type = F_RDLCK) {
+  struct flock lock = sign_of_life(type);
+  fcntl(file.get(), F_OFD_SETLK, &lock);
 }
 
 bool may_be_in_use(const std::string& hidden) {
   const FileDescriptor file(open(hidden.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
   if (!file) return errno == EACCES;  // A colleague's.
-  struct flock lock = sign_of_life();
+  struct flock lock = sign_of_life(F_WRLCK);
   return fcntl(file.get(), F_OFD_GETLK, &lock) < 0 || lock.l_type != F_UNLCK;
 }
 
@@ -170,18 +175,17 @@ class Rivals {
 };
 
 /// The HDF5 library locks a file that it writes exclusively. A shared lock keeps it out, and is in
-/// the way of neither its readers nor a later epoch. Empty if there is no file.
-FileDescriptor keep_library_out(const std::string& target) {
-  FileDescriptor file(open(target.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC), target);
-  if (!file && errno != ENOENT) cannot_write(target, errno);
+/// the way of neither its readers nor a later epoch. Its locking may be off, so this also waits
+/// for any other writer that can be seen.
+void keep_library_out(const FileDescriptor& file) {
   const auto give_up = Clock::now() + 10s;
-  while (file && flock(file.get(), LOCK_SH | LOCK_NB) < 0 && errno == EWOULDBLOCK) {
+  while ((flock(file.get(), LOCK_SH | LOCK_NB) < 0 && errno == EWOULDBLOCK) ||
+         (is_on_own_disk(file) && has_writer(file) == true)) {
     if (Clock::now() > give_up)
       throw WorldError(
-          fmt::format("cannot write {}: another program has it open for writing", target));
+          fmt::format("cannot write {}: another program has it open for writing", file.name()));
     std::this_thread::sleep_for(20ms);
   }
-  return file;
 }
 
 /// The library opens a file and then locks it. One that opened this before it was replaced must
@@ -241,7 +245,7 @@ Temporary::Temporary(const std::string& path, bool anonymous, const std::string&
                            target_);
     path_ = fmt::format("/proc/{}/fd/{}", getpid(), file_.get());
     if (file_ && access(path_.c_str(), W_OK) == 0) {
-      show_life();  // It has a hidden name for a moment, as it is published.
+      show_life(file_);  // It has a hidden name for a moment, as it is published.
       return;
     }
   }
@@ -258,12 +262,7 @@ void Temporary::create_named() {
   const int number = open(hidden_.c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, first_mode());
   if (number < 0) cannot_write(target_, errno);
   file_ = FileDescriptor(number, target_);
-  show_life();
-}
-
-void Temporary::show_life() const {
-  struct flock lock = sign_of_life();
-  fcntl(file_.get(), F_OFD_SETLK, &lock);
+  show_life(file_);
 }
 
 Temporary::~Temporary() { unlink(hidden_.c_str()); }
@@ -315,7 +314,10 @@ void Temporary::lock() {
   TESSEL_CHECK(!is_anonymous(), "an anonymous file cannot be a lock");
   while (true) {
     take_turn();
-    old_file_ = keep_library_out(target_);
+    old_file_ = FileDescriptor(
+        open(target_.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC), target_);
+    if (!old_file_ && errno != ENOENT) cannot_write(target_, errno);
+    if (old_file_) keep_library_out(old_file_);
     const bool is_private = std::exchange(old_, expect_replaceable(target_)).has_value();
     if (is_private || !old_) break;
     unlink(hidden_.c_str());
@@ -363,8 +365,18 @@ void Temporary::keep_as(const std::string& second_name) {
   sync_directory(directory_of(target_));
 }
 
+/// Or the next write would be kept out for as long as this process stayed frozen after the rename.
+void Temporary::stop_writing() {
+  FileDescriptor for_reading = open_draft(path_, O_RDONLY);
+  show_life(for_reading);
+  show_life(file_, F_UNLCK);
+  file_ = std::move(for_reading);
+}
+
 void Temporary::publish(const std::string& second_name) {
+  if (is_locked_) stop_writing();
   complete(second_name);
+  if (old_file_) keep_library_out(old_file_);  // One without locks may have come meanwhile.
   if (is_locked_ && !is_unchanged(old_, status_of(target_)))
     throw WorldError(fmt::format(
         "cannot write {}: another program changed it meanwhile, and it is left as it is", target_));
@@ -375,10 +387,7 @@ void Temporary::publish(const std::string& second_name) {
         std::rename(in_folder(hidden_).c_str(), in_folder(target_).c_str()) < 0)
       throw_errno("cannot write " + target_);
   }
-  struct flock lock = sign_of_life();
-  lock.l_type = F_UNLCK;
-  fcntl(file_.get(), F_OFD_SETLK, &lock);
-  file_.close();  // Or the next write would wait for it.
+  show_life(file_, F_UNLCK);
   sync_directory(directory_of(target_));
   if (old_file_) outlast_writers(old_file_);
   old_file_.close();

@@ -74,7 +74,7 @@ class Temporary {
   mode_t first_mode() const { return old_ || model_ != target_ ? 0600 : 0666; }
   std::string in_folder(const std::string& path) const;
   void create_named();
-  void show_life() const;
+  void stop_writing();
   void complete(const std::string& second_name);
   void link_as_second(const std::string& second_name) const;
   bool link_as(const std::string& name) const;

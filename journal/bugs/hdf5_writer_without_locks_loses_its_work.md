@@ -1,0 +1,14 @@
+# An HDF5 file was replaced under a writer whose locking is off
+
+**Showed.** h5py had `u.h5` open for writing with `locking=False`, as `HDF5_USE_FILE_LOCKING=FALSE` gives. A run wrote to that file and ended with 0. What h5py wrote afterwards was lost, without a word.
+
+**Cause.** A writer was known only by its lock.
+
+**Fix.** A read lease shows any writer on this machine, if the file is the user's own and on a local disk. It is asked for at the start of a write and just before the rename. Tessel closes its own draft for writing before the rename,
+so that a frozen worker is not taken for such a program. A writer without locks on a network file system, or of another user's file, cannot be seen by any means; `docs/files.md` says so.
+
+**Cost.** A few system calls for each write. Any program that keeps the file open for writing now has the write refused after ten seconds.
+
+**Test.** `tests/files/test_replacing.py`: `test_an_hdf5_file_is_not_replaced_under_a_program_that_writes_it` and `test_a_run_that_is_frozen_after_its_write_is_not_taken_for_such_a_program`.
+
+**Found by** a tester of clients and connectors.
