@@ -522,6 +522,11 @@ def test_a_new_job_is_told_where_an_abandoned_one_left_the_originals(job):
     said = job.tessel("run", job.tessel.write("print 1", "other.tsl"), "-q", "--input", "data").stderr
     assert "has replaced 1 file" in said and not np.load(said.split()[-1]).any()
 
+    (job.directory / "linked.npy").symlink_to("data/model.npy")
+    for reading, options in ("input model", ["--bind", "model=data/model.npy"]), ("input linked", []), ("input m", []):
+        source = f"{reading}: [0..100] f64" + ' from "data/model.npy"' * (reading == "input m")
+        assert "has replaced 1 file" in job.tessel("run", job.tessel.write(source, "other.tsl"), "-q", *options).stderr
+
 
 @pytest.mark.parametrize("checkpoint", ["on", "off"])
 def test_a_machines_old_copy_is_not_taken_for_what_the_job_wrote(job, checkpoint):

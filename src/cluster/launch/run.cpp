@@ -165,10 +165,12 @@ void await_network(const Request& request, const Ledger& ledger) {
 /// Whoever starts afresh after such a job may not know that the inputs are no longer what they
 /// were.
 void warn_of_replaced_inputs(const Request& request) {
-  const std::vector<std::string> originals = files::originals_left_in(request.job.input_directory);
+  std::vector<std::string> originals;
+  for (const std::string& place : request.input_places)
+    std::ranges::copy(files::originals_left_in(place), std::back_inserter(originals));
   if (originals.empty()) return;
   Display(request).say(
-      fmt::format("a job that has not finished has replaced {} in the input directory, and this "
+      fmt::format("a job that has not finished has replaced {} where the inputs are, and this "
                   "one takes them as they are now. The originals are hidden files, such as {}",
                   counted(originals.size(), "file"), originals.front()));
 }

@@ -147,6 +147,21 @@ std::set<std::string> known_output_places(const tree::Program& program,
   return places;
 }
 
+std::set<std::string> known_input_places(const tree::Program& program, const job::Job& job) {
+  std::vector<std::string> paths{std::filesystem::path(job.input_directory) / ".tessel"};
+  tree::for_each_node<tree::Read>(program, [&](const tree::Read& read, Span) {
+    const tree::File& file = read.file;
+    if (file.name.empty())
+      paths.push_back(files::locate(file.path[0].literal, job.input_directory).path);
+    else if (const auto bound = files::bound_input(job.bindings, file.name))
+      paths.push_back(files::locate(*bound).path);
+    else
+      std::ranges::copy(files::files_named(file.name, job.input_directory),
+                        std::back_inserter(paths));
+  });
+  return files::directories_of(paths);
+}
+
 job::Guests guests_of_files(const tree::Program& program, const job::Job& job) {
   job::Guests all;
   const auto add = [&](const std::string& path) {
