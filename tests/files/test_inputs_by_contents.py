@@ -1,5 +1,7 @@
 """An input is what the program's name for it leads to, and is known by its contents."""
 
+import hashlib
+import hmac
 import os
 import re
 import shutil
@@ -152,6 +154,11 @@ def test_the_submitter_hears_of_an_input_with_the_lines_however_late(machines):
     assert "w.npy has changed" in result.stderr and result.stdout == "1\n"
 
 
+def hmac_text(secret, message):
+    """As in src/base/hmac.h. The test plants a record as if its name had become known."""
+    return hmac.new(hashlib.sha256(secret.encode()).digest(), message.encode(), "sha256").hexdigest()[:32]
+
+
 @pytest.mark.parametrize("owner", [None, 4242])
 def test_a_planted_original_is_not_read(machines, owner):
     if owner and os.geteuid() != 0:
@@ -160,7 +167,8 @@ def test_a_planted_original_is_not_read(machines, owner):
     machines.write(ADDING)
     machines.submit()
     (job,) = {name for path in os.listdir(machines.data) for name in re.findall(r"\.tessel-[0-9a-f]+", path)}
-    original, record = machines.data / f"{job}-original-w.npy", machines.data / f"{job}-record-w.npy"
+    secret = hmac_text((machines.directory / "job/keys/job.key").read_text(), "files of " + job.split("-")[1])
+    original, record = machines.data / f"{job}-original-w.npy", machines.data / f"{job}-record-{hmac_text(secret, 'w.npy')}-w.npy"
     np.save(original, np.full(100, 7.0))
     record.write_text(f'original 1 "{original.name}" ;\n')
     record.chmod(0o644 if owner else 0o666)

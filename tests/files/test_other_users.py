@@ -284,8 +284,12 @@ def test_a_path_that_is_free_on_a_machines_own_disk_is_not_his_to_fill(site, pla
     assert marker.exists() == (planted != "library")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stranger_takes_the_name_of_a_record.md")
-def test_he_cannot_end_a_job_by_taking_the_name_of_its_record(site):
+SEEN_ELSEWHERE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stranger_takes_the_name_of_a_record.md")
+
+
+@pytest.mark.parametrize("output", ["second.h5", pytest.param("inner/first.h5", marks=SEEN_ELSEWHERE)])
+def test_he_cannot_end_a_job_by_taking_the_name_of_its_record(site, output):
+    site.folder("tmp/inner", 0, 0o1777)
     build_library(site.home / "gate.so", f"""int access(const char*, int), usleep(unsigned);
         double gate(void) {{ while (access("{site.home}/open", 0)) usleep(1000); return 1; }}""")
     site.give(site.home / "gate.so", USER, 0o755)
@@ -293,9 +297,9 @@ def test_he_cannot_end_a_job_by_taking_the_name_of_its_record(site):
                          var x: [0..4] f64
                          write x to "first.h5:x"
                          x = gate()
-                         write x to "second.h5:x" """, *WAYS[2], "--output", site.tmp)
-    first = wait_until(lambda: next(site.tmp.glob(".tessel-*-record-first.h5"), None), "the first record")
-    second = first.with_name(first.name.replace("first", "second"))
+                         write x to "{output}:x" """, *WAYS[2], "--output", site.tmp)
+    first = wait_until(lambda: next(site.tmp.glob(".tessel-*-record-*first.h5"), None), "the first record")
+    second = (site.tmp / output).with_name(first.name.replace("first.h5", Path(output).name))
     second.touch(exist_ok=False)
     site.give(second, COLLEAGUE, 0o644)
     (site.home / "open").touch()

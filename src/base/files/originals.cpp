@@ -13,6 +13,7 @@
 #include "base/files/fingerprint.h"
 #include "base/files/temporary.h"
 #include "base/hash.h"
+#include "base/hmac.h"
 #include "base/own_folder.h"
 
 namespace tessel::files {
@@ -131,7 +132,9 @@ struct Originals::Record {
 };
 
 std::string Originals::record_path(const std::string& entry) const {
-  return beside(entry, name_after(hidden_prefix(job_, "") + "record-", entry));
+  // Not of the directory, which may have another path on each machine.
+  const std::string tag = hmac_text(secret_, fs::path(entry).filename().string());
+  return beside(entry, name_after(hidden_prefix(job_, "") + "record-" + tag + "-", entry));
 }
 
 std::optional<Originals::Record> Originals::record_of(const std::string& entry) const try {

@@ -5,7 +5,7 @@
 //
 //   .tessel-JOB-original-*-NAME   a hard link to the user's file, if there was one
 //   .tessel-JOB-*-NAME            a **version**: a hard link to what one write left
-//   .tessel-JOB-record-NAME       names the original, and lists the hash of each write
+//   .tessel-JOB-record-*-NAME     names the original, and lists the hash of each write
 //
 // They are on the submitter's disk, and not in a checkpoint, so they hold however far back the job
 // goes. A record counts only if nobody but this user has written it, and the other files only
@@ -45,8 +45,10 @@ std::string hidden_prefix(const std::string& job, const std::string& directory);
 
 class Originals {
  public:
-  /// `job` is a name that no other job has.
-  explicit Originals(std::string job) : job_(std::move(job)) {}
+  /// `job` is a name that no other job has. The `secret` keeps other users from foreseeing a
+  /// record's name, and taking it.
+  Originals(std::string job, std::string secret)
+      : job_(std::move(job)), secret_(std::move(secret)) {}
 
   /// Where the file is as the job found it: its original, or else `path` itself.
   std::string as_found(const std::string& path) const;
@@ -78,7 +80,7 @@ class Originals {
   job::Base choose_base(const job::Write& write, const std::optional<Record>& earlier) const;
   Record keep_original(const job::Write& write, std::uint64_t hash) const;
 
-  std::string job_;
+  std::string job_, secret_;
 };
 
 /// The originals of files in `directory` that some job has replaced, and which it has not finished

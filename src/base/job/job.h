@@ -95,11 +95,13 @@ struct Job {
   bool survey = false;
   Submitter submitter;
   std::string name;         // No other job has it. Empty for a run on one machine.
+  std::string secret;       // For the names of files that no other user may foresee.
   Inputs inputs;            // What the submitter knows that earlier runs of the job have read.
   std::uint64_t terms = 0;  // A hash of all that makes it this job, which its checkpoints hold.
   Guests guests;
   TESSEL_FIELDS(executable, parameters, input_directory, output_directory, bindings, processes,
-                tiles, threads, profile, pieces, survey, submitter, name, inputs, terms, guests)
+                tiles, threads, profile, pieces, survey, submitter, name, secret, inputs, terms,
+                guests)
 };
 
 /// The cost of one step of the plan.

@@ -8,10 +8,12 @@
 namespace tessel::launch {
 namespace {
 
-job::Job job_of(const Request& request, const job::Submitter& submitter, const std::string& name) {
+job::Job job_of(const Request& request, const job::Submitter& submitter,
+                const node::JobDirectory& directory) {
   job::Job job = request.job;
   job.submitter = submitter;
-  job.name = name;
+  job.name = directory.job_name();
+  job.secret = directory.job_secret();
   job.terms = fixed_terms_hash(request);
   job.inputs = node::InputList(request.job_folder).read();
   return job;
@@ -42,7 +44,7 @@ Client::Client(net::Loop& loop, const Request& request, Reception& reception,
                protocol::Watcher::Told told, protocol::Watcher::Handlers handlers,
                std::function<void(int)> on_restart)
     : directory_(request.job_folder),
-      job_(job_of(request, reception.submitter(), directory_.job_name())),
+      job_(job_of(request, reception.submitter(), directory_)),
       host_(net::own_host(request.machines.interface)),
       lasting_ports_(request.machines.launcher == Launcher::simulated
                          ? std::vector<std::uint16_t>()

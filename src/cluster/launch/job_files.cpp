@@ -49,13 +49,18 @@ std::string name_overwritten_output(const job::Summary& summary, std::int64_t be
   return "";
 }
 
+files::Originals originals_of(const Ledger& ledger) {
+  if (!ledger.folder()->has("keys")) return {"", ""};
+  const node::JobDirectory directory(ledger.folder());
+  return {directory.job_name(), directory.job_secret()};
+}
+
 }  // namespace
 
 void require_unchanged_inputs(const Ledger& ledger, bool has_results) {
   const job::Inputs inputs = ledger.inputs().read();
   if (inputs.empty()) return;
-  const files::Originals originals(
-      ledger.folder()->has("keys") ? node::JobDirectory(ledger.folder()).job_name() : "");
+  const files::Originals originals = originals_of(ledger);
   std::vector<std::string> outputs = ledger.summary().value_or(job::Summary{}).outputs;
   std::set<std::string> left_out;
   if (has_results)

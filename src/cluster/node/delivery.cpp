@@ -290,7 +290,7 @@ Receiver::Receiver(const JobDirectory& directory, const std::string& host, net::
     : job_(directory.job_name()),
       places_(directory.folder()),
       fences_(job_),
-      originals_(job_),
+      originals_(job_, directory.job_secret()),
       latest_(places_.latest_writer()),
       listener_(loop_, directory.security(), host, ports,
                 [this](auto connection) { accept(std::move(connection)); }),

@@ -13,6 +13,7 @@
 #include "base/encoding.h"
 #include "base/errors.h"
 #include "base/hash.h"
+#include "base/hmac.h"
 
 namespace tessel::node {
 namespace {
@@ -91,6 +92,10 @@ JobDirectory::JobDirectory(JobFolder folder, int least_restarts)
       end_mark_(folder_->read("ended").value_or("")),
       dismissal_(folder_->read("dismissal").value_or("")),
       last_word_hash_(hash_text(folder_->read("last_word").value_or(""))) {}
+
+std::string JobDirectory::job_secret() const {
+  return hmac_text(credentials_.key, "files of " + job_name_);
+}
 
 bool JobDirectory::is_lost() const {
   bool is_lost = false;

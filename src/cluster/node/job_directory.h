@@ -61,6 +61,8 @@ class JobDirectory {
   void set_restarts(int count) const;
   /// Differs whenever either of those does.
   const std::string& job_name() const { return job_name_; }
+  /// Likewise, but other users cannot learn it.
+  std::string job_secret() const;
 
   /// These two do nothing if the directory cannot be written.
   void publish(const std::string& name, const std::string& address,

@@ -26,7 +26,7 @@ class InputFiles {
   using Libraries = std::map<std::string, std::string>;
 
   InputFiles(collectives::Team& team, const job::Job& job, job::Host& host)
-      : team_(team), host_(host), guests_(job.guests), originals_(job.name) {}
+      : team_(team), host_(host), guests_(job.guests), originals_(job.name, job.secret) {}
 
   /// Comes first. Throws `files::Changed` if anything has changed that the job is known to have
   /// read: before the checkpoint that lists `saved`, or after it.

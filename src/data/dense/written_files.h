@@ -46,7 +46,7 @@ class WrittenFiles {
   };
 
   WrittenFiles(const job::Job& job, job::Host& host)
-      : job_(job), host_(host), originals_(job.name) {}
+      : job_(job), host_(host), originals_(job.name, job.secret) {}
 
   const State& snapshot(std::int64_t iteration);
   /// Throws `files::Changed` if its versions are not as it left them.
