@@ -6,5 +6,7 @@
 
 **Tried.** The receipt above the folder spoke for it, but then [a lost output passed with status 0](receipt_vouches_for_a_replaced_folder.md), which is worse. A receipt in every such folder
 would cost the keeper an open file, and a write at each save, for each of perhaps thousands.
+The receipt above could list each folder's inode and date of birth instead. That was not built: a backup that is restored into the same folder (`rsync --delete`) leaves both as they were,
+so a lost output would again pass with status 0.
 
 **Test.** `test_and_also_out_of_a_folder_whose_name_is_computed` in `tests/files/test_deliveries.py` is expected to fail.
