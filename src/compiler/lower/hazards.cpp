@@ -66,6 +66,8 @@ bool is_sum_of_squares(const Expr& x) {
          (x.builtin == Builtin::power && constant_of(x.operands[1]) == 2);
 }
 
+bool is_real_exponential(const Expr& x) { return x.builtin == Builtin::exp && x.type.is_float(); }
+
 /// Finds hazards without which a value is finite, by bounding its operands until those are cheap to
 /// look at: x[i] and x[j] for (x[i] - x[j])^2, say.
 class Bounds {
@@ -88,13 +90,40 @@ class Bounds {
     const auto has_all = [&](const Expr& part) {
       return part.op == Op::element && !follows_fewer(part, indices_);
     };
-    hazards.push_back(exceeds(x, exponent));
-    return is_cheap || contains(x, has_all);
+    if (is_cheap || contains(x, has_all)) {
+      hazards.push_back(exceeds(x, exponent));
+      return true;
+    }
+    // A taper is at most 1.
+    return is_real_exponential(x) && exponent >= 0 &&
+           require_below(x.operands[0], exponent_range(x.type)) &&
+           require_sign(x.operands[0], Sign::minus);
   }
 
   std::vector<Expr> hazards;
 
  private:
+  enum class Sign { plus, minus };
+
+  /// For a float that is finite. A zero has either sign.
+  bool require_sign(const Expr& x, Sign sign) {
+    if (!x.type.is_float()) return false;
+    if (follows_fewer(x, indices_)) {
+      hazards.push_back(sign == Sign::plus ? compare(Op::less, x, zero(x.type))
+                                           : compare(Op::less, zero(x.type), x));
+      return true;
+    }
+    if (is_sum_of_squares(x) || x.builtin == Builtin::sqrt) return sign == Sign::plus;
+    if (x.op == Op::negate)
+      return require_sign(x.operands[0], sign == Sign::plus ? Sign::minus : Sign::plus);
+    if (!is_product(x) && x.op != Op::divide) return false;
+    const std::size_t before = hazards.size();
+    if (require_sign(x.operands[0], sign) && require_sign(x.operands[1], Sign::plus)) return true;
+    hazards.resize(before);
+    return sign == Sign::minus && require_sign(x.operands[1], sign) &&
+           require_sign(x.operands[0], Sign::plus);
+  }
+
   bool require_of_operands(const Expr& x, int exponent) {
     const auto each_below = [&](std::size_t count, int bound) {
       return std::all_of(x.operands.begin(), x.operands.begin() + count,
@@ -312,7 +341,8 @@ Hazards of_factor(const Builder& builder, const Expr& factor, std::span<const Va
   if (factor.type.is_integer()) return of_errors(builder, factor, indices);
   Bounds bounds(builder, indices);
   if (!bounds.require_below(factor, exponent_range(factor.type))) return std::nullopt;
-  if (signs == Signs::ignored || real_constant(factor) > 0.0 || is_sum_of_squares(factor))
+  if (signs == Signs::ignored || real_constant(factor) > 0.0 || is_sum_of_squares(factor) ||
+      (is_real_exponential(factor) && !follows_fewer(factor, indices)))
     return bounds.hazards;
   if (!follows_fewer(factor, indices) && factor.op != Op::element) return std::nullopt;
   bounds.hazards.push_back(has_minus_sign(factor));
