@@ -152,6 +152,39 @@ def test_a_formula_may_read_the_zeros_that_it_replaces(tessel, store):
     assert printed(tessel, declared("") + store + "\nprint sum(A)", "-n", 2) == [str(N)]
 
 
+BESIDE_A = """
+var B: [R, R] f64
+var T: [0..2, R, R] f64
+var x: [R] f64 = 1
+[e in 0..10] A[e, 2 * e] = 2
+"""
+LAYER = "T[1, 3, 3] = 7\nfor k in 0..2 {{ [i in R, j in R] T[k, i, j] {} A }}\n[i in R, j in R] B = T[1, i, j]"
+
+
+@pytest.mark.parametrize("store, total", [
+    ("[i in R, j in R] B = A * exp(-abs(x[i] - x[j]))", 20),
+    ("[i in R, j in R] B = exp(-(x[i] - x[j])^2 / (2 * x[i])) * A", 20),
+    ("[i in R, j in R] B = sum[k in R](A[k, i] * A[k, j]) + 2 * f64(i == j)", 40 + 2 * N),
+    ("[i in R, j in R] B = A + (if abs(i - j) == 1 then 1 else 0)", 18 + 2 * N),
+    (LAYER.format("="), 20),
+    (LAYER.format("+="), 27)],
+    ids=["a taper", "a Gaussian", "damping", "a band", "a layer", "added to a layer"])
+def test_what_is_made_of_a_sparse_matrix_is_sparse(tessel, store, total):
+    assert printed(tessel, declared("") + BESIDE_A + store + "\nprint sum(B)", "-n", 2) == [str(total)]
+
+
+def test_a_taper_that_overflows_still_spreads_its_nans(tessel):
+    store = "param c: f64\nx[5] = 900\n[i in R, j in R] B = A * exp(-c * abs(x[i] - x[j]))\nprint count(B != B)"
+    program = tessel.write(declared("") + BESIDE_A + store)
+    for c, nans in ("1", 0), ("-1", 61), ("nan", 1024):
+        assert tessel("run", program, "--set", "n=32", "--set", f"c={c}", "-n", 2, env=LOW).stdout == f"{nans}\n"
+
+
+def test_a_sum_at_each_index_of_a_band_between_arrays_leaves_it_sparse(tessel):
+    text = declared("") + BOUNDS + "[i in R, j in R where j == low[i]] A = sum[k in 0..3](x[i] * k + x[j])\nprint count(A > 0)"
+    assert printed(tessel, text, "-n", 2) == [str(N - 1)]
+
+
 THREE_FACTORS = """
 var S, B: [R, R] f64
 var q: [R] f64 = 2

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/thresholds.h"
+#include "compiler/ir/effects.h"
+#include "compiler/lower/counts.h"
 #include "compiler/lower/patterns.h"
 #include "compiler/lower/queries.h"
 #include "compiler/lower/shared_rows.h"
@@ -33,9 +36,7 @@ class StoreQuery {
   /// A sum inside is a plain loop at each entry if its own arrays are dense, and otherwise a
   /// statement of its own.
   void emit() const {
-    if (const auto term = added_term();
-        term && is_by_entries() && builder_.program.arrays[array_].starts_sparse)
-      return lower_scatter(builder_, domain_, target_, *term, Scattering::add_once);
+    if (adds_by_entries() && !(stores_to_layer() && pattern())) return visit_all();
     if (const auto banded = with_diagonal()) return banded->emit();
     StoreQuery rest = *this;
     SparseSums sums(builder_);
@@ -44,7 +45,8 @@ class StoreQuery {
                 builder_.program.arrays[array_].starts_sparse);
     auto sums_first = [&] {
       sums.compute_first(pattern());
-      rest.emit_without_sparse_sums();
+      const auto banded = sums.empty() ? std::nullopt : rest.with_diagonal();
+      (banded ? *banded : rest).emit_with_bands();
     };
     if (sums.empty()) return sums_first();
     as_whole().try_traversal(negation(sums.are_sparse()), sums_first);
@@ -53,6 +55,23 @@ class StoreQuery {
  private:
   /// Whether the store covers a sparse array, whose old nonzeros can then simply be dropped.
   bool replaces_all() const { return covers_sparse_array_ && domain_.mask.empty(); }
+
+  bool stores_at_its_indices() const {
+    return std::ranges::equal(target_.operands, space_.indices, is_variable);
+  }
+
+  /// As `T[k, i, j] = A` does in a loop over `k`, where no mask lists the stores.
+  bool stores_to_layer() const {
+    std::vector<Expr> along = target_.operands;
+    std::erase_if(along, [&](const Expr& subscript) {
+      return !uses(subscript, space_.indices) && !names_array(subscript) &&
+             !needs_guard(builder_.program, subscript);
+    });
+    return builder_.program.arrays[array_].starts_sparse && along.size() > 1 &&
+           along.size() < target_.operands.size() &&
+           std::ranges::equal(along, space_.indices, is_variable) &&
+           !mask_pattern(builder_, domain_, space_.indices);
+  }
 
   bool reads_target() const {
     const auto is_target = [&](const Expr& part) {
@@ -69,6 +88,10 @@ class StoreQuery {
     return !is_sparse_by_size() && (space_.indices.size() < target_.operands.size() ||
                                     (builder_.program.arrays[array_].starts_sparse &&
                                      !is_one_to_one(builder_, target_, domain_)));
+  }
+
+  bool adds_by_entries() const {
+    return added_term() && is_by_entries() && builder_.program.arrays[array_].starts_sparse;
   }
 
   /// The same statement, with its mask as a choice between new values and old, if that has a
@@ -130,6 +153,51 @@ class StoreQuery {
     return banded;
   }
 
+  /// Likewise for any other formula of all the indices, as in A + f64(abs(i - j) == 1). It serves
+  /// if it turns out to pick few of them.
+  void emit_with_bands() const {
+    const auto as_written = [&] { emit_without_sparse_sums(); };
+    if (!replaces_all() || space_.indices.size() < 2 || pattern()) return as_written();
+    StoreQuery banded = *this;
+    std::vector<std::pair<ArrayId, Expr>> bands;
+    Block declarations = builder_.collect([&] { take_out_bands(banded.value_, bands); });
+    std::vector<ArrayId> operands;
+    if (const auto found = bands.empty() ? std::nullopt : banded.pattern())
+      for (const Expr* leaf : leaves_of(*found))
+        if (!std::ranges::count(bands, array_of(*leaf), &std::pair<ArrayId, Expr>::first))
+          operands.push_back(array_of(*leaf));
+    if (operands.empty()) return as_written();
+
+    Expr are_sparse = boolean(true);
+    for (const ArrayId array : operands)
+      are_sparse = both(are_sparse, is_stored_sparsely(builder_, array));
+    const auto over_bands = [&](VariableId are_few) {
+      builder_.append(std::move(declarations));
+      Block rest = builder_.collect([&] { banded.emit_without_sparse_sums(); });
+      for (const auto& [band, formula] : bands)
+        rest = builder_.collect([&] {
+          builder_.emit_sweep(
+              space_,
+              {Append{.array = band, .value = formula, .replaces = true, .if_few = are_few}});
+          builder_.emit(If{are_few, std::move(rest), {}});
+        });
+      builder_.append(std::move(rest));
+    };
+    try_first(are_sparse, over_bands, as_written);
+  }
+
+  /// Declares an array for each such formula, and puts that in its place.
+  void take_out_bands(Expr& expr, std::vector<std::pair<ArrayId, Expr>>& bands) const {
+    if (expr.type == Type::boolean() && !names_array(expr) &&
+        !follows_fewer(expr, space_.indices) && !needs_guard(builder_.program, expr)) {
+      const ArrayId band = builder_.temporary("a band", Type::boolean(), space_.region);
+      builder_.may_be_sparse.insert(band);
+      bands.emplace_back(band, std::exchange(expr, builder_.at_index(band, space_)));
+    } else if (expr.op != Op::element) {
+      for (Expr& operand : expr.operands) take_out_bands(operand, bands);
+    }
+  }
+
   /// Lets a target that has never been written join a pattern, or take a few entries.
   void start_target_sparse() const {
     if (storage_ == Storage::automatic && builder_.may_be_sparse.contains(array_))
@@ -145,7 +213,7 @@ class StoreQuery {
     for (const Expr& mask : domain_.mask)
       changed = only_if(builder_, mask, std::move(changed), space_.indices);
     if (!replaces_all())  // Zeros must then be stored over old nonzeros.
-      changed = std::ranges::equal(target_.operands, space_.indices, is_variable)
+      changed = stores_at_its_indices() || stores_to_layer()
                     ? in_either(changed, nonzero_pattern(builder_, target_, space_.indices))
                     : std::nullopt;
     const auto of_mask = mask_pattern(builder_, domain_, space_.indices);
@@ -169,7 +237,7 @@ class StoreQuery {
         (!replaces_all() || std::ranges::any_of(leaves_of(*query.pattern), is_target)))
       start_target_sparse();
     // With other subscripts, the pattern is the mask's, and so every store is made.
-    if (!covers_sparse_array_ && std::ranges::equal(target_.operands, space_.indices, is_variable))
+    if (!covers_sparse_array_ && (stores_at_its_indices() || stores_to_layer()))
       query.last_test = [this] {
         const Region whole = builder_.program.arrays[array_].region;
         return lower_stays_inside(builder_, space_, domain_.mask, target_.operands, whole);
@@ -190,6 +258,14 @@ class StoreQuery {
   void emit_without_sparse_sums() const {
     Query all_ways = query([&] { visit_all(); });
     all_ways.over_list = [&](const Listing& listing) { scatter(listing); };
+    if (stores_to_layer() && all_ways.pattern) {
+      // To find a layer's old nonzeros takes the time of all the array's.
+      const Expr is_small =
+          has_at_most(builder_, space_.region, threshold<std::int64_t>(1 << 24, 4));
+      return builder_.emit(If{builder_.hold(negation(is_small)),
+                              builder_.collect([&] { emit_query(builder_, all_ways); }),
+                              builder_.collect(all_ways.otherwise), If::Asks::if_listable});
+    }
     if (domain_.mask.empty()) return emit_query(builder_, all_ways);
     as_whole().try_traversal(boolean(true), [&] { emit_query(builder_, all_ways); });
   }
@@ -204,6 +280,8 @@ class StoreQuery {
   }
 
   void visit_all() const {
+    if (adds_by_entries())
+      return lower_scatter(builder_, domain_, target_, *added_term(), Scattering::add_once);
     if (!builder_.may_be_sparse.contains(array_)) return store_densely();
     if (is_by_entries())
       return lower_scatter(builder_, domain_, target_, value_, Scattering::store);
@@ -242,15 +320,21 @@ class StoreQuery {
 
   void store_densely() const { lower_dense_parallel(builder_, domain_, target_, value_); }
 
-  /// Whether its mask follows the indices alone, and its value has a reduction at each of them.
-  /// A sweep would compute that into an array over the whole space.
+  /// Whether its mask is a formula of the indices and of rows' bounds, and its value has a
+  /// reduction at each index. A sweep would compute that into an array over the whole space.
   bool has_sums_under_formula() const {
     const auto has_all_indices = [&](const Expr& part) {
       return part.op == Op::reduce && part.reduce[0].form == tree::Reduce::Form::fold &&
              !follows_fewer(part, space_.indices);
     };
-    return !domain_.mask.empty() && !names_array(domain_.mask[0]) &&
-           contains(value_, has_all_indices);
+    if (domain_.mask.empty() || !contains(value_, has_all_indices)) return false;
+    const auto is_no_bound = [&](const Expr& part) {
+      return part.op == Op::reduce || is_table(part) ||
+             (part.op == Op::element && !follows_fewer(part, space_.indices));
+    };
+    const Expr& mask = domain_.mask[0];
+    return !names_array(mask) ||
+           (!follows_fewer(mask, space_.indices) && !contains(mask, is_no_bound));
   }
 
   /// If the mask picks few indices, lists those, and makes the stores over that list.
