@@ -4,7 +4,7 @@
 
 **Cause.** The driver declared an array for each parameter, filled it from the caller or from the default, and always passed that.
 
-**Fix.** Where a copy would differ, the driver has variants of the call that leave the argument out, and each request takes the one that fits.
+**Fix.** Where a copy would differ, the driver has variants of the call that pass the default itself, and each request takes the one that fits.
 
 **Cost.** A function with one, two or three such parameters is compiled 2, 4 or 8 times. With more it is compiled twice, and a call that gives only some of them is refused.
 

@@ -314,6 +314,18 @@ def test_a_default_keeps_its_border_and_the_word_sparse():
         assert (job.scaled(), job.scaled([1, 2, 3], 2)) == (0, 12)
 
 
+def test_a_later_default_sees_an_array_as_the_call_made_it():
+    with package.Job(KEPT + """var big: [R] i32 border 0 = 2000000000
+                               var calls = 0
+                               fn next() -> [R] f64 border 7 { calls += 1; return ring + calls }
+                               fn nothing() -> sparse [R] f64 = 0
+                               fn once(a: [R] f64 = next(), b: [R] f64 = next() * 2, k: f64 = sum[R](a@1)) = k + 100 * sum[R](b - a@3) + 1000 * calls
+                               fn wide(a: [R] f64 = big, k: f64 = sum(a * a)) = k + sum[R](a@3)
+                               fn edged(a: [R] f64 border 3 = ring, k: f64 = sum[R](a@1)) = k
+                               fn scaled(a: [R] f64 = nothing(), k: f64 = sum(a * inf)) = k + sum(a * inf)""", processes=2) as job:
+        assert (job.once(), job.wide(), job.edged(), job.scaled()) == (12 - 300 + 2000, 1.2e19, 6, 0)
+
+
 def test_a_given_input_takes_the_place_of_its_file():
     np.save("times.npy", np.ones(4))
     program = 'input t: [0..?] f64 from "times.npy"\nfn total() = sum(t)'

@@ -38,8 +38,7 @@ class CallWriter {
     std::vector<std::string> arguments;
     for (const Parameter& parameter : entry_.parameters) {
       declare(parameter.name);
-      if (!parameter.is_left_out)
-        arguments.push_back(fmt::format("{} = {}", parameter.name, parameter.local));
+      arguments.push_back(fmt::format("{} = {}", parameter.name, parameter.argument));
     }
     go_on_if(job::kArgumentsWereRead);
     const std::string call = fmt::format("{}({})", entry_.name, fmt::join(arguments, ", "));
@@ -79,12 +78,21 @@ class CallWriter {
     // Nothing is computed from an argument that was refused, since that might fail.
     if (uses_arguments) go_on_if(job::kArgumentsFit);
     if (fixed != entry_.fixed.end()) return add("{}", fixed->declaration);
-    if (parameter->is_left_out) return;
+    if (parameter->is_left_out) return take_default(*parameter);
     const std::string count =
         fmt::format("caller_request[{}]", 1 + (parameter - entry_.parameters.begin()));
     if (!parameter->is_array) return take_value(*parameter, count);
     if (uses_arguments) require_enough(*parameter, count);
     take_array(*parameter, count);
+  }
+
+  void take_default(const Parameter& parameter) {
+    if (parameter.argument != parameter.default_value)
+      add("let {} = {}", parameter.argument, *parameter.default_value);
+    const auto uses_it = [&](const auto& other) { return other.uses.contains(parameter.name); };
+    if (parameter.local != parameter.argument && (std::ranges::any_of(entry_.parameters, uses_it) ||
+                                                  std::ranges::any_of(entry_.fixed, uses_it)))
+      add("var {}: {} = {}", parameter.local, parameter.type, parameter.argument);
   }
 
   /// A value arrives as an array of one element. It may narrow, as in any call.

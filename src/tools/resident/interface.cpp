@@ -62,11 +62,17 @@ void add_names(const syntax::TypeExpr& type, Names& names) {
   for (const syntax::TypeExpr& part : type.parts) add_names(part, names);
 }
 
+/// The array that a parameter's default gives. A call is made once, and its result is named.
+std::string default_array(const syntax::Parameter& parameter, const std::string& spelt) {
+  const bool is_name = parameter.default_value->kind == syntax::Expr::Kind::name;
+  return is_name ? spelt : "caller_default_" + parameter.name.text;
+}
+
 /// Spells a function's types and defaults for the driver, where all its parameters share a scope.
 class Speller {
  public:
   Speller(const syntax::Function& function, const std::string& source,
-          const std::set<std::string>& left_out)
+          const std::set<std::string>& are_their_defaults)
       : source_(source) {
     std::set<std::string> in_defaults;
     for (const syntax::Parameter& parameter : function.parameters) {
@@ -78,8 +84,10 @@ class Speller {
                   parameter.type.kind == TypeKind::function};
       // A function or an array cannot be given a second name, so its default stands in its place.
       if (std::set<std::string> uses;
-          parameter.default_value && (local.is_function || left_out.contains(name)))
+          parameter.default_value && (local.is_function || are_their_defaults.contains(name)))
         local.spelling = spell(*parameter.default_value, Part::default_value, locals_.size(), uses);
+      if (are_their_defaults.contains(name))
+        local.spelling = default_array(parameter, local.spelling);
       locals_.push_back(std::move(local));
     }
   }
@@ -122,33 +130,67 @@ bool is_marked(const syntax::TypeExpr& type) {
   return type.border || type.storage == Storage::sparse;
 }
 
-/// Only a name or a call hands on a border or the word `sparse`.
-bool is_marked(const syntax::Expr& value, const std::set<std::string>& marked) {
-  const syntax::Expr& head = value.kind == syntax::Expr::Kind::call ? value.operands[0] : value;
-  return head.kind == syntax::Expr::Kind::name && marked.contains(head.text);
+std::string element_in(const syntax::TypeExpr& type, const std::string& source) {
+  if (type.kind != TypeKind::array) return "";
+  const Span span = type.parts[0].span;
+  return source.substr(span.begin, span.end - span.begin);
 }
 
-/// The arrays and the functions that may give a border or the word `sparse` to a parameter.
-std::set<std::string> marked_names(const std::map<FileId, syntax::Block>& files) {
-  std::set<std::string> marked;
+/// The arrays and the functions that may give a border or the word `sparse` to a parameter, each
+/// with its element as that is written.
+using Marked = std::map<std::string, std::string>;
+
+/// Only a name or a call hands on a border or the word `sparse`.
+std::optional<std::string> marked_element(const syntax::Expr& value, const Marked& marked) {
+  const syntax::Expr& head = value.kind == syntax::Expr::Kind::call ? value.operands[0] : value;
+  if (head.kind != syntax::Expr::Kind::name || !marked.contains(head.text)) return std::nullopt;
+  return marked.at(head.text);
+}
+
+Marked marked_names(const Sources& sources, const std::map<FileId, syntax::Block>& files) {
+  Marked marked;
   for (const auto& [file, statements] : files)
     for (const syntax::Stmt& statement : statements)
       if (const auto* function = std::get_if<syntax::Function>(&statement.node);
           function && function->result && is_marked(*function->result))
-        marked.insert(function->name.text);
-  const std::set<std::string> functions = marked;
+        marked[function->name.text] = element_in(*function->result, sources[file].text);
+  const Marked functions = marked;
   for (const auto& [file, statements] : files)
-    for (const syntax::Stmt& statement : statements)
-      if (const auto* declare = std::get_if<syntax::Declare>(&statement.node);
-          declare && ((declare->type && is_marked(*declare->type)) ||
-                      (declare->value && is_marked(*declare->value, functions))))
-        for (const syntax::Expr* pattern : declare->patterns()) marked.insert(pattern->text);
+    for (const syntax::Stmt& statement : statements) {
+      const auto* declare = std::get_if<syntax::Declare>(&statement.node);
+      if (!declare) continue;
+      const auto given = declare->value ? marked_element(*declare->value, functions) : std::nullopt;
+      if (!given && !(declare->type && is_marked(*declare->type))) continue;
+      for (const syntax::Expr* pattern : declare->patterns())
+        marked[pattern->text] =
+            declare->type ? element_in(*declare->type, sources[file].text) : *given;
+    }
   return marked;
 }
 
-Entry entry_of(const syntax::Function& function, const std::string& source,
-               std::set<std::string> marked, const std::set<std::string>& left_out = {}) {
-  const Speller speller(function, source, left_out);
+/// The parameters that need their own defaults, and whether a call takes each as it is, without
+/// giving it another element or border.
+std::map<std::string, bool> own_defaults(const syntax::Function& function,
+                                         const std::string& source, Marked marked) {
+  std::map<std::string, bool> found;
+  for (const syntax::Parameter& parameter : function.parameters) {
+    const std::string &name = parameter.name.text, element = element_in(parameter.type, source);
+    if (parameter.type.kind == TypeKind::array && parameter.default_value)
+      if (const auto given = marked_element(*parameter.default_value, marked);
+          given || parameter.inout)
+        found[name] = parameter.inout || (given == element && !parameter.type.border);
+    marked.erase(name);
+    if (found.contains(name) || is_marked(parameter.type)) marked[name] = element;
+  }
+  return found;
+}
+
+Entry entry_of(const syntax::Function& function, const std::string& source, const Marked& marked,
+               const std::set<std::string>& left_out = {}) {
+  const std::map<std::string, bool> own = own_defaults(function, source, marked);
+  std::set<std::string> are_their_defaults = left_out;
+  std::erase_if(are_their_defaults, [&](const std::string& name) { return !own.at(name); });
+  const Speller speller(function, source, are_their_defaults);
   Entry entry{.kind = left_out.empty() ? Entry::Kind::function : Entry::Kind::variant,
               .name = function.name.text,
               .span = function.name.span};
@@ -160,13 +202,13 @@ Entry entry_of(const syntax::Function& function, const std::string& source,
                     .local = speller.local(i),
                     .is_array = type.kind == TypeKind::array,
                     .is_inout = parameter.inout,
+                    .needs_own_default = own.contains(parameter.name.text),
                     .is_left_out = left_out.contains(parameter.name.text)};
-    added.needs_own_default = added.is_array && parameter.default_value &&
-                              (parameter.inout || is_marked(*parameter.default_value, marked));
-    if (added.needs_own_default || is_marked(type)) marked.insert(added.name);
     if (parameter.default_value)
       added.default_value =
           speller.spell(*parameter.default_value, Speller::Part::default_value, i, added.uses);
+    added.argument =
+        added.is_left_out ? default_array(parameter, *added.default_value) : added.local;
     if (type.kind != TypeKind::function && type.kind != TypeKind::region && !type.is_string()) {
       added.type = speller.spell(type, Speller::Part::type, i, added.uses);
       if (added.is_array)
@@ -259,7 +301,7 @@ Interface interface_of(const Sources& sources) {
   std::map<FileId, syntax::Block> files;
   for (const FileId file : sources.ids())
     if (!sources[file].library) files[file] = syntax::parse(sources, file, none);
-  const std::set<std::string> marked = marked_names(files);
+  const Marked marked = marked_names(sources, files);
   for (const auto& [file, statements] : files) {
     for (const syntax::Stmt& statement : statements) {
       if (const auto* function = std::get_if<syntax::Function>(&statement.node);

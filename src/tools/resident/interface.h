@@ -24,7 +24,10 @@ struct Parameter {
   /// Whether a copy of its default would not do: it is `inout`, or may be `sparse` or have a
   /// border.
   bool needs_own_default = false;
-  bool is_left_out = false;  // Then `local` is its default.
+  bool is_left_out = false;  // By the caller.
+  /// What the call passes: `local`, or if it is left out, the name of its default. If a call would
+  /// convert that, `local` is a converted copy, for the parameters that use this one.
+  std::string argument;
 };
 
 /// A `string` or `region` parameter. No caller can give one, so it has its default.
@@ -40,8 +43,8 @@ struct GenericRegion {
 };
 
 /// An argument that is not given is mostly a copy of its default, so that one call serves either
-/// way. A **variant** follows its function's entry, and calls it without some of the parameters for
-/// which a copy would not do.
+/// way. A **variant** follows its function's entry, and passes the defaults themselves for some of
+/// the parameters for which a copy would not do.
 struct Entry {
   enum class Kind { function, variant, input };
   enum class Result { none, value, array };
