@@ -10,8 +10,10 @@
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/files/audience.h"
+#include "base/files/fingerprint.h"
 #include "base/files/hdf5.h"
 #include "base/files/reader.h"
+#include "base/files/temporary.h"
 #include "comm/collectives/setup.h"
 #include "data/dense/pieces.h"
 #include "data/sparse/array_files.h"
@@ -37,6 +39,33 @@ struct FileToRead {
   std::string called;    // As in job::Input.
   TESSEL_FIELDS(location, is_input, called)
 };
+
+/// Does a collective `step`. If the job is under way and can recover, a mistake is only trouble of
+/// its machine if that is unable to do what the others can (`dense::is_the_machines_own`).
+template <class Step>
+auto unless_one_machine_is_unable(Worker& worker, const std::function<bool()>& is_able, Step step) {
+  try {
+    return step();
+  } catch (const dense::SharedMistake& mistake) {
+    if (worker.host.saves() && worker.progress.iterations > 0 &&
+        dense::is_the_machines_own(worker.team, mistake, is_able))
+      dense::blame(worker.team.rank() == mistake.origin, mistake.what());
+    throw;
+  }
+}
+
+/// For a step that takes `file` as an input.
+template <class Step>
+auto unless_one_machine_lacks(Worker& worker, const plan::File& file, Step step) {
+  const auto has_it = [&] {
+    const job::Job& job = worker.job;
+    const files::Location location =
+        file.name.empty() ? files::locate(worker.frame.format(file.path), job.input_directory)
+                          : files::find_input(file.name, job.input_directory, job.bindings);
+    return files::stamp_of(location.path).value != 0;
+  };
+  return unless_one_machine_is_unable(worker, has_it, step);
+}
 
 /// A path means the file that the program wrote there, if it has, and otherwise an input.
 FileToRead choose_file(Worker& worker, const plan::File& file) {
@@ -72,8 +101,10 @@ std::optional<std::string> given_by_caller(const Worker& worker, const plan::Fil
 /// Rank 0 chooses for all, since machines may see different directories.
 FileToRead file_to_read(Worker& worker, const plan::File& file) {
   if (const auto name = given_by_caller(worker, file)) return {worker.caller->location_of(*name)};
-  const std::string bytes =
-      dense::from_rank_0(worker.team, [&] { return encoding::encode(choose_file(worker, file)); });
+  const std::string bytes = unless_one_machine_lacks(worker, file, [&] {
+    return dense::from_rank_0(worker.team,
+                              [&] { return encoding::encode(choose_file(worker, file)); });
+  });
   const FileToRead chosen = encoding::decode<FileToRead>(bytes).value();
   if (chosen.is_input) return chosen;
   dense::together(worker.team, [&] {
@@ -197,6 +228,37 @@ bool may_be_sparse(const plan::Array& array, const files::Location& location) {
          (array.is_operator && !array.keeps_zero_signs);
 }
 
+void write_file(Worker& worker, Instance& instance, const files::Location& location,
+                const files::Declared& declared) {
+  files::DraftOptions options;
+  on_rank_0(worker, [&] {
+    worker.inputs.report_write(location.path);
+    options = worker.written.begin_write(location.path, may_be_read(worker, location),
+                                         worker.inputs.all(), worker.progress.iterations);
+  });
+  std::optional<dense::OldPieces> old_pieces;
+  const bool is_in_pieces = goes_in_pieces(worker, location, instance, declared);
+  if (is_in_pieces) worker.host.drafts_pieces_in(dense::folder_of_pieces(location, declared));
+  if (is_in_pieces)
+    old_pieces = dense::write_in_pieces(worker.team, location, declared,
+                                        worker.instances.dense(instance), options);
+  else if (instance.is_sparse())
+    sparse::write_entries(worker.files, location, declared, instance.sparse->sorted(worker.team),
+                          options);
+  else
+    worker.files.write(location, declared, worker.instances.dense(instance), options);
+  // All wait for the delivery, since an error that any of them met next would end it.
+  const std::string again = dense::from_rank_0(worker.team, [&] {
+    const bool is_hdf5 = files::format_of(location) == files::Format::hdf5;
+    const std::string dataset = is_hdf5 ? files::dataset_to_write(location, declared) : "";
+    return worker.written.end_write(dataset, old_pieces.has_value()) ? "" : "again";
+  });
+  if (!again.empty()) return write_file(worker, instance, location, declared);
+  if (!old_pieces) return;
+  old_pieces->remove();
+  collectives::barrier(worker.team);  // The next write would put a stop to that.
+}
+
 }  // namespace
 
 void read_into(Worker& worker, Instance& instance, const files::Location& location,
@@ -230,11 +292,17 @@ void start_files(Worker& worker, job::Inputs inputs, dense::WrittenFiles::State 
 void run_step(Worker& worker, const plan::Measure& measure) {
   worker.traps.settle();
   const plan::Array& array = worker.plan.arrays[measure.array];
-  const auto [location, is_input, called] = file_to_read(worker, measure.file);
-  worker.frame.set(
-      measure.result,
-      worker.files.measure(is_input ? worker.inputs.open(location, called) : location,
-                           describe(array, files::Shape(array.rank)), measure.dimension));
+  const FileToRead file = file_to_read(worker, measure.file);
+  const auto extent_in = [&](const files::Location& location) {
+    return worker.files.measure(location, describe(array, files::Shape(array.rank)),
+                                measure.dimension);
+  };
+  const auto extent_in_input = [&] {
+    return extent_in(worker.inputs.open(file.location, file.called));
+  };
+  worker.frame.set(measure.result,
+                   file.is_input ? unless_one_machine_lacks(worker, measure.file, extent_in_input)
+                                 : extent_in(file.location));
   worker.inputs.close();
   worker.written.end_read();
 }
@@ -256,9 +324,11 @@ void run_step(Worker& worker, const plan::Read& read) {
     return worker.caller->read(
         *name, instance,
         describe(worker.plan.arrays[read.array], dense::shape_of(instance.region)));
-  const auto [location, is_input, called] = file_to_read(worker, read.file);
-  if (is_input) return read_input(worker, instance, location, called);
-  read_into(worker, instance, location, /*can_be_read_again=*/false);
+  const FileToRead file = file_to_read(worker, read.file);
+  if (file.is_input)
+    return unless_one_machine_lacks(
+        worker, read.file, [&] { read_input(worker, instance, file.location, file.called); });
+  read_into(worker, instance, file.location, /*can_be_read_again=*/false);
   worker.written.end_read();
 }
 
@@ -270,33 +340,9 @@ void run_step(Worker& worker, const plan::Write& write) {
       describe(worker.plan.arrays[write.array], dense::shape_of(instance.region));
   if (const auto name = worker.caller ? worker.caller->name_of_output(write.file) : std::nullopt)
     return worker.caller->write(*name, instance, declared);
-  files::DraftOptions options;
-  on_rank_0(worker, [&] {
-    worker.inputs.report_write(location.path);
-    options = worker.written.begin_write(location.path, may_be_read(worker, location),
-                                         worker.inputs.all(), worker.progress.iterations);
-  });
-  std::optional<dense::OldPieces> old_pieces;
-  const bool is_in_pieces = goes_in_pieces(worker, location, instance, declared);
-  if (is_in_pieces) worker.host.drafts_pieces_in(dense::folder_of_pieces(location, declared));
-  if (is_in_pieces)
-    old_pieces = dense::write_in_pieces(worker.team, location, declared,
-                                        worker.instances.dense(instance), options);
-  else if (instance.is_sparse())
-    sparse::write_entries(worker.files, location, declared, instance.sparse->sorted(worker.team),
-                          options);
-  else
-    worker.files.write(location, declared, worker.instances.dense(instance), options);
-  // All wait for the delivery, since an error that any of them met next would end it.
-  const std::string again = dense::from_rank_0(worker.team, [&] {
-    const bool is_hdf5 = files::format_of(location) == files::Format::hdf5;
-    const std::string dataset = is_hdf5 ? files::dataset_to_write(location, declared) : "";
-    return worker.written.end_write(dataset, old_pieces.has_value()) ? "" : "again";
-  });
-  if (!again.empty()) return run_step(worker, write);
-  if (!old_pieces) return;
-  old_pieces->remove();
-  collectives::barrier(worker.team);  // The next write would put a stop to that.
+  const auto can_write = [&] { return !files::PrivateFolder(location.path).path().empty(); };
+  unless_one_machine_is_unable(worker, can_write,
+                               [&] { write_file(worker, instance, location, declared); });
 }
 
 }  // namespace tessel::runtime

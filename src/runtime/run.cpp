@@ -1,6 +1,7 @@
 #include "runtime/run.h"
 
 #include "base/large_stack.h"
+#include "data/dense/array_files.h"
 #include "runtime/executor.h"
 #include "runtime/file_steps.h"
 #include "runtime/snapshot.h"
@@ -13,14 +14,15 @@ namespace {
 /// The job did all this once before, so a file or a library that is missing now, or too little
 /// memory, is trouble of this machine and no mistake of the program's.
 template <class Step>
-auto blaming_the_machine(bool resumes, Step step) {
+auto blaming_the_machine(bool resumes, Rank rank, Step step) {
   try {
     return step();
   } catch (const UserError& error) {
     if (!resumes || dynamic_cast<const Trapped*>(&error) ||
         dynamic_cast<const files::Changed*>(&error))
       throw;
-    throw WorldError(error.what());
+    const auto* shared = dynamic_cast<const dense::SharedMistake*>(&error);
+    dense::blame(!shared || shared->origin == rank, error.what());
   }
 }
 
@@ -31,10 +33,11 @@ void run(const job::Job& job, transport::Endpoint& endpoint, job::Host& host) {
     const auto start = Meter::Clock::now();
     auto images = host.restore();
     const bool resumes = images.has_value();
-    Worker worker = blaming_the_machine(resumes, [&] { return Worker(job, endpoint, host); });
+    Worker worker =
+        blaming_the_machine(resumes, endpoint.rank(), [&] { return Worker(job, endpoint, host); });
     Executor executor(worker);
     if (resumes)
-      blaming_the_machine(resumes, [&] { restore(worker, *images); });
+      blaming_the_machine(resumes, endpoint.rank(), [&] { restore(worker, *images); });
     else
       start_files(worker, {}, {});
     images.reset();

@@ -23,6 +23,15 @@ def test_a_machine_that_can_send_but_not_hear(job, namespaces, role):
     job.finish()
 
 
+def test_a_machine_that_takes_no_new_connections(integer_job, namespaces):
+    job = integer_job.start(machines=3, processes=6, namespaces=namespaces)
+    victim, worker = job.working()[0], job.worker(2)
+    namespaces.refuse_calls(victim)
+    job.kill_process(worker)
+    job.wait_for_recovery()
+    job.finish()
+
+
 @pytest.mark.parametrize("ends", ["coordinator", "followers"])
 def test_a_cut_between_just_two_machines(job, namespaces, ends):
     job.start(machines=3, processes=6, namespaces=namespaces)

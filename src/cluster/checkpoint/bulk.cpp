@@ -5,6 +5,8 @@
 #include <sys/socket.h>
 #include <sys/uio.h>
 
+#include <system_error>
+
 #include "base/errors.h"
 #include "base/hash.h"
 #include "base/sockets.h"
@@ -135,7 +137,10 @@ void call(const FileDescriptor& socket, const DockAddress& dock, Purpose purpose
   set_timeout(socket, SO_SNDTIMEO, 5);
   while (::connect(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 &&
          errno != EISCONN) {
-    if (errno != EINTR) throw_errno("cannot reach " + dock.address + " for tiles");
+    if (errno == EINTR) continue;
+    const int error = errno == EINPROGRESS || errno == EALREADY ? ETIMEDOUT : errno;
+    throw Unreachable("cannot reach " + dock.address +
+                      " for tiles: " + std::generic_category().message(error));
   }
   set_timeout(socket, SO_SNDTIMEO, 0);
   send_header(socket, Hello{password_of(kCaller, dock.token), purpose, copy});

@@ -13,6 +13,7 @@
 #include <array>
 #include <chrono>
 
+#include "base/errors.h"
 #include "cluster/checkpoint/copy.h"
 #include "cluster/checkpoint/receive_window.h"
 
@@ -38,6 +39,11 @@ bool welcome(const FileDescriptor& socket, const Hello& hello, const std::string
 FileDescriptor make_socket();
 
 // All of these block, and throw a WorldError if the connection fails or the peer talks nonsense.
+
+/// The dock has taken no connection.
+struct Unreachable : WorldError {
+  using WorldError::WorldError;
+};
 
 void call(const FileDescriptor& socket, const DockAddress& dock, Purpose purpose,
           const CopyName& copy);

@@ -73,9 +73,9 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
       try {
         work();
       } catch (const WorldError& error) {
-        tell([this, failure, text = std::string(error.what())] {
-          handlers_.on_failure(failure, text);
-        });
+        const Kind kind =
+            dynamic_cast<const bulk::Unreachable*>(&error) ? Kind::unreachable : failure;
+        tell([this, kind, text = std::string(error.what())] { handlers_.on_failure(kind, text); });
       }
     }).detach();
   }

@@ -187,8 +187,9 @@ void Coordinator::handle(Leading& phase, Follower& follower, const Fault& fault)
   }
   if (fault.kind == Fault::Kind::trouble) {
     // Perhaps it is the machine that is broken, or one that it needed, and a spare would do better.
+    // See also `suspicion_of`.
     constexpr int kMostTroubles = 3;
-    if (++follower.troubles == kMostTroubles) follower.unfit = what;
+    if (++follower.troubles >= kMostTroubles) follower.unfit = what;
     Waits waits;
     note_wait(waits, peer, fault.awaited);
     suspect(waits);

@@ -287,10 +287,11 @@ Disk::OnWritten Member::once_written(std::function<void(Disk::Written)> then) {
 }
 
 void Member::failed(Fault::Kind kind, std::string text) {
-  if (kind != Fault::Kind::trouble) return send_fault(kind, std::move(text));
-  // Trouble is mostly the echo of a failure elsewhere, whose own report would say more.
+  if (kind != Fault::Kind::trouble && kind != Fault::Kind::unreachable)
+    return send_fault(kind, std::move(text));
+  // These are mostly the echo of a failure elsewhere, whose own report would say more.
   if (doubt_) return;
-  doubt_ = Doubt{std::move(text)};
+  doubt_ = Doubt{kind, std::move(text)};
   probe();
 }
 
@@ -332,7 +333,9 @@ void Member::tick() {
     if (++age >= ticks::probe) return send_fault(Fault::Kind::unreachable, {}, peer);
   }
   if (doubt_ && ++doubt_->age > ticks::doubt && pings_.empty()) {
-    send_fault(Fault::Kind::trouble, doubt_->text);
+    const bool accuses = doubt_->kind == Fault::Kind::unreachable;
+    send_fault(doubt_->kind, doubt_->text,
+               accuses ? roster_.seats.at(roster_.partner_of(seat_)).peer : Peer{});
   }
 }
 

@@ -51,6 +51,7 @@ class Member {
   void copy_synced(TileRun tiles, std::int64_t iteration, const Pace& pace);
   void printed(PrintedLines lines);
   void finished(job::Summary summary);
+  /// `unreachable` means that its partner takes no connection for copies.
   void failed(Fault::Kind kind, std::string text);
   /// The other workers go on until the coordinator ends the epoch, so that this line gets out.
   void crashed(std::string text, std::int64_t after_line);
@@ -114,6 +115,7 @@ class Member {
   int archive_silence_ = 0;                // Since one of them got on.
 
   struct Doubt {
+    Fault::Kind kind;
     std::string text;
     int age = 0;
   };

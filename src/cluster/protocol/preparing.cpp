@@ -91,9 +91,12 @@ Circumstances Coordinator::circumstances() const {
           .damaged = damaged_};
 }
 
-/// A slow machine is better than one that may stop the job altogether.
+/// A slow machine is better than one that may stop the job altogether. A first trouble may be
+/// chance. Later ones count here because a pause forgets who is `unfit`, and a suspect is still
+/// used if there is no other.
 int Coordinator::suspicion_of(const Follower& follower) const {
-  return 3 * follower.suspicion + stragglers_.suspicion_of(follower.profile.peer, now_);
+  return 3 * (follower.suspicion + std::max(follower.troubles - 1, 0)) +
+         stragglers_.suspicion_of(follower.profile.peer, now_);
 }
 
 void Coordinator::try_to_lead(Preparing& phase, bool client_agrees) {

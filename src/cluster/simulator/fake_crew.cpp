@@ -45,6 +45,7 @@ void FakeCrew::start(const CheckpointId& from, const protocol::Begin& begin) {
 }
 
 void FakeCrew::load(const CheckpointId& from, const std::vector<protocol::CopySource>& sources) {
+  if (workshop_.unable.contains(process_.host())) return member_->failed(Kind::trouble, "no input");
   Image& own = epoch_->image;
   if (epoch_->tiles.begin == 0) own.input = workshop_.input;
   for (int tile = epoch_->tiles.begin; tile < epoch_->tiles.end; ++tile) {
@@ -170,6 +171,8 @@ void FakeCrew::ship(const Image& image) {
     if (!workshop_.network.connects(process_.host(), partner.process_.host())) {
       return soon(300ms, [=, this] { ship(image); });
     }
+    if (workshop_.walled.contains(partner.process_.host()))
+      return soon(5s, [this] { member_->failed(Kind::unreachable, "a call timed out"); });
     if (!partner.serves(roster.epoch)) return member_->failed(Kind::trouble, "a copy was refused");
     partner.soon(0ms, [&partner, image, tiles = epoch_->tiles] { partner.store(tiles, image); });
   });

@@ -20,6 +20,8 @@ struct Workshop {
   std::map<Peer, FakeCrew*> crews;
   std::map<std::pair<Epoch, int>, FakeCrew*> seats;
   std::set<std::pair<int, int>> data_cuts;  // Hosts whose nodes can talk, but not their workers.
+  std::set<int> walled;                     // Hosts that take no connection for copies.
+  std::set<int> unable;                     // Hosts whose workers cannot load, as without an input.
   std::set<int> lossy;                      // Hosts whose gauges count lost packets.
   std::set<int> crowded;  // Hosts on which other programs take half of the processors.
   /// The hash of the job's input as it is now, or 0 if it has none. Its lines then end in "@HASH".

@@ -71,6 +71,18 @@ void FaultInjector::lasting_fault() {
   }
 }
 
+void FaultInjector::disable_a_machine() {
+  const int host = pick_host();
+  if (clock_.one_in(2)) {
+    say("raises a firewall", host);
+    cluster_.workshop.walled.insert(host);
+  } else {
+    say("removes the input", host);
+    cluster_.workshop.unable.insert(host);
+    cluster_.hosts[pick_host()].node->crew.kill_a_worker();
+  }
+}
+
 void FaultInjector::slow_down() { cluster_.slow_down(pick_host(), any_resource()); }
 
 std::vector<int> FaultInjector::pick_domain() {

@@ -16,6 +16,8 @@ class FaultInjector {
   void any_fault(bool reckless);
   /// One that a job with a spare must survive unaided, and that is never undone.
   void lasting_fault();
+  /// For good. Its node goes on answering, but its workers or its copies fail.
+  void disable_a_machine();
   /// Puts the two holders on different sides of a lasting cut, and the rest on either.
   void divide();
   /// The same, into equal halves, which it returns. The client stays with both.

@@ -18,6 +18,7 @@ enum class Kind {
   reckless,
   divided,
   muted,
+  disabled,
   slow,
   shaken,
   late,
@@ -60,7 +61,8 @@ Shape draw_shape(Clock& clock, Kind kind) {
     job.archive = "archive";
     job.archive_period_s = clock.below(4);
   }
-  if (kind == Kind::muted || kind == Kind::slow || kind == Kind::haunted || kind == Kind::rewound)
+  if (kind == Kind::muted || kind == Kind::disabled || kind == Kind::slow ||
+      kind == Kind::haunted || kind == Kind::rewound)
     job.spares = 1 + clock.below(2);
   job.tiles = job.processes + clock.below(4);
   if (job.tiles % 4 == 0) job.save_period_s = job.processes % 2;  // Most saves are then hastened.
@@ -123,7 +125,8 @@ class Schedule {
     cluster_.workshop.input = kind_ == Kind::unheard || kind_ == Kind::edited;
     add_hosts(job.machines + job.spares);
     run_the_command();
-    if (kind_ == Kind::lasting || kind_ == Kind::muted) play_lasting_fault();
+    if (kind_ == Kind::lasting || kind_ == Kind::muted || kind_ == Kind::disabled)
+      play_lasting_fault();
     if (kind_ == Kind::stormy || kind_ == Kind::reckless) play_storm();
     if (kind_ == Kind::divided) play_division();
     if (kind_ == Kind::torn) play_even_split();
@@ -483,7 +486,10 @@ class Schedule {
   void play_lasting_fault() {
     while (cluster_.events[EventKind::started] == 0) run_for(10ms);
     run_for(clock_.up_to(shape_.program.iterations * shape_.iteration_time));
-    if (!finished()) kind_ == Kind::muted ? faults_.cut_workers() : faults_.lasting_fault();
+    if (finished()) return;
+    if (kind_ == Kind::lasting) faults_.lasting_fault();
+    if (kind_ == Kind::muted) faults_.cut_workers();
+    if (kind_ == Kind::disabled) faults_.disable_a_machine();
     run_for(kind_ == Kind::muted ? 150s : 40s);
     if (cluster_.events[EventKind::paused] > 0) throw Violation("the job paused with a spare");
   }
@@ -563,11 +569,11 @@ std::optional<std::string> run_schedule(std::uint64_t seed, Totals& totals, std:
   const Kind kind = seed % 8 < 2 ? Kind::lasting : seed % 8 < 7 ? Kind::stormy : Kind::reckless;
   const auto violation = Schedule(seed, kind, trace).run(totals);
   const std::map<std::uint64_t, Kind> seconds{
-      {3, Kind::divided},   {13, Kind::muted},    {5, Kind::slow},      {15, Kind::shaken},
-      {7, Kind::late},      {17, Kind::moved},    {9, Kind::racks},     {19, Kind::dusk},
-      {11, Kind::torn},     {1, Kind::orphaned},  {2, Kind::crammed},   {4, Kind::unheard},
-      {6, Kind::haunted},   {8, Kind::edited},    {10, Kind::forsaken}, {12, Kind::rewound},
-      {14, Kind::deserted}, {16, Kind::succeeded}};
+      {3, Kind::divided},   {13, Kind::muted},     {5, Kind::slow},      {15, Kind::shaken},
+      {7, Kind::late},      {17, Kind::moved},     {9, Kind::racks},     {19, Kind::dusk},
+      {11, Kind::torn},     {1, Kind::orphaned},   {2, Kind::crammed},   {4, Kind::unheard},
+      {6, Kind::haunted},   {8, Kind::edited},     {10, Kind::forsaken}, {12, Kind::rewound},
+      {14, Kind::deserted}, {16, Kind::succeeded}, {18, Kind::disabled}};
   if (violation || !seconds.contains(seed % 20)) return violation;
   return Schedule(seed, seconds.at(seed % 20), trace).run(totals);
 }

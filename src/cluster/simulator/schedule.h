@@ -11,6 +11,7 @@
 //
 //   divided    the network splits so that either side could go on, if it did not need a majority
 //   muted      only the workers' network is cut, for good; a spare must take over without a pause
+//   disabled   one machine lacks the input, or takes no copies, for good; the same must happen
 //   slow       one machine is slow for good; a spare must take over without a failure
 //   shaken     a rack or a third of the machines is lost for good; it must finish without a pause
 //   racks      such domains are lost in turn, each once the last is back; it must never pause

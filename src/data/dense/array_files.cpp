@@ -66,8 +66,28 @@ void together(collectives::Team& team, const std::function<void()>& action) {
   transport::expect_framed(!bytes.empty(), "a file's error");
   failure.assign(reinterpret_cast<const char*>(bytes.data()), bytes.size());
   if (failure[0] == 'C') throw files::Changed(failure.substr(1));
-  if (failure[0] == 'U') throw UserError(failure.substr(1));
-  throw WorldError(failure.substr(1));
+  if (failure[0] == 'U') throw SharedMistake(failure.substr(1), first);
+  blame(team.rank() == first, failure.substr(1));
+}
+
+void blame(bool is_here, const std::string& trouble) {
+  if (is_here) throw WorldError(trouble);
+  throw TroubleElsewhere(trouble);
+}
+
+bool is_the_machines_own(collectives::Team& team, const SharedMistake& mistake,
+                         const std::function<bool()>& is_able) {
+  const auto fails = [&] {
+    try {
+      return !is_able();
+    } catch (const std::runtime_error&) {
+      return true;
+    }
+  };
+  const int machines = team.endpoint().placement().machines();
+  if (machines == 1 || !collectives::max_of_all(team, team.rank() == mistake.origin && fails()))
+    return false;
+  return 2 * collectives::sum_of_all(team, team.endpoint().seat() == 0 && fails()) <= machines;
 }
 
 std::string from_rank_0(collectives::Team& team, const std::function<std::string()>& action) {

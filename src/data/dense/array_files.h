@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "base/errors.h"
 #include "base/files/location.h"
 #include "base/files/writer.h"
 #include "base/job/host.h"
@@ -14,8 +15,29 @@
 namespace tessel::dense {
 
 /// Runs `action`, which must not communicate, on every worker. If it throws a UserError or a
-/// WorldError anywhere, every worker throws that of the lowest such rank.
+/// WorldError anywhere, every worker throws that of the lowest such rank, as a `SharedMistake` or
+/// by `blame`.
 void together(collectives::Team& team, const std::function<void()>& action);
+
+/// Trouble that another worker has met. It is for that one to report, since the machine that
+/// reports trouble is taken to have it.
+struct TroubleElsewhere : WorldError {
+  using WorldError::WorldError;
+};
+
+/// Throws a WorldError, which is a TroubleElsewhere unless it is this worker's.
+[[noreturn]] void blame(bool is_here, const std::string& trouble);
+
+/// A mistake that every worker throws at the same point.
+struct SharedMistake : UserError {
+  SharedMistake(const std::string& message, Rank origin) : UserError(message), origin(origin) {}
+  Rank origin;  // Who met it.
+};
+
+/// Collective. Whether the machine that met a mistake fails a test, which at least half of the
+/// machines pass. To throw is to fail.
+bool is_the_machines_own(collectives::Team& team, const SharedMistake& mistake,
+                         const std::function<bool()>& is_able);
 
 /// Runs `action` on rank 0, and gives its result, or throws its error, on every worker.
 std::string from_rank_0(collectives::Team& team, const std::function<std::string()>& action);

@@ -229,11 +229,12 @@ std::uint64_t InputFiles::hash_each_copy(const job::Input& input, const std::str
       " on {}{}", std::string_view(reinterpret_cast<const char*>(name.data()), name.size()),
       count > 1 ? fmt::format(" and {} more", count - 1) : "");
   if (is_known) throw files::Changed(input, where);
-  throw UserError(
+  throw SharedMistake(
       fmt::format("{} {}{}. Every machine needs the same file at that path: copy it again, or use "
                   "a shared directory",
                   input.description(),
-                  hashes[first] ? "differs from the other machines' copies" : "is missing", where));
+                  hashes[first] ? "differs from the other machines' copies" : "is missing", where),
+      placement.first_rank_on(first));
 }
 
 }  // namespace tessel::dense

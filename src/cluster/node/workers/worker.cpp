@@ -5,6 +5,7 @@
 #include "base/encoding.h"
 #include "base/files/temporary.h"
 #include "cluster/node/workers/worker_host.h"
+#include "data/dense/array_files.h"
 #include "runtime/run.h"
 
 namespace tessel::node {
@@ -73,6 +74,8 @@ void run_worker(WorkerStart start) {
     if (const auto* lost = dynamic_cast<const transport::LostContact*>(&error)) {
       vitals.note_waiting(lost_rank = lost->rank);
     }
+    // The epoch ends long before, unless the worker that has the trouble cannot report it.
+    if (dynamic_cast<const dense::TroubleElsewhere*>(&error)) linger(endpoint, vitals, 10s);
     host.tell(says::Failed{protocol::Fault::Kind::trouble,
                            "worker " + std::to_string(rank) + " failed: " + error.what()});
   }

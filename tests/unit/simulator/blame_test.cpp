@@ -1,0 +1,54 @@
+// Trouble of one machine costs that machine, and never the job.
+#include "rehearsal.h"
+
+namespace tessel::simulator {
+namespace {
+
+bool works(const Rehearsal& job, int host) {
+  return std::ranges::count(job.cluster.holders(), host);
+}
+
+void kill_a_worker(Rehearsal& job) {
+  job.cluster.hosts[job.cluster.holders()[0]].node->crew.kill_a_worker();
+}
+
+TEST(Blame, MachinesWithoutTheInputGiveWayToSpares) {
+  for (int unable = 1; unable <= 4; ++unable) {
+    Rehearsal job(9, unable);
+    ASSERT_TRUE(job.await(Kind::saved));
+    for (int i = 0; i < unable; ++i) job.cluster.workshop.unable.insert(job.cluster.holders()[i]);
+    kill_a_worker(job);
+    ASSERT_TRUE(job.await(Kind::resumed)) << unable;
+    EXPECT_TRUE(unable > 2 || job.cluster.events[Kind::paused] == 0);
+  }
+}
+
+TEST(Blame, AMachineBehindAFirewallIsLeftOutAndNotItsWard) {
+  for (int seat = 0; seat < 4; ++seat) {
+    Rehearsal job(4, 1);
+    ASSERT_TRUE(job.await(Kind::saved));
+    const int host = job.cluster.holders()[seat];
+    job.cluster.workshop.walled = {host};
+    ASSERT_TRUE(job.await(Kind::resumed));
+    EXPECT_FALSE(works(job, host));
+    EXPECT_EQ(job.cluster.events[Kind::failed], 1);
+    EXPECT_EQ(job.cluster.events[Kind::paused], 0);
+  }
+}
+
+TEST(Blame, WithoutASpareTheSameMachinesAreTriedAgain) {
+  for (const auto fault : {&Workshop::unable, &Workshop::walled}) {
+    Rehearsal job(3, 0);
+    ASSERT_TRUE(job.await(Kind::saved));
+    job.cluster.workshop.*fault = {1};
+    kill_a_worker(job);
+    ASSERT_TRUE(job.await(Kind::paused));
+    EXPECT_NE(job.cluster.last[Kind::paused].text.find("node1"), std::string::npos);
+    job.run_for(30s);
+    job.cluster.workshop.*fault = {};
+    EXPECT_TRUE(job.await(Kind::resumed));
+  }
+}
+
+}  // namespace
+}  // namespace tessel::simulator
