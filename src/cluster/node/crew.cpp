@@ -213,6 +213,7 @@ void Crew::tick() {
   flush_lines();
   epoch_->gauges.tick(epoch_->board && epoch_->job.saves &&
                       epoch_->board->gate().holds(iteration()));
+  watch_workers();
   watch_disk();
   if (epoch_) watch_archive();
 }
@@ -226,6 +227,17 @@ protocol::Peer Crew::next_to_time() {
 
 void Crew::note_round_trip(std::chrono::nanoseconds time) {
   if (epoch_) epoch_->gauges.note_round_trip(time);
+}
+
+void Crew::watch_workers() {
+  constexpr int kSecondsPerLook = 5;
+  if (!epoch_->workers || ++epoch_->ticks % (kSecondsPerLook * protocol::ticks::second) != 0)
+    return;
+  const std::int64_t reached = iteration();
+  const bool gets_on = std::exchange(epoch_->iteration_at_look, reached) != reached;
+  std::span<const int> pids;
+  if (!gets_on) pids = epoch_->workers->pids();
+  epoch_->blocked_s = kSecondsPerLook * epoch_->blockage.look(pids);
 }
 
 void Crew::watch_disk() {

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "cluster/node/blockage.h"
 #include "cluster/node/copier.h"
 #include "cluster/node/gauges.h"
 #include "cluster/node/node.h"
@@ -50,6 +51,7 @@ class Crew final : public protocol::Crew {
   std::int64_t iteration() override;
   bool was_idle() override;
   std::vector<int> awaited_ranks() override;
+  int blocked_s() override { return epoch_->blocked_s; }
   std::optional<protocol::Health> health() override { return epoch_->gauges.health(); }
 
  private:
@@ -70,6 +72,9 @@ class Crew final : public protocol::Crew {
     net::Wait coming_failure;
     std::uint64_t archive_reads = 0;  // At the last tick.
     int archive_silence = 0;
+    Blockage blockage;
+    std::int64_t ticks = 0, iteration_at_look = 0;
+    int blocked_s = 0;
   };
 
   WorkerOrder order_for(const checkpoint::CheckpointId& from, const protocol::Begin& begin) const;
@@ -78,6 +83,7 @@ class Crew final : public protocol::Crew {
   void take_line(says::Line line);
   void flush_lines();
   void fail(protocol::Fault::Kind kind, std::string text);
+  void watch_workers();
   void watch_disk();
   void watch_archive();
   collectives::Run ranks() const { return epoch_->roster.ranks_of(epoch_->seat); }

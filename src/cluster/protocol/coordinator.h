@@ -106,6 +106,7 @@ class Coordinator {
     std::deque<std::int64_t> iterations;  // At each of the last few seconds.
     std::optional<Crash> crash;
     bool stopping = false;
+    bool has_named_a_hang = false;
     bool followers_changed = true;  // Since the newcomers were last reviewed.
     std::optional<Reseating> reseating;
   };
@@ -230,6 +231,7 @@ class Coordinator {
   Ticks delay_of_reseating(const Leading& phase);
 
   // swapping.cpp
+  void watch_for_hangs(Leading& phase);
   void watch_for_stragglers(Leading& phase);
   std::optional<Slowness> judge(const Baseline& baseline, const Follower& follower) const;
   bool can_do_without(const Follower& slow) const;
@@ -264,6 +266,7 @@ class Coordinator {
   std::optional<Ticks> last_loss_;  // Of a machine.
   bool had_caveat_ = false;         // The last epoch had both copies in one domain.
   std::optional<Benched> resignation_;
+  int swaps_for_hangs_ = 0;
   int reseatings_in_a_row_ = 0;
   Ticks last_reseating_ = 0;
   std::set<CheckpointId> damaged_;

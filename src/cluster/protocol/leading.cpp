@@ -67,6 +67,7 @@ void Coordinator::tick(Leading& phase) {
   record_ = phase.leader.record();
   note_progress(phase);
   if (leading() && !awaits_client) watch_for_stall(phase);
+  if (leading() && now_ % ticks::second == 0) watch_for_hangs(phase);
   if (leading() && now_ % ticks::second == 0) watch_for_stragglers(phase);
 }
 

@@ -62,8 +62,12 @@ HeartbeatReply Member::answer(const Heartbeat& heartbeat) {
   world_.crew.forget_lines(heartbeat.logged_lines);
   world_.crew.note_lines_out(heartbeat.printed_lines);
   if (heartbeat.probe) probe();
-  return {roster_.epoch, world_.crew.iteration(), world_.crew.was_idle() && !archiving_,
-          world_.crew.awaited_ranks(), world_.crew.health()};
+  return {roster_.epoch,
+          world_.crew.iteration(),
+          world_.crew.was_idle() && !archiving_,
+          world_.crew.awaited_ranks(),
+          world_.crew.health(),
+          world_.crew.blocked_s()};
 }
 
 void Member::obey(const Order& order) {

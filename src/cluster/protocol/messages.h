@@ -96,7 +96,8 @@ struct HeartbeatReply {
   bool idle = false;           // They have done nothing but wait since the last heartbeat.
   std::vector<int> awaited;    // Some of the ranks that they wait for.
   std::optional<Health> health;
-  TESSEL_FIELDS(epoch, iteration, idle, awaited, health)
+  int blocked_s = 0;  // As in `Crew`.
+  TESSEL_FIELDS(epoch, iteration, idle, awaited, health, blocked_s)
 };
 /// Tests a link. The receiver sends it back as an answer.
 struct Ping {

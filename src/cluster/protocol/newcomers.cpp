@@ -25,8 +25,9 @@ void Coordinator::review_newcomers(Leading& phase) {
     (phase.leader.is_holder(peer) ? holders : spares).push_back(&follower.profile);
   }
   for (const auto& [peer, follower] : followers_) {
-    // A straggler may have been too slow to promise, and would be so again.
-    const bool is_able = follower.unfit.empty() && !stragglers_.slowness_of(peer, now_);
+    // A straggler or a suspect may have been too slow to promise, and would be so again.
+    const bool is_able =
+        follower.unfit.empty() && follower.suspicion == 0 && !stragglers_.slowness_of(peer, now_);
     if (is_able && kernels.insert(follower.profile.kernel).second)
       newcomers.push_back(&follower.profile);
   }

@@ -9,6 +9,40 @@
 
 namespace tessel::protocol {
 
+/// A file server may take very long and yet be sound. So the job waits unless a spare may do
+/// better, and each swap doubles its patience.
+void Coordinator::watch_for_hangs(Leading& phase) {
+  if (phase.stopping) return;
+  const int patience_s = 120 << std::min(swaps_for_hangs_, 16);
+  Follower* hung = nullptr;
+  int blocked = 0, most_suspicion = 0;
+  std::set<std::string_view> able;
+  for (auto& [peer, follower] : followers_) {
+    const int blocked_s = follower.reply.epoch == epoch_ ? follower.reply.blocked_s : 0;
+    if (blocked_s >= patience_s) hung = &follower;
+    if (2 * blocked_s >= patience_s) {
+      ++blocked;
+    } else if (follower.unfit.empty() && follower.silence < ticks::recent &&
+               (follower.suspicion == 0 || phase.leader.has_seat(peer))) {
+      able.insert(follower.profile.kernel);
+      most_suspicion = std::max(most_suspicion, follower.suspicion + follower.troubles);
+    }
+  }
+  if (!hung) return;
+  const std::string what =
+      fmt::format("on machine {}, a worker has waited {} s for a disk or a file server",
+                  hung->profile.name, patience_s);
+  const bool is_shared = 2 * blocked > phase.leader.roster().holders;
+  if (job_.saves && !is_shared && std::ssize(able) >= machines_needed(job_)) {
+    hung->suspicion = most_suspicion + 1;
+    ++swaps_for_hangs_;
+    return end_epoch(what);
+  }
+  if (!std::exchange(phase.has_named_a_hang, true))
+    clients_.tell(
+        {Event::Kind::notice, iteration_, what + "; no spare can help, so the job waits"});
+}
+
 void Coordinator::watch_for_stragglers(Leading& phase) {
   constexpr std::size_t kSecondsOfRate = 4;
   if (phase.stopping) return;

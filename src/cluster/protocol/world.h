@@ -86,6 +86,8 @@ class Crew {
   virtual bool was_idle() = 0;
   /// Some of the ranks that its workers are waiting for, or have lost contact with.
   virtual std::vector<int> awaited_ranks() = 0;
+  /// For how long some worker has waited in vain for a disk or a file server.
+  virtual int blocked_s() = 0;
   /// Nothing in the first seconds of an epoch.
   virtual std::optional<Health> health() = 0;
 };

@@ -117,7 +117,12 @@ void FakeCrew::forget_lines(std::int64_t logged) {
 }
 
 bool FakeCrew::was_idle() {
-  return std::exchange(epoch_->at_last_heartbeat, iteration()) == iteration() && !disk_.busy();
+  return std::exchange(epoch_->at_last_heartbeat, iteration()) == iteration() && !disk_.busy() &&
+         !epoch_->blocked_since;
+}
+
+int FakeCrew::blocked_s() {
+  return epoch_->blocked_since ? (workshop_.clock.now() - *epoch_->blocked_since) / 1s : 0;
 }
 
 std::optional<int> FakeCrew::rank_cut_off() const {
@@ -220,6 +225,12 @@ void FakeCrew::drive() {
                 [this, total] { member_->finished({.outputs = {total}}); });
   }
   std::int64_t done = iteration() + 1;
+  if (Program::prints(done) && workshop_.hangs.contains(process_.host()) &&
+      !epoch_->blocked_since) {
+    epoch_->blocked_since = workshop_.clock.now();
+    return soon(workshop_.hangs.at(process_.host()), [this] { drive(); });
+  }
+  epoch_->blocked_since.reset();
   workshop_.referee.computed(epoch_->roster.epoch, done);
   if (Program::prints(done)) {
     if (!write_output()) return member_->failed(Kind::trouble, "others have taken over");

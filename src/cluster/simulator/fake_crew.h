@@ -22,8 +22,9 @@ struct Workshop {
   std::set<std::pair<int, int>> data_cuts;  // Hosts whose nodes can talk, but not their workers.
   std::set<int> walled;                     // Hosts that take no connection for copies.
   std::set<int> unable;                     // Hosts whose workers cannot load, as without an input.
-  std::set<int> lossy;                      // Hosts whose gauges count lost packets.
-  std::set<int> crowded;  // Hosts on which other programs take half of the processors.
+  std::map<int, Time> hangs;  // On these hosts, each write of an output takes so long.
+  std::set<int> lossy;        // Hosts whose gauges count lost packets.
+  std::set<int> crowded;      // Hosts on which other programs take half of the processors.
   /// The hash of the job's input as it is now, or 0 if it has none. Its lines then end in "@HASH".
   std::uint64_t input = 0;
   /// If the job writes an output beside each line: the latest fence in that directory.
@@ -52,6 +53,7 @@ class FakeCrew final : public protocol::Crew {
   std::int64_t iteration() override { return epoch_ ? epoch_->image.checkpoint.iteration : 0; }
   bool was_idle() override;
   std::vector<int> awaited_ranks() override;
+  int blocked_s() override;
   std::optional<protocol::Health> health() override;
 
  private:
@@ -66,6 +68,7 @@ class FakeCrew final : public protocol::Crew {
     std::deque<std::pair<bool, bool>>
         samples;              // At each heartbeat: the disk was busy, the gate held.
     std::set<int> strangers;  // Seats that it talks to, and has not been introduced to.
+    std::optional<Time> blocked_since;
     bool started = false, loaded = false, running = false;
   };
 

@@ -38,7 +38,7 @@ TEST(Blame, AMachineBehindAFirewallIsLeftOutAndNotItsWard) {
 
 TEST(Blame, WithoutASpareTheSameMachinesAreTriedAgain) {
   for (const auto fault : {&Workshop::unable, &Workshop::walled}) {
-    Rehearsal job(3, 0);
+    Rehearsal job(2, 0);
     ASSERT_TRUE(job.await(Kind::saved));
     job.cluster.workshop.*fault = {1};
     kill_a_worker(job);
@@ -47,6 +47,28 @@ TEST(Blame, WithoutASpareTheSameMachinesAreTriedAgain) {
     job.run_for(30s);
     job.cluster.workshop.*fault = {};
     EXPECT_TRUE(job.await(Kind::resumed));
+  }
+}
+
+TEST(Blame, AMachineWhoseWorkerHangsOnItsDiskIsReplaced) {
+  Rehearsal job(2, 1);
+  ASSERT_TRUE(job.await(Kind::saved));
+  const int host = job.cluster.holders()[0];
+  job.cluster.workshop.hangs[host] = 100h;
+  ASSERT_TRUE(job.await(Kind::resumed, 150s));
+  EXPECT_FALSE(works(job, host));
+  EXPECT_TRUE(job.await(Kind::saved));
+}
+
+TEST(Blame, AFileServerThatIsSlowForAllIsWaitedFor) {
+  for (int spares : {0, 2}) {
+    Rehearsal job(2, spares);
+    ASSERT_TRUE(job.await(Kind::saved));
+    for (int host = 0; host < 2 + spares; ++host) job.cluster.workshop.hangs[host] = 300s;
+    job.run_for(400s);
+    EXPECT_EQ(job.cluster.events[Kind::failed], spares == 0 ? 0 : 2);
+    EXPECT_FALSE(job.await(Kind::failed, 700s));
+    EXPECT_EQ(job.cluster.events[Kind::paused], 0);
   }
 }
 

@@ -1,0 +1,41 @@
+#include "cluster/node/blockage.h"
+
+#include <gtest/gtest.h>
+#include <sched.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <thread>
+
+namespace tessel::node {
+namespace {
+
+int await_end_of_pipe(void* outlet) {
+  char byte;
+  return ::read(*static_cast<int*>(outlet), &byte, 1);
+}
+
+TEST(Blockage, CountsOnlyAProcessThatSleepsAsOnAHungDisk) {
+  int ends[2];
+  ASSERT_EQ(::pipe(ends), 0);
+  const auto start = [&](bool hangs) {
+    if (const pid_t pid = ::fork()) return pid;
+    ::close(ends[1]);
+    alignas(16) static char stack[1 << 16];
+    // The parent of a vfork sleeps uninterruptibly.
+    if (hangs) ::clone(await_end_of_pipe, std::end(stack), CLONE_VFORK | SIGCHLD, ends);
+    ::_exit(await_end_of_pipe(ends));
+  };
+  const int waiting[] = {start(false)}, hanging[] = {start(true)};
+  for (Blockage blockage; blockage.look(hanging) < 5;) std::this_thread::yield();
+  for (Blockage blockage; blockage.look(waiting) > 0;) std::this_thread::yield();
+
+  ::close(ends[0]);
+  ::close(ends[1]);
+  for (const int pid : {waiting[0], hanging[0]}) ::waitpid(pid, nullptr, 0);
+  EXPECT_EQ(Blockage().look(hanging), 0);
+}
+
+}  // namespace
+}  // namespace tessel::node
