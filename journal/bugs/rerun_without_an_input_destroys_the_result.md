@@ -6,7 +6,7 @@
 
 **Fix.** If an input is missing, a job whose outputs stand only shows its log, one that would have to run from the start is refused, and one that repeats its end has no such consent.
 
-**Cost.** A job whose inputs only its machines see is treated so too. Nothing says when an input was read, so if a last output is lost as well, the end is repeated although it may need the input.
+**Cost.** A job whose inputs only its machines see is treated so too. Nothing says when an input was read, so if a last output is lost as well, the end is repeated [only if that can spoil nothing](repeated_end_without_an_input_destroys_the_result.md).
 
 **Test.** `test_a_rerun_that_lacks_an_input_spoils_no_result` in `tests/launch/test_reruns.py`.
 

@@ -45,6 +45,36 @@ def test_a_rerun_that_lacks_an_input_spoils_no_result(tessel, tmp_path, lost, st
     assert (tmp_path / "out/model.npy").read_bytes() == model and (tmp_path / "out" / lost).exists()
 
 
+def test_nor_does_one_that_repeats_only_the_end(tessel, tmp_path):
+    # No iteration, and so no save, comes between the last two writes.
+    program = BANDS.replace("iterate", 'read data from "first.npy"\niterate')
+    program += 'write data to "model.npy"\nread data from "late.npy"\nwrite model to "model.npy"'
+    for name in "first", "band0", "band116", "late":
+        np.save(tmp_path / f"{name}.npy", np.arange(100.0))
+    command = ["run", tessel.write(program), *SIMULATED, "--job", "job", "--output", "out"]
+    tessel(*command)
+    model = (tmp_path / "out/model.npy").read_bytes()
+    (tmp_path / "out/last.npy").unlink()
+    (tmp_path / "late.npy").rename(tmp_path / "away")
+    refusal = tessel(*command, status=None)
+    assert (tmp_path / "out/model.npy").read_bytes() == model and "--accept-older" in refusal.stderr
+    (tmp_path / "away").rename(tmp_path / "late.npy")
+    (tmp_path / "first.npy").unlink()
+    tessel(*command, "--accept-older")
+    assert (tmp_path / "out/model.npy").read_bytes() == model and (tmp_path / "out/last.npy").exists()
+
+
+def test_outputs_that_are_written_once_are_repeated_without_an_input(tessel, tmp_path):
+    np.save(tmp_path / "start.npy", np.arange(100.0))
+    program = 'var u, v: [0..100] f64\nread u from "start.npy"\niterate k in 0..120 { u += 1; v += u }\noutput u\noutput v'
+    command = ["run", tessel.write(program), *SIMULATED, "--job", "job", "--output", "out"]
+    tessel(*command)
+    for name in "start.npy", "out/v.npy":
+        (tmp_path / name).unlink()
+    tessel(*command)
+    assert (tmp_path / "out/v.npy").exists()
+
+
 def test_the_checkpoint_in_a_scratch_that_only_the_nodes_were_given_is_used(held):
     held.allow()
     held.submit_and_join().wait()

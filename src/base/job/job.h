@@ -79,7 +79,8 @@ struct Output {
   std::int64_t iteration = 0;  // How many were complete when it was written.
   bool is_in_pieces = false;
   bool is_unconfirmed = false;  // The submitter was away, and did not say that it sees the file.
-  TESSEL_FIELDS(path, dataset, hash, iteration, is_in_pieces, is_unconfirmed)
+  bool is_rewritten = false;    // The job had written it before.
+  TESSEL_FIELDS(path, dataset, hash, iteration, is_in_pieces, is_unconfirmed, is_rewritten)
 };
 
 struct Job {

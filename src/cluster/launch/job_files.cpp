@@ -90,6 +90,14 @@ std::optional<job::Input> missing_input(const Ledger& ledger) {
   return std::nullopt;
 }
 
+std::optional<job::Output> output_at_risk(const Ledger& ledger, const job::Summary& summary) {
+  const std::int64_t saved = ledger.state().value_or(RunState{}).saved;
+  for (const job::Output& output : summary.contents) {
+    if (output.is_rewritten && output.iteration >= saved && files::stands(output)) return output;
+  }
+  return std::nullopt;
+}
+
 LostOutputs lost_outputs(const job::Summary& summary) {
   LostOutputs lost = LostOutputs::none;
   for (const job::Output& output : summary.contents) {

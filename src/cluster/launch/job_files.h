@@ -16,6 +16,9 @@ void require_unchanged_inputs(const Ledger& ledger, bool has_results);
 /// One that the job has read, and that this machine does not have. Only the machines may ever have.
 std::optional<job::Input> missing_input(const Ledger& ledger);
 
+/// One that stands, and that a run from the last checkpoint may first give earlier values.
+std::optional<job::Output> output_at_risk(const Ledger& ledger, const job::Summary& summary);
+
 /// Which of a finished job's outputs are no longer what it wrote.
 enum class LostOutputs {
   none,

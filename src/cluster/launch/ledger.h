@@ -30,8 +30,8 @@ namespace tessel::job {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepProfile, kind, file, lines, source, elsewhere, calls, mean_s,
                                    max_s, waiting_s, messages, sent_bytes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Output, path, dataset, hash, iteration, is_in_pieces,
-                                   is_unconfirmed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Output, path, dataset, hash, iteration,
+                                                is_in_pieces, is_unconfirmed, is_rewritten)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, iterations, rounds, resumed_from, setup_s, solve_s,
                                    sent_bytes, max_received_bytes, peak_memory_bytes,
                                    nonzero_imbalance, median_iteration_s, slowest_iterations_s,

@@ -81,6 +81,15 @@ Rerun judge_rerun(const Request& request, const Ledger& ledger, const Json& fini
         "remove {} to run it afresh",
         missing->description(), ledger.directory().string()));
   }
+  if (missing && rerun == Rerun::repeat_end && !request.consent.given) {
+    if (const auto output = output_at_risk(ledger, summary)) {
+      throw Refusal(fmt::format(
+          "the job finished earlier, and would have to repeat its end, but {} is not here. If the "
+          "end needs that, {} would be left with earlier values. Put it back, or copy your "
+          "results elsewhere and add --accept-older",
+          missing->description(), output->path));
+    }
+  }
   return rerun;
 }
 

@@ -253,6 +253,7 @@ void WrittenFiles::note_contents(File& file, const std::string& dataset, bool is
     names.push_back(part.dataset);
     for (const std::string& name : names) {
       part.dataset = name;
+      part.is_rewritten = file.contents.contains(name);
       if (part.hash != 0)
         file.contents[name] = part;
       else
@@ -262,11 +263,12 @@ void WrittenFiles::note_contents(File& file, const std::string& dataset, bool is
   }
   if (part.hash == 0 || write_.is_input || file.contents.contains("")) {
     // The rest of an HDF5 file may be from its first write.
-    const bool is_older = write_.merges && file.contents.contains("");
+    const bool is_rewritten = file.contents.contains(""), is_older = write_.merges && is_rewritten;
     file.contents[""] = {.path = file.path,
                          .hash = file.version.hash,
                          .iteration = is_older ? file.contents[""].iteration : iteration_,
-                         .is_unconfirmed = is_unconfirmed};
+                         .is_unconfirmed = is_unconfirmed,
+                         .is_rewritten = is_rewritten};
     host_.wrote(file.contents[""]);
   }
 }
