@@ -75,6 +75,15 @@ def test_outputs_that_are_written_once_are_repeated_without_an_input(tessel, tmp
     assert (tmp_path / "out/v.npy").exists()
 
 
+@pytest.mark.parametrize("first, then", [([], ["--pieces"]), (["--pieces"], [])], ids=["added", "dropped"])
+def test_a_finished_job_does_not_ignore_a_change_of_pieces(tessel, first, then):
+    program = tessel.write('var u: [0..200000] f64\niterate k in 0..9 { u += 1 }\nwrite u to "other.h5"\noutput u')
+    command = ["run", program, *SIMULATED, "--job", "job", "--output", "out"]
+    tessel(*command, *first)
+    assert "--pieces" in tessel(*command, *then, status=75).stderr
+    assert "finished earlier" in tessel(*command, *first).stderr
+
+
 def test_the_checkpoint_in_a_scratch_that_only_the_nodes_were_given_is_used(held):
     held.allow()
     held.submit_and_join().wait()

@@ -90,6 +90,12 @@ Rerun judge_rerun(const Request& request, const Ledger& ledger, const Json& fini
           missing->description(), output->path));
     }
   }
+  if (rerun == Rerun::show_log && finished.value("pieces", false) != request.job.pieces) {
+    throw Refusal(fmt::format(
+        "the job finished earlier {} --pieces, and its outputs stand as it wrote them. Undo that "
+        "change to see its log, or remove {} to run it afresh",
+        request.job.pieces ? "without" : "with", ledger.directory().string()));
+  }
   return rerun;
 }
 
