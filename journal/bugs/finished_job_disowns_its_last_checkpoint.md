@@ -6,7 +6,7 @@
 
 **Fix.** In those cases the machines are asked. If they have nothing, the job begins at iteration 0 as before.
 
-**Cost.** None.
+**Cost.** If a machine or spare is missing, such a job now pauses although its default scratch was cleared, until that comes or the user adds `--accept-older`.
 
 **Test.** `test_the_checkpoint_in_a_scratch_that_only_the_nodes_were_given_is_used` in `tests/launch/test_reruns.py`.
 
