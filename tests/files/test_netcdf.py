@@ -191,6 +191,20 @@ def test_a_variable_may_only_grow_along_an_unlimited_dimension(tmp_path):
     assert dimensions["time"] == (5, True) and variables["flow"][2] == [[1] * 4] * 5
 
 
+@pytest.mark.parametrize("dtype, element", [("f8", "f64"), ("f4", "f64"), ("i2", "int")])
+def test_a_scalar_variable_stays_one(tmp_path, dtype, element):
+    path = survey(tmp_path / "y.nc", "NETCDF4", {})
+    with netCDF4.Dataset(path, "a") as file:
+        file.createDimension("shot", 1)
+        file.createVariable("misfit", dtype).units = "s"
+    dimensions, variables = contents(path)
+    for value in 4, 5:
+        np.save(tmp_path / "x.npy", [value])
+        copy(tmp_path / "x.npy", f"{path}:misfit", [1], element)
+        assert contents(path) == (dimensions, {**variables, "misfit": ((), "s", value)})
+        assert_reads_as(f"{path}:misfit", np.array([value]), element)
+
+
 def test_integers_keep_their_mark_for_missing_values(tmp_path):
     path = write(tmp_path / "x.nc", np.ma.masked_equal([[1, 2]], 2), "i2", fill_value=-9)
     copy(path, f"{path}:heat", [1, 2], "int")

@@ -139,6 +139,7 @@ Hdf5Dataset::Hdf5Dataset(const Location& location, bool unpack, bool as_written)
         fmt::format("expected the shape {} of its dimensions, but found only {} written",
                     to_string(shape_), to_string(stored_.shape())));
   element_ = unfold_type(type_, shape_);
+  if (is_netcdf(location) && shape_.empty()) shape_ = {1};  // A scalar is read as it is written.
   if (!is_netcdf(location) || element_.is_record()) return;
   if (element_.fields[0].number.kind == Kind::integer && is_unsigned(stored_.id()))
     element_.fields[0].number.kind = Kind::natural;

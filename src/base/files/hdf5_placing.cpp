@@ -124,6 +124,8 @@ std::optional<std::int64_t> offset_of(hid_t dataset, std::int64_t bytes) {
   return bytes == 0 ? 0 : hdf5_check(h5.H5Dget_offset(dataset), "room for the values");
 }
 
+bool is_scalar(hid_t space) { return hdf5().H5Sget_simple_extent_type(space) == H5S_SCALAR; }
+
 /// One dataset on its way into an open draft.
 class Placing {
  public:
@@ -131,6 +133,7 @@ class Placing {
       : file_(file),
         request_(request),
         name_(request.name.c_str()),
+        shape_(request.shape),
         type_(packed_type(request.item)),
         bytes_(volume(request.shape) * hdf5().H5Tget_size(type_)),
         creation_(undated(*hdf5().H5P_CLS_DATASET_CREATE_ID_g)) {}
@@ -138,13 +141,14 @@ class Placing {
   std::optional<std::int64_t> run() {
     if (std::optional<Hdf5Id> old = take_over()) {
       const Hdf5Id space(hdf5().H5Dget_space(*old));
+      if (request_.is_netcdf && is_scalar(space) && shape_ == Shape{1} && request_.pieces.empty())
+        shape_.clear();
       if (has_dimensions(*old)) keep_dimensions(*old, space);
       if (request_.is_netcdf) prepare_for_values(*old, request_.name, type_);
       // Reusing it is what makes a second writing give the same bytes as the first.
       if (const auto offset = offset_of(*old, bytes_);
           offset && request_.pieces.empty() &&
-          hdf5().H5Sget_simple_extent_type(space) != H5S_NULL &&
-          extents_of(space) == request_.shape &&
+          hdf5().H5Sget_simple_extent_type(space) != H5S_NULL && extents_of(space) == shape_ &&
           hdf5().H5Tequal(Hdf5Id(hdf5().H5Dget_type(*old)), type_) > 0)
         return offset;
       if (can_grow() && request_.values.empty()) return std::nullopt;
@@ -271,7 +275,7 @@ class Placing {
       h5.H5Pset_alloc_time(creation_, H5D_ALLOC_TIME_EARLY);
       h5.H5Pset_fill_time(creation_, H5D_FILL_TIME_NEVER);
     }
-    const Hdf5Id space = make_space(request_.shape, can_grow() ? limits_.data() : nullptr);
+    const Hdf5Id space = make_space(shape_, can_grow() ? limits_.data() : nullptr);
     return Hdf5Id(h5.H5Dcreate2(file_, name_, type_, space, links, creation_, H5P_DEFAULT),
                   "to create the dataset " + request_.name);
   }
@@ -305,6 +309,7 @@ class Placing {
   hid_t file_;
   const PlaceDataset& request_;
   const char* name_;
+  Shape shape_;  // The request's, or none for a scalar variable.
   Hdf5Id type_;
   std::int64_t bytes_;
   Hdf5Id creation_;
