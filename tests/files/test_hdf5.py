@@ -193,6 +193,25 @@ def test_a_replaced_dataset_keeps_its_attributes_and_what_refers_to_it(tmp_path,
         assert [file[reference].name for reference in referred] == ["/depth", "/x", "/x", "/x"]
 
 
+@pytest.mark.parametrize("ending", ["h5", "nc"])
+@pytest.mark.parametrize("name, other", [("soft", "x"), ("hard", "x"), ("x", "hard"), ("z", "depth")])
+def test_a_write_to_one_of_a_datasets_names_keeps_the_attributes_of_all(tmp_path, ending, name, other):
+    path = tmp_path / f"y.{ending}"
+    with h5py.File(path, "w") as file:
+        x, depth = file.create_dataset("x", data=np.ones(4)), file.create_dataset("depth", data=np.ones(4))
+        x.dims[0].attach_scale(depth)
+        for dataset in x, depth:
+            dataset.attrs.update(units="m", scale_factor=2.0)
+        file["soft"], file["hard"], file["z"] = h5py.SoftLink("/x"), x, depth
+    np.save(tmp_path / "x.npy", np.full(3, 0.1))
+    for _ in range(2):
+        copy(tmp_path / "x.npy", f"{path}:{name}", [3])
+        assert_reads_as(f"{path}:{name}", np.full(3, 0.1))
+        with h5py.File(path) as file:
+            assert dict(file[name].attrs) == {"units": "m", **({"scale_factor": 2} if ending == "h5" else {})}
+            assert list(file[other]) == [1] * 4 and file[other].attrs["scale_factor"] == 2
+
+
 NAMES = """fn invert(damping: f64) -> [0..4] f64 {
       var y: [0..4] f64 = damping
       return y

@@ -124,6 +124,12 @@ std::optional<std::int64_t> offset_of(hid_t dataset, std::int64_t bytes) {
   return bytes == 0 ? 0 : hdf5_check(h5.H5Dget_offset(dataset), "room for the values");
 }
 
+H5O_info_t info_of(hid_t object) {
+  H5O_info_t info;
+  hdf5_check(hdf5().H5Oget_info2(object, &info, H5O_INFO_BASIC), "a sound dataset");
+  return info;
+}
+
 bool is_scalar(hid_t space) { return hdf5().H5Sget_simple_extent_type(space) == H5S_SCALAR; }
 
 /// One dataset on its way into an open draft.
@@ -139,7 +145,8 @@ class Placing {
         creation_(undated(*hdf5().H5P_CLS_DATASET_CREATE_ID_g)) {}
 
   std::optional<std::int64_t> run() {
-    if (std::optional<Hdf5Id> old = take_over()) {
+    if (std::optional<Hdf5Id> old = find_old()) {
+      if (!has_no_other_name(*old)) return fill(leave_to_other_names(std::move(*old)));
       const Hdf5Id space(hdf5().H5Dget_space(*old));
       if (request_.is_netcdf && is_scalar(space) && shape_ == Shape{1} && request_.pieces.empty())
         shape_.clear();
@@ -158,25 +165,43 @@ class Placing {
   }
 
  private:
-  /// The dataset that has this name and no other. One that has another is left to that.
-  std::optional<Hdf5Id> take_over() const {
-    const auto& h5 = hdf5();
-    H5L_info_t link;
-    if (h5.H5Lexists(file_, name_, H5P_DEFAULT) <= 0) return std::nullopt;
-    hdf5_check(h5.H5Lget_info(file_, name_, &link, H5P_DEFAULT), "a sound link");
+  std::optional<Hdf5Id> find_old() const {
+    if (hdf5().H5Lexists(file_, name_, H5P_DEFAULT) <= 0) return std::nullopt;
     std::optional<Hdf5Id> old = find_dataset(file_, name_);
     if (!old)
       throw Malformed(
           fmt::format("expected {} to be a dataset, but found a group or a broken link", name_));
-    H5O_info_t object;
-    hdf5_check(h5.H5Oget_info2(*old, &object, H5O_INFO_BASIC), "a sound dataset");
-    if (link.type == H5L_TYPE_HARD && object.rc == 1) return old;
-    remove_name();
-    return std::nullopt;
+    return old;
   }
 
-  void remove_name() const {
-    hdf5_check(hdf5().H5Ldelete(file_, name_, H5P_DEFAULT), "to replace " + request_.name);
+  bool has_no_other_name(hid_t old) const {
+    H5L_info_t link;
+    hdf5_check(hdf5().H5Lget_info(file_, name_, &link, H5P_DEFAULT), "a sound link");
+    return link.type == H5L_TYPE_HARD && info_of(old).rc == 1;
+  }
+
+  /// The new dataset gets a copy of the attributes, but none of another file's, and no part in the
+  /// old one's dimensions.
+  Hdf5Id leave_to_other_names(Hdf5Id old) const {
+    std::vector<Hdf5Attribute> attributes;
+    if (info_of(old).fileno == info_of(file_).fileno)
+      for (Hdf5Attribute& attribute : attributes_of(old))
+        if (!ties_to_dimensions(old, attribute.name)) attributes.push_back(std::move(attribute));
+    Hdf5Id dataset = create_instead(std::move(old), attributes);
+    if (request_.is_netcdf) prepare_for_values(dataset, request_.name, type_);
+    return dataset;
+  }
+
+  /// The old one goes first, so that the new one can have its room.
+  Hdf5Id create_instead(Hdf5Id old, const std::vector<Hdf5Attribute>& attributes) const {
+    const auto& h5 = hdf5();
+    if (!attributes.empty())
+      h5.H5Pset_attr_creation_order(creation_, H5P_CRT_ORDER_TRACKED | H5P_CRT_ORDER_INDEXED);
+    h5.H5Idec_ref(old.release());
+    hdf5_check(h5.H5Ldelete(file_, name_, H5P_DEFAULT), "to replace " + request_.name);
+    Hdf5Id dataset = create();
+    for (const Hdf5Attribute& attribute : attributes) write_attribute(dataset, attribute);
+    return dataset;
   }
 
   /// Other datasets share its dimensions, so only an unlimited one may change, and only grow.
@@ -224,7 +249,6 @@ class Placing {
     return reference;
   }
 
-  /// The old one goes first, so that the new one can have its room.
   Hdf5Id replace(Hdf5Id old) const {
     const auto& h5 = hdf5();
     const hobj_ref_t before = reference_to(old);
@@ -240,14 +264,8 @@ class Placing {
             name_));
     });
     const std::vector<Hdf5Attribute> attributes = attributes_of(old);
-    if (!attributes.empty())
-      h5.H5Pset_attr_creation_order(creation_, H5P_CRT_ORDER_TRACKED | H5P_CRT_ORDER_INDEXED);
     if (request_.is_netcdf && can_grow()) set_netcdf_fill(creation_, old, type_);
-    h5.H5Idec_ref(old.release());
-    remove_name();
-
-    Hdf5Id dataset = create();
-    for (const Hdf5Attribute& attribute : attributes) write_attribute(dataset, attribute);
+    Hdf5Id dataset = create_instead(std::move(old), attributes);
     const hobj_ref_t after = reference_to(dataset);
     if (!is_referred_to || after == before) return dataset;
     visit_references(file_, [&](H5R_type_t kind, std::byte* reference) {

@@ -204,6 +204,12 @@ bool has_dimensions(hid_t dataset) {
   return has_attribute(dataset, "DIMENSION_LIST") || is_dimension(dataset);
 }
 
+bool ties_to_dimensions(hid_t dataset, const std::string& attribute) {
+  if (attribute == "CLASS" || attribute == "NAME") return is_dimension(dataset);
+  return attribute == "DIMENSION_LIST" || attribute == "REFERENCE_LIST" ||
+         attribute.starts_with("_Netcdf4");
+}
+
 Shape netcdf_shape(hid_t variable) {
   Shape shape = shape_of(variable);
   const std::vector<hsize_t> limits = limits_of(Hdf5Id(hdf5().H5Dget_space(variable)));

@@ -36,6 +36,8 @@ std::string stored_name(hid_t file, const std::string& variable);
 
 /// Whether it has named dimensions, or is one. Plain HDF5 has these too, as dimension scales.
 bool has_dimensions(hid_t dataset);
+/// Whether that attribute of it makes it a dimension, or lists its own.
+bool ties_to_dimensions(hid_t dataset, const std::string& attribute);
 
 /// An unlimited dimension is as long as its longest variable, and the others are short of values.
 Shape netcdf_shape(hid_t variable);
