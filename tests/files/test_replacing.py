@@ -225,6 +225,19 @@ def test_an_hdf5_file_is_not_replaced_under_a_program_that_writes_it(tessel, tmp
         assert list(file) == ["after", "before"]
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can make another user's files")
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="journal/bugs/hdf5_writer_without_locks_loses_its_work.md")
+def test_nor_is_another_users_file_under_one_whose_locking_is_off(tessel, tmp_path):
+    with h5py.File(tmp_path / "m.h5", "w", locking=False) as file:
+        file.flush()
+        os.chown(tmp_path / "m.h5", 65534, 65534)
+        as_a_colleague = ["setpriv", "--bounding-set=-lease", "--inh-caps=-lease"]
+        tessel.start("run", tessel.write('write 1 to "m.h5:other"'), "--interpret", prefix=as_a_colleague).process.wait()
+        file["after"] = 2
+    with h5py.File(tmp_path / "m.h5") as file:
+        assert file["after"][()] == 2
+
+
 # A run makes the file `reached` before it renames its output, and waits for `go`. With AFTER, it does that after the rename.
 # Its tenth pause after that makes the file `paused`, and each pause takes STEP seconds by its clock.
 AROUND_PUBLISHING = r"""
