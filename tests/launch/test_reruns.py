@@ -116,6 +116,33 @@ def test_a_job_on_two_disks_is_carried_elsewhere(held, carry):
     assert held.events("resumed")[0]["iteration"] > 0 and stripes("old") == left
 
 
+@pytest.mark.parametrize("is_moved", [False, True], ids=["one left out", "moved and out of order"])
+def test_a_job_on_three_disks_outlasts_other_lists_of_them(held, is_moved):
+    held.write(
+        """var u: [0..3000000] int
+        [i in 0..3000000] u = i * 6364136223846793005
+        iterate k in 0..60 {
+          let step = 1 + held(k)
+          u = 6364136223846793005 * u + u div 65536 + step
+        }"""
+    )
+    submit = lambda disks: held.submit(*SIMULATED, *(f"--scratch={disk}" for disk in disks))
+    submit("abc")
+    held.run_to(55)
+    held.kill_everything()
+    if is_moved:
+        for old, new in "bx", "cy":
+            (held.directory / old).rename(held.directory / new)
+        submit("ayx")
+        wait_until(lambda: any("damaged" in event["what"] for event in held.events("failed")), "the wrong order to show")
+        held.kill_everything()
+    held.allow()
+    run = submit("axy" if is_moved else "ac")
+    wait_until(lambda: held.events("resumed") or "damaged" in run.stderr, "the checkpoint to be read")
+    assert "damaged" not in run.stderr and held.events("resumed")[0]["iteration"] > 0
+    run.wait()
+
+
 def test_the_tools_do_not_deny_the_saves_of_another_build(held, tessel):
     held.submit(*SIMULATED)
     held.run_to(120)

@@ -10,6 +10,19 @@
 #include "cluster/checkpoint/folders.h"
 
 namespace tessel::checkpoint {
+namespace {
+
+/// The last folder in a link that has been turned. That was a guess, since only the order of the
+/// disks says which has which stripes.
+constexpr char kTurned[] = ".";
+
+bool was_written_in(const std::filesystem::path& file, const std::filesystem::path& store) {
+  std::error_code ignored;
+  return file.parent_path().filename() != kTurned &&
+         std::filesystem::equivalent(store, file.parent_path(), ignored);
+}
+
+}  // namespace
 
 std::vector<std::filesystem::path> files_of_copy(const std::filesystem::path& file) {
   std::vector files{file};
@@ -34,12 +47,13 @@ void turn_links_to(std::span<const std::filesystem::path> other_disks,
   for (const CopyName& name : copies_in(store)) {
     const std::vector<std::filesystem::path> files = files_of_copy(store / name.file_name());
     for (std::size_t disk = 1; disk < files.size() && disk <= other_disks.size(); ++disk) {
-      const auto has_it = [&](const std::filesystem::path& other) {
-        std::error_code ignored;
-        return std::filesystem::equivalent(other, files[disk].parent_path(), ignored);
-      };
-      const std::filesystem::path own = other_disks[disk - 1] / name.file_name();
-      if (std::ranges::any_of(other_disks, has_it) || !open_to_read(own)) continue;
+      const std::filesystem::path& place = other_disks[disk - 1];
+      const auto has_these = [&](const auto& other) { return was_written_in(files[disk], other); };
+      const auto lies_there = [&](const auto& file) { return was_written_in(file, place); };
+      if (std::ranges::any_of(other_disks, has_these) || std::ranges::any_of(files, lies_there))
+        continue;
+      const std::filesystem::path own = place / kTurned / name.file_name();
+      if (own == files[disk] || !open_to_read(own)) continue;
       const OwnFolder folder = make_folder(store);
       const std::string link = link_to_disk(name.file_name(), disk), draft = link + ".new";
       folder.remove(draft);

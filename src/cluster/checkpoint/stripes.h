@@ -36,7 +36,8 @@ inline std::filesystem::path link_to_disk(const std::filesystem::path& file, std
 std::vector<std::filesystem::path> files_of_copy(const std::filesystem::path& file);
 
 /// For a store that has been moved or copied with its `other_disks`: a link that leads to none of
-/// those is turned to the one in its place, if that has the file. It does what the disks allow.
+/// those is turned to the one in its place, if that has the file and no other link was made for it.
+/// A later call may turn it again, so a wrong order does no harm. It does what the disks allow.
 void turn_links_to(std::span<const std::filesystem::path> other_disks,
                    const std::filesystem::path& store);
 
