@@ -6,7 +6,7 @@
 
 **Fix.** `prune` removes files only in the stores that its node holds. A node that starts turns each link which leads out of those to its own disk, if that has the file.
 
-**Cost.** Stripes on a disk that a later run leaves out of `--scratch` stay there. `verify` of a copy still reads the original's other disks until a node has run on it.
+**Cost.** Stripes on a disk that a later run leaves out of `--scratch` stay there. `verify` of a copy still reads the original's other disks until a node has run on it, and names them.
 
 **Test.** `test_a_job_on_two_disks_is_carried_elsewhere` in `tests/launch/test_reruns.py`.
 

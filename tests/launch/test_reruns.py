@@ -111,6 +111,8 @@ def test_a_job_on_two_disks_is_carried_elsewhere(held, carry):
     assert any(stripes("old").values())
     carry(held.directory / "old", held.directory / "elsewhere")
     left = stripes("old")
+    for scratch in (held.directory / "elsewhere/1").iterdir():
+        assert f"read from {held.directory}/old/2/" in held.tessel("verify", scratch).stdout
     held.allow()
     held.submit(*disks("elsewhere"), "--pause-limit", 30).wait()
     assert held.events("resumed")[0]["iteration"] > 0 and stripes("old") == left
@@ -170,14 +172,27 @@ def test_verify_says_where_it_has_not_looked(held, tessel):
             assert "intact" in tessel("verify", place).stdout
 
 
-def test_a_job_starts_no_process_of_another_build(tessel, tmp_path):
+def another_build(tessel):
+    """Returns its path, and this build's version."""
     version = re.search(r"\S+ \(build (\w+)\)", tessel("--version").stdout)
-    other = tmp_path / "other"
+    other = tessel.directory / "other"
     other.write_bytes(TESSEL.read_bytes().replace(bytes.fromhex(version[1]), bytes(6)))
     other.chmod(0o700)
+    return other, version[0]
+
+
+def test_a_job_starts_no_process_of_another_build(tessel):
+    other, version = another_build(tessel)
     program = tessel.write('var u: [0..10] int\nwrite u to "u.h5"')
     assert "no longer Tessel" in tessel("run", program, env={"TESSEL_COMMAND": str(other)}, status=75).stderr
-    assert "no longer Tessel" in tessel.start_other(other, "--as-zygote", version[0]).wait(75).stderr
+    assert "no longer Tessel" in tessel.start_other(other, "--as-zygote", version).wait(75).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/running_job_runs_the_newly_installed_build.md")
+def test_but_goes_on_with_its_own(tessel):
+    """A bundle's launcher names itself so, and another has been unpacked over it."""
+    program = tessel.write('var u: [0..10] int\nwrite u to "u.h5"')
+    tessel("run", program, env={"TESSEL_COMMAND": str(another_build(tessel)[0])})
 
 
 def test_after_a_reboot_the_commands_may_come_before_the_network(held, tessel):

@@ -10,6 +10,7 @@
 
 #include "base/errors.h"
 #include "cluster/checkpoint/store.h"
+#include "cluster/checkpoint/stripes.h"
 
 namespace tessel::checkpoint {
 namespace {
@@ -50,6 +51,20 @@ nlohmann::json describe(const std::string& job, const Record& record) {
           {"voters", record.configurations.empty() ? 0 : record.configurations.back().size()}};
 }
 
+/// If the store has been copied, they may be the original's.
+std::set<std::string> other_disks_of(const std::filesystem::path& directory) {
+  std::set<std::string> folders;
+  for (const CopyName& name : copies_in(directory)) {
+    std::error_code error;
+    const auto link = [&](std::size_t disk) {
+      return std::filesystem::read_symlink(link_to_disk(directory / name.file_name(), disk), error);
+    };
+    for (std::size_t disk = 1; !link(disk).empty(); ++disk)
+      folders.insert(link(disk).parent_path());
+  }
+  return folders;
+}
+
 void verify_store(const std::filesystem::path& directory, nlohmann::json& result) {
   constexpr int kAttempts = 20;
   std::optional<Record> record;
@@ -68,6 +83,7 @@ void verify_store(const std::filesystem::path& directory, nlohmann::json& result
 
   std::string job = directory.filename().string().substr(std::size("job-") - 1);
   if (Store(directory).is_foreign()) result["other_builds"].push_back(job);
+  for (const std::string& folder : other_disks_of(directory)) result["also_read"].push_back(folder);
   if (record) result["records"].push_back(describe(job, *record));
   for (const auto& [checkpoint, findings] : found) {
     result["checkpoints"].push_back({{"job", job},

@@ -128,6 +128,8 @@ ExitStatus verify_scratch(const DirectoryOptions& options) {
                each["iteration"].dump(), each["tiles"].size(), each["damaged"].size(),
                may_be_saved ? "" : " (not recorded as saved)");
   }
+  for (const std::string& folder : found.value("also_read", std::set<std::string>()))
+    fmt::print("parts were read from {}, and from no copy of that\n", folder);
   if (found["checkpoints"].empty()) {
     fmt::print(
         "no checkpoints of yours, if this is one machine's scratch as `tessel status` names it. "
