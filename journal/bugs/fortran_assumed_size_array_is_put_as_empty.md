@@ -5,9 +5,10 @@
 **Cause.** Such an array has the last extent -1, which the fix of [fortran_empty_array_is_refused](fortran_empty_array_is_refused.md) made 0.
 In a `bind(c)` procedure gfortran 12 also takes -1 for its upper bound, so `x(0:*)` looked empty and `x(-4:*)` had four elements.
 
-**Fix.** The module takes the extents before that procedure, and passes a last one of -1 on. The library refuses it, and says to pass `x(:n)`.
+**Fix.** `tessel_put` and `tessel_get` have a subroutine for each rank, so the compiler refuses such an array.
+Refusing a last extent of -1 at run time was tried first, and [refused empty expressions too](fortran_empty_expression_is_refused.md).
 
-**Cost.** An empty array whose last bounds are two apart, as in `e(3:1)`, is refused too: gfortran 12 gives it the same `shape`, `size` and bounds.
+**Cost.** The module is written by the build, and is slower to compile. A caller's own `x(..)` needs a `select rank`.
 
 **Test.** `tests/python/test_resident.py`: `test_fortran_is_refused_an_array_of_assumed_size`.
 

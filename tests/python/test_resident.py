@@ -350,39 +350,43 @@ def test_fortran_may_pass_an_empty_array_whatever_its_bounds(tessel):
         """, TESSEL.parents[1] / "include/tessel.f90") == ["0", "0"]
 
 
-def test_fortran_is_refused_an_array_of_assumed_size(tessel):
-    words = run_caller(tessel, "gfortran", "assumed.f90", """
-        program assumed
+def test_fortran_may_pass_an_empty_expression_and_any_bounds(tessel):
+    assert run_caller(tessel, "gfortran", "bounds.f90", """
+        program bounds
           use tessel
           type(tessel_job) :: job
-          real(8) :: t(4) = [1, 2, 3, 4]
-          real(8), allocatable :: before(:)
+          real(8) :: t(-4:-1) = [1, 2, 3, 4]
           real(8), pointer :: back(:)
-          allocate(before(-4:-1), source=t)
+          integer :: n = -5
           allocate(back(-4:-1))
           job = tessel_new()
           call tessel_start(job, "same.tsl", "-n 1")
-          call old_style(t, t, t, t, t)
+          call tessel_put(job, "x", [real(8) ::])
+          call tessel_put(job, "x", t(:n) * 2)
+          call tessel_put(job, "x", pack(t, t < 0))
+          call tessel_call(job, "same")
+          call tessel_get(job, "return", t(-3:n))
+          call tessel_put(job, "x", t)
+          call tessel_call(job, "same")
+          call tessel_get(job, "return", back)
+          print *, nint(back)
           call tessel_free(job)
-        contains
-          subroutine old_style(x, from_zero, from_below, a, known)
-            real(8) :: x(*), from_zero(0:*), from_below(-4:*), a(2, *), known(-4:-1)
-            integer :: statuses(5)
-            call tessel_put(job, "x", known)
-            call tessel_put(job, "x", before)
-            call tessel_put(job, "x", x(:4))
-            call tessel_put(job, "x", x, statuses(1))
-            call tessel_put(job, "x", from_zero, statuses(2))
-            call tessel_put(job, "x", from_below, statuses(3))
-            call tessel_put(job, "x", a, statuses(4))
-            call tessel_call(job, "same")
-            call tessel_get(job, "return", back)
-            call tessel_get(job, "return", x, statuses(5))
-            print *, statuses, nint(back), " ", tessel_message(job)
-          end subroutine
         end program
-        """, TESSEL.parents[1] / "include/tessel.f90")
-    assert words[:9] == "1 1 1 1 1  1 2 3 4".split() and "x(:n)," in words
+        """, TESSEL.parents[1] / "include/tessel.f90") == ["1", "2", "3", "4"]
+
+
+def test_fortran_is_refused_an_array_of_assumed_size(tessel):
+    calls = [(verb, bounds) for verb in ("put", "get") for bounds in ("4", "*", "0:*", "-4:*", "2, *")]
+    source = tessel.write("".join(f"""
+        subroutine old_style_{i}(job, x)
+          use tessel
+          type(tessel_job) :: job
+          real(8) :: x({bounds})
+          call tessel_{verb}(job, "x", x)
+        end subroutine""" for i, (verb, bounds) in enumerate(calls)), "assumed.f90")
+    result = subprocess.run(["gfortran", "-fsyntax-only", TESSEL.parents[1] / "include/tessel.f90", source],
+                            cwd=tessel.directory, capture_output=True, text=True)
+    assert result.stderr.count("Error: ") == sum("*" in bounds for _, bounds in calls), result.stderr
 
 
 def test_what_c_is_refused_changes_nothing(tessel):

@@ -20,16 +20,6 @@ int64_t size_of(const tessel_array* array) {
   return size > 0 && !array->data ? -1 : size;
 }
 
-tessel_status require_known_size(tessel_job* job, const char* name, const tessel_array* array) {
-  if (!array->is_column_major || array->rank < 1 || array->rank > kWireMostDimensions ||
-      array->shape[array->rank - 1] != -1)
-    return TESSEL_OK;
-  return fail(job, TESSEL_MISTAKE,
-              "the array for `%s` has the last extent -1, as Fortran's x(*) has, so its size is "
-              "unknown. Pass a section, such as x(:n), or x(1:0) if it is empty",
-              name);
-}
-
 static int write_at(tessel_job* job, int64_t offset, const void* from, int64_t bytes) {
   for (int64_t done = 0, count; done < bytes; done += count)
     if ((count = TEMP_FAILURE_RETRY(
@@ -125,7 +115,6 @@ static tessel_status put_member(tessel_job* job, const char* name, const char* p
 }
 
 tessel_status tessel_put(tessel_job* job, const char* name, const tessel_array* array) {
-  if (require_known_size(job, name, array)) return TESSEL_MISTAKE;
   return put_member(job, name, "", array, 0);
 }
 

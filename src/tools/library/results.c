@@ -145,7 +145,7 @@ static int64_t place_in(const tessel_array* array, int64_t position) {
 
 tessel_status tessel_get(tessel_job* job, const char* name, const tessel_array* into) {
   tessel_result result;
-  if (tessel_find(job, name, &result) || require_known_size(job, name, into)) return TESSEL_MISTAKE;
+  if (tessel_find(job, name, &result)) return TESSEL_MISTAKE;
   const tessel_array* from = &result.array;
   const int64_t size = size_of(from);
   const int same_shape =

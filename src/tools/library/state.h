@@ -35,6 +35,3 @@ extern const struct NumberType {
 
 /// The number of elements, or -1 if it cannot be an array.
 int64_t size_of(const tessel_array* array);
-
-/// Refuses what Fortran calls an array of assumed size, and says what to pass instead.
-tessel_status require_known_size(tessel_job* job, const char* name, const tessel_array* array);
