@@ -118,6 +118,8 @@ void Coordinator::enrol(const Peer& peer, Join join) {
   contacts_.insert(peer);
   if (!join.profile.caveat.empty()) clients_.tell({Event::Kind::notice, 0, join.profile.caveat});
   if (join.profile.resigned) stragglers_.bench(peer, *join.profile.resigned, now_);
+  deafness_.is_ruled_out |= join.profile.resigned.has_value();
+  deafness_.signs += deafness_.silenced.erase(peer);
   followers_[peer] = {.profile = std::move(join.profile),
                       .joining = leader() || (occasion_ == Occasion::recovery && !pause_)};
   if (leading()) leading()->followers_changed = true;
@@ -246,7 +248,13 @@ void Coordinator::tick() {
   for (auto& [peer, follower] : followers_) {
     if (++follower.silence >= ticks::silence) silent.push_back(peer);
   }
-  for (const Peer& peer : silent) drop(peer, "stopped answering");
+  for (const Peer& peer : silent) {
+    const bool ends_epoch = leader() && leader()->is_holder(peer);
+    drop(peer, "stopped answering");
+    if (!ends_epoch) continue;
+    deafness_.silenced.insert(peer);
+    resign_if_deaf();
+  }
   if (now_ % ticks::heartbeat == 0) heartbeat();
   if (now_ % ticks::call == 0) invite_contacts();
   if (pause_) ++paused_for_;

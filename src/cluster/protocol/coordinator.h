@@ -143,6 +143,13 @@ class Coordinator {
     Event event;
     Ticks since = 0;
   };
+  /// Signs that its own machine does not get all that is sent to it, since the job last got
+  /// further.
+  struct Deafness {
+    std::set<Peer> silenced;    // Holders that it has given up for their silence.
+    int signs = 0;              // Stalls, and returns of those holders.
+    bool is_ruled_out = false;  // Another coordinator has resigned already, to no avail.
+  };
   struct Follower {
     NodeProfile profile;
     int silence = 0;
@@ -237,6 +244,7 @@ class Coordinator {
   bool can_do_without(const Follower& slow) const;
   bool swap_if_it_pays(Leading& phase, const Follower& follower, Stragglers::Case& slow,
                        double rate);
+  void resign_if_deaf();
 
   Messenger& messenger_;
   JobTerms job_;  // Only `archived` changes.
@@ -263,6 +271,7 @@ class Coordinator {
   Archiving archiving_;
   CrashLoopDetector crash_loops_;
   Stragglers stragglers_;
+  Deafness deafness_;
   std::optional<Ticks> last_loss_;  // Of a machine.
   bool had_caveat_ = false;         // The last epoch had both copies in one domain.
   std::optional<Benched> resignation_;

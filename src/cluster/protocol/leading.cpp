@@ -90,6 +90,7 @@ void Coordinator::note_progress(Leading& phase) {
   if (saved > furthest_saved_) {
     furthest_saved_ = saved;
     paused_for_ = 0;
+    deafness_ = {};
     if (!crash_loops_.empty()) {
       for (auto& [peer, follower] : followers_) {
         follower.troubles = 0;
@@ -149,6 +150,8 @@ void Coordinator::watch_for_stall(Leading& phase) {
        fmt::format("all workers waited for one another for {} s although their machines answer, so "
                    "the network that carries their data may be down",
                    limit / ticks::second));
+  resign_if_deaf();
+  ++deafness_.signs;
 }
 
 void Coordinator::note_wait(Waits& waits, const Peer& waiter, const std::vector<int>& ranks) const {

@@ -140,4 +140,21 @@ bool Coordinator::swap_if_it_pays(Leading& phase, const Follower& follower, Stra
   return true;
 }
 
+/// To be called when silence or a stall has ended an epoch. Any other machine that loses large
+/// packets, as with a wrong MTU, misses its orders and is given up. But a coordinator gets its own
+/// without the network, and sees only that the others fail. So after the third time it suspects
+/// itself.
+void Coordinator::resign_if_deaf() {
+  constexpr int kEarlierSigns = 2;
+  const bool has_spare =
+      std::ssize(followers_) + std::ssize(deafness_.silenced) > machines_needed(job_);
+  if (deafness_.signs < kEarlierSigns || deafness_.is_ruled_out || !has_spare) return;
+  if (!preparing() || stopping_since_ || pause_ || !followers_.contains(self_)) return;
+  clients_.tell(
+      {Event::Kind::notice, iteration_,
+       fmt::format("machine {} stops coordinating, in case it is the one that loses packets",
+                   followers_.at(self_).profile.name)});
+  resignation_ = Benched{{Resource::network, 0, "the job kept failing while it coordinated"}};
+}
+
 }  // namespace tessel::protocol

@@ -173,7 +173,8 @@ void FakeCrew::ship(const Image& image) {
   soon(workshop_.clock.about(5ms), [this, image] {
     const protocol::Roster& roster = epoch_->roster;
     FakeCrew& partner = *workshop_.crews.at(roster.seats.at(roster.partner_of(epoch_->seat)).peer);
-    if (!workshop_.network.connects(process_.host(), partner.process_.host())) {
+    if (!workshop_.network.connects(process_.host(), partner.process_.host()) ||
+        !workshop_.network.carries_much(process_.host(), partner.process_.host())) {
       return soon(300ms, [=, this] { ship(image); });
     }
     if (workshop_.walled.contains(partner.process_.host()))

@@ -12,6 +12,12 @@ namespace {
 
 int number_of(const Peer& peer) { return std::atoi(peer.c_str() + 1); }
 
+bool is_large(const Message& message) {
+  const auto* order = std::get_if<protocol::Order>(&message);
+  return order ? std::holds_alternative<protocol::Adopt>(order->what)
+               : std::holds_alternative<protocol::PrintedLines>(message);
+}
+
 }  // namespace
 
 Process::Process(Clock& clock, Network& network, int host)
@@ -95,7 +101,8 @@ void Network::pump(Ends ends) {
   Time pause = 300ms;
   if (link.queue.empty()) {
     // It was severed meanwhile.
-  } else if (unanswered) {
+  } else if (unanswered ||
+             (!carries_much(from.host(), to.host()) && is_large(link.queue.front().second))) {
     if (clock_.now() - link.queue.front().first > kPatience) sever(ends, false);
   } else if (cut != cuts_.end() || !to.alive()) {
     sever(ends, false);

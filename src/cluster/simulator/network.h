@@ -74,6 +74,9 @@ class Network {
   /// Added to all that the host sends to others.
   void set_delay(int host, Time delay) { delays_[host] = delay; }
   Time delay_of(int host) const { return delays_.contains(host) ? delays_.at(host) : Time(); }
+  /// As with a wrong MTU: copies, printed lines and the job do not reach the host from another.
+  void lose_large_packets(int host) { choked_.insert(host); }
+  bool carries_much(int from, int to) const { return from == to || !choked_.contains(to); }
   void mend_all() { cuts_.clear(); }
   bool connects(int host, int other) const { return !cuts_.contains(std::minmax(host, other)); }
 
@@ -95,7 +98,7 @@ class Network {
   Clock& clock_;
   Time latency_;
   std::vector<Process*> processes_;
-  std::set<int> silent_;
+  std::set<int> silent_, choked_;
   std::map<int, Time> delays_;
   std::map<int, Peer> directory_;
   std::map<Ends, Link> links_;

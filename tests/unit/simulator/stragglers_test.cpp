@@ -39,6 +39,25 @@ TEST(Stragglers, AnyWorkingMachineIsNamedAndReplacedWithoutAFailure) {
   }
 }
 
+TEST(Stragglers, ACoordinatorThatLosesLargePacketsResigns) {
+  for (int seed = 0; seed < 24; ++seed) {
+    SCOPED_TRACE(seed);
+    Rehearsal job(2 + seed % 4, 1 + seed / 4 % 2, "", seed);
+    ASSERT_TRUE(job.await(Kind::saved));
+    if (seed >= 8) {  // A successor is less often the one that prints.
+      const int first = job.coordinator();
+      job.kill(first);
+      job.cluster.start_node(first);
+      job.run_for(30s);
+    }
+    const int deaf = job.coordinator();
+    job.cluster.network.lose_large_packets(deaf);
+    job.run_for(150s);
+    EXPECT_GT(speed_of(job), 0);
+    EXPECT_FALSE(works(job, deaf));
+  }
+}
+
 TEST(Stragglers, ASlowOrLostSpareCostsNothing) {
   for (Resource resource : kResources) {
     for (int spares : {1, 2, 3}) {
