@@ -54,3 +54,10 @@ iterate k in 0..600 {
 }
 output a""")
     stop_after(job.start(spares=0, processes=2, until="started"), 1)
+
+
+def test_a_job_that_takes_long_to_send_gets_started(job_of, namespaces):
+    job = job_of('print "%s"' % ("x" * 300_000))
+    for name in "m0", "m1":
+        namespaces.narrow(name, 0.6)  # Whichever coordinates needs about 15 s to pass the job on.
+    job.start(spares=0, processes=2, options=["--checkpoint", "off"], namespaces=namespaces, until="started")

@@ -115,6 +115,7 @@ class Inquiry {
   }
 
   void hear(const Peer& from, protocol::Message message) {
+    if (std::holds_alternative<protocol::Underway>(message)) return;
     match(
         message,
         [&](protocol::Status& status) {

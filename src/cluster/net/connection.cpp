@@ -87,7 +87,15 @@ class Link : public std::enable_shared_from_this<Link<Stream>> {
       return close(error.what());
     }
     read();
-    if (frame) tell(handlers.on_frame, std::move(*frame));
+    if (frame) {
+      partial_since_.reset();
+      return tell(handlers.on_frame, std::move(*frame));
+    }
+    const Clock::time_point now = Clock::now();
+    if (!partial_since_) partial_since_ = now;
+    if (now - *partial_since_ < std::chrono::seconds(1)) return;
+    partial_since_ = now;
+    tell(handlers.on_long_frame);
   }
 
   void write() {
@@ -114,6 +122,7 @@ class Link : public std::enable_shared_from_this<Link<Stream>> {
   }
 
   FrameReader reader_;
+  std::optional<Clock::time_point> partial_since_;  // Or since `on_long_frame`.
   std::string writing_, waiting_;
   bool writable_ = false, broken_ = false, dropped_ = false;
   Wait deadline_;

@@ -39,6 +39,8 @@ class Connection {
     Callback on_open;
     /// All that was queued has gone to the kernel.
     Callback on_drained;
+    /// About once a second, while the bytes of one frame keep coming.
+    Callback on_long_frame;
   };
 
   virtual ~Connection() = default;

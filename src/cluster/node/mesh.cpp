@@ -129,7 +129,12 @@ void Mesh::listen_to(net::Connection& connection, const protocol::Peer& peer) {
                            handlers_.on_message(protocol::Peer(peer), std::move(*message));
                          },
                      .on_close = [this, peer](const std::string&) { lose(peer); },
-                     .on_open = [this, peer] { send_waiting(lines_.at(peer)); }});
+                     .on_open = [this, peer] { send_waiting(lines_.at(peer)); },
+                     .on_long_frame =
+                         [this, peer] {
+                           send(peer, protocol::Underway{});
+                           handlers_.on_message(protocol::Peer(peer), protocol::Underway{});
+                         }});
 }
 
 void Mesh::lose(protocol::Peer peer) {

@@ -213,6 +213,7 @@ void Coordinator::hear(const Peer& peer, Follower& follower, Message message) {
     if (leading() && leading()->crash) leading()->crash->idle_for = 0;
     return clients_.print(std::move(*lines));
   }
+  if (std::holds_alternative<Underway>(message) && leading()) leading()->stalled_for = 0;
   if (auto* reply = std::get_if<HeartbeatReply>(&message)) follower.reply = *reply;
   if (auto* fault = std::get_if<Fault>(&message)) {
     if (fault->epoch != epoch_) return;

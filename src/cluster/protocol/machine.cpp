@@ -41,6 +41,10 @@ void Machine::receive(const Peer& from, Message message) {
     if (ping->answer) return member_.answered_ping(from);
     return world_.messenger.send(from, Ping{true, ping->sent_ns});
   }
+  if (is<Underway>(message)) {
+    member_.answered_ping(from);
+    if (from == followed_.coordinator) silence_ = 0;
+  }
   if (auto* appoint = std::get_if<SubmitJob>(&message)) {
     if (!followed_.coordinator.empty()) return redirect(from);
     handed_job_ = appoint->job;

@@ -105,6 +105,11 @@ struct Ping {
   std::int64_t sent_ns = 0;  // If the node is timing the round trip. The protocol has no clock.
   TESSEL_FIELDS(answer, sent_ns)
 };
+/// A long message between these two is moving, and heartbeats and pings wait behind it. The network
+/// of the end that receives it says so to both, about once a second.
+struct Underway {
+  TESSEL_NO_FIELDS
+};
 
 // Preparing an epoch: the first phase of Paxos.
 
@@ -335,10 +340,11 @@ struct StatusRequest {
   TESSEL_NO_FIELDS
 };
 
-using Message = std::variant<FindCoordinator, Redirect, SubmitJob, Invitation, Join, Heartbeat,
-                             HeartbeatReply, Ping, Prepare, Promise, Order, Locate, Report, Fault,
-                             PrintedLines, Finished, Halt, Halted, End, Attach, Attached, Logged,
-                             RequestVote, Memory, Event, EndHeard, Stop, StatusRequest, Status>;
+using Message =
+    std::variant<FindCoordinator, Redirect, SubmitJob, Invitation, Join, Heartbeat, HeartbeatReply,
+                 Ping, Prepare, Promise, Order, Locate, Report, Fault, PrintedLines, Finished, Halt,
+                 Halted, End, Attach, Attached, Logged, RequestVote, Memory, Event, EndHeard, Stop,
+                 StatusRequest, Status, Underway>;
 
 std::string encode(const Message& message);
 /// Nothing if the bytes are not a message.
