@@ -1053,3 +1053,31 @@ def test_a_job_answers_for_its_dataset_in_pieces_and_not_for_the_whole_file(mach
     machines.tessel("run", machines.tessel.write(other, "other.tsl"), "--output", "data", "--pieces")
     machines.pace.release(55)
     assert ("has been overwritten" in machines.run.wait(75 if is_overwritten else 0).stderr) == is_overwritten
+
+
+STALLING_DISK = r"""
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t write(int file, const void* bytes, size_t count) {
+  struct stat status;
+  if (count == 4 << 20 && fstat(file, &status) == 0 && S_ISREG(status.st_mode) && status.st_size == 0) sleep(15);
+  return syscall(SYS_write, file, bytes, count);
+}
+"""
+
+
+@pytest.mark.parametrize("receiver", ["submitter", "machine"])
+def test_a_large_file_gets_past_a_disk_that_stalls_on_each_attempt(machines, receiver):
+    with h5py.File(machines.data / "u.h5", "w") as file:
+        file["picks"] = np.full(6_000_000, 7.0)  # More than the sockets hold.
+    for name in "ab":
+        machines.own_folder(name)
+    build_library(machines.directory / "stalling.so", STALLING_DISK)
+    stalls = ["env", f"LD_PRELOAD={machines.directory}/stalling.so"]
+    machines.write(COUNTING.replace("output u", 'write u to "u.h5"'))
+    machines.submit("--checkpoint", "off", prefix=stalls * (receiver == "submitter"))
+    machines.join("ab", prefix=stalls * (receiver == "machine"))
+    machines.finish()
+    assert datasets(machines.data / "u.h5") == {"picks": 7, "u": 120}

@@ -22,6 +22,10 @@ using Verb = Heading::Verb;
 constexpr std::int64_t kPartBytes = 4 << 20;
 constexpr auto kPatience = 30s;
 
+/// Asks for the next part of a file. One that came unasked would wait in the network for as long as
+/// its reader's disk stalls, and after ten seconds of that the kernel breaks the connection.
+const std::string kMore;
+
 /// Sends the part of `file` that starts at `sent`, and moves that on.
 void send_part(net::Connection& connection, const FileDescriptor& file, std::int64_t& sent) {
   std::string part(std::clamp<std::int64_t>(file.size() - sent, 0, kPartBytes), '\0');
@@ -72,8 +76,7 @@ class Sender::Call {
     connection_->handle(
         {.on_frame = [this](auto frame) { frames_.push_back(std::move(frame)), loop_.stop(); },
          .on_close = [this](auto& why) { trouble_ = why, loop_.stop(); },
-         .on_open = [this] { reached_ = true; },
-         .on_drained = [this] { loop_.stop(); }});
+         .on_open = [this] { reached_ = true; }});
     connection_->send(encoding::encode(heading));
   }
 
@@ -82,10 +85,16 @@ class Sender::Call {
 
   /// Stops early if the submitter answers.
   void send(const FileDescriptor& file) {
-    for (std::int64_t sent = 0; sent < file.size() && frames_.empty();) {
-      send_part(*connection_, file, sent);
-      wait([this] { return !frames_.empty() || (reached_ && connection_->queued_bytes() == 0); });
+    for (std::int64_t sent = 0; sent < file.size(); send_part(*connection_, file, sent)) {
+      wait([this] { return !frames_.empty(); });
+      if (frames_.front() != kMore) return;
+      frames_.pop_front();
     }
+  }
+
+  std::string fetch_part() {
+    connection_->send(kMore);
+    return receive();
   }
 
   /// Throws the submitter's error, if it reports one.
@@ -99,6 +108,7 @@ class Sender::Call {
     return *answer;
   }
 
+ private:
   std::string receive() {
     wait([this] { return !frames_.empty(); });
     std::string frame = std::move(frames_.front());
@@ -106,7 +116,6 @@ class Sender::Call {
     return frame;
   }
 
- private:
   void wait(const std::function<bool()>& done) {
     net::Wait deadline;
     if (patience_)
@@ -235,7 +244,7 @@ Answer Sender::download(const Heading& heading, const std::string& into) {
     if (answer.kind == Kind::no) return answer;
     const FileDescriptor copy = FileDescriptor::open(into, O_WRONLY | O_CREAT | O_EXCL, 0600);
     for (std::int64_t received = 0; received < answer.bytes;) {
-      const std::string part = call.receive();
+      const std::string part = call.fetch_part();
       copy.write(part);
       received += part.size();
     }
@@ -305,22 +314,16 @@ void Receiver::accept(std::unique_ptr<net::Connection> connection) {
   const auto transfer = transfers_.emplace(transfers_.end());
   const auto on_frame = [this, transfer](const std::string& frame) {
     try {
-      if (!transfer->is_answered) take(*transfer, frame);
-    } catch (const std::runtime_error& error) {
-      transfer->answer(answer_to(error));
-    }
-  };
-  const auto on_drained = [this, transfer] {
-    try {
+      if (!transfer->is_answered) return take(*transfer, frame);
       if (transfer->outgoing) send_part(*transfer->connection, transfer->outgoing, transfer->bytes);
-    } catch (const WorldError&) {
+    } catch (const std::runtime_error& error) {
+      if (!transfer->is_answered) return transfer->answer(answer_to(error));
       transfers_.erase(transfer);  // The sender asks again.
     }
   };
   transfer->connection = std::move(connection);
-  transfer->connection->handle({.on_frame = on_frame,
-                                .on_close = [this, transfer](auto&) { transfers_.erase(transfer); },
-                                .on_drained = on_drained});
+  transfer->connection->handle(
+      {.on_frame = on_frame, .on_close = [this, transfer](auto&) { transfers_.erase(transfer); }});
 }
 
 void Receiver::take(Transfer& transfer, const std::string& frame) {
@@ -332,8 +335,9 @@ void Receiver::take(Transfer& transfer, const std::string& frame) {
     if (!transfer.heading) throw WorldError("the heading is malformed");
     begin(transfer);
   }
-  if (transfer.incoming && transfer.bytes >= transfer.heading->bytes)
-    transfer.answer({publish(transfer) ? Kind::yes : Kind::no});
+  if (!transfer.incoming) return;
+  if (transfer.bytes < transfer.heading->bytes) return transfer.connection->send(kMore);
+  transfer.answer({publish(transfer) ? Kind::yes : Kind::no});
 }
 
 /// Refuses an earlier sender, also after a restart, and an attempt that its sender has given up.

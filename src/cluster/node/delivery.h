@@ -32,7 +32,7 @@ struct Heading {
     claim,       // Do you see `fence` beside the file?
     fetch,       // Send me the version `write.previous`.
     fetch_base,  // Send me what `write` is to build on.
-    put,         // `bytes` follow.
+    put,         // `bytes` follow, in parts that are each asked for.
   };
   Verb verb = Verb::put;
   job::Tenure tenure;
@@ -44,7 +44,7 @@ struct Heading {
   TESSEL_FIELDS(verb, tenure, write, fence, file_name, bytes, delivery, base_seen, job)
 };
 
-/// The receiver's first frame. If it is to a fetch, `bytes` follow.
+/// The receiver's one answer. If it is to a fetch, `bytes` follow in the same way.
 struct Answer {
   enum class Kind { yes, no, trouble, mistake, changed };
   Kind kind = Kind::yes;
