@@ -65,6 +65,9 @@ class Namespaces:
         for pid in self.machines.values():
             self._run(pid, f"nft 'add rule ip cuts in ip saddr {self.addresses[name]} numgen random mod 100 < {percent} drop'")
 
+    def lose_incoming_packets(self, name, percent):
+        self._run(self.machines[name], f"nft 'add rule ip cuts in iifname wire numgen random mod 100 < {percent} drop'")
+
     def narrow(self, name, megabits):
         """What this machine can send in a second."""
         self._run(self.machine(name), f"tc qdisc add dev wire root tbf rate {megabits}mbit burst 32k latency 100ms")

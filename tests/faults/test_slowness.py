@@ -61,3 +61,18 @@ def test_a_job_that_takes_long_to_send_gets_started(job_of, namespaces):
     for name in "m0", "m1":
         namespaces.narrow(name, 0.6)  # Whichever coordinates needs about 15 s to pass the job on.
     job.start(spares=0, processes=2, options=["--checkpoint", "off"], namespaces=namespaces, until="started")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/machine_that_drops_incoming_packets_is_never_named.md")
+def test_a_machine_that_loses_incoming_packets_is_named(job_of, namespaces):
+    job = job_of(NAP + """var a: [0..1000] int
+iterate k in 0..100000 {
+  a = (3 * a + k + sum(a)) % 1000003
+  assert usleep(10000) == 0
+}""")
+    job.start(machines=5, processes=5, namespaces=namespaces)
+    victim = job.followers()[0]
+    namespaces.lose_incoming_packets(victim, percent=20)
+    end = job.events("saved")[-1]["iteration"] + 400
+    wait_until(lambda: job.events("straggler") or job.events("saved")[-1]["iteration"] >= end, "some saves")
+    assert (victim, "network") in [(one["machine"], one["resource"]) for one in job.events("straggler")]
