@@ -172,6 +172,14 @@ def test_verify_says_where_it_has_not_looked(held, tessel):
             assert "intact" in tessel("verify", place).stdout
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a folder away")
+def test_root_verifies_its_own_job_in_a_folder_of_anothers(held, tessel):
+    held.allow()
+    held.submit(*SIMULATED).wait()
+    os.chown(held.job / "scratch/machine0", 65534, 65534)
+    assert "intact" in tessel("verify", "job/scratch/machine0").stdout
+
+
 def another_build(tessel):
     """Returns its path, and this build's version."""
     version = re.search(r"\S+ \(build (\w+)\)", tessel("--version").stdout)

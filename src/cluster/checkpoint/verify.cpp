@@ -97,7 +97,7 @@ void verify_store(const std::filesystem::path& directory, nlohmann::json& result
 
 }  // namespace
 
-nlohmann::json verify(const std::filesystem::path& scratch) {
+std::set<std::filesystem::path> own_stores_in(const std::filesystem::path& scratch) {
   std::error_code error;
   std::filesystem::directory_iterator entries(scratch, error);
   if (error) {
@@ -113,9 +113,13 @@ nlohmann::json verify(const std::filesystem::path& scratch) {
         !is_anothers)
       stores.insert(entry.path());
   }
+  return stores;
+}
+
+nlohmann::json verify(const std::filesystem::path& scratch) {
   nlohmann::json result{{"checkpoints", nlohmann::json::array()},
                         {"records", nlohmann::json::array()}};
-  for (const auto& store : stores) verify_store(store, result);
+  for (const auto& store : own_stores_in(scratch)) verify_store(store, result);
   return result;
 }
 

@@ -2,8 +2,12 @@
 
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <set>
 
 namespace tessel::checkpoint {
+
+/// Throws a UserError if `scratch` is not a directory.
+std::set<std::filesystem::path> own_stores_in(const std::filesystem::path& scratch);
 
 /// What this user's stores under `scratch` really hold, with every checksum recomputed:
 ///

@@ -113,7 +113,7 @@ ExitStatus write_report(const ReportOptions& options) {
 }
 
 ExitStatus verify_scratch(const DirectoryOptions& options) {
-  become_owner_if_root(options.directory);
+  if (checkpoint::own_stores_in(options.directory).empty()) become_owner_if_root(options.directory);
   const nlohmann::json found = checkpoint::verify(options.directory);
   if (options.json) {
     fmt::print("{}", launch::to_line(found));
