@@ -67,10 +67,10 @@ class Held:
     def submit(self, *options, **how):
         return self.tessel.start("run", *self.arguments("--job", "job", *options), **how)
 
-    def submit_and_join(self, *options):
+    def submit_and_join(self, *options, names="ab"):
         run = self.submit(*JOINING, *options)
         wait_until(lambda: "waiting for" in run.stderr or run.process.poll() is not None, "the invitation")
-        for name in "ab" * (run.process.poll() is None):
+        for name in names * (run.process.poll() is None):
             words = ["--name", name, "--scratch", f"scratch/{name}", "--simulated", "--allow-memory-scratch"]
             self.nodes[name] = self.tessel.start("node", "--join", "job", *words, "--interface", "lo")
         return run

@@ -93,6 +93,18 @@ def test_the_checkpoint_in_a_scratch_that_only_the_nodes_were_given_is_used(held
     assert held.events("resumed")[0]["iteration"] >= 250 and (held.out / "u.npy").exists()
 
 
+def test_but_no_absent_spare_is_waited_for_if_it_is_gone(held):
+    held.allow()
+    held.submit_and_join("--spares", 1, names="abc").wait()
+    held.wait_until_gone()
+    (held.out / "u.npy").unlink()
+    shutil.rmtree(held.directory / "scratch")
+    run = held.submit_and_join("--spares", 1)
+    wait_until(lambda: "was saved, but" in run.stderr or run.process.poll() is not None, "a pause or the end")
+    assert "was saved, but" not in run.stderr
+    assert run.wait().stdout == printed() and (held.out / "u.npy").exists()
+
+
 @pytest.mark.parametrize("carry", [shutil.move, lambda old, new: shutil.copytree(old, new, symlinks=True)], ids=["moved", "copied"])
 def test_a_job_on_two_disks_is_carried_elsewhere(held, carry):
     held.write(

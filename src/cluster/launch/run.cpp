@@ -43,6 +43,11 @@ void make_keys(const Request& request, const Ledger& ledger) {
     if (keys.read(name).value_or("") != text) keys.replace(name, text, Durability::cached);
 }
 
+/// Unless a user's nodes were given another.
+bool has_default_scratch(const Machines& machines) {
+  return machines.scratch.empty() && !machines.simulated;
+}
+
 /// Whether a finished job has left no checkpoint to repeat its end from, or needs none. The default
 /// scratch is cleared, and so are the versions of its own files that a checkpoint would read.
 bool is_spent(const Request& request, const job::Summary& summary, LostOutputs lost) {
@@ -50,8 +55,7 @@ bool is_spent(const Request& request, const job::Summary& summary, LostOutputs l
   // But not if there are pieces, and a user's nodes may have another. So it is worth asking them.
   const bool may_be_kept =
       summary.has_pieces || machines.launcher == Launcher::user || !request.archive.empty();
-  const bool cleared = machines.scratch.empty() && !machines.simulated &&
-                       !(may_be_kept && lost == LostOutputs::last);
+  const bool cleared = has_default_scratch(machines) && !(may_be_kept && lost == LostOutputs::last);
   // Without its versions, an HDF5 file would get the same values, but might get other bytes.
   return cleared || summary.reads_own_files ||
          (lost == LostOutputs::none && !summary.leftovers.empty());
@@ -115,6 +119,15 @@ void complete_consent(protocol::Consent& consent, const RunState& last,
   } else if (consent.given && last.at_stake >= 0) {
     consent.named = last.at_stake;
   }
+}
+
+/// Whatever is left of a finished job will do, if it can compute all the rest again. No pause waits
+/// for a machine that has probably cleared its scratch.
+void consent_to_recompute(Request& request, const Ledger& ledger) {
+  request.consent.given = true;
+  const std::optional<job::Summary> summary = ledger.summary();
+  if (summary && !summary->has_pieces && has_default_scratch(request.machines))
+    request.consent.named = std::max(request.consent.named, std::optional(summary->iterations));
 }
 
 bool has_pulse(const Ledger& ledger) {
@@ -303,8 +316,7 @@ class Visit {
     }
     const RunState last = ledger_.state().value_or(RunState{});
     complete_consent(request_.consent, last, live);
-    // Whatever is left of a finished job will do, if it can compute all the rest again.
-    request_.consent.given |= saves && finished && !missing_input(ledger_);
+    if (saves && finished && !missing_input(ledger_)) consent_to_recompute(request_, ledger_);
     while (ledger_.take_order()) continue;
     // A checkpoint lists its own inputs, so a user may mend a bad one that nothing else has come
     // of.
