@@ -7,7 +7,7 @@ and removed those pieces as old. Both ended with status 0, and the output could 
 
 **Fix.** The file's inode and date count too (`edition_of` in `node/delivery.cpp`).
 
-**Cost.** A write is also made again if the file was merely touched meanwhile.
+**Cost.** A write was also made again if the file was merely touched meanwhile, which was [a bug of its own](touched_file_is_never_delivered.md).
 
 **Test.** `tests/files/test_pieces.py`: `test_a_job_writes_its_pieces_again_if_another_has_meanwhile_delivered_the_old_values`.
 

@@ -6,6 +6,7 @@ import resource
 import shlex
 import shutil
 import signal
+import subprocess
 
 import h5py
 import netCDF4
@@ -234,14 +235,18 @@ int rename(const char* from, const char* to) {
 """
 
 
+def start_apart(machines, name, options, prefix=()):
+    run = machines.tessel.start("run", "program.tsl", "-n", 1, "--machines", 1, "--checkpoint", "off", "--interface", "lo", "--job", name,
+                                "--output", "view/data", *options)
+    wait_until(lambda: "tessel node --join" in run.stderr, "the invitation")
+    own_view = ["unshare", "-rm", "sh", "-c", 'mount --bind view-a view && exec "$@"', "sh"]
+    machines.tessel.start("node", "--join", name, "--scratch", "scratch", "--simulated", "--interface", "lo", prefix=[*prefix, *own_view])
+    return run
+
+
 def test_a_job_writes_its_pieces_again_if_another_has_meanwhile_delivered_the_old_values(machines, tmp_path):
     def start(name, value, *prefix):
-        run = machines.tessel.start("run", "program.tsl", "-n", 1, "--machines", 1, "--checkpoint", "off", "--interface", "lo", "--job", name,
-                                    "--output", "view/data", "--pieces", "--set", f"value={value}")
-        wait_until(lambda: "tessel node --join" in run.stderr, "the invitation")
-        own_view = ["unshare", "-rm", "sh", "-c", 'mount --bind view-a view && exec "$@"', "sh"]
-        machines.tessel.start("node", "--join", name, "--scratch", "scratch", "--simulated", "--interface", "lo", prefix=[*prefix, *own_view])
-        return run
+        return start_apart(machines, name, ["--pieces", "--set", f"value={value}"], prefix)
 
     own = machines.own_folder("a")
     machines.write(MODEL)
@@ -255,6 +260,32 @@ def test_a_job_writes_its_pieces_again_if_another_has_meanwhile_delivered_the_ol
     held.wait()
     shutil.copytree(own / "model.h5.pieces", machines.data / "model.h5.pieces")
     assert machines.tessel("run", machines.tessel.write("input model: [0..?, 0..?] f64\nprint sum(model)", "reader.tsl"), "--input", "data").stdout == "320000\n"
+
+
+TOUCHED_BEFORE_DELIVERY = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <utime.h>
+int rename(const char* from, const char* to) {
+  if (strcmp(basename(to), "model.h5") == 0)
+    mkdir("HERE/first", 0700) == 0 ? utime("HERE/data/model.h5", &(struct utimbuf){1, 1}) : mkdir("HERE/again", 0700);
+  return ((typeof(&rename))dlsym(RTLD_NEXT, "rename"))(from, to);
+}
+"""
+
+
+@pytest.mark.parametrize("options", [[], ["--pieces"]], ids=["whole", "pieces"])
+def test_but_not_if_the_file_was_only_touched(machines, tmp_path, options):
+    if options and subprocess.check_output(["stat", "-c", "%W", tmp_path]).strip() == b"0":
+        pytest.skip("this file system tells no dates of birth")
+    machines.own_folder("a")
+    machines.write(MODEL)
+    h5py.File(machines.data / "model.h5", "w").close()
+    spy = ["env", f"LD_PRELOAD={library(machines.tessel, 'spy.so', TOUCHED_BEFORE_DELIVERY)}", "ASAN_OPTIONS=verify_asan_link_order=0"]
+    start_apart(machines, "job", ["--bind", "model=view/data/model.h5", *options], spy).wait()
+    assert (tmp_path / "first").exists() and not (tmp_path / "again").exists()
 
 
 def test_pieces_are_as_private_as_their_output(tessel, tmp_path):

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include "base/encoding.h"
 #include "base/errors.h"
@@ -46,13 +47,20 @@ bool needs_mending(const std::string& fence, const job::Tenure& tenure) {
   return tenure == job::Tenure{} && files::has_fallen(fence);
 }
 
-/// Changes with each write, even of the same bytes, since that may have removed another's pieces.
-/// Unlike a stamp, it does not change when the file gains or loses a second name.
-std::uint64_t edition_of(const std::string& path, std::uint64_t hash) {
-  const std::optional<struct stat> status = status_if_present(path);
-  if (!status) return hash;
-  const std::int64_t facts[] = {std::int64_t(status->st_ino), status->st_mtim.tv_sec,
-                                status->st_mtim.tv_nsec};
+/// What must stay as it was between the fetch and the delivery. A write of the same bytes counts
+/// only if it may have removed the sender's pieces. It makes a new file, so where the date of birth
+/// is known, a program that merely touches the old one cannot have the write repeated for ever.
+std::uint64_t edition_of(const Heading& heading, std::uint64_t hash) {
+  if (!heading.has_pieces) return hash;
+  const std::string& path = heading.write.path;
+  struct statx status;
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_MTIME | STATX_BTIME, &status) < 0) {
+    if (is_absence(errno)) return hash;
+    throw_errno("cannot examine " + path);
+  }
+  const bool is_birth_known = (status.stx_mask & STATX_BTIME) && status.stx_btime.tv_sec != 0;
+  const statx_timestamp date = is_birth_known ? status.stx_btime : status.stx_mtime;
+  const std::int64_t facts[] = {std::int64_t(status.stx_ino), date.tv_sec, date.tv_nsec};
   return hash_bytes(std::as_bytes(std::span(facts)), hash);
 }
 
@@ -152,6 +160,7 @@ std::optional<Answer> Sender::try_once(Heading heading, const Exchange& exchange
                                        std::optional<net::Clock::duration> patience) {
   const auto give_up = net::Clock::now() + patience.value_or(kPatience);
   heading.job = job_.name;
+  heading.has_pieces = job_.pieces;
   trouble_.clear();
   for (const std::string& address : addresses()) {
     Call call(directory_.security(), address, heading, patience);
@@ -399,7 +408,7 @@ void Receiver::begin(Transfer& transfer) {
   std::string path = write.path;
   if (heading.verb == Verb::fetch_base) {
     transfer.turn.emplace(path, /*anonymous=*/false).lock();
-    answer.seen = edition_of(path, files::hash_of(path));
+    answer.seen = edition_of(heading, files::hash_of(path));
     if (struct stat old;
         stat(path.c_str(), &old) == 0 && files::acl_of(files::target_of(path)).empty())
       answer.readers = old.st_mode & (S_IRGRP | S_IROTH), answer.group = old.st_gid;
@@ -426,7 +435,7 @@ bool Receiver::publish(Transfer& transfer) {
   if (write.merges) {
     // It may be this very write, if the answer to an earlier attempt was lost.
     const std::uint64_t now = files::hash_of(write.path);
-    if (edition_of(write.path, now) != heading.base_seen && now != write.next.hash) return false;
+    if (edition_of(heading, now) != heading.base_seen && now != write.next.hash) return false;
   } else {
     originals_.prepare(write);
   }

@@ -40,8 +40,9 @@ struct Heading {
   std::string fence, file_name;  // The latter is where the sender's links lead.
   std::int64_t bytes = 0, delivery = 0;
   std::uint64_t base_seen = 0;
-  std::string job;  // Its name. One that runs again from the start has the same keys.
-  TESSEL_FIELDS(verb, tenure, write, fence, file_name, bytes, delivery, base_seen, job)
+  std::string job;          // Its name. One that runs again from the start has the same keys.
+  bool has_pieces = false;  // Whether the job may write any.
+  TESSEL_FIELDS(verb, tenure, write, fence, file_name, bytes, delivery, base_seen, job, has_pieces)
 };
 
 /// The receiver's one answer. If it is to a fetch, `bytes` follow in the same way.
