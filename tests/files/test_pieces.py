@@ -146,6 +146,21 @@ def test_only_pieces_that_nothing_names_are_removed(tessel, tmp_path):
     assert len(os.listdir(folder)) == 3 * (2 + 1) + 1
 
 
+@pytest.mark.parametrize("name, user_block", [("model.old", 0), ("first", 0), ("first.dat", 1024)])
+def test_an_output_that_is_renamed_keeps_its_pieces_whatever_its_ending(tessel, tmp_path, name, user_block):
+    command = ["run", tessel.write(MODEL), "-n", 2, "--tiles", 2, "--pieces", "--set"]
+    h5py.File(tmp_path / "model.h5", "w", userblock_size=user_block).close()
+    (tmp_path / "empty").touch()
+    os.mkfifo(tmp_path / "pipe")
+    tessel(*command, "value=1")
+    (tmp_path / "model.h5").rename(tmp_path / name)
+    for value in 2, 3:
+        tessel(*command, f"value={value}")
+    with h5py.File(tmp_path / name) as file:
+        assert (file["model"][:] == 1).all()
+    assert len(os.listdir(tmp_path / "model.h5.pieces/model")) == 2 * (2 + 1)
+
+
 OTHER_RUN_AFTER_PUBLISHING = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>

@@ -304,6 +304,20 @@ void add_names_in_bytes(const std::string& path, const Place& place, std::set<st
     names.insert(bytes.substr(at += folder.size(), kLongestName).c_str());
 }
 
+/// The signature may follow a user block, whose size is a power of two.
+bool starts_as_hdf5(const std::string& path) {
+  constexpr std::string_view kSignature = "\x89HDF\r\n\x1a\n";
+  constexpr std::int64_t kLargestBlock = 64 << 10;
+  const FileDescriptor file = FileDescriptor::open(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
+  std::string bytes(kSignature.size(), '\0');
+  const std::int64_t last = std::min(kLargestBlock, file.size() - std::ssize(bytes));
+  for (std::int64_t at = 0; at <= last; at = at == 0 ? 512 : 2 * at) {
+    file.read_at(at, std::as_writable_bytes(std::span(bytes)));
+    if (bytes == kSignature) return true;
+  }
+  return false;
+}
+
 /// The pieces that are still named: in the draft, by a dataset that the user renamed to keep it, or
 /// in a copy or an original of the output beside it. Nothing if that cannot be told.
 std::optional<std::set<std::string>> pieces_in_use(const Place& place,
@@ -315,14 +329,17 @@ std::optional<std::set<std::string>> pieces_in_use(const Place& place,
     const std::string name = path.filename();
     const bool is_tessels = name.find(".partial-") != name.npos ||
                             (name.starts_with(".tessel-") && name.find("-original-") == name.npos);
-    const bool may_be_copy =
-        name.find(own_name) != name.npos ||
-        (files::has_known_ending(name) && files::format_of({name}) == files::Format::hdf5);
-    if (!may_be_copy || is_tessels || name == own_name) continue;
+    // An ending such as `.dat` tells no more than an unknown one.
+    const files::Format format =
+        files::has_known_ending(name) ? files::format_of({name}) : files::Format::raw;
+    const bool is_named_as_copy = name.find(own_name) != name.npos || format == files::Format::hdf5;
+    if ((!is_named_as_copy && format != files::Format::raw) || is_tessels || name == own_name)
+      continue;
     const std::optional<struct stat> status = status_if_present(path, LastLink::kept);
     if (!status || !S_ISREG(status->st_mode) ||
         (access(path.c_str(), R_OK) < 0 && is_absence(errno)))
       continue;
+    if (!is_named_as_copy && !starts_as_hdf5(path)) continue;
     if (files::is_strangers(path, *status))
       add_names_in_bytes(path, place, names);
     else
