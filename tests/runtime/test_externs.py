@@ -114,6 +114,7 @@ def test_a_bad_row_is_an_error_that_names_the_function(tessel, way, how, why):
 @pytest.mark.parametrize("way", ["-n 2", "-n 2 --simulate-machines 2"])
 @pytest.mark.parametrize("how", [3, 4], ids=["crash", "exit"])
 def test_a_crash_ends_the_job_with_the_functions_name(tessel, way, how):
-    tessel.environment["ASAN_OPTIONS"] = tessel.environment.get("ASAN_OPTIONS", "") + ":handle_segv=0"  # It is meant.
+    for options in "ASAN_OPTIONS", "TSAN_OPTIONS":
+        tessel.environment[options] = tessel.environment.get(options, "") + ":handle_segv=0"  # It is meant.
     assert "in the `extern fn` `faulty`" in run(tessel, FAULTY, "--set", f"how={how}", *way.split(), status=70).stderr
     assert not (tessel.directory / "out/A.npy").exists()
