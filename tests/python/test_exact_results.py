@@ -326,6 +326,19 @@ def test_a_later_default_sees_an_array_as_the_call_made_it():
         assert (job.once(), job.wide(), job.edged(), job.scaled()) == (12 - 300 + 2000, 1.2e19, 6, 0)
 
 
+def test_an_index_may_be_named_like_an_array_and_its_default():
+    with package.Job(KEPT + """fn bare(a: [R] f64 = ring, k: f64 = sum[ring in R](a * a + ring)) = k
+                               fn masked(a: [R] f64 = ring, k: f64 = sum[(ring, j) in [R, R] where ring == j](a[ring + 1] * j) + sum(ring)) = k
+                               fn own(inout a: [R] f64 = ring, k: f64 = sum[a in 0..size(a) - 1](ring[a + 1] * 2)) = k""", processes=2) as job:
+        assert (job.bare(), job.masked(), job.own(), job.bare([1, 1, 1])) == (8, 5, 6, 6)
+
+
+@pytest.mark.xfail(strict=True, raises=package.Mistake, reason="journal/bugs/resident_call_gives_some_of_many_defaults.md")
+def test_a_call_may_give_some_of_many_arrays_whose_defaults_have_borders():
+    with package.Job(KEPT + "fn f(w: [R] f64 = ring, x: [R] f64 = ring, y: [R] f64 = ring, z: [R] f64 = ring) = sum[R](w + x@1 + y + z)") as job:
+        assert job.f([1, 1, 1]) == 12
+
+
 def test_a_given_input_takes_the_place_of_its_file():
     np.save("times.npy", np.ones(4))
     program = 'input t: [0..?] f64 from "times.npy"\nfn total() = sum(t)'

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <span>
 #include <utility>
 
 #include "front/syntax/parse.h"
@@ -45,15 +46,42 @@ std::optional<GenericRegion> find_region(const syntax::Function& function,
 struct Use {
   std::string name;
   bool is_called = false;
+  bool is_index = false;  // A bracket around it declares it, unless it is a direction.
 };
 using Names = std::map<Span, Use>;
 
-void add_names(const syntax::Expr& expr, Names& names, bool is_called = false) {
+bool is_pattern(const syntax::Expr& expr) {
+  using Kind = syntax::Expr::Kind;
+  return expr.kind == Kind::name ||
+         (expr.kind == Kind::tuple && std::ranges::all_of(expr.operands, is_pattern));
+}
+
+void add_names(const syntax::Expr& expr, Names& names, bool is_called = false);
+
+/// Marks the indices that `bracket` declares: there, in its clauses, and in what is reduced.
+void mark_indices(const syntax::Expr& bracket, std::span<const syntax::Expr> inputs, Names& names) {
+  Names declared, within;
+  for (const syntax::Expr& item : bracket.operands) {
+    if (item.op == syntax::Operator::in && is_pattern(item.operands[0]))
+      add_names(item.operands[0], declared);
+    if (item.is_clause()) add_names(item, within);
+  }
+  for (const syntax::Expr& input : inputs) add_names(input, within);
+  within.insert(declared.begin(), declared.end());
+  for (const auto& [span, use] : within)
+    for (const auto& [place, index] : declared)
+      names.at(span).is_index |= !use.is_called && use.name == index.name;
+}
+
+void add_names(const syntax::Expr& expr, Names& names, bool is_called) {
   using Kind = syntax::Expr::Kind;
   if (expr.kind == Kind::name) names[expr.span] = {expr.text, is_called};
   bool calls_first = expr.kind == Kind::call || (expr.kind == Kind::subscript && is_called);
   for (const syntax::Expr& operand : expr.operands)
     add_names(operand, names, std::exchange(calls_first, false));
+  if (expr.kind == Kind::bracket) mark_indices(expr, {}, names);
+  if (expr.kind == Kind::call && expr.operands[0].kind == Kind::subscript)
+    mark_indices(expr.operands[0].operands[1], std::span(expr.operands).subspan(1), names);
 }
 
 void add_names(const syntax::TypeExpr& type, Names& names) {
@@ -86,8 +114,8 @@ class Speller {
       if (std::set<std::string> uses;
           parameter.default_value && (local.is_function || are_their_defaults.contains(name)))
         local.spelling = spell(*parameter.default_value, Part::default_value, locals_.size(), uses);
-      if (are_their_defaults.contains(name))
-        local.spelling = default_array(parameter, local.spelling);
+      local.is_its_default = are_their_defaults.contains(name);
+      if (local.is_its_default) local.spelling = default_array(parameter, local.spelling);
       locals_.push_back(std::move(local));
     }
   }
@@ -103,23 +131,32 @@ class Speller {
     add_names(written, names);
     std::string text;
     std::size_t done = written.span.begin;
-    for (const auto& [span, use] : names)
+    for (const auto& [span, use] : names) {
+      std::string spelt = use.name;
       for (std::size_t i = 0; i < (part == Part::type ? locals_.size() : parameter); ++i) {
-        const auto& [name, local, is_function] = locals_[i];
-        if (i == parameter || name != use.name || (use.is_called && !is_function)) continue;
+        const auto& [name, local, is_function, is_its_default] = locals_[i];
+        if (i == parameter) continue;
+        // An index must not hide the program's array that stands in a parameter's place.
+        if (use.is_index && is_its_default && (use.name == name || use.name == local)) {
+          spelt = "caller_index_" + use.name;
+          break;
+        }
+        if (name != use.name || (use.is_called && !is_function)) continue;
         if (!is_function) uses.insert(name);
-        if (local == name) continue;
-        const std::size_t at = source_.find(name, span.begin);  // The span may have brackets.
-        text += source_.substr(done, at - done) + local;
-        done = at + name.size();
+        spelt = local;
       }
+      if (spelt == use.name) continue;
+      const std::size_t at = source_.find(use.name, span.begin);  // The span may have brackets.
+      text += source_.substr(done, at - done) + spelt;
+      done = at + use.name.size();
+    }
     return text + source_.substr(done, written.span.end - done);
   }
 
  private:
   struct Local {
     std::string name, spelling;
-    bool is_function;
+    bool is_function, is_its_default = false;
   };
 
   const std::string& source_;
