@@ -233,8 +233,9 @@ void write_file(Worker& worker, Instance& instance, const files::Location& locat
   files::DraftOptions options;
   on_rank_0(worker, [&] {
     worker.inputs.report_write(location.path);
-    options = worker.written.begin_write(location.path, may_be_read(worker, location),
-                                         worker.inputs.all(), worker.progress.iterations);
+    options = worker.written.begin_write(location.path, files::outline_of(location, declared),
+                                         may_be_read(worker, location), worker.inputs.all(),
+                                         worker.progress.iterations);
   });
   std::optional<dense::OldPieces> old_pieces;
   const bool is_in_pieces = goes_in_pieces(worker, location, instance, declared);

@@ -804,6 +804,27 @@ def test_a_recovery_repeats_the_shorter_writes_of_a_variable_that_has_grown(mach
         assert file["t"][:].tolist() == file["misfit"][:].tolist() == [8] * 9 and file["note"][...] == 7
 
 
+def test_but_drops_no_records_that_another_has_appended_to_it(machines):
+    with netCDF4.Dataset(machines.data / "s.nc", "w") as file:
+        file.createDimension("t", None)
+        file.createVariable("picks", "f8", ("t",))
+    machines.write("""iterate k in 0..9 {
+      var picks: [0..2] f64 = 1 + held(k)
+      if k == 1 { write picks to "s.nc" }
+    }""")
+    machines.pace.hold(6)
+    machines.submit("--save-period", 3600)
+    machines.join("ab")
+    machines.pace.wait_for(6)
+    with netCDF4.Dataset(machines.data / "s.nc", "a") as file:
+        file["picks"][2] = 7
+    os.kill(machines.first()["workers"][0]["pid"], signal.SIGKILL)
+    machines.pace.release(6)
+    assert "(3,), which other datasets may share, but this array has (2,)" in machines.finish(1).stderr
+    with netCDF4.Dataset(machines.data / "s.nc") as file:
+        assert file["picks"][:].tolist() == [1, 1, 7]
+
+
 @pytest.mark.parametrize("name", ["u.npy", "u.h5"])
 @pytest.mark.parametrize("is_overwritten", [True, False], ids=["overwritten", "moved away"])
 def test_a_job_does_not_succeed_with_anothers_values_in_its_output(machines, name, is_overwritten):

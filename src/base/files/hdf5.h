@@ -28,6 +28,10 @@ std::uint64_t hash_of_sources(const Location& location);
 /// Those of `names` that are this dataset's too, through links among the groups.
 std::vector<std::string> aliases_among(const Location& location, std::vector<std::string> names);
 
+/// A hash of a dataset's name and shape, or of those that a write gives it.
+std::uint64_t outline_of(const std::string& dataset, const Shape& shape);
+std::uint64_t outline_of(const Location& output, const Declared& array);
+
 /// Gives the file `draft`, which is empty or a copy of the output, a dataset of zeros for the
 /// array. Returns the offset at which its packed elements lie, in row-major order. So the serial
 /// library is enough for any number of processes to write at once. With `pieces`, the dataset is a
@@ -35,12 +39,12 @@ std::vector<std::string> aliases_among(const Location& location, std::vector<std
 ///
 /// A variable along an unlimited dimension lies in chunks, and has no offset. Its packed elements
 /// go into a file of their own, `values`, from which `finish_hdf5` copies them. It may only
-/// grow, unless the write `is_repeated`: then the file may hold the job's later writes.
+/// grow, unless it is as one of the job's later writes left it: see job::Base.
 std::optional<std::int64_t> start_hdf5(const std::string& draft, const Location& output,
                                        const Declared& array, const std::vector<Piece>& pieces,
-                                       bool is_repeated);
+                                       const std::vector<std::uint64_t>& lost_outlines);
 void finish_hdf5(const std::string& draft, const Location& output, const Declared& array,
-                 const std::string& values, bool is_repeated);
+                 const std::string& values, const std::vector<std::uint64_t>& lost_outlines);
 
 /// The one dataset of a Piece's file.
 constexpr char kPieceDataset[] = "data";

@@ -64,8 +64,8 @@ struct PlaceDataset {
   Shape shape;
   std::vector<Piece> pieces;
   std::string values;
-  bool may_shrink = false;  // Along an unlimited dimension.
-  TESSEL_FIELDS(draft, name, is_netcdf, item, shape, pieces, values, may_shrink)
+  std::vector<std::uint64_t> lost_outlines;
+  TESSEL_FIELDS(draft, name, is_netcdf, item, shape, pieces, values, lost_outlines)
 };
 
 using Hdf5Request =

@@ -1,9 +1,12 @@
 // The writing half of hdf5.h: has the library make room, which workers then fill directly.
 #include <fcntl.h>
 
+#include <filesystem>
+
 #include "base/files/hdf5.h"
 #include "base/files/hdf5_requests.h"
 #include "base/files/temporary.h"
+#include "base/hash.h"
 
 namespace tessel::files {
 namespace {
@@ -29,12 +32,22 @@ std::string dataset_to_write(const Location& output, const Declared& array) {
   return "data";
 }
 
+std::uint64_t outline_of(const std::string& dataset, const Shape& shape) {
+  const std::string name = (std::filesystem::path("/") / dataset).lexically_normal();
+  return hash_text(to_string(shape), hash_text(name));
+}
+
+std::uint64_t outline_of(const Location& output, const Declared& array) {
+  const PlaceDataset request = request_for("", output, array);
+  return outline_of(request.name, request.shape);
+}
+
 std::optional<std::int64_t> start_hdf5(const std::string& draft, const Location& output,
                                        const Declared& array, const std::vector<Piece>& pieces,
-                                       bool is_repeated) {
+                                       const std::vector<std::uint64_t>& lost_outlines) {
   PlaceDataset request = request_for(draft, output, array);
   request.pieces = pieces;
-  request.may_shrink = is_repeated;
+  request.lost_outlines = lost_outlines;
   const auto offset = Hdf5Process().ask_for<std::optional<std::int64_t>>(request);
   const std::int64_t bytes = volume(array.shape) * packed_bytes(element_of(array.element));
   if (offset && bytes > 0 && pieces.empty())
@@ -43,10 +56,10 @@ std::optional<std::int64_t> start_hdf5(const std::string& draft, const Location&
 }
 
 void finish_hdf5(const std::string& draft, const Location& output, const Declared& array,
-                 const std::string& values, bool is_repeated) {
+                 const std::string& values, const std::vector<std::uint64_t>& lost_outlines) {
   PlaceDataset request = request_for(draft, output, array);
   request.values = values;
-  request.may_shrink = is_repeated;
+  request.lost_outlines = lost_outlines;
   Hdf5Process().ask(request);
 }
 

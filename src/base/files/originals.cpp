@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <climits>
 #include <iomanip>
+#include <map>
 #include <sstream>
 
 #include "base/files/audience.h"
@@ -120,11 +121,12 @@ std::string hidden_prefix(const std::string& job, const std::string& directory) 
 }
 
 /// A record is only ever added to, so a worker that wakes after it was replaced can undo nothing.
-/// Its lines are `original HASH "NAME" ;`, of which the first counts, and `then HASH "NUMBER" ;`.
+/// Its lines are `original HASH "NAME" ;`, of which the first counts, and `then HASH "NUMBER
+/// OUTLINE" ;`.
 struct Originals::Record {
   job::Version original;  // Empty if there was no file.
   std::vector<std::uint64_t> writes;
-  std::int64_t highest_number = 0;
+  std::multimap<std::int64_t, std::uint64_t> outlines;  // By the numbers of their writes.
 
   bool has_written(std::uint64_t hash) const {
     return hash != kByAnother && std::ranges::count(writes, hash) > 0;
@@ -152,8 +154,9 @@ std::optional<Originals::Record> Originals::record_of(const std::string& entry) 
     if (end == ";" && kind == "original" && !record) record = {version};
     if (end != ";" || kind != "then" || !record) continue;
     record->writes.push_back(version.hash);
-    record->highest_number =
-        std::max<std::int64_t>(record->highest_number, std::atoll(version.name.c_str()));
+    std::pair<std::int64_t, std::uint64_t> write;
+    if (std::istringstream(version.name) >> write.first >> write.second)
+      record->outlines.insert(write);
   }
   return record;
 } catch (const Untrusted&) {
@@ -221,7 +224,9 @@ job::Base Originals::prepare(const job::Write& write) const {
   if (write.next.name.empty()) return {write.path};
   const std::optional<Record> earlier = record_of(entry_of(write.path));
   job::Base base = choose_base(write, earlier);
-  base.is_repeated = earlier && write.number <= earlier->highest_number;
+  if (earlier)
+    for (const auto& [number, outline] : earlier->outlines)
+      if (number >= write.number) base.lost_outlines.push_back(outline);
   return base;
 }
 
@@ -267,7 +272,8 @@ std::string Originals::announce(const job::Write& write) const {
   if (write.next.name.empty()) return "";
   const std::string entry = entry_of(write.path);
   if (!write.is_only_a_version)
-    add_to_record(entry, fmt::format("then {} \"{}\"", write.next.hash, write.number));
+    add_to_record(entry,
+                  fmt::format("then {} \"{} {}\"", write.next.hash, write.number, write.outline));
   return beside(entry, write.next.name);
 }
 

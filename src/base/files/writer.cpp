@@ -44,7 +44,7 @@ void expect_writable(const Location& location, const Declared& array) {
 /// Returns where the elements start, or nothing if they need a file of their own.
 std::optional<std::int64_t> start_file(const Temporary& draft, const Location& location,
                                        const Declared& array, const DraftOptions& options,
-                                       bool is_repeated) {
+                                       const std::vector<std::uint64_t>& lost_outlines) {
   const Format format = format_of(location);
   if (lists_entries(format)) {
     SparseDraft(array, options.entries).start(draft.file());
@@ -56,7 +56,7 @@ std::optional<std::int64_t> start_file(const Temporary& draft, const Location& l
     throw Malformed(fmt::format("the shape {} is too large for a dense file. Write .npz or .mtx",
                                 to_string(array.shape)));
   if (format == Format::hdf5) {
-    return start_hdf5(draft.path(), location, array, options.pieces, is_repeated);
+    return start_hdf5(draft.path(), location, array, options.pieces, lost_outlines);
   }
   if (format == Format::raw) {
     draft.file().resize(bytes);
@@ -97,12 +97,12 @@ Draft::Draft(Location location, Declared array, DraftOptions options)
       const job::Base base =
           options.earlier_contents ? options.earlier_contents() : job::Base{path_};
       file_->copy(base.path);
-      is_repeated_ = base.is_repeated;
+      lost_outlines_ = base.lost_outlines;
     }
     address_.kernel = kernel_id();
     address_.entries = options.entries;
     const std::optional<std::int64_t> offset =
-        start_file(*file_, location_, array_, options, is_repeated_);
+        start_file(*file_, location_, array_, options, lost_outlines_);
     address_.data_offset = offset.value_or(0);
     if (offset) return;
     values_ = std::make_unique<Temporary>(path_, /*anonymous=*/false, file_->path());
@@ -118,7 +118,7 @@ Draft::~Draft() = default;
 void Draft::publish() {
   if (values_)
     naming(location_,
-           [&] { finish_hdf5(file_->path(), location_, array_, values_->path(), is_repeated_); });
+           [&] { finish_hdf5(file_->path(), location_, array_, values_->path(), lost_outlines_); });
   const auto publish = [&](Temporary& whole) {
     const std::string second_name = before_publishing_ ? before_publishing_(whole.path()) : "";
     keeps_target_ ? whole.keep_as(second_name) : whole.publish(second_name);

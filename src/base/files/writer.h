@@ -81,7 +81,7 @@ class Draft {
   std::string path_;
   std::function<std::string(const std::string&)> before_publishing_;
   bool keeps_target_;
-  bool is_repeated_ = false;  // As in job::Base.
+  std::vector<std::uint64_t> lost_outlines_;  // As in job::Base.
   std::unique_ptr<Temporary> file_;
   std::unique_ptr<Temporary> values_;  // What Writers fill, if that cannot be `file_`.
   DraftAddress address_;

@@ -31,11 +31,12 @@ struct Write {
   std::uint64_t input_hash = 0;  // Of the whole file, if the job has read it so.
   Version previous, next;        // The job's last write to it, if any, and this one.
   std::int64_t number = 0;       // Among the job's writes to this file, from 1.
+  std::uint64_t outline = 0;     // Stands for the name and the shape of its dataset.
   std::vector<OldVersion> obsolete;
   /// It makes `next` out of `previous`, and leaves the file itself alone. See Base::is_ahead.
   bool is_only_a_version = false;
-  TESSEL_FIELDS(path, merges, may_be_read, is_input, input_hash, previous, next, number, obsolete,
-                is_only_a_version)
+  TESSEL_FIELDS(path, merges, may_be_read, is_input, input_hash, previous, next, number, outline,
+                obsolete, is_only_a_version)
 };
 
 /// What a write that merges builds on.
@@ -44,7 +45,8 @@ struct Base {
   /// It has both what others added, which must be kept, and what lost iterations wrote, which the
   /// job must not read yet. So the write is made once more, to a version that has neither.
   bool is_ahead = false;
-  bool is_repeated = false;  // Lost iterations have made this write already.
+  /// If lost iterations have made this write already, its outline and those of their later ones.
+  std::vector<std::uint64_t> lost_outlines;
 };
 
 /// Any of these throws a WorldError if later workers have taken over, or if it needs the submitter

@@ -271,7 +271,7 @@ job::Base Sender::fetch_base(const job::Write& write, const std::string& into) {
   // The copy is in a private folder, but tells who may read the pieces that stay on the machines.
   const bool has_group = chown(into.c_str(), -1, answer.group) == 0;
   chmod(into.c_str(), 0600 | (has_group || (answer.readers & S_IROTH) ? answer.readers : 0));
-  return {into, answer.is_ahead, answer.is_repeated};
+  return {into, answer.is_ahead, answer.lost_outlines};
 }
 
 bool Sender::deliver(const job::Write& write, const std::string& from) {
@@ -415,7 +415,7 @@ void Receiver::begin(Transfer& transfer) {
     const job::Base base = originals_.prepare(write);
     path = base.path;
     answer.is_ahead = base.is_ahead;
-    answer.is_repeated = base.is_repeated;
+    answer.lost_outlines = base.lost_outlines;
   } else if (!write.previous.name.empty()) {
     path = files::Originals::find_version(path, write.previous.name);
   }

@@ -52,9 +52,10 @@ struct Answer {
   std::string text;
   std::int64_t bytes = 0;
   std::uint64_t seen = 0;  // Tells if the submitter's file, which need not be the base, changes.
-  std::uint32_t readers = 0, group = 0;        // Of that file: its bits for reading, and its group.
-  bool is_ahead = false, is_repeated = false;  // As in job::Base.
-  TESSEL_FIELDS(kind, text, bytes, seen, readers, group, is_ahead, is_repeated)
+  std::uint32_t readers = 0, group = 0;      // Of that file: its bits for reading, and its group.
+  bool is_ahead = false;                     // As in job::Base.
+  std::vector<std::uint64_t> lost_outlines;  // Likewise.
+  TESSEL_FIELDS(kind, text, bytes, seen, readers, group, is_ahead, lost_outlines)
 };
 
 /// Rank 0's end.

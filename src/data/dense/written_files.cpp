@@ -137,8 +137,9 @@ void WrittenFiles::note_links(files::Location location, const std::string& file)
   }
 }
 
-files::DraftOptions WrittenFiles::begin_write(const std::string& path, bool may_be_read,
-                                              const job::Inputs& inputs, std::int64_t iteration) {
+files::DraftOptions WrittenFiles::begin_write(const std::string& path, std::uint64_t outline,
+                                              bool may_be_read, const job::Inputs& inputs,
+                                              std::int64_t iteration) {
   fence_ = claim(path);
   const std::string entry = files::entry_of(path);
   // The HDF5 library follows such a link by itself, and cannot be sent to the original.
@@ -154,6 +155,7 @@ files::DraftOptions WrittenFiles::begin_write(const std::string& path, bool may_
             .may_be_read = may_be_read || read_.contains(entry),
             .is_input = read_.contains(entry),
             .number = 1,
+            .outline = outline,
             .is_only_a_version = !ahead_.empty()};
   is_ahead_ = false;
   if (!ahead_.empty()) write_.obsolete.push_back({path, ahead_});

@@ -67,7 +67,7 @@ class WrittenFiles {
   bool was_input(const std::string& path) const { return read_.contains(files::entry_of(path)); }
 
   /// These go round each write. `may_be_read` says whether any step might read that path.
-  files::DraftOptions begin_write(const std::string& path, bool may_be_read,
+  files::DraftOptions begin_write(const std::string& path, std::uint64_t outline, bool may_be_read,
                                   const job::Inputs& inputs, std::int64_t iteration);
   /// Of the write that has begun. Nothing if the directory is not the submitter's.
   const std::optional<std::string>& fence() const { return fence_; }
