@@ -277,6 +277,21 @@ def test_a_job_writes_its_pieces_again_if_another_has_meanwhile_delivered_the_ol
     assert machines.tessel("run", machines.tessel.write("input model: [0..?, 0..?] f64\nprint sum(model)", "reader.tsl"), "--input", "data").stdout == "320000\n"
 
 
+def test_nor_does_it_fail_if_that_happens_while_it_writes_a_piece(machines, tmp_path):
+    own = machines.own_folder("a")
+    machines.write(MODEL)
+    (tmp_path / "hold").touch()
+    spy = library(machines.tessel, "spy.so", HELD_BEFORE_DELIVERY.replace('strcmp(basename(to), "model.h5")', 'strncmp(basename(to), "0-", 2)'))
+    held = start_apart(machines, "held", ["--pieces", "--set", "value=2"], ["env", f"LD_PRELOAD={spy}", "ASAN_OPTIONS=verify_asan_link_order=0"])
+    wait_until((tmp_path / "reached").exists, "a piece")
+    start_apart(machines, "other", ["--pieces"]).wait()
+    (tmp_path / "hold").unlink()
+    held.wait()
+    shutil.copytree(own / "model.h5.pieces", machines.data / "model.h5.pieces")
+    with h5py.File(machines.data / "model.h5") as file:
+        assert (file["model"][:] == 2).all() and not list(own.rglob(".*.partial-*"))
+
+
 TOUCHED_BEFORE_DELIVERY = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>

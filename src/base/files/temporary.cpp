@@ -288,6 +288,15 @@ void Temporary::remove_marked(const std::string& directory, const std::string& m
       S_ISDIR(status.st_mode) ? fs::remove_all(path, ignored) : unlink(path.c_str());
 }
 
+bool Temporary::is_living_rivals(const std::string& path) {
+  const std::string name = name_of(path);
+  if (name.find(".partial-") == name.npos || name.find(".partial-" + process_job) != name.npos)
+    return false;
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  struct flock lock = sign_of_life(F_WRLCK);
+  return file && fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+}
+
 void Temporary::take_turn() {
   Rivals rivals(target_, hidden_);
   if (is_anonymous()) {

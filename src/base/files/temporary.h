@@ -47,6 +47,8 @@ class Temporary {
   /// What follows `.partial-` in such a name. It is new each time.
   static std::string new_suffix();
   static void remove_marked(const std::string& directory, const std::string& mark);
+  /// Whether it is the hidden file of another job that is known to live.
+  static bool is_living_rivals(const std::string& path);
 
   /// To be called first. Waits for other jobs' writes, and removes the other hidden files: those of
   /// a crash, of this job's earlier workers, and of a job that is frozen. Later writes wait for

@@ -61,7 +61,8 @@ Trash::~Trash() {
 }
 
 void Trash::remove(const std::vector<std::string>& names) const {
-  for (const std::string& name : names) move(folder_, name, trash_, name);
+  for (const std::string& name : names)
+    if (!Temporary::is_living_rivals(folder_.path(name))) move(folder_, name, trash_, name);
 }
 
 void Trash::revoke_all(const OwnFolder& folder) {

@@ -20,7 +20,8 @@ class Trash {
   Trash(const Trash&) = delete;
   ~Trash();
 
-  /// As far as it can, and none once it has been revoked.
+  /// As far as it can, and none once it has been revoked. Another job's draft stays while that
+  /// job lives: on a disk that the submitter does not share, jobs do not take turns.
   void remove(const std::vector<std::string>& names) const;
 
   /// When this returns, no Trash that was made before can remove anything from `folder`.
