@@ -158,6 +158,7 @@ class Coordinator {
     std::string unfit;        // Why it is left out of epochs, such as a full disk, if it is.
     bool pardonable = false;  // It may be fit after all, so try it before pausing.
     int troubles = 0;         // That it has reported since the job last got further.
+    int kills = 0;            // Of its workers, in that time.
     int blame = 0;            // How many broken links it has been an end of.
     int suspicion = 0;        // That its link to the workers' network is broken.
   };

@@ -93,7 +93,7 @@ void Coordinator::note_progress(Leading& phase) {
     deafness_ = {};
     if (!crash_loops_.empty()) {
       for (auto& [peer, follower] : followers_) {
-        follower.troubles = 0;
+        follower.troubles = follower.kills = 0;
         if (phase.leader.is_holder(peer) && saved > phase.leader.origin().iteration)
           follower.suspicion = 0;
       }
@@ -198,6 +198,7 @@ void Coordinator::handle(Leading& phase, Follower& follower, const Fault& fault)
     note_wait(waits, peer, fault.awaited);
     suspect(waits);
   }
+  if (fault.kind == Fault::Kind::killed) ++follower.kills;
   if (fault.kind == Fault::Kind::unreadable) {
     // Whatever this epoch has saved of it again is no better.
     damaged_.insert({leader.origin(), CheckpointId{epoch_, leader.origin().iteration}});

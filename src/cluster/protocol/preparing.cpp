@@ -93,10 +93,10 @@ Circumstances Coordinator::circumstances() const {
 
 /// A slow machine is better than one that may stop the job altogether. A first trouble may be
 /// chance. Later ones count here because a pause forgets who is `unfit`, and a suspect is still
-/// used if there is no other.
+/// used if there is no other. Where workers keep being killed, another job may hold the memory.
 int Coordinator::suspicion_of(const Follower& follower) const {
-  return 3 * (follower.suspicion + std::max(follower.troubles - 1, 0)) +
-         stragglers_.suspicion_of(follower.profile.peer, now_);
+  const int repeats = std::max(follower.troubles - 1, 0) + std::max(follower.kills - 2, 0);
+  return 3 * (follower.suspicion + repeats) + stragglers_.suspicion_of(follower.profile.peer, now_);
 }
 
 void Coordinator::try_to_lead(Preparing& phase, bool client_agrees) {

@@ -23,6 +23,21 @@ TEST(Blame, MachinesWithoutTheInputGiveWayToSpares) {
   }
 }
 
+TEST(Blame, AMachineWhoseWorkersKeepBeingKilledGivesWayToASpare) {
+  for (int spares : {0, 1}) {
+    Rehearsal job(2, spares);
+    ASSERT_TRUE(job.await(Kind::saved));
+    const int host = job.cluster.holders()[0];
+    for (int kills = 0; kills < 3; ++kills) {
+      ASSERT_TRUE(works(job, host));
+      job.cluster.hosts[host].node->crew.kill_a_worker();
+      ASSERT_TRUE(job.await(Kind::resumed));
+    }
+    EXPECT_EQ(works(job, host), spares == 0);
+    EXPECT_EQ(job.cluster.events[Kind::paused], 0);
+  }
+}
+
 TEST(Blame, AMachineBehindAFirewallIsLeftOutAndNotItsWard) {
   for (int seat = 0; seat < 4; ++seat) {
     Rehearsal job(4, 1);
