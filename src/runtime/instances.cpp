@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "comm/collectives/setup.h"
+#include "data/dense/array_files.h"
 #include "data/sparse/convert.h"
 #include "runtime/memory_limit.h"
 
@@ -26,6 +27,13 @@ std::string show_bytes(double bytes) {
     bytes /= 1000;
   }
   return fmt::format("{:.3g} PB", bytes);
+}
+
+/// What this machine could give to each of so many workers.
+double memory_for_each_of(std::int64_t workers) {
+  const double share = double(memory_limit()) / workers;
+  const auto limit = process_memory_limit();
+  return limit ? std::min(share, double(*limit)) : share;
 }
 
 /// Names the largest of the arrays.
@@ -54,13 +62,14 @@ Diagnostic too_large(const plan::Plan& plan, std::vector<const Instance*> instan
 }  // namespace
 
 Instances::Instances(collectives::Team& team, const plan::Plan& plan, const Frame& frame,
-                     Traps& traps, bool saves)
+                     Traps& traps, bool saves, const std::int64_t& iterations)
     : team_(team),
       plan_(plan),
       frame_(frame),
       traps_(traps),
       registry_(team.tiles()),
-      saves_(saves) {
+      saves_(saves),
+      iterations_(iterations) {
   names_.items.resize(plan.arrays.size());
   for (const plan::Array& array : plan.arrays)
     may_be_sparse_.push_back(array.storage == Storage::sparse || array.is_operator ||
@@ -167,27 +176,42 @@ void Instances::update_sparse(Instance& instance, sparse::Updates updates) {
 
 double Instances::memory_per_worker() {
   if (!memory_per_worker_) {
-    double here = double(memory_limit()) / team_.endpoint().seats();
-    if (const auto limit = process_memory_limit()) here = std::min(here, double(*limit));
+    const double here = memory_for_each_of(team_.endpoint().seats());
     memory_per_worker_ =
         collectives::combine_all(team_, here, [](double a, double b) { return std::min(a, b); });
   }
   return *memory_per_worker_;
 }
 
+/// If the job is under way and can recover, a machine that has less memory than the others is to
+/// blame. One that only has more workers is not: a spare would get as many.
+void Instances::refuse(const Diagnostic& diagnostic, double bytes_per_worker) {
+  traps_.settle();
+  const bool is_least = memory_for_each_of(team_.endpoint().seats()) <= memory_per_worker();
+  const Rank least(collectives::max_of_all(team_, is_least ? std::int64_t{team_.rank()} : 0));
+  const std::int64_t workers = collectives::max_of_all(team_, team_.endpoint().seats());
+  const auto has_enough = [&] { return memory_for_each_of(workers) >= bytes_per_worker; };
+  const dense::SharedMistake mistake(render(plan_.sources, diagnostic), least);
+  if (!saves_ || iterations_ == 0 || !dense::is_the_machines_own(team_, mistake, has_enough))
+    throw mistake;
+  dense::blame(team_.rank() == least,
+               fmt::format("the job needs {} of memory for each process, and this machine has {}",
+                           show_bytes(bytes_per_worker), show_bytes(memory_per_worker())));
+}
+
 void Instances::check_table(const Instance& instance, const plan::Operand& table) {
   double bytes = instance.format.element_bytes;
   for (const int d : table.anywhere) bytes *= instance.region.ranges[d].count;
   if (bytes < kSurelyFits || bytes <= memory_per_worker()) return;
-  traps_.raise(
-      {.code = "memory",
-       .message =
-           fmt::format("each process would need {} of {} with all its zeros, but has {} of memory",
-                       show_bytes(bytes), quoted(plan_.arrays[table.access.array]),
-                       show_bytes(memory_per_worker())),
-       .labels = {{table.span, "a function that runs for each element may read any of that"}},
-       .help = "read the array in the statement itself, or in a loop under its prefix that "
-               "is written `iterate`: then only the elements that are wanted travel"});
+  refuse({.code = "memory",
+          .message = fmt::format(
+              "each process would need {} of {} with all its zeros, but has {} of memory",
+              show_bytes(bytes), quoted(plan_.arrays[table.access.array]),
+              show_bytes(memory_per_worker())),
+          .labels = {{table.span, "a function that runs for each element may read any of that"}},
+          .help = "read the array in the statement itself, or in a loop under its prefix that "
+                  "is written `iterate`: then only the elements that are wanted travel"},
+         bytes);
 }
 
 /// Also counts the arrays that are declared but not yet used, so as to refuse a job early.
@@ -217,7 +241,7 @@ void Instances::check_memory(const Instance& added) {
         "declare the arrays `sparse` if their zeros should stay plain zeros in any product, or put "
         "the statement under a mask such as `nonzero(A)`";
   }
-  traps_.raise(diagnostic);
+  refuse(diagnostic, needed / team_.size());
 }
 
 Diagnostic Instances::out_of_memory() const {

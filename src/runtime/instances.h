@@ -66,7 +66,7 @@ inline sparse::Zeros unstored_zeros(const plan::Array& array) {
 class Instances {
  public:
   Instances(collectives::Team& team, const plan::Plan& plan, const Frame& frame, Traps& traps,
-            bool saves);
+            bool saves, const std::int64_t& iterations);
   ~Instances();
 
   dense::Registry& registry() { return registry_; }
@@ -120,6 +120,7 @@ class Instances {
   dense::Array& allocate(Instance& instance);
   double memory_per_worker();
   void check_memory(const Instance& added);
+  [[noreturn]] void refuse(const Diagnostic& diagnostic, double bytes_per_worker);
   std::unique_ptr<dense::Halo> halo_for(const Instance& instance);
   void retire(Instance* instance);
 
@@ -130,6 +131,7 @@ class Instances {
   dense::Registry registry_;
   std::map<std::uint64_t, Instance*> all_;
   bool saves_;
+  const std::int64_t& iterations_;  // That the job has ended.
   std::uint64_t next_serial_ = 0;
   std::uint64_t next_sparse_version_ = std::uint64_t{1} << 63;  // No dense array gets so far.
   std::vector<SpareHalo> spare_halos_;

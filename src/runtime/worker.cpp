@@ -29,7 +29,7 @@ Worker::Worker(const job::Job& job, transport::Endpoint& endpoint, job::Host& ho
       threads(job.threads),
       workspaces(job.threads),
       frame(plan, job.parameters),
-      instances(team, plan, frame, traps, host.saves()),
+      instances(team, plan, frame, traps, host.saves(), progress.iterations),
       inputs(team, job, host),
       written(job, host),
       products(*this) {
