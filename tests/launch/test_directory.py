@@ -181,6 +181,16 @@ def test_events_reach_a_descriptor_of_the_command(held, path):
     assert events.count("started") == events.count("finished") == 1 and "saved" in events
 
 
+@pytest.mark.parametrize("machines", [SIMULATED, ["-n", 2]], ids=["several", "one"])
+def test_events_and_printed_lines_can_share_a_file(tessel, tmp_path, machines):
+    program = tessel.write("iterate k in 0..120 { print k }")
+    tessel("run", program, *machines, "--events", "/dev/stdout", prefix=["sh", "-c", '"$@" > both', "-"])
+    lines = (tmp_path / "both").read_text().splitlines()
+    assert [line for line in lines if not line.startswith("{")] == [str(k) for k in range(120)]
+    events = [json.loads(line)["event"] for line in lines if line.startswith("{")]
+    assert events.count("started") == events.count("finished") == 1
+
+
 def test_a_recovery_waits_until_keys_that_were_opened_to_a_group_are_closed(held, tessel):
     run = held.submit_and_join()
     held.run_to(60)

@@ -15,6 +15,14 @@ AppendedFile::AppendedFile(const std::filesystem::path& path) {
   file_ = files::open_output(path, O_WRONLY | O_CREAT | O_APPEND, DEFFILEMODE);
   if (!file_)
     throw UserError("cannot open " + path.string() + ": " + std::generic_category().message(errno));
+  // After `--events /dev/stdout > file`, two positions in that file would overwrite one another.
+  struct stat own, other;
+  if (::fstat(file_.get(), &own) < 0 || !S_ISREG(own.st_mode)) return;
+  for (const int standard : {STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fstat(standard, &other) == 0 && other.st_dev == own.st_dev &&
+        other.st_ino == own.st_ino && ::dup3(standard, file_.get(), O_CLOEXEC) >= 0)
+      return;
+  }
 }
 
 bool AppendedFile::append(std::string_view text) {
