@@ -255,6 +255,7 @@ void Coordinator::tick() {
     if (!ends_epoch) continue;
     deafness_.silenced.insert(peer);
     resign_if_deaf();
+    pause_if_deaf();
   }
   if (now_ % ticks::heartbeat == 0) heartbeat();
   if (now_ % ticks::call == 0) invite_contacts();

@@ -246,6 +246,7 @@ class Coordinator {
   bool swap_if_it_pays(Leading& phase, const Follower& follower, Stragglers::Case& slow,
                        double rate);
   void resign_if_deaf();
+  void pause_if_deaf();
 
   Messenger& messenger_;
   JobTerms job_;  // Only `archived` changes.

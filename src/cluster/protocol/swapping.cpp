@@ -157,4 +157,17 @@ void Coordinator::resign_if_deaf() {
   resignation_ = Benched{{Resource::network, 0, "the job kept failing while it coordinated"}};
 }
 
+/// To be called when silence has ended an epoch. A machine that comes straight back each time
+/// leaves no shortage, so nothing else would call this a pause, or ever end it.
+void Coordinator::pause_if_deaf() {
+  constexpr int kEarlierSigns = 4;
+  if (deafness_.signs < kEarlierSigns || resignation_) return;
+  if (!preparing() || stopping_since_ || !followers_.contains(self_)) return;
+  preparing()->resting = true;
+  pause(fmt::format(
+      "machines keep falling silent and coming back, and the job gets no further. The network may "
+      "be losing large packets; check the MTU, first on machine {}, which coordinates",
+      followers_.at(self_).profile.name));
+}
+
 }  // namespace tessel::protocol

@@ -58,6 +58,22 @@ TEST(Stragglers, ACoordinatorThatLosesLargePacketsResigns) {
   }
 }
 
+TEST(Stragglers, WithoutASpareSuchACoordinatorPausesTheJob) {
+  int named = 0;
+  for (int seed = 0; seed < 24; ++seed) {
+    SCOPED_TRACE(seed);
+    Rehearsal job(2 + seed % 4, 0, "", seed);
+    ASSERT_TRUE(job.await(Kind::saved));
+    const std::string advice = "MTU, first on machine node" + std::to_string(job.coordinator());
+    job.cluster.network.lose_large_packets(job.coordinator());
+    job.run_for(1600s);
+    ASSERT_TRUE(job.cluster.outcome);
+    EXPECT_EQ(job.cluster.outcome->status, ExitStatus::try_later);
+    named += job.cluster.outcome->message.find(advice) != std::string::npos;
+  }
+  EXPECT_GT(named, 0);  // The other jobs stall, and say that.
+}
+
 TEST(Stragglers, ASlowOrLostSpareCostsNothing) {
   for (Resource resource : kResources) {
     for (int spares : {1, 2, 3}) {
