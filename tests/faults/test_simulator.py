@@ -229,6 +229,12 @@ def test_a_seed_that_once_broke_one(seed):
     assert simulate(SIMULATOR, seed, 1).returncode == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/changing_coordinators_outlast_the_pause_limit.md")
+def test_a_job_ends_if_all_its_machines_lose_large_packets():
+    words = ["--gtest_also_run_disabled_tests", "--gtest_filter=*AJobEndsIfAllItsMachinesLoseLargePackets"]
+    assert "it never ends" not in subprocess.run([BUILD / "tests" / "simulator_test", *words], capture_output=True, text=True).stdout
+
+
 def test_a_seed_replays_exactly():
     first, second = (subprocess.run([SIMULATOR, "42"], capture_output=True, check=True) for _ in range(2))
     assert b"FAULT" in first.stdout and first.stdout == second.stdout

@@ -74,6 +74,17 @@ TEST(Stragglers, WithoutASpareSuchACoordinatorPausesTheJob) {
   EXPECT_GT(named, 0);  // The other jobs stall, and say that.
 }
 
+// An open bug. tests/faults/test_simulator.py runs this, and expects it to fail.
+TEST(Stragglers, DISABLED_AJobEndsIfAllItsMachinesLoseLargePackets) {
+  for (int seed = 0; seed < 8; ++seed) {
+    Rehearsal job(4, 1, "", seed);
+    ASSERT_TRUE(job.await(Kind::saved));
+    for (int host = 0; host < 5; ++host) job.cluster.network.lose_large_packets(host);
+    job.run_for(1600s);
+    EXPECT_TRUE(job.cluster.outcome) << "it never ends";
+  }
+}
+
 TEST(Stragglers, ASlowOrLostSpareCostsNothing) {
   for (Resource resource : kResources) {
     for (int spares : {1, 2, 3}) {
