@@ -56,6 +56,10 @@ class Namespaces:
         source = f"ip saddr {self.addresses[to]}" if to else "iifname wire"
         self._run(self.machines[name], f"nft add rule ip cuts in {source} drop")
 
+    def drop_large_packets(self, name):
+        """That reach a machine, as with a wrong MTU."""
+        self._run(self.machines[name], "nft 'add rule ip cuts in iifname wire meta length > 1200 drop'")
+
     def refuse_calls(self, name):
         """Drops new connections to a machine, as a firewall does."""
         self._run(self.machines[name], "nft add rule ip cuts in iifname wire tcp flags == syn drop")

@@ -46,6 +46,21 @@ output a""")
     stop_after(job.start(spares=0, processes=2, namespaces=namespaces, until="started"), 2)
 
 
+def test_but_not_for_one_that_is_stuck_while_the_workers_go_on(job_of, namespaces):
+    job = job_of(NAP + """var a: [0..400000] f64
+[i in 0..400000] a = sin(f64(i) * f64(i))
+iterate k in 0..600 {
+  a = sin(100 * a)
+  assert usleep(9000000) == 0
+}
+output a""")
+    job.start(spares=0, processes=2, namespaces=namespaces, until="started")
+    wait_until(lambda: job.status()["iteration"] >= 1, "an iteration")
+    namespaces.drop_large_packets(job.followers()[0])
+    job.tessel("stop", "job", prefix=namespaces.enter(namespaces.hub))
+    job.client.wait(75)
+
+
 def test_a_stop_waits_for_a_long_iteration(job_of):
     job = job_of(NAP + """var a: [0..100] int
 iterate k in 0..600 {

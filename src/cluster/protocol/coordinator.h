@@ -106,6 +106,7 @@ class Coordinator {
     std::deque<std::int64_t> iterations;  // At each of the last few seconds.
     std::optional<Crash> crash;
     bool stopping = false;
+    double written_bytes = 0;  // By the holders. It is kept up only in a stop.
     bool has_named_a_hang = false;
     bool followers_changed = true;  // Since the newcomers were last reviewed.
     std::optional<Reseating> reseating;
@@ -214,6 +215,7 @@ class Coordinator {
   void handle(Leading& phase, Follower& follower, const Fault& fault);
   void fail_if_crashed(Leading& phase);
   std::int64_t reached_by_all(const Leading& phase) const;
+  bool have_disks_worked(Leading& phase) const;
   bool are_all_idle(const Leading& phase) const;
   std::string cut_between(Follower& accuser, Follower& accused);
   void lose(Leading& phase, const Peer& peer, const std::string& what);

@@ -176,16 +176,18 @@ void Leader::time_iterations(std::int64_t reached) {
 }
 
 /// A worker may never end its iteration. But once all have, only disks and links are left to wait
-/// for, and if those hang the epoch fails. With an archive the machines may be taken away soon, so
+/// for, as long as bytes reach some disk. With an archive the machines may be taken away soon, so
 /// time must be left to copy an earlier save.
 bool Leader::awaits_last_save() const {
-  if (reached_ >= gate_.next_save && computing_)
-    return job_.archive.empty() || *stopping_for_ < ticks::longest_last_save;
+  if (reached_ >= gate_.next_save && computing_) {
+    return (job_.archive.empty() ? last_save_stuck_for_ : *stopping_for_) <
+           ticks::longest_last_save;
+  }
   return *stopping_for_ <
          std::min<std::int64_t>(ticks::last_save + 2 * iteration_took_, ticks::longest_last_save);
 }
 
-void Leader::tick(std::int64_t reached) {
+void Leader::tick(std::int64_t reached, bool disks_work) {
   time_iterations(reached);
   replicator_.tick();
   go_on_if_chosen();                 // A smaller configuration may need fewer spares.
@@ -193,6 +195,7 @@ void Leader::tick(std::int64_t reached) {
   if (++since_save_ >= job_.save_period_s * ticks::second || stopping_for_) hasten();
   if (!stopping_for_) return;
   ++*stopping_for_;
+  last_save_stuck_for_ = reached_ < gate_.next_save || disks_work ? 0 : last_save_stuck_for_ + 1;
   if (committing_ || awaits_last_save()) return;
   if (saved_ && !job_.archive.empty() && !last_commit_) return commit(*saved_);
   stopped_ = true;

@@ -29,8 +29,9 @@ class Leader {
   void hear_client_accept();
   /// False if the epoch cannot go on without that machine.
   bool lose(const Peer& peer);
-  /// `reached` is the iteration that every worker has completed.
-  void tick(std::int64_t reached);
+  /// `reached` is the iteration that every worker has completed. `disks_work` counts only in a
+  /// stop.
+  void tick(std::int64_t reached, bool disks_work);
   /// Brings the next save forward, to the end of the current iteration. See pacing.h.
   void hasten();
   /// Makes one more save if the workers come to it, archives the latest, and then is `stopped`.
@@ -89,6 +90,7 @@ class Leader {
   std::int64_t since_save_ = 0;
   std::int64_t reached_ = 0, since_iteration_ = 0, iteration_took_ = 0;
   std::optional<int> stopping_for_;
+  int last_save_stuck_for_ = 0;
   bool last_commit_ = false, is_archiving_ = false;
 };
 

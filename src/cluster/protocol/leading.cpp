@@ -61,7 +61,7 @@ void Coordinator::tick(Leading& phase) {
     phase.crash->idle_for += are_all_idle(phase);
     return fail_if_crashed(phase);
   }
-  phase.leader.tick(reached_by_all(phase));
+  phase.leader.tick(reached_by_all(phase), phase.stopping && have_disks_worked(phase));
   // However long the last save takes, time must be left to have the stop confirmed.
   if (stopping_since_) stopping_since_ = std::max(*stopping_since_, now_ - ticks::last_save);
   record_ = phase.leader.record();
@@ -119,6 +119,18 @@ std::int64_t Coordinator::reached_by_all(const Leading& phase) const {
     least = std::min(least, reply.epoch == epoch_ ? reply.iteration : 0);
   }
   return least;
+}
+
+/// Since it was last asked. A machine that has not measured itself yet is taken to be at work.
+bool Coordinator::have_disks_worked(Leading& phase) const {
+  double written = 0;
+  for (const auto& [peer, follower] : followers_) {
+    if (!phase.leader.is_holder(peer)) continue;
+    const HeartbeatReply& reply = follower.reply;
+    if (reply.epoch != epoch_ || !reply.health || reply.health->disk_busy > 0) return true;
+    written += reply.health->written_bytes;
+  }
+  return std::exchange(phase.written_bytes, written) != written;
 }
 
 bool Coordinator::are_all_idle(const Leading& phase) const {
