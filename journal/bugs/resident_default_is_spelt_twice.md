@@ -7,7 +7,7 @@ A border in the parameter's type was missed too, and a default that is a call ra
 
 **Fix.** The driver makes a default's call once, in its turn, and passes the result. Where the call would convert it, later parameters see a converted copy.
 
-**Cost.** That copy has only the border and the storage of the parameter's own type, as every default's had before.
+**Cost.** A copy. At first it [lacked the default's border and storage](resident_converted_default_loses_its_marks.md).
 
 **Test.** `tests/python/test_exact_results.py`: `test_a_later_default_sees_an_array_as_the_call_made_it`.
 

@@ -339,6 +339,14 @@ def test_a_call_may_give_some_of_many_arrays_whose_defaults_have_borders():
         assert job.f([1, 1, 1]) == 12
 
 
+def test_a_converted_default_keeps_its_border_and_the_word_sparse_for_later_ones():
+    with package.Job(KEPT + """var counts: [R] i32 border 5 = 1
+                               var hits: sparse [R] i32
+                               fn edged(a: [R] f64 = counts, b: [R] f64 = a, k: f64 = sum[R](a@1)) = k + sum[R](b@2)
+                               fn scaled(a: [R] f64 = hits, k: f64 = sum(a * inf)) = k""", processes=2) as job:
+        assert (job.edged(), job.scaled()) == (7 + 11, 0) and math.isnan(job.scaled([0, 0, 0]))
+
+
 def test_a_given_input_takes_the_place_of_its_file():
     np.save("times.npy", np.ones(4))
     program = 'input t: [0..?] f64 from "times.npy"\nfn total() = sum(t)'

@@ -173,12 +173,20 @@ std::string element_in(const syntax::TypeExpr& type, const std::string& source) 
   return source.substr(span.begin, span.end - span.begin);
 }
 
-/// The arrays and the functions that may give a border or the word `sparse` to a parameter, each
-/// with its element as that is written.
-using Marked = std::map<std::string, std::string>;
+struct Mark {
+  std::string element;  // As it is written.
+  bool is_sparse;
+};
+
+Mark mark_in(const syntax::TypeExpr& type, const std::string& source) {
+  return {element_in(type, source), type.storage == Storage::sparse};
+}
+
+/// The arrays and the functions that may give a border or the word `sparse` to a parameter.
+using Marked = std::map<std::string, Mark>;
 
 /// Only a name or a call hands on a border or the word `sparse`.
-std::optional<std::string> marked_element(const syntax::Expr& value, const Marked& marked) {
+std::optional<Mark> mark_of(const syntax::Expr& value, const Marked& marked) {
   const syntax::Expr& head = value.kind == syntax::Expr::Kind::call ? value.operands[0] : value;
   if (head.kind != syntax::Expr::Kind::name || !marked.contains(head.text)) return std::nullopt;
   return marked.at(head.text);
@@ -190,43 +198,55 @@ Marked marked_names(const Sources& sources, const std::map<FileId, syntax::Block
     for (const syntax::Stmt& statement : statements)
       if (const auto* function = std::get_if<syntax::Function>(&statement.node);
           function && function->result && is_marked(*function->result))
-        marked[function->name.text] = element_in(*function->result, sources[file].text);
+        marked[function->name.text] = mark_in(*function->result, sources[file].text);
   const Marked functions = marked;
   for (const auto& [file, statements] : files)
     for (const syntax::Stmt& statement : statements) {
       const auto* declare = std::get_if<syntax::Declare>(&statement.node);
       if (!declare) continue;
-      const auto given = declare->value ? marked_element(*declare->value, functions) : std::nullopt;
+      const auto given = declare->value ? mark_of(*declare->value, functions) : std::nullopt;
       if (!given && !(declare->type && is_marked(*declare->type))) continue;
       for (const syntax::Expr* pattern : declare->patterns())
         marked[pattern->text] =
-            declare->type ? element_in(*declare->type, sources[file].text) : *given;
+            declare->type ? mark_in(*declare->type, sources[file].text) : *given;
     }
   return marked;
 }
 
-/// The parameters that need their own defaults, and whether a call takes each as it is, without
-/// giving it another element or border.
-std::map<std::string, bool> own_defaults(const syntax::Function& function,
-                                         const std::string& source, Marked marked) {
-  std::map<std::string, bool> found;
+/// What a call makes of a parameter's default.
+struct OwnDefault {
+  bool is_taken_as_it_is;  // Without giving it another element or border.
+  bool is_sparse;
+};
+
+/// Of the parameters that need theirs.
+std::map<std::string, OwnDefault> own_defaults(const syntax::Function& function,
+                                               const std::string& source, Marked marked,
+                                               const std::set<std::string>& left_out) {
+  std::map<std::string, OwnDefault> found;
   for (const syntax::Parameter& parameter : function.parameters) {
-    const std::string &name = parameter.name.text, element = element_in(parameter.type, source);
+    const std::string& name = parameter.name.text;
+    Mark mark = mark_in(parameter.type, source);
     if (parameter.type.kind == TypeKind::array && parameter.default_value)
-      if (const auto given = marked_element(*parameter.default_value, marked);
-          given || parameter.inout)
-        found[name] = parameter.inout || (given == element && !parameter.type.border);
+      if (const auto given = mark_of(*parameter.default_value, marked); given || parameter.inout) {
+        const bool fits =
+            parameter.inout || (given->element == mark.element && !parameter.type.border);
+        if (given && left_out.contains(name))
+          mark.is_sparse = given->is_sparse || (mark.is_sparse && !fits);
+        found[name] = {fits, mark.is_sparse};
+      }
     marked.erase(name);
-    if (found.contains(name) || is_marked(parameter.type)) marked[name] = element;
+    if (found.contains(name) || is_marked(parameter.type)) marked[name] = mark;
   }
   return found;
 }
 
 Entry entry_of(const syntax::Function& function, const std::string& source, const Marked& marked,
                const std::set<std::string>& left_out = {}) {
-  const std::map<std::string, bool> own = own_defaults(function, source, marked);
+  const std::map<std::string, OwnDefault> own = own_defaults(function, source, marked, left_out);
   std::set<std::string> are_their_defaults = left_out;
-  std::erase_if(are_their_defaults, [&](const std::string& name) { return !own.at(name); });
+  std::erase_if(are_their_defaults,
+                [&](const std::string& name) { return !own.at(name).is_taken_as_it_is; });
   const Speller speller(function, source, are_their_defaults);
   Entry entry{.kind = left_out.empty() ? Entry::Kind::function : Entry::Kind::variant,
               .name = function.name.text,
@@ -250,6 +270,15 @@ Entry entry_of(const syntax::Function& function, const std::string& source, cons
       added.type = speller.spell(type, Speller::Part::type, i, added.uses);
       if (added.is_array)
         added.region = speller.spell(*type.extent, Speller::Part::type, i, added.uses);
+      if (added.is_left_out) {  // An array that is converted keeps its marks, as in any call.
+        const auto spell = [&](const auto& part) {
+          return speller.spell(part, Speller::Part::type, i, added.uses);
+        };
+        added.type =
+            fmt::format("{}{} {} border {}", own.at(added.name).is_sparse ? "sparse " : "",
+                        added.region, spell(type.parts[0]),
+                        type.border ? spell(*type.border) : "like(" + added.argument + ")");
+      }
       entry.parameters.push_back(std::move(added));
     } else if (!added.default_value) {
       entry.obstacle = fmt::format("its parameter `{}` is not a number or an array", added.name);
