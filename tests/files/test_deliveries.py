@@ -840,6 +840,29 @@ def test_a_job_does_not_succeed_with_anothers_values_in_its_output(machines, nam
     assert ("has been overwritten" in machines.run.wait(75 if is_overwritten else 0).stderr) == is_overwritten
 
 
+def test_a_job_that_has_lost_an_output_keeps_the_input_that_it_has_replaced(machines):
+    np.save(machines.data / "model.npy", np.arange(100.0))
+    machines.write('input model: [0..100] f64\nvar u: [0..100] f64\nu = model\n'
+                   'iterate k in 0..60 { u += 1 + held(k); if k == 3 { write u to "u.npy" } }\nwrite u to "model.npy"')
+    machines.pace.hold(55)
+    machines.submit()
+    machines.join("ab")
+    machines.pace.wait_for(55)
+    np.save(machines.data / "u.npy", np.zeros(100))
+    machines.pace.release(55)
+    said = machines.finish(75).stderr
+    [original] = machines.data.glob(".tessel-*-original-*-model.npy")
+    assert original.name in said
+    (machines.data / "u.npy").unlink()
+    assert "Put the old file back" in machines.start().wait(75).stderr
+    shutil.copyfile(original, machines.data / "model.npy")
+    machines.submit()
+    machines.join("ab")
+    machines.finish()
+    assert np.load(machines.data / "u.npy").tolist() == list(range(4, 104))
+    assert sorted(os.listdir(machines.data)) == ["model.npy", "u.npy"]
+
+
 @pytest.mark.parametrize("iteration", [3, 59])
 def test_a_job_that_ends_with_an_error_names_an_output_that_was_overwritten(machines, iteration):
     machines.write(f'var u: [0..100] f64\niterate k in 0..60 {{ u += 1; if k == {iteration} {{ write u to "u.npy" }} }}\nassert held(60) > sum(u)')

@@ -290,10 +290,10 @@ std::vector<std::string> originals_left_in(const std::string& directory) {
   return found;
 }
 
-void remove_prefixed(const std::string& prefix) {
+void remove_prefixed(const std::string& prefix, const std::set<std::string>& spared) {
   const std::string start = fs::path(prefix).filename();
   for (const fs::path& path : paths_in(directory_of(prefix)))
-    if (path.filename().string().starts_with(start)) unlink(path.c_str());
+    if (path.filename().string().starts_with(start) && !spared.contains(path)) unlink(path.c_str());
 }
 
 void sync_removals(const std::string& directory) {

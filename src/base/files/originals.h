@@ -87,8 +87,9 @@ class Originals {
 /// with.
 std::vector<std::string> originals_left_in(const std::string& directory);
 
-/// Removes every file whose path starts with `prefix`, in the directory that it names.
-void remove_prefixed(const std::string& prefix);
+/// Removes every file whose path starts with `prefix`, in the directory that it names, but for the
+/// paths that are `spared`.
+void remove_prefixed(const std::string& prefix, const std::set<std::string>& spared = {});
 /// Makes sure that a power cut brings none of them back. The directory need not exist.
 void sync_removals(const std::string& directory);
 

@@ -49,6 +49,17 @@ std::string name_overwritten_output(const job::Summary& summary, std::int64_t be
   return "";
 }
 
+/// Empty if all the outputs are in order.
+std::string complaint_about_outputs(const job::Summary& summary) {
+  if (const std::string word = name_overwritten_output(summary, summary.iterations); !word.empty())
+    return word + ". Its other results stand. The same command computes that again";
+  if (const std::string missing = name_missing_outputs(summary); !missing.empty())
+    return missing +
+           ". If you have moved that away, nothing is amiss. If not, the same command computes it "
+           "again";
+  return "";
+}
+
 files::Originals originals_of(const Ledger& ledger) {
   if (!ledger.folder()->has("keys")) return {"", ""};
   const node::JobDirectory directory(ledger.folder());
@@ -109,13 +120,35 @@ LostOutputs lost_outputs(const job::Summary& summary) {
 }
 
 void require_arrived_outputs(const job::Summary& summary) {
-  if (const std::string word = name_overwritten_output(summary, summary.iterations); !word.empty())
-    throw Refusal("the job has finished, but " + word +
-                  ". Its other results stand. The same command computes that again");
-  if (const std::string missing = name_missing_outputs(summary); !missing.empty())
-    throw Refusal("the job has finished, but " + missing +
-                  ". If you have moved that away, nothing is amiss. If not, the same command "
-                  "computes it again");
+  std::string complaint = complaint_about_outputs(summary);
+  if (complaint.empty()) return;
+  if (const auto originals = originals_left_by(summary); !originals.empty()) {
+    complaint +=
+        ", once you have put back any input that the job has replaced. The originals are hidden "
+        "files, such as " +
+        *originals.begin();
+  }
+  throw Refusal("the job has finished, but " + complaint);
+}
+
+std::set<std::string> originals_left_by(const job::Summary& summary) {
+  std::set<std::string> originals;
+  if (summary.leftovers.empty()) return originals;
+  for (const std::string& place : files::directories_of(summary.outputs)) {
+    for (const std::filesystem::path path : files::originals_left_in(place))
+      if (path.filename().string().starts_with(summary.leftovers)) originals.insert(path);
+  }
+  return originals;
+}
+
+std::set<std::string> originals_needed_by(const job::Summary& summary) {
+  std::set<std::string> originals = originals_left_by(summary);
+  try {
+    if (!originals.empty() && complaint_about_outputs(summary).empty()) originals.clear();
+  } catch (const std::runtime_error&) {
+    // The command says why the outputs cannot be checked.
+  }
+  return originals;
 }
 
 std::string word_of_lost_outputs(const job::Summary& summary, ExitStatus status) try {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "cluster/launch/ledger.h"
 #include "cluster/node/input_list.h"
@@ -31,7 +32,13 @@ LostOutputs lost_outputs(const job::Summary& summary);
 /// if somebody has overwritten one while the job ran on.
 void require_arrived_outputs(const job::Summary& summary);
 
-/// The same for a job that ends with an error: a sentence for its message, or nothing.
+/// The hidden files that a finished job still has of what it replaced.
+std::set<std::string> originals_left_by(const job::Summary& summary);
+/// Those, if an output has not arrived. It may take them to compute that again.
+std::set<std::string> originals_needed_by(const job::Summary& summary);
+
+/// Like `require_arrived_outputs`, for a job that ends with an error: a sentence for its message,
+/// or nothing.
 std::string word_of_lost_outputs(const job::Summary& summary, ExitStatus status);
 
 /// Lists the inputs of which the keeper hears.

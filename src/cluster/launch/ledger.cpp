@@ -188,11 +188,12 @@ void Ledger::sync_end() const {
   folder_->sync();
 }
 
-void Ledger::remove_leftovers(const job::Summary& summary) const {
+void Ledger::remove_leftovers(const job::Summary& summary,
+                              const std::set<std::string>& spared) const {
   if (summary.leftovers.empty()) return;
   sync_end();
   for (const std::string& place : files::directories_of(summary.outputs)) {
-    files::remove_prefixed(fs::path(place) / summary.leftovers);
+    files::remove_prefixed(fs::path(place) / summary.leftovers, spared);
     files::sync_removals(place);
   }
 }

@@ -105,7 +105,8 @@ class Ledger {
   /// Makes the state, and the summary if there is one, survive a power cut.
   void sync_end() const;
   /// Removes the files that only a recovery needs, once no power cut can undo the job's end.
-  void remove_leftovers(const job::Summary& summary) const;
+  void remove_leftovers(const job::Summary& summary,
+                        const std::set<std::string>& spared = {}) const;
 
   /// Whether all of a finished job's lines are still there.
   bool has_whole_log() const;

@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "base/address.h"
+#include "cluster/launch/job_files.h"
 
 namespace tessel::launch {
 namespace {
@@ -163,7 +164,8 @@ std::vector<Json> LedgerWriter::end(const Outcome& outcome) {
   events.push_back(ended_event(outcome));
   events.back()["log_bytes"] = received_.bytes;
   state_ = last_state(outcome);
-  if (write_state() && ledger_) ledger_->remove_leftovers(outcome.summary);
+  if (write_state() && ledger_)
+    ledger_->remove_leftovers(outcome.summary, originals_needed_by(outcome.summary));
   for (const Json& last : events) event(last);
   return events;
 }

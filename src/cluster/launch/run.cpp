@@ -66,10 +66,12 @@ enum class Rerun { show_log, repeat_end, from_the_start };
 
 Rerun judge_rerun(const Request& request, const Ledger& ledger, const Json& finished) {
   const job::Summary summary = ledger.summary().value_or(job::Summary{});
-  ledger.remove_leftovers(summary);  // The keeper may have died before it could.
   const bool is_in_place = ledger.summary() && ledger.has_whole_log() &&
                            finished.value("output", "") == request.job.output_directory;
   const LostOutputs lost = is_in_place ? lost_outputs(summary) : LostOutputs::earlier;
+  // The keeper may have died before it could.
+  ledger.remove_leftovers(
+      summary, lost == LostOutputs::none ? std::set<std::string>() : originals_left_by(summary));
   const bool spent = is_spent(request, summary, lost);
   // A run that failed for want of an input would leave earlier results in place of the last.
   const std::optional<job::Input> missing = missing_input(ledger);
@@ -356,6 +358,8 @@ class Visit {
   void start_again() {
     Display(request_).say(
         "the job finished earlier, but its files have changed, so it runs from the start");
+    // Every input has been found in its place, so no original is needed.
+    ledger_.remove_leftovers(ledger_.summary().value_or(job::Summary{}));
     forget_earlier_run(request_);
     was_resumed_ = false;
   }
