@@ -242,6 +242,36 @@ def test_and_also_out_of_a_folder_whose_name_is_computed(machines):
     machines.finish()
 
 
+@pytest.mark.parametrize("deed", ["restored", "restored without a receipt", "moved away"])
+def test_a_stopped_job_notices_that_its_outputs_are_from_a_backup(machines, deed):
+    is_restored = deed != "moved away"
+    machines.write('var u: [0..100] f64\niterate k in 0..400 { u += 1 + held(k); if k == 110 { write u to "u.npy" } }')
+    machines.pace.hold(109, 250)
+    machines.submit()
+    machines.join("ab")
+    machines.pace.wait_for(109)
+    wait_for_a_save_beyond(machines, 50)
+    wait_until(lambda: any(machines.data.glob(".tessel-*-receipt")), "a receipt")
+    backup = machines.directory / "backup"
+    backup.mkdir()
+    if deed == "restored":
+        shutil.copy2(next(machines.data.glob(".tessel-*-receipt")), backup)
+    machines.pace.release(109)
+    machines.pace.wait_for(250)
+    wait_for_a_save_beyond(machines, 150)
+    machines.tessel("stop", "job")
+    machines.finish(75)
+    machines.pace.release(250)
+    if is_restored:
+        shutil.rmtree(machines.data)
+        backup.rename(machines.data)
+    else:
+        (machines.data / "u.npy").rename(backup / "u.npy")
+    machines.submit()
+    machines.join("ab")
+    assert ("u.npy here is not what it wrote" in machines.finish(75 if is_restored else 0).stderr) == is_restored
+
+
 @pytest.mark.parametrize("path, disk", [("early/u.npy", "empty"), ("early/u.npy", "from a backup"), ("{k}/u.npy", "empty"), ("u.npy", "late")])
 def test_a_receipt_does_not_vouch_for_a_folder_that_was_replaced(machines, path, disk):
     """An empty folder is also what a disk leaves that is not mounted. A late one comes after the next command."""

@@ -17,8 +17,8 @@ namespace tessel::launch {
 /// knows to where it finds the job. Other outputs are not read again, and the user may move them.
 ///
 /// The directory may also have lived on, on a file server, while the disk with the outputs did not.
-/// So if the submitter has died or changed, the earlier outputs are in doubt, but for those on a
-/// server and those that a receipt beside them covers.
+/// So if the submitter has died or changed, or a receipt lags, the earlier outputs are in doubt,
+/// but for those on a server and those that a receipt beside them covers.
 class BlindSpots {
  public:
   BlindSpots(node::JobFolder folder, Receipts& receipts);

@@ -53,7 +53,8 @@ class Keeper {
     attached_ = live.has_value();
     if (earlier_) {
       known_save_ = last_witnessed_save(node::JobDirectory(ledger_.folder()));
-      if (writer_.follows_a_break()) blind_spots_.doubt_own_disks_before(known_save_);
+      if (writer_.follows_a_break() || receipts_.lag_behind(known_save_))
+        blind_spots_.doubt_own_disks_before(known_save_);
       blind_spots_.begin_at(known_save_);
     }
     // A sign among the outputs bears the keys' name, and must not outlast them.

@@ -70,6 +70,12 @@ bool Receipts::covers(const std::string& path, std::int64_t iteration) const try
   return false;
 }
 
+bool Receipts::lag_behind(std::int64_t saved) const {
+  return std::ranges::any_of(receipts_ | std::views::keys, [&](const std::string& place) {
+    return !covers(receipt_in(place, job_), saved - 1);
+  });
+}
+
 void Receipts::write(Iterations seen) {
   if (seen.end <= std::max(seen.begin, written_end_)) return;
   written_end_ = seen.end;
