@@ -101,6 +101,16 @@ def test_a_stop_says_so_if_the_machines_do_not_share_the_archive(job, namespaces
     assert "does not see" in said and "keep these machines" in said
 
 
+def test_also_if_one_has_a_copy_of_the_archives_folder(job, namespaces):
+    disk = namespaces.small_disk("m1", job.directory / "archive", 64)
+    job.start(spares=0, options=ARCHIVE, namespaces=namespaces)
+    wait_until(lambda: any(job.directory.glob("archive/job-*")), "the job's folder")
+    (disk / next(job.directory.glob("archive/job-*")).name).mkdir(0o700)
+    stop(job)
+    said = job.client.wait(75).stderr
+    assert "does not see" not in said and "keep these machines" in said
+
+
 def test_a_machine_that_does_not_see_the_archive_does_not_make_it_count_as_damaged(job, namespaces):
     saved = stop(job.start(options=ARCHIVE, namespaces=namespaces))
     shutil.rmtree(job.directory / "scratch")

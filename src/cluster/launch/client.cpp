@@ -81,7 +81,12 @@ protocol::Watcher::Handlers Client::with_bookkeeping(protocol::Watcher::Handlers
                    "on; the same command attaches to it from a machine that can"});
     }
     shut_out(reception, outcome.summary);
-    then(outcome);
+    // Machines that each have a copy of the archive take it for shared.
+    protocol::Outcome told = outcome;
+    if (told.stopped && !told.message.ends_with(protocol::kKeepMachines) &&
+        desk_.archive_may_lack(told.saved.iteration))
+      told.message += protocol::kKeepMachines;
+    then(told);
   };
   return handlers;
 }

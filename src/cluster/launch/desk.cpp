@@ -3,6 +3,8 @@
 #include <fcntl.h>
 
 #include <cstring>
+#include <future>
+#include <thread>
 
 #include "base/encoding.h"
 #include "base/hash.h"
@@ -154,6 +156,20 @@ void Desk::write(const protocol::Memory& memory) {
 }
 
 protocol::Unheard Desk::notes() { return saves_ ? directory_.unheard() : protocol::Unheard{}; }
+
+bool Desk::archive_may_lack(std::int64_t iteration) const {
+  if (archive_.empty() || iteration == 0) return false;
+  std::packaged_task look([archive = checkpoint::Archive(archive_, tiles_), iteration] {
+    return archive.latest().iteration < iteration;
+  });
+  std::future<bool> lacks = look.get_future();
+  try {
+    std::thread(std::move(look)).detach();
+    return lacks.wait_for(std::chrono::seconds(5)) != std::future_status::ready || lacks.get();
+  } catch (const std::exception&) {
+    return true;
+  }
+}
 
 void Desk::list_archive(
     std::function<void(std::vector<protocol::CheckpointId>, std::string)> then) {

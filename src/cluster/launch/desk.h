@@ -30,6 +30,8 @@ class Desk final : public protocol::Desk {
   /// It makes the job's folder there too.
   void list_archive(
       std::function<void(std::vector<protocol::CheckpointId>, std::string)> then) override;
+  /// Looks at once, and waits a few seconds at most.
+  bool archive_may_lack(std::int64_t iteration) const;
 
  private:
   void write(const protocol::Memory& memory);

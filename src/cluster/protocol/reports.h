@@ -68,6 +68,8 @@ inline constexpr char kUnconfirmedStop[] = "the job is perhaps not stopped yet";
 inline constexpr char kForgetfulStop[] =
     "the job is perhaps not stopped yet: all its known machines have left, but their disks are "
     "erased or old, so they cannot tell if it has moved to others";
+/// How a stop's message ends if other machines could not go on from the archive.
+inline constexpr char kKeepMachines[] = ", but the archive may lack it, so keep these machines";
 
 /// The reason of a pause in which the machines only keep the job's end for a client.
 inline constexpr char kUnrecordedEnd[] =
