@@ -208,6 +208,26 @@ def test_a_job_starts_no_process_of_another_build(tessel):
     assert "no longer Tessel" in tessel.start_other(other, "--as-zygote", version).wait(75).stderr
 
 
+def test_nodes_that_wait_do_not_get_the_job_of_another_build(tessel):
+    program = tessel.write("print 1")
+    command = ["run", program, "-n", 2, "--machines", 2, "--interface", "lo", "--job", "job", "--checkpoint", "off"]
+    options = ["--scratch", "scratch/%n", "--simulated", "--allow-memory-scratch", "--interface", "lo"]
+    join = lambda names: [tessel.start("node", "--join", "job", "--name", name, *options) for name in names]
+    run = tessel.start(*command)
+    wait_until(lambda: "waiting for" in run.stderr, "the invitation")
+    for process in *join("ab"), run:
+        process.wait()
+    nodes = join("cd")
+    wait_until(lambda: len(list(tessel.directory.glob("job/addresses/[cd].*"))) == 2, "the nodes")
+    run = tessel.start_other(another_build(tessel)[0], *command)
+    for node in nodes:
+        node.wait(None)
+    assert not run.stdout and "running on" not in run.stderr
+    wait_until(lambda: "waiting for" in run.stderr, "the invitation")
+    tessel("stop", "job")
+    run.wait(75)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/running_job_runs_the_newly_installed_build.md")
 def test_but_goes_on_with_its_own(tessel):
     """A bundle's launcher names itself so, and another has been unpacked over it."""

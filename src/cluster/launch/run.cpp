@@ -310,10 +310,11 @@ class Visit {
       settle(request_);
       if (earlier || has_used_keys(ledger_)) {
         ledger_.clear();
-        const bool may_be_copied = earlier && request_.machines.launcher == Launcher::user &&
-                                   earlier->value("version", "") == version();
+        // Nodes compare builds only when they start.
+        const bool is_same_build = earlier && earlier->value("version", "") == version();
+        const bool may_be_copied = is_same_build && request_.machines.launcher == Launcher::user;
         if (!live && may_be_copied) forget_earlier_run(request_);
-        if (!live && !may_be_copied) forget_keys(request_);
+        if (!is_same_build || (!live && !may_be_copied)) forget_keys(request_);
       }
     }
     const RunState last = ledger_.state().value_or(RunState{});
