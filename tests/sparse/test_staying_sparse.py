@@ -132,6 +132,15 @@ def test_so_is_one_whose_bounds_are_gathered(tessel, stores, total):
     test_a_band_between_arrays_is_visited_only_within_its_bounds(tessel, stores, total)
 
 
+def test_bounds_as_many_as_a_vast_matrix_has_elements_are_not_stored(tessel):
+    text = declared("sparse") + """
+        var C: [R, R, R] f64
+        A[3, 3] = 1
+        [i in R, j in R, k in R where i == j and j == k and A[i, j] == 0] C = 1
+        print sum(C)"""
+    assert printed(tessel, text, "-n", 1, "--set", "n=100000") == ["99999"]
+
+
 def test_a_gathered_bound_fails_only_where_it_is_read(tessel):
     program = tessel.write("""
         param first: int

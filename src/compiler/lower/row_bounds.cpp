@@ -87,7 +87,7 @@ class RowBounds {
     Space rows = followed_by(builder_, space_, {read});
     const bool is_uniform = rows.indices.empty();
     if (is_uniform) rows = builder_.space_of_one();
-    note_cost(read, rows.region);
+    note_cost(read);
     const auto store = [&](const std::string& name, Expr value) {
       Expr element = builder_.at_index(builder_.materialise(name, rows, std::move(value)), rows);
       if (is_uniform) element.operands = {integer(0)};
@@ -102,19 +102,27 @@ class RowBounds {
   }
 
   /// Rows must be long, and either few or no more than a dense array that is read has elements.
-  void note_cost(const Expr& read, const Region& rows) {
+  /// This is tested before the rows' own region is declared, so it must not name that.
+  void note_cost(const Expr& read) {
     const std::int64_t kFewRows = 1 << 24, kShortRow = threshold<std::int64_t>(1024, 1);
+    const auto times_rows = [&](std::int64_t each) {
+      Expr total = as_real(integer(each));
+      for (int d = 0; d < space_.region.rank(); ++d)
+        if (uses(read, {&space_.indices[d], 1}))
+          total = apply(Op::multiply, total.type,
+                        {total, as_real(builder_.count_of(space_.region, d))});
+      return total;
+    };
     Expr most = as_real(integer(kFewRows));
     walk(read, [&](const Expr& part) {
       if (part.op != Op::element || may_be_sparse(part)) return;
       const Region& whole = builder_.program.arrays[array_of(part)].region;
       most = builtin(Builtin::max, most.type, {most, times_size(builder_, integer(1), whole)});
     });
-    are_worth_storing =
-        both(are_worth_storing.value_or(boolean(true)),
-             both(compare(Op::less_equal, times_size(builder_, integer(1), rows), most),
-                  compare(Op::less, times_size(builder_, integer(kShortRow), rows),
-                          times_size(builder_, integer(1), space_.region))));
+    are_worth_storing = both(are_worth_storing.value_or(boolean(true)),
+                             both(compare(Op::less_equal, times_rows(1), most),
+                                  compare(Op::less, times_rows(kShortRow),
+                                          times_size(builder_, integer(1), space_.region))));
   }
 
   Builder& builder_;
