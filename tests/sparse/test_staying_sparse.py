@@ -218,6 +218,31 @@ def test_its_masks_still_hide_a_nan_and_a_missing_element(tessel):
         assert tessel(*command, "-n", 2, env=LOW, status=status).stdout == tessel(*command, "--interpret", status=status).stdout
 
 
+STILL_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/some_sparse_statements_visit_every_index.md")
+
+
+@STILL_OPEN
+@pytest.mark.parametrize("store, total", [
+    ("[i in R, j in R where j == p[p[p[i]]]] B = 1", N),
+    ("fn checked(a: int) -> int { assert a >= 0; return a }\n[i in R, j in R where j == p[checked(p[i])]] B = 1", N),
+    ("[i in R, j in R] B = A * exp(x[i] - x[j])", 20),
+    ("[i in R, j in R] B = A + (if j == p[i] then 1 else 0)", 20 + N),
+    ("[i in R, j in R] B = A * f64(i != j) + (if j == p[i] then 1 else 0)", 18 + N)],
+    ids=["a deep gather", "a subscript that can fail", "exp of either sign", "a band from an array", "and a masked term"])
+def test_these_too_skip_their_zeros(tessel, store, total):
+    text = declared("") + BESIDE_A + "var p: [R] int\n[i in R] p = 7 * i % n\n" + store + "\nprint sum(B)"
+    assert tessel("run", tessel.write(text), "-n", 1, prefix=["prlimit", "--cpu=10"]).stdout == f"{total}\n"
+
+
+@STILL_OPEN
+def test_a_nan_that_fills_a_vast_masked_product_is_refused(tessel):
+    program = tessel.write(declared("") + "param extra = 0" + THREE_FACTORS + """
+        q[4] = 0 / 0.0
+        [i in R, j in R where i != j] B = sum[k in R where k != j](A[i, k] * S[k, j] * q[k])
+        print sum(B)""")
+    assert "error[memory]" in tessel("run", program, "-n", 1, prefix=["prlimit", "--cpu=10"], status=1).stderr
+
+
 def test_an_array_read_along_diagonals_is_not_scanned_for_bounds(tessel):
     text = declared("sparse").replace("[R, R]", "[R, R, 0..3]") + """
         var x: [0..2 * n] f64 = 1
