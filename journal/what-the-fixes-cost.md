@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Each [bug's file](bugs/README.md) says what its fix changed. This is their sum, so far. Nothing was tuned.
+Each [bug's file](bugs/README.md) says what its fix changed. This is their sum. Nothing was tuned.
 
 ## The main job
 `bench/yardstick/versus.py --checkpoints --outer 3 --repeats 1 --seed 4242`: 600 iterations on 32 processes of an AMD EPYC, every answer checked. The builds of 7604032 and e8b5255 ran in turn,
@@ -54,6 +54,17 @@ MPI's own times varied by up to a factor of three.
 
 After each of those runs, `grid`, which sends the most, ran again with a build that does not hash its messages: 9.11, 9.61 and 9.14 s, or 0.87, 0.94 and 0.84 of MPI's time. So the checksums cost it
 10% by the medians of the seconds, and nothing by those of the ratios. The runs differ by as much, so all that can be said is that they cost at most about a tenth.
+
+### At the end
+The same command, with 7604032 and 2e7f393 in turn, three times each. The fixes after that change nothing that this job does while all goes well, but for one more hash of its outputs.
+
+| | Before | After | Medians, after over before | Over MPI's, before | Over MPI's, after |
+|---|---|---|---|---|---|
+| `grid` | 7.44, 7.65, 7.46 | 9.22, 8.31, 9.02 | 1.21 | 0.80, 0.65, 0.79 | 0.98, 0.88, 0.85 |
+| `rays` | 4.99, 4.69, 5.58 | 4.65, 4.30, 4.37 | 0.88 | 0.89, 0.86, 0.81 | 0.84, 0.86, 0.77 |
+| `latency` | 0.28, 0.32, 0.61 | 0.70, 0.36, 0.35 | 1.13 | 0.48, 0.51, 0.51 | 0.91, 0.56, 0.62 |
+| `skew` | 3.02, 2.81, 4.82 | 3.17, 3.12, 3.25 | 1.05 | 0.82, 0.86, 0.82 | 0.90, 0.90, 0.93 |
+| Geometric mean | | | | 0.73, 0.71, 0.72 | 0.90, 0.79, 0.78 |
 
 ## The everyday programs
 `bench/everyday/versus.py -n 1 --repeats 1`, with 7604032 and 2117b2f in turn, three times each. All checksums were right. The geometric mean over plain C++ was 1.14, 1.12 and 1.15 before, and
