@@ -146,7 +146,7 @@ def test_only_pieces_that_nothing_names_are_removed(tessel, tmp_path):
     assert len(os.listdir(folder)) == 3 * (2 + 1) + 1
 
 
-@pytest.mark.parametrize("name, user_block", [("model.old", 0), ("first", 0), ("first.dat", 1024)])
+@pytest.mark.parametrize("name, user_block", [("model.old", 0), ("first", 0), ("first.dat", 1024), ("model.partial-result.h5", 0)])
 def test_an_output_that_is_renamed_keeps_its_pieces_whatever_its_ending(tessel, tmp_path, name, user_block):
     command = ["run", tessel.write(MODEL), "-n", 2, "--tiles", 2, "--pieces", "--set"]
     h5py.File(tmp_path / "model.h5", "w", userblock_size=user_block).close()

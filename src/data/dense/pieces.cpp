@@ -327,7 +327,7 @@ std::optional<std::set<std::string>> pieces_in_use(const Place& place,
   std::set<std::string> names;
   for (const fs::path& path : all_paths_in(directory_of(place.output))) {
     const std::string name = path.filename();
-    const bool is_tessels = name.find(".partial-") != name.npos ||
+    const bool is_tessels = (name.starts_with(".") && name.find(".partial-") != name.npos) ||
                             (name.starts_with(".tessel-") && name.find("-original-") == name.npos);
     // An ending such as `.dat` tells no more than an unknown one.
     const files::Format format =
