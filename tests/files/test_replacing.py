@@ -214,6 +214,26 @@ def test_but_one_that_is_frozen_cannot_undo_the_others_write(tessel, tmp_path):
     assert (np.load(tmp_path / "out/m.npz")["data"] == 3).all()
 
 
+STALLED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stranger_keeps_the_turn_in_a_sticky_folder.md")
+
+
+@as_root
+@pytest.mark.parametrize("owner", [4322, pytest.param(0, marks=STALLED)], ids=["another's folder", "own folder"])
+def test_no_run_waits_for_a_user_who_could_not_replace_the_file(tessel, tmp_path, owner):
+    command = ["run", tessel.write("output m = [1.0]"), "--interpret", "--output", "out"]
+    tessel(*command)
+    os.chown(tmp_path / "out", owner, -1)
+    os.chmod(tmp_path / "out", 0o1777)
+    spy = {"LD_PRELOAD": str(library(tessel, "spy.so", TWO_RUNS)), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+    with open(tmp_path / "out/.m.npy.partial-his", "w+") as his:
+        os.fchown(his.fileno(), 4321, 4321)
+        fcntl.lockf(his, fcntl.LOCK_SH)
+        run = tessel.start(*command, env=spy | {"WAITING": "1"})
+        wait_until(lambda: (tmp_path / "go").exists() or run.process.poll() is not None, "the run to wait or end")
+    run.wait()
+    assert not (tmp_path / "go").exists()
+
+
 @pytest.mark.parametrize("locking", [True, False])
 def test_an_hdf5_file_is_not_replaced_under_a_program_that_writes_it(tessel, tmp_path, locking):
     with h5py.File(tmp_path / "m.h5", "w", locking=locking) as file:
