@@ -347,6 +347,27 @@ def test_a_converted_default_keeps_its_border_and_the_word_sparse_for_later_ones
         assert (job.edged(), job.scaled()) == (7 + 11, 0) and math.isnan(job.scaled([0, 0, 0]))
 
 
+CHANGED = KEPT + """var counts: [R] i32 border 0 = 1
+fn bump() -> f64 { counts += 1; ring += 1; model += 1; return 0 }
+"""
+
+
+def test_a_default_is_converted_before_a_later_one_changes_it():
+    with package.Job(CHANGED + "fn f(a: [R] f64 = counts, b: [R] f64 border 3 = ring, t: f64 = bump()) = sum[R](a@1 + b@1)") as job:
+        assert job.f() == 2 + 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/resident_default_changed_by_a_later_one.md")
+def test_a_default_that_is_not_converted_shows_what_a_later_one_changes():
+    with package.Job(CHANGED + "fn f(a: [R] f64 = model, t: f64 = bump()) = sum(a)") as job:
+        assert job.f() == 3
+
+
+def test_an_index_may_be_named_like_a_parameter_that_is_a_default():
+    with package.Job(KEPT + "fn f(ring: [R] f64 border 4 = ring + 10, a: [R] f64 = ring, k: f64 = sum[ring in R](a)) = k") as job:
+        assert job.f() == 33
+
+
 def test_a_given_input_takes_the_place_of_its_file():
     np.save("times.npy", np.ones(4))
     program = 'input t: [0..?] f64 from "times.npy"\nfn total() = sum(t)'

@@ -38,7 +38,8 @@ class CallWriter {
     std::vector<std::string> arguments;
     for (const Parameter& parameter : entry_.parameters) {
       declare(parameter.name);
-      arguments.push_back(fmt::format("{} = {}", parameter.name, parameter.argument));
+      arguments.push_back(fmt::format("{} = {}", parameter.name,
+                                      is_copied(parameter) ? parameter.local : parameter.argument));
     }
     go_on_if(job::kArgumentsWereRead);
     const std::string call = fmt::format("{}({})", entry_.name, fmt::join(arguments, ", "));
@@ -86,12 +87,22 @@ class CallWriter {
     take_array(*parameter, count);
   }
 
+  /// A default is converted in its turn if another one names it, or has a call that may change it.
+  bool is_copied(const Parameter& parameter) const {
+    const auto uses_it = [&](const auto& other) { return other.uses.contains(parameter.name); };
+    const auto may_call = [](const Parameter& other) {
+      return other.default_value.value_or("").find('(') != std::string::npos;
+    };
+    return parameter.local != parameter.argument &&
+           (std::ranges::any_of(entry_.parameters, uses_it) ||
+            std::ranges::any_of(entry_.fixed, uses_it) ||
+            std::ranges::any_of(entry_.parameters, may_call));
+  }
+
   void take_default(const Parameter& parameter) {
     if (parameter.argument != parameter.default_value)
       add("let {} = {}", parameter.argument, *parameter.default_value);
-    const auto uses_it = [&](const auto& other) { return other.uses.contains(parameter.name); };
-    if (parameter.local != parameter.argument && (std::ranges::any_of(entry_.parameters, uses_it) ||
-                                                  std::ranges::any_of(entry_.fixed, uses_it)))
+    if (is_copied(parameter))
       add("var {}: {} = {}", parameter.local, parameter.type, parameter.argument);
   }
 

@@ -137,7 +137,8 @@ class Speller {
         const auto& [name, local, is_function, is_its_default] = locals_[i];
         if (i == parameter) continue;
         // An index must not hide the program's array that stands in a parameter's place.
-        if (use.is_index && is_its_default && (use.name == name || use.name == local)) {
+        if (use.is_index && is_its_default &&
+            (use.name == name || use.name == local || "caller_names_" + use.name == local)) {
           spelt = "caller_index_" + use.name;
           break;
         }

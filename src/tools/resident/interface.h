@@ -26,7 +26,7 @@ struct Parameter {
   bool needs_own_default = false;
   bool is_left_out = false;  // By the caller.
   /// What the call passes: `local`, or if it is left out, the name of its default. If a call would
-  /// convert that, `local` is a converted copy, for the parameters that use this one.
+  /// convert that, `local` is a converted copy, which is passed if other defaults make it needed.
   std::string argument;
 };
 
