@@ -6,8 +6,8 @@
 
 **Fix.** A keeper also asks them if one is missing, a copy, or older than the last save.
 
-**Cost.** If a stopped job's whole output directory is copied or moved away, or the job had ended with an error, its earlier outputs are hashed at its end, and one that the user has moved is named, with 75.
-A file server has no receipts, so an output that is missing there is still taken to have been moved by the user.
+**Cost.** If a stopped job's whole output directory is copied or [made anew](folder_made_anew_is_taken_for_a_backup.md), or the job had ended with an error, its earlier outputs are hashed at its end, and one that the user has moved is named, with 75.
+A file server has no receipts, so an output that is missing there is [still taken to have been moved by the user](outputs_restored_on_a_file_server_are_trusted.md).
 
 **Test.** `test_a_stopped_job_notices_that_its_outputs_are_from_a_backup` in `tests/files/test_deliveries.py`.
 

@@ -242,6 +242,37 @@ def test_and_also_out_of_a_folder_whose_name_is_computed(machines):
     machines.finish()
 
 
+FILE_SERVER = """
+#include <sys/statfs.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int statfs(const char* path, struct statfs* answer) {
+  const int result = syscall(SYS_statfs, path, answer);
+  answer->f_type = 0x6969;
+  return result;
+}
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/outputs_restored_on_a_file_server_are_trusted.md")
+def test_a_stopped_job_notices_that_a_file_server_was_restored(machines):
+    build_library(machines.directory / "server.so", FILE_SERVER)
+    preload = ["env", f"LD_PRELOAD={machines.directory}/server.so", "ASAN_OPTIONS=verify_asan_link_order=0"]
+    machines.write('var u: [0..100] f64\niterate k in 0..300 { u += 1 + held(k); if k == 10 { write u to "u.npy" } }')
+    machines.pace.hold(200)
+    machines.submit(prefix=preload)
+    machines.join("ab")
+    wait_for_a_save_beyond(machines, 100)
+    machines.tessel("stop", "job")
+    machines.finish(75)
+    machines.pace.release(200)
+    shutil.rmtree(machines.data)
+    machines.data.mkdir()
+    machines.submit(prefix=preload)
+    machines.join("ab")
+    assert "u.npy here is not what it wrote" in machines.finish(75).stderr
+
+
 @pytest.mark.parametrize("deed", ["restored", "restored without a receipt", "moved away"])
 def test_a_stopped_job_notices_that_its_outputs_are_from_a_backup(machines, deed):
     is_restored = deed != "moved away"
@@ -270,6 +301,31 @@ def test_a_stopped_job_notices_that_its_outputs_are_from_a_backup(machines, deed
     machines.submit()
     machines.join("ab")
     assert ("u.npy here is not what it wrote" in machines.finish(75 if is_restored else 0).stderr) == is_restored
+
+
+@pytest.mark.parametrize("when", [
+    "stopped", pytest.param("running", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/folder_made_anew_is_taken_for_a_backup.md"))])
+def test_but_the_whole_output_directory_may_be_moved_away(machines, when):
+    machines.write('var u: [0..100] f64\niterate k in 0..400 { u += 1 + held(k); if k % 200 == 10 { write u to "u{k}.npy" } }')
+    results, options = machines.data / "results", ("--output", "view/data/results")
+    machines.pace.hold(200, 250)
+    machines.submit(*options)
+    machines.join("ab")
+    machines.pace.wait_for(200)
+    wait_for_a_save_beyond(machines, 100)
+    if when == "running":
+        results.rename(machines.directory / "kept")
+    machines.pace.release(200)
+    machines.pace.wait_for(250)
+    wait_for_a_save_beyond(machines, 199)
+    machines.tessel("stop", "job")
+    machines.finish(75)
+    machines.pace.release(250)
+    if when == "stopped":
+        results.rename(machines.directory / "kept")
+    machines.submit(*options)
+    machines.join("ab")
+    machines.finish()
 
 
 @pytest.mark.parametrize("path, disk", [("early/u.npy", "empty"), ("early/u.npy", "from a backup"), ("{k}/u.npy", "empty"), ("u.npy", "late")])

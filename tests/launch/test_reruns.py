@@ -235,7 +235,8 @@ def test_but_goes_on_with_its_own(tessel):
     tessel("run", program, env={"TESSEL_COMMAND": str(another_build(tessel)[0])})
 
 
-def test_after_a_reboot_the_commands_may_come_before_the_network(held, tessel):
+def reboot_without_a_network(held, tessel):
+    """Returns a prefix for commands on that machine, and functions that run `ip`, the job and a node there."""
     holder = tessel.start_other(*elsewhere(), "sh", "-c", "echo ready && exec sleep 600")
     wait_until(lambda: holder.stdout, "the namespace")
     inside = ["nsenter", "--target", holder.pid, "--user", "--preserve-credentials", "--net"]
@@ -250,6 +251,11 @@ def test_after_a_reboot_the_commands_may_come_before_the_network(held, tessel):
     wait_until(lambda: "waiting for" in run.stderr, "the invitation")
     held.kill_submitter(run)
     ip("link set wire down")
+    return inside, ip, submit, join
+
+
+def test_after_a_reboot_the_commands_may_come_before_the_network(held, tessel):
+    inside, ip, submit, join = reboot_without_a_network(held, tessel)
     assert "no network" in join("a", "--patience", 1).wait(75).stderr
     run, *_ = submit(), join("a"), join("b")
     join("c", "--patience", 1).wait(75)  # The others have had as long to take a wrong address.
@@ -259,3 +265,21 @@ def test_after_a_reboot_the_commands_may_come_before_the_network(held, tessel):
     assert (held.job / "addresses/client").read_text().startswith("10.")
     held.allow()
     assert run.wait().stdout == printed()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stop_is_dropped_by_a_command_that_awaits_the_network.md")
+def test_a_command_that_waits_for_the_network_can_be_stopped(held, tessel):
+    inside, ip, submit, join = reboot_without_a_network(held, tessel)
+    run = submit()
+
+    def is_stop_ordered():
+        """A stop that comes before the command finds no keeper, and ends."""
+        stop = tessel.start("stop", "job", prefix=inside)
+        wait_until(lambda: stop.process.poll() is not None or (held.job / "order.stop").exists(), "the stop")
+        return stop.process.poll() is None or run.process.poll() is not None
+
+    wait_until(is_stop_ordered, "the order")
+    ip("link set wire up")
+    join("a"), join("b")
+    held.allow()
+    run.wait(75)

@@ -72,7 +72,9 @@ bool Receipts::covers(const std::string& path, std::int64_t iteration) const try
 
 bool Receipts::lag_behind(std::int64_t saved) const {
   return std::ranges::any_of(receipts_ | std::views::keys, [&](const std::string& place) {
-    return !covers(receipt_in(place, job_), saved - 1);
+    std::error_code ignored;
+    const bool is_gone = fs::status(place, ignored).type() == fs::file_type::not_found;
+    return !is_gone && !covers(receipt_in(place, job_), saved - 1);
   });
 }
 

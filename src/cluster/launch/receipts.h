@@ -30,6 +30,7 @@ class Receipts {
   /// Whether the directory that is now at `path` got what was written there in that iteration.
   bool covers(const std::string& path, std::int64_t iteration) const;
   /// Whether one is missing, a copy, or older than that save, as in a folder from a backup.
+  /// A folder that is gone altogether has been moved by the user.
   bool lag_behind(std::int64_t saved) const;
   /// Adds what this keeper has seen so far.
   void write(Iterations seen);

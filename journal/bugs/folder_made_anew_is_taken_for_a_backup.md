@@ -1,0 +1,12 @@
+# Open: a folder of outputs that was moved away and made anew is taken for a backup
+
+**Showed.** The user moved a folder of outputs while the job ran, and the job made it anew. After a stop the job finished, named the moved outputs, and ended with 75.
+So it did if all the files in the folder, with the hidden ones, were removed during a stop.
+
+**Cause.** The receipt left with them, and a folder without one [looks like a backup](outputs_restored_during_a_stop_are_trusted.md) from before the first output.
+
+**Not tried.** A keeper could start a new receipt when it finds that its own has left. To trust a folder without one would let lost outputs pass with status 0, which is worse.
+
+**Test.** `test_but_the_whole_output_directory_may_be_moved_away[running]` in `tests/files/test_deliveries.py` is expected to fail.
+
+**Found by** a tester of the fix of outputs restored during a stop.
