@@ -254,8 +254,13 @@ def reboot_without_a_network(held, tessel):
     return inside, ip, submit, join
 
 
-def test_after_a_reboot_the_commands_may_come_before_the_network(held, tessel):
+@pytest.mark.parametrize("emptied", [0, 25])
+def test_after_a_reboot_the_commands_may_come_before_the_network(held, tessel, emptied):
     inside, ip, submit, join = reboot_without_a_network(held, tessel)
+    if emptied:  # As by a power cut, which spares only those that were synced.
+        (held.job / "addresses/client").rename(held.job / "addresses/heard.0")
+        for name in "client", *(f"later.{n}" for n in range(1, emptied)):
+            (held.job / "addresses" / name).touch(0o600)
     assert "no network" in join("a", "--patience", 1).wait(75).stderr
     run, *_ = submit(), join("a"), join("b")
     join("c", "--patience", 1).wait(75)  # The others have had as long to take a wrong address.

@@ -143,12 +143,17 @@ std::vector<std::string> JobDirectory::addresses(std::size_t limit) const {
       names.push_back(entry->path().filename());
     std::erase(names, kClientName);
     std::ranges::shuffle(names, std::mt19937(std::random_device()()));
-    names.resize(std::min(names.size(), limit));
-    names.insert(names.begin(), kClientName);
+    // A power cut leaves some empty, and those do not count.
+    const auto add = [&](const std::string& name) {
+      std::string address;
+      if_possible([&] { address = all->read(name).value_or(""); });
+      if (!address.empty()) addresses.push_back(std::move(address));
+    };
+    add(kClientName);
+    const std::size_t clients = addresses.size();
     for (const std::string& name : names)
-      if_possible([&] { addresses.push_back(all->read(name).value_or("")); });
+      if (addresses.size() - clients < limit) add(name);
   });
-  std::erase(addresses, "");
   return addresses;
 }
 
