@@ -73,6 +73,8 @@ The same command, with 7604032 and 2e7f393 in turn, three times each. The fixes 
 They were measured again in the same way at ded36d5, after the fixes for storage and rounds: 1.17, 1.15 and 1.15 before, and 1.14, 1.14 and 1.15 after, with all checksums right. This time
 `locate_events` was 3.60, 4.62 and 4.04 before, and 3.87, 4.56 and 4.44 after, so its earlier difference is within the noise.
 
+At the end, at 7365034: 1.14, 1.13 and 1.12 before, and 1.18, 1.16 and 1.17 after, with all checksums right. `locate_events` was 3.46, 4.20 and 4.13 before, and 4.62, 4.76 and 4.48 after.
+
 ## Other checks of the fixed source
 - **The simulator:** seeds 30,000,000 to 31,999,999 are clean with the protocol of 344a30e. Two batches first crashed, and passed once a schedule that expected a stop allowed for a job that has finished (seed 30124886).
 - **A minimal Debian 12 root,** with nothing but a clone of 8de79b9: `scripts/demo` gave the right answer. `scripts/test` passed but for [one race in a test](bugs/copy_of_addresses_races_with_a_draft.md), since mended.

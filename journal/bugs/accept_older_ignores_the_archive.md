@@ -10,3 +10,5 @@ is withheld until that fresh list is there. The coordinator adds what it archive
 **Cost.** If the archive cannot be listed, consent waits and says so; naming another `--archive` gives the archive up too.
 
 **Test.** `tests/faults/test_archive.py::test_consent_takes_what_this_very_run_has_archived`.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@
 **Cost.** Those whom the ACL named lose their rights, and no longer count as its authors. Nothing in the container can give them back.
 
 **Test.** `test_in_a_container_that_cannot_name_those_of_the_acl_it_is_private` in `tests/files/test_replacing.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** Such an ACL has one or two more entries.
 
 **Test.** `tests/files/test_other_users.py`: `test_his_file_is_still_his_work_once_the_user_has_added_to_it`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

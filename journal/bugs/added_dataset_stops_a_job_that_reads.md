@@ -16,3 +16,5 @@ restore those bytes too, but was not done: a job that is resumed on other proces
 
 **Test** `tests/files/test_deliveries.py`: `test_a_job_reads_its_dataset_back_whatever_is_added_beside_it`, `test_others_may_add_to_a_file_that_no_reading_with_a_value_in_its_path_could_mean`,
 `test_a_job_that_reads_back_recovers_although_others_have_added_to_its_file` and the one after it.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/files/test_sparse_formats.py`: `test_of_two_members_with_one_name_the_later_counts`, and the next.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -13,3 +13,5 @@ heard, if the job's directory is not shared.
 
 **Test.** `tests/faults/test_memory.py::test_an_archive_is_not_the_last_save_just_because_no_client_heard_of_a_later`; the simulator's
 `orphaned` schedules, with the referee's excuse removed; `generations.pml`.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@ machines.
 **Cost.** The submitter must see the archive, as it had to for resuming.
 
 **Test.** `tests/faults/test_archive.py::test_a_stop_says_so_if_the_machines_do_not_share_the_archive`.
+
+**Found by** the independent review of 7604032.

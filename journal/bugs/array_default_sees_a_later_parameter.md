@@ -9,3 +9,5 @@
 **Cost.** Such a default is refused if nothing else has the name: put the value first.
 
 **Test.** `tests/language/functions/default_does_not_see_a_later_parameter.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

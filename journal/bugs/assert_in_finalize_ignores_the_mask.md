@@ -9,3 +9,5 @@
 **Cost.** A guarded `finalize` that asserts or loops takes a pass of its own.
 
 **Test.** `tests/compiler/test_guards.py`, "asserts_in_finalize".
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/faults/test_memory.py::test_a_command_that_attaches_is_told_of_the_pause`.
+
+**Found by** the independent review of 7604032.

@@ -11,3 +11,5 @@ job was running does so before it reports success. The job itself is left runnin
 machines have; removing that one mends it. A job without checkpoints now hashes too (`attaching_to_an_unsaved_job_misjudges_inputs.md`).
 
 **Test** `tests/files/test_inputs_by_contents.py`, `test_a_command_that_attaches_is_refused_if_an_input_has_changed`.
+
+**Found by** the independent review of 7604032.

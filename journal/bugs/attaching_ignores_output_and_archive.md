@@ -9,3 +9,5 @@
 **Cost.** Those commands are refused.
 
 **Test.** In `tests/launch`, test_terms.py: `test_a_running_job_refuses_what_it_would_ignore`.
+
+**Found by** the independent review of 7604032.

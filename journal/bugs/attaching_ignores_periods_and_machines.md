@@ -9,3 +9,5 @@
 **Cost.** Four more keys in `job.json`.
 
 **Test.** `test_a_command_that_attaches_is_told_which_of_its_options_have_no_effect` in `tests/launch/test_terms.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

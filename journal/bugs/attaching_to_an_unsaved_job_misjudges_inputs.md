@@ -11,3 +11,5 @@ If that news cannot have arrived, since the keeper was dead and no machine share
 **Cost** A run on one machine with `--job` hashes the whole of each input once. An input that has been overwritten is not checked any more. The list of inputs has a new kind of line.
 
 **Test** `tests/files/test_inputs_by_contents.py`, `test_attaching_to_a_run_on_one_machine_checks_its_inputs_too` and `test_a_job_without_checkpoints_is_not_blamed_for_its_own_writes`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

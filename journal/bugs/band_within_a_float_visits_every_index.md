@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/sparse/test_staying_sparse.py`: `test_a_formula_is_visited_only_within_its_bounds` and `test_bounds_of_floats_allow_for_what_is_no_number`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

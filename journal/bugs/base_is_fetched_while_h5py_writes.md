@@ -9,3 +9,5 @@
 **Cost** Other runs' writes to that file wait while it is sent.
 
 **Test** `tests/files/test_deliveries.py`, `test_a_file_that_h5py_is_writing_is_fetched_when_it_has_finished`. `test_a_dataset_that_is_added_during_a_delivery_is_kept` holds the retry.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

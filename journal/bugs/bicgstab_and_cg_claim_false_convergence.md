@@ -9,3 +9,5 @@
 **Cost.** `cg` and `bicgstab` apply the operator once more for each hundredfold gain, and the square solvers keep one more array. Least squares takes one more pair of products. An `f32` problem at the default tolerance now usually says `stalled`, which is true.
 
 **Test.** `tests/library/test_solvers.py`: `test_bicgstab_recovers...`, `test_single_precision_stalls...`, `test_a_guess_far_larger...`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** Two more products, in that case.
 
 **Test.** `tests/library/test_solvers.py`: `test_bicgstab_gains_even_if_its_residual_is_up_at_the_limit`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** A multiplication for each element.
 
 **Test.** `tests/library/test_reductions.py`: `test_bins_of_subnormal_width`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

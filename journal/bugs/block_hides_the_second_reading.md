@@ -9,3 +9,5 @@
 **Cost.** Such blocks are newly refused, with the subscripts to write.
 
 **Test.** `tests/diagnostics/second_readings_in_a_block.tsl` and `tests/diagnostics/transposed_in_a_block.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

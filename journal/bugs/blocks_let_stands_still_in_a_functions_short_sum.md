@@ -9,3 +9,5 @@
 **Cost.** It is refused, as `element-in-reduction` documents, and not read as an array.
 
 **Test.** `tests/diagnostics/second_readings.tsl`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** Also refused: a `let` under `mean[j in 0..2]` that hides the block's `j` without using it. Under an index with a name of its own it stays fixed, as documented.
 
 **Test.** `tests/diagnostics/second_readings.tsl`, and the generator `tests/oracle/names.py`.
+
+**Found by** the independent review of 7604032.

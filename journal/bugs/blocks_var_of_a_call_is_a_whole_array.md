@@ -9,3 +9,5 @@
 **Cost.** One more pass for such a name. A program that reduced or subscripted it as a whole array must declare it before the block.
 
 **Test.** `tests/language/prefixes/names_for_calls.tsl`.
+
+**Found by** the independent review of 7604032.

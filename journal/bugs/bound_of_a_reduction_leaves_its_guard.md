@@ -9,3 +9,5 @@
 **Cost.** A round, if one may do harm and the guard differs by index.
 
 **Test.** `tests/compiler/test_guards.py`, `test_nothing_leaves_its_guard`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

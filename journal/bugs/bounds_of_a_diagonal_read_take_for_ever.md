@@ -9,3 +9,5 @@
 **Cost.** Other operands skip nothing, as before.
 
 **Test.** `tests/sparse/test_staying_sparse.py`: `test_an_array_read_along_diagonals_is_not_scanned_for_bounds`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** An array whose formula needs a guard is stored if only a part of it is read. `if c then sin(w[k]) else 0` is no longer vectorised.
 
 **Test.** `tests/compiler/test_guards.py`, "short array under an if"; `tests/random/hazards.py`.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@ making is stored as before, or refused if there is no domain.
 **Cost.** None; it spares an array.
 
 **Test.** `tests/language/control/calls_in_branches.tsl`.
+
+**Found by** the independent review of 7604032.

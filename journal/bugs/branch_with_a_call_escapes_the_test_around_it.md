@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/language/control/calls_in_branches.tsl`.
+
+**Found by** the independent review of 7604032.

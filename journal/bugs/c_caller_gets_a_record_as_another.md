@@ -9,3 +9,5 @@
 **Cost.** A description that spells a type otherwise, as `float64` for `f8`, is now refused.
 
 **Test.** `tests/python/test_resident.py`: `test_c_does_not_get_a_record_as_one_with_other_fields`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** A conversion makes two passes. Those two conversions are now refused; rounding to `float` is not.
 
 **Test.** `tests/python/test_resident.py`: `test_what_c_is_refused_changes_nothing`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** A forked process can no longer get results, which the header never allowed. Get them before the fork.
 
 **Test.** `tests/python/test_resident.py`: `test_c_never_gets_another_calls_result`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_strangers_command_beside_a_copy_is_not_run` in `tests/python/test_exact_results.py`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/python/test_resident.py`: `test_cs_records_are_not_read_without_their_padding`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** A build for each vast setting.
 
 **Test.** `tests/compiler/test_reads.py`: `test_a_build_for_usual_settings_does_not_spare_a_region_its_check`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

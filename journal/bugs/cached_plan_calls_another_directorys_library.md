@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/compiler/test_cache.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/python/test_resident.py`: `test_a_caller_may_have_closed_its_standard_output`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_long_chain_of_functions_whose_results_widen` in `tests/language/test_program_texts.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

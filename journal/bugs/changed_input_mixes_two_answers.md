@@ -12,3 +12,5 @@ and the job is refused. The side connection is gone.
 message says.
 
 **Test** `tests/files/test_inputs_by_contents.py`, `test_the_submitter_hears_of_an_input_with_the_lines_however_late`.
+
+**Found by** the independent review of 7604032.

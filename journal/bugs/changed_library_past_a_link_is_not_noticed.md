@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/files/test_inputs_by_contents.py`: `test_a_library_is_known_also_by_a_path_through_a_link_and_up`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -10,3 +10,5 @@ Eight walks of 1,500 links took 10,225 rounds and 556 MB in ten iterations, in p
 **Cost.** Such loops end on whole copies, as they did before. The three take 44, 18 and 644 rounds, and at most a fifth more bytes than with copies from the start.
 
 **Test.** `test_chains_that_keep_changing_cost_little_more_than_a_copy` in `tests/at_scale/test_fetched_tables.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

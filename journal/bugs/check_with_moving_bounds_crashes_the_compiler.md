@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/compiler/test_sparse_guards.py`: `test_a_condition_may_have_a_check_whose_bounds_follow_the_indices`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -10,3 +10,5 @@ second until `--pause-limit` or a stop, and then answers that it has not recorde
 **Cost.** About five syncs and a round trip at the end of a job with checkpoints.
 
 **Test.** `tests/faults/test_memory.py::test_the_nodes_stay_until_the_end_is_recorded`; the referee's `dismissed`, with the bug planted.
+
+**Found by** the independent review of 7604032.

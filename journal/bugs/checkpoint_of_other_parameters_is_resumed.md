@@ -9,3 +9,5 @@
 **Cost.** Eight bytes in a checkpoint; the format changed.
 
 **Test.** In `tests/launch`, test_terms.py: the first two.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost** The hidden records are dated 2037.
 
 **Test** `tests/files/test_inputs_by_contents.py`, `test_a_job_goes_on_when_its_directory_is_opened_to_the_group`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None measured.
 
 **Test.** `tests/compiler/test_reads.py`, `test_a_border_serves_the_furthest_subscripts`.
+
+**Found by** the independent review of 7604032.

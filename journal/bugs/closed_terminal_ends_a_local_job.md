@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** In `tests/launch`, test_log.py: `test_a_job_on_one_machine_outlasts_its_terminal`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None. A column now costs a search in each row that has entries, where a dense one costs a read in each row.
 
 **Test.** `tests/sparse/test_staying_sparse.py`: `test_a_column_costs_a_search_in_each_row_and_not_a_pass_over_all_entries`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** One `stat` more when a package's command starts. `ps -f` shows the loader in its command line.
 
 **Test.** `test_a_copy_of_the_command_loads_nothing_from_beside_itself` in `tests/files/test_other_users.py`, and `test_a_copy_of_the_command_runs_nothing_that_a_stranger_put_near_it` in `tests/install`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** In `tests/launch`, test_silence.py: `test_a_frozen_keeper_is_named`. The node's exit has no test.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

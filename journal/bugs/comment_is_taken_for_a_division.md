@@ -10,3 +10,5 @@
 **Cost.** A file that imports values of the user's is parsed twice.
 
 **Test.** `tests/language/scalars/comments_that_name_later_things.tsl`, `tests/diagnostics/floor_division_by_an_import.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** A compiler beside the command must be on `PATH` or in `TESSEL_CXX`.
 
 **Test.** `test_no_compiler_is_taken_from_a_guessed_place` in `tests/compiler/test_cache.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

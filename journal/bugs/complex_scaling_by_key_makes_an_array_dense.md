@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/sparse/test_staying_sparse.py`: `test_a_scaling_by_key_leaves_complex_numbers_sparse`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

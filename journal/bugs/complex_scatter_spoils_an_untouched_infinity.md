@@ -9,3 +9,5 @@
 **Cost.** A comparison for each element.
 
 **Test.** `tests/language/subscripts/scatter_leaves_a_complex_infinity.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -10,3 +10,5 @@
 **Cost.** One round for each copy of a computed border. All those programs were refused or stopped before.
 
 **Test.** `tests/language/functions/computed_borders.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** Such a statement compiles more slowly. If bounds show nothing and the check follows all the indices, as a call that may fail can, up to 2^30 are visited each time. Beyond that, [some errors are still missed](stray_key_at_a_zero_of_a_vast_array.md).
 
 **Test.** `tests/sparse/test_as_if_dense.py`: `test_a_condition_that_fails_at_a_zero_is_an_error`, and the two after it.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -11,3 +11,5 @@ false. The library's own steps are trusted not to fail there.
 
 **Test.** `test_a_convergence_test_takes_one_round` and `test_a_reduction_that_its_test_protects_stays_behind_it` in
 `tests/at_scale/test_ordinary_spellings.py`.
+
+**Found by** the independent review of 7604032.

@@ -12,3 +12,5 @@ status 0, and if one is missing or differs, also because the user has moved it, 
 
 **Test** `tests/files/test_deliveries.py`, `test_a_copy_of_the_directory_is_not_taken_for_it` and
 `test_without_its_submitter_a_job_writes_only_in_the_real_directory`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_copy_of_a_job_outlives_the_original` in `tests/python/test_exact_results.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

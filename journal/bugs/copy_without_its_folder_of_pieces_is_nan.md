@@ -12,3 +12,5 @@ pieces that its first place lacks. The copying itself can be made to fail only b
 [A copy beside the folder](dataset_copied_out_of_its_pieces_file_is_nan.md) has been mended.
 
 **Test.** `test_a_dataset_that_is_copied_away_from_its_pieces_gives_its_values_or_an_error` in `tests/files/test_pieces.py` is expected to fail.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/sparse/test_as_if_dense.py`: `test_a_reduction_without_inputs_counts_the_zeros`.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@ so they give up once all the living workers have only waited for 5 s ([at first]
 **Cost.** A store for each printed line. A crash may take 5 s longer to report. `Fault` has a new field.
 
 **Test.** `tests/launch/test_crashes.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -10,3 +10,5 @@ covered only Ctrl-C, and left the command behind when a notebook's kernel is kil
 **Cost.** None.
 
 **Test.** `test_a_job_that_its_command_has_left_is_stopped_before_its_directory_goes` in `tests/python/test_exact_results.py`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** A small write a second, and up to 3 s before a command gives up.
 
 **Test.** In `tests/launch`, test_silence.py: `test_a_submitter_that_is_cut_off_does_not_end_the_job` and the next.
+
+**Found by** the independent review of 7604032.

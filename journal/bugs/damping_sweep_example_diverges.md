@@ -9,3 +9,5 @@
 **Cost.** One more sum in a round that the sweep had already.
 
 **Test.** `tests/examples/test_examples.py` (300 steps), `tests/main_job/test_answers.py`: `test_a_pass_that_converges_exactly...`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/files/test_deliveries.py`: `test_a_job_answers_for_its_dataset_in_pieces_and_not_for_the_whole_file`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

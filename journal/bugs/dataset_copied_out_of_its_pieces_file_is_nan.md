@@ -15,3 +15,5 @@ would spare the second reading, but a piece that only the test could open would 
 [A copy that cannot open the index](copy_without_its_folder_of_pieces_is_nan.md) still reads as NaN.
 
 **Test.** `test_a_dataset_that_is_copied_into_a_file_beside_gives_its_values_or_an_error` and the two after it in `tests/files/test_pieces.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -12,3 +12,5 @@ only that.
 plan's encoding has one more field.
 
 **Test.** `tests/files/test_hdf5.py`: `test_a_dataset_is_named_as_the_statement_has_it`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** If the job has written datasets of that name in other groups, a write looks at each of them.
 
 **Test.** `tests/files/test_hdf5_links.py`: `test_a_job_may_write_one_dataset_by_two_names`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

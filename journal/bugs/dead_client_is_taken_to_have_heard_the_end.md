@@ -9,3 +9,5 @@
 **Cost.** A job that ends with no client keeps its machines until `--pause-limit`; `status` calls that a pause, and `tessel stop` ends it.
 
 **Test.** `tests/faults/test_memory.py::test_a_client_that_dies_at_the_end_has_not_heard_it`.
+
+**Found by** the independent review of 7604032.

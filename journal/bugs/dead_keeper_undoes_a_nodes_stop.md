@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_so_does_one_that_was_given_to_a_node` in `tests/launch/test_silence.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

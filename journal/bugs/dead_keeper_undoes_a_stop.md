@@ -11,3 +11,5 @@ and no machine has confirmed, `tessel stop` says that machines may still run, an
 **Cost.** One more small file. The machines may start once more, and stop at once.
 
 **Test.** `test_a_stop_outlasts_the_keeper` in `tests/launch/test_silence.py`, and the test after it.
+
+**Found by** an independent check of the promises.

@@ -11,3 +11,5 @@ an assignment without a prefix.
 
 **Test.** `tests/language/errors/first_value_over_another_region.tsl`, `tests/language/errors/first_formula_over_another_region.tsl`,
 `tests/language/errors/result_over_another_region.tsl`.
+
+**Found by** the independent review of 7604032.

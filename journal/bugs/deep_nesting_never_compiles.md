@@ -10,3 +10,5 @@ reduction's inputs twice.
 **Cost.** Nothing is fused across the call of such a function.
 
 **Test.** `tests/language/test_program_texts.py`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/launch/test_command_line.py`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** A subtraction and two multiplications in each recursive call.
 
 **Test.** `tests/language/errors/recursion_with_large_variables.tsl`.
+
+**Found by** the independent review of 7604032.

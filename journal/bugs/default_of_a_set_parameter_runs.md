@@ -9,3 +9,5 @@
 **Cost.** Such a program is compiled again for each value of that parameter.
 
 **Test.** `tests/language/scalars/defaults_that_are_not_needed.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -10,3 +10,5 @@ global function of the parameter's name was called.
 **Cost.** Parameters that depend on each other in a circle are refused.
 
 **Test.** `tests/language/functions/defaults.tsl`, `tests/diagnostics/calls_for_each_element.tsl`.
+
+**Found by** the independent review of 7604032.

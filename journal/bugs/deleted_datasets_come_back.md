@@ -10,3 +10,5 @@ still has the hash that it had when it was fetched; otherwise the write is made 
 **Cost** The submitter's file is fetched for every write, and no longer only for the first, and is hashed three times.
 
 **Test** `tests/files/test_deliveries.py`, `test_a_machines_old_file_gives_no_datasets_to_a_new_one`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost** One copy of the input.
 
 **Test** `tests/files/test_deliveries.py`, `test_an_input_that_only_the_machines_have_keeps_its_datasets_when_the_job_adds_one`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

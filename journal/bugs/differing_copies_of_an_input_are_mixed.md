@@ -10,3 +10,5 @@ device. Otherwise each hashes its whole copy.
 **Cost** Each machine with a copy reads all of it, at each start, and also without checkpoints.
 
 **Test** `tests/files/test_inputs_by_contents.py`, `test_copies_of_one_size_and_date_are_compared`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/files/test_failing_disks.py`: `test_an_input_that_the_disk_fails_to_give_is_not_called_wrong`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

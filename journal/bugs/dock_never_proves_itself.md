@@ -9,3 +9,5 @@
 **Cost.** The protocol changed: one more round trip for each connection, once an epoch.
 
 **Test.** `Bulk.ADockThatCanOnlyEchoItsCallerGetsNoTiles`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_lost_host_is_restarted_although_the_job_has_saved_while_the_submitter_was_away` in `tests/launch/test_ssh.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

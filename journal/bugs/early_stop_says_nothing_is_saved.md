@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_stop_outlasts_the_keeper` in `tests/launch/test_silence.py`; seeds 10059502 and 10062597 of the simulator.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_eikonal_ends_when_the_front_can_reach_no_more` in `tests/examples/test_examples.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** A look at the folder every two seconds, on a thread of its own. While no keeper lives nobody makes it, and a stop says to keep the machines.
 
 **Test.** `test_an_archive_that_was_emptied_to_make_room_is_used_again` in `tests/faults/test_archive.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** Such a guarded read now counts as one that can fail, unless the array's size is a literal or its dimensions are all the statement's.
 
 **Test.** `tests/compiler/test_reads.py`; `tests/random/compare.py` no longer excuses errors of programs that have an empty axis. It only lets a subscript that is the same at every index fail without naming one.
+
+**Found by** the independent review of 7604032.

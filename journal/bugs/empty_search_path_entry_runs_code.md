@@ -10,3 +10,5 @@
 **Cost.** An `extern` library in the working directory needs `./` or a `.` in `LD_LIBRARY_PATH`. What the system's loader does before the command's first instruction cannot be changed by it.
 
 **Test.** `test_an_empty_entry_of_a_search_path_finds_nothing_in_the_working_directory` in `tests/files/test_other_users.py`, and `test_a_strangers_command_beside_a_copy_is_not_run` in `tests/python`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

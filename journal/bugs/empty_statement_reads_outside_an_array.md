@@ -9,3 +9,5 @@
 **Cost.** A vector that might stray is checked element by element, unless the statement's sizes are written as numbers.
 
 **Test.** `tests/compiler/test_sparse_guards.py`: `test_a_statement_without_indices_reads_nothing`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

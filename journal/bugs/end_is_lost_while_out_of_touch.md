@@ -11,3 +11,5 @@
 with 75.
 
 **Test.** `tests/faults/test_memory.py::test_a_client_that_was_out_of_touch_reads_how_the_job_ended`; `memory_test.cpp`.
+
+**Found by** the independent review of 7604032.

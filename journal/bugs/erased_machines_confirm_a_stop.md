@@ -12,3 +12,5 @@ So the status is 0 also if the job has moved, unheard and unnoted, to machines t
 **Cost.** A job whose disks were erased is never said to be stopped. Unless it is paused already, its stop takes 15 s.
 
 **Test.** `test_nor_can_the_first_ones_if_the_job_has_left_them_unheard_and_they_are_erased` in `tests/faults/test_memory.py`; the simulator's `deserted` schedules, with the bug planted.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -10,3 +10,5 @@
 epoch, and is made again.
 
 **Test** `tests/files/test_deliveries.py`, `test_no_worker_goes_on_before_an_output_has_arrived`.
+
+**Found by** the independent review of 7604032.

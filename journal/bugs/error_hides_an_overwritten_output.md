@@ -9,3 +9,5 @@
 **Cost.** The outputs are read once before the error is shown.
 
 **Test.** `tests/files/test_deliveries.py`: `test_a_job_that_ends_with_an_error_names_an_output_that_was_overwritten`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_events_are_not_appended_through_another_users_link` in `tests/launch/test_directory.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None: ordinary input gives the same bits.
 
 **Test.** `test_waves_need_no_sponge`, `test_nas_cg_survives_an_exact_solve` and `test_damping_sweep_takes_data_of_any_size` in `tests/examples/test_examples.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_round_names_a_traversed_reduction_once` in `tests/compiler/test_plans.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

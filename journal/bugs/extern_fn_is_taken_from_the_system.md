@@ -9,3 +9,5 @@
 **Cost.** To call libm, name `libm.so.6`.
 
 **Test.** `tests/runtime/test_extern_libraries.py`: `test_a_function_that_the_library_lacks_is_not_taken_from_the_system`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

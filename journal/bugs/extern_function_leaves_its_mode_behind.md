@@ -10,3 +10,5 @@
 the next.
 
 **Test.** `test_a_mode_that_a_function_sets_ends_with_the_call` in `tests/runtime/test_extern_libraries.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

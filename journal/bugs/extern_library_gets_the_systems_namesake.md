@@ -9,3 +9,5 @@
 **Cost.** One look-up for each name, when the library is loaded. Its constructors still see the system's names. Names that start with `_`, and a library that brings its own `malloc`, are left as they were. A library that was linked with other mathematical functions than libm's now gets them.
 
 **Test.** `tests/runtime/test_extern_libraries.py`: `test_a_librarys_names_are_its_own_although_the_system_has_them_too`, and the next.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

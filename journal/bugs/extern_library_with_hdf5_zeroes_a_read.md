@@ -9,3 +9,5 @@
 **Cost.** Each opening of an HDF5 file takes about 15 ms more of the processor.
 
 **Test.** `tests/files/test_hdf5_links.py`: `test_an_extern_library_may_hold_the_same_dataset_open`.
+
+**Found by** the independent review of 7604032.

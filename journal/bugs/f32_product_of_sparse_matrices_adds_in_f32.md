@@ -9,3 +9,5 @@
 **Cost.** Its results take 4 more bytes each until then, and are dealt out a second time.
 
 **Test.** `tests/sparse/test_as_if_dense.py`: `test_a_product_of_matrices_keeps_wide_totals`.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@
 sum's, as with any regrouping.
 
 **Test.** `tests/sparse/test_as_if_dense.py`: `test_a_sum_over_a_chain_keeps_wide_totals`.
+
+**Found by** the independent review of 7604032.

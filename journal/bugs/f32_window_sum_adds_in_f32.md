@@ -9,3 +9,5 @@
 **Cost.** Such a stencil adds in doubles, with half as many to a vector (not measured). One that is written with `+` is as before.
 
 **Test.** `tests/sparse/test_as_if_dense.py`: `test_a_short_window_keeps_a_wide_total`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** See `regrouped_product_underflows_unseen`. The plan's encoding has changed.
 
 **Test.** `tests/sparse/test_as_if_dense.py`: `test_three_factors_overflow_and_underflow_as_written`, `test_a_product_may_fade_to_nothing`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

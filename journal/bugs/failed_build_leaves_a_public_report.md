@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_the_report_of_a_failed_build_is_private` in `tests/files/test_other_users.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

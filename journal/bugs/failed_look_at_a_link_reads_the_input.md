@@ -9,3 +9,5 @@
 **Cost.** Such an error costs a retry, or status 75 without checkpoints.
 
 **Test.** `tests/files/test_failing_disks.py`: `test_what_was_written_through_a_link_is_never_mistaken_for_the_input`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

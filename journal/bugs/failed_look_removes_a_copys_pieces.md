@@ -9,3 +9,5 @@
 **Cost.** Old pieces may stay until the next write.
 
 **Test.** `tests/files/test_failing_disks.py`: `test_the_pieces_of_a_copy_stay_if_it_cannot_be_seen`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

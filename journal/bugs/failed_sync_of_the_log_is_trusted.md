@@ -9,3 +9,5 @@
 **Cost.** A second's lines in memory.
 
 **Test.** In `tests/launch`, test_log.py: `test_lines_are_written_again_after_a_failed_sync`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

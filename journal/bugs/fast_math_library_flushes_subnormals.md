@@ -9,3 +9,5 @@
 **Cost.** Such a library now runs in the program's mode, and is slower on subnormals unless the program says `flush subnormals`.
 
 **Test.** `test_a_library_linked_with_fast_math_flushes_nothing` in `tests/runtime/test_extern_libraries.py`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost** None beyond [given_up_machines_overwrite_an_output](given_up_machines_overwrite_an_output.md).
 
 **Test** `tests/files/test_deliveries.py`, `test_a_machine_that_wakes_puts_no_old_version_over_an_output`, where the sleeper shares.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** They are made twice. A check of the call's own result, or in a second such call, still comes after the call at every index, as it does after a gather or an inner reduction. Both errors are then true ones, and the manual does not say which is reported.
 
 **Test.** `test_a_call_that_fetches_does_not_overtake_an_error` in `tests/at_scale/test_fetched_tables.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

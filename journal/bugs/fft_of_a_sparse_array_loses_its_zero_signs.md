@@ -9,3 +9,5 @@
 **Cost.** In such a program `-A` visits every index.
 
 **Test.** `tests/sparse/test_as_if_dense.py`: `test_signs_of_zeros_show_through_a_transform`.
+
+**Found by** the independent review of 7604032.

@@ -13,3 +13,5 @@ and an HDF5 one, whose dataset is hashed as well, took 1.2 s against 0.75 s.
 
 **Test** `tests/files/test_deliveries.py`, `test_a_finished_job_vouches_only_for_what_it_wrote` and
 `test_it_vouches_for_its_datasets_whatever_is_added_beside_them`.
+
+**Found by** the independent review of 7604032.

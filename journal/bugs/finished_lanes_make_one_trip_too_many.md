@@ -9,3 +9,5 @@
 **Cost.** Loops whose trips call a counted loop of unknown length, or subscript a small array, run one index at a time.
 
 **Test.** `tests/compiler/test_guards.py`, "finished lanes".
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** Such a body is checked twice. A written number now adapts in the first `return` too, as it did in the others.
 
 **Test.** `tests/language/functions/types_meet.tsl`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** A loop that calls so large a function is not vectorised.
 
 **Test.** `tests/compiler/test_bounds.py`.
+
+**Found by** the independent review of 7604032.

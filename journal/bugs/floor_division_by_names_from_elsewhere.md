@@ -9,3 +9,5 @@
 **Cost.** The comment `// pi` after a formula needs two spaces before it.
 
 **Test.** `tests/diagnostics/floor_division_by_pi.tsl` and `tests/diagnostics/floor_division_by_names_from_elsewhere.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

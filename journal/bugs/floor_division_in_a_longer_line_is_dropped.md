@@ -9,3 +9,5 @@
 **Cost.** A comment such as `// -1` after a formula needs two spaces before it, as `// 1` does.
 
 **Test.** `tests/diagnostics/floor_division_in_a_longer_line.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -10,3 +10,5 @@
 **Cost.** None.
 
 **Test.** `test_an_archive_that_another_user_made_is_not_believed` in `tests/faults/test_damage.py`.
+
+**Found by** the independent review of 7604032.

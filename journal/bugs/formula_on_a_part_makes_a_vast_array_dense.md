@@ -9,3 +9,5 @@
 **Cost.** One more version of such a statement.
 
 **Test.** `tests/sparse/test_staying_sparse.py`: `test_few_stores_leave_a_vast_matrix_sparse`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None for a contiguous array.
 
 **Test.** `tests/python/test_resident.py`: `test_fortran_may_pass_a_section_under_an_associated_name`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/python/test_resident.py`: `test_fortran_may_pass_an_empty_array_whatever_its_bounds`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -10,3 +10,5 @@ eight bytes, the markers became elements, with status 0.
 **Cost.** None.
 
 **Test.** `tests/files/test_raw.py`: `test_no_marker_between_fortran_records_is_read_as_data` and `test_zeros_are_no_fortran_records`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** A failure of the machine that rank 0 does not share is reported 1.5 s later.
 
 **Test.** `test_no_draft_stays_on_a_disk_that_fills_while_the_values_are_written` in `tests/files/test_hdf5.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -10,3 +10,5 @@ file. Closing the draft is tested too.
 **Cost.** None.
 
 **Test.** `tests/files/test_hdf5.py`: `test_a_full_disk_is_no_mistake_of_the_users`.
+
+**Found by** the independent review of 7604032.

@@ -11,3 +11,5 @@ votes, says why, and tries again each second.
 
 **Test.** `tests/faults/test_memory.py::test_no_save_is_announced_until_the_submitter_has_synced_it[fails]`; the simulator's `crammed`
 schedules.
+
+**Found by** the independent review of 7604032.

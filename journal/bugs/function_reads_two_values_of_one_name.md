@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/language/functions/name_hidden_after_the_first_call.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** That value is stored first.
 
 **Test.** `tests/compiler/test_same_results.py`.
+
+**Found by** the independent review of 7604032.

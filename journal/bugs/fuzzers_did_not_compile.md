@@ -9,3 +9,5 @@
 **Cost.** Some seconds of each such build.
 
 **Test.** The build itself.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -10,3 +10,5 @@ bytes have a hash too, so that damage on the way is a retry and not a damaged co
 **Cost.** The protocol changed: 16 bytes a write, and one more hash of each byte that a recovery fetches.
 
 **Test.** `test_damage_on_the_wire_costs_only_a_retry[tiles]` in `tests/faults/test_damage.py`; `Bulk.DamageToAnyByteOfAWriteIsNoticed`.
+
+**Found by** the independent review of 7604032.

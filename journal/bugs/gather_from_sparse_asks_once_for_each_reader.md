@@ -9,3 +9,5 @@
 **Cost.** A hash table of the keys that other workers hold.
 
 **Test.** `test_a_much_read_entry_is_asked_for_once` in `tests/at_scale/test_ordinary_spellings.py`.
+
+**Found by** the independent review of 7604032.

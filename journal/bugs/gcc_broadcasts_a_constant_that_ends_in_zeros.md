@@ -13,3 +13,5 @@ were between 0.6 and 1.2 of their times, which was mostly noise. Cached kernels 
 Looking for the bug in GCC's report of its first pass, to rebuild only such units, failed: later passes make these constants too. `-mmove-max=128` avoids it as well, but undoes [a cure for slow reductions](../reductions-in-the-loop.md).
 
 **Test.** `tests/compiler/test_miscompilation.py`: `test_a_constant_that_ends_in_zeros_is_not_broadcast`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** A generic region with named regions on both sides still assumes that those before it have one dimension each; otherwise the call is refused.
 
 **Test.** `tests/python/test_resident.py`: `test_a_generic_region_may_follow...`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

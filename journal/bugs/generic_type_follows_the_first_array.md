@@ -10,3 +10,5 @@
 **Cost.** The narrower array is copied. For single values, see `named_scale_widens_a_generic_function.md`.
 
 **Test.** `tests/language/functions/types_meet.tsl`.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@ the epoch.
 **Cost.** None.
 
 **Test.** `tests/faults/test_memory.py::test_what_was_given_up_is_not_called_saved_by_the_next_client`.
+
+**Found by** the independent review of 7604032.

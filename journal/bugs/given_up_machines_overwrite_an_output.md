@@ -11,3 +11,5 @@ way to a later one, and removes only earlier ones and their drafts. Fences stay 
 a stale fence can never end the real job.
 
 **Test** `tests/files/test_deliveries.py`, `test_machines_that_were_given_up_put_no_old_version_over_an_output`.
+
+**Found by** the independent review of 7604032.

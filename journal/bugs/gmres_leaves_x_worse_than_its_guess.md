@@ -9,3 +9,5 @@
 **Cost.** One more array, and a copy in each cycle.
 
 **Test.** `tests/library/test_solvers.py`: `test_a_system_without_a_solution_is_left_no_worse`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

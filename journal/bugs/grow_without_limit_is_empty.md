@@ -9,3 +9,5 @@
 **Cost.** One check, where the width is not known at launch.
 
 **Test.** `tests/compiler/test_reads.py`: `test_a_range_that_cannot_be_counted_is_an_error`, `test_shrinking_without_limit_leaves_nothing`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** One `max` when a region is grown.
 
 **Test.** `tests/language/regions/growing_an_empty_region.tsl`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** A guarded offset that needs its guard is a computed read. A function with a loop whose length is a `param` is no longer tried on zeros, so a statement that applies it to a sparse array visits every index.
 
 **Test.** `tests/compiler/test_guards.py`.
+
+**Found by** the independent review of 7604032.

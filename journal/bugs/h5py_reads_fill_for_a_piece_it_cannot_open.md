@@ -15,3 +15,5 @@ chunks in the file itself. Giving the user's own dataset that type kept netCDF4 
 fails. A dataset that was copied out of its file [then needed another way to its pieces](dataset_copied_out_of_its_pieces_file_is_nan.md).
 
 **Test.** `test_h5py_gives_the_values_or_an_error` and the four after it in `tests/files/test_pieces.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** One more round before such a step, if an earlier one could have failed since the last round. So two reductions whose steps both loop without a bound and can fail take two passes. Kernels that both loop so and make checks use branches for their checks. The plan's encoding has one more field.
 
 **Test.** `tests/compiler/test_guards.py`, `test_nothing_outruns_an_error`.
+
+**Found by** the independent review of 7604032.

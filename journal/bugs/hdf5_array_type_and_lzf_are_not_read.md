@@ -10,3 +10,5 @@
 
 **Test.** `tests/files/test_hdf5.py`: `test_an_array_type_gives_more_dimensions`, `test_every_filter_that_h5py_offers`,
 `test_a_missing_filter_is_named`.
+
+**Found by** the independent review of 7604032.

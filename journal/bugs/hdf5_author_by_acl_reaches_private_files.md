@@ -10,3 +10,5 @@ to enter the folder.
 **Cost.** Such files are refused if they lead to what those users cannot read.
 
 **Test.** `tests/files/test_hdf5_links.py`: `test_whoever_can_write_a_file_counts_as_its_author`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None but those refusals.
 
 **Test.** `tests/files/test_hdf5_links.py`: `test_an_author_cannot_hide_by_moving_the_file_into_his_folder`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None but those refusals.
 
 **Test.** `tests/files/test_hdf5.py`: `test_numbers_of_more_range_than_their_native_type_are_not_clipped`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

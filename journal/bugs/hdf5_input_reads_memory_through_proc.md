@@ -10,3 +10,5 @@ while `ssh` starts a node, and so are the arrays that workers share. A removed f
 **Cost.** One `lstat` for each file that a stranger's file or link leads to.
 
 **Test.** `tests/files/test_hdf5_links.py`: `test_a_strangers_file_leads_to_nothing_that_only_the_users_processes_hold`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -13,3 +13,5 @@ his own, and is trusted. The sandbox does not confine code that a file might mak
 
 **Test.** `tests/files/test_hdf5_links.py`: `test_a_strangers_file_leads_only_where_he_could_read`,
 `test_a_stranger_cannot_swap_a_file_after_it_was_tested`.
+
+**Found by** the independent review of 7604032.

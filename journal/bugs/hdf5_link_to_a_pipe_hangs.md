@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/files/test_hdf5_links.py`: `test_values_are_found_at_any_depth_or_missed`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** Such chunks are decompressed twice too.
 
 **Test.** `tests/files/test_hdf5_links.py`: `test_a_short_chunk_behind_a_plugin_is_refused`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -10,3 +10,5 @@ afresh, so what other damage can disclose is only the library's own memory.
 **Cost.** Compressed chunks are decompressed twice, the first time by libdeflate. For plain chunks each reader adds up the whole index.
 
 **Test.** `tests/files/test_hdf5_links.py`: `test_a_short_chunk_is_refused`, `test_a_short_plain_chunk_is_refused`.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@
 
 **Test.** `tests/files/test_hdf5_links.py`: `test_a_short_chunk_of_packed_bits_is_refused` and
 `test_a_short_chunk_of_packed_records_is_refused`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

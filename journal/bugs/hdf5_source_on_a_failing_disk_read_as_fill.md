@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/files/test_hdf5_links.py`: `test_a_source_that_the_disk_fails_to_read_is_not_taken_for_missing`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

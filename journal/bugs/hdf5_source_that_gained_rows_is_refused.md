@@ -10,3 +10,5 @@ the library would shear it.
 **Cost.** None.
 
 **Test.** `tests/files/test_hdf5_links.py`: `test_a_whole_source_may_have_gained_rows_but_not_columns`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost** None.
 
 **Test** `tests/files/test_changed_files.py`, the case `written_through_a_link`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -10,3 +10,5 @@ a test of the result, and opened again, before values go in.
 **Cost.** None.
 
 **Test.** `tests/files/test_hdf5.py`: `test_a_file_with_a_user_block`.
+
+**Found by** the independent review of 7604032.

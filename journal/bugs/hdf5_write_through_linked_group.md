@@ -10,3 +10,5 @@ but the draft.
 **Cost.** Newly refused: a dataset in a group that is an external link. The message names the file to write to.
 
 **Test.** `tests/files/test_hdf5.py`: `test_a_write_never_changes_a_linked_file`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** Two small syncs for each of eight nodes, and for each new coordinator.
 
 **Test.** `test_the_addresses_by_which_the_next_command_finds_the_job_are_synced` in `tests/faults/test_memory.py`.
+
+**Found by** an independent check of the promises.

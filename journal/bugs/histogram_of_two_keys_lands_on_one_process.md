@@ -10,3 +10,5 @@ so it keeps the rule of bits.
 **Cost.** One more sort of each tile's terms. An `f32` term travels as a double.
 
 **Test.** `test_a_common_bucket_is_added_up_before_it_is_sent` in `tests/at_scale/test_ordinary_spellings.py`.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@ listed and reduced by key, which sends [whichever is fewer bytes](hot_key_sends_
 **Cost.** A list takes a word for each index of each entry, and is slower than a traversal. A statement that cannot be listed, because a key may stray, is still traversed.
 
 **Test.** `test_histograms_of_sparse_columns_are_not_gathered` and `test_many_histograms_of_sparse_columns_send_their_entries` in `tests/at_scale/test_ordinary_spellings.py`.
+
+**Found by** the independent review of 7604032.

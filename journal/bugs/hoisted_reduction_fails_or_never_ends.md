@@ -9,3 +9,5 @@
 **Cost.** Those take a round of their own again.
 
 **Test.** `tests/at_scale/test_ordinary_spellings.py`: `test_a_reduction_that_its_test_protects_stays_behind_it`, `test_a_vast_reduction_does_not_join_a_narrow_one_unasked`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -10,3 +10,5 @@ That depends only on the data and the tiles, and keeps index order.
 **Cost.** The keys are counted at each stage of the route. The elements of a common key are grouped otherwise than before, so floats may round otherwise.
 
 **Test.** `test_the_elements_of_a_common_key_are_not_gathered` and `test_common_and_rare_keys_keep_their_order_and_bits_on_any_processes` in `tests/at_scale/test_ordinary_spellings.py`.
+
+**Found by** the independent review of 7604032.

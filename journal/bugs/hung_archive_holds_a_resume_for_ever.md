@@ -10,3 +10,5 @@ trouble. So it is tried again, then on a spare, and then the job pauses.
 **Cost.** None.
 
 **Test.** `test_workers_that_hang_as_they_load_from_the_archive_are_replaced` in `tests/faults/test_archive.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -11,3 +11,5 @@ archive error and the job goes on; later copies fail at once until that thread r
 
 **Test.** `tests/faults/test_archive.py::test_an_archive_that_hangs_holds_up_neither_a_recovery_nor_the_nodes_end`; `memory_test.cpp` waits
 out the limit. The reproducer hangs `rename`, which the archive no longer calls, so it proves little now.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** Under a guard that differs by index, a pass and a round to find that out. Its state is then not shared out, and under a guard it is not fused into an outer reduction. The library's reductions are not affected.
 
 **Test.** `tests/compiler/test_guards.py`: `test_an_identity_does_not_leave_its_guard`, `test_an_identity_runs_where_it_is_wanted`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

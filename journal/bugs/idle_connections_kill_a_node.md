@@ -10,3 +10,5 @@ accepts him, so that a colleague never waits among strangers.
 **Cost.** None.
 
 **Test.** `test_strangers_cannot_use_up_a_nodes_descriptors` in `tests/launch/test_security.py`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/language/test_program_texts.py`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/compiler/test_reads.py`, `test_indices_may_be_any_ints`.
+
+**Found by** the independent review of 7604032.

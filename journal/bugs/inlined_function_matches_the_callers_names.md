@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/language/functions/parameters_have_their_own_names.tsl`, and the generator `tests/oracle/names.py`.
+
+**Found by** the independent review of 7604032.

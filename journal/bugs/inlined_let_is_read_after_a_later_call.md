@@ -10,3 +10,5 @@ says.
 **Cost.** That refusal.
 
 **Test.** `tests/diagnostics/calls_for_each_element.tsl`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** Its statements are not fused with its callers'.
 
 **Test.** `tests/compiler/test_bounds.py`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** Such an inner reduction's results are stored.
 
 **Test.** `tests/compiler/test_guards.py`, "inside another".
+
+**Found by** the independent review of 7604032.

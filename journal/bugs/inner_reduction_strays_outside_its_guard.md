@@ -11,3 +11,5 @@ A traversal computed it beforehand for all indices, and so did the test that a f
 **Cost.** Only where an index's range is not evidently its array's: a list in place of a traversal, and one more test.
 
 **Test.** `tests/compiler/test_sparse_guards.py`: `test_nor_does_an_inner_reduction_where_it_is_not_wanted`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

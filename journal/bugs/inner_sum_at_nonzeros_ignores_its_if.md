@@ -9,3 +9,5 @@
 **Cost.** Those statements run over a list of the nonzeros.
 
 **Test.** `tests/compiler/test_guards.py`, "sum at nonzeros" and "shared by nonzeros".
+
+**Found by** the independent review of 7604032.

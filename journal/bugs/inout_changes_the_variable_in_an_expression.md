@@ -9,3 +9,5 @@
 **Cost.** Those calls are refused as `bad-inout`.
 
 **Test.** `tests/diagnostics/places.tsl`.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@ in `swap(v[i], v[j])`, are in `inouts_that_meet_at_run_time_lose_a_store.md`.
 **Cost.** Those calls are refused as `bad-inout`.
 
 **Test.** `tests/diagnostics/places.tsl`.
+
+**Found by** the independent review of 7604032.

@@ -11,3 +11,5 @@ So `swap(v[i], v[i])` still works.
 
 **Test.** `tests/language/errors/inouts_are_one_element.tsl`, `tests/language/errors/inouts_of_two_indices_are_one_element.tsl`,
 `tests/language/functions/inouts_that_may_be_one_element.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

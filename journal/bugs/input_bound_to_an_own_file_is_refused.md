@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/files/test_programs.py`: `test_a_job_that_saves_may_bind_an_input_to_a_file_that_it_writes_first`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -13,3 +13,5 @@ more rounds. A first start hashes what it did before: with 512 MB in the page ca
 A write through a mapping between two small readings of a large file is noticed only at the next hashing.
 
 **Test** `tests/files/test_inputs_by_contents.py`, `test_a_change_through_a_mapping_is_noticed` and `test_so_is_one_between_two_readings`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** Such a link is refused even if it was well meant. For links among the folders above, see [that bug](strangers_link_among_the_folders_is_followed.md).
 
 **Test.** `tests/files/test_hdf5_links.py`: `test_a_strangers_symbolic_link_leads_to_nothing_private`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -11,3 +11,5 @@ it on.
 **Cost.** `size(v)`, `rank(R)` and a generic length are now `int`s beside an `i32`.
 
 **Test.** `tests/language/functions/passed_numbers_keep_their_types.tsl`.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@ missed `_exit`.
 **Cost.** One fork.
 
 **Test.** `test_the_interpreter_names_a_function_that_stops` in `tests/runtime/test_extern_libraries.py`.
+
+**Found by** the independent review of 7604032.

@@ -13,3 +13,5 @@ dimensions that it does not use have any index. The excuse for empty axes has le
 
 **Test.** `tests/language/errors/adding_to_an_empty_array.tsl`, `tests/language/errors/masked_line_of_a_scan.tsl`,
 `tests/language/reductions/in_a_statement_over_nothing.tsl`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/files/test_replacing.py`: `test_what_was_written_is_read_back_by_any_spelling`.
+
+**Found by** the independent review of 7604032.

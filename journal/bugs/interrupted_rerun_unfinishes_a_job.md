@@ -9,3 +9,5 @@
 **Cost.** `summary.json` has one more field.
 
 **Test.** In `tests/launch`, test_terms.py: `test_a_rerun_that_never_began_leaves_the_job_finished`.
+
+**Found by** the independent review of 7604032.

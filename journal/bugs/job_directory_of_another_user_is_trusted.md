@@ -9,3 +9,5 @@
 **Cost.** A new directory and its files are private, so colleagues cannot read the log unless the owner allows it. A directory of another user's is refused, also by `report`; root's `status` and `stop` act as the owner.
 
 **Test.** In `tests/launch`, test_directory.py: `test_what_another_user_has_made_is_not_used`, `test_a_group_that_shares_the_project_cannot_write_to_the_job`.
+
+**Found by** the independent review of 7604032.

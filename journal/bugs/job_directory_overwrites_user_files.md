@@ -9,3 +9,5 @@
 **Cost.** Two syncs when a directory is first used. Removing only `job.json` no longer starts afresh.
 
 **Test.** In `tests/launch`, test_directory.py: `test_a_folder_with_the_users_own_files_is_refused_untouched`.
+
+**Found by** the independent review of 7604032.

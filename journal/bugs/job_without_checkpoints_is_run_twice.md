@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** In `tests/launch`, test_silence.py: `test_a_job_without_checkpoints_is_never_started_twice`.
+
+**Found by** the independent review of 7604032.

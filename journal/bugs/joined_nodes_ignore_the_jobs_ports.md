@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** In `tests/launch`, test_terms.py: `test_nodes_that_join_keep_to_the_jobs_ports`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** None. The keeper cannot have the stop confirmed, so `tessel run` says that; `tessel stop` says that the job has stopped.
 
 **Test.** In `tests/launch`, test_silence.py: `test_a_keeper_that_missed_a_stop_does_not_wait_for_the_machines`.
+
+**Found by** an independent check of the promises.

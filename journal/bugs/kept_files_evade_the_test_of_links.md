@@ -11,3 +11,5 @@ Fences and records still go by path. Each has the job's name and mode 600, and o
 **Cost.** A few system calls on rank 0 for each reading.
 
 **Test.** `tests/files/test_other_users.py`: `test_no_private_file_is_kept_as_an_original_in_a_folder_that_he_swaps`, and the next.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

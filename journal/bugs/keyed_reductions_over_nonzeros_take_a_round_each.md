@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_keyed_reductions_over_nonzeros_share_a_round` in `tests/at_scale/test_ordinary_spellings.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** That message names no index. See `stray_key_at_a_zero_of_a_vast_array` for what is left.
 
 **Test.** `tests/sparse/test_as_if_dense.py`: `test_no_key_makes_a_sum_visit_a_vast_array`, `test_a_key_or_store_outside_a_vast_array_is_reported_without_a_visit`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

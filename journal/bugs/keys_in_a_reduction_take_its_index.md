@@ -9,3 +9,5 @@
 **Cost.** Newly refused, with a cure: such a program that meant the reduction's index, in a parallel statement over another region of as many dimensions.
 
 **Test.** `tests/diagnostics/keys_inside_reductions.tsl`, and `tests/language/reductions/scans_and_keys_inside_reductions.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

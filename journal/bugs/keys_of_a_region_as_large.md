@@ -9,3 +9,5 @@
 **Cost.** Such programs are refused at every size.
 
 **Test.** `tests/diagnostics/keys_of_a_region_as_large.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/files/test_deliveries.py`: `test_a_finished_job_outlives_the_process_that_checks_its_dataset`, and the next.
+
+**Found by** an independent check of the promises.

@@ -9,3 +9,5 @@
 **Cost.** A field in `Status`.
 
 **Test.** `test_a_command_that_was_killed_while_it_tried_to_resize_locks_nobody_out` in `tests/launch/test_terms.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -11,3 +11,5 @@ joins it to its neighbours. No code leaves its guard. This also serves keyed red
 
 **Test.** `test_large_histograms_share_a_round`, `test_the_way_that_a_reduction_runs_costs_no_round` and `test_keyed_reductions_with_large_states_share_a_round`
 in `tests/at_scale/test_ordinary_spellings.py`.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@ A first version did so only once it had handed the job to a node (seed 10019926)
 **Cost.** None.
 
 **Test.** The simulator's `haunted` schedules, with the bug planted.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

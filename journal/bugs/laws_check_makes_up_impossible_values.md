@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/unit/interpret/laws_test.cpp`: `MakeUpOnlyValuesThatTheProgramCouldHave`.
+
+**Found by** the independent review of 7604032.

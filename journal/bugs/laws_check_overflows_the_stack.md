@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/unit/interpret/laws_test.cpp`: `AllowRecursionAsDeepAsARunDoes`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** Such reductions are now reported. A `commutative` one takes a fifth more trials.
 
 **Test.** `Laws.FindACommutativeThatBreaksTiesOnlyWhenItCombines`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

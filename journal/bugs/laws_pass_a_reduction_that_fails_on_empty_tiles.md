@@ -9,3 +9,5 @@
 **Cost.** A fifth or so more trials.
 
 **Test.** `tests/unit/interpret/laws_test.cpp`: `FindACombineThatFailsOnTwoEmptyParts`, `CountAnErrorThatOnlyPartsCause`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** Up to eight more iterations.
 
 **Test.** `tests/library/test_minimise.py`: `test_a_constant_in_the_value_does_not_loosen_the_test`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

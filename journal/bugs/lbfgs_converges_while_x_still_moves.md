@@ -9,3 +9,5 @@
 **Cost.** About eight more iterations if the least value is zero (a quarter more over 288 small problems, whose outcomes did not change); more if `x` tends to zero from a large guess. A gradient cannot rule out a valley that is steeper still.
 
 **Test.** `test_neither_a_vast_guess_nor_a_steep_valley_passes_for_the_minimum` in `tests/library/test_minimise.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

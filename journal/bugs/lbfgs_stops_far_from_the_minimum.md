@@ -9,3 +9,5 @@
 **Cost.** Some more evaluations, most at loose tolerances.
 
 **Test.** `tests/library/test_minimise.py`: `test_a_poor_guess_does_not_loosen_the_test`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** With an `i32` for `t` too, the result is an `int`.
 
 **Test.** `tests/language/scalars/lerp_of_extreme_samples.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

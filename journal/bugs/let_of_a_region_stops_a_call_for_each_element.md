@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/language/functions/let_of_a_region.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

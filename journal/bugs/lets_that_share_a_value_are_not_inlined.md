@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/language/functions/lets_that_share_a_value.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost** None.
 
 **Test** `tests/files/test_inputs_by_contents.py`, `test_libraries_with_one_file_name_are_told_apart`.
+
+**Found by** the independent review of 7604032.

@@ -11,3 +11,5 @@ won.
 **Cost.** That refusal.
 
 **Test.** `tests/language/functions/imports_hide_the_library.tsl`, `tests/diagnostics/two_imports.tsl`.
+
+**Found by** the independent review of 7604032.

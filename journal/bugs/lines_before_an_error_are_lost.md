@@ -9,3 +9,5 @@
 **Cost.** A field in the heartbeat. A resident job's rank 0 sends a few bytes for each line.
 
 **Test.** In `tests/launch`, test_log.py: `test_a_slow_reader_gets_the_lines_before_an_error`, `test_an_error_waits_for_a_slow_rank_0`.
+
+**Found by** the independent review of 7604032.

@@ -13,3 +13,5 @@ mark.
 
 **Again,** if the stopped run had no keeper, so that nobody marked its end. Once the machines have confirmed, `tessel stop` now gives its order only to the keeper that it found at first
 (`test_so_does_one_that_found_no_keeper`). A new node at an old address is not hit: a peer's name has a nonce, which the greeting checks (`tests/unit/node/mesh_test.cpp`).
+
+**Found by** an independent check of the promises.

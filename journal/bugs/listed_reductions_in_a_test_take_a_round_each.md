@@ -9,3 +9,5 @@
 **Cost.** The list is made even where the test would not have asked. That can change the last bits of later sums from those of earlier builds.
 
 **Test.** `test_all_neighbouring_reductions_share_a_round` and `test_a_list_that_is_made_unasked_changes_no_bit` in `tests/at_scale/test_ordinary_spellings.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -10,3 +10,5 @@ It does not look once the user has agreed to give a checkpoint up, or machines t
 **Cost.** Two small reads at each of those.
 
 **Test.** `test_nor_by_a_keeper_that_was_only_out_of_touch` in `tests/faults/test_memory.py`; the simulator's `rewound` schedules and `tests/model/unheard.pml`, each with the bug planted.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

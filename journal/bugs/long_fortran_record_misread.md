@@ -10,3 +10,5 @@ are skipped as before.
 **Cost.** Newly refused: several records read as one, and a record that lacks some subrecords.
 
 **Test.** `tests/files/test_raw.py`: `test_a_fortran_record_in_subrecords`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** It holds its arrays as such a function does.
 
 **Test.** `tests/language/test_calls.py`: `test_a_function_that_is_too_long_to_write_out_is_called`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

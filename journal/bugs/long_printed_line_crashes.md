@@ -9,3 +9,5 @@
 **Cost.** The framing changed. A holder of the keys can send a frame as long as memory.
 
 **Test.** In `tests/launch`, test_log.py: `test_a_line_may_be_of_any_length`.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@ function.
 **Cost.** One pass to save the mask.
 
 **Test.** `tests/language/prefixes/fixed_before_look_ups.tsl`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** Such loops now wait for saves.
 
 **Test.** `test_every_trip_is_an_iteration_and_can_be_resumed_from` in `tests/faults/test_saved_state.py`.
+
+**Found by** the independent review of 7604032.

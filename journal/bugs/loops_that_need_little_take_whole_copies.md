@@ -10,3 +10,5 @@
 so a loop that reads a few of those very often is slower than it was with copies (at f565d24): about ten times, for one that does nothing but add up a thousand of them at each index. A product whose vector calls such a function takes one more pass, unless the arrays are evidently small.
 
 **Test.** `test_no_loop_that_needs_little_takes_a_whole_copy` in `tests/at_scale/test_fetched_tables.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

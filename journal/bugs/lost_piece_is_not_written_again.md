@@ -11,3 +11,5 @@ pieces keeps its last checkpoint for that.
 log.
 
 **Test** `tests/files/test_deliveries.py`, `test_a_lost_piece_is_written_again_from_the_last_checkpoint`.
+
+**Found by** the independent review of 7604032.

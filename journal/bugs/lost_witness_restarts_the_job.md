@@ -12,3 +12,5 @@ missing or damaged, the last save in `state.json`.
 
 **Test.** `test_a_lost_memory_does_not_prove_that_nothing_more_was_saved` in `tests/faults/test_memory.py`, and
 `test_an_old_copy_of_the_directory_is_not_shut_out_by_the_jobs_later_writers` in `tests/launch/test_directory.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

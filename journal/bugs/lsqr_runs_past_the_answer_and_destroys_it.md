@@ -9,3 +9,5 @@
 **Cost.** `tolerance = 0` may end before `limit`, as `Stop.stalled`.
 
 **Test.** `tests/library/test_solvers.py`: `test_the_answer_survives_a_null_space...`, `test_a_system_without_a_solution...`.
+
+**Found by** the independent review of 7604032.

@@ -11,3 +11,5 @@ What is left is the case of [a save that nobody was told of](unheard_save_is_for
 **Cost.** Such a stop says that machines may still run. So does one whose `witness` cannot be read.
 
 **Test.** `test_nor_can_they_with_the_disks_that_they_had_before_it_left_them` and the next in `tests/faults/test_memory.py`; the simulator's `deserted` schedules, with the bug planted.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** One more check of the cell, some milliseconds.
 
 **Test.** `test_the_magic_finds_imported_and_continued_parameters` in `tests/python/test_exact_results.py`.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@
 open at once can still reach a limit of 1,024. That, like a missing piece, is [now an error](h5py_reads_fill_for_a_piece_it_cannot_open.md).
 
 **Test.** `tests/files/test_pieces.py`: `test_h5py_reads_any_number_of_tiles_within_the_usual_limit_on_open_files`.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@ A change that another NFS client has not flushed is not in the file yet: the job
 **Cost.** One `fdatasync` on each machine for each hashing, and a `sync_file_range` for each reading. A job that saves, and reads many small parts of one large file in `/dev/shm`, hashes all of it each time [if it may have a writer](small_readings_from_memory_hash_the_whole_file.md); on a disk it does not.
 
 **Test.** `tests/files/test_inputs_by_contents.py`, `test_a_change_through_a_mapping_is_noticed_between_small_readings_of_a_large_file`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

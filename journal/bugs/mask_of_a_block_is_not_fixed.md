@@ -10,3 +10,5 @@ whenever that affects them.
 **Cost.** One pass to save such a mask. A call that changes nothing no longer causes one.
 
 **Test.** `tests/language/prefixes/fixed_before_calls.tsl`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/compiler/test_guards.py`: `test_its_mask_reads_nothing_where_there_is_no_index`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

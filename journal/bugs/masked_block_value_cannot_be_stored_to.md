@@ -9,3 +9,5 @@
 **Cost.** A reduction before such a store.
 
 **Test.** `tests/language/prefixes/shifted_value_is_shifted_again_and_changed.tsl`, and `tests/language/errors/store_to_a_value_that_is_masked_out.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

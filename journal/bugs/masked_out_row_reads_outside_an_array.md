@@ -9,3 +9,5 @@
 **Cost.** A pass for the mask, and perhaps a list in place of a traversal, if it has both such a condition and a read that might stray.
 
 **Test.** `tests/compiler/test_sparse_guards.py`: `test_a_row_that_is_masked_out_reads_nothing`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

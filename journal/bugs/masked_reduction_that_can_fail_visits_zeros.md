@@ -9,3 +9,5 @@
 **Cost.** A pass over the results. Where zeros count, the entries are listed, which takes ten to a hundred times as long as a product.
 
 **Test.** `tests/compiler/test_guards.py`: `test_it_skips_them_under_a_mask_of_rows_too`, and the two after it.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/compiler/test_bounds.py`.
+
+**Found by** the independent review of 7604032.

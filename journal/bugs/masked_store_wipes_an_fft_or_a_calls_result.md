@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/language/sparse/masked_store_keeps_other_values.tsl`.
+
+**Found by** the independent review of 7604032.

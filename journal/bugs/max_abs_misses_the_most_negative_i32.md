@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/library/test_reductions.py`: `test_the_most_negative_integers_have_a_size`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** One more field in the state.
 
 **Test.** `tests/library/test_reductions.py`: `test_an_infinity_anywhere_is_the_mean_of_moments`.
+
+**Found by** the independent review of 7604032.

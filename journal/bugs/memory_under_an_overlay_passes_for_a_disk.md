@@ -10,3 +10,5 @@ RAM disks. Where the layer cannot be seen, as in most containers, the user is wa
 **Cost.** None. Refusing the unseen case would have refused every container.
 
 **Test.** `test_memory_under_an_overlay_is_refused` in `tests/faults/test_damage.py`.
+
+**Found by** the independent review of 7604032.

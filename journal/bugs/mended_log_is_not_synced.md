@@ -9,3 +9,5 @@
 **Cost.** The log is read once more at the end, and two syncs.
 
 **Test.** `test_a_log_that_was_edited_to_the_same_length_is_mended_at_the_end` in `tests/launch/test_terms.py`, and `test_a_log_that_is_made_again_is_synced` in `tests/faults/test_memory.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

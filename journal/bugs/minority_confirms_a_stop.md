@@ -15,3 +15,5 @@ A full set of new machines confirms a stop although the old set may be running o
 fences stop those.
 
 **Test.** `Minority` in `tests/unit/simulator/memory_test.cpp`.
+
+**Found by** an independent check of the promises.

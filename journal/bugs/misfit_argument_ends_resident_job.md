@@ -10,3 +10,5 @@ for fewer.
 **Cost.** A round for each parameter that uses another. The request's format changed.
 
 **Test.** `test_no_misfit_argument_ends_the_job` in `tests/python/test_exact_results.py`.
+
+**Found by** the independent review of 7604032.

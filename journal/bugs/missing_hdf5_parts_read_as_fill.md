@@ -13,3 +13,5 @@ end.
 
 **Test.** `tests/files/test_hdf5_links.py`: `test_values_are_found_at_any_depth_or_missed`, `test_the_librarys_prefixes_are_obeyed`,
 `test_unlimited_mappings`.
+
+**Found by** the independent review of 7604032.

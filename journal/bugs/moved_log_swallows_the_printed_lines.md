@@ -9,3 +9,5 @@
 **Cost.** The lines take twice the room, and one more sync a second.
 
 **Test.** In `tests/launch`, test_log.py: `test_no_line_is_lost_whatever_is_done_to_the_log`.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@ and one that is needed and missing is a refusal.
 **Cost** The checkpoint's format. At each start rank 0 hashes the versions that the job may read.
 
 **Test** `tests/files/test_deliveries.py`, `test_a_resumed_job_finds_its_files_behind_a_link_to_their_moved_directory`.
+
+**Found by** the independent review of 7604032.

@@ -11,3 +11,5 @@ so only what the receipt lacks is checked. Each keeper adds a run of its own, so
 saw, is still checked, as is [one in a folder without a receipt](receipt_vouches_for_a_replaced_folder.md), so moving it gives the message, which says that nothing is amiss then. The test of an old disk used to remove only the output, as a user would; it now puts the receipt back too.
 
 **Test.** `test_also_if_the_keeper_is_then_killed` in `tests/files/test_deliveries.py`, and the next.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -10,3 +10,5 @@ refused if it passed its arrays to an `inout` `f32`. The library's solvers were 
 **Cost.** None. A named `int` still widens an `i32` array, since it could not be narrowed without wrapping.
 
 **Test.** `tests/language/functions/a_value_does_not_widen_arrays.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -11,3 +11,5 @@ NaNs alike was not enough: `copysign` shows a NaN's sign in a number, and a gues
 is stored small went with the feature; its resumptions stay.
 
 **Test.** `test_a_checkpoint_with_nans_is_restored_by_other_kernels` in `tests/faults/test_saved_state.py`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** None that is known: in a loop that is still a product.
 
 **Test.** `tests/sparse/test_as_if_dense.py`: `test_an_entry_that_narrows_to_zero_wins_against_infinity`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** NetCDF passes over that variable. h5py and Tessel read it.
 
 **Test.** `tests/files/test_netcdf.py`: `test_a_record_that_the_library_cannot_read_does_not_keep_it_from_the_rest`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** Opening a variable that has an unlimited dimension looks at every object of its file. In a file of 2,000 groups, a read takes 7 times as long as before.
 
 **Test.** `tests/files/test_netcdf.py`: `test_a_coordinate_variable_may_have_further_unlimited_dimensions`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** The file lists those types. For a dataset whose name sorts before them they start with `+`, which `nccopy` refuses. The `netCDF4` package still skips, with a warning, a record that holds a boolean.
 
 **Test.** `tests/files/test_netcdf.py`: `test_the_library_sees_what_is_not_a_real_number`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** Unpacking is somewhat slower.
 
 **Test.** `tests/files/test_netcdf.py`: `test_large_integers_are_never_rounded`.
+
+**Found by** the independent review of 7604032.

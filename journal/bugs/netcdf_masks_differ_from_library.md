@@ -10,3 +10,5 @@ variable is filled.
 **Cost.** Newly refused: several numbers in `scale_factor`, `add_offset`, `valid_min` or `valid_max`.
 
 **Test.** `tests/files/test_netcdf.py`: `test_the_same_values_are_missing_as_for_the_library`.
+
+**Found by** the independent review of 7604032.

@@ -11,3 +11,5 @@ them.
 
 **Test.** `tests/files/test_netcdf.py`: `test_writing_a_variable_changes_only_its_values`,
 `test_integers_keep_their_mark_for_missing_values`.
+
+**Found by** the independent review of 7604032.

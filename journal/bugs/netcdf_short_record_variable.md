@@ -9,3 +9,5 @@
 **Cost.** Newly refused: such a variable that has no fill value.
 
 **Test.** `tests/files/test_netcdf.py`: `test_a_variable_is_as_long_as_its_unlimited_dimension`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/files/test_netcdf.py`: `test_integers_inside_an_element_get_the_stored_numbers`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/files/test_netcdf.py`: `test_a_variable_may_have_the_name_of_a_dimension_that_is_not_its_own`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -10,3 +10,5 @@ each start, on attaching, and just before each write, also by the submitter for 
 **Cost** Rank 0 hashes such a file once more for each write, and syncs the record.
 
 **Test** `tests/files/test_inputs_by_contents.py`, `test_a_new_file_in_place_of_an_input_that_the_job_replaces_is_refused_and_kept`.
+
+**Found by** the independent review of 7604032.

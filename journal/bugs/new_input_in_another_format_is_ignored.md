@@ -10,3 +10,5 @@ the one that was read, or one that the job made.
 **Cost** A second `data.*` beside the first now refuses a resume or a recovery too, as it would a start. The list of inputs has a new format.
 
 **Test** `tests/files/test_inputs_by_contents.py`, `test_a_file_of_another_format_in_an_inputs_place_is_a_change`.
+
+**Found by** the independent review of 7604032.

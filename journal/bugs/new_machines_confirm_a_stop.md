@@ -12,3 +12,5 @@ That was still wrong for epochs that began while the client was away, so [erased
 
 **Test.** `test_a_full_set_of_new_machines_cannot_confirm_a_stop` in `tests/faults/test_memory.py`; the simulator's `forsaken` schedules, with the bug planted.
 Seeds 15159830, 15563830 and 16000830 were false alarms of that schedule: the job had finished before anybody gave a stop.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -10,3 +10,5 @@ Earlier outputs are checked at the end as before. So are [those of a job without
 **Cost.** One question for each directory and keeper, a few bytes in each heartbeat, and one more heartbeat when a new keeper attaches. The directory that is no longer shared keeps an empty fence.
 
 **Test.** `test_they_follow_one_that_does_not_share_the_directory_as_the_last_did` in `tests/files/test_deliveries.py`, and the next.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_nodes_leave_in_good_order_although_their_connections_have_closed` in `tests/launch/test_ssh.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

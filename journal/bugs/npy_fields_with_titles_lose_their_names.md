@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/files/test_npy.py`: `test_a_field_with_a_title_is_known_by_its_name`; `tests/files/test_sparse_formats.py`: `test_malformed_matrix_market_is_refused`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

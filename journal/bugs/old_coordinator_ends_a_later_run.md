@@ -11,3 +11,5 @@ taken part in no later epoch, and in some epoch since it started.
 **Cost.** None.
 
 **Test.** `Memory.TheEndOfAnEarlierEpochSendsNoNodeAway` in `tests/unit/simulator/memory_test.cpp`; `HEEDS_AN_OLD_END` in `generations.pml`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -11,3 +11,5 @@ between them. So it first notes the save as `status` does, by an empty file in `
 **Cost.** One small read, one new file and three more syncs for each note, off the workers' path and only while no client listens.
 
 **Test.** `test_nor_when_a_replaced_coordinator_wakes_and_leaves_its_own_note` and the next in `tests/faults/test_memory.py`; the simulator's `rewound` schedules and `tests/model/unheard.pml`, with the bugs planted.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_submitter_whose_disk_is_from_before_a_run_from_the_start_catches_up` in `tests/files/test_deliveries.py`.
+
+**Found by** an independent check of the promises.

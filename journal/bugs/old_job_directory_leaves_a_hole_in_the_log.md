@@ -11,3 +11,5 @@ remembers that, and the job ends with status 75 and says how many are missing.
 recovery as slow as the log is long.
 
 **Test.** `tests/faults/test_memory.py::test_the_machines_make_good_an_old_log`; `Ending.ALogWithAHoleIsNoSuccess` in `memory_test.cpp`.
+
+**Found by** the independent review of 7604032.

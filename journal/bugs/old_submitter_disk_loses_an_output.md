@@ -15,3 +15,5 @@ and its message names the output and says to start afresh. A stop checks nothing
 moved away was then reported too, [until there were receipts](moved_output_is_taken_for_lost.md). Between a clean stop and a resume on the same boot, a missing output is still taken for the user's doing.
 
 **Test.** `test_so_is_what_arrived_before_the_submitters_disk_was_put_back` in `tests/files/test_deliveries.py`, and the tests after it.
+
+**Found by** an independent check of the promises.

@@ -10,3 +10,5 @@ attempt. `Archive::add` also keeps the checkpoint that the job last wrote or beg
 **Cost.** The archive may hold three checkpoints while a damaged one is the furthest.
 
 **Test.** `tests/faults/test_archive.py::test_a_damaged_checkpoint_gives_way_to_the_one_before`; `memory_test.cpp`.
+
+**Found by** the independent review of 7604032.

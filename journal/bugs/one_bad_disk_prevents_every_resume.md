@@ -9,3 +9,5 @@
 **Cost.** A mistake on only a spare no longer stops the command.
 
 **Test.** In `tests/launch`, test_silence.py: `test_a_bad_disk_costs_only_its_machine`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** None. The original case only fails `open`, and the files are now opened by `openat`, so the project's test, which fails both, replaces it.
 
 **Test.** In `tests/launch`, test_directory.py: `test_a_file_that_cannot_be_opened_is_not_taken_for_absent`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/language/reductions/one_reading_under_a_part.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** Such operators' products take one more exchange.
 
 **Test.** `test_crowded_rays_are_shared_out` in `tests/at_scale/test_ordinary_spellings.py`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** The tests that use it.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

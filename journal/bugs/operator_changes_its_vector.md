@@ -9,3 +9,5 @@
 **Cost.** That copy.
 
 **Test.** `tests/python/test_exact_results.py`: `test_an_operator_neither_changes_nor_wraps_its_vector`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

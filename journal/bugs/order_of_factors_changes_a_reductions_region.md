@@ -9,3 +9,5 @@
 **Cost.** A reduction without brackets can no longer take some of an array's indices from the statement.
 
 **Test.** `tests/language/reductions/arrays_without_subscripts.tsl`, and the generator `tests/oracle/names.py`.
+
+**Found by** the independent review of 7604032.

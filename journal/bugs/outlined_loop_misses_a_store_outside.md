@@ -9,3 +9,5 @@
 **Cost.** Other such loops run in step.
 
 **Test.** `tests/language/errors/store_outside_an_array_of_a_loop.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

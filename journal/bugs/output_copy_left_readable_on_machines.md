@@ -12,3 +12,5 @@ outputs there afterwards.
 
 **Test** `tests/files/test_deliveries.py`, `test_no_copy_of_an_output_is_left_on_a_machine_or_is_ever_open_to_others` and
 `test_machines_that_share_a_directory_without_the_submitter_read_their_files_back`.
+
+**Found by** the independent review of 7604032.

@@ -11,3 +11,5 @@ cannot be had, the group and others get only what both had.
 
 **Test.** `tests/files/test_replacing.py`: `test_an_output_is_never_more_readable_than_the_old_file`, and the tests of ACLs and protected
 files.
+
+**Found by** the independent review of 7604032.

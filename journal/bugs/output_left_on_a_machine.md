@@ -12,3 +12,5 @@ directory is neither named in the program's text nor under one that is. The deli
 `places` and `writer`.
 
 **Test** `tests/files/test_deliveries.py`, `test_an_output_arrives_from_any_directory_that_is_not_shared`.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@ The receipt above could list each folder's inode and date of birth instead. That
 so a lost output would again pass with status 0.
 
 **Test.** `test_and_also_out_of_a_folder_whose_name_is_computed` in `tests/files/test_deliveries.py` is expected to fail.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None. An `inout` value that is not passed as an array has no other place than `job.outputs`, and still hides the output there. `tessel_get` gives the parameter; C finds the output with `tessel_result_at`, and Fortran must `--bind` it to a file.
 
 **Test.** `tests/python/test_exact_results.py`: `test_an_output_may_have_the_name_of_an_inout_parameter`, `test_an_outputs_name_is_not_cut_short`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** Newly refused: an output whose name is another user's link.
 
 **Test.** `tests/files/test_replacing.py`: `test_an_output_goes_through_the_users_links`, `test_another_users_link_is_not_followed`.
+
+**Found by** the independent review of 7604032.

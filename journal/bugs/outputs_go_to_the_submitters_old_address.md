@@ -10,3 +10,5 @@ recovered and failed again until it paused. Nothing was lost: after `tessel stop
 **Cost.** Up to four addresses in each heartbeat. A write that is already calling a host which drops packets may still fail once.
 
 **Test.** `test_outputs_follow_a_submitter_that_comes_back_with_another_address` in `tests/files/test_deliveries.py`.
+
+**Found by** an independent check of the promises.

@@ -10,3 +10,5 @@ A NetCDF variable is hashed as it was written, since a longer neighbour stretche
 **Cost.** The submitter reads those outputs once more at the end of a job that saves.
 
 **Test.** `test_a_job_does_not_succeed_with_anothers_values_in_its_output` in `tests/files/test_deliveries.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None in the usual build.
 
 **Test.** `tests/compiler/test_miscompilation.py`: `test_tessel_itself_may_be_built_for_a_processor_with_wide_vectors`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -11,3 +11,5 @@ archive. `OwnFolder` read it.
 opened, which ended a running job's command after such a `chmod`; so a folder is judged once, when it is opened.
 
 **Test.** `Folders.AFileOfOursThatOthersCanWriteIsRefused` in `tests/unit/base/own_folder_test.cpp`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

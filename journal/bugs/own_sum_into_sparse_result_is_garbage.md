@@ -10,3 +10,5 @@ its values have the array's size.
 **Cost.** None.
 
 **Test.** `tests/sparse/test_as_if_dense.py`: `test_a_sum_whose_result_has_another_type`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** Such statements are newly refused, with the subscripts to write, as they are over the whole region.
 
 **Test.** `tests/diagnostics/second_readings_under_a_part.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

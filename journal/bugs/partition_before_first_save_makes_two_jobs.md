@@ -14,3 +14,5 @@ Records have three more fields.
 
 **Test.** `tests/faults/test_memory.py::test_new_machines_do_not_begin_a_job_that_others_have_begun`,
 `tests/unit/simulator/memory_test.cpp`, the three seeds, and planted bugs in the simulator and `generations.pml`.
+
+**Found by** the independent review of 7604032.

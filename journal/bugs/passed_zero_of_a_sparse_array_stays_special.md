@@ -9,3 +9,5 @@
 **Cost.** Such a product must now look for NaNs and infinities in its other factor, and runs as a query, not as an operator.
 
 **Test.** `tests/language/test_calls.py`: `test_a_factor_names_a_sparse_array_only_as_it_is_written`, `test_a_vast_array_is_still_passed_only_at_its_nonzeros`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -10,3 +10,5 @@ permissions of the output, where that is already there.
 **Cost.** Newly refused: a folder of pieces that is another user's, a colleague's too.
 
 **Test.** `tests/files/test_pieces.py`: `test_another_users_folder_for_the_pieces_is_refused`, `test_pieces_are_as_private_as_their_output`.
+
+**Found by** the independent review of 7604032.

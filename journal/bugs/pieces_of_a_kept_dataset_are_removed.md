@@ -11,3 +11,5 @@ original beside it. If one of those cannot be read, nothing is removed.
 that dataset. A copy that only the submitter has, and rank 0's machine does not see, is not known.
 
 **Test.** `tests/files/test_pieces.py`: `test_only_pieces_that_nothing_names_are_removed`.
+
+**Found by** the independent review of 7604032.

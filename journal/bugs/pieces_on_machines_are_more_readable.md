@@ -9,3 +9,5 @@
 **Cost.** Two more fields in the submitter's answer, and one more broadcast for each write in pieces.
 
 **Test.** `test_pieces_on_the_machines_are_as_private_as_the_submitters_output` in `tests/files/test_pieces.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -10,3 +10,5 @@ be written by nobody else. Fences and signs are made exclusively, and count only
 **Cost** The hidden files have new names. Another user who takes a record's name first can make the write fail, with a clear error.
 
 **Test** `tests/files/test_inputs_by_contents.py`, `test_a_planted_original_is_not_read`.
+
+**Found by** the independent review of 7604032.

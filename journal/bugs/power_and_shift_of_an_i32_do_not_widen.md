@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/language/scalars/powers_and_shifts_widen.tsl`.
+
+**Found by** the independent review of 7604032.

@@ -15,3 +15,5 @@ with the last save in `events.jsonl`, and tells the difference.
 
 **Test.** `tests/faults/test_memory.py::test_no_save_is_announced_until_the_submitter_has_synced_it[hangs]`; the simulator's referee and
 `tests/model/generations.pml`, each with the bug planted.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@ an array over another region than the prefix's.
 **Cost.** A `write` inside such a block must move out of it.
 
 **Test.** `tests/diagnostics/prefixes.tsl`.
+
+**Found by** the independent review of 7604032.

@@ -11,3 +11,5 @@ mask too.
 `print_under_a_masked_prefix_is_refused.md`. Three recorded diagnostics changed their words.
 
 **Test.** `tests/diagnostics/prefixes.tsl`.
+
+**Found by** the independent review of 7604032.

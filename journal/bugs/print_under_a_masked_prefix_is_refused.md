@@ -10,3 +10,5 @@
 **Cost.** An `any` over the region for each such statement under a mask.
 
 **Test.** `tests/language/prefixes/what_happens_once.tsl`, `tests/diagnostics/prefixes.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -10,3 +10,5 @@ for `--accept-older`, although its last save was in the archive.
 **Cost.** One sync at such a start.
 
 **Test.** `test_that_proof_outlasts_a_command_that_is_stopped_before_it_begins` in `tests/faults/test_memory.py`.
+
+**Found by** an independent check of the promises.

@@ -9,3 +9,5 @@
 **Cost.** Such a run leaves a directory, which a warning names.
 
 **Test.** `tests/python/test_exact_results.py`: `test_an_output_that_does_not_fit_in_memory_is_kept_as_a_file`, and the next.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

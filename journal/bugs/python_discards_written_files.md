@@ -10,3 +10,5 @@
 **Cost.** A new `tessel-files-*` folder in the working directory or workspace, with a warning. `pieces=True` needs a `job`.
 
 **Test.** `test_every_written_file_is_returned_or_kept` in `tests/python/test_exact_results.py`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** Such a call waits for its inputs to reach the disk.
 
 **Test.** `tests/python/test_exact_results.py`: `test_the_inputs_of_a_job_are_synced_before_it_starts`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/python/test_exact_results.py`: `test_records_in_lists_are_matched_by_name`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -10,3 +10,5 @@ copied back by their fields' names; NumPy would have gone by position.
 **Cost.** A `float32` array is no longer accepted for an `inout` of `f64`.
 
 **Test.** `test_inout_arrays_are_checked_before_the_call` in `tests/python/test_exact_results.py`.
+
+**Found by** the independent review of 7604032.

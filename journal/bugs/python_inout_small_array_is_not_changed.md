@@ -9,3 +9,5 @@
 **Cost.** Such an array must now be able to hold the result, as the others must.
 
 **Test.** `tests/python/test_exact_results.py`: `test_an_inout_value_that_is_given_as_an_array_is_changed`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_inout_arrays_are_checked_before_the_call` in `tests/python/test_exact_results.py`.
+
+**Found by** the independent review of 7604032.

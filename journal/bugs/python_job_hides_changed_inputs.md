@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_job_remembers_its_inputs_and_can_be_repeated` in `tests/python/test_exact_results.py`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** The others are then in its `outputs`.
 
 **Test.** `tests/python/test_exact_results.py`: `test_kept_files_of_one_name_do_not_replace_each_other`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

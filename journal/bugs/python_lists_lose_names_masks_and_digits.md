@@ -13,3 +13,5 @@
 A small array of records is given as a list, and a tuple of them as a tuple.
 
 **Test.** `tests/python/test_exact_results.py`: `test_records_in_lists_are_matched_by_name`, `test_a_netcdf_variable_keeps_its_mask`, `test_the_integers_of_a_list_are_not_rounded`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

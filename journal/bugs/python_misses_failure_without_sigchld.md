@@ -10,3 +10,5 @@ and `explain` too, which have no `finished` event.
 **Cost.** The package needs a command of its own version.
 
 **Test.** `test_a_failure_is_raised_where_sigchld_is_ignored` in `tests/python/test_exact_results.py`.
+
+**Found by** the independent review of 7604032.

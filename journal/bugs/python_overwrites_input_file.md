@@ -10,3 +10,5 @@ bindings.
 **Cost.** None.
 
 **Test.** `test_an_output_leaves_the_input_of_its_name_alone` in `tests/python/test_exact_results.py`.
+
+**Found by** the independent review of 7604032.

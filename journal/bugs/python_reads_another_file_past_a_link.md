@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/python/test_exact_results.py`: `test_a_path_through_a_link_and_up_means_what_it_does_to_numpy`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** A named tuple with other names than the record's is now refused.
 
 **Test.** `test_a_record_parameter_is_matched_by_names` in `tests/python/test_exact_results.py`.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@ was rounded if its list also held an array.
 **Cost.** An input with named tuples has the program checked once more. The interface's JSON has two more keys.
 
 **Test.** `tests/python/test_exact_results.py`: `test_named_tuples_are_rows_where_plain_numbers_are_declared` and its neighbours.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_an_earlier_calls_outputs_are_not_returned` in `tests/python/test_exact_results.py`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** With `interpret=True` such a path is now refused too.
 
 **Test.** `tests/python/test_exact_results.py`: `test_nothing_is_saved_through_a_strangers_link_above_the_job`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_masks_are_kept_in_lists_and_values` in `tests/python/test_exact_results.py`.
+
+**Found by** the independent review of 7604032.

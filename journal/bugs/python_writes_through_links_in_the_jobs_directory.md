@@ -11,3 +11,5 @@ stranger's `JOB/outputs` was used too.
 
 **Test.** `tests/python/test_exact_results.py`: `test_a_jobs_directory_that_was_open_to_a_group_is_not_written_through_links` and
 `test_a_strangers_folder_for_the_outputs_is_refused`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -10,3 +10,5 @@
 spaces before the comment cure it.
 
 **Test.** `tests/diagnostics/floor_division.tsl`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** Such programs are newly stopped with an error. A range whose start may be negative, and whose length is not evident, now counts as code that can fail; a function that loops over one no longer runs in lanes.
 
 **Test.** `tests/compiler/test_reads.py`, `test_a_range_that_cannot_be_counted_is_an_error`.
+
+**Found by** the independent review of 7604032.

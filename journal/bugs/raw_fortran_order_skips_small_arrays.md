@@ -9,3 +9,5 @@
 **Cost.** Newly refused: writing such an array as `fortran`, which was written row-major.
 
 **Test.** `tests/files/test_raw.py`: `test_fortran_order_includes_the_dimensions_of_an_element`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_copies_of_the_keys_serve_a_job_that_runs_from_the_start_again[False]` in `tests/launch/test_terms.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/compiler/test_reads.py`, `test_a_read_outside_is_an_error`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** A host that was only cut off gets a second node, which leaves after 10 s.
 
 **Test.** In `tests/launch`, test_ssh.py: `test_the_same_command_restarts_a_host_whose_connection_outlived_it`.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@ So it did if the output directory itself was replaced just after the next comman
 **Cost.** A file that the user moves out of a folder whose name the program computes, leaving the folder, [is reported](output_moved_from_a_computed_folder.md) after the submitter has died. Moving the whole folder is not.
 
 **Test.** `test_a_receipt_does_not_vouch_for_a_folder_that_was_replaced` in `tests/files/test_deliveries.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

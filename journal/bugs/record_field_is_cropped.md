@@ -9,3 +9,5 @@
 **Cost.** Newly refused: a field of another shape.
 
 **Test.** `tests/files/test_npy.py`: `test_a_field_of_another_shape_is_refused`, `test_a_record_inside_a_tuple_is_matched_by_names`.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@ lacks copies its first new save. A failed copy is tried again within a minute.
 **Cost.** One more copy after a run that was killed.
 
 **Test.** `tests/faults/test_archive.py::test_recoveries_do_not_put_off_the_archive`; `memory_test.cpp`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** Outside an `iterate`, a two-pole filter along 5,000 traces of 2,000 samples takes ten times as long (0.17 s against 0.017 s), and `explain` warns of it.
 
 **Test.** `test_every_trip_is_an_iteration_and_can_be_resumed_from[a recurrence in one pass]` in `tests/faults/test_saved_state.py`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/compiler/test_reads.py`, `test_equal_regions_may_be_written_differently`.
+
+**Found by** the independent review of 7604032.

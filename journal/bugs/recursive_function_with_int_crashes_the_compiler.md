@@ -9,3 +9,5 @@
 **Cost.** None that can be measured.
 
 **Test.** `tests/language/functions/recursion_after_a_conversion.tsl`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** Such a statement compiles more slowly. If the reduction's bounds are read from an array or can fail, it is evaluated at every index, up to 2^30.
 
 **Test.** `tests/sparse/test_as_if_dense.py`: `test_so_is_a_read_outside_an_array_by_a_reduction_in_the_condition`, and the last cases of the two tests after it.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/language/sparse/row_chosen_by_a_reduction.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

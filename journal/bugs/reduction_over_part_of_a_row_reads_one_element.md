@@ -9,3 +9,5 @@
 **Cost.** `mean[Early](a)`, for an unrelated `Early`, is refused.
 
 **Test.** `tests/language/reductions/arrays_without_subscripts.tsl`, `tests/diagnostics/second_readings.tsl`, and the generator `tests/oracle/names.py`.
+
+**Found by** the independent review of 7604032.

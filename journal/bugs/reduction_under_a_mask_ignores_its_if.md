@@ -12,3 +12,5 @@ Traversals ask the same predicate. The interpreter's `may_be` follows suit.
 **Cost.** One round, for a reduction that can fail under a test of an array's element.
 
 **Test.** The cases "reductions under ..." and "reduction beyond its array beside nonzeros" in `tests/compiler/test_guards.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** A pass and a mask, in that case.
 
 **Test.** `tests/compiler/test_guards.py`: the case "a test that only the mask keeps from failing".
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None. [Other loops](some_neighbouring_reductions_take_a_round_each.md) still wait.
 
 **Test.** `test_all_neighbouring_reductions_share_a_round` in `tests/at_scale/test_ordinary_spellings.py`; the two loops in `test_nothing_outruns_an_error`, in `tests/compiler/test_guards.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

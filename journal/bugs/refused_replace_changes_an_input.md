@@ -9,3 +9,5 @@
 **Cost.** Those inputs are copied twice.
 
 **Test.** `tests/python/test_exact_results.py`: `test_no_input_is_replaced_unless_all_fit`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

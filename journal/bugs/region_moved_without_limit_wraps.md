@@ -9,3 +9,5 @@
 **Cost.** A scalar check, unless the bounds and the distance are known at launch. A distance of exactly the greatest `int` is an error even for a range of negative indices.
 
 **Test.** `tests/compiler/test_reads.py`: `test_a_region_beyond_the_greatest_int_is_an_error`, `test_a_region_may_reach_the_greatest_int`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -10,3 +10,5 @@
 and stopped the job when `w * u` left the range: see `fading_product_stops_the_job`.
 
 **Test.** `tests/sparse/test_as_if_dense.py`: `test_three_factors_overflow_and_underflow_as_written`, `test_a_product_with_a_scalar_is_computed_as_written`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_relative_path_starts_from_the_submitters_directory` in `tests/runtime/test_extern_libraries.py`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** Each node reads two small files more a second. Renaming the directory ends a job too.
 
 **Test.** In `tests/launch`, test_directory.py: `test_a_job_ends_when_its_directory_is_removed`, `test_a_removed_job_leaves_the_next_one_alone`.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@ was tried, and made machines that had been given up leave fences behind.
 **Cost** One more `open` for each write.
 
 **Test** `tests/files/test_deliveries.py`, `test_a_folder_of_outputs_may_be_taken_away_during_the_run`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** About 64 bytes for each such element, while a dense array is read.
 
 **Test.** `tests/sparse/test_as_if_dense.py`: `test_entries_that_a_file_repeats_have_a_wide_total`, `test_entries_that_a_row_repeats_have_a_wide_total`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** One more round when a sparse array of integers is read.
 
 **Test.** `tests/sparse/test_as_if_dense.py`: `test_integers_that_a_file_repeats_do_not_wrap`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 mends a dataset that was overwritten. So skipping would risk values for the sake of their position.
 
 **Test.** `test_nor_does_a_recovery_change_the_bytes_if_it_repeats_writes_of_other_shapes` in `tests/files/test_deliveries.py` is expected to fail.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

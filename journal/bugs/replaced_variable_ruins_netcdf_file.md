@@ -13,3 +13,5 @@ variable that has dimensions.
 
 **Test.** `tests/files/test_netcdf.py`: `test_writing_a_variable_changes_only_its_values`; `tests/files/test_hdf5.py`:
 `test_a_replaced_dataset_keeps_its_attributes_and_what_refers_to_it`.
+
+**Found by** the independent review of 7604032.

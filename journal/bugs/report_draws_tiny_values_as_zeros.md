@@ -9,3 +9,5 @@
 **Cost.** Such a sample takes twice the bytes.
 
 **Test.** `tests/report/test_report.py`: `test_a_large_array_of_tiny_values...`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

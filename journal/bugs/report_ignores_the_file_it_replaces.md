@@ -9,3 +9,5 @@
 **Cost.** A sync. A write-protected page is now refused.
 
 **Test.** `tests/report/test_report.py`: `test_the_page_replaces_a_file_as_an_output_does`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

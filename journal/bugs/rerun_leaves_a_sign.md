@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_rerun_that_lost_power_before_it_began_leaves_no_hidden_file` in `tests/launch/test_terms.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

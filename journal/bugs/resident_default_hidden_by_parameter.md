@@ -10,3 +10,5 @@ names is filled under another name first. Leaving the argument out of the call w
 **Cost.** One copy of such an array.
 
 **Test.** `test_defaults_mean_what_they_do_in_a_call` in `tests/python/test_exact_results.py`.
+
+**Found by** the independent review of 7604032.

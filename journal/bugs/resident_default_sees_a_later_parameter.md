@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/python/test_exact_results.py`: `test_a_default_sees_only_the_parameters_before_it`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_given_input_takes_the_place_of_its_file` in `tests/python/test_exact_results.py`.
+
+**Found by** the independent review of 7604032.

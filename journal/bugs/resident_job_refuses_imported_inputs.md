@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/python/test_exact_results.py`: `test_a_resident_job_is_given_the_inputs_of_imported_files`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** Eight bytes in each claim; the protocol changed.
 
 **Test.** In `tests/launch`, test_terms.py: `test_so_does_one_whose_machines_were_silent`.
+
+**Found by** the independent review of 7604032.

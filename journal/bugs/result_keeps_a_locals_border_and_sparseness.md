@@ -9,3 +9,5 @@
 **Cost.** That copy.
 
 **Test.** `tests/language/functions/results_are_fresh.tsl`, `tests/language/errors/outside_a_result_whose_local_has_a_border.tsl`.
+
+**Found by** the independent review of 7604032.

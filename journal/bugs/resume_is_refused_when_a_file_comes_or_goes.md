@@ -10,3 +10,5 @@ The plan's hash leaves out how the paths of its sources were spelt, so `./p.tsl`
 **Cost** A new field in `job.json`.
 
 **Test** `tests/files/test_inputs_by_contents.py`, `test_a_job_resumes_though_its_own_output_has_come_or_a_spent_input_has_gone`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** An unfinished job can no longer change `--output`; a link at the old path moves it.
 
 **Test.** In `tests/launch`, test_terms.py: `test_a_job_is_not_resumed_into_another_directory`.
+
+**Found by** the independent review of 7604032.

@@ -12,3 +12,5 @@ stays to fail later. And a coordinator that would put both copies in one domain 
 **Cost.** A recovery in which a domain is really gone, and another is left with both copies, takes up to 7 s longer. Machines that are later than that still join by a restart after the next save.
 
 **Test.** `tests/unit/node/mesh_test.cpp`; `ARecoveryWaitsForALateMachineRatherThanPutBothCopiesInOneRack` in `tests/unit/simulator/domains_test.cpp`.
+
+**Found by** an independent check of the promises.

@@ -9,3 +9,5 @@
 **Cost.** Such a loop makes one more pass a trip.
 
 **Test.** `tests/compiler/test_guards.py`, "rotated loop".
+
+**Found by** the independent review of 7604032.

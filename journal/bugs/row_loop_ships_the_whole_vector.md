@@ -12,3 +12,5 @@ This serves `for`, `while`, and functions however nested. Running the trips in s
 Whole copies remain where they are no worse, and for [a few cases](../../docs/language.md#functions) that cannot be fetched, such as a very long chain of reads that each depend on the last.
 
 **Test.** `tests/at_scale/test_fetched_tables.py`, and `test_a_loop_over_compressed_rows_gets_only_its_entries` beside it.
+
+**Found by** the independent review of 7604032.

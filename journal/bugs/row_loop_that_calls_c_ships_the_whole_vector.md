@@ -9,3 +9,5 @@
 **Cost.** That of fetching. C may be called again with the same values, as it always might. An array that is passed to C is still a whole copy.
 
 **Test.** `test_a_loop_that_calls_c_fetches_and_gives_it_only_true_values` in `tests/at_scale/test_fetched_tables.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

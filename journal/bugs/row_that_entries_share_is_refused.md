@@ -9,3 +9,5 @@
 **Cost.** Such a statement is compiled in two versions, and a mask of entries takes one more pass. The old version serves if the rows are over 2^24 and more than a row's length, or if the guard has a reduction, or picks columns by formula alone.
 
 **Test.** `tests/compiler/test_guards.py`: `test_so_it_does_where_a_rows_entries_share_it`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** It takes its dense memory, as it used to. One that is vast, or whose size is computed from data, is still sparse, and [a column of it costs a search in each row](column_of_a_sparse_matrix_takes_a_whole_pass.md).
 
 **Test.** `tests/sparse/test_staying_sparse.py`: `test_a_matrix_that_a_loop_reads_in_pieces_is_dense_if_it_fits`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

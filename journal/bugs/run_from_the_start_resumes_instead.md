@@ -9,3 +9,5 @@
 **Cost.** The earlier checkpoints stay in a `--scratch` or archive until they are removed. A node's copy of `keys/` must be writable for this.
 
 **Test.** In `tests/launch`, test_terms.py: `test_a_finished_job_that_lacks_an_early_output_runs_from_the_start`, `test_copies_of_the_keys_serve_a_job_that_runs_from_the_start_again`.
+
+**Found by** the independent review of 7604032.

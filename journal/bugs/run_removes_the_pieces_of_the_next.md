@@ -9,3 +9,5 @@
 **Cost.** See there.
 
 **Test.** `tests/files/test_pieces.py`: `test_old_pieces_that_another_run_has_written_again_are_not_removed`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

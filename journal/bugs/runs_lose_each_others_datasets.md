@@ -13,3 +13,5 @@ pause). Where locks do not reach across machines, a race ends one run with an er
 
 **Test.** `tests/files/test_replacing.py`: `test_runs_that_write_one_hdf5_file_at_once_keep_each_others_datasets`,
 `test_an_hdf5_file_is_not_replaced_under_a_program_that_writes_it`.
+
+**Found by** the independent review of 7604032.

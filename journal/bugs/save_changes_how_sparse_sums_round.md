@@ -9,3 +9,5 @@
 **Cost.** As there.
 
 **Test.** `tests/sparse/test_as_if_dense.py`: `test_no_bit_depends_on_when_updates_are_sorted_in`.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@ witnessed: a first attempt mixed them, which hid a `resumed` event, and would ha
 **Cost.** Three small syncs for such a `status`. If the directory is full or only a node's copy, it still tells what the machines say.
 
 **Test.** `test_a_save_that_only_status_has_told_of_is_not_forgotten` in `tests/faults/test_memory.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

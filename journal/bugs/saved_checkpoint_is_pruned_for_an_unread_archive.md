@@ -11,3 +11,5 @@
 
 **Test.** `tests/faults/test_archive.py::test_a_damaged_checkpoint_that_was_given_up_costs_no_later_save`; `memory_test.cpp`;
 `generations.pml`.
+
+**Found by** the independent review of 7604032.

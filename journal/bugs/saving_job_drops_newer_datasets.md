@@ -12,3 +12,5 @@ drop it. If the job reads that file too, and lost writes and a stranger's are mi
 perhaps not the same layout. Always building on the file would be simpler, but would let a replay read what lost iterations wrote.
 
 **Test** `tests/files/test_deliveries.py`, `test_datasets_that_others_add_are_kept_also_through_a_recovery`.
+
+**Found by** the independent review of 7604032.

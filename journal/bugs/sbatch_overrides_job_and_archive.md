@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_the_users_own_directory_and_archive_are_used` in `tests/launch/test_sbatch.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

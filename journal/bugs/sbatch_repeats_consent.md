@@ -9,3 +9,5 @@
 **Cost.** A job that is requeued before the option has acted pauses, and must be submitted again.
 
 **Test.** `test_consent_is_not_repeated_in_later_allocations` in `tests/launch/test_sbatch.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** Two calls of `tessel status`.
 
 **Test.** In `tests/launch`, test_sbatch.py: the first two.
+
+**Found by** the independent review of 7604032.

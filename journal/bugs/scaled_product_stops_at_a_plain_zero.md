@@ -9,3 +9,5 @@
 **Cost.** As there.
 
 **Test.** `tests/sparse/test_as_if_dense.py`: `test_plain_zeros_and_infinities_have_not_left_the_range`.
+
+**Found by** the independent review of 7604032.

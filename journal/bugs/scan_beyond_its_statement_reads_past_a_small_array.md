@@ -9,3 +9,5 @@
 **Cost.** None: its inputs differ for each result, so it never shared work.
 
 **Test.** `tests/language/reductions/scan_beyond_its_statement.tsl`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** The array takes as much memory as the scan's input.
 
 **Test.** `tests/language/reductions/scans_and_keys_inside_reductions.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** Terms that are sent are as wide as they were computed.
 
 **Test.** `tests/language/subscripts/scatter_rounds_only_its_total.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** For a tuple, the reduction's state has each field.
 
 **Test.** `tests/language/subscripts/scatters_to_vectors.tsl`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** A wave that really is so large on each tile, and starts from a few sources, runs on lists until it has spread, and its statements do not fuse. `dense`, or more tiles, gives the old plan. A field whose size is computed from data still needs the word `sparse`.
 
 **Test.** `test_a_stencil_in_a_loop_leaves_a_vast_field_sparse` in `tests/at_scale/test_ordinary_spellings.py`, and other spellings in `tests/sparse/test_staying_sparse.py`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** Machines without disks must now use memory as scratch, with an archive on the server. The refusal says so.
 
 **Test.** `test_scratch_on_a_file_server_is_refused` in `tests/faults/test_damage.py`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** Once the allowance is used up, an error that only a dear search would find, and that first arises on a later trip, goes unreported. The results are right. A recovery starts with a full allowance.
 
 **Test.** `tests/sparse/test_as_if_dense.py`: `test_a_search_that_settles_nothing_is_short_on_later_trips`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

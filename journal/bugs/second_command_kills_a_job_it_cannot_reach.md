@@ -9,3 +9,5 @@
 **Cost.** Up to 6 s more before a command takes over from a keeper whose machines are silent.
 
 **Test.** In `tests/launch`, test_silence.py: the first two.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** In `tests/launch`, test_sbatch.py: `test_a_second_warning_does_not_cut_the_save_short`.
+
+**Found by** the independent review of 7604032.

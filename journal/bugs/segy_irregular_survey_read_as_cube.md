@@ -9,3 +9,5 @@
 **Cost.** One more small read for each trace. Newly refused: a cube with a trace out of place, even if segyio does not notice.
 
 **Test.** `tests/files/test_segy.py`: `test_an_irregular_survey_is_no_cube`.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@ counts lead exactly to the file's end, it is refused; counts that are merely sta
 **Cost.** Newly refused: extra trace headers, traces of different lengths, and a wrong number of traces.
 
 **Test.** `tests/files/test_segy.py`: `test_the_headers_say_where_the_traces_are`, `test_a_layout_is_never_guessed`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** None. Such a file still cannot give a `?`, since a cube would give another.
 
 **Test.** `tests/files/test_segy.py`: `test_a_dimension_for_each_region`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

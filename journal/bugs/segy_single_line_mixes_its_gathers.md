@@ -9,3 +9,5 @@
 **Cost.** Such files are refused as cubes, and still read as traces by samples.
 
 **Test.** `tests/files/test_segy.py`: `test_a_single_line_whose_gathers_are_mixed_is_no_cube`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

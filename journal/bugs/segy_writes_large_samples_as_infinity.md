@@ -9,3 +9,5 @@
 **Cost.** That refusal.
 
 **Test.** `tests/files/test_segy.py`: `test_a_sample_is_not_rounded_to_infinity`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -10,3 +10,5 @@ so the job pauses rather than go back. Only a client makes the file, so nothing 
 **Cost.** One small sync for each save while no client listens, at most ten a second, on a thread of its own. The job does not wait for it, so the saves of the last moment may be missing there.
 
 **Test.** `test_nor_is_one_that_the_machines_could_note_in_the_jobs_directory` in `tests/faults/test_memory.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

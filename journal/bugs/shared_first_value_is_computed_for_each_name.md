@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/language/scalars/names_share_one_value.tsl`.
+
+**Found by** the independent review of 7604032.

@@ -11,3 +11,5 @@ Also, a hard state that cannot be read is now an error, and not an older or an e
 **Cost.** Two small reads, up to three times an epoch.
 
 **Test.** `test_machines_that_share_a_store_save_nothing` in `tests/faults/test_damage.py`; `Store.OfTwoThatShareADirectoryOnlyOneWritesTwice`.
+
+**Found by** the independent review of 7604032.

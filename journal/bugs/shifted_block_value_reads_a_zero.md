@@ -9,3 +9,5 @@
 **Cost.** That test. An index that has since left a loop by `break` counts as having no value. A first fix refused every such shift, and with it right programs that keep to the mask.
 
 **Test.** `tests/language/prefixes/shifted_value_under_a_mask.tsl`, and `shifted_value_is_*.tsl` in `tests/language/errors`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None for other programs.
 
 **Test.** `tests/language/prefixes/shifted_value_of_indices.tsl` and `tests/language/errors/shifted_value_of_indices_is_masked_out.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

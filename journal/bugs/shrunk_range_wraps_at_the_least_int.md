@@ -10,3 +10,5 @@ A first attempt spared windows such as `i - 2..i + 3` instead. Those still wrapp
 **Cost.** A `min` or a `max` in bounds that come from data.
 
 **Test.** `tests/compiler/test_reads.py`: `test_shrinking_a_range_that_ends_at_the_least_int_leaves_nothing` and `test_no_shrunk_range_wraps_at_either_end_of_int`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

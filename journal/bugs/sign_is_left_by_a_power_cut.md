@@ -10,3 +10,5 @@ directory is thrown away.
 **Cost** A sync of the directory at the end of a job without checkpoints.
 
 **Test** `tests/files/test_deliveries.py`, `test_the_next_job_removes_the_marks_of_one_that_was_cut_off`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

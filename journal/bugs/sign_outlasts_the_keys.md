@@ -9,3 +9,5 @@
 **Cost.** Those syncs no longer overlap the start of the nodes, unless they are simulated.
 
 **Test.** `test_no_sign_is_put_up_before_the_keys_that_name_it_are_synced` in `tests/files/test_deliveries.py`.
+
+**Found by** an independent check of the promises.

@@ -9,3 +9,5 @@
 **Cost.** Two nodes that really share a scratch also get 75.
 
 **Test.** In `tests/launch`, test_silence.py: `test_frozen_nodes_are_no_mistake`.
+
+**Found by** the independent review of 7604032.

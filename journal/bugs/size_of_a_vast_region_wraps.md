@@ -9,3 +9,5 @@
 **Cost.** A check of a few multiplications, where numbers and `param`s do not show that the region is small enough.
 
 **Test.** `tests/language/errors/size_of_a_vast_region.tsl` and `position_in_a_vast_region.tsl`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost** One more field in the protocol.
 
 **Test** `tests/files/test_deliveries.py`, `test_a_machine_that_slept_through_the_end_delivers_nothing_to_a_run_from_the_start`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

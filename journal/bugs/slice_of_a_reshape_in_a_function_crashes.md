@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/language/functions/slice_of_a_reshape.tsl`.
+
+**Found by** the independent review of 7604032.

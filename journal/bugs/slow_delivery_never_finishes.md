@@ -9,3 +9,5 @@
 **Cost** A keeper that is suspended in the middle of a delivery holds the job up until it is continued or killed.
 
 **Test** `tests/files/test_deliveries.py`, `test_a_delivery_waits_for_the_submitters_disk_however_slow`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** A crash is reported only when rank 0 has done the work that comes before it, as a mistake is. One flag in each heartbeat.
 
 **Test.** `test_however_long_rank_0_takes_and_whoever_misses_the_dead_worker_meanwhile` in `tests/launch/test_crashes.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

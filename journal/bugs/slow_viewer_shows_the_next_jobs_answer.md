@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** In `tests/launch`, test_log.py: `test_a_command_that_is_behind_shows_its_own_jobs_lines`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** A few system calls for each reading, and one inotify instance on each machine. A file that has a writer, or is another user's and so cannot be leased, is still hashed each time.
 
 **Test.** `tests/files/test_inputs_by_contents.py`: `test_small_readings_of_a_large_file_do_not_each_hash_it`, and the one before it.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** Such a statement on an array that may be sparse is compiled in one more version. One that reads the array, as `*=` does, sorts it. A store outside the array is reported in the words of a scatter. The plan has a new step.
 
 **Test.** `test_a_small_store_leaves_a_sparse_array_sparse` in `tests/at_scale/test_ordinary_spellings.py`, and other spellings in `tests/sparse/test_staying_sparse.py`.
+
+**Found by** the independent review of 7604032.

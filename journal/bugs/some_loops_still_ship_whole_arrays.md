@@ -9,3 +9,5 @@ And a call that fetches stores a result for every index of its region, masked or
 the rest of the statement would run on the zeros that stand in for missed elements, and could hang or call C on them.
 
 **Test.** `test_not_even_these_take_a_whole_copy` in `tests/at_scale/test_fetched_tables.py`, expected to fail.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@ and [along a sparse array's dimensions](sparse_rows_take_an_exchange_each.md). W
 in place of reporting it, which is the worse bug, unless a worker could be interrupted inside a kernel.
 
 **Test.** `test_reductions_whose_loops_may_not_end_share_a_round` in `tests/at_scale/test_ordinary_spellings.py`, expected to fail.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** A program is compiled again if new sizes change which arrays start sparse. The command reads the headers of the inputs that give regions their sizes. `job.json` has two more entries. Sums over such an array may round differently than they did. If a size is computed from data, only a matrix built in small pieces is recognised.
 
 **Test.** `test_a_matrix_is_sparse_however_it_is_built` in `tests/at_scale/test_ordinary_spellings.py`, and other spellings in `tests/sparse/test_staying_sparse.py`.
+
+**Found by** the independent review of 7604032.

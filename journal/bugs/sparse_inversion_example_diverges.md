@@ -10,3 +10,5 @@
 
 **Test.** In `tests/examples/test_examples.py`: `test_sparse_inversion_of_differences`, `test_sparse_inversion_of_rays_that_cross_no_cell`, and
 `test_sparse_inversion_keeps_the_step_of_a_flat_start_that_is_nearly_right`, which the first fix fails.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None. A reduction *along dimensions* of a sparse array still has its own exchange with the results' owners, as a product does.
 
 **Test.** `test_reductions_over_nonzeros_share_a_round` and `test_the_way_that_a_reduction_runs_costs_no_round` in `tests/at_scale/test_ordinary_spellings.py`.
+
+**Found by** the independent review of 7604032.

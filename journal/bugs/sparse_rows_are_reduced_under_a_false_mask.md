@@ -9,3 +9,5 @@
 **Cost.** Such a reduction visited every index of its rows, until [its guard became its mask](masked_reduction_that_can_fail_visits_zeros.md).
 
 **Test.** `tests/compiler/test_guards.py`, "of masked sparse rows".
+
+**Found by** the independent review of 7604032.

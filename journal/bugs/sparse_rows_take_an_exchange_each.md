@@ -9,3 +9,5 @@
 **Cost.** The states of all of them are in memory at once. Each still has messages of its own, but they travel together. The plan has one more step for each.
 
 **Test.** `test_all_neighbouring_reductions_share_a_round` in `tests/at_scale/test_ordinary_spellings.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** In that last case its result is dense.
 
 **Test.** `tests/compiler/test_guards.py`, "product under a false if" and "product under a false mask".
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** Such a state is combined whole.
 
 **Test.** `tests/compiler/test_same_results.py`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** Such programs are refused; `state.index` and `right.index` still work.
 
 **Test.** `tests/diagnostics/second_readings.tsl`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** Such statements no longer share a pass or a round with the reductions of an earlier `assert`. The main job's plan is unchanged.
 
 **Test.** `tests/compiler/test_guards.py`, `test_nothing_outruns_an_error`.
+
+**Found by** the independent review of 7604032.

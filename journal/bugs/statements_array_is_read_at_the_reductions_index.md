@@ -9,3 +9,5 @@
 **Cost.** Refused, not given a meaning by names: that would silently have changed `[Line] y = sum[Early](x * w)`, which is now refused too.
 
 **Test.** `tests/diagnostics/second_readings.tsl`, and the generator `tests/oracle/names.py`.
+
+**Found by** the independent review of 7604032.

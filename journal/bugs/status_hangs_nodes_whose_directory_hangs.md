@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_status_does_not_hold_up_machines_on_which_the_directory_hangs` in `tests/faults/test_memory.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

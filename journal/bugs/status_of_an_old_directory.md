@@ -10,3 +10,5 @@ is told only once a coordinator is at work, or before a failure or an end that d
 **Cost.** One more line from `status` for a job that is stopped, paused or recovering.
 
 **Test.** `test_status_says_when_it_cannot_know_the_last_save` in `tests/faults/test_memory.py`; `AnOldDirectoryAnnouncesNoSaveUntilItHasCaughtUp` in `tests/unit/simulator/memory_test.cpp`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/faults/test_memory.py::test_status_never_says_less_than_was_announced`.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@ Either save could be forgotten with old disks.
 **Cost.** From a read-only or full directory, `saved` stays at the last that is noted there.
 
 **Test.** `test_nor_one_that_only_a_stop_has_heard_of` and the next in `tests/faults/test_memory.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

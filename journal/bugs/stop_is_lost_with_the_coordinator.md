@@ -10,3 +10,5 @@ none is found for 15 s, which it then says.
 **Cost.** A stop takes up to 15 s if all machines are silent, and 3 s more if one is frozen.
 
 **Test.** `tests/faults/test_memory.py::test_a_stop_outlives_the_coordinator_that_was_told`; `memory_test.cpp`.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@
 A worker that was frozen during the stop, and wakes before its node, computes until the node ends it, or at most to its gate (36 iterations with the node held back a second). Nothing can tell it sooner, and it can neither save nor write.
 
 **Test.** In `tests/launch`, test_silence.py: `test_a_paused_job_is_told_to_stop`, `test_machines_that_missed_a_stop_can_do_no_harm`.
+
+**Found by** the independent review of 7604032.

@@ -11,3 +11,5 @@ summed in 64 bits, rounded and added, as in a dense array. The exception has lef
 took three and a look-up. The image of waiting stores in a checkpoint has changed.
 
 **Test.** `tests/sparse/test_as_if_dense.py`: `test_each_statement_adds_its_own_total`, `test_terms_that_cancel_leave_a_negative_zero`.
+
+**Found by** the independent review of 7604032.

@@ -10,3 +10,5 @@
 **Cost.** A stranger who takes the name first still keeps the job off that machine, with a message.
 
 **Test.** `test_a_store_that_another_user_made_is_not_used` in `tests/faults/test_damage.py`; `tests/unit/base/own_folder_test.cpp`.
+
+**Found by** the independent review of 7604032.

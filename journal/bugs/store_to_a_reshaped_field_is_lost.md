@@ -9,3 +9,5 @@
 **Cost.** Such stores are refused, with the cure `reshape(model, Flat).vp = x`. So is a call's result as an `inout` array.
 
 **Test.** `tests/diagnostics/places.tsl`.
+
+**Found by** the independent review of 7604032.

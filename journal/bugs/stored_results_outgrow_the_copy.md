@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_large_results_are_not_stored_to_spare_a_small_copy` in `tests/at_scale/test_fetched_tables.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

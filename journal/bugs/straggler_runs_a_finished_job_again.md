@@ -10,3 +10,5 @@ from that machine's old checkpoint; or, if the job had replaced its input, it ad
 **Cost.** None. Such a machine stays until `--pause-limit` or `tessel stop`, unless it sees the job's directory.
 
 **Test.** `test_a_machine_that_missed_the_end_does_not_run_a_finished_job_again` and the next in `tests/files/test_deliveries.py`.
+
+**Found by** an independent check of the promises.

@@ -9,3 +9,5 @@
 **Cost.** A few more looks at paths when a job is submitted.
 
 **Test.** `test_a_path_that_is_free_on_a_machines_own_disk_is_not_his_to_fill` in `tests/files/test_other_users.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -12,3 +12,5 @@ which would turn an error into a wrong original. He can also still take the name
 **Cost.** An HMAC at each look at a record. The job's terms hold the secret. Records that an earlier build made are not found.
 
 **Test.** `tests/files/test_other_users.py`: `test_he_cannot_end_a_job_by_taking_the_name_of_its_record`. Its case with two folders is expected to fail.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

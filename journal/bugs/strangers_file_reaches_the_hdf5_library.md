@@ -9,3 +9,5 @@
 **Cost.** Only its first 16 MB are searched. A copy of an output in pieces is far smaller, unless whole datasets were there before.
 
 **Test.** `test_his_file_beside_an_output_in_pieces_is_not_shown_to_the_library` in `tests/files/test_other_users.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -12,3 +12,5 @@ covers only sticky folders, and so neither a project's folder nor his own.
 **Cost.** A system call for each step of a path. A well-meant link is refused if it belongs to an account without rights where it leads; the message gives the path to use instead.
 
 **Test.** `tests/files/test_other_users.py`, the tests of links.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -15,3 +15,5 @@ Otherwise 65,536 fixed, scattered indices are tried, unless the formula has a re
 **Cost.** Where it gets as far as the last two, up to about a second for each tile; usually a tenth of that. In a loop, [later trips search less](search_for_strays_takes_a_second_on_every_trip.md). Such a statement compiles more slowly.
 
 **Test.** `tests/sparse/test_as_if_dense.py`: `test_a_key_outside_at_one_zero_of_a_vast_array_is_an_error` passes, and `test_so_is_one_that_only_a_visit_can_find` is expected to fail.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

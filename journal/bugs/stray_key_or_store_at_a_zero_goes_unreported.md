@@ -12,3 +12,5 @@ index, if there are at most 2^30: see `keyed_sum_of_a_vast_array_never_ends`.
 
 **Test.** `tests/sparse/test_as_if_dense.py`: `test_a_key_or_store_outside_is_an_error_at_a_zero_too`,
 `test_keys_that_stay_inside_leave_a_vast_array_unvisited`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** None beyond that of `branch_not_taken_reads_past_a_small_array`.
 
 **Test.** `tests/compiler/test_reads.py`, `test_an_array_that_is_never_stored_is_checked_first`.
+
+**Found by** the independent review of 7604032.

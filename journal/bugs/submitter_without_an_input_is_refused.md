@@ -9,3 +9,5 @@
 **Cost** None.
 
 **Test** `tests/files/test_inputs_by_contents.py`, `test_a_submitter_that_had_no_copy_of_an_input_attaches_after_the_job_has_written_one`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -12,3 +12,5 @@ and looks at its mask only if it would stray.
 **Cost.** Where a range does leave an array, the test takes a round of its own.
 
 **Test.** `tests/compiler/test_sparse_guards.py`: `test_a_sum_that_only_seems_to_stray_leaves_a_vast_statement_sparse`, `test_a_product_of_sparse_matrices_fails_only_if_it_is_wanted`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

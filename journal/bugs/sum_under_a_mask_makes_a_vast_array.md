@@ -9,3 +9,5 @@
 **Cost.** Such a statement is compiled in one more version, and a mask that picks many indices is evaluated once in vain. The sums may round differently than they did.
 
 **Test.** `tests/sparse/test_staying_sparse.py`: `test_a_formula_is_visited_only_within_its_bounds`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

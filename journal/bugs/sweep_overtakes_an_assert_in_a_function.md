@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/compiler/test_guards.py`, `test_nothing_outruns_an_error`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

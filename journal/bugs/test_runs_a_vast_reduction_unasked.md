@@ -10,3 +10,5 @@ With a first operand under a narrow mask that was so already; [taking a sparse r
 **Cost.** The others keep their own rounds.
 
 **Test.** `test_a_pass_over_the_zeros_of_a_vast_array_is_not_made_unasked` in `tests/at_scale/test_ordinary_spellings.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

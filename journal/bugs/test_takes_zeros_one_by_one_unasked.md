@@ -10,3 +10,5 @@
 **Cost.** Those keep their own rounds.
 
 **Test.** `test_zeros_are_not_taken_one_by_one_unasked` in `tests/at_scale/test_ordinary_spellings.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

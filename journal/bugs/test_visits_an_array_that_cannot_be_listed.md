@@ -9,3 +9,5 @@
 **Cost.** The others keep their own rounds.
 
 **Test.** `test_a_sparse_array_that_cannot_be_listed_is_not_visited_unasked` in `tests/at_scale/test_ordinary_spellings.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_tomography_without_damping_stays_out_of_the_null_space` in `tests/examples/test_examples.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

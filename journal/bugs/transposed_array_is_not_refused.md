@@ -9,3 +9,5 @@
 **Cost.** Those programs are refused. A scan over `[Y, X]` in a statement over `[X, Y]` must name its indices.
 
 **Test.** `tests/diagnostics/second_readings.tsl`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** Such statements are newly refused, with the subscripts to write.
 
 **Test.** `tests/diagnostics/transposed_under_plain_ranges.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** One pass for such a subscript.
 
 **Test.** `tests/language/subscripts/tuples_of_targets.tsl`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** A command waits while another starts.
 
 **Test.** In `tests/launch`, test_silence.py: `test_two_commands_at_once_after_a_crash_both_finish`.
+
+**Found by** the independent review of 7604032.

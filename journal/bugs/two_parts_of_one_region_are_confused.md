@@ -10,3 +10,5 @@ array over `[Receivers, Sources]` was silently read untransposed. Both had been 
 **Cost.** None.
 
 **Test.** `tests/language/regions/two_parts_of_one_region.tsl`, `tests/diagnostics/two_parts_of_one_region.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

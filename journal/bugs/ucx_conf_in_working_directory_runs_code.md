@@ -9,3 +9,5 @@
 **Cost.** None; every command starts a little sooner.
 
 **Test.** `test_no_settings_of_ucx_are_taken_from_the_working_directory` in `tests/launch/test_security.py`.
+
+**Found by** the independent review of 7604032.

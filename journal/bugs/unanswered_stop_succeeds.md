@@ -9,3 +9,5 @@
 **Cost.** Stopping a job whose machines have all died gives 75 too, since nothing tells the two apart.
 
 **Test.** `test_machines_that_missed_a_stop_can_do_no_harm` in `tests/launch/test_silence.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** The copy that the manual promises.
 
 **Test.** `tests/language/functions/results_are_fresh.tsl`.
+
+**Found by** the independent review of 7604032.

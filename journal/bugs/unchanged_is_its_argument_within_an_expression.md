@@ -9,3 +9,5 @@
 **Cost.** That copy, in a solver of the user's own that takes `unchanged`.
 
 **Test.** `tests/language/test_calls.py`: `test_unchanged_gives_a_copy_within_an_expression`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

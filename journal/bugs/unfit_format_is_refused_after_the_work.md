@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/files/test_programs.py`: `test_a_format_that_cannot_hold_an_output_is_refused_before_the_work`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

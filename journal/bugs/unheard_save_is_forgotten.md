@@ -12,3 +12,5 @@ and [what `status` has shown](save_shown_by_status_is_forgotten.md), both also b
 **Cost.** Iterations are repeated.
 
 **Test.** `test_nor_is_one_that_nobody_was_told_of` in `tests/faults/test_memory.py`, expected to fail. It is the only excuse that the simulator's referee has besides consent, and does not cover what the directory has had time to note.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** One sync, if standard output is a file.
 
 **Test.** In `tests/launch`, test_directory.py: `test_a_job_without_a_name_is_kept_if_its_lines_did_not_get_out`.
+
+**Found by** the independent review of 7604032.

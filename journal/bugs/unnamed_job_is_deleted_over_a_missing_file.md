@@ -9,3 +9,5 @@
 **Cost.** A job without `--job` that fails after a save leaves its directory, and says so.
 
 **Test.** In `tests/launch`, test_directory.py: `test_a_job_without_a_name_outlasts_an_input_that_is_away`, `test_a_job_without_a_name_keeps_its_checkpoint_after_an_error`.
+
+**Found by** the independent review of 7604032.

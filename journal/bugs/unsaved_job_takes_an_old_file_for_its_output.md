@@ -10,3 +10,5 @@ And a job that read its output back got that other run's values, which it had no
 **Cost.** Rank 0 reads each output once more, except on one machine or simulated ones. If the keeper was replaced and an output has been moved away, the job says so, with status 75.
 
 **Test.** `test_without_checkpoints_it_says_which_of_them_stayed_with_the_last` and the next in `tests/files/test_deliveries.py`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

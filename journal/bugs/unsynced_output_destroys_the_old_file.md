@@ -10,3 +10,5 @@ another kernel syncs its own part.
 **Cost.** Every write now waits for the disk, also without checkpoints and in the interpreter: two syncs a file.
 
 **Test.** `tests/files/test_replacing.py`: `test_a_file_is_synced_before_it_takes_the_name_and_its_directory_after`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** Those parts may be evaluated twice. Programs that relied on the missed errors now stop.
 
 **Test.** `tests/language/test_calls.py`: `test_every_argument_and_let_is_evaluated`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

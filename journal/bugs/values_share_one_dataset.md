@@ -10,3 +10,5 @@ dataset.
 **Cost.** Those datasets have new names.
 
 **Test.** `tests/files/test_hdf5.py`: `test_a_dataset_is_named_as_the_statement_has_it`.
+
+**Found by** the independent review of 7604032.

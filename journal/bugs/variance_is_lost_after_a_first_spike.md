@@ -9,3 +9,5 @@
 **Cost.** A division for each element.
 
 **Test.** `tests/library/test_reductions.py`: `test_a_first_spike_does_not_swamp_a_long_variance`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** None: all that is refused was refused at f565d24. A mask with arithmetic on the indices themselves is still evaluated wherever it may hold, however long that takes.
 
 **Test.** `tests/sparse/test_staying_sparse.py`: `test_a_vast_update_that_can_skip_nothing_is_refused_at_once`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

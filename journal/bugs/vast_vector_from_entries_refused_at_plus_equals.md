@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/sparse/test_meaning.py`: `test_adding_to_a_vast_vector_from_a_file_of_entries_leaves_it_sparse`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** A plan has one more field. To make the vector dense instead refused vast ones.
 
 **Test.** `tests/sparse/test_meaning.py`: `test_adding_zero_leaves_a_negative_zero_in_a_vector_from_a_file_of_entries`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_the_fixtures_work_outside_the_main_thread` in `tests/launch/test_leaves_nothing.py`.
+
+**Found by** the independent review of 7604032.

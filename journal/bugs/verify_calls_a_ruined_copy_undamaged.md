@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_verify_calls_an_emptied_copy_damaged` in `tests/faults/test_damage.py`.
+
+**Found by** the independent review of 7604032.

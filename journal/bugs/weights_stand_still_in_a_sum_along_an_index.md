@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/language/reductions/arrays_without_subscripts.tsl`, and the generator `tests/oracle/names.py`.
+
+**Found by** the independent review of 7604032.

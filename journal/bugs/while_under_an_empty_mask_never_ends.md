@@ -10,3 +10,5 @@ Without a mask the test is that the region has indices, unless the loop calls, r
 **Cost.** One round before such a loop.
 
 **Test.** `tests/language/prefixes/loop_that_no_index_enters.tsl`.
+
+**Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -9,3 +9,5 @@
 **Cost.** That refusal; pass the mean as an argument.
 
 **Test.** `tests/diagnostics/calls_for_each_element.tsl`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** A scan that uses the index of the reduction around it runs as a fold for each result, in quadratic time.
 
 **Test.** `tests/language/reductions/arrays_without_subscripts.tsl`, and the generator `tests/oracle/names.py`.
+
+**Found by** the independent review of 7604032.

@@ -9,3 +9,5 @@
 **Cost.** One local message from each worker for each write in pieces.
 
 **Test.** `test_a_machine_that_wakes_after_the_end_leaves_no_draft_among_the_pieces` in `tests/files/test_pieces.py`.
+
+**Found by** an independent check of the promises.

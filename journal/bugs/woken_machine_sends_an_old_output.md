@@ -10,3 +10,5 @@ the comparison that fences use. When an end removes the fences it remembers the 
 **Cost** One sync for each epoch that writes. If the job's directory is full, outputs wait.
 
 **Test** `tests/files/test_deliveries.py`, `test_a_machine_that_wakes_puts_no_old_version_over_an_output`, where the sleeper does not share.
+
+**Found by** the independent review of 7604032.

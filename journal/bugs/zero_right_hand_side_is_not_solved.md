@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/library/test_solvers.py`: `test_a_zero_right_side_is_solved_from_any_guess`.
+
+**Found by** the independent review of 7604032.

@@ -229,6 +229,11 @@ def test_a_seed_that_once_broke_one(seed):
     assert simulate(SIMULATOR, seed, 1).returncode == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/woken_coordinator_lists_every_machine.md")
+def test_machines_are_listed_only_once_they_count():
+    assert simulate(SIMULATOR, 50899649, 1).returncode == 0
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/changing_coordinators_outlast_the_pause_limit.md")
 def test_a_job_ends_if_all_its_machines_lose_large_packets():
     words = ["--gtest_also_run_disabled_tests", "--gtest_filter=*AJobEndsIfAllItsMachinesLoseLargePackets"]

@@ -1,6 +1,10 @@
 """A machine with less memory than the others costs the job that machine."""
 
-from support import events_in, wait_until
+import pytest
+
+from support import SANITIZED, events_in, wait_until
+
+pytestmark = pytest.mark.skipif(SANITIZED, reason="a sanitizer cannot start under the limit")
 
 GROWS = """var n = 0
 iterate k in 0..60 { n += 1 }
