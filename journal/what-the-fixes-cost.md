@@ -78,3 +78,17 @@ At the end, at 7365034: 1.14, 1.13 and 1.12 before, and 1.18, 1.16 and 1.17 afte
 ## Other checks of the fixed source
 - **The simulator:** seeds 30,000,000 to 31,999,999 are clean with the protocol of 344a30e. Two batches first crashed, and passed once a schedule that expected a stop allowed for a job that has finished (seed 30124886).
 - **A minimal Debian 12 root,** with nothing but a clone of 8de79b9: `scripts/demo` gave the right answer. `scripts/test` passed but for [one race in a test](bugs/copy_of_addresses_races_with_a_draft.md), since mended.
+- **The NumPy oracle:** 21,550 programs, and none differed: seeds from 12,000,000 at 320a77c (13,960), and from 13,000,000 at ea1adcc. To afford so many, only one program in 29 had its kernels optimised by `g++`.
+- **The random programs with low thresholds:** 21,560, on the same builds and seeds, and built in the same way. `compare.py` flagged 23, each of which was read. None gave a wrong value:
+
+  | Programs | Difference from the interpreter | One seed |
+  |---|---|---|
+  | 8 | The same error at the same place, but its note lists other indices, or lists them in another order. The manual now says so | 12003113 |
+  | 7 | An empty axis makes several parts fail, and another is reported. In one, the report is of the subscript that stood in for a division by zero | 13004769 |
+  | 4 | A part that is the same at every index fails although the region is empty, as the manual allows | 12007209 |
+  | 3 | The manual's error for a NaN that first meets unstored zeros in a loop | 12011583 |
+  | 1 | `min` meets both 0 and -0 | 12002771 |
+
+- **ThreadSanitizer,** at 320a77c: the threaded parts pass (944 tests, and the unit tests), with no race. Its only reports were of a crash that a test means.
+- **AddressSanitizer and UBSan:** the whole suite ran at f565d24, and 4,566 tests passed. The only reports were two divisions by zero inside HDF5, on damaged files. Eight tests of files ran out of time. One was traced:
+  it starts 1,500 processes for HDF5, and a sanitized one takes 0.3 s to start. At 7365034 the 154 newest tests ran, with no report; two cannot start under their limit on memory, and are now skipped there.
