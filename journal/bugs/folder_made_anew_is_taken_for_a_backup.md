@@ -1,11 +1,13 @@
-# Open: a folder of outputs that is made anew during a stop is taken for a backup
+# Open: a folder of outputs that was moved away and made anew is taken for a backup
 
-**Showed.** During a stop the user moved a folder of outputs away and made an empty one, or removed all its files with the hidden ones. The job finished, named the moved outputs, and ended with 75.
+**Showed.** The user moved a folder of outputs while the job ran, and the job made it anew. After a stop the job finished, named the moved outputs, and ended with 75.
+So it did if all the files in the folder, with the hidden ones, were removed during a stop.
 
 **Cause.** The receipt left with them, and a folder without one [looks like a backup](outputs_restored_during_a_stop_are_trusted.md) from before the first output.
 
-**No fix is known.** Nothing on the disk tells the two apart, and to trust such a folder would let lost outputs pass with status 0, which is worse. [Other moves](moved_output_directory_is_taken_for_a_backup.md) are told apart.
+**Tried, and undone.** A keeper started a new receipt when it found that its own had left. A restore while the job ran then ended with 0 and an output missing
+(`test_a_restore_while_the_job_runs_is_noticed_after_a_stop`). To trust a folder without one would let lost outputs pass with status 0, which is worse.
 
-**Test.** `test_but_the_whole_output_directory_may_be_moved_away[stopped, and made anew]` in `tests/files/test_deliveries.py` is expected to fail.
+**Test.** `test_but_the_whole_output_directory_may_be_moved_away[running]` in `tests/files/test_deliveries.py` is expected to fail.
 
 **Found by** a tester of the fix of outputs restored during a stop.

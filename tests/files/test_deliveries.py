@@ -303,12 +303,12 @@ def test_a_stopped_job_notices_that_its_outputs_are_from_a_backup(machines, deed
     assert ("u.npy here is not what it wrote" in machines.finish(75 if is_restored else 0).stderr) == is_restored
 
 
-@pytest.mark.parametrize("when", ["stopped", "running", pytest.param("stopped, and made anew", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/folder_made_anew_is_taken_for_a_backup.md"))])
+@pytest.mark.parametrize("when", [
+    "stopped", pytest.param("running", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/folder_made_anew_is_taken_for_a_backup.md"))])
 def test_but_the_whole_output_directory_may_be_moved_away(machines, when):
     machines.write('var u: [0..100] f64\niterate k in 0..400 { u += 1 + held(k); if k % 200 == 10 { write u to "u{k}.npy" } }')
     results, options = machines.data / "results", ("--output", "view/data/results")
-    machines.pace.hold(200, 300)
+    machines.pace.hold(200, 250)
     machines.submit(*options)
     machines.join("ab")
     machines.pace.wait_for(200)
@@ -316,33 +316,42 @@ def test_but_the_whole_output_directory_may_be_moved_away(machines, when):
     if when == "running":
         results.rename(machines.directory / "kept")
     machines.pace.release(200)
-    wait_for_a_save_beyond(machines, 210)
+    machines.pace.wait_for(250)
+    wait_for_a_save_beyond(machines, 199)
     machines.tessel("stop", "job")
     machines.finish(75)
-    machines.pace.release(300)
-    if when != "running":
+    machines.pace.release(250)
+    if when == "stopped":
         results.rename(machines.directory / "kept")
-    if when.endswith("anew"):
-        results.mkdir()
     machines.submit(*options)
     machines.join("ab")
     machines.finish()
 
 
-def test_a_receipt_that_is_made_anew_vouches_for_nothing(machines):
-    machines.write('var u: [0..100] f64\niterate k in 0..400 { u += 1 + held(k); if k == 10 { write u to "u.npy" } }')
-    machines.pace.hold(200, 300)
+@pytest.mark.parametrize("backup_has_receipt", [False, True])
+def test_a_restore_while_the_job_runs_is_noticed_after_a_stop(machines, backup_has_receipt):
+    machines.write('var u: [0..100] f64\niterate k in 0..400 { u += 1 + held(k); if k == 110 { write u to "u.npy" } }')
+    backup = machines.directory / "backup"
+    shutil.copytree(machines.data, backup)
+    machines.pace.hold(100, 200, 300)
     machines.submit()
     machines.join("ab")
-    wait_for_a_save_beyond(machines, 100)
+    wait_for_a_save_beyond(machines, 10)
+    if backup_has_receipt:
+        wait_until(lambda: list(machines.data.glob(".tessel-*-receipt")), "the receipt")
+        shutil.copytree(machines.data, backup, dirs_exist_ok=True)
+    machines.pace.release(100)
     machines.pace.wait_for(200)
-    machines.data.rename(machines.directory / "broken")
-    machines.data.mkdir()
+    wait_for_a_save_beyond(machines, 110)
+    shutil.rmtree(machines.data)
+    shutil.copytree(backup, machines.data)
     machines.pace.release(200)
     wait_for_a_save_beyond(machines, 210)
-    machines.kill_submitter()
-    machines.submit()
+    machines.tessel("stop", "job")
+    machines.finish(75)
     machines.pace.release(300)
+    machines.submit()
+    machines.join("ab")
     assert "u.npy here is not what it wrote" in machines.finish(75).stderr
 
 

@@ -70,15 +70,12 @@ bool Receipts::covers(const std::string& path, std::int64_t iteration) const try
   return false;
 }
 
-bool Receipts::lag_behind(std::int64_t saved) const try {
+bool Receipts::lag_behind(std::int64_t saved) const {
   return std::ranges::any_of(receipts_ | std::views::keys, [&](const std::string& place) {
     std::error_code ignored;
     const bool is_gone = fs::status(place, ignored).type() == fs::file_type::not_found;
-    return !is_gone && std::ranges::none_of(read_receipt(receipt_in(place, job_)),
-                                            [&](Iterations run) { return run.end >= saved; });
+    return !is_gone && !covers(receipt_in(place, job_), saved - 1);
   });
-} catch (const WorldError&) {
-  return true;
 }
 
 void Receipts::write(Iterations seen) {
@@ -86,12 +83,8 @@ void Receipts::write(Iterations seen) {
   written_end_ = seen.end;
   for (auto& [place, receipt] : receipts_) {
     try {
-      const std::string path = receipt_in(place, job_);
-      if (receipt.file && !status_if_present(path, LastLink::kept)) {
-        receipt.file.close();
-        receipt.has_left = true;
-      }
       if (!receipt.file) {
+        const std::string path = receipt_in(place, job_);
         files::expect_no_bait(path);
         node::OutputPlaces(folder_).add(place);
         receipt.earlier = read_receipt(path);
@@ -101,8 +94,7 @@ void Receipts::write(Iterations seen) {
       if (!receipt.file) continue;
       std::string list = files::identity_of(receipt.file);
       for (const auto [begin, end] : receipt.earlier) list += fmt::format("{} {}\n", begin, end);
-      const std::int64_t begin = receipt.has_left ? seen.end : seen.begin;
-      list += fmt::format("{:19} {:19}\n", begin, seen.end);  // It never gets shorter.
+      list += fmt::format("{:19} {:19}\n", seen.begin, seen.end);  // It never gets shorter.
       receipt.file.write_at(0, std::as_bytes(std::span(list)));
     } catch (const std::runtime_error&) {
       // The outputs there are then checked.

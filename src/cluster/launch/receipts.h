@@ -44,8 +44,7 @@ class Receipts {
  private:
   struct Receipt {
     std::vector<Iterations> earlier;
-    FileDescriptor file;    // Stays open, so that it never speaks for a disk that took its place.
-    bool has_left = false;  // As with its folder. The next only tells its age, and covers nothing.
+    FileDescriptor file;  // Stays open, so that it never speaks for a disk that took its place.
   };
 
   node::JobFolder folder_;
