@@ -4,7 +4,7 @@
 
 **Cause.** It judged by one of the job's addresses, drawn at random. A power cut leaves most of those files empty.
 
-**Fix.** `JobDirectory::addresses` does not count an empty one towards its limit.
+**Fix.** `JobDirectory::addresses` does not count an empty one towards its limit. That was not enough for thousands, so the command reads them all, and so does a node that finds none.
 
 **Cost.** A few more small reads after a power cut.
 

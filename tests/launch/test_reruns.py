@@ -254,7 +254,7 @@ def reboot_without_a_network(held, tessel):
     return inside, ip, submit, join
 
 
-@pytest.mark.parametrize("emptied", [0, 25])
+@pytest.mark.parametrize("emptied", [0, 25, 2000])
 def test_after_a_reboot_the_commands_may_come_before_the_network(held, tessel, emptied):
     inside, ip, submit, join = reboot_without_a_network(held, tessel)
     if emptied:  # As by a power cut, which spares only those that were synced.

@@ -188,8 +188,9 @@ void await_network(const Request& request, const Ledger& ledger) {
   if (launcher == Launcher::none || launcher == Launcher::simulated ||
       !ledger.folder()->has("addresses") || ledger.finished_as())
     return;
-  node::await_network(request.machines.interface, node::JobDirectory(ledger.folder()).addresses(1),
-                      45s);
+  // All of them, since a power cut may have emptied thousands.
+  node::await_network(request.machines.interface,
+                      node::JobDirectory(ledger.folder()).addresses(SIZE_MAX), 45s);
 }
 
 /// Whoever starts afresh after such a job may not know that the inputs are no longer what they

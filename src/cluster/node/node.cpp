@@ -78,6 +78,7 @@ std::string own_host(const NodeOptions& options, const JobDirectory& directory) 
   // The client's is the latest, and the nodes' may be left from an earlier run.
   std::vector<protocol::Peer> peers = directory.addresses(1);
   if (peers.size() > 1) peers.pop_back();
+  if (peers.empty()) peers = directory.addresses(SIZE_MAX);  // A power cut has emptied them.
   await_network(options.interface, peers, options.patience);
   return net::own_host(options.interface);
 }
