@@ -6,6 +6,23 @@ commands. Its checks came from the documents. The code was read later, only to a
 
 ## The latest result
 
+Three more checkers, who wrote none of Tessel, repeated the check against [the frozen list](../tests/promises/PROMISES.md), on fresh seeds (from 10000000) and at a load of up to 470. `pc` is the reviewers' harness, and `tp` is ours.
+*Own* is `pc` with a checker of the first one's own, and with lossy, narrow, resetting and firewalled links, a wrong MTU, limits on files, and rotten stores. In some of its runs a fault stays until the job has got past it.
+
+| Runs (of those, struck) | `pc` | `tp` | `aimed.py` | Own | 1,000 processes | Reproducers that pass | New findings |
+|---|---|---|---|---|---|---|---|
+| `320a77c5` | 710 (708) | 146 (135) | 24 (24) | 409 (409) | 4 (4) | 238 of 238 | 10 |
+| `7365034b` | 422 (421) | 97 (95) | 19 (19) | 126 (126) | 1 (1) | 236 of 238 | 1 |
+| **`f95567bf`** | 279 (277) | 93 (90) | 21 (21) | 114 (114) | 1 (1) | **238 of 238** | none |
+
+No job gave a wrong byte or line, or lost an announced save. Two runs of `7365034b` lost 82 and 136 iterations to [a save that nobody was told of](bugs/unheard_save_is_forgotten.md).
+Of its two reproducers, `stopped_job_runs_on` met the race that is described below, and `fence_misses_a_machine_that_shares` failed to set itself up under load; both passed a second time. The harness crashed in two of the last runs, which are unjudged.
+
+Every finding cost only time. Most were one machine's lasting trouble, charged to another or to nobody, or work that was slow but moved and was given up. The earlier checks missed them because their faults were total or brief.
+[One is open](bugs/machine_that_drops_incoming_packets_is_never_named.md); [the index](bugs/README.md) has the rest.
+
+## The third result after the review
+
 A further checker, who wrote none of Tessel, repeated the check against [the frozen list](../tests/promises/PROMISES.md), on fresh seeds (from 8000000) and at a load of 130 to 280. `pc` is the reviewers' harness, and `tp` is ours.
 - *Newest paths* is `pc` on five new programs: loops that fetch entries, keyed reductions that share rounds, sparse storage that is chosen and that changes, and HDF5 and NetCDF outputs. They are held to NumPy, and to an undisturbed run's bytes.
 - *Mixes* are random loops of such statements, in floats, held to the same. Each is killed or stopped five times, and resumes on other processes and threads, often from its archive alone.

@@ -77,7 +77,9 @@ At the end, at 7365034: 1.14, 1.13 and 1.12 before, and 1.18, 1.16 and 1.17 afte
 
 ## Other checks of the fixed source
 - **The simulator:** seeds 30,000,000 to 31,999,999 are clean with the protocol of 344a30e. Two batches first crashed, and passed once a schedule that expected a stop allowed for a job that has finished (seed 30124886).
+  With the last protocol, that of 7365034, seeds 50,000,000 to 51,999,999 gave one alarm: [a pause, with nothing lost](bugs/woken_coordinator_lists_every_machine.md).
 - **A minimal Debian 12 root,** with nothing but a clone of 8de79b9: `scripts/demo` gave the right answer. `scripts/test` passed but for [one race in a test](bugs/copy_of_addresses_races_with_a_draft.md), since mended.
+  At 7365034 the demo was right again, and 5,033 tests passed. One that was expected to fail passed, since it ran close to its limit on processor time; it is now an ordinary test.
 - **The NumPy oracle:** 21,550 programs, and none differed: seeds from 12,000,000 at 320a77c (13,960), and from 13,000,000 at ea1adcc. To afford so many, only one program in 29 had its kernels optimised by `g++`.
 - **The random programs with low thresholds:** 21,560, on the same builds and seeds, and built in the same way. `compare.py` flagged 23, each of which was read. None gave a wrong value:
 

@@ -1,7 +1,7 @@
 # Open: a few statements on vast sparse arrays still visit every index
 
 **Showed.** With a million rows, and matrices that are not declared `sparse`, as at 320a77c5. No value is wrong.
-- `where j == p[p[p[i]]]` does not end, nor does a bound whose subscript calls a function that can fail.
+- A bound whose subscript calls a function that can fail, as in `where j == p[checked(p[i])]`, does not end. (`p[p[p[i]]]` was listed too, wrongly: it takes 8 s for each million rows.)
 - `A * exp(x[i] - x[j])` is refused for memory, though its zeros stay zeros.
 - So is `A + (if j == p[i] then 1 else 0)`. With `A * f64(i != j)` for `A`, it does not end.
 - `sum[k in R where k != j](A[i, k] * S[k, j] * q[k])` with a NaN in `q` fills its result, but runs on instead of being refused.
@@ -9,7 +9,7 @@
 **Cause.** These are what four fixes leave. [A bound is stored](gathered_bound_visits_every_index.md) only if its checks are short and can be made without failing. [An `exp` has a bound](sparse_times_exp_of_a_distance_is_refused.md) only if its operand has an evident sign.
 [A band joins a pattern](sparse_plus_a_diagonal_or_band_is_refused.md) only if it names no array; why a masked term beside it runs on was not traced. [A NaN under a mask](masked_product_of_three_visits_every_index.md) is looked for at every index that the mask follows.
 
-**Fix.** None was tried beyond those. Store the bound first (`[i in R] first = p[p[p[i]]]`), put the product under `nonzero(A)`, or add the band in a statement of its own (`[i in R] B[i, p[i]] += 1`).
+**Fix.** None was tried beyond those. Store the bound first (`[i in R] first = p[checked(p[i])]`), put the product under `nonzero(A)`, or add the band in a statement of its own (`[i in R] B[i, p[i]] += 1`).
 
 **Test.** `tests/sparse/test_staying_sparse.py`: `test_these_too_skip_their_zeros` and `test_a_nan_that_fills_a_vast_masked_product_is_refused` are expected to fail.
 

@@ -218,17 +218,21 @@ def test_its_masks_still_hide_a_nan_and_a_missing_element(tessel):
         assert tessel(*command, "-n", 2, env=LOW, status=status).stdout == tessel(*command, "--interpret", status=status).stdout
 
 
+def test_a_bound_three_gathers_deep_skips_indices(tessel):
+    text = declared("") + BESIDE_A + "var p: [R] int\n[i in R] p = 7 * i % n\n[i in R, j in R where j == p[p[p[i]]]] B = 1\nprint sum(B)"
+    assert printed(tessel, text, "-n", 1) == [str(N)]
+
+
 STILL_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/some_sparse_statements_visit_every_index.md")
 
 
 @STILL_OPEN
 @pytest.mark.parametrize("store, total", [
-    ("[i in R, j in R where j == p[p[p[i]]]] B = 1", N),
     ("fn checked(a: int) -> int { assert a >= 0; return a }\n[i in R, j in R where j == p[checked(p[i])]] B = 1", N),
     ("[i in R, j in R] B = A * exp(x[i] - x[j])", 20),
     ("[i in R, j in R] B = A + (if j == p[i] then 1 else 0)", 20 + N),
     ("[i in R, j in R] B = A * f64(i != j) + (if j == p[i] then 1 else 0)", 18 + N)],
-    ids=["a deep gather", "a subscript that can fail", "exp of either sign", "a band from an array", "and a masked term"])
+    ids=["a subscript that can fail", "exp of either sign", "a band from an array", "and a masked term"])
 def test_these_too_skip_their_zeros(tessel, store, total):
     text = declared("") + BESIDE_A + "var p: [R] int\n[i in R] p = 7 * i % n\n" + store + "\nprint sum(B)"
     assert tessel("run", tessel.write(text), "-n", 1, prefix=["prlimit", "--cpu=10"]).stdout == f"{total}\n"
