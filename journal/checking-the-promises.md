@@ -15,6 +15,8 @@ Three more checkers, who wrote none of Tessel, repeated the check against [the f
 | `7365034b` | 422 (421) | 97 (95) | 19 (19) | 126 (126) | 1 (1) | 236 of 238 | 1 |
 | **`f95567bf`** | 279 (277) | 93 (90) | 21 (21) | 114 (114) | 1 (1) | **238 of 238** | none |
 
+After the last fix (`2d3edbea`), 126 more faulted runs raised no true alarm; a fault that was aimed by reading found [one more bug](bugs/power_cut_before_any_node_called_keeps_loopback.md), which is open.
+
 No job gave a wrong byte or line, or lost an announced save. Two runs of `7365034b` lost 82 and 136 iterations to [a save that nobody was told of](bugs/unheard_save_is_forgotten.md).
 Of its two reproducers, `stopped_job_runs_on` met the race that is described below, and `fence_misses_a_machine_that_shares` failed to set itself up under load; both passed a second time. The harness crashed in two of the last runs, which are unjudged.
 

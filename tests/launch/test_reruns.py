@@ -272,6 +272,16 @@ def test_after_a_reboot_the_commands_may_come_before_the_network(held, tessel, e
     assert run.wait().stdout == printed()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/power_cut_before_any_node_called_keeps_loopback.md")
+def test_also_if_a_power_cut_has_emptied_every_address(held, tessel):
+    inside, ip, submit, join = reboot_without_a_network(held, tessel)
+    for address in (held.job / "addresses").iterdir():
+        address.write_text("")
+    run = submit()
+    wait_until(lambda: (held.job / "addresses/client").read_text() or run.process.poll() is not None, "an address")
+    assert not (held.job / "addresses/client").read_text().startswith("127.")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stop_is_dropped_by_a_command_that_awaits_the_network.md")
 def test_a_command_that_waits_for_the_network_can_be_stopped(held, tessel):
     inside, ip, submit, join = reboot_without_a_network(held, tessel)
