@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include <ctime>
 #include <filesystem>
 #include <map>
 
@@ -28,6 +29,12 @@ bool writes_a_file(const plan::Step& step) {
 
 double seconds(Meter::Clock::duration duration) {
   return std::chrono::duration<double>(duration).count();
+}
+
+double thread_seconds() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return double(time.tv_sec) + 1e-9 * double(time.tv_nsec);
 }
 
 std::int64_t peak_memory_bytes() {
@@ -58,7 +65,11 @@ void locate(const plan::Plan& plan, const plan::Step& step, job::StepProfile& pr
 }  // namespace
 
 Meter::Meter(Worker& worker, Clock::time_point start)
-    : worker_(worker), start_(start), first_step_(Clock::now()) {
+    : worker_(worker),
+      start_(start),
+      first_step_(Clock::now()),
+      earlier_thread_s_(thread_seconds()),
+      earlier_waiting_s_(worker.team.endpoint().counters().waited_s) {
   for (const plan::Step& step : worker.plan.steps)
     costs_.add({.is_timed = worker.job.profile || reads_a_file(step) || writes_a_file(step)});
 }
@@ -85,36 +96,62 @@ void Meter::end_iteration() {
     iterations_.add(seconds(now - *before));
 }
 
+/// A worker that has a core to itself spins while it waits, so its processor time is too much, and
+/// the time outside its waits is right. One that shares a core sleeps, and it is the other way
+/// round.
+double Meter::computing_seconds() const {
+  const double waiting_s = worker_.team.endpoint().counters().waited_s - earlier_waiting_s_;
+  return std::min(thread_seconds() - earlier_thread_s_,
+                  seconds(Clock::now() - first_step_) - waiting_s);
+}
+
 job::Summary Meter::summary() {
   struct Figures {
     double setup_s, solve_s;
-    std::int64_t sent_bytes, received_bytes, memory_bytes;
+    std::int64_t sent_bytes, received_bytes, memory_bytes, network_bytes;
+    double computing_s, most_computing_s;
   };
   const transport::Counters& counters = worker_.team.endpoint().counters();
-  Figures own{seconds(first_step_ - start_), seconds(Clock::now() - first_step_),
-              counters.sent_bytes, counters.received_bytes, peak_memory_bytes()};
+  const double computing_s = computing_seconds();
+  Figures own{seconds(first_step_ - start_),
+              seconds(Clock::now() - first_step_),
+              counters.sent_bytes,
+              counters.received_bytes,
+              peak_memory_bytes(),
+              counters.network_bytes,
+              computing_s,
+              computing_s};
   for (plan::StepId id : worker_.plan.steps.ids()) {
     const plan::Step& step = worker_.plan.steps[id];
     if (reads_a_file(step)) own.setup_s += costs_[id].seconds;
     if (reads_a_file(step) || writes_a_file(step)) own.solve_s -= costs_[id].seconds;
   }
   const Figures all = collectives::combine_all(worker_.team, own, [](Figures a, Figures b) {
-    return Figures{std::max(a.setup_s, b.setup_s), std::max(a.solve_s, b.solve_s),
-                   a.sent_bytes + b.sent_bytes, std::max(a.received_bytes, b.received_bytes),
-                   std::max(a.memory_bytes, b.memory_bytes)};
+    return Figures{std::max(a.setup_s, b.setup_s),
+                   std::max(a.solve_s, b.solve_s),
+                   a.sent_bytes + b.sent_bytes,
+                   std::max(a.received_bytes, b.received_bytes),
+                   std::max(a.memory_bytes, b.memory_bytes),
+                   a.network_bytes + b.network_bytes,
+                   a.computing_s + b.computing_s,
+                   std::max(a.most_computing_s, b.most_computing_s)};
   });
 
-  job::Summary summary{.iterations = worker_.progress.iterations,
-                       .rounds = worker_.progress.earlier_rounds + worker_.team.rounds(),
-                       .resumed_from = resumed_from_,
-                       .setup_s = all.setup_s,
-                       .solve_s = all.solve_s,
-                       .sent_bytes = all.sent_bytes,
-                       .max_received_bytes = all.received_bytes,
-                       .peak_memory_bytes = all.memory_bytes,
-                       .nonzero_imbalance = worker_.products.nonzero_imbalance(),
-                       .median_iteration_s = iterations_.median(),
-                       .slowest_iterations_s = iterations_.mean_of_slowest(0.01)};
+  job::Summary summary{
+      .iterations = worker_.progress.iterations,
+      .rounds = worker_.progress.earlier_rounds + worker_.team.rounds(),
+      .resumed_from = resumed_from_,
+      .setup_s = all.setup_s,
+      .solve_s = all.solve_s,
+      .sent_bytes = all.sent_bytes,
+      .max_received_bytes = all.received_bytes,
+      .peak_memory_bytes = all.memory_bytes,
+      .network_bytes = all.network_bytes,
+      .nonzero_imbalance = worker_.products.nonzero_imbalance(),
+      .work_imbalance =
+          all.computing_s > 0 ? all.most_computing_s * worker_.team.size() / all.computing_s : 1,
+      .median_iteration_s = iterations_.median(),
+      .slowest_iterations_s = iterations_.mean_of_slowest(0.01)};
   worker_.written.summarise(summary);
   if (worker_.job.profile) add_profile(summary);
   return summary;

@@ -33,11 +33,13 @@ class Meter {
     double seconds = 0, most_seconds = 0, waiting_s = 0;
   };
 
+  double computing_seconds() const;
   void add_profile(job::Summary& summary);
 
   Worker& worker_;
   const std::int64_t resumed_from_ = worker_.progress.iterations;
   Clock::time_point start_, first_step_, step_start_;
+  double earlier_thread_s_, earlier_waiting_s_;  // Before the first step.
   transport::Counters at_step_start_;
   IdVector<plan::StepId, Cost> costs_;
   std::optional<Clock::time_point> last_iteration_;

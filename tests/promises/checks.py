@@ -16,7 +16,7 @@ FIELDS = {
     "paused": {"reason"},
     "straggler": {"machine", "resource", "what"},
     "finished": {"iterations", "setup_s", "solve_s", "total_s", "rounds", "sent_bytes", "max_received_bytes",
-                 "peak_memory_bytes", "nonzero_imbalance"},
+                 "peak_memory_bytes", "nonzero_imbalance", "work_imbalance"},
 }
 
 

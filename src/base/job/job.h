@@ -124,7 +124,9 @@ struct Summary {
   std::int64_t resumed_from = 0;  // Times and bytes cover only the iterations since this one.
   double setup_s = 0, solve_s = 0;
   std::int64_t sent_bytes = 0, max_received_bytes = 0, peak_memory_bytes = 0;
+  std::int64_t network_bytes = 0;  // The part of those sent that went to other machines.
   double nonzero_imbalance = 1;
+  double work_imbalance = 1;  // The most processor time that a worker computed for, over the mean.
   /// On rank 0, from the end of one iteration to the end of the next, with any wait for a save.
   double median_iteration_s = 0, slowest_iterations_s = 0;  // The latter: the mean of 1%.
   std::vector<StepProfile> steps;                           // If a profile was asked for.
@@ -137,8 +139,9 @@ struct Summary {
   /// any. The launcher removes them once the end is recorded.
   std::string leftovers;
   TESSEL_FIELDS(iterations, rounds, resumed_from, setup_s, solve_s, sent_bytes, max_received_bytes,
-                peak_memory_bytes, nonzero_imbalance, median_iteration_s, slowest_iterations_s,
-                steps, busy_s, outputs, contents, reads_own_files, has_pieces, leftovers)
+                peak_memory_bytes, network_bytes, nonzero_imbalance, work_imbalance,
+                median_iteration_s, slowest_iterations_s, steps, busy_s, outputs, contents,
+                reads_own_files, has_pieces, leftovers)
 };
 
 }  // namespace tessel::job

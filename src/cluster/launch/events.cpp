@@ -48,7 +48,8 @@ Json finished_event(const job::Summary& summary, std::chrono::duration<double> t
                                  {"sent_bytes", summary.sent_bytes},
                                  {"max_received_bytes", summary.max_received_bytes},
                                  {"peak_memory_bytes", summary.peak_memory_bytes},
-                                 {"nonzero_imbalance", summary.nonzero_imbalance}});
+                                 {"nonzero_imbalance", summary.nonzero_imbalance},
+                                 {"work_imbalance", summary.work_imbalance}});
 }
 
 Json ended_event(const Outcome& outcome) {

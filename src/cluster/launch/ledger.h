@@ -32,11 +32,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepProfile, kind, file, lines, source, elsew
                                    max_s, waiting_s, messages, sent_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Output, path, dataset, hash, iteration,
                                                 is_in_pieces, is_unconfirmed, is_rewritten)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, iterations, rounds, resumed_from, setup_s, solve_s,
-                                   sent_bytes, max_received_bytes, peak_memory_bytes,
-                                   nonzero_imbalance, median_iteration_s, slowest_iterations_s,
-                                   steps, busy_s, outputs, contents, reads_own_files, has_pieces,
-                                   leftovers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Summary, iterations, rounds, resumed_from, setup_s,
+                                                solve_s, sent_bytes, max_received_bytes,
+                                                peak_memory_bytes, network_bytes, nonzero_imbalance,
+                                                work_imbalance, median_iteration_s,
+                                                slowest_iterations_s, steps, busy_s, outputs,
+                                                contents, reads_own_files, has_pieces, leftovers)
 
 }  // namespace tessel::job
 

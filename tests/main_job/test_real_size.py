@@ -1,0 +1,34 @@
+"""The counts of bench/real_size, at sizes that one host can afford."""
+
+import importlib.util
+import sys
+
+from support import ROOT, events_in
+
+sys.path.append(str(ROOT / "bench" / "real_size"))
+from rays import Survey, mistakes
+
+spec = importlib.util.spec_from_file_location("real_size", ROOT / "bench" / "real_size" / "run.py")
+spec.loader.exec_module(real_size := importlib.util.module_from_spec(spec))
+
+
+def test_the_benchmark_checks_its_answers_and_counts_bytes_between_machines(tessel):
+    counts = real_size.counts(tessel, Survey.typical(48), ["-n", 4, "--simulate-machines", 2, "--checkpoint", "off"], 20)
+    assert 0 < counts["of those, between machines"] < counts["bytes sent an iteration"]
+
+
+def test_the_check_notices_a_lost_nonzero_and_a_drift():
+    sums = Survey.typical(16).exact_sums()
+    right = f"forward {sums['forward']}\nback {sums['back']}\ne_drift 1e-15\nr_drift 1e-14\nmisfit 0.5"
+    assert not mistakes(right, sums)
+    assert mistakes(right, sums | {"back": sums["back"] + 1})
+    assert mistakes(right.replace("1e-14", "1e-4"), sums)
+
+
+def test_work_imbalance_shows_that_one_process_does_all_the_work(tessel):
+    program = """
+    fn chaos(trips: int) -> f64 { var x = 0.3; for k in 0..trips { x = 3.9 * x * (1 - x) }; return x }
+    print sum[i in 0..4](chaos(if i == 2 then 200000000 else 1))
+    """
+    tessel("run", tessel.write(program), "-n", 4, "--events", "events")
+    assert 3 < events_in(tessel.directory / "events", "finished")[0]["work_imbalance"] <= 4
