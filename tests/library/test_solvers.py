@@ -250,3 +250,13 @@ def test_cg_at_its_limit_has_less_error_though_its_residual_is_up(tessel):
     x, _, _, residual = solve(tessel, "cg(apply, b, x, limit = 5)", matrix, right, "did not converge")
     answer = np.linalg.solve(matrix, right)
     assert residual > np.linalg.norm(right) and np.linalg.norm(x - answer) < np.linalg.norm(answer)
+
+
+@pytest.mark.parametrize("solver", ["lsqr", "lsmr"])
+def test_least_squares_is_claimed_by_a_norm_that_the_operator_has(tessel, solver):
+    left, _, right = np.linalg.svd(random(float, 60, 40), full_matrices=False)
+    matrix, b = left * np.logspace(0, -5, 40) @ right, random(float, 60)
+    x, converged, iterations, _ = solve(tessel, f"{solver}(apply, adjoint, b, x, 1e-7)", matrix, b, "least squares")
+    residual = b - matrix @ x
+    assert converged and iterations > 200  # Enough for a sum over the iterations to outgrow the norm.
+    assert np.linalg.norm(matrix.T @ residual) <= 1.01e-7 * np.linalg.norm(matrix, 2) * np.linalg.norm(residual)
