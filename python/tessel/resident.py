@@ -18,7 +18,7 @@ import numpy as np
 from . import library
 from .errors import Error, error_for
 from .running import _as_declared, _flags, _program_path
-from .values import as_array, as_records, copy_into, fields_of, holds, spelling, without_names
+from .values import as_array, as_records, copy_into, fields_of, holds, setting, without_names
 
 PRODUCTS = """
 region Rows = [0..?]
@@ -61,7 +61,7 @@ class Job:
         self._echo, self.outputs, self.printed, self.messages = echo, {}, "", ""
         words = _flags({"processes": processes, **options})
         for name, value in (params or {}).items():
-            words += ["--set", f"{name}={spelling(value)}"]
+            words += ["--set", setting(name, value)]
         inputs = _as_declared(inputs, program)
         for name in [name for name, value in inputs.items() if isinstance(value, (str, os.PathLike))]:
             words += ["--bind", f"input:{name}={Path(inputs.pop(name)).absolute()}"]

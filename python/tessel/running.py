@@ -14,7 +14,7 @@ import numpy as np
 
 from .command import call
 from .errors import Error, Mistake
-from .values import as_array, has_named_tuples, spelling, without_names
+from .values import as_array, has_named_tuples, setting, without_names
 
 
 class Result(dict):
@@ -62,7 +62,7 @@ def run(program, inputs=None, params=None, *, processes=None, sparse=(), echo=Fa
         arguments = ["run", _program_path(program, given), "--output", output, "--events", events]
         arguments += ["-n", processes] if processes else []
         for name, value in (params or {}).items():
-            arguments += ["--set", f"{name}={spelling(value)}"]
+            arguments += ["--set", setting(name, value)]
         for name, path in bindings.items():
             arguments += ["--bind", f"{name}={path}"]
         if job:  # A checkpoint is of no use after a power cut that has taken the inputs.
@@ -152,7 +152,7 @@ def _new_file(path):
 
 
 def _program_path(program, folder):
-    if isinstance(program, os.PathLike) or (program.endswith(".tsl") and "\n" not in program):
+    if isinstance(program, os.PathLike) or (program.endswith(".tsl") and len(program.splitlines()) == 1):
         return program
     with _new_file(folder / "program.tsl") as file:
         file.write(program.encode())

@@ -4,6 +4,8 @@ from numbers import Integral, Number
 
 import numpy as np
 
+from .errors import Mistake
+
 
 def as_array(value):
     """However deep in lists they lie, records keep their fields' names, integers their values, and masked elements, as
@@ -86,6 +88,14 @@ def fields_of(value):
     if isinstance(value, np.void) and value.dtype.names:
         return {name: value[name] for name in value.dtype.names}
     return value._asdict() if hasattr(value, "_asdict") else value if isinstance(value, dict) else None
+
+
+def setting(name: str, value: object) -> str:
+    """What follows `--set`."""
+    if value is None or isinstance(value, (bytes, set, frozenset)) or value is np.ma.masked:
+        raise Mistake(f"the parameter `{name}` was given {value!r}; give a number, a boolean, a string or a tuple, "
+                      "or leave it out to get its default")
+    return f"{name}={spelling(value)}"
 
 
 def spelling(value):

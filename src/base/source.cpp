@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <string_view>
 
+#include "base/text.h"
+
 namespace tessel {
 namespace {
 
@@ -18,8 +20,10 @@ Position locate(const Sources& sources, Span span) {
   std::string_view text = sources[span.file].text;
   std::string_view before = text.substr(0, span.begin);
   std::size_t start = before.rfind('\n') + 1;  // npos + 1 is 0.
-  return {1 + int(std::ranges::count(before, '\n')),
-          text.substr(start, text.find('\n', start) - start), before.size() - start};
+  if (start == 0) start = before.size() - without_byte_order_mark(before).size();
+  const std::size_t end = std::max(before.size(), text.find_first_of("\r\n", start));
+  return {1 + int(std::ranges::count(before, '\n')), text.substr(start, end - start),
+          before.size() - start};
 }
 
 /// Characters, not bytes, so that carets line up under UTF-8.

@@ -97,3 +97,28 @@ def test_a_count_with_leading_zeros_is_decimal(tessel):
 def test_a_parameter_file_that_nests_too_deeply_is_refused(tessel):
     tessel.write('{"size": 2, "other": ' + "[" * 200_000 + "]" * 200_000 + "}", "params.json")
     assert "deep" in tessel("run", tessel.write(PROGRAM), "--params", "params.json", status=1).stderr
+
+
+@pytest.mark.parametrize("name, value", [*(("name", value) for value in ("null", "1.10", "false", '["a"]', '{"a": null}')),
+                                         ("size", "null"), ("pair", "[1, null]"), ("pair", '{"a": 1, "b": null}')])
+def test_a_parameter_file_gives_values_of_the_declared_types(tessel, name, value):
+    program = tessel.write('param size = 1, name = "x", pair = (a = 1, b = 2)\nprint size, name, pair.b\n')
+    tessel.write(f'{{"{name}": {value}}}', "params.json")
+    assert f"the parameter `{name}`" in tessel("run", program, "--params", "params.json", status=1).stderr
+
+
+def test_a_null_that_is_overruled_or_unused_does_no_harm(tessel):
+    tessel.write('\ufeff{"size": 3,\r"name": null, "other": null}', "params.json")
+    assert tessel("run", tessel.write(PROGRAM), "--params", "params.json", "--set", "name=y", "--interpret").stdout == "3 y 1.5\n"
+
+
+@pytest.mark.parametrize("end", ["\r", "\r\n"])
+def test_programs_may_have_any_line_ends_and_a_byte_order_mark(tessel, end):
+    def save(name, text):
+        (tessel.directory / name).write_bytes(("\ufeff" + text).replace("\n", end).encode())
+        return name
+
+    save("part.tsl", "// A part\nlet two = 2\n")
+    assert tessel("run", save("a.tsl", '// Sum\nimport "part.tsl"\nprint two // Two.\nprint 3\n'), "--interpret").stdout == "2\n3\n"
+    assert "a.tsl:3:7\n  |\n3 | print absent\n  |  " in tessel("check", save("a.tsl", "// Sum\n\nprint absent\nprint 1\n"), status=1).stderr
+    assert "a.tsl:1:7\n  |\n1 | print absent\n" in tessel("check", save("a.tsl", "print absent\n"), status=1).stderr

@@ -110,3 +110,9 @@ def test_an_array_given_as_an_option_is_sent_to_inputs():
 def test_an_exception_starts_with_the_error():
     with pytest.raises(package.Mistake, match="^error"):
         package.run("input x: [0..?] f64", inputs={"x": np.ones((3, 3))})
+
+
+@pytest.mark.parametrize("value", [None, b"cg"])
+def test_a_parameter_is_not_set_to_the_name_of_what_is_no_value(value):
+    with pytest.raises(package.Mistake, match="the parameter `method` was given"):
+        package.run('param method = "cg"\nprint method', params={"method": value})

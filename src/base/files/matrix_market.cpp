@@ -45,6 +45,8 @@ class LineReader {
   void refill() {
     buffer_.resize(std::min(kBufferBytes, contents_.size() - offset_));
     contents_.read_at(offset_, std::as_writable_bytes(std::span(buffer_)));
+    std::ranges::replace(buffer_, '\r',
+                         '\n');  // Either may end a line, and blank ones are skipped.
     rest_ = buffer_;
     if (std::ssize(rest_) == kBufferBytes && rest_.find('\n') == rest_.npos)
       throw Malformed(fmt::format("expected a line of text at byte {}, but found no end", offset_));

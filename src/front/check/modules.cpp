@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/overloaded.h"
+#include "base/text.h"
 #include "front/check/calls.h"
 #include "front/check/names.h"
 #include "front/check/reductions.h"
@@ -97,6 +98,7 @@ class Loader {
     module.is_library = source.library;
     const bool needs_preludes =
         !source.library || !std::ranges::count(kPreludes, fs::path(source.name).stem().string());
+    source.text = with_line_feeds(std::move(source.text));
     const FileId file = context_.program.sources.add(std::move(source));
     module.syntax = syntax::parse(context_.program.sources, file, context_.diagnostics);
     for (const syntax::Stmt& statement : module.syntax) {

@@ -6,6 +6,8 @@
 #include <set>
 #include <span>
 
+#include "base/text.h"
+
 namespace tessel::syntax {
 namespace {
 
@@ -19,7 +21,6 @@ constexpr std::array<std::string_view, 18> kPairs = {
     "..", "->", "==", "!=", "<=", ">=", "<<", ">>", "+=",
     "-=", "*=", "/=", "%=", "&&", "||", "**", ":=", "/*"};
 constexpr std::string_view kSingles = "()[]{},;:.=<>+-*/%^@?&|!";
-constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 bool is_digit(char c) { return c >= '0' && c <= '9'; }
 bool is_letter(char c) { return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || c == '_'; }
@@ -71,7 +72,7 @@ class Lexer {
         comments_(comments),
         at_top_level_(std::move(imported)),
         in_functions_(std::move(everywhere)) {
-    if (text_.substr(at_).starts_with(kByteOrderMark)) at_ += kByteOrderMark.size();
+    at_ = text_.size() - without_byte_order_mark(text_.substr(at_)).size();
   }
 
   std::vector<Token> run() {

@@ -28,8 +28,8 @@ Assignments split_assignments(const std::vector<std::string>& texts, const char*
   return assignments;
 }
 
-Assignments read_parameter_file(const std::string& path) {
-  if (path.empty()) return {};
+nlohmann::json read_parameter_file(const std::string& path) {
+  if (path.empty()) return nlohmann::json::object();
   nlohmann::json object;
   try {
     object = nlohmann::json::parse(read_file(path), [&](int depth, auto, const auto&) {
@@ -47,11 +47,32 @@ Assignments read_parameter_file(const std::string& path) {
   if (!object.is_object()) {
     throw UserError(path + R"( should hold one object, such as {"steps": 100})");
   }
+  return object;
+}
+
+/// As `--set` would spell them.
+Assignments spelled(const nlohmann::json& object) {
   Assignments values;
   for (const auto& [name, value] : object.items()) {
     values[name] = value.is_string() ? value.get<std::string>() : value.dump();
   }
   return values;
+}
+
+/// Any spelling is a good string, but JSON's of null, 1.10 or a list is not what was meant.
+void require_text_for_strings(const nlohmann::json& object, const std::string& path,
+                              const tree::Program& program) {
+  for (const tree::Parameter& parameter : program.parameters) {
+    const tree::Variable& variable = program.variables[parameter.variable];
+    const auto value = object.find(variable.name);
+    if (variable.type.kind != Type::Kind::string || value == object.end() || value->is_string() ||
+        value->is_number_integer())
+      continue;
+    throw UserError(fmt::format(
+        "the parameter `{}` is of type `string`, but {} sets it to `{}`; give text in quotes{}",
+        variable.name, path, value->dump(),
+        parameter.required ? "" : ", or leave it out to get the default"));
+  }
 }
 
 void require_declared(const Assignments& settings, const tree::Program& program) {
@@ -95,7 +116,9 @@ LoadedProgram load(const ProgramOptions& options, LoadFor purpose) {
   const Assignments settings = split_assignments(options.settings, "--set NAME=VALUE");
   require_directory("--input", options.input_directory);
   Assignments given = settings;
-  given.merge(read_parameter_file(options.parameter_file));
+  nlohmann::json from_file = read_parameter_file(options.parameter_file);
+  for (const auto& [name, value] : settings) from_file.erase(name);
+  given.merge(spelled(from_file));
 
   const bool has_settings = purpose == LoadFor::run || !given.empty();
   LoadedProgram loaded{.tree = check::load_program(
@@ -105,6 +128,7 @@ LoadedProgram load(const ProgramOptions& options, LoadFor purpose) {
                        .input_directory = full_path(
                            options.input_directory.empty() ? "." : options.input_directory)};
   require_declared(settings, loaded.tree);
+  require_text_for_strings(from_file, options.parameter_file, loaded.tree);
   require_bound_names(loaded.tree, loaded.bindings);
   loaded.parameters = declared_values(given, loaded.tree, purpose);
   for (auto& [name, path] : loaded.bindings) {

@@ -7,6 +7,7 @@
 
 #include "base/address.h"
 #include "base/hash.h"
+#include "base/text.h"
 #include "cluster/launch/display.h"
 #include "cluster/launch/identity.h"
 #include "cluster/launch/launchers.h"
@@ -31,7 +32,10 @@ std::vector<std::string> read_hosts(std::string text) {
     std::ifstream file(text.substr(1));
     if (!file) throw UserError("cannot read the list of hosts " + text.substr(1));
     text.clear();
-    for (std::string line; std::getline(file, line);) text += line.substr(0, line.find('#')) + ",";
+    std::string saved;
+    std::getline(file, saved, '\0');
+    std::istringstream lines(with_line_feeds(std::string(without_byte_order_mark(saved))));
+    for (std::string line; std::getline(lines, line);) text += line.substr(0, line.find('#')) + ",";
   }
   std::ranges::replace(text, ',', ' ');
   std::istringstream words(text);
