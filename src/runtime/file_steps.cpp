@@ -13,6 +13,7 @@
 #include "base/files/fingerprint.h"
 #include "base/files/hdf5.h"
 #include "base/files/reader.h"
+#include "base/files/signatures.h"
 #include "base/files/temporary.h"
 #include "comm/collectives/setup.h"
 #include "data/dense/pieces.h"
@@ -220,12 +221,14 @@ void on_rank_0(Worker& worker, const std::function<void()>& action) {
 }
 
 /// Other inputs are used as dense arrays anyway, so their zeros are not counted.
-bool may_be_sparse(const plan::Array& array, const files::Location& location) {
+bool may_be_sparse(Worker& worker, const plan::Array& array, const files::Location& location) {
   if (array.storage != Storage::automatic) return array.storage == Storage::sparse;
-  const files::Format format = files::format_of(location);
-  return files::lists_entries(format) ||
-         (format == files::Format::memory && files::describe(location).lists_entries) ||
-         (array.is_operator && !array.keeps_zero_signs);
+  if (array.is_operator && !array.keeps_zero_signs) return true;
+  if (location.memory >= 0) return files::describe(location).lists_entries;
+  const std::string answer = dense::from_rank_0(worker.team, [&] {
+    return files::lists_entries(files::format_of_input(location)) ? "lists" : "";
+  });
+  return !answer.empty();
 }
 
 void write_file(Worker& worker, Instance& instance, const files::Location& location,
@@ -267,9 +270,10 @@ void read_into(Worker& worker, Instance& instance, const files::Location& locati
   const plan::Array& array = worker.plan.arrays[instance.declared_as];
   const files::Declared declared = describe(array, dense::shape_of(instance.region));
   std::optional<sparse::Sorted> entries;
-  if (may_be_sparse(array, location))
+  const bool counts_zeros = may_be_sparse(worker, array, location);
+  if (counts_zeros)
     entries = sparse::read_entries(worker.team, location, declared, instance.region, array.storage);
-  if (may_be_sparse(array, location) || array.storage != Storage::automatic)
+  if (counts_zeros || array.storage != Storage::automatic)
     worker.storage_reasons[instance.declared_as] = storage_reason(array, entries);
   if (entries) {
     worker.files.test_checksums(location);

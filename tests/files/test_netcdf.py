@@ -2,6 +2,7 @@
 import subprocess
 import sys
 
+import h5py
 import netCDF4
 import numpy as np
 import pytest
@@ -76,12 +77,10 @@ def test_a_dimension_is_not_read_as_zeros(tmp_path):
     assert "dimension that has no values" in refusal(f"{path}:place", [6])
 
 
-@pytest.mark.filterwarnings("ignore")  # The library warns of what it ignores.
 @pytest.mark.parametrize("dtype", ["i1", "u1", "i2", "u2", "i4", "u4", "i8", "u8", "f4", "f8"])
 @pytest.mark.parametrize("fill", [None, False, 3])
 def test_the_same_values_are_missing_as_for_the_library(tmp_path, dtype, fill):
-    cases = [{}, dict(valid_range=np.float32([1.5, 3.5])), dict(valid_range=np.float32([2, 4])), dict(valid_min=2.1), dict(valid_max=1e10),
-             dict(valid_min=-1, valid_max=3), dict(missing_value=[1, 2.1]), dict(missing_value=[1, 2]), dict(missing_value="none")]
+    cases = [{}, dict(valid_range=np.float32([2, 4])), dict(valid_min=0, valid_max=3), dict(missing_value=[1, 2])]
     with netCDF4.Dataset(tmp_path / "x.nc", "w") as file:
         file.createDimension("n", 6)
         for number, attributes in enumerate(cases):
@@ -271,3 +270,64 @@ def test_the_library_sees_what_is_not_a_real_number(tessel, tmp_path, is_new, na
         assert is_new or file["heat"].shape == (5, 6)
     tessel("run", tessel.write(f'{head}input x: [0..4] {element} from "y.nc:{name}"\noutput y = x'), "--interpret")
     assert (np.load(tmp_path / "y.npy") == array).all()
+
+
+def with_attributes(path, values, dtype, attributes):
+    """Of any type, which NetCDF's own library would partly forbid."""
+    write(path, np.array([values]), dtype)
+    with h5py.File(path, "a") as file:
+        file["heat"].attrs.update(attributes)
+    return path
+
+
+@pytest.mark.parametrize("dtype, values, attributes, missing", [
+    *[("f4", [3, -999.9], {name: -999.9}, [1]) for name in ("missing_value", "_FillValue")],
+    ("f8", [3, -999.9, float(np.float32(-999.9))], dict(missing_value=np.float32(-999.9)), [1, 2]),
+    ("f4", [3, -999.9, 1], dict(missing_value=[1, -999.9, 1e300]), [1, 2]),
+    ("f4", [3, -999.9], dict(missing_value="-999.9"), [1]),
+    ("f4", [3, 0], dict(missing_value="none"), []),
+    ("f4", [0.1, 0.3, 0.4, 0], dict(valid_range=[0.1, 0.3]), [2, 3]),
+    ("f8", [0.1, 0.7, 0.8, 0], dict(valid_range=np.float32([0.1, 0.7])), [2, 3]),
+    ("f4", [1, 200], dict(valid_range="0, 100"), [1]),
+    ("i2", [1, 2, 3, 4], dict(valid_range=[1.5, 3.5]), [0, 3]),
+    ("u1", [0, 3, 4], dict(valid_min=-1, valid_max=3), [2]),
+    ("i2", [1, 2], dict(valid_max=1e10, missing_value=[1e20, 7.5, 2]), [1]),
+    ("i2", [1, -1], dict(_Unsigned="true", missing_value=65535), [1]),
+    ("i2", [0, 21, 40, 50], dict(scale_factor=0.5, valid_range=[10.5, 20]), [0, 3]),
+], ids=str)
+def test_marks_and_ranges_of_another_type_are_obeyed(tmp_path, dtype, values, attributes, missing):
+    expected = np.array([values], dtype).astype(float) * attributes.get("scale_factor", 1)
+    expected[0, missing] = np.nan
+    assert_reads_as(with_attributes(tmp_path / "x.nc", values, dtype, attributes), expected)
+
+
+@pytest.mark.parametrize("dtype, value, attributes", [
+    ("i2", -999, dict(missing_value=-999.9)), ("i2", -1000, dict(_FillValue=-999.9)), ("i1", -1, dict(missing_value=255)),
+    ("u2", 65527, dict(missing_value=-9)), ("i2", -9999, dict(missing_value=-999.9, scale_factor=0.1)),
+    ("i1", -3, dict(valid_range=np.int16([0, 255]))), ("f4", 1, dict(valid_range=[1, 2, 3])), ("f4", 1, dict(missing_value="9 km")),
+], ids=str)
+def test_a_mark_in_doubt_is_named(tmp_path, dtype, value, attributes):
+    assert next(iter(attributes)) in refusal(with_attributes(tmp_path / "x.nc", [3, value], dtype, attributes), [1, 2])
+
+
+@pytest.mark.parametrize("name", ["x.h5", "x.npy", "x.sgy", "x.dat", "x.grd", "x"])
+@pytest.mark.parametrize("lacks", [[], ["_NCProperties"], ["_NCProperties", "_Netcdf4Dimid", "_Netcdf4Coordinates"]], ids=len)
+def test_netcdf_is_unpacked_under_any_name(tmp_path, name, lacks):
+    values = np.ma.masked_equal([[3.5, 4.25, 0]], 0)
+    path = write(tmp_path / name, values, "i2", dict(scale_factor=0.125, add_offset=4.0), fill_value=-9)
+    with h5py.File(path, "a") as file:
+        for holder in file, *file.values():
+            for mark in set(lacks) & set(holder.attrs):
+                del holder.attrs[mark]
+    assert_reads_as(f"{path}:heat", values.filled(np.nan))
+    if name == "x.h5":
+        np.save(tmp_path / "new.npy", np.full((1, 3), 0.1))
+        copy(tmp_path / "new.npy", f"{path}:heat", [1, 3])
+        assert_reads_as(f"{path}:heat", np.full((1, 3), 0.1))
+
+
+@pytest.mark.parametrize("name", ["x.h5", "x.nc"])
+def test_plain_hdf5_has_no_default_mark(tmp_path, name):
+    with h5py.File(tmp_path / name, "w") as file:
+        file["x"] = np.uint16([1, 65535])
+    assert_reads_as(tmp_path / name, np.array([1.0, 65535]))

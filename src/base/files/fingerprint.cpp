@@ -11,6 +11,7 @@
 
 #include "base/errors.h"
 #include "base/files/hdf5.h"
+#include "base/files/signatures.h"
 #include "base/hash.h"
 
 namespace tessel::files {
@@ -101,7 +102,7 @@ std::optional<std::uint64_t> hash_of_dataset(const std::string& path,
 }
 
 std::vector<std::string> linked_files(const Location& location) try {
-  if (format_of(location) != Format::hdf5) return {};
+  if (format_of_input(location) != Format::hdf5) return {};
   return files_linked_by(location);
 } catch (const Malformed&) {
   return {};  // Whoever reads it will say what is wrong.

@@ -88,7 +88,7 @@ std::vector<std::string> datasets_in(hid_t file, bool with_scales) {
 Hdf5Id open_dataset(const Location& location) {
   const Hdf5Id file = open_file(location.path);
   std::string name = location.dataset.empty() ? location.name : location.dataset;
-  if (is_netcdf(location)) name = stored_name(file, name);
+  name = stored_name(file, name);
   if (std::optional<Hdf5Id> dataset = find_dataset(file, name)) return std::move(*dataset);
   if (hdf5_gate::places_searched().empty()) {
     name = choose_dataset(location, datasets_in(file, !location.dataset.empty()));
@@ -131,7 +131,10 @@ void append_box(std::string& to, const char* from, std::span<const std::int64_t>
 Hdf5Dataset::Hdf5Dataset(const Location& location, bool unpack, bool as_written)
     : stored_(open_dataset(location)),
       type_(hdf5().H5Tget_native_type(Hdf5Id(hdf5().H5Dget_type(stored_.id())), H5T_DIR_ASCEND)),
-      shape_(is_netcdf(location) && !as_written ? netcdf_shape(stored_.id()) : stored_.shape()) {
+      shape_(stored_.shape()) {
+  // NetCDF's library reads plain HDF5 too, so a file without its marks may be meant as either.
+  const bool is_variable = is_made_as_netcdf(stored_.id()) || is_netcdf(location);
+  if (is_variable && !as_written) shape_ = netcdf_shape(stored_.id());
   if (is_bare_dimension(stored_.id()))
     throw Malformed("expected a variable, but found a NetCDF dimension that has no values");
   if (shape_ != stored_.shape() && !has_fill_value(stored_.creation()))
@@ -139,8 +142,8 @@ Hdf5Dataset::Hdf5Dataset(const Location& location, bool unpack, bool as_written)
         fmt::format("expected the shape {} of its dimensions, but found only {} written",
                     to_string(shape_), to_string(stored_.shape())));
   element_ = unfold_type(type_, shape_);
-  if (is_netcdf(location) && shape_.empty()) shape_ = {1};  // A scalar is read as it is written.
-  if (!is_netcdf(location) || element_.is_record()) return;
+  if (is_variable && shape_.empty()) shape_ = {1};  // A scalar is read as it is written.
+  if (!is_variable || element_.is_record()) return;
   if (element_.fields[0].number.kind == Kind::integer && is_unsigned(stored_.id()))
     element_.fields[0].number.kind = Kind::natural;
   try {

@@ -96,6 +96,14 @@ Hdf5Id open_for_adding(const std::string& draft) {
                 "the file that is already there to be HDF5");
 }
 
+bool holds_netcdf_variable(hid_t file, const std::string& name) {
+  H5L_info_t link;
+  if (hdf5().H5Lget_info(file, name.c_str(), &link, H5P_DEFAULT) < 0 || link.type != H5L_TYPE_HARD)
+    return false;
+  const std::optional<Hdf5Id> dataset = find_dataset(file, name);
+  return dataset && is_made_as_netcdf(*dataset);
+}
+
 /// The library would follow an external link, and change the other file where it lies.
 void expect_groups_within(hid_t file, const std::string& name) {
   const auto& h5 = hdf5();
@@ -347,6 +355,7 @@ std::optional<std::int64_t> place_dataset(PlaceDataset request) {
   Hdf5Id file = open_for_adding(request.draft);
   expect_groups_within(file, request.name);
   const std::string given_name = request.name;
+  request.is_netcdf |= is_made_as_netcdf(file) || holds_netcdf_variable(file, request.name);
   if (request.is_netcdf) request.name = stored_name(file, request.name);
   const std::optional<std::int64_t> offset = Placing(file, request, given_name).run();
   remove_unshown_pieces(file);

@@ -66,9 +66,15 @@ std::vector<std::string> files_named(const std::string& name, const std::string&
 
 Location locate(const std::string& text, const std::string& directory) {
   Location location{.path = text};
+  const auto is_file = [&](const std::string& path) {
+    std::error_code error;
+    return fs::is_regular_file(fs::path(directory) / path, error);
+  };
   for (auto colon = text.find(':'); colon != text.npos; colon = text.find(':', colon + 1)) {
-    if (!format_by_ending(text.substr(0, colon))) continue;
-    location = {.path = text.substr(0, colon), .dataset = text.substr(colon + 1)};
+    const std::string path = text.substr(0, colon);
+    if (!format_by_ending(path) && (format_by_ending(text) || is_file(text) || !is_file(path)))
+      continue;
+    location = {.path = path, .dataset = text.substr(colon + 1)};
     break;
   }
   location.path = (fs::path(directory) / location.path).string();

@@ -11,7 +11,7 @@
 
 namespace tessel::files {
 
-enum class Format { npy, npz, matrix_market, hdf5, segy, raw, memory };
+enum class Format { npy, npz, matrix_market, hdf5, netcdf_3, segy, raw, memory };
 
 struct Location {
   std::string path;
@@ -32,7 +32,8 @@ using Bindings = std::map<std::string, std::string>;
 std::optional<std::string> bound_input(const Bindings& bound, const std::string& name);
 std::optional<std::string> bound_output(const Bindings& bound, const std::string& name);
 
-/// Splits `path` or `path:dataset`. A relative path is taken from `directory`.
+/// Splits `path` or `path:dataset`. A relative path is taken from `directory`. The path ends at
+/// a known ending, or else where it names a file that exists.
 Location locate(const std::string& text, const std::string& directory = "");
 
 inline Location in_memory(int descriptor, const std::string& name) {
@@ -53,7 +54,8 @@ Location find_input(const std::string& name, const std::string& directory, const
 /// The path bound to `name`, or else `name.npy` in `directory`.
 Location place_output(const std::string& name, const std::string& directory, const Bindings& bound);
 
-/// By the path's ending. Throws a UserError, listing the known endings, for any other.
+/// By the path's ending, as for an output; signatures.h has an input's.
+/// Throws a UserError, listing the known endings, for any other.
 Format format_of(const Location& location);
 
 bool has_known_ending(const std::string& path);

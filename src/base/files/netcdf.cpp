@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "base/files/hdf5_objects.h"
@@ -29,12 +30,8 @@ std::optional<Number> number_of(hid_t type) {
   return Number{h5.H5Tget_sign(type) ? Kind::integer : Kind::natural, bytes};
 }
 
-struct Attribute {
-  Numbers values;  // None if there is no such attribute, or if it holds no numbers.
-  Number number{.bytes = 4};
-};
-
-Attribute read_numbers(hid_t variable, const char* name) {
+/// No values if there is no such attribute, or if it holds no numbers.
+NetcdfAttribute read_numbers(hid_t variable, const char* name) {
   const auto& h5 = hdf5();
   if (!has_attribute(variable, name)) return {};
   const std::string expected = std::string("numbers in the attribute ") + name;
@@ -45,14 +42,6 @@ Attribute read_numbers(hid_t variable, const char* name) {
   if (!number || values.empty()) return {};
   hdf5_check(h5.H5Aread(attribute, *h5.H5T_NATIVE_LDOUBLE_g, values.data()), expected);
   return {values, *number};
-}
-
-/// For `scale_factor` and `add_offset`.
-Attribute read_one_number(hid_t variable, const char* name) {
-  const Attribute attribute = read_numbers(variable, name);
-  if (has_attribute(variable, name) && attribute.values.size() != 1)
-    throw Malformed(fmt::format("expected one number in the attribute {}", name));
-  return attribute;
 }
 
 /// Empty if there is no such attribute, or if it is not one text.
@@ -79,13 +68,13 @@ void write_text(hid_t variable, const char* name, const std::string& text) {
   write_attribute(variable, attribute);
 }
 
-Stored span_of(Number integer) { return std::ldexp(Stored{1}, 8 * integer.bytes); }
-
-bool holds(Number number, Stored value) {
-  if (number.kind == Kind::real)
-    return std::isnan(value) || value == (number.bytes == 4 ? float(value) : double(value));
-  const Stored least = number.kind == Kind::integer ? -span_of(number) / 2 : 0;
-  return value == std::trunc(value) && value >= least && value < least + span_of(number);
+NetcdfAttributes netcdf_attributes(hid_t variable) {
+  return [variable](const char* name) -> std::optional<NetcdfAttribute> {
+    if (!has_attribute(variable, name)) return std::nullopt;
+    NetcdfAttribute attribute = read_numbers(variable, name);
+    attribute.text = read_text(variable, name);
+    return attribute;
+  };
 }
 
 /// Makes the attribute these values of `type`, or removes it if there are none.
@@ -93,7 +82,7 @@ void set_numbers(hid_t variable, const char* name, hid_t type, const Numbers& va
   const auto& h5 = hdf5();
   if (values.empty()) return remove_attribute(variable, name);
   const auto is_same = [](Stored a, Stored b) { return a == b || (a != a && b != b); };
-  if (const Attribute old = read_numbers(variable, name);
+  if (const NetcdfAttribute old = read_numbers(variable, name);
       old.number == number_of(type) && std::ranges::equal(old.values, values, is_same))
     return;
   const auto bytes = std::as_bytes(std::span(values));
@@ -105,18 +94,12 @@ void set_numbers(hid_t variable, const char* name, hid_t type, const Numbers& va
   write_attribute(variable, attribute);
 }
 
-/// What the NetCDF library stores for a missing value if the variable has no `_FillValue`.
-Stored default_fill(Number stored) {
-  if (stored.kind == Kind::real) return 0x1.ep122;
-  const int from_the_end = stored.bytes == 8 ? 2 : 1;
-  return stored.kind == Kind::natural ? span_of(stored) - from_the_end
-                                      : from_the_end - span_of(stored) / 2;
-}
-
 /// What marks the missing values of a variable without a `_FillValue`. Any byte may be a value,
-/// unless the variable was filled.
+/// and so may any number of plain HDF5, unless the variable was filled.
 Numbers implied_marks(hid_t variable, Number stored) {
-  if (stored.bytes == 1 && !has_fill_value(Hdf5Id(hdf5().H5Dget_create_plist(variable)))) return {};
+  if ((stored.bytes == 1 || !is_made_as_netcdf(variable)) &&
+      !has_fill_value(Hdf5Id(hdf5().H5Dget_create_plist(variable))))
+    return {};
   return {default_fill(stored)};
 }
 
@@ -138,6 +121,11 @@ void visit_referred(
 Shape shape_of(hid_t dataset) { return extents_of(Hdf5Id(hdf5().H5Dget_space(dataset))); }
 
 bool is_dimension(hid_t dataset) { return read_text(dataset, "CLASS") == "DIMENSION_SCALE"; }
+
+bool keeps_order(hid_t file) {
+  const auto stop = [](hid_t, const char*, const H5L_info_t*, void*) { return herr_t{1}; };
+  return hdf5().H5Literate(file, H5_INDEX_CRT_ORDER, H5_ITER_INC, nullptr, stop, nullptr) >= 0;
+}
 
 /// Shows `visit` each dimension in the file that holds `variable`.
 void visit_dimensions(hid_t variable, const std::function<void(hid_t dimension)>& visit) {
@@ -178,10 +166,31 @@ std::int64_t length_of(hid_t dimension) {
 
 }  // namespace
 
-bool is_unsigned(hid_t variable) {
-  const std::string text = read_text(variable, "_Unsigned");
-  return text == "true" || text == "True";
+bool is_made_as_netcdf(hid_t object) {
+  const auto has_any = [](hid_t holder, const auto& names) {
+    return std::ranges::any_of(names,
+                               [&](const char* name) { return has_attribute(holder, name); });
+  };
+  const Hdf5Id file(hdf5().H5Iget_file_id(object));
+  if (has_any(file, std::array{"_NCProperties", "_nc3_strict"})) return true;
+  if (hdf5().H5Iget_type(object) != H5I_DATASET) return false;
+
+  // Before version 4.4.1 the library marked only dimensions, and at first not all of those.
+  // But it has always kept the order in which variables were made, which HDF5 does only if asked.
+  if (has_dimensions(object) && has_any(object, kPackingAttributes) && keeps_order(file))
+    return true;
+  bool is_marked = false;
+  const auto look_at = [&](hid_t dataset, auto...) {
+    is_marked |= is_bare_dimension(dataset) ||
+                 has_any(dataset, std::array{"_Netcdf4Dimid", "_Netcdf4Coordinates"});
+  };
+  look_at(object);
+  visit_referred(object, "DIMENSION_LIST", look_at);
+  if (shape_of(object).empty()) visit_dimensions(object, look_at);
+  return is_marked;
 }
+
+bool is_unsigned(hid_t variable) { return is_unsigned(netcdf_attributes(variable)); }
 
 bool is_bare_dimension(hid_t dataset) {
   return read_text(dataset, "NAME").starts_with(kBareDimension);
@@ -227,57 +236,11 @@ Shape netcdf_shape(hid_t variable) {
   return shape;
 }
 
-double NetcdfPacking::unpack(Stored stored) const {
-  if (stored < 0) stored += wrap;
-  if (std::ranges::count(missing, stored) || stored < lowest || stored > highest) return NAN;
-  const double value = double(stored);
-  if (scale != 1 || offset != 0)
-    return is_single ? float(value) * float(scale) + float(offset) : value * scale + offset;
-  if (value != stored && !std::isnan(value))
-    throw Malformed(fmt::format(
-        "expected values that float64 holds exactly, but found the value {:.20g}. Declare a type "
-        "that holds it",
-        stored));
-  return value;
-}
-
-std::string NetcdfPacking::describe() const {
-  return fmt::format("{} {} {} {} {} {} {}", fmt::join(missing, ","), lowest, highest, wrap, scale,
-                     offset, is_single);
-}
-
 std::optional<NetcdfPacking> packing_of(hid_t variable) {
-  const auto& h5 = hdf5();
-  const std::optional<Number> stored = number_of(Hdf5Id(h5.H5Dget_type(variable)));
+  const std::optional<Number> stored = number_of(Hdf5Id(hdf5().H5Dget_type(variable)));
   if (!stored) return std::nullopt;
-  const Attribute scale = read_one_number(variable, "scale_factor");
-  const Attribute offset = read_one_number(variable, "add_offset");
-  const Number single{Kind::real, 4};
-  NetcdfPacking packing{.is_single = scale.number == single && offset.number == single &&
-                                     (*stored == single || stored->bytes <= 2)};
-  if (!scale.values.empty()) packing.scale = double(scale.values[0]);
-  if (!offset.values.empty()) packing.offset = double(offset.values[0]);
-  if (stored->kind == Kind::integer && is_unsigned(variable)) packing.wrap = span_of(*stored);
-
-  // An attribute that the stored type cannot hold, such as a range in unpacked units, is ignored.
-  const auto as_stored = [&](const char* name) {
-    Numbers values = read_numbers(variable, name).values;
-    if (!std::ranges::all_of(values, [&](Stored value) { return holds(*stored, value); }))
-      values.clear();
-    for (Stored& value : values) value += value < 0 ? packing.wrap : 0;
-    return values;
-  };
-  packing.missing = as_stored("_FillValue");
-  if (packing.missing.empty()) packing.missing = implied_marks(variable, *stored);
-  std::ranges::copy(as_stored("missing_value"), std::back_inserter(packing.missing));
-  Numbers lowest = as_stored("valid_min"), highest = as_stored("valid_max");
-  if (const Numbers range = as_stored("valid_range"); range.size() == 2)
-    lowest = {range[0]}, highest = {range[1]};
-  if (lowest.size() > 1 || highest.size() > 1)
-    throw Malformed("expected one number in each of the attributes valid_min and valid_max");
-  if (!lowest.empty()) packing.lowest = lowest[0];
-  if (!highest.empty()) packing.highest = highest[0];
-  return packing;
+  return packing_from(*stored, !implied_marks(variable, *stored).empty(),
+                      netcdf_attributes(variable));
 }
 
 void prepare_for_values(hid_t variable, const std::string& name, hid_t type) {
@@ -290,7 +253,7 @@ void prepare_for_values(hid_t variable, const std::string& name, hid_t type) {
         "NetCDF could not read {} if it held anything but real numbers. Choose another name",
         name));
   const std::optional<NetcdfPacking> old = packing_of(variable);
-  if (old && is_integer && (old->scale != 1 || old->offset != 0))
+  if (old && is_integer && old->is_scaled())
     throw Malformed(fmt::format(
         "{} has a scale_factor or an add_offset, so integers could be its values or its stored "
         "numbers. Write its values as real numbers, or choose another name",

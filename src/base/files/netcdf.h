@@ -1,29 +1,16 @@
 // What NetCDF's conventions add to an HDF5 dataset, as the `netCDF4` package has them.
 #pragma once
 
-#include <cmath>
 #include <optional>
-#include <vector>
 
 #include "base/files/elements.h"
 #include "base/files/hdf5_library.h"
+#include "base/files/netcdf_packing.h"
 
 namespace tessel::files {
 
-/// How the numbers that a variable stores stand for its values.
-struct NetcdfPacking {
-  using Stored = long double;  // Holds every one exactly, 64-bit integers included.
-
-  std::vector<Stored> missing;  // `_FillValue` and `missing_value`, which become NaN.
-  Stored lowest = -INFINITY, highest = INFINITY;  // So does whatever is outside the valid range.
-  Stored wrap = 0;  // For `_Unsigned`: added to what is stored as negative.
-  double scale = 1, offset = 0;
-  bool is_single = false;  // Whether the arithmetic is float32's, as it would be in NumPy.
-
-  /// Throws Malformed at a plain integer that no double holds.
-  double unpack(Stored stored) const;
-  std::string describe() const;
-};
+/// Whether NetCDF's library made the file or variable, as far as the marks that it leaves tell.
+bool is_made_as_netcdf(hid_t object);
 
 /// Whether its signed integers stand for unsigned ones, which NetCDF-3 lacked.
 bool is_unsigned(hid_t variable);
@@ -42,7 +29,7 @@ bool ties_to_dimensions(hid_t dataset, const std::string& attribute);
 /// An unlimited dimension is as long as its longest variable, and the others are short of values.
 Shape netcdf_shape(hid_t variable);
 
-/// Nothing if every stored number stands for itself.
+/// Nothing if it does not hold real numbers.
 std::optional<NetcdfPacking> packing_of(hid_t variable);
 
 /// Changes a variable's attributes so that values of `type` will be read as they are written, and

@@ -16,6 +16,7 @@
 #include "base/files/npz.h"
 #include "base/files/raw.h"
 #include "base/files/segy.h"
+#include "base/files/signatures.h"
 #include "base/files/zip_archive.h"
 #include "base/own_folder.h"
 #include "base/types/scalars.h"
@@ -54,14 +55,8 @@ FileDescriptor open_regular(const std::string& path) try {
   throw Malformed(refusal.what());
 }
 
-bool is_netcdf_3(const FileDescriptor& file) {
-  std::string magic(std::min<std::int64_t>(file.size(), 3), ' ');
-  file.read_at(0, std::as_writable_bytes(std::span(magic)));
-  return magic == "CDF";
-}
-
 std::unique_ptr<Source> open_source(const Location& location, const Declared& array) {
-  const Format format = format_of(location);
+  const Format format = format_of_input(location);
   if (!location.dataset.empty() && (format == Format::npy || format == Format::matrix_market))
     throw Malformed("a file of this format holds only one array, which has no name");
   FileDescriptor file = format == Format::memory ? FileDescriptor() : open_regular(location.path);
@@ -75,9 +70,9 @@ std::unique_ptr<Source> open_source(const Location& location, const Declared& ar
     case Format::matrix_market:
       return open_matrix_market(contents_of(std::move(file)));
     case Format::hdf5:
-      if (is_netcdf_3(file))
-        throw Malformed("expected NetCDF-4, but found NetCDF-3. `nccopy -k nc4` converts it");
       return open_hdf5(location, array.element);
+    case Format::netcdf_3:
+      throw Malformed("expected NetCDF-4, but found NetCDF-3. `nccopy -k nc4` converts it");
     case Format::segy:
       return open_segy(std::move(file), array, location.dataset);
     case Format::raw:
@@ -234,7 +229,7 @@ void Reader::read_entries(Share share, const EntryVisitor& visit) {
 
 std::int64_t measure(const Location& location, const Declared& array, int dimension) {
   return naming(location, array, [&] {
-    if (format_of(location) == Format::raw && array.shape.size() > 1)
+    if (format_of_input(location) == Format::raw && array.shape.size() > 1)
       throw Malformed(
           "a raw file has no shape, so it can give a `?` only to an array of one dimension. Make "
           "that size a parameter");
@@ -259,7 +254,7 @@ Description describe(const Location& location) {
 }
 
 std::uint32_t checksum_share(const Location& location, Share share) {
-  if (format_of(location) != Format::npz) return 0;
+  if (format_of_input(location) != Format::npz) return 0;
   return naming(location, {},
                 [&] { return ZipArchive(open_regular(location.path)).checksum_share(share); });
 }

@@ -125,8 +125,8 @@ void ArrayFiles::read(const files::Location& location, const files::Declared& de
 }
 
 void ArrayFiles::test_checksums(const files::Location& location) {
-  const bool is_new = files::format_of(location) == files::Format::npz &&
-                      collectives::max_of_all(team_, tested_.insert(location.path).second);
+  const bool is_new =
+      location.memory < 0 && collectives::max_of_all(team_, tested_.insert(location.path).second);
   if (!is_new) return;
   std::uint32_t damage = 0;
   together(team_, [&] { damage = files::checksum_share(location, {team_.rank(), team_.size()}); });

@@ -161,13 +161,13 @@ std::string InputFiles::path_here(const job::Input& input) const {
 }
 
 bool InputFiles::is_linked(const files::Location& location) {
-  return files::format_of(location) == files::Format::hdf5 &&
-         from_rank_0(team_, [&] {
-           const auto [entry, is_new] =
-               linked_.try_emplace(to_string(location) + ":" + location.name);
-           if (is_new) entry->second = !files::linked_files(location).empty();
-           return entry->second ? "linked" : "";
-         }) != "";
+  return location.memory < 0 && from_rank_0(team_, [&] {
+                                  const auto [entry, is_new] = linked_.try_emplace(
+                                      to_string(location) + ":" + location.name);
+                                  if (is_new)
+                                    entry->second = !files::linked_files(location).empty();
+                                  return entry->second ? "linked" : "";
+                                }) != "";
 }
 
 void InputFiles::check(const job::Input& input, double bytes) {

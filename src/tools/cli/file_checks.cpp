@@ -13,6 +13,7 @@
 #include "base/files/audience.h"
 #include "base/files/originals.h"
 #include "base/files/reader.h"
+#include "base/files/signatures.h"
 #include "base/files/temporary.h"
 #include "base/files/writer.h"
 #include "base/types/values.h"
@@ -57,7 +58,8 @@ bool may_list_entries(const tree::File& file, const std::string& directory,
                                        ? files::find_input(file.name, directory, bindings)
                                    : is_known ? files::locate(file.path[0].literal, directory)
                                               : outcome_of(file);
-  const files::Format format = files::format_of(location);
+  const files::Format format =
+      is_known ? files::format_of_input(location) : files::format_of(location);
   // NumPy and SciPy both write .npz files.
   return format == files::Format::npz && is_known ? files::describe(location).lists_entries
                                                   : files::lists_entries(format);

@@ -1,0 +1,66 @@
+#include "base/files/signatures.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "base/file.h"
+#include "base/files/audience.h"
+#include "base/files/elements.h"
+#include "base/files/raw.h"
+#include "base/own_folder.h"
+#include "base/text.h"
+
+namespace tessel::files {
+namespace {
+
+constexpr std::string_view kHdf5 = "\x89HDF\r\n\x1a\n";
+constexpr std::pair<std::string_view, Format> kSignatures[] = {
+    {"\x93NUMPY", Format::npy},  {"PK\3\4", Format::npz},
+    {kHdf5, Format::hdf5},       {"%%MatrixMarket", Format::matrix_market},
+    {"CDF\1", Format::netcdf_3}, {"CDF\2", Format::netcdf_3},
+    {"CDF\5", Format::netcdf_3}};
+
+std::string bytes_at(const FileDescriptor& file, std::int64_t offset, std::int64_t most) {
+  std::string bytes(std::min(most, file.size() - offset), '\0');
+  file.read_at(offset, std::as_writable_bytes(std::span(bytes)));
+  return bytes;
+}
+
+/// Raw numbers may begin with any four bytes, and whoever skips a header knows that it is there.
+bool is_meant_as_raw(const Location& location, std::string_view signature) try {
+  if (!has_known_ending(location.path) || format_of(location) != Format::raw) return false;
+  return RawLayout(location.dataset).skipped > 0 || signature.size() <= 4;
+} catch (const Malformed&) {
+  return false;  // What follows the colon is no layout.
+}
+
+std::optional<Format> format_by_contents(const Location& location) try {
+  struct stat status;
+  if (stat(location.path.c_str(), &status) < 0 || !S_ISREG(status.st_mode)) return std::nullopt;
+  const FileDescriptor file = open_input(location.path, O_RDONLY | O_NONBLOCK);
+  if (!file) return std::nullopt;
+  const std::string head = bytes_at(file, 0, 32);
+  for (const auto& [signature, format] : kSignatures)
+    if (without_byte_order_mark(head).starts_with(signature))
+      return is_meant_as_raw(location, signature) ? Format::raw : format;
+  if (has_known_ending(location.path)) return std::nullopt;
+  // HDF5 may follow a user block, as in MATLAB's files. Its size is a power of two.
+  for (std::int64_t block = 512; block < status.st_size; block *= 2)
+    if (bytes_at(file, block, kHdf5.size()) == kHdf5) return Format::hdf5;
+  return std::nullopt;
+} catch (const Untrusted&) {
+  return std::nullopt;
+}
+
+}  // namespace
+
+Format format_of_input(const Location& location) {
+  if (location.memory < 0)
+    if (const std::optional<Format> format = format_by_contents(location)) return *format;
+  return format_of(location);
+}
+
+}  // namespace tessel::files
