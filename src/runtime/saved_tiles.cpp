@@ -2,7 +2,6 @@
 #include "runtime/saved_tiles.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include "base/errors.h"
 
@@ -18,18 +17,19 @@ std::uint64_t bytes_of(const dense::Patch& patch, const dense::Box& box) {
   return box.size() * patch.element_bytes + sizeof box;
 }
 
-dense::Box box_of(const job::SavedImage::Piece& piece) {
+/// Only a piece that is smaller than its tile has to be read to find that out.
+dense::Box box_of(const job::SavedImage::Piece& piece, const dense::Tile& tile) {
+  if (piece.bytes == bytes_of(tile.patch, tile.box)) return tile.box;
   dense::Box box;
-  TESSEL_CHECK(piece.bytes.size() >= sizeof box, "a saved tile has no box");
-  std::memcpy(&box, piece.bytes.last(sizeof box).data(), sizeof box);
-  return box;
-}
-
-void unpack_piece(const job::SavedImage::Piece& piece, const dense::Tile& tile,
-                  const dense::Box& box) {
-  TESSEL_CHECK(tile.box.contains(box) && piece.bytes.size() == bytes_of(tile.patch, box),
+  TESSEL_CHECK(piece.bytes >= sizeof box, "a saved tile has no box");
+  const ByteSource source = piece.open();
+  std::byte skipped[kRunBytes];
+  for (std::uint64_t at = sizeof box; at < piece.bytes; at += kRunBytes)
+    source({skipped, std::min(kRunBytes, piece.bytes - at)});
+  source(std::as_writable_bytes(std::span(&box, 1)));
+  TESSEL_CHECK(tile.box.contains(box) && piece.bytes == bytes_of(tile.patch, box),
                "a saved tile has the wrong size");
-  unpack(piece.bytes.data(), tile.patch, box);
+  return box;
 }
 
 /// In the order of their keys.
@@ -64,8 +64,9 @@ void restore_tiles(std::span<const job::SavedImage> images, std::uint64_t first_
   array.mark_partly_written();
   for (const job::SavedImage& image : images) {
     for (const job::SavedImage::Piece& piece : pieces_from(image, first_key)) {
-      const auto box = box_of(piece);
-      unpack_piece(piece, array.tile(image.tile), box);
+      const dense::Tile& tile = array.tile(image.tile);
+      const dense::Box box = box_of(piece, tile);
+      unpack(piece.open(), kRunBytes, tile.patch, box);
       array.mark_box_written(image.tile, box);
     }
   }

@@ -158,9 +158,9 @@ void add_entries(job::Snapshot& snapshot, const Instance& instance) {
   }
 }
 
-std::span<const std::byte> find_piece(const job::SavedImage& image, std::uint64_t key) {
+Bytes read_piece(const job::SavedImage& image, std::uint64_t key) {
   const auto found = std::ranges::find(image.pieces, key, &job::SavedImage::Piece::key);
-  return found == image.pieces.end() ? std::span<const std::byte>() : found->bytes;
+  return found == image.pieces.end() ? Bytes() : found->read_all();
 }
 
 template <class Value>
@@ -191,8 +191,8 @@ void restore_entries(Worker& worker, Instance& instance, std::span<const job::Sa
   sparse::Updates waiting;
   for (TileId tile = worker.team.own_tiles().begin; tile < worker.team.own_tiles().end; ++tile) {
     const job::SavedImage& image = *std::ranges::find(images, tile, &job::SavedImage::tile);
-    const std::span<const std::byte> bytes = find_piece(image, first_key_of(instance));
-    const std::span<const std::byte> rest = bytes.subspan(entries.append_image(bytes));
+    const Bytes bytes = read_piece(image, first_key_of(instance));
+    const std::span<const std::byte> rest = std::span(bytes).subspan(entries.append_image(bytes));
     if (!rest.empty()) waiting.add_tile_from(rest, entries.element_bytes());
   }
   worker.instances.make_sparse(
@@ -249,9 +249,8 @@ void restore(Worker& worker, std::span<const job::SavedImage> images) {
   TESSEL_CHECK(std::ssize(images) == worker.team.own_tiles().size(), "a tile's image is missing");
   const auto from_tile_0 = [&](Key key) {
     const auto image = std::ranges::find(images, TileId(0), &job::SavedImage::tile);
-    return collectives::broadcast(
-        worker.team, Rank(0),
-        image == images.end() ? std::span<const std::byte>() : find_piece(*image, key));
+    return collectives::broadcast(worker.team, Rank(0),
+                                  image == images.end() ? Bytes() : read_piece(*image, key));
   };
   const auto control = decode<Control>(from_tile_0(kControlKey));
   if (control.terms != worker.job.terms) {
@@ -266,7 +265,7 @@ void restore(Worker& worker, std::span<const job::SavedImage> images) {
   std::ranges::copy(frame, worker.frame.bytes().begin());
 
   for (const job::SavedImage& image : images) {
-    const auto header = decode<Header>(find_piece(image, kHeaderKey));
+    const auto header = decode<Header>(read_piece(image, kHeaderKey));
     TESSEL_CHECK(header.iterations == worker.progress.iterations,
                  "tiles were saved at different iterations");
     worker.traps.note(header.trap.value);

@@ -43,11 +43,18 @@ struct Snapshot {
   Passes passes;
 };
 
-/// A tile's image, read back and verified.
+/// A tile's image, which has been verified. Pieces are read as streams, so that a large one can go
+/// straight into its array.
 struct SavedImage {
   struct Piece {
-    std::uint64_t key = 0;
-    std::span<const std::byte> bytes;
+    std::uint64_t key = 0, bytes = 0;
+    std::function<ByteSource()> open;
+
+    std::vector<std::byte> read_all() const {
+      std::vector<std::byte> all(bytes);
+      open()(all);
+      return all;
+    }
   };
   TileId tile;
   std::vector<Piece> pieces;
@@ -59,7 +66,7 @@ class Host {
   virtual ~Host() = default;
 
   /// The images of this worker's tiles, or nothing if the job starts from the beginning.
-  /// Their bytes stay valid until `running`.
+  /// They can be read until `running`.
   virtual std::optional<std::vector<SavedImage>> restore() = 0;
 
   /// On starting, rank 0 asks for the inputs that were reported before. It reports those and the

@@ -104,11 +104,21 @@ std::optional<Manifest> CopyReader::manifest(const Superblock& superblock) {
   return decode_manifest(bytes, superblock);
 }
 
-std::optional<Manifest> CopyReader::manifest(const CheckpointId& checkpoint) {
-  for (const Superblock& superblock : superblocks()) {
-    if (superblock.checkpoint == checkpoint) return manifest(superblock);
+std::optional<CopyReader::Found> CopyReader::find(const CheckpointId& checkpoint) {
+  std::array<std::byte, Superblock::kEnd> pages;
+  if (!read(0, pages)) return std::nullopt;
+  for (int slot : {0, 1}) {
+    const auto superblock = Superblock::parse(std::span(pages).subspan(slot * kPageBytes));
+    if (!superblock || superblock->checkpoint != checkpoint) continue;
+    if (std::optional<Manifest> intact = manifest(*superblock))
+      return Found{slot, *superblock, std::move(*intact)};
   }
   return std::nullopt;
+}
+
+std::optional<Manifest> CopyReader::manifest(const CheckpointId& checkpoint) {
+  std::optional<Found> found = find(checkpoint);
+  return found ? std::optional(std::move(found->manifest)) : std::nullopt;
 }
 
 bool CopyReader::read_part(const Part& part, std::span<std::byte> into) {
@@ -121,19 +131,31 @@ std::unique_ptr<CopyReader> read_copy(const std::filesystem::path& file) {
 }
 
 CopyWriter::CopyWriter(std::filesystem::path file,
-                       std::span<const std::filesystem::path> other_disks) {
+                       std::span<const std::filesystem::path> other_disks,
+                       std::function<void(std::int64_t)> reclaim)
+    : reclaim_(std::move(reclaim)) {
   files_.push_back({file});
   for (const std::filesystem::path& directory : other_disks)
     files_.push_back({directory / file.filename()});
 }
 
-bool CopyWriter::write(std::span<const Write> run) {
+void CopyWriter::put(std::span<const Write> run) {
   for (std::uint64_t at = run.front().offset, end = run.back().end(); at < end;) {
     const Stripe stripe = Stripe::at(at, end - at, files_.size());
     File& file = files_[stripe.disk];
     make_room(file, stripe.offset + stripe.bytes);
     write_vectors(file.descriptor, stripe.offset, bytes_between(run, at, at + stripe.bytes));
     at += stripe.bytes;
+  }
+}
+
+bool CopyWriter::write(std::span<const Write> run) {
+  try {
+    put(run);
+  } catch (const WorldError&) {
+    if (errno != ENOSPC && errno != EDQUOT) throw;
+    reclaim_(run.front().iteration);
+    put(run);
   }
   {
     std::lock_guard lock(mutex_);

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <mutex>
 
@@ -35,6 +36,13 @@ class CopyReader {
   /// False if the copy has no such bytes. Throws a WorldError if it is out of reach just now.
   virtual bool read(std::uint64_t offset, std::span<std::byte> into) = 0;
 
+  struct Found {
+    int slot = 0;  // Of its superblock.
+    Superblock superblock;
+    Manifest manifest;
+  };
+  /// Nothing unless the checkpoint's superblock and manifest are intact.
+  std::optional<Found> find(const CheckpointId& checkpoint);
   /// Those that are intact.
   std::vector<Superblock> superblocks();
   std::optional<Manifest> manifest(const Superblock& superblock);
@@ -70,8 +78,10 @@ struct Write {
 class CopyWriter {
  public:
   /// `other_disks` are directories that share the bytes with the file's own. See stripes.h.
-  explicit CopyWriter(std::filesystem::path file,
-                      std::span<const std::filesystem::path> other_disks = {});
+  /// If a disk is full, `reclaim` is told which iteration is being written, and may make room.
+  explicit CopyWriter(
+      std::filesystem::path file, std::span<const std::filesystem::path> other_disks = {},
+      std::function<void(std::int64_t iteration)> reclaim = [](std::int64_t) {});
 
   /// The writes are adjacent, and in order. True if they were the last of a checkpoint's, and all
   /// are now synced. Throws a WorldError if the disk is full or fails.
@@ -85,9 +95,11 @@ class CopyWriter {
   };
 
   void open();
+  void put(std::span<const Write> run);
   void make_room(File& file, std::uint64_t end);
   void sync();
 
+  std::function<void(std::int64_t)> reclaim_;
   std::mutex mutex_;
   std::vector<File> files_;                   // By disk.
   std::uint64_t written_ = 0, expected_ = 0;  // Of this checkpoint's writes; 0 until one tells.

@@ -57,6 +57,23 @@ std::optional<Superblock> Superblock::parse(std::span<const std::byte> page) {
   return superblock;
 }
 
+Gaps gaps_around(const Manifest& manifest, const Superblock& superblock) {
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> used{{superblock.offset, superblock.bytes}};
+  for (const Part& part : manifest.parts) {
+    if (part.bytes > 0) used.emplace_back(part.offset, part.bytes);
+  }
+  std::ranges::sort(used);
+  Gaps gaps;
+  std::uint64_t free_from = Superblock::kEnd;
+  for (auto [offset, bytes] : used) {
+    std::uint64_t page = offset / kPageBytes * kPageBytes;
+    if (page > free_from) gaps[free_from] = page;
+    free_from = std::max(free_from, whole_pages(offset + bytes));
+  }
+  gaps[free_from] = kNoEnd;
+  return gaps;
+}
+
 std::string encode(const Manifest& manifest) { return encoding::encode(manifest); }
 
 std::optional<Manifest> decode_manifest(std::string_view bytes, const Superblock& superblock) {

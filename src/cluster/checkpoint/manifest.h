@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 #include <span>
 #include <string_view>
 
@@ -77,6 +78,12 @@ struct Superblock {
   /// Nothing unless `page` starts with an intact superblock.
   static std::optional<Superblock> parse(std::span<const std::byte> page);
 };
+
+/// Stretches of whole pages in a file, from start to end. The last has no end.
+using Gaps = std::map<std::uint64_t, std::uint64_t>;
+inline constexpr std::uint64_t kNoEnd = ~std::uint64_t{0};
+/// What a checkpoint leaves free, behind the superblocks.
+Gaps gaps_around(const Manifest& manifest, const Superblock& superblock);
 
 std::string encode(const Manifest& manifest);
 /// Nothing unless `bytes` are the well-formed manifest that `superblock` leads to.

@@ -286,12 +286,10 @@ std::byte* pack(std::span<const std::byte> blocks, std::byte* into) {
   return into;
 }
 
-bool unpack(std::span<const std::byte> packed, std::span<std::byte> into) {
-  for (; into.size() >= kBlockBytes; into = into.subspan(kBlockBytes)) {
-    if (!unpack_block(packed, into.data())) return false;
+bool unpack(std::span<const std::byte>& packed, std::span<std::byte> blocks) {
+  for (std::size_t at = 0; at < blocks.size(); at += kBlockBytes) {
+    if (!unpack_block(packed, &blocks[at])) return false;
   }
-  if (packed.size() != into.size()) return false;
-  std::ranges::copy(packed, into.begin());
   return true;
 }
 

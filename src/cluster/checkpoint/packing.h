@@ -30,7 +30,8 @@ constexpr std::size_t bound(std::size_t bytes) { return bytes + bytes / kBlockBy
 /// Packs whole blocks, and returns the end of what it has stored.
 std::byte* pack(std::span<const std::byte> blocks, std::byte* into);
 
-/// False unless `packed` makes exactly as many bytes as `into` has.
-bool unpack(std::span<const std::byte> packed, std::span<std::byte> into);
+/// Fills `blocks`, which are whole, and takes their bytes off the front of `packed`. False if those
+/// are too few, or were not made by `pack`.
+bool unpack(std::span<const std::byte>& packed, std::span<std::byte> blocks);
 
 }  // namespace tessel::checkpoint::packing

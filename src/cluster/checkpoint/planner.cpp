@@ -10,7 +10,6 @@ namespace tessel::checkpoint {
 namespace {
 
 constexpr std::uint64_t kStretchBytes = 2 << 20;
-constexpr std::uint64_t kNoEnd = ~std::uint64_t{0};
 
 struct alignas(kPageBytes) Page {
   std::byte bytes[kPageBytes];
@@ -91,7 +90,7 @@ void Planner::finish() {
   add_write(checkpoints_++ % 2 * kPageBytes, std::as_bytes(std::span(&superblock, 1)), writes_ + 1);
 
   previous_ = manifest_;
-  find_gaps(superblock);
+  gaps_ = gaps_around(manifest_, superblock);
   manifest_.parts.clear();
   arrived_ = 0;
   writes_ = last_end_ = 0;
@@ -122,22 +121,6 @@ std::uint64_t Planner::allocate(std::uint64_t bytes) {
   if (start + bytes < end) gaps_[start + bytes] = end;
   last_end_ = start + bytes;
   return start;
-}
-
-void Planner::find_gaps(const Superblock& superblock) {
-  std::vector<std::pair<std::uint64_t, std::uint64_t>> used{{superblock.offset, superblock.bytes}};
-  for (const Part& part : previous_.parts) {
-    if (part.bytes > 0) used.emplace_back(part.offset, part.bytes);
-  }
-  std::ranges::sort(used);
-  gaps_.clear();
-  std::uint64_t free_from = Superblock::kEnd;
-  for (auto [offset, bytes] : used) {
-    std::uint64_t page = offset / kPageBytes * kPageBytes;
-    if (page > free_from) gaps_[free_from] = page;
-    free_from = std::max(free_from, whole_pages(offset + bytes));
-  }
-  gaps_[free_from] = kNoEnd;
 }
 
 }  // namespace tessel::checkpoint

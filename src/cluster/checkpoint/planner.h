@@ -1,7 +1,5 @@
 #pragma once
 
-#include <map>
-
 #include "cluster/checkpoint/copy.h"
 
 namespace tessel::checkpoint {
@@ -26,12 +24,11 @@ class Planner {
   void finish();
   void add_write(std::uint64_t offset, std::span<const std::byte> bytes, std::uint64_t count);
   std::uint64_t allocate(std::uint64_t bytes);
-  void find_gaps(const Superblock& superblock);
 
   int parcels_, arrived_ = 0;
   std::uint64_t checkpoints_ = 0, writes_ = 0;
   Manifest manifest_, previous_;
-  std::map<std::uint64_t, std::uint64_t> gaps_;  // From start to end, where nothing saved is.
+  Gaps gaps_;                                // Where nothing saved is.
   std::uint64_t last_end_ = 0, wanted_ = 0;  // The latter is the least gap that is worth starting.
   std::vector<Write> ready_;
 };

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/checkpoint/piece_decoder.h"
 #include "cluster/checkpoint/piece_encoder.h"
 
 namespace tessel::checkpoint {
@@ -101,7 +102,6 @@ const Stager::Known* Stager::unchanged(int tile, const job::Snapshot::Piece& pie
 
 Parcel Stager::stage(std::int64_t iteration, const job::Snapshot& snapshot) {
   renew_if_due();
-  unpacked_.clear();
   std::uint64_t most_bytes = 0;
   for (const job::Snapshot::Image& image : snapshot.images) {
     for (const job::Snapshot::Piece& piece : image.pieces) {
@@ -171,24 +171,18 @@ Parcel Stager::load(const CheckpointId& checkpoint, TileRun tiles,
   return parcel;
 }
 
-std::span<const std::byte> Stager::unpack(std::span<const std::byte> packed, std::uint64_t bytes) {
-  const std::span into(unpacked_.emplace_back(new std::byte[bytes]).get(), bytes);
-  const bool fits = packing::unpack(packed, into);
-  TESSEL_CHECK(fits, "a verified piece cannot be unpacked");
-  return into;
-}
-
 std::vector<job::SavedImage> Stager::images(const Parcel& loaded, TileRun tiles) {
+  const auto read_part = [this](const Part& part, std::span<std::byte> into) {
+    std::ranges::copy(memory_.bytes().subspan(part.offset, part.bytes), into.begin());
+  };
   std::vector<job::SavedImage> images;
   for (int tile = tiles.begin; tile < tiles.end; ++tile) images.push_back({TileId(tile)});
-  for (std::size_t i = 0; i < loaded.parts.size(); ++i) {
-    const Part& part = loaded.parts[i];
-    auto& pieces = images[part.tile - tiles.begin].pieces;
-    if (part.index == 0) pieces.push_back({part.key, memory_.bytes().subspan(part.offset, 0)});
-    std::span<const std::byte>& bytes = pieces.back().bytes;
-    bytes = {bytes.data(), bytes.size() + part.bytes};
-    const bool is_last = i + 1 == loaded.parts.size() || loaded.parts[i + 1].index == 0;
-    if (is_last) bytes = unpack(bytes, part.unpacked_bytes);
+  for (auto first = loaded.parts.begin(), end = first; first != loaded.parts.end(); first = end) {
+    end = std::ranges::find(first + 1, loaded.parts.end(), 0u, &Part::index);
+    const auto open = [=, parts = std::vector(first, end)] {
+      return std::bind_front(&PieceDecoder::read, std::make_shared<PieceDecoder>(parts, read_part));
+    };
+    images[first->tile - tiles.begin].pieces.push_back({first->key, first->unpacked_bytes, open});
   }
   return images;
 }

@@ -46,14 +46,12 @@ class Stager {
   };
   /// Null unless the piece may stay where the last checkpoint has it.
   const Known* unchanged(int tile, const job::Snapshot::Piece& piece) const;
-  std::span<const std::byte> unpack(std::span<const std::byte> packed, std::uint64_t bytes);
   void renew_if_due();
   void reserve(std::uint64_t bytes);
 
   int file_;
   std::uint64_t offset_;
   SharedMapping memory_;
-  std::vector<std::unique_ptr<std::byte[]>> unpacked_;  // What `images` leads to.
   struct {
     std::uint64_t parcels = 0, bytes = 0;
     std::chrono::steady_clock::time_point start = std::chrono::steady_clock::now();

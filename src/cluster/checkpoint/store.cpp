@@ -75,17 +75,20 @@ void Store::write(const HardState& hard_state) {
 
 void Store::commit(const CheckpointId& checkpoint) { commits_.write(encoding::encode(checkpoint)); }
 
+void remove_copy(const std::filesystem::path& file,
+                 std::span<const std::filesystem::path> other_disks) {
+  // Backwards, so that whatever a crash leaves can still be found.
+  for (const std::filesystem::path& other : other_disks) remove_if_present(other / file.filename());
+  for (std::size_t disk = files_of_copy(file).size(); --disk > 0;)
+    remove_if_present(link_to_disk(file, disk));
+  remove_if_present(file);
+}
+
 void prune(const std::filesystem::path& directory,
            std::span<const std::filesystem::path> other_disks, Epoch first, Epoch end) try {
   for (const CopyName& name : copies_in(directory)) {
-    if (name.epoch < first || name.epoch >= end) continue;
-    // Backwards, so that whatever a crash leaves can still be found.
-    for (const std::filesystem::path& other : other_disks)
-      remove_if_present(other / name.file_name());
-    const std::filesystem::path file = directory / name.file_name();
-    for (std::size_t disk = files_of_copy(file).size(); --disk > 0;)
-      remove_if_present(link_to_disk(file, disk));
-    remove_if_present(file);
+    if (first <= name.epoch && name.epoch < end)
+      remove_copy(directory / name.file_name(), other_disks);
   }
 } catch (const WorldError&) {
   // What is left only takes room, and the next epoch tries again.

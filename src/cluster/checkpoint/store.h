@@ -43,8 +43,10 @@ class Store {
   HardState hard_state_;
 };
 
-/// Removes the copies of the epochs first <= e < end. Any thread may call it. It follows no link,
-/// which in a store that has been copied may lead to the original's stripes.
+/// It follows no link, which in a store that has been copied may lead to the original's stripes.
+void remove_copy(const std::filesystem::path& file,
+                 std::span<const std::filesystem::path> other_disks);
+/// Removes the copies of the epochs first <= e < end. Any thread may call it.
 void prune(const std::filesystem::path& directory,
            std::span<const std::filesystem::path> other_disks, Epoch first, Epoch end);
 

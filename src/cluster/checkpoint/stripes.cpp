@@ -41,6 +41,14 @@ std::vector<std::filesystem::path> files_of_copy(const std::filesystem::path& fi
   return files;
 }
 
+bool is_own_stripe(const std::filesystem::path& file, std::size_t disk,
+                   std::span<const std::filesystem::path> other_disks) {
+  if (disk == 0) return true;
+  const std::vector<std::filesystem::path> files = files_of_copy(file);
+  return disk < files.size() && disk <= other_disks.size() &&
+         was_written_in(files[disk], other_disks[disk - 1]) && open_to_read(files[disk]);
+}
+
 void turn_links_to(std::span<const std::filesystem::path> other_disks,
                    const std::filesystem::path& store) try {
   if (other_disks.empty()) return;

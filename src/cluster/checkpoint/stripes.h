@@ -35,6 +35,10 @@ inline std::filesystem::path link_to_disk(const std::filesystem::path& file, std
 /// The copy's own file, and then those that its links lead to. Throws a WorldError.
 std::vector<std::filesystem::path> files_of_copy(const std::filesystem::path& file);
 
+/// Whether the copy's file on `disk` is the one that this node has there.
+bool is_own_stripe(const std::filesystem::path& file, std::size_t disk,
+                   std::span<const std::filesystem::path> other_disks);
+
 /// For a store that has been moved or copied with its `other_disks`: a link that leads to none of
 /// those is turned to the one in its place, if that has the file and no other link was made for it.
 /// A later call may turn it again, so a wrong order does no harm. It does what the disks allow.

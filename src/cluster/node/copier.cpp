@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "cluster/checkpoint/planner.h"
+#include "cluster/checkpoint/reclaim.h"
 #include "cluster/checkpoint/write_queue.h"
 
 namespace tessel::node {
@@ -17,8 +18,9 @@ using checkpoint::Write;
 using Kind = protocol::Fault::Kind;
 
 struct Copy {
-  Copy(const Copier::Setting& setting, checkpoint::CopyName name)
-      : name(name), writer(setting.store / name.file_name(), setting.other_disks) {}
+  Copy(const Copier::Setting& setting, checkpoint::CopyName name,
+       std::function<void(std::int64_t)> reclaim)
+      : name(name), writer(setting.store / name.file_name(), setting.other_disks, reclaim) {}
   checkpoint::CopyName name;
   checkpoint::WriteQueue queue;
   checkpoint::CopyWriter writer;
@@ -31,9 +33,14 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
   Shared(net::Loop& loop, Setting setting, Handlers handlers)
       : setting_(std::move(setting)),
         handlers_(std::move(handlers)),
-        own_(setting_, setting_.own),
-        guarded_(setting_, setting_.guarded),
+        own_(setting_, setting_.own, std::bind_front(&Shared::reclaim, this)),
+        guarded_(setting_, setting_.guarded, std::bind_front(&Shared::reclaim, this)),
         loop_(&loop) {}
+
+  void begin(const checkpoint::CheckpointId& from) {
+    from_ = from;
+    if (!guarded_.name.tiles.empty()) start_writers(guarded_);
+  }
 
   void serve(std::shared_ptr<Board> board, const protocol::DockAddress& partner) {
     board_ = std::move(board);
@@ -50,7 +57,6 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
 
   void receive(const checkpoint::CopyName& copy, FileDescriptor connection) {
     if (copy != guarded_.name) return;
-    if (!std::exchange(receiving_, true)) start_writers(guarded_);
     start_thread([this, &socket = sockets_.emplace_back(std::move(connection))] {
       while (true) guarded_.queue.push(bulk::receive_write(socket, window_));
     });
@@ -122,6 +128,12 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
     }
   }
 
+  /// No worker passes the iteration that it began from until that has been saved again.
+  void reclaim(std::int64_t writing) {
+    checkpoint::reclaim(setting_.store, setting_.other_disks, setting_.own.epoch,
+                        writing > from_.iteration ? checkpoint::CheckpointId() : from_);
+  }
+
   void tell(net::Callback news) {
     std::lock_guard lock(mutex_);
     if (!loop_) return;
@@ -132,6 +144,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
 
   const Setting setting_;
   const Handlers handlers_;
+  checkpoint::CheckpointId from_;
   checkpoint::ReceiveWindow window_;
   Copy own_, guarded_;
 
@@ -143,7 +156,6 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
   protocol::Pace pace_;
 
   std::list<FileDescriptor> sockets_;  // Changed only on the loop.
-  bool receiving_ = false;
   std::mutex mutex_;
   net::Loop* loop_;  // Null once closed.
 };
@@ -152,6 +164,8 @@ Copier::Copier(net::Loop& loop, Setting setting, Handlers handlers)
     : shared_(std::make_shared<Shared>(loop, std::move(setting), std::move(handlers))) {}
 
 Copier::~Copier() { shared_->close(); }
+
+void Copier::begin(const checkpoint::CheckpointId& from) { shared_->begin(from); }
 
 void Copier::serve(std::shared_ptr<Board> board, const protocol::DockAddress& partner) {
   shared_->serve(std::move(board), partner);

@@ -36,6 +36,8 @@ class Copier {
   Copier(net::Loop& loop, Setting setting, Handlers handlers);
   ~Copier();
 
+  /// The epoch has begun from this checkpoint. Until then nothing is written.
+  void begin(const checkpoint::CheckpointId& from);
   /// From now on, saves the parcels that are posted on `board`.
   void serve(std::shared_ptr<Board> board, const protocol::DockAddress& partner);
   /// Takes a connection that delivers `copy`, unless that is not the one it guards.

@@ -34,6 +34,10 @@ void Crew::take_delivery(const checkpoint::CopyName& copy, FileDescriptor socket
   if (epoch_ && epoch_->copier) epoch_->copier->receive(copy, std::move(socket));
 }
 
+void Crew::begin_copies(const checkpoint::CheckpointId& from, const protocol::Begin&) {
+  epoch_->copier->begin(from);
+}
+
 void Crew::start(const checkpoint::CheckpointId& from, const protocol::Begin& begin) {
   try {
     start_workers(from, begin);

@@ -40,6 +40,7 @@ class Crew final : public protocol::Crew {
   void disband(const protocol::JobTerms& job);
 
   void open(const protocol::Roster& roster, int seat, const protocol::JobTerms& job) override;
+  void begin_copies(const checkpoint::CheckpointId& from, const protocol::Begin& begin) override;
   void start(const checkpoint::CheckpointId& from, const protocol::Begin& begin) override;
   void introduce(const protocol::Listing& listing) override;
   void release(const protocol::Gate& gate) override;

@@ -133,6 +133,7 @@ void Member::take(const Begin& begin) {
     prune(hard_state_.record->first_attempt);
     gate_.saved = begin.gate.saved;
     expect_copies(begin.gate.next_save);
+    world_.crew.begin_copies(from, begin);
   }
   if (roster_.ranks_of(seat_).size() > 0) return world_.crew.start(from, begin);
   report(Milestone::listening);

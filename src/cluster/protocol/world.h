@@ -66,6 +66,8 @@ class Crew {
 
   /// From now on, takes copies from its ward.
   virtual void open(const Roster& roster, int seat, const JobTerms& job) = 0;
+  /// The epoch has begun, and it saves. Every holder hears so, and one with workers before `start`.
+  virtual void begin_copies(const CheckpointId& /*from*/, const Begin& /*begin*/) {}
   virtual void start(const CheckpointId& from, const Begin& begin) = 0;
   /// Comes at most once for each seat, asked for or not, and for a seat with workers after `start`.
   virtual void introduce(const Listing& listing) = 0;

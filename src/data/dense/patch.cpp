@@ -40,19 +40,34 @@ void copy_nest(const char* from, char* to, const Loop* loops, int depth, std::si
   }
 }
 
-/// Cuts `box` until its elements fit in `run`.
-void pack_by_halves(const Patch& from, const Box& box, std::span<std::byte> run,
-                    const ByteSink& sink) {
-  if (const std::size_t bytes = box.size() * from.element_bytes; bytes <= run.size()) {
-    pack(from, box, run.data());
-    return sink(run.first(bytes));
-  }
+/// Cuts `box` into boxes of at most `most` elements, and visits those in row-major order.
+void for_each_half(const Box& box, std::int64_t most, const auto& visit) {
+  if (box.size() <= most) return visit(box);
   int d = 0;
   while (box.extent(d) == 1) ++d;
   Box first = box, second = box;
   first.high[d] = second.low[d] = box.low[d] + box.extent(d) / 2;
-  pack_by_halves(from, first, run, sink);
-  pack_by_halves(from, second, run, sink);
+  for_each_half(first, most, visit);
+  for_each_half(second, most, visit);
+}
+
+/// Visits the elements of `box` in row-major order: long rows where they lie, or else small boxes,
+/// each with a buffer of its size.
+void for_each_run(const Patch& patch, const Box& box, std::size_t run_bytes, const auto& take_row,
+                  const auto& take_box) {
+  if (box.empty() || patch.element_bytes == 0) return;
+  const int last = box.rank - 1;
+  const std::size_t row_bytes = last < 0 ? 0 : box.extent(last) * patch.element_bytes;
+  if (row_bytes >= run_bytes / 16 && patch.step[last] == 1) {
+    return for_each_row(box, [&](const Point& row) {
+      take_row(std::span(reinterpret_cast<std::byte*>(patch.at(row)), row_bytes));
+    });
+  }
+  const auto most = std::clamp<std::int64_t>(run_bytes / patch.element_bytes, 1, box.size());
+  std::vector<std::byte> run(most * patch.element_bytes);
+  for_each_half(box, most, [&](const Box& half) {
+    take_box(half, std::span(run).first(half.size() * patch.element_bytes));
+  });
 }
 
 constexpr Point kForwards = {1, 1, 1, 1, 1, 1};
@@ -101,16 +116,16 @@ void unpack(const void* from, const Patch& to, const Box& box) {
 }
 
 void pack(const Patch& from, const Box& box, std::size_t run_bytes, const ByteSink& sink) {
-  if (box.empty()) return;
-  const int last = box.rank - 1;
-  const std::size_t row_bytes = last < 0 ? 0 : box.extent(last) * from.element_bytes;
-  if (row_bytes < run_bytes / 16 || from.step[last] != 1) {
-    std::vector<std::byte> run(std::min<std::size_t>(
-        box.size() * from.element_bytes, std::max<std::size_t>(run_bytes, from.element_bytes)));
-    return pack_by_halves(from, box, run, sink);
-  }
-  for_each_row(box, [&](const Point& row) {
-    sink({reinterpret_cast<const std::byte*>(from.at(row)), row_bytes});
+  for_each_run(from, box, run_bytes, sink, [&](const Box& half, std::span<std::byte> run) {
+    pack(from, half, run.data());
+    sink(run);
+  });
+}
+
+void unpack(const ByteSource& source, std::size_t run_bytes, const Patch& to, const Box& box) {
+  for_each_run(to, box, run_bytes, source, [&](const Box& half, std::span<std::byte> run) {
+    source(run);
+    unpack(run.data(), to, half);
   });
 }
 

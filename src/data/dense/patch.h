@@ -36,6 +36,8 @@ void unpack(const void* from, const Patch& to, const Box& box);
 /// Gives `sink` the same bytes: long rows where they lie, and short ones gathered into runs of
 /// about `run_bytes`.
 void pack(const Patch& from, const Box& box, std::size_t run_bytes, const ByteSink& sink);
+/// The reverse.
+void unpack(const ByteSource& source, std::size_t run_bytes, const Patch& to, const Box& box);
 /// Sets them all to the element at `value`.
 void fill(const Patch& to, const Box& box, const void* value);
 

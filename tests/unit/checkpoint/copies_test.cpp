@@ -7,6 +7,7 @@
 
 #include "cluster/checkpoint/archive.h"
 #include "cluster/checkpoint/planner.h"
+#include "cluster/checkpoint/reclaim.h"
 #include "cluster/checkpoint/stager.h"
 #include "cluster/checkpoint/store.h"
 #include "cluster/checkpoint/verify.h"
@@ -95,8 +96,13 @@ class Copies : public testing::Test {
     for (const auto& image :
          loader.images(loader.load({epoch, iteration}, {0, 4}, origins), {0, 4})) {
       ASSERT_EQ(image.pieces.size(), expected.at(image.tile).size());
-      for (const auto& [key, bytes] : image.pieces) {
-        std::string_view text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+      for (const auto& [key, bytes, open] : image.pieces) {
+        std::string text(bytes, '\0');
+        const ByteSource source = open();
+        for (std::size_t at = 0, step; at < bytes; at += step) {
+          step = std::min<std::size_t>(random_() % (key % 2 == 0 ? 700 : 100'000), bytes - at);
+          source(std::as_writable_bytes(std::span(text).subspan(at, step)));
+        }
         ASSERT_TRUE(text == expected.at(image.tile).at(key).bytes) << image.tile << " " << key;
       }
     }
@@ -184,6 +190,30 @@ TEST_F(Copies, DamageToAPieceThatNeverChangesIsMendedInTheEnd) {
   flip_byte(0, 2, 0);
   for (std::int64_t iteration = 2; iteration <= 33; ++iteration) save(iteration);
   expect_to_load(33, state_, {file(0)});
+}
+
+TEST_F(Copies, ReclaimingLeavesOnlyTheCheckpointThatIsNeeded) {
+  const auto bytes_used = [&] { return status_if_present(file(0))->st_blocks * 512; };
+  State first;
+  for (std::int64_t iteration : {1, 2}) {
+    first = state_;
+    for (int tile = 0; tile < 4; ++tile) set(tile, 0, 3'000'000);
+    save(iteration);
+  }
+  const std::int64_t both = bytes_used();
+  const auto attempt = store(0) / CopyName{{4}, {0, 4}}.file_name();
+  const auto current = store(0) / CopyName{{5}, {0, 4}}.file_name();
+  for (const auto& path : {attempt, current}) write_file_atomically(path, "");
+
+  reclaim(store(0), {}, {5}, {epoch, 2});
+  expect_to_load(2, state_, {file(0)});
+  EXPECT_LT(bytes_used(), 0.55 * both);
+  EXPECT_EQ(Store(store(0)).holdings().size(), 1);
+  EXPECT_TRUE(exists(current) && !exists(attempt));
+  reclaim(store(1), {}, {5}, {epoch, 1});
+  expect_to_load(1, first, {file(1)});
+  reclaim(store(0), {}, {5}, {});
+  EXPECT_TRUE(exists(current) && !exists(file(0)));
 }
 
 TEST_F(Copies, TheArchiveKeepsTheLatestWholeCheckpoints) {

@@ -24,8 +24,13 @@ double round_trip(std::span<const std::byte> bytes, std::size_t run) {
   }
   const auto packed = std::as_bytes(std::span(memory)).first(encoder.finish().bytes);
   std::vector<std::byte> back(bytes.size());
-  EXPECT_FALSE(packing::unpack(packed.first(packed.size() - 1), back));
-  EXPECT_TRUE(packing::unpack(packed, back));
+  const auto blocks = std::span(back).first(back.size() - back.size() % packing::kBlockBytes);
+  const std::size_t tail = back.size() - blocks.size();
+  auto rest = packed, too_few = packed.first(packed.size() - tail - !blocks.empty());
+  EXPECT_EQ(packing::unpack(too_few, blocks), blocks.empty());
+  EXPECT_TRUE(packing::unpack(rest, blocks));
+  EXPECT_EQ(rest.size(), tail);
+  std::ranges::copy(rest.last(tail), back.end() - tail);
   EXPECT_TRUE(std::ranges::equal(back, bytes));
   return double(packed.size()) / bytes.size();
 }

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "saved_piece.h"
+
 namespace tessel::node {
 namespace {
 
@@ -17,7 +19,7 @@ std::vector<std::int64_t> carry(UnloggedLines& from, std::int64_t logged, Unlogg
     piece.write_to([&bytes = memory.emplace_back()](auto run) {
       bytes.insert(bytes.end(), run.begin(), run.end());
     });
-    saved.pieces.push_back({piece.key, memory.back()});
+    saved.pieces.push_back(saved_piece(piece.key, memory.back()));
   }
   std::vector<std::int64_t> numbers;
   for (const says::Line& line : into.take_from(saved)) numbers.push_back(line.number);

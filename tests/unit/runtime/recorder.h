@@ -13,6 +13,7 @@
 #include "base/ids.h"
 #include "base/job/host.h"
 #include "comm/collectives/tiles.h"
+#include "saved_piece.h"
 
 namespace tessel::runtime {
 
@@ -30,8 +31,8 @@ class Recorder : public job::Host {
       images.push_back({TileId(tile)});
       for (const auto& file : std::filesystem::directory_iterator(from_ / std::to_string(tile)))
         images.back().pieces.push_back(
-            {std::stoull(file.path().filename()),
-             std::as_bytes(std::span(restored_.emplace_back(read_file(file.path()))))});
+            saved_piece(std::stoull(file.path().filename()),
+                        std::as_bytes(std::span(restored_.emplace_back(read_file(file.path()))))));
     }
     return images;
   }

@@ -54,7 +54,7 @@ std::vector<says::Line> UnloggedLines::take_from(job::SavedImage& image) {
   // A loaded image has its pieces in the order of their keys.
   for (const job::SavedImage::Piece& piece : image.pieces) {
     if (piece.key < kFirstKey) continue;
-    for (says::Line& line : decode<std::vector<says::Line>>(piece.bytes)) {
+    for (says::Line& line : decode<std::vector<says::Line>>(piece.read_all())) {
       lines.push_back(std::move(line));
     }
   }
