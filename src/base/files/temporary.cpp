@@ -341,6 +341,13 @@ void Temporary::copy(const std::string& from) const {
   if (source) copy_contents(source, file_);
 }
 
+void Temporary::forget_cached_pages() const {
+  if (is_on_own_disk(file_)) return;
+  file_.sync();
+  posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
+  show_life(file_);  // That was only advice. Taking a lock is the way that nfs(5) documents.
+}
+
 bool Temporary::link_as(const std::string& name) const {
   const int follow = is_anonymous() ? AT_SYMLINK_FOLLOW : 0;
   return linkat(AT_FDCWD, path_.c_str(), AT_FDCWD, in_folder(name).c_str(), follow) == 0;

@@ -61,6 +61,11 @@ class Temporary {
   /// Fills it with the contents of a file, if there is one.
   void copy(const std::string& from) const;
 
+  /// Comes before other machines write to it, and again after they have closed it. An NFS client
+  /// keeps the pages of a file that it has open. It would read others' bytes in them as zeros, and
+  /// may send those zeros to the server with its next write to such a page.
+  void forget_cached_pages() const;
+
   /// By which other processes can open it: if it is anonymous, only those on this machine.
   const std::string& path() const { return path_; }
   const FileDescriptor& file() const { return file_; }

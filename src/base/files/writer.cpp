@@ -111,11 +111,13 @@ Draft::Draft(Location location, Declared array, DraftOptions options)
   const Temporary& filled = values_ ? *values_ : *file_;
   filled.path().copy(address_.path, sizeof address_.path - 1);
   if (options.dense) fallocate(filled.file().get(), 0, 0, filled.file().size());  // Only a hint.
+  if (!options.one_machine) filled.forget_cached_pages();
 }
 
 Draft::~Draft() = default;
 
 void Draft::publish() {
+  (values_ ? values_ : file_)->forget_cached_pages();
   if (values_)
     naming(location_,
            [&] { finish_hdf5(file_->path(), location_, array_, values_->path(), lost_outlines_); });
