@@ -1,12 +1,11 @@
-# Open: in a resident job an array's default misses what a later default changes in it
+# In a resident job an array's default missed what a later default changed in it
 
-**Shows.** With `fn f(a: [R] f64 = model, t: f64 = bump())`, where `bump` changes `model`, `job.f()` sees the old values in `a`, and a call in the program the new.
-It takes a default with no border that is not `sparse` or `inout`, or a parameter that names the very border that its default has.
+**Showed.** With `fn f(a: [R] f64 = model, t: f64 = bump())`, where `bump` changes `model`, `job.f()` saw the old values in `a`, and a call in the program the new.
 
-**Cause.** The driver copies such a default in its turn, so that one call serves whether or not the argument is given. The program's own call gives the array a second name.
+**Cause.** The driver copied such a default in its turn, and could not tell from the syntax which calls change an array.
 
-**Not done.** Passing these defaults themselves would put more functions under [the limit on mixing defaults](resident_call_gives_some_of_many_defaults.md), and the driver cannot tell from the syntax which calls change an array.
+**Fix.** The checker binds the call, and knows ([outside-calls](../outside-calls.md)).
 
-**Test.** `tests/python/test_exact_results.py`: `test_a_default_that_is_not_converted_shows_what_a_later_one_changes` is expected to fail.
+**Test.** `tests/python/test_exact_results.py`: `test_a_default_that_is_not_converted_shows_what_a_later_one_changes`, `test_a_call_from_outside_gives_what_the_programs_own_does`.
 
 **Found by** a tester of the fix of [resident_index_hides_a_default](resident_index_hides_a_default.md).

@@ -299,7 +299,7 @@ def test_an_inout_default_is_changed_itself():
         job.many()
         job.twice(own)
         assert (job.total(), own.tolist()) == (15, [9, 9, 9])
-        for call, said in (lambda: job.many(own), "all or none"), (job.twice, "another name"), (lambda: job.step(v=np.zeros(2)), "shape"):
+        for call, said in (lambda: job.many(x=own), "pass `model` to `many` too"), (job.twice, "another name"), (lambda: job.step(v=np.zeros(2)), "shape"):
             with pytest.raises(package.Mistake, match=said):
                 call()
         assert job.total() == 15
@@ -333,7 +333,6 @@ def test_an_index_may_be_named_like_an_array_and_its_default():
         assert (job.bare(), job.masked(), job.own(), job.bare([1, 1, 1])) == (8, 5, 6, 6)
 
 
-@pytest.mark.xfail(strict=True, raises=package.Mistake, reason="journal/bugs/resident_call_gives_some_of_many_defaults.md")
 def test_a_call_may_give_some_of_many_arrays_whose_defaults_have_borders():
     with package.Job(KEPT + "fn f(w: [R] f64 = ring, x: [R] f64 = ring, y: [R] f64 = ring, z: [R] f64 = ring) = sum[R](w + x@1 + y + z)") as job:
         assert job.f([1, 1, 1]) == 12
@@ -357,10 +356,37 @@ def test_a_default_is_converted_before_a_later_one_changes_it():
         assert job.f() == 2 + 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/resident_default_changed_by_a_later_one.md")
 def test_a_default_that_is_not_converted_shows_what_a_later_one_changes():
     with package.Job(CHANGED + "fn f(a: [R] f64 = model, t: f64 = bump()) = sum(a)") as job:
         assert job.f() == 3
+
+
+@pytest.mark.parametrize("signature, body, given", [
+    ("a: [R] f64 = model, t: f64 = bump()", "sum(a) + t", "t = 5"),
+    ("a: [R] f64 border wrap = ring, t: f64 = bump()", "sum[R](a@1)", "t = 5"),
+    ("a: [R] f64 = model, c: [R] f64 = a, t: f64 = bump() + sum(c)", "sum(a) + 10 * sum(c) + 100 * t", "a = 7"),
+    ("a: [R] f64 = model, c: [R] f64 = bump() + ring", "sum(a * c)", "c = 7"),
+    ("k: f64 = sum(model), j: f64 = model[1], t: f64 = bump()", "k + 10 * j", "j = 2"),
+    ("k: int = calls, j: int = next(), l: int = next() + k", "k + 10 * j + 100 * l", "j = 2"),
+    ("a: [R] f64 = model, g: fn = bump, t: f64 = g()", "sum(a)", "a = 7"),
+])
+def test_a_call_from_outside_gives_what_the_programs_own_does(signature, body, given):
+    program = CHANGED + f"""var calls = 0
+                            fn next() -> int {{ calls += 1; return calls }}
+                            fn f({signature}) = {body}
+                            fn bare() = f()
+                            fn with_one() = f({given})"""
+    name, value = given.split(" = ")
+    argument = np.full(3, float(value)) if name in "ac" else int(value)
+    with package.Job(program, processes=1) as own, package.Job(program, processes=1) as outside:
+        assert [outside.f(), outside.f(**{name: argument}), outside.f()] == [own.bare(), own.with_one(), own.bare()]
+
+
+def test_a_refused_call_computes_no_default():
+    with package.Job(CHANGED + "fn f(t: f64 = bump(), x: [R] f64 = 0) = t") as job:
+        with pytest.raises(package.Mistake, match="shape"):
+            job.f(x=np.zeros(2))
+        assert job.total() == 0
 
 
 def test_an_index_may_be_named_like_a_parameter_that_is_a_default():

@@ -114,16 +114,24 @@ bool mentions(const syntax::TypeExpr& type, const std::string& name) {
          std::ranges::any_of(type.parts, [&](const auto& part) { return mentions(part, name); });
 }
 
+/// A parameter's type sees those before it. An array's also sees the rest.
+bool type_uses(const Signature& signature, std::size_t i, std::size_t j) {
+  const syntax::TypeExpr& type = signature.parameters[i]->type;
+  return i != j && (j < i || type.kind == Kind::array) &&
+         mentions(type, signature.parameters[j]->name.text);
+}
+
 /// Binds each parameter after those that its type and its default name.
 class Binder {
  public:
   Binder(Context& context, const Signature& signature, Arguments arguments, CallBinding& binding,
-         std::int64_t trial)
+         std::int64_t trial, Supply supply = nullptr)
       : context_(context),
         signature_(signature),
         arguments_(std::move(arguments)),
         binding_(binding),
         trial_(trial),
+        supply_(std::move(supply)),
         progress_(arguments_.size()) {}
 
   void bind(std::size_t i) {
@@ -148,8 +156,11 @@ class Binder {
       scope[name.text] = {binding_.arguments[j], name.span};
     }
     Temporarily names(context_.names, {signature_.module, {std::move(scope)}});
-    binding_.arguments[i] = is_array(i) ? bind_array(context_, signature_, parameter, arguments_[i])
-                                        : bind_value(context_, parameter, arguments_[i], trial_);
+    const auto as_written = [&]() -> Entity {
+      if (is_array(i)) return bind_array(context_, signature_, parameter, arguments_[i]);
+      return bind_value(context_, parameter, arguments_[i], trial_);
+    };
+    binding_.arguments[i] = supply_ ? supply_(i, as_written) : as_written();
     progress_[i] = Progress::done;
   }
 
@@ -158,11 +169,11 @@ class Binder {
 
   bool is_array(std::size_t i) const { return signature_.parameters[i]->type.kind == Kind::array; }
 
-  /// A parameter sees those before it. An array's type also sees the rest.
+  /// A default sees the parameters before it.
   bool needs(std::size_t i, std::size_t j) const {
     const syntax::Parameter& parameter = *signature_.parameters[i];
     const std::string& name = signature_.parameters[j]->name.text;
-    if (i != j && (j < i || is_array(i)) && mentions(parameter.type, name)) return true;
+    if (type_uses(signature_, i, j)) return true;
     return j < i && !arguments_[i] && parameter.default_value &&
            mentions(*parameter.default_value, name);
   }
@@ -172,6 +183,7 @@ class Binder {
   const Arguments arguments_;
   CallBinding& binding_;
   std::int64_t trial_;
+  Supply supply_;
   std::vector<Progress> progress_;
 };
 
@@ -251,6 +263,20 @@ CallBinding bind_arguments(Context& context, const Signature& signature, Argumen
     binding.key += key_of(context, generic.entity) + ";";
   binding.names = context.names;
   return binding;
+}
+
+std::vector<Entity> bind_in_order(Context& context, const Signature& signature, Arguments stand_ins,
+                                  Scope generics, const Supply& supply) {
+  CallBinding binding{std::vector<Entity>(stand_ins.size()), std::move(generics)};
+  Binder binder(context, signature, std::move(stand_ins), binding, 0, supply);
+  for (std::size_t i = 0; i < binding.arguments.size(); ++i) binder.bind(i);
+  return std::move(binding.arguments);
+}
+
+bool type_uses_parameters(const Signature& signature, std::size_t parameter) {
+  for (std::size_t other = 0; other < signature.parameters.size(); ++other)
+    if (type_uses(signature, parameter, other)) return true;
+  return false;
 }
 
 std::vector<Expr> values_of(const CallBinding& binding) {

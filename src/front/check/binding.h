@@ -1,6 +1,7 @@
 // Matching the arguments of a use to the parameters of a function or a reduction.
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "front/check/arrays.h"
@@ -50,6 +51,15 @@ struct CallBinding {
 /// serves to check a declaration that is never used.
 CallBinding bind_arguments(Context& context, const Signature& signature, Arguments arguments,
                            Span use, std::int64_t trial = 0);
+
+/// The part of `bind_arguments` that goes through the parameters, for arguments that are not known
+/// beforehand. `supply` gives each parameter's, with the names in scope that its type and default
+/// see. It may ask what a call makes of the default, unless the parameter has one of `stand_ins`.
+using BindDefault = std::function<Entity()>;
+using Supply = std::function<Entity(std::size_t parameter, const BindDefault&)>;
+std::vector<Entity> bind_in_order(Context& context, const Signature& signature, Arguments stand_ins,
+                                  Scope generics, const Supply& supply);
+bool type_uses_parameters(const Signature& signature, std::size_t parameter);
 
 /// The values among the arguments, in order, as an instance receives them.
 std::vector<Expr> values_of(const CallBinding& binding);

@@ -148,34 +148,32 @@ Outcome call_declared(Context& context, FunctionName function, const CallBinding
 /// Where a call stands. Only as a statement can it change values that differ by element.
 enum class Stands { in_expression, alone };
 
-std::optional<Entity> call_function(Context& context, FunctionName function, const Syntax& call,
-                                    Stands stands) {
+std::optional<Entity> call_bound(Context& context, FunctionName function, CallBinding binding,
+                                 Span span, Stands stands) {
   const syntax::Function& written = *function.syntax;
-  if (gives_row(written)) misplace_row(written.name.text, call.span);
-  CallBinding binding = bind_call(context, function, call);
   std::optional<Temporarily<std::deque<Domain>>> outside_domains;
   if (std::ranges::any_of(written.parameters, is_inout_value) && stands == Stands::in_expression) {
     if (differs_by_element(context, binding))
-      throw Mistake("bad-inout", call.span,
+      throw Mistake("bad-inout", span,
                     "for each element, a call that changes values must be a statement of its own")
           .help("have it give its result through another `inout` value");
     outside_domains.emplace(context.domains, std::deque<Domain>());
   }
   const std::vector<Expr> inouts = inout_targets(context, written, binding);
   const std::size_t emitted = context.out->size();
-  Outcome outcome = written.library ? Outcome{call_extern(context, written, binding, call.span)}
-                                    : call_declared(context, function, binding, inouts, call.span);
+  Outcome outcome = written.library ? Outcome{call_extern(context, written, binding, span)}
+                                    : call_declared(context, function, binding, inouts, span);
   if (!inouts.empty()) {
     require_left_alone(context, written, inouts, std::span(*context.out).subspan(emitted));
     const bool has_result = outcome.value->type != outcome_type(inouts, {});
-    outcome.value = assign_inouts(context, inouts, *outcome.value, has_result, call.span);
+    outcome.value = assign_inouts(context, inouts, *outcome.value, has_result, span);
   }
   if (outcome.array) {
     context.arrays[*outcome.array].region.names = outcome.names;
     return ArrayView{*outcome.array};
   }
   if (outcome.value && outcome.value->type.kind == Type::Kind::region)
-    return Region::whole(with_span(*outcome.value, call.span), outcome.names);
+    return Region::whole(with_span(*outcome.value, span), outcome.names);
   if (!outcome.value) return std::nullopt;
   return as_result_of(context, binding, std::move(*outcome.value));
 }
@@ -191,8 +189,10 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
                   ? "there are no methods or module prefixes: write `sum(a)`, not `a.sum()`"
                   : "a product needs `*`");
   const Entity named = look_up(context, name_of(callee), NameKind::callable).entity;
-  if (const auto* function = std::get_if<FunctionName>(&named))
-    return call_function(context, *function, call, stands);
+  if (const auto* function = std::get_if<FunctionName>(&named)) {
+    if (gives_row(*function->syntax)) misplace_row(function->syntax->name.text, call.span);
+    return call_bound(context, *function, bind_call(context, *function, call), call.span, stands);
+  }
   if (const auto* record = std::get_if<RecordName>(&named))
     return construct(context, *record, call);
   if (const auto* type = std::get_if<Type>(&named)) return convert_explicitly(context, *type, call);
@@ -221,6 +221,14 @@ CallBinding bind_call(Context& context, FunctionName function, const Syntax& cal
       call.span);
 }
 
+std::optional<Entity> call_function(Context& context, FunctionName function, Arguments arguments,
+                                    Span span) {
+  if (gives_row(*function.syntax)) misplace_row(function.syntax->name.text, span);
+  return call_bound(context, function,
+                    bind_arguments(context, signature_of(function), std::move(arguments), span),
+                    span, Stands::in_expression);
+}
+
 Entity check_call(Context& context, const Syntax& call) {
   std::optional<Entity> result = call_anything(context, call, Stands::in_expression);
   if (!result)
@@ -231,6 +239,7 @@ Entity check_call(Context& context, const Syntax& call) {
 }
 
 void check_call_statement(Context& context, const Syntax& call) {
+  if (is_outside_call(context, call)) return check_outside_call(context, call);
   if (changes_values(context, call)) {
     call_anything(context, call, Stands::alone);
     return;

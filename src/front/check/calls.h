@@ -14,6 +14,14 @@ Entity check_call(Context& context, const Syntax& call);
 /// A call whose result, if it has one, is dropped.
 void check_call_statement(Context& context, const Syntax& call);
 
+/// A call of arguments that have been checked. Gives its result, if it has one.
+std::optional<Entity> call_function(Context& context, FunctionName function, Arguments arguments,
+                                    Span span);
+
+// outside_call.cpp
+bool is_outside_call(const Context& context, const Syntax& call);
+void check_outside_call(Context& context, const Syntax& call);
+
 /// Checks a function that no call has reached, if its parameters say all that is needed.
 void check_unused(Context& context, FunctionName function);
 

@@ -48,8 +48,9 @@ tree::Program load_program(const std::filesystem::path& path,
 }
 
 tree::Program check_program(const std::string& name, std::string text,
-                            const std::optional<Settings>& settings, Subnormals subnormals) {
-  Context context{.settings = settings};
+                            const std::optional<Settings>& settings, Subnormals subnormals,
+                            std::span<OutsideCall> outside_calls) {
+  Context context{.settings = settings, .outside_calls = outside_calls};
   context.program.subnormals = subnormals;
   context.out = &context.program.main;
   const std::vector<Module*> modules = parse_modules(context, {name, std::move(text)});

@@ -4,8 +4,10 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 
+#include "front/check/outside_call.h"
 #include "front/tree/program.h"
 
 namespace tessel::check {
@@ -27,6 +29,7 @@ using Settings = std::map<std::string, std::string>;
 /// looked for beside that path.
 [[nodiscard]] tree::Program check_program(const std::string& name, std::string text,
                                           const std::optional<Settings>& settings = std::nullopt,
-                                          Subnormals subnormals = Subnormals::kept);
+                                          Subnormals subnormals = Subnormals::kept,
+                                          std::span<OutsideCall> outside_calls = {});
 
 }  // namespace tessel::check

@@ -228,6 +228,7 @@ struct Context {
   /// Each dimension of an input that a `?` is the size of.
   std::vector<tree::Measure> size_uses;
   std::optional<Settings> settings;
+  std::span<OutsideCall> outside_calls;
   bool lengths_may_vary = false;  // Some small array's length comes from a parameter or a generic.
   std::vector<Diagnostic> diagnostics;
   std::size_t failures = 0;  // Statements that were abandoned, with or without a diagnostic.

@@ -178,6 +178,13 @@ struct Parameter {
   std::optional<Expr> default_value;
 };
 
+/// Whether another process can pass it: it is a value or an array.
+inline bool can_be_given(const Parameter& parameter) {
+  const TypeExpr& type = parameter.type;
+  return type.kind != TypeExpr::Kind::function && type.kind != TypeExpr::Kind::region &&
+         !type.is_string();
+}
+
 /// The body `= value` is kept as a block that returns the value.
 struct Function {
   Name name;

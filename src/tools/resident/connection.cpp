@@ -21,26 +21,26 @@ template <class Named>
 std::string list_of(const std::vector<Named>& all) {
   std::vector<std::string> names;
   for (const Named& each : all)
-    if (names.empty() || names.back() != each.name) names.push_back(each.name);
+    if (std::ranges::count(names, each.name) == 0) names.push_back(each.name);
   return names.empty() ? "none" : fmt::format("{}", fmt::join(names, ", "));
 }
 
 /// The function's own entry, or its variant for the arguments that are given.
 const Entry* variant_for(const Interface& interface, const Entry& function,
                          const std::set<std::string>& given) {
-  for (const Entry& entry : interface.entries)
-    if (entry.span == function.span &&
-        std::ranges::all_of(entry.parameters, [&](const Parameter& each) {
-          return !each.needs_own_default || each.is_left_out != given.contains(each.name);
-        }))
-      return &entry;
-  std::vector<Parameter> together = function.parameters;
-  std::erase_if(together, [](const Parameter& each) { return !each.needs_own_default; });
-  throw UserError(
-      fmt::format("`{}` needs all or none of the arguments {}, since so many defaults are `inout`, "
-                  "`sparse` or have a border. "
-                  "To mix them, call it from another function of the program",
-                  function.name, list_of(together)));
+  std::optional<std::vector<std::string>> fewest_lacking;
+  for (const Entry& entry : interface.entries) {
+    const auto is_given = [&](const std::string& name) { return given.contains(name); };
+    if (entry.span != function.span || std::ranges::any_of(entry.call.left_out, is_given)) continue;
+    std::vector<std::string> lacking;
+    std::ranges::set_difference(entry.call.needed, given, std::back_inserter(lacking));
+    if (lacking.empty()) return &entry;
+    if (!fewest_lacking || lacking.size() < fewest_lacking->size()) fewest_lacking = lacking;
+  }
+  throw UserError(fmt::format(
+      "pass `{}` to `{}` too. More than three of its defaults cannot be copied, so only the last "
+      "of those can be left out",
+      fmt::join(fewest_lacking.value(), "`, `"), function.name));
 }
 
 }  // namespace
@@ -87,7 +87,7 @@ std::vector<std::int64_t> Connection::numbers_for(const std::string& name,
   for (const Parameter& parameter : entry->parameters) {
     const bool is_given = given.erase(parameter.name);
     numbers.push_back(is_given ? files::volume(shape_of(parameter.name)) : -1);
-    if (!is_given && !parameter.default_value && !wants_shapes)
+    if (!is_given && !parameter.has_default && !wants_shapes)
       throw UserError(fmt::format("`{}` needs the argument `{}`", name, parameter.name));
   }
   if (!given.empty())
