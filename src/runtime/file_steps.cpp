@@ -68,6 +68,20 @@ auto unless_one_machine_lacks(Worker& worker, const plan::File& file, Step step)
   return unless_one_machine_is_unable(worker, has_it, step);
 }
 
+/// Calls `reading` with where an input lies, and again if a writer got in its way.
+template <class Reading>
+auto with_input(Worker& worker, const files::Location& location, const std::string& called,
+                double bytes, Reading reading) {
+  while (true) {
+    const files::Location here = worker.inputs.open(location, called, bytes);
+    try {
+      return reading(here);
+    } catch (const dense::SharedMistake&) {
+      if (!worker.inputs.was_disturbed()) throw;
+    }
+  }
+}
+
 /// A path means the file that the program wrote there, if it has, and otherwise an input.
 FileToRead choose_file(Worker& worker, const plan::File& file) {
   const job::Job& job = worker.job;
@@ -303,7 +317,7 @@ void run_step(Worker& worker, const plan::Measure& measure) {
                                 measure.dimension);
   };
   const auto extent_in_input = [&] {
-    return extent_in(worker.inputs.open(file.location, file.called));
+    return with_input(worker, file.location, file.called, 0, extent_in);
   };
   worker.frame.set(measure.result,
                    file.is_input ? unless_one_machine_lacks(worker, measure.file, extent_in_input)
@@ -316,7 +330,9 @@ void read_input(Worker& worker, Instance& instance, const files::Location& locat
                 const std::string& called) {
   const double bytes =
       double(instance.region.size()) * size_of(worker.plan.arrays[instance.declared_as].element);
-  read_into(worker, instance, worker.inputs.open(location, called, bytes), worker.host.saves());
+  with_input(worker, location, called, bytes, [&](const files::Location& here) {
+    read_into(worker, instance, here, worker.host.saves());
+  });
   if (!worker.host.saves()) worker.inputs.report();
   worker.inputs.close();
   if (worker.host.saves()) instance.origin = {location, instance.version()};

@@ -227,12 +227,16 @@ def submit_to_copies(job, names, *options):
     """Runs the job on machines that see its files, but have only a copy of its keys and addresses."""
     run = job.tessel.start("run", job.program, "-n", 2, "--machines", 2, "--interface", "lo", "--job", "job", "--input", "data", *options)
     wait_until(lambda: "tessel node --join" in run.stderr, "the invitation")
+    return run, join_with_copies(job, names)
+
+
+def join_with_copies(job, names):
     nodes = []
     for name in names:
         shutil.rmtree(job.directory / name, ignore_errors=True)
         copy_keys(job.directory / "job", job.directory / name)
         nodes.append(job.tessel.start("node", "--join", name, "--name", name, "--scratch", "scratch/%n", "--simulated", "--interface", "lo"))
-    return run, nodes
+    return nodes
 
 
 def test_machines_that_were_given_up_and_go_on_after_the_end_publish_nothing(job):
@@ -395,7 +399,7 @@ def test_the_machine_whose_copy_differs_is_named(job, damage, said):
 
 def test_a_spare_whose_copy_differs_is_named(job):
     machines = Apart(job)
-    job.expect(plain_file(job.data, 1.0) + USES_START_ONCE)
+    job.expect(plain_file(job.data, 1.0) + USES_START_ONCE.replace("m += 1", "m += start"))
     machines.copy()
     machines.start(79)
     wait_until((job.directory / "reached").exists, "the iteration")
@@ -425,8 +429,10 @@ def test_the_submitter_remembers_inputs_for_machines_that_have_only_the_keys(job
     wait_until((job.directory / "job" / "log.length").exists, "the first line to be kept")
     job.tessel.kill_all()
     job.release()
-    plain_file(job.data, 1000.0)
-    assert "start.npy has changed" in submit().wait(75).stderr
+    run = submit_to_copies(job, "", "--set", "at=0")[0]
+    plain_file(job.data, 1000.0)  # The command has looked already, so only the machines can tell.
+    join_with_copies(job, "ab")
+    assert "start.npy has changed" in run.wait(75).stderr
 
 
 @pytest.fixture

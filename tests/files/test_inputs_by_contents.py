@@ -96,7 +96,8 @@ def test_copies_of_one_size_and_date_are_compared(machines, checkpoint):
 def test_a_file_of_another_format_in_an_inputs_place_is_a_change(machines, only_on_machines):
     np.save(machines.data / "w.npy", np.ones(100))
     folders = [machines.own_folder(name) for name in "ab"] if only_on_machines else [machines.data]
-    run_to(machines, 110, ADDING.replace("m += w", "m += 1").replace("iterate", "m = 2 * w\niterate"))
+    # Only the command looks at an input that the job has done with.
+    run_to(machines, 110, ADDING if only_on_machines else ADDING.replace("m += w", "m += 1").replace("iterate", "m = 2 * w\niterate"))
     for folder in folders:
         (folder / "w.npy").unlink()
         with h5py.File(folder / "w.h5", "w") as file:

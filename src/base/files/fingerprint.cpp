@@ -3,15 +3,20 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <linux/magic.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/errors.h"
+#include "base/files/audience.h"
 #include "base/files/hdf5.h"
+#include "base/files/npz.h"
 #include "base/files/signatures.h"
+#include "base/files/writers_watch.h"
 #include "base/hash.h"
 
 namespace tessel::files {
@@ -29,6 +34,44 @@ bool is_in_memory(const FileDescriptor& file) {
   constexpr long kKinds[] = {TMPFS_MAGIC, RAMFS_MAGIC, HUGETLBFS_MAGIC};
   struct statfs system;
   return fstatfs(file.get(), &system) == 0 && std::ranges::count(kKinds, system.f_type) > 0;
+}
+
+/// The HDF5 library locks a file that it writes, and in its newer formats marks it too. Both show
+/// on other machines. Any other writer shows only on its own.
+bool is_being_written(const std::string& path, const Malformed& problem) {
+  if (std::string_view(problem.what()).find("already open for write") != std::string_view::npos)
+    return true;
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  if (!file) return false;
+  if (is_on_own_disk(file))
+    if (const std::optional<bool> answer = has_writer(file)) return *answer;
+  return flock(file.get(), LOCK_SH | LOCK_NB) < 0 && errno == EWOULDBLOCK;
+}
+
+/// Repeats `look` for as long as a writer may be why it finds the file malformed.
+template <class Look>
+auto between_writers(const std::string& path, Acquaintance acquaintance, bool tells, Look look) {
+  while (true) {
+    const Stamp before = stamp_of(path);
+    try {
+      return look();
+    } catch (const Malformed& problem) {
+      if (acquaintance == Acquaintance::none) throw;
+      if (!is_being_written(path, problem) && stamp_of(path).value == before.value) throw;
+    }
+    if (std::exchange(tells, false))
+      fmt::print(stderr,
+                 "tessel: waiting for another program to close {}. If that has died, `h5clear -s` "
+                 "mends an HDF5 file\n",
+                 path);
+    std::this_thread::sleep_for(std::chrono::milliseconds(250));
+  }
+}
+
+FileDescriptor open_archive(const std::string& path) {
+  FileDescriptor file = open_input(path, O_RDONLY | O_NONBLOCK);
+  if (!file) throw_errno("cannot open " + path);
+  return file;
 }
 
 }  // namespace
@@ -86,11 +129,46 @@ std::uint64_t hash_of(const std::string& path) {
   return stamp_of(path).value == 0 ? 0 : hash_share(path);
 }
 
-std::uint64_t hash_share(const job::Input& input, const std::string& path, Share share) try {
-  if (input.kind != job::Input::Kind::linked_dataset) return hash_share(path, share);
-  return hash_hdf5_values({path, input.dataset, input.array}, share);
+job::Input input_at(const Location& location, const std::string& path, Acquaintance acquaintance) {
+  using Kind = job::Input::Kind;
+  const job::Input whole{.path = location.path};
+  Location here = location;
+  here.path = path;
+  if (stamp_of(path).value == 0) return whole;
+  const Format format = format_of_input(here);
+  if (format != Format::hdf5 && format != Format::npz) return whole;
+  job::Input part{Kind::members, location.path, location.dataset, location.name};
+  try {
+    between_writers(path, acquaintance, /*tells=*/true, [&] {
+      if (format == Format::npz) {
+        part.chosen = array_in_npz(open_archive(path), here);
+        return;
+      }
+      const DatasetPlace place = place_of_dataset(here);
+      part.kind = place.linked_files.empty() ? Kind::dataset : Kind::linked_dataset;
+      part.chosen = place.name;
+    });
+  } catch (const Malformed&) {
+    return whole;  // Whoever reads it will say what is wrong.
+  }
+  return part;
+}
+
+std::uint64_t hash_share(const job::Input& input, const std::string& path,
+                         Acquaintance acquaintance, Share share) try {
+  if (!input.is_part_of_file()) return hash_share(path, share);
+  return between_writers(path, acquaintance, /*tells=*/share.index == 0, [&] {
+    if (input.kind == job::Input::Kind::members)
+      return hash_npz_array(open_archive(path), input.chosen, share);
+    return hash_hdf5_values({path, input.chosen}, share);
+  });
 } catch (const Malformed& problem) {
-  throw UserError(fmt::format("cannot read {}: {}", input.path, problem.what()));
+  // A linked file may only be missing on this machine.
+  if (acquaintance == Acquaintance::itself && input.kind != job::Input::Kind::linked_dataset)
+    return hash_text(problem.what(), share.index);
+  throw UserError(fmt::format("cannot read {}{}: {}",
+                              input.array.empty() ? "" : "`" + input.array + "` from ",
+                              to_string(Location{input.path, input.dataset}), problem.what()));
 }
 
 std::optional<std::uint64_t> hash_of_dataset(const std::string& path,
@@ -103,7 +181,7 @@ std::optional<std::uint64_t> hash_of_dataset(const std::string& path,
 
 std::vector<std::string> linked_files(const Location& location) try {
   if (format_of_input(location) != Format::hdf5) return {};
-  return files_linked_by(location);
+  return place_of_dataset(location).linked_files;
 } catch (const Malformed&) {
   return {};  // Whoever reads it will say what is wrong.
 }
@@ -129,7 +207,8 @@ void expect_unchanged(const job::Input& input, const Originals& originals,
                       const std::vector<std::string>& outputs) {
   expect_same_file(input, originals, outputs);
   const std::string path = originals.as_found(input.path);
-  if (stamp_of(path).value == 0 || hash_share(input, path) == input.hash) return;
+  if (stamp_of(path).value == 0 || hash_share(input, path, Acquaintance::itself) == input.hash)
+    return;
   if (originals.is_made_by_job(input.path)) return;
   // A job that is running may have replaced it meanwhile.
   if (originals.as_found(input.path) != path) return expect_unchanged(input, originals, outputs);

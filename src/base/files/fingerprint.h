@@ -38,8 +38,27 @@ std::uint64_t hash_share(const std::string& path, Share share = {});
 /// The whole of that hash, or 0 if there is no such file.
 std::uint64_t hash_of(const std::string& path);
 
-/// The same for an input of any kind, which lies at `path` on this machine.
-std::uint64_t hash_share(const job::Input& input, const std::string& path, Share share = {});
+/// What is known of an input before it is looked at.
+enum class Acquaintance {
+  none,
+  /// The job has read something else from its file. If that cannot be read while another program
+  /// is writing to it, the call waits.
+  its_file,
+  /// The job has read it. The call waits likewise. Otherwise one that cannot be read has changed,
+  /// and so gets another hash.
+  itself,
+};
+
+/// The input that a location is, without its hash: the part of the file that is read, where the
+/// format has parts. `path` is where the file lies on this machine.
+job::Input input_at(const Location& location, const std::string& path, Acquaintance acquaintance);
+
+/// A share of the hash of an input of any kind. `join_shares` makes the hash of those.
+std::uint64_t hash_share(const job::Input& input, const std::string& path,
+                         Acquaintance acquaintance, Share share = {});
+inline std::uint64_t join_shares(const job::Input& input, std::uint64_t a, std::uint64_t b) {
+  return input.kind == job::Input::Kind::members ? a ^ b : a + b;
+}
 
 /// Of an HDF5 dataset's shape and values. Nothing if they cannot all be read.
 std::optional<std::uint64_t> hash_of_dataset(const std::string& path, const std::string& dataset);

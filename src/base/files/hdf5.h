@@ -9,9 +9,14 @@ namespace tessel::files {
 /// A NetCDF variable is unpacked (see netcdf.h), unless integers are wanted.
 std::unique_ptr<DenseSource> open_hdf5(const Location& location, const Type& wanted);
 
-/// The other files in which the dataset's values may lie, at any depth: the library looks for each
-/// in a few places.
-std::vector<std::string> files_linked_by(const Location& location);
+struct DatasetPlace {
+  std::string name;  // The one that the location leads to.
+  /// The other files in which its values may lie, at any depth: the library looks for each in a few
+  /// places.
+  std::vector<std::string> linked_files;
+  TESSEL_FIELDS(name, linked_files)
+};
+DatasetPlace place_of_dataset(const Location& location);
 
 /// As `hash_share`, of the dataset's shape and values. A NetCDF variable gets longer with its
 /// neighbours, but not `as_written`.

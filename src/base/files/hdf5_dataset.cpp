@@ -85,9 +85,10 @@ std::vector<std::string> datasets_in(hid_t file, bool with_scales) {
   return names;
 }
 
-Hdf5Id open_dataset(const Location& location) {
+/// Sets `name` to that of the dataset.
+Hdf5Id open_dataset(const Location& location, std::string& name) {
   const Hdf5Id file = open_file(location.path);
-  std::string name = location.dataset.empty() ? location.name : location.dataset;
+  name = location.dataset.empty() ? location.name : location.dataset;
   name = stored_name(file, name);
   if (std::optional<Hdf5Id> dataset = find_dataset(file, name)) return std::move(*dataset);
   if (hdf5_gate::places_searched().empty()) {
@@ -95,6 +96,11 @@ Hdf5Id open_dataset(const Location& location) {
     if (std::optional<Hdf5Id> dataset = find_dataset(file, name)) return std::move(*dataset);
   }
   throw Malformed(fmt::format("expected the link {} to lead to a dataset, but found none", name));
+}
+
+Hdf5Id open_dataset(const Location& location) {
+  std::string name;
+  return open_dataset(location, name);
 }
 
 /// What an array type holds, after adding its dimensions to `shape`.
@@ -202,12 +208,13 @@ std::string Hdf5Dataset::read(const Box& box) {
   return elements;
 }
 
-std::vector<std::string> list_links(const Location& location) {
-  StoredDataset(open_dataset(location)).find_all_sources();
+DatasetPlace list_links(const Location& location) {
+  std::string name;
+  StoredDataset(open_dataset(location, name)).find_all_sources();
   std::vector<std::string> paths = hdf5_gate::places_searched();
   std::ranges::sort(paths);
   paths.erase(std::unique(paths.begin(), paths.end()), paths.end());
-  return paths;
+  return {name, paths};
 }
 
 std::vector<std::string> list_sources(const std::vector<std::string>& files) {

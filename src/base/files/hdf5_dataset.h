@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/files/elements.h"
+#include "base/files/hdf5.h"
 #include "base/files/hdf5_storage.h"
 #include "base/files/location.h"
 #include "base/files/netcdf.h"
@@ -35,8 +36,8 @@ class Hdf5Dataset {
   bool unpacks_ = false;
 };
 
-/// As `files_linked_by`, `pieces_named_in`, `hash_of_sources` and `aliases_among` in hdf5.h.
-std::vector<std::string> list_links(const Location& location);
+/// As `place_of_dataset`, `pieces_named_in`, `hash_of_sources` and `aliases_among` in hdf5.h.
+DatasetPlace list_links(const Location& location);
 std::vector<std::string> list_sources(const std::vector<std::string>& files);
 std::uint64_t hash_sources(const Location& location);
 std::vector<std::string> list_aliases(const Location& location, std::vector<std::string> names);

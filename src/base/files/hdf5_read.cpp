@@ -91,8 +91,8 @@ std::unique_ptr<DenseSource> open_hdf5(const Location& location, const Type& wan
   return std::make_unique<Hdf5Source>(location, /*unpack=*/!is_whole(wanted));
 }
 
-std::vector<std::string> files_linked_by(const Location& location) {
-  return Hdf5Process().ask_for<std::vector<std::string>>(ListLinks{location});
+DatasetPlace place_of_dataset(const Location& location) {
+  return Hdf5Process().ask_for<DatasetPlace>(ListLinks{location});
 }
 
 std::vector<std::string> pieces_named_in(const std::vector<std::string>& files) {

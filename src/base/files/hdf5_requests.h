@@ -5,6 +5,7 @@
 
 #include "base/encoding.h"
 #include "base/files/elements.h"
+#include "base/files/hdf5.h"
 #include "base/files/location.h"
 #include "base/files/sandbox.h"
 #include "base/files/shapes.h"
@@ -31,7 +32,7 @@ struct DatasetHeader {
   TESSEL_FIELDS(shape, element, packing)
 };
 
-/// Gives the paths of `files_linked_by`.
+/// Gives the DatasetPlace of `place_of_dataset`.
 struct ListLinks {
   Location location;
   TESSEL_FIELDS(location)

@@ -235,6 +235,26 @@ std::string sparse_format(const Members& archive) {
   return letters;
 }
 
+/// The array that the location means, or "" for a sparse matrix.
+std::string choose_array(const ZipArchive& archive, const Location& location) {
+  std::vector<std::string> names;
+  for (const std::string& member : archive.members())
+    if (member.ends_with(".npy")) names.push_back(member.substr(0, member.size() - 4));
+  const auto has = [&](const std::string& name) { return std::ranges::count(names, name) > 0; };
+  if (location.dataset.empty() && has("format") && has("shape") && has("data")) return "";
+  return choose_dataset(location, names);
+}
+
+/// Adds the members that it needs to `used`.
+std::unique_ptr<Source> open_array(const ZipArchive& archive, const std::string& array,
+                                   std::vector<std::string>& used) {
+  const auto open = [&](const std::string& name) {
+    return archive.open(used.emplace_back(name + ".npy"));
+  };
+  if (array.empty()) return open_scipy_matrix(open);
+  return open_npy(open(array));
+}
+
 }  // namespace
 
 std::unique_ptr<Source> open_scipy_matrix(const Members& archive) {
@@ -249,13 +269,19 @@ std::unique_ptr<Source> open_scipy_matrix(const Members& archive) {
 
 std::unique_ptr<Source> open_npz(FileDescriptor file, const Location& location) {
   const ZipArchive archive(std::move(file));
-  std::vector<std::string> names;
-  for (const std::string& member : archive.members())
-    if (member.ends_with(".npy")) names.push_back(member.substr(0, member.size() - 4));
-  const auto has = [&](const std::string& name) { return std::ranges::count(names, name) > 0; };
-  if (location.dataset.empty() && has("format") && has("shape") && has("data"))
-    return open_scipy_matrix([&](const std::string& name) { return archive.open(name + ".npy"); });
-  return open_npy(archive.open(choose_dataset(location, names) + ".npy"));
+  std::vector<std::string> used;
+  return open_array(archive, choose_array(archive, location), used);
+}
+
+std::string array_in_npz(FileDescriptor file, const Location& location) {
+  return choose_array(ZipArchive(std::move(file)), location);
+}
+
+std::uint64_t hash_npz_array(FileDescriptor file, const std::string& array, Share share) {
+  const ZipArchive archive(std::move(file));
+  std::vector<std::string> used;
+  open_array(archive, array, used);
+  return archive.hash_share(used, share);
 }
 
 }  // namespace tessel::files

@@ -9,6 +9,7 @@
 #include <ctime>
 
 #include "base/errors.h"
+#include "base/hash.h"
 
 namespace tessel::files {
 namespace {
@@ -134,10 +135,10 @@ std::unique_ptr<ByteSource> ZipArchive::open(const std::string& member) const {
 }
 
 /// A CRC is linear: that of a whole is the exclusive or of its parts', each followed by zeros.
-std::uint32_t ZipArchive::checksum_share(Share share) const {
+std::uint32_t ZipArchive::checksum_share(const std::vector<std::string>& names, Share share) const {
   std::uint32_t difference = 0;
   Bytes piece;
-  for (const std::string& name : members()) {
+  for (const std::string& name : names) {
     const auto member = open(name);
     if (!member->seeks_cheaply()) continue;
     const std::int64_t size = member->size(), end = share.end(size);
@@ -151,6 +152,16 @@ std::uint32_t ZipArchive::checksum_share(Share share) const {
     if (share.index == 0) difference ^= static_cast<const MemberBytes&>(*member).checksum();
   }
   return difference;
+}
+
+std::uint64_t ZipArchive::hash_share(const std::vector<std::string>& names, Share share) const {
+  std::string list;
+  for (const std::string& name : names) {
+    const auto member = open(name);
+    list += fmt::format("{} {} {}\n", name, member->size(),
+                        static_cast<const MemberBytes&>(*member).checksum());
+  }
+  return (share.index == 0 ? hash_text(list) : 0) ^ checksum_share(names, share);
 }
 
 void write_archive(const std::string& path, const std::vector<ZipMember>& members,

@@ -24,9 +24,16 @@ class ZipArchive {
   std::unique_ptr<ByteSource> open(const std::string& member) const;
 
   /// As files::checksum_share.
-  std::uint32_t checksum_share(Share share) const;
+  std::uint32_t checksum_share(Share share) const { return checksum_share(members(), share); }
+
+  /// A share of a hash of these members' names, sizes and checksums, which is the same whether or
+  /// not they are compressed. The shares' exclusive or is the hash. It changes too if a stored
+  /// member ceases to match its checksum.
+  std::uint64_t hash_share(const std::vector<std::string>& names, Share share) const;
 
  private:
+  std::uint32_t checksum_share(const std::vector<std::string>& names, Share share) const;
+
   std::shared_ptr<zip> zip_;
   std::map<std::string, std::int64_t> indices_;
 };

@@ -31,7 +31,9 @@ using Guests = std::map<std::string, std::set<std::uint32_t>>;
 struct Input {
   enum class Kind {
     file,
-    linked_dataset,  // Of HDF5, with values in other files. So it is the values that are hashed.
+    dataset,         // Of HDF5. The rest of its file may change.
+    linked_dataset,  // The same, with values in other files.
+    members,         // Of an .npz archive: one array, or those of a sparse matrix.
     library,         // Of an `extern fn`, or one that such a library needs.
     overwritten,     // By a job that keeps no originals, so this path tells nothing any more.
   };
@@ -42,16 +44,25 @@ struct Input {
   /// that is the same on every machine.
   std::string called;
   std::uint64_t hash = 0;
+  /// What the file called the array, if that is what `dataset` and `array` led to. A file's only
+  /// array is taken whatever its name, and must be found again when it has company.
+  std::string chosen;
   bool operator==(const Input&) const = default;
-  TESSEL_FIELDS(kind, path, dataset, array, called, hash)
+  TESSEL_FIELDS(kind, path, dataset, array, called, hash, chosen)
 
+  bool is_part_of_file() const {
+    return kind == Kind::dataset || kind == Kind::linked_dataset || kind == Kind::members;
+  }
   std::string name() const {
     if (kind == Kind::library) return called;
     return kind == Kind::file ? path : path + ":" + (dataset.empty() ? array : dataset);
   }
   std::string description() const {
     if (kind == Kind::library) return "the library " + path;
-    return "the input " + name() + (kind == Kind::file ? "" : ", or a file that it links to,");
+    if (kind == Kind::linked_dataset)
+      return "the input " + name() + ", or a file that it links to,";
+    if (!is_part_of_file() || chosen.empty()) return "the input " + path;
+    return "the array `" + chosen + "` of the input " + path;
   }
 };
 using Inputs = std::map<std::string, Input>;  // By name.

@@ -89,7 +89,9 @@ void require_unchanged_inputs(const Ledger& ledger, bool has_results) {
     // A job that is running may have overwritten it meanwhile.
     if (count_overwritten(ledger.inputs().read()) > count_overwritten(inputs))
       return require_unchanged_inputs(ledger, has_results);
-    throw Refusal(change.what());
+    throw Refusal(
+        fmt::format("{}. If the job has done with that input, moving the file away lets it go on",
+                    change.what()));
   }
 }
 

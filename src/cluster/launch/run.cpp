@@ -326,6 +326,9 @@ class Visit {
     // of.
     if (last.state == JobState::failed && ledger_.folder()->read(Ledger::kPrinted) == "")
       ledger_.inputs().clear();
+    // The workers check only what they read again, but the user may have meant a new file to count.
+    if (saves && !finished && !is_running && !viewer_)
+      require_unchanged_inputs(ledger_, /*has_results=*/false);
     ledger_.describe(is_running ? describe_attached(request_, *earlier) : describe(request_));
     if (request_.machines.launcher != Launcher::none) make_keys(request_, ledger_);
     ledger_.folder()->replace("program.tsl", request_.program_text, Durability::cached);

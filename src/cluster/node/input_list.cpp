@@ -18,7 +18,8 @@ job::Inputs InputList::read() const {
     int kind = 0;
     char end = 0;
     words >> kind >> std::quoted(input.path) >> std::quoted(input.dataset) >>
-        std::quoted(input.array) >> std::quoted(input.called) >> input.hash >> end;
+        std::quoted(input.array) >> std::quoted(input.called) >> input.hash >>
+        std::quoted(input.chosen) >> end;
     input.kind = job::Input::Kind(kind);
     if (end == ';') inputs.emplace(input.name(), input);
   }
@@ -31,7 +32,7 @@ bool InputList::add(const job::Input& input) const {
   line << '\n'
        << int(input.kind) << ' ' << std::quoted(input.path) << ' ' << std::quoted(input.dataset)
        << ' ' << std::quoted(input.array) << ' ' << std::quoted(input.called) << ' ' << input.hash
-       << " ;";
+       << ' ' << std::quoted(input.chosen) << " ;";
   try {
     folder_->open("inputs", O_WRONLY | O_CREAT | O_APPEND).write(line.str());
     return true;

@@ -73,14 +73,6 @@ void InputFiles::start(job::Inputs saved, Libraries libraries) {
   });
   const auto [known, first_libraries] = encoding::decode<Known>(bytes).value();
   inputs_ = known;
-  together(team_, [&] {
-    if (team_.rank() != 0) return;
-    for (const auto& [name, input] : inputs_) {
-      files::expect_same_file(input, originals_);
-      opened_.insert(input.path);
-    }
-  });
-  for (const auto& [name, input] : known) check(input, 0);
   for (const auto& [name, path] : first_libraries)
     check({.kind = Kind::library, .path = path, .called = name}, 0);
 }
@@ -92,15 +84,17 @@ files::Location InputFiles::open(const files::Location& location, const std::str
       if (team_.endpoint().seat() == 0) files::expect_known_guests(guests_, location.path);
     });
   if (!host_.lists_inputs() && team_.endpoint().placement().machines() == 1) return location;
-  job::Input input{.path = location.path, .called = called};
   files::Location original = location;
-  together(team_, [&] {
-    if (host_.saves() && team_.rank() == 0 && opened_.insert(location.path).second)
-      files::expect_same_file(input, originals_);
-    original.path = path_here(input);
-  });
-  if (is_linked(original))
-    input = {Kind::linked_dataset, input.path, location.dataset, location.name, called};
+  together(team_, [&] { original.path = path_here({.path = location.path}); });
+  job::Input input = identify(location, original.path);
+  if (!called.empty()) input.called = called;
+  if (host_.saves()) {
+    together(team_, [&] {
+      if (team_.rank() == 0 && opened_.insert(location.path).second)
+        files::expect_same_file(input, originals_);
+    });
+    if (input.is_part_of_file()) original.dataset = input.chosen;
+  }
   check(input, bytes);
   open_ = input;
   open_path_ = original.path;
@@ -120,7 +114,7 @@ void InputFiles::report() {
     names_reported_.insert(open_->called);
     reported_.emplace(files::entry_of(open_path_), open_path_);
     if (open_->kind != Kind::linked_dataset) return;
-    for (const std::string& file : files::linked_files({open_path_, open_->dataset, open_->array}))
+    for (const std::string& file : files::linked_files({open_path_, open_->chosen}))
       reported_.emplace(files::entry_of(file), open_path_);
   });
 }
@@ -137,6 +131,11 @@ void InputFiles::report_write(const std::string& path) {
     if (names_reported_.contains(name.stem())) report(path);
 }
 
+bool InputFiles::was_disturbed() {
+  return open_ && host_.saves() && open_->is_part_of_file() &&
+         stamps_of([&] { return open_path_; }).sum != checks_[open_->name()].stamps;
+}
+
 void InputFiles::close() {
   const std::optional<job::Input> input = std::exchange(open_, std::nullopt);
   if (!input || !host_.saves()) return;
@@ -144,8 +143,10 @@ void InputFiles::close() {
     if (team_.endpoint().seat() == 0) files::date_mapped_writes(open_path_);
     return open_path_;
   });
-  if (stamps.sum != checks_[input->name()].stamps)
+  if (stamps.sum != checks_[input->name()].stamps) {
+    if (input->is_part_of_file() && stamps.sum != 0) return compare(*input, open_path_, stamps);
     throw WorldError(open_path_ + " was changed while the job read it");
+  }
   if (!stamps.is_in_memory) return;
   const bool is_doubted = input->kind == Kind::linked_dataset ||
                           (team_.endpoint().seat() == 0 && !writers_.has_had_none(open_path_));
@@ -160,14 +161,25 @@ std::string InputFiles::path_here(const job::Input& input) const {
   return found == libraries_.end() ? "" : found->second;
 }
 
-bool InputFiles::is_linked(const files::Location& location) {
-  return location.memory < 0 && from_rank_0(team_, [&] {
-                                  const auto [entry, is_new] = linked_.try_emplace(
-                                      to_string(location) + ":" + location.name);
-                                  if (is_new)
-                                    entry->second = !files::linked_files(location).empty();
-                                  return entry->second ? "linked" : "";
-                                }) != "";
+/// As the job first found it, if it has been read.
+job::Input InputFiles::identify(const files::Location& location, const std::string& path) {
+  const job::Input whole{.path = location.path};
+  const job::Input part{Kind::dataset, location.path, location.dataset, location.name};
+  for (const std::string& name : {part.name(), whole.name()})
+    if (host_.saves() && inputs_.contains(name)) return inputs_.at(name);
+  if (location.memory >= 0) return whole;
+  const std::string bytes = from_rank_0(team_, [&] {
+    return encoding::encode(files::input_at(location, path, acquaintance_with(part)));
+  });
+  return encoding::decode<job::Input>(bytes).value();
+}
+
+files::Acquaintance InputFiles::acquaintance_with(const job::Input& input) const {
+  if (!host_.saves()) return files::Acquaintance::none;
+  if (inputs_.contains(input.name())) return files::Acquaintance::itself;
+  const auto next = inputs_.lower_bound(input.path + ":");
+  return next != inputs_.end() && next->second.path == input.path ? files::Acquaintance::its_file
+                                                                  : files::Acquaintance::none;
 }
 
 void InputFiles::check(const job::Input& input, double bytes) {
@@ -199,8 +211,10 @@ void InputFiles::compare(const job::Input& input, const std::string& path, const
 
 std::uint64_t InputFiles::hash_as_one(const job::Input& input, const std::string& path) {
   std::uint64_t share = 0;
-  together(team_, [&] { share = files::hash_share(input, path, {team_.rank(), team_.size()}); });
-  return collectives::combine_all(team_, share, std::plus());
+  together(team_, [&] {
+    share = files::hash_share(input, path, acquaintance_with(input), {team_.rank(), team_.size()});
+  });
+  return collectives::combine_all(team_, share, std::bind_front(files::join_shares, input));
 }
 
 /// Throws unless all the copies are alike. A machine without one counts only at the first reading.
@@ -210,9 +224,10 @@ std::uint64_t InputFiles::hash_each_copy(const job::Input& input, const std::str
   std::vector<std::uint64_t> hashes(placement.machines());
   together(team_, [&] {
     if (files::stamp_of(path).value != 0)
-      hashes[team_.endpoint().machine()] = files::hash_share(input, path, share);
+      hashes[team_.endpoint().machine()] =
+          files::hash_share(input, path, acquaintance_with(input), share);
   });
-  collectives::combine_each(team_, std::span(hashes), std::plus());
+  collectives::combine_each(team_, std::span(hashes), std::bind_front(files::join_shares, input));
 
   const auto before = inputs_.find(input.name());
   const bool is_known = before != inputs_.end();

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "base/files/fingerprint.h"
 #include "base/files/location.h"
 #include "base/files/originals.h"
 #include "base/files/writers_watch.h"
@@ -17,9 +18,10 @@ namespace tessel::dense {
 /// Makes sure that every input is the same on every machine, and stays so for the job's whole life.
 /// Every call is collective, and fails alike on all workers.
 ///
-/// An input is hashed when it is first read, at each start of the workers, and when it is read
-/// again. The workers share that work if they see one file. If their machines have copies, each
-/// machine hashes the whole of its own.
+/// An input is hashed when it is first read, and when it is read again, as it is to restore an
+/// array that a checkpoint left in its file. One that the job has done with is never looked at. The
+/// workers share that work if they see one file. If their machines have copies, each machine hashes
+/// the whole of its own.
 class InputFiles {
  public:
   /// Paths on this machine, by names that are the same on all.
@@ -28,8 +30,8 @@ class InputFiles {
   InputFiles(collectives::Team& team, const job::Job& job, job::Host& host)
       : team_(team), host_(host), guests_(job.guests), originals_(job.name, job.secret) {}
 
-  /// Comes first. Throws `files::Changed` if anything has changed that the job is known to have
-  /// read: before the checkpoint that lists `saved`, or after it.
+  /// Comes first. Learns what the job has read: before the checkpoint that lists `saved`, or after
+  /// it. Throws `files::Changed` if those disagree, or if a library has changed.
   void start(job::Inputs saved, Libraries libraries);
 
   /// To be called before each reading, which takes about `bytes`. `called` is as in job::Input.
@@ -41,7 +43,10 @@ class InputFiles {
   void report();
   /// For rank 0 of such a job, before each write, lest that command blame it on somebody else.
   void report_write(const std::string& path);
-  /// To be called after each reading. Throws a WorldError if the file was changed in between.
+  /// Whether a reading may have failed only because somebody was writing to another part of the
+  /// file. Then it is to be done again, from `open`.
+  bool was_disturbed();
+  /// To be called after each reading. Throws if the input was changed in between.
   void close();
 
   const job::Inputs& all() const { return inputs_; }
@@ -56,7 +61,8 @@ class InputFiles {
 
   std::string path_here(const job::Input& input) const;
   Stamps stamps_of(const std::function<std::string()>& path);
-  bool is_linked(const files::Location& location);
+  job::Input identify(const files::Location& location, const std::string& path);
+  files::Acquaintance acquaintance_with(const job::Input& input) const;
   void check(const job::Input& input, double bytes);
   void compare(const job::Input& input, const std::string& path, const Stamps& stamps);
   std::uint64_t hash_as_one(const job::Input& input, const std::string& path);
@@ -70,7 +76,6 @@ class InputFiles {
   Libraries libraries_;
   job::Inputs inputs_;
   std::map<std::string, Check> checks_;  // By name.
-  std::map<std::string, bool> linked_;
   std::set<std::string> opened_;  // The paths that rank 0 has found to lead where they should.
   std::multimap<std::string, std::string> reported_;  // Inputs' paths, by the files that hold them.
   std::set<std::string> names_reported_;              // As in job::Input::called.
