@@ -44,6 +44,10 @@ warn() {
 }
 trap warn USR1
 
+# When Slurm preempts or cancels a job it sends SIGTERM to every process, and kills them all once
+# this script has gone. The nodes save and archive by themselves, so stay until they have.
+trap '"$tessel" stop "$job"; exit 75' TERM
+
 saved_before=$(last_saved)
 "$tessel" run --job "$job" --archive "$job/archive" "${arguments[@]}" &
 client=$!

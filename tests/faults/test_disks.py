@@ -96,11 +96,45 @@ def test_flipped_bytes_in_both_copies_pause_the_job_until_one_is_mended(job):
 
 def test_a_scratch_directory_erased_under_a_running_node(integer_job):
     job = integer_job.start()
+    erased, partner = job.working()
     with job.standing_still():
-        shutil.rmtree(job.scratch("m0"))
+        shutil.rmtree(job.scratch(erased))
+    get_further(job)
+    job.assert_two_copies()
+    job.kill(partner, erase=True)
     job.wait_for_recovery()
     job.assert_two_copies()
     job.finish()
+
+
+@pytest.mark.parametrize("files", ["*", "*/*.copy", "*/pledge.*"])
+def test_a_cleaner_that_empties_every_scratch_costs_nothing(job, files):
+    job.start()
+    with job.standing_still():
+        for path in job.directory.glob(f"scratch/*/{files}"):
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+    get_further(job)
+    job.assert_two_copies()
+    assert not job.events("failed")
+    job.kill_everything()
+    job.restart()
+    job.wait_for("resumed")
+    job.finish()
+
+
+def test_workers_that_hold_the_only_state_wait_for_a_disk(job):
+    first, second = job.start().working()
+    with job.standing_still():
+        for name in first, second:
+            shutil.rmtree(job.scratch(name))
+            job.scratch(name).touch()
+    wait_until(lambda: "both lost their copies" in job.client.stderr, "the job to wait")
+    assert not job.events("failed")
+    for name in first, second:
+        job.scratch(name).unlink()
+    job.wait_for_recovery()
+    job.assert_two_copies()
+    job.finish(may_pause=True)
 
 
 def fill(disk):

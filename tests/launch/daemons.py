@@ -58,18 +58,18 @@ def start_sshd(tessel):
 class Slurm:
     """One slurmctld and a slurmd for each node. Under root, jobs are submitted as nobody."""
 
-    def __init__(self, tessel, nodes):
+    def __init__(self, tessel, nodes, kill_wait_s=2):
         self.tessel, self.home = tessel, tessel.directory / "slurm"
         self.names = [f"n{index}" for index in range(nodes)]
         for folder in "state", *self.names:
             (self.home / folder).mkdir(parents=True)
-        (self.home / "slurm.conf").write_text(self._configuration())
+        (self.home / "slurm.conf").write_text(self._configuration(kill_wait_s))
         tessel.environment["SLURM_CONF"] = str(self.home / "slurm.conf")
         self.controller = tessel.start_other(program("slurmctld"), "-D", "-c")
         self.daemons = {name: tessel.start_other(program("slurmd"), "-D", "-N", name) for name in self.names}
         wait_until(lambda: self("sinfo", "-hN", "-o", "%t").split() == ["idle"] * nodes, "Slurm's nodes")
 
-    def _configuration(self):
+    def _configuration(self, kill_wait_s):
         host, user, home = socket.gethostname().split(".")[0], getpass.getuser(), self.home
         controller, *ports = free_ports(1 + len(self.names))
         settings = f"""
@@ -79,7 +79,7 @@ class Slurm:
             StateSaveLocation={home}/state SlurmdSpoolDir={home}/%n SlurmctldPidFile={home}/controller.pid
             SlurmdPidFile={home}/%n.pid SlurmctldLogFile={home}/controller.log SlurmdLogFile={home}/%n.log
             ProctrackType=proctrack/linuxproc TaskPlugin=task/none MpiDefault=none SelectType=select/cons_tres
-            ReturnToService=2 KillWait=2 MessageTimeout=30 MailProg=/bin/true
+            ReturnToService=2 KillWait={kill_wait_s} MessageTimeout=30 MailProg=/bin/true
             SchedulerParameters=batch_sched_delay=0,sched_interval=1
         """.split()
         settings += [

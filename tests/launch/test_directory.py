@@ -73,6 +73,31 @@ def test_a_job_without_a_name_is_kept_if_its_lines_did_not_get_out(held):
     assert log.read_text() == printed() and str(log) in result.stderr
 
 
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGHUP, signal.SIGTERM])
+@pytest.mark.parametrize("options", [[], ["--checkpoint", "off"]])
+def test_a_job_without_a_name_ends_with_its_command(held, tessel, number, options):
+    run = tessel.start("run", *held.arguments(*SIMULATED, *options))
+    held.run_to(120, saves=False)
+    run.signal(number)
+    run.wait(None)
+    held.wait_until_gone()
+    assert not (held.out / "u.npy").exists()
+    assert number != signal.SIGTERM or options or "To resume, add: --job" in run.stderr
+
+
+def test_and_its_frozen_machines_then_publish_nothing(held, tessel):
+    run = tessel.start("run", *held.arguments(*SIMULATED, "--checkpoint", "off"))
+    held.run_to(299, saves=False)
+    machines = set(tessel.processes()) - {run.pid, *held.keepers()}
+    send(machines, signal.SIGSTOP)
+    run.signal(signal.SIGKILL)
+    wait_until(lambda: list(held.out.glob("tessel-job-*/ended")), "the end")
+    held.allow()
+    send(machines, signal.SIGCONT)
+    held.wait_until_gone()
+    assert not (held.out / "u.npy").exists()
+
+
 def test_a_job_without_a_name_outlasts_an_input_that_is_away(held, tessel):
     held.write("input c: [0..100] int\nvar a: [0..100] int\niterate k in 0..300 { a += c + held(k) }\nprint sum(a)")
     inputs = held.directory / "in"

@@ -66,3 +66,18 @@ def test_a_warned_job_saves_and_resumes_on_other_disks(tessel, persistent):
     wait_for(tessel, "finished")
     assert events_in(persistent.events, "resumed")[-1]["iteration"] >= saved
     persistent.check()
+
+
+def test_a_preempted_job_archives_and_resumes_on_other_disks(tessel, persistent):
+    slurm = Slurm(tessel, nodes=2, kill_wait_s=30)
+    number = submit(slurm, 2, *persistent.arguments())
+    wait_for(tessel, "saved", lambda event: event["iteration"] > 0)
+    slurm("scontrol", "requeue", number)
+    wait_until(lambda: slurm("squeue", "-h", "-o", "%T").strip() == "PENDING", "the job to be requeued")
+
+    saved = events_in(persistent.events, "saved")[-1]["iteration"]
+    assert list(tessel.directory.glob("job/archive/*/iteration-*")), (tessel.directory / "slurm.out").read_text()
+    shutil.rmtree(tessel.directory / "job" / "scratch")
+    wait_for(tessel, "finished")
+    assert events_in(persistent.events, "resumed")[-1]["iteration"] >= saved
+    persistent.check()

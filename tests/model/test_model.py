@@ -1,4 +1,4 @@
-"""Spin finds nothing wrong in any state of the six models, and does find each bug that is planted in them.
+"""Spin finds nothing wrong in any state of the models, and does find each bug that is planted in them.
 
 To see how a run goes wrong, go to its directory and type: spin OPTIONS -t -T MODEL.pml
 """
@@ -58,6 +58,7 @@ PLANTED_IN = {
     "notes.pml": ["LINES_COME_BEFORE_THE_NEWS", "ATTACHING_REPEATS_NO_NEWS", "LOG_IS_SYNCED_BEFORE_THE_NEWS", "LAST_WORD_HAS_NO_NEWS",
                   "LAST_WORD_HAS_NO_LINES", "HEEDS_AN_OLD_LAST_WORD", "HEEDS_AN_OLD_DISMISSAL"],
     "unheard.pml": ["OLD_NOTE_REPLACES_A_LATER", "READS_THE_NOTE_ONLY_AT_ITS_START", "NOTES_BEFORE_THE_SAVE", "NOTE_HAS_NO_GENERATION"],
+    "erasures.pml": ["A_FAULT_ENDS_THE_CREW", "A_FAULT_ENDS_THE_EPOCH", "TRUSTS_AN_OLD_LOOK", "SAVES_TO_A_REMOVED_FILE"],
 }
 
 

@@ -68,6 +68,15 @@ void write_vectors(const FileDescriptor& file, std::uint64_t offset,
   }
 }
 
+void copy_bytes(const FileDescriptor& from, const FileDescriptor& to) {
+  std::vector<std::byte> buffer(Write::kMaxBytes);
+  for (std::int64_t at = 0, size = from.size(); at < size; at += buffer.size()) {
+    const auto bytes = std::span(buffer).first(std::min<std::int64_t>(buffer.size(), size - at));
+    from.read_at(at, bytes);
+    to.write_at(at, bytes);
+  }
+}
+
 }  // namespace
 
 std::string CopyName::file_name() const {
@@ -150,6 +159,7 @@ void CopyWriter::put(std::span<const Write> run) {
 }
 
 bool CopyWriter::write(std::span<const Write> run) {
+  std::shared_lock in_use(descriptors_);
   try {
     put(run);
   } catch (const WorldError&) {
@@ -164,22 +174,71 @@ bool CopyWriter::write(std::span<const Write> run) {
     if (written_ != expected_) return false;
     written_ = expected_ = 0;
   }
+  in_use.unlock();
+  mend();
+  in_use.lock();
   sync();
   return true;
 }
 
 void CopyWriter::open() {
-  for (std::size_t disk = 0; File & file : files_) {
+  for (std::size_t disk = 0; disk < files_.size(); ++disk) {
+    files_[disk].descriptor = open_on(disk);
+    ::fcntl(files_[disk].descriptor.get(), F_SETFL, O_DIRECT);  // Not every file system has it.
+  }
+}
+
+FileDescriptor CopyWriter::open_on(std::size_t disk) const {
+  const std::filesystem::path& path = files_[disk].path;
+  if (!is_retired_ && !find_folder(path.parent_path())) make_folder(path.parent_path());
+  if (disk > 0) {
     const std::filesystem::path link = link_to_disk(files_[0].path, disk);
-    if (disk++ > 0) {
-      make_folder(file.path.parent_path());  // It may have been erased.
-      const OwnFolder first = make_folder(link.parent_path());
-      if (::symlinkat(file.path.c_str(), first.descriptor().get(), link.filename().c_str()) != 0 &&
-          errno != EEXIST)
-        throw_errno("cannot make " + link.string());
+    const OwnFolder first = make_folder(link.parent_path());
+    if (::symlinkat(path.c_str(), first.descriptor().get(), link.filename().c_str()) != 0 &&
+        errno != EEXIST)
+      throw_errno("cannot make " + link.string());
+  }
+  return open_to_write(path);
+}
+
+bool CopyWriter::is_removed(std::size_t disk) const {
+  const std::filesystem::path& first = files_[0].path;
+  const std::filesystem::path name = disk == 0 ? first : link_to_disk(first, disk);
+  struct stat named, held;
+  if (::stat(name.c_str(), &named) != 0) return is_absence(errno);
+  return ::fstat(files_[disk].descriptor.get(), &held) == 0 &&
+         (named.st_ino != held.st_ino || named.st_dev != held.st_dev);
+}
+
+bool CopyWriter::is_removed() {
+  std::shared_lock in_use(descriptors_);
+  if (std::lock_guard lock(mutex_); !files_.back().descriptor) return false;
+  for (std::size_t disk = 0; disk < files_.size(); ++disk) {
+    if (is_removed(disk)) return true;
+  }
+  return false;
+}
+
+void CopyWriter::mend() {
+  if (!is_removed()) return;
+  std::lock_guard alone(descriptors_);
+  for (std::size_t disk = 0; disk < files_.size() && !is_retired_; ++disk) {
+    if (!is_removed(disk)) continue;
+    File& file = files_[disk];
+    const FileDescriptor old = FileDescriptor::open(path_to(file.descriptor), O_RDONLY);
+    remove_if_present(file.path);
+    FileDescriptor fresh = open_on(disk);
+    try {
+      copy_bytes(old, fresh);
+      fresh.sync();
+      sync_directory(file.path.parent_path());
+      if (disk > 0) sync_directory(files_[0].path.parent_path());
+    } catch (const WorldError&) {
+      remove_if_present(file.path);
+      throw;
     }
-    file.descriptor = open_to_write(file.path);
-    ::fcntl(file.descriptor.get(), F_SETFL, O_DIRECT);  // Not every file system has it.
+    ::fcntl(fresh.get(), F_SETFL, O_DIRECT);
+    file.descriptor = std::move(fresh);
   }
 }
 

@@ -7,10 +7,12 @@
 // writes of a checkpoint, because no record names it until all are synced.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <shared_mutex>
 
 #include "base/file.h"
 #include "cluster/checkpoint/manifest.h"
@@ -87,6 +89,14 @@ class CopyWriter {
   /// are now synced. Throws a WorldError if the disk is full or fails.
   bool write(std::span<const Write> run);
 
+  /// Whether a file that it has open is no longer at its path.
+  bool is_removed();
+  /// A cleaner of old files takes only the name of a file that is open. This writes all its bytes
+  /// to a new file of that name, and syncs them. Throws a WorldError if it cannot.
+  void mend();
+  /// From now on nothing is mended, since the files may be removed on purpose.
+  void retire() { is_retired_ = true; }
+
  private:
   struct File {
     std::filesystem::path path;
@@ -96,10 +106,14 @@ class CopyWriter {
 
   void open();
   void put(std::span<const Write> run);
+  FileDescriptor open_on(std::size_t disk) const;
+  bool is_removed(std::size_t disk) const;
   void make_room(File& file, std::uint64_t end);
   void sync();
 
   std::function<void(std::int64_t)> reclaim_;
+  std::shared_mutex descriptors_;  // Held alone to replace them. It comes before `mutex_`.
+  std::atomic<bool> is_retired_ = false;
   std::mutex mutex_;
   std::vector<File> files_;                   // By disk.
   std::uint64_t written_ = 0, expected_ = 0;  // Of this checkpoint's writes; 0 until one tells.

@@ -35,6 +35,8 @@ std::string SlotPair::path(std::uint64_t serial) const {
   return stem_.string() + (serial % 2 == 0 ? ".0" : ".1");
 }
 
+bool SlotPair::is_removed() const { return value_ && !status_if_present(path(serial_)); }
+
 bool SlotPair::has_another_writer() const {
   const SlotPair now(stem_);
   return now.serial_ >= serial_ && now.value_ != value_ && now.value_ != attempted_;

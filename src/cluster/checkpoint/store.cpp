@@ -73,7 +73,14 @@ void Store::write(const HardState& hard_state) {
   hard_states_.write(encoding::encode(hard_state));
 }
 
-void Store::commit(const CheckpointId& checkpoint) { commits_.write(encoding::encode(checkpoint)); }
+void Store::commit(const CheckpointId& checkpoint) {
+  // A commit means nothing without the hard state, whose files a cleaner takes first as the oldest.
+  if (hard_states_.is_removed()) {
+    make_folder(directory_);
+    hard_states_.write(*hard_states_.value());
+  }
+  commits_.write(encoding::encode(checkpoint));
+}
 
 void remove_copy(const std::filesystem::path& file,
                  std::span<const std::filesystem::path> other_disks) {

@@ -35,7 +35,11 @@ class Keeper {
         synced_lines_(writer.log_length().lines),
         fleet_(loop_, ledger_.node_logs(), std::bind_front(&Keeper::on_exit, this)) {}
 
-  void run() {
+  /// `command` is a socket that the command holds open, and never writes to.
+  void run(int command) {
+    if (request_.is_unnamed)
+      command_gone_ = loop_.while_readable(command, [this] { end_with_command(); });
+    notice_ = loop_.on_signal(SIGTERM, [this] { outlast_the_nodes(); });
     try {
       start();
     } catch (const UserError& error) {
@@ -208,10 +212,30 @@ class Keeper {
 
   /// Nothing can stop or show such a job, and it could overwrite the outputs of the next.
   void end_if_removed() {
-    if (!writer_.has_lost_directory()) return;
+    if (writer_.has_lost_directory())
+      end_at_once("the job's directory has been removed, so the job is ended");
+  }
+
+  /// Likewise.
+  void end_with_command() {
+    command_gone_.reset();
+    if (!ended_) end_at_once("the job had no --job, so it has ended with its command");
+  }
+
+  void end_at_once(const std::string& why) {
     client_->watcher().stop();
     client_->shut_out(*reception_);
-    end({ExitStatus::try_later, "the job's directory has been removed, so the job is ended"});
+    is_cut_short_ = true;
+    end({ExitStatus::try_later, why});
+  }
+
+  /// If the nodes have had SIGTERM too they stop the job, and only a client can record that the
+  /// archive has its last save. Otherwise the job goes on without this process.
+  void outlast_the_nodes() {
+    if (leaving_) return;
+    leaving_ = loop_.every(10s, [this] {
+      if (!ended_ && !client_->watcher().expects_end()) ::_exit(int(ExitStatus::try_later));
+    });
   }
 
   /// The directory is an old one, from before the job was run from the start again. All that this
@@ -286,8 +310,13 @@ class Keeper {
   }
 
   void abandon(const Outcome& outcome) {
-    fleet_.signal(SIGTERM);
+    send_nodes_away();
     end(outcome);
+  }
+
+  /// Without a save, which SIGTERM would make a node wait for.
+  void send_nodes_away() {
+    fleet_.signal(request_.machines.launcher == Launcher::simulated ? SIGINT : SIGTERM);
   }
 
   /// The nodes leave by themselves, unless they are frozen or cut off.
@@ -298,14 +327,14 @@ class Keeper {
     receipts_.end(outcome.status == ExitStatus::try_later && !writer_.has_lost_directory());
     writer_.end(told);
     // Nodes that never got the job cannot hear that it has been stopped.
-    if (outcome.stopped && !last_heard_) fleet_.signal(SIGTERM);
+    if (outcome.stopped && !last_heard_) send_nodes_away();
     const auto give_up = [this] {
       fleet_.signal(request_.machines.launcher == Launcher::simulated ? SIGKILL : SIGTERM);
       timers_ = {loop_.after(1s, [this] { loop_.stop(); })};
     };
     timers_ = {loop_.after(3s, give_up)};
     if (!fleet_.empty()) return;
-    if (!writer_.has_lost_directory()) return loop_.stop();
+    if (!is_cut_short_ && !writer_.has_lost_directory()) return loop_.stop();
     give_up();  // The order to stop needs a moment to get out.
   }
 
@@ -322,7 +351,7 @@ class Keeper {
   std::optional<std::string> mistake_;  // The first for which a node did not start.
   bool wants_revival_ = false;  // Until the job is seen to run, or its machines are started.
   bool attached_ = false, ended_ = false, syncing_ = false, asking_ = false, reviving_ = false,
-       stopping_ = false;
+       stopping_ = false, is_cut_short_ = false;
   net::Clock::time_point nodes_started_, revival_asked_;
 
   net::Loop loop_;
@@ -330,6 +359,7 @@ class Keeper {
   std::optional<Reception> reception_;
   std::optional<Client> client_;
   std::vector<net::Wait> timers_;
+  net::Wait command_gone_, notice_, leaving_;
   net::BackgroundThread background_{loop_};
 };
 
@@ -361,7 +391,7 @@ bool names_a_descriptor(const std::string& path) {
     LedgerWriter writer(request);
     net::write_frame(starter, "");
     Keeper keeper(request, earlier, writer);
-    keeper.run();
+    keeper.run(starter);
     ::_exit(0);
   } catch (const std::exception& error) {
     fmt::print(stderr, "{}\n", error.what());

@@ -63,6 +63,7 @@ struct Request {
 
   std::filesystem::path job_directory, events;  // Either may be empty.
   node::JobFolder job_folder;                   // That directory, once `run` has opened it.
+  bool is_unnamed = false;  // `run` has made up the directory, so the job ends with the command.
   std::optional<bool> checkpoints;
   std::chrono::seconds pause_limit{600};
   bool allow_resize = false;

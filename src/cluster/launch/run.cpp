@@ -406,6 +406,7 @@ Outcome run_in_new_directory(Request& request) {
                              ? fs::path(request.job.output_directory)
                              : fs::current_path();
   request.job_directory = place / ("tessel-job-" + unique_suffix().substr(0, 8));
+  request.is_unnamed = true;
   const std::string directory = request.job_directory;
   Outcome outcome;
   try {

@@ -43,6 +43,7 @@ Viewer::Viewer(const Request& request)
   if (request.saves()) directory_.emplace(request.job_folder);
   std::signal(SIGINT, [](int) { ++interrupts; });
   std::signal(SIGUSR1, [](int) { ++warnings; });
+  if (request.is_unnamed) std::signal(SIGTERM, [](int) { ++warnings; });
 }
 
 // The job has ended or been left, and the command is about to say which.

@@ -8,7 +8,8 @@
 namespace tessel::launch {
 
 /// Shows a job by reading what its keeper writes, from any machine that shares its directory.
-/// The log is shown from its first line. While this lives, SIGINT and SIGUSR1 stop the job.
+/// The log is shown from its first line. While this lives, SIGINT and SIGUSR1 stop the job. So does
+/// SIGTERM, if the job has no name.
 class Viewer {
  public:
   explicit Viewer(const Request& request);

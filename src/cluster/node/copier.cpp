@@ -62,7 +62,25 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
     });
   }
 
+  void look_at_copies() {
+    if (is_looking_.exchange(true)) return;
+    start_thread([this] {
+      try {
+        lacks_copies = own_.writer.is_removed() || guarded_.writer.is_removed();
+        own_.writer.mend();
+        guarded_.writer.mend();
+        lacks_copies = false;
+      } catch (const WorldError&) {
+        // The next look tries again, and the next save reports it.
+      }
+      is_looking_ = false;
+    });
+  }
+  std::atomic<bool> lacks_copies = false;
+
   void close() {
+    own_.writer.retire();
+    guarded_.writer.retire();
     {
       std::lock_guard lock(mutex_);
       loop_ = nullptr;
@@ -156,6 +174,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
   protocol::Pace pace_;
 
   std::list<FileDescriptor> sockets_;  // Changed only on the loop.
+  std::atomic<bool> is_looking_ = false;
   std::mutex mutex_;
   net::Loop* loop_;  // Null once closed.
 };
@@ -170,6 +189,10 @@ void Copier::begin(const checkpoint::CheckpointId& from) { shared_->begin(from);
 void Copier::serve(std::shared_ptr<Board> board, const protocol::DockAddress& partner) {
   shared_->serve(std::move(board), partner);
 }
+
+void Copier::look_at_copies() { shared_->look_at_copies(); }
+
+bool Copier::lacks_copies() const { return shared_->lacks_copies; }
 
 void Copier::receive(const checkpoint::CopyName& copy, FileDescriptor socket) {
   shared_->receive(copy, std::move(socket));

@@ -42,6 +42,10 @@ class Copier {
   void serve(std::shared_ptr<Board> board, const protocol::DockAddress& partner);
   /// Takes a connection that delivers `copy`, unless that is not the one it guards.
   void receive(const checkpoint::CopyName& copy, FileDescriptor socket);
+  /// Has a thread write anew any file of the two copies that was removed. See CopyWriter::mend.
+  void look_at_copies();
+  /// Whether one was, and is not mended yet.
+  bool lacks_copies() const;
 
  private:
   class Shared;

@@ -217,6 +217,8 @@ void Crew::tick() {
   flush_lines();
   epoch_->gauges.tick(epoch_->board && epoch_->job.saves &&
                       epoch_->board->gate().holds(iteration()));
+  if (++epoch_->ticks % protocol::ticks::look_at_copies == 0 && epoch_->copier)
+    epoch_->copier->look_at_copies();
   watch_workers();
   watch_disk();
   if (epoch_) watch_archive();
@@ -235,8 +237,7 @@ void Crew::note_round_trip(std::chrono::nanoseconds time) {
 
 void Crew::watch_workers() {
   constexpr int kSecondsPerLook = 5;
-  if (!epoch_->workers || ++epoch_->ticks % (kSecondsPerLook * protocol::ticks::second) != 0)
-    return;
+  if (!epoch_->workers || epoch_->ticks % (kSecondsPerLook * protocol::ticks::second) != 0) return;
   const std::int64_t reached = iteration();
   const bool gets_on = std::exchange(epoch_->iteration_at_look, reached) != reached;
   std::span<const int> pids;

@@ -53,6 +53,7 @@ class Crew final : public protocol::Crew {
   bool was_idle() override;
   std::vector<int> awaited_ranks() override;
   int blocked_s() override { return epoch_->blocked_s; }
+  bool lacks_copies() override { return epoch_->copier && epoch_->copier->lacks_copies(); }
   std::optional<protocol::Health> health() override { return epoch_->gauges.health(); }
 
  private:

@@ -138,7 +138,7 @@ class Node {
   }
 
   ExitStatus run() {
-    waits_.push_back(loop_.on_signal(SIGTERM, [this] { leave(ExitStatus::try_later); }));
+    waits_.push_back(loop_.on_signal(SIGTERM, [this] { machine_.give_notice(); }));
     waits_.push_back(loop_.on_signal(SIGINT, [this] { leave(ExitStatus::try_later); }));
     waits_.push_back(loop_.on_signal(SIGUSR1, [this] { machine_.stop_job(); }));
     waits_.push_back(loop_.every(protocol::kTickLength, [this] { tick(); }));

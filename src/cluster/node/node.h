@@ -37,8 +37,9 @@ struct NodeOptions {
 std::vector<std::filesystem::path> other_stores(const NodeOptions& options,
                                                 const std::string& job_name);
 
-/// Runs until the job has ended, or SIGTERM or SIGINT arrives. SIGUSR1 asks the job to save and
-/// stop. Call it on the main thread before any other thread has started, because it forks.
+/// Runs until the job has ended, or SIGINT arrives. After SIGTERM it leaves once the job can spare
+/// it (protocol/draining.cpp). SIGUSR1 asks the job to save and stop.
+/// Call it on the main thread before any other thread has started, because it forks.
 /// Throws a UserError if the options cannot work.
 ExitStatus run(const NodeOptions& options);
 

@@ -122,6 +122,7 @@ void Coordinator::enrol(const Peer& peer, Join join) {
   deafness_.signs += deafness_.silenced.erase(peer);
   followers_[peer] = {.profile = std::move(join.profile),
                       .joining = leader() || (occasion_ == Occasion::recovery && !pause_)};
+  if (followers_[peer].profile.is_leaving) note_notice(followers_[peer]);
   if (leading()) leading()->followers_changed = true;
   messenger_.send(peer, make_heartbeat());
   arrivals_.last = now_;
@@ -215,6 +216,7 @@ void Coordinator::hear(const Peer& peer, Follower& follower, Message message) {
   }
   if (std::holds_alternative<Underway>(message) && leading()) leading()->stalled_for = 0;
   if (auto* reply = std::get_if<HeartbeatReply>(&message)) follower.reply = *reply;
+  if (std::holds_alternative<Leaving>(message)) return note_notice(follower);
   if (auto* fault = std::get_if<Fault>(&message)) {
     if (fault->epoch != epoch_) return;
     if (fault->kind == Fault::Kind::disk) follower.unfit = fault->describe(follower.profile.name);
@@ -260,6 +262,7 @@ void Coordinator::tick() {
   if (now_ % ticks::heartbeat == 0) heartbeat();
   if (now_ % ticks::call == 0) invite_contacts();
   if (pause_) ++paused_for_;
+  if (last_notice_) drain();
   std::visit([this](auto& phase) { tick(phase); }, phase_);
 }
 
@@ -276,7 +279,8 @@ Heartbeat Coordinator::make_heartbeat() const {
           .archiving = archiving_,
           .muster = phase ? phase->muster : Muster{},
           .reception = job_.reception,
-          .has_crash = phase && phase->crash};
+          .has_crash = phase && phase->crash,
+          .is_stopping = stopping_since_ || last_notice_ || is_over()};
 }
 
 void Coordinator::heartbeat() {

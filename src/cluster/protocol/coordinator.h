@@ -95,6 +95,18 @@ class Coordinator {
     std::int64_t after_line = -1;
     Ticks idle_for = 0;  // Since the last line, with no worker at work.
   };
+  /// A disk that the epoch needs has failed, and the epoch ends as soon as that would lose no
+  /// checkpoint.
+  struct Ailment {
+    std::string what;
+    Ticks since = 0;
+    bool is_told = false;
+  };
+  /// A save that is made for the sake of holders that are leaving.
+  struct Handover {
+    Ticks since = 0;
+    std::optional<std::int64_t> last_save;
+  };
   struct Leading {
     Leading(Messenger& messenger, Clients& clients, const JobTerms& job, Archiving& archiving,
             Choice choice, Ticks now)
@@ -105,6 +117,8 @@ class Coordinator {
     std::optional<Ticks> start_took;      // Until the first iteration was complete.
     std::deque<std::int64_t> iterations;  // At each of the last few seconds.
     std::optional<Crash> crash;
+    std::optional<Ailment> ailment;
+    std::optional<Handover> handover;
     bool stopping = false;
     double written_bytes = 0;  // By the holders. It is kept up only in a stop.
     bool has_named_a_hang = false;
@@ -214,11 +228,13 @@ class Coordinator {
   void suspect(const Waits& waits);
   void handle(Leading& phase, Follower& follower, const Fault& fault);
   void fail_if_crashed(Leading& phase);
+  void fail_if_copies_are_kept(Leading& phase);
   std::int64_t reached_by_all(const Leading& phase) const;
   bool have_disks_worked(Leading& phase) const;
   bool are_all_idle(const Leading& phase) const;
   std::string cut_between(Follower& accuser, Follower& accused);
   void lose(Leading& phase, const Peer& peer, const std::string& what);
+  bool lose_spare(Leading& phase, const Peer& peer, const std::string& what);
   void fail(Fault::Kind kind, const std::string& what);
   void end_epoch(const std::string& what);
 
@@ -239,6 +255,12 @@ class Coordinator {
   void admit_newcomers(Leading& phase);
   void review_newcomers(Leading& phase);
   Ticks delay_of_reseating(const Leading& phase);
+
+  // draining.cpp
+  void note_notice(Follower& follower);
+  void drain();
+  void hand_over(Leading& phase, const std::vector<Peer>& leavers);
+  void let_go(const std::vector<Peer>& leavers);
 
   // swapping.cpp
   void watch_for_hangs(Leading& phase);
@@ -286,6 +308,7 @@ class Coordinator {
   Consent consent_;
   Ticks consent_since_ = 0;
   std::optional<Ticks> stopping_since_;  // From then on it leads no new epoch.
+  std::optional<Ticks> last_notice_;     // While some follower may be leaving.
   std::optional<Pause> pause_;
   Ticks paused_for_ = 0;  // In all, since the job last got further.
 };

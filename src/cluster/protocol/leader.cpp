@@ -184,7 +184,7 @@ bool Leader::awaits_last_save() const {
            ticks::longest_last_save;
   }
   return *stopping_for_ <
-         std::min<std::int64_t>(ticks::last_save + 2 * iteration_took_, ticks::longest_last_save);
+         std::min<std::int64_t>(ticks::last_save + 2 * iteration_took_, stop_patience_);
 }
 
 void Leader::tick(std::int64_t reached, bool disks_work) {

@@ -7,6 +7,7 @@
 #include "cluster/protocol/clients.h"
 #include "cluster/protocol/replicator.h"
 #include "cluster/protocol/report_merger.h"
+#include "cluster/protocol/timing.h"
 #include "cluster/protocol/world.h"
 
 namespace tessel::protocol {
@@ -36,6 +37,8 @@ class Leader {
   void hasten();
   /// Makes one more save if the workers come to it, archives the latest, and then is `stopped`.
   void stop();
+  /// The machines are about to be taken away, so a stop waits less for the workers.
+  void hurry() { stop_patience_ = ticks::hurried; }
   /// Tells clients that the workers are computing, unless they have been told.
   void announce_computing();
 
@@ -90,7 +93,7 @@ class Leader {
   std::int64_t since_save_ = 0;
   std::int64_t reached_ = 0, since_iteration_ = 0, iteration_took_ = 0;
   std::optional<int> stopping_for_;
-  int last_save_stuck_for_ = 0;
+  int last_save_stuck_for_ = 0, stop_patience_ = ticks::longest_last_save;
   bool last_commit_ = false, is_archiving_ = false;
 };
 

@@ -66,6 +66,7 @@ void Coordinator::tick(Leading& phase) {
   if (stopping_since_) stopping_since_ = std::max(*stopping_since_, now_ - ticks::last_save);
   record_ = phase.leader.record();
   note_progress(phase);
+  if (leading() && phase.ailment) return fail_if_copies_are_kept(phase);
   if (leading() && !awaits_client) watch_for_stall(phase);
   if (leading() && now_ % ticks::second == 0) watch_for_hangs(phase);
   if (leading() && now_ % ticks::second == 0) watch_for_stragglers(phase);
@@ -186,6 +187,11 @@ void Coordinator::handle(Leading& phase, Follower& follower, const Fault& fault)
   const Leader& leader = phase.leader;
   const Peer& peer = follower.profile.peer;
   std::string what = fault.describe(follower.profile.name);
+  if (fault.kind == Fault::Kind::disk && leader.computing() && leader.has_seat(peer)) {
+    if (!leader.is_holder(peer) && lose_spare(phase, peer, what)) return;
+    if (!phase.ailment) phase.ailment = {what, now_};
+    return;
+  }
   if (!leader.is_holder(peer)) return lose(phase, peer, what);
   note_iteration(phase, fault.iteration);
 
@@ -231,6 +237,31 @@ void Coordinator::fail_if_crashed(Leading& phase) {
     fail(Fault::Kind::bug, std::string(crash.what));
 }
 
+/// Whatever has struck one disk, such as a cleaner of old files, may have struck its partner's. The
+/// workers and their nodes' open files are then all that is left of some tiles, and the end of the
+/// epoch would take both. So the workers wait at their gate until a node has written its copies
+/// anew. tests/model/erasures.pml checks this rule.
+void Coordinator::fail_if_copies_are_kept(Leading& phase) {
+  Ailment& ailment = *phase.ailment;
+  if (now_ - ailment.since < ticks::look_at_copies + 2 * ticks::heartbeat) return;
+  const Roster& roster = phase.leader.roster();
+  const auto lacks = [&](int seat) {
+    const Follower& holder = followers_.at(roster.seats.at(seat).peer);
+    return holder.reply.lacks_copies || holder.silence >= ticks::recent;
+  };
+  for (int seat = 0; seat < roster.holders; ++seat) {
+    if (roster.tiles_of(seat).empty() || !lacks(seat) || !lacks(roster.partner_of(seat))) continue;
+    if (std::exchange(ailment.is_told, true)) return;
+    return clients_.tell(
+        {Event::Kind::notice, iteration_,
+         fmt::format("{}. Machines {} and {} have both lost their copies, so the job waits, with "
+                     "its workers alive, until the scratch of one can be written",
+                     ailment.what, roster.seats.at(seat).name,
+                     roster.seats.at(roster.partner_of(seat)).name)});
+  }
+  fail(Fault::Kind::disk, std::string(ailment.what));
+}
+
 /// Leaves one of the two out of the next epoch: the one more often at the end of a broken link.
 std::string Coordinator::cut_between(Follower& accuser, Follower& accused) {
   std::string what =
@@ -244,8 +275,15 @@ std::string Coordinator::cut_between(Follower& accuser, Follower& accused) {
 void Coordinator::lose(Leading& phase, const Peer& peer, const std::string& what) {
   phase.followers_changed = true;
   if (!phase.leader.has_seat(peer)) return;
-  if (!phase.leader.lose(peer)) return end_epoch(what);
+  if (phase.leader.is_holder(peer) || !lose_spare(phase, peer, what)) end_epoch(what);
+}
+
+/// False if the epoch can save nothing more without its vote.
+bool Coordinator::lose_spare(Leading& phase, const Peer& peer, const std::string& what) {
+  phase.followers_changed = true;
+  if (!phase.leader.lose(peer)) return false;
   clients_.tell({Event::Kind::notice, iteration_, what + "; it was a spare, so the job goes on"});
+  return true;
 }
 
 void Coordinator::fail(Fault::Kind kind, const std::string& what) {

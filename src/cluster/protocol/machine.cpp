@@ -185,7 +185,10 @@ void Machine::resign() {
 void Machine::tick() {
   if (ended_) return;
   member_.tick();
-  if (coordinator_) {
+  if (profile_.is_leaving && has_served_its_notice()) {
+    member_.leave();
+    ended_ = Outcome{ExitStatus::try_later};
+  } else if (coordinator_) {
     coordinator_->tick();
     ended_ = coordinator_->ended();
     if (coordinator_->resignation()) resign();
@@ -203,6 +206,18 @@ void Machine::tick() {
     if (job() && --until_candidacy_ <= 0)
       coordinate(*job(), member_.roster().epoch.number + (turn_ == 0));
   }
+}
+
+/// Without a coordinator it waits only for a successor, which may want its copies.
+bool Machine::has_served_its_notice() {
+  const bool is_alone = followed_.coordinator.empty() && (!job() || alone_for_ > ticks::silence);
+  return ++since_notice_ > ticks::longest_notice || is_alone;
+}
+
+void Machine::give_notice() {
+  if (std::exchange(profile_.is_leaving, true)) return;
+  member_.hurry();
+  if (!followed_.coordinator.empty()) world_.messenger.send(followed_.coordinator, Leaving{});
 }
 
 void Machine::seek() {

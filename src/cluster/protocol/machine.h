@@ -26,6 +26,8 @@ class Machine {
   void tick();
   /// Asks for the job to be saved and stopped.
   void stop_job();
+  /// This machine is about to be taken away. It ends as soon as the job can spare it.
+  void give_notice();
   /// The job's directory says that a coordinator has dismissed its nodes. That may be an old one.
   void saw_dismissal(const Outcome& outcome);
 
@@ -50,6 +52,7 @@ class Machine {
   void lose_coordinator(const std::string& why);
   void await_successor(Predecessor predecessor);
   void resign();
+  bool has_served_its_notice();
   void seek();
   void coordinate(JobTerms job, std::uint32_t term);
   const JobTerms* job() const;
@@ -78,6 +81,7 @@ class Machine {
   int turn_ = 0,
       until_candidacy_ = 0;  // Its place in the line of succession, and the ticks to wait.
   bool stopping_ = false;
+  int since_notice_ = 0;
 };
 
 }  // namespace tessel::protocol

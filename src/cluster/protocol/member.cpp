@@ -9,14 +9,6 @@
 
 namespace tessel::protocol {
 
-namespace {
-
-std::string archive_hangs(const JobTerms& job) {
-  return fmt::format("{} has not answered for {} s", job.archive, ticks::archive / ticks::second);
-}
-
-}  // namespace
-
 Witness Member::saved() const {
   Witness saved = saved_;
   if (const auto& record = hard_state_.record; record && !record->awaits_client)
@@ -67,7 +59,8 @@ HeartbeatReply Member::answer(const Heartbeat& heartbeat) {
           world_.crew.was_idle() && !archiving_,
           world_.crew.awaited_ranks(),
           world_.crew.health(),
-          world_.crew.blocked_s()};
+          world_.crew.blocked_s(),
+          world_.crew.lacks_copies()};
 }
 
 void Member::obey(const Order& order) {
@@ -191,7 +184,7 @@ void Member::take(const Commit& commit) {
 /// The job waits for this, so that the copy is not overwritten meanwhile, but goes on if it fails.
 void Member::archive(const Commit& commit) {
   const CheckpointId checkpoint = *(archiving_ = hard_state_.record->checkpoint);
-  if (archive_silence_ >= ticks::archive) return end_archiving(archive_hangs(*job_));
+  if (archive_silence_ >= archive_patience_) return give_up_on_archive();
   ++archive_calls_;
   world_.disk.archive(
       *job_, checkpoint, roster_.tiles_of(seat_), commit.kept, [this] { archive_silence_ = 0; },
@@ -200,6 +193,11 @@ void Member::archive(const Commit& commit) {
         archive_silence_ = 0;
         if (archiving_ == checkpoint) end_archiving(std::move(written.error));
       });
+}
+
+void Member::give_up_on_archive() {
+  end_archiving(
+      fmt::format("{} has not answered for {} s", job_->archive, archive_silence_ / ticks::second));
 }
 
 void Member::end_archiving(std::string error) {
@@ -315,7 +313,8 @@ void Member::send_fault(Fault::Kind kind, std::string text, Peer other) {
     fault.awaited = world_.crew.awaited_ranks();
   }
   world_.messenger.send(coordinator_, std::move(fault));
-  leave();
+  // The disk may have lost the last checkpoint, and then the crew has all that is left of it.
+  if (kind != Fault::Kind::disk || phase_ != Phase::seated) leave();
 }
 
 void Member::lost(const Peer& peer) {
@@ -333,7 +332,7 @@ void Member::lost(const Peer& peer) {
 
 void Member::tick() {
   if (archive_calls_ > 0 && archive_silence_ < ticks::archive) ++archive_silence_;
-  if (archiving_ && archive_silence_ >= ticks::archive) end_archiving(archive_hangs(*job_));
+  if (archiving_ && archive_silence_ >= archive_patience_) give_up_on_archive();
   for (auto& [peer, age] : pings_) {
     if (++age >= ticks::probe) return send_fault(Fault::Kind::unreachable, {}, peer);
   }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "cluster/protocol/report_merger.h"
+#include "cluster/protocol/timing.h"
 #include "cluster/protocol/world.h"
 
 namespace tessel::protocol {
@@ -33,6 +34,8 @@ class Member {
   void halt(const Halt& halt);
   /// Ends the epoch here. It cannot be taken up again.
   void leave();
+  /// Its machine is about to be taken away, so it no longer waits long for a silent archive.
+  void hurry() { archive_patience_ = ticks::hurried; }
 
   // From other nodes.
   void obey(const Order& order);
@@ -74,6 +77,7 @@ class Member {
 
   void write_record(const Record& record);
   void archive(const Commit& commit);
+  void give_up_on_archive();
   void end_archiving(std::string error);
   void prune(Epoch first);
   void expect_copies(std::int64_t iteration);
@@ -113,6 +117,7 @@ class Member {
   std::optional<CheckpointId> archiving_;  // The copy that the job waits for.
   int archive_calls_ = 0;                  // That have not come back, in any epoch.
   int archive_silence_ = 0;                // Since one of them got on.
+  int archive_patience_ = ticks::archive;
 
   struct Doubt {
     Fault::Kind kind;

@@ -86,8 +86,9 @@ struct Heartbeat {
   Muster muster;           // Of the epoch that it leads, if any.
   Recipient reception;     // As in `JobTerms`.
   bool has_crash = false;  // It waits for the lines before that, so trouble must end no worker.
+  bool is_stopping = false;
   TESSEL_FIELDS(claim, iteration, saved, logged_lines, printed_lines, probe, computing, followers,
-                newcomers, archiving, muster, reception, has_crash)
+                newcomers, archiving, muster, reception, has_crash, is_stopping)
 };
 /// A node's answer to a heartbeat.
 struct HeartbeatReply {
@@ -96,8 +97,13 @@ struct HeartbeatReply {
   bool idle = false;           // They have done nothing but wait since the last heartbeat.
   std::vector<int> awaited;    // Some of the ranks that they wait for.
   std::optional<Health> health;
-  int blocked_s = 0;  // As in `Crew`.
-  TESSEL_FIELDS(epoch, iteration, idle, awaited, health, blocked_s)
+  int blocked_s = 0;          // As in `Crew`.
+  bool lacks_copies = false;  // Likewise.
+  TESSEL_FIELDS(epoch, iteration, idle, awaited, health, blocked_s, lacks_copies)
+};
+/// The sender's machine is about to be taken away. The coordinator sends `End` when it may go.
+struct Leaving {
+  TESSEL_NO_FIELDS
 };
 /// Tests a link. The receiver sends it back as an answer.
 struct Ping {
@@ -239,7 +245,7 @@ struct Fault {
     bug,          // A worker crashed.
     killed,       // A worker was killed or frozen from outside.
     trouble,      // A connection broke, a file could not be written, or the like.
-    disk,         // The store cannot be written.
+    disk,         // The store cannot be written. The workers live until the coordinator ends them.
     unreachable,  // `other` does not answer.
     unreadable,   // Every copy of some tile is damaged.
   };
@@ -344,7 +350,7 @@ using Message =
     std::variant<FindCoordinator, Redirect, SubmitJob, Invitation, Join, Heartbeat, HeartbeatReply,
                  Ping, Prepare, Promise, Order, Locate, Report, Fault, PrintedLines, Finished, Halt,
                  Halted, End, Attach, Attached, Logged, RequestVote, Memory, Event, EndHeard, Stop,
-                 StatusRequest, Status, Underway>;
+                 StatusRequest, Status, Underway, Leaving>;
 
 std::string encode(const Message& message);
 /// Nothing if the bytes are not a message.

@@ -26,8 +26,8 @@ void Coordinator::review_newcomers(Leading& phase) {
   }
   for (const auto& [peer, follower] : followers_) {
     // A straggler or a suspect may have been too slow to promise, and would be so again.
-    const bool is_able =
-        follower.unfit.empty() && follower.suspicion == 0 && !stragglers_.slowness_of(peer, now_);
+    const bool is_able = follower.unfit.empty() && follower.suspicion == 0 &&
+                         !follower.profile.is_leaving && !stragglers_.slowness_of(peer, now_);
     if (is_able && kernels.insert(follower.profile.kernel).second)
       newcomers.push_back(&follower.profile);
   }

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <climits>
 
 #include "cluster/protocol/coordinator.h"
 #include "cluster/protocol/timing.h"
@@ -95,6 +96,7 @@ Circumstances Coordinator::circumstances() const {
 /// chance. Later ones count here because a pause forgets who is `unfit`, and a suspect is still
 /// used if there is no other. Where workers keep being killed, another job may hold the memory.
 int Coordinator::suspicion_of(const Follower& follower) const {
+  if (follower.profile.is_leaving) return INT_MAX;
   const int repeats = std::max(follower.troubles - 1, 0) + std::max(follower.kills - 2, 0);
   return 3 * (follower.suspicion + repeats) + stragglers_.suspicion_of(follower.profile.peer, now_);
 }

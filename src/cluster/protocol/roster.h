@@ -75,7 +75,9 @@ struct NodeProfile {
   DockAddress dock;
   std::string caveat;               // Something that the user should be told about this machine.
   std::optional<Benched> resigned;  // It has just stopped coordinating because it is slow.
-  TESSEL_FIELDS(peer, store, name, scratch, domain, kernel, pid, slots, dock, caveat, resigned)
+  bool is_leaving = false;          // As after `Leaving`.
+  TESSEL_FIELDS(peer, store, name, scratch, domain, kernel, pid, slots, dock, caveat, resigned,
+                is_leaving)
 };
 
 struct Seat {

@@ -41,9 +41,14 @@ inline constexpr int bench = 600;   // Before one that was swapped out may repla
 inline constexpr int longest_before_reseating = 3000;  // For newcomers that keep coming and going.
 inline constexpr int last_save = 50;  // For the workers to come to one more save before stopping.
 inline constexpr int longest_last_save = 600;  // The same, if their iterations are long.
+// A scheduler gives a machine about 30 s of notice. See draining.cpp.
+inline constexpr int more_notices = 10;  // For those of the other machines to come.
+inline constexpr int hurried = 100;      // For the end of an iteration, or for a silent archive.
+inline constexpr int longest_notice = 3000;  // Then a node leaves, whatever the job is doing.
 inline constexpr int linger = 100;        // For a client to hear of an end that a rerun would mend.
 inline constexpr int confirmation = 150;  // For some coordinator to be found, and told to stop.
 inline constexpr int archive = 1200;  // An archive that takes nothing for so long is done without.
+inline constexpr int look_at_copies = 10;  // Between a node's looks at the files of its copies.
 inline constexpr int archive_retry = 600;  // At most, before one that failed is tried again.
 
 /// For a new job's spares, which vote only if they come, and for the holders of a checkpoint that

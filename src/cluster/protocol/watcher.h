@@ -55,6 +55,8 @@ class Watcher {
   /// It is repeated to each coordinator, until one confirms it or none can be found.
   void stop();
   bool has_coordinator() const { return !followed_.coordinator.empty(); }
+  /// Whether the job is stopping, or has ended and that is being recorded.
+  bool expects_end() const { return ending_ || (has_coordinator() && is_job_stopping_); }
   /// The user agrees to give up what the present pause names. Without one, this does nothing.
   void accept_older();
   /// The job's directory says that the job has ended. Any news that is on its way comes first.
@@ -131,6 +133,7 @@ class Watcher {
   bool awaits_start_ = false;
 
   std::optional<int> stopping_for_;
+  bool is_job_stopping_ = false;        // Whoever has asked for that.
   std::optional<std::string> refusal_;  // Of an input.
 
   struct Ending {

@@ -90,6 +90,8 @@ class Crew {
   virtual std::vector<int> awaited_ranks() = 0;
   /// For how long some worker has waited in vain for a disk or a file server.
   virtual int blocked_s() = 0;
+  /// Whether a file of its copies was removed and is not written anew yet, as of its last look.
+  virtual bool lacks_copies() = 0;
   /// Nothing in the first seconds of an epoch.
   virtual std::optional<Health> health() = 0;
 };

@@ -184,10 +184,36 @@ void FakeCrew::ship(const Image& image) {
   });
 }
 
+void FakeCrew::clean_scratch() {
+  if (!epoch_) return;
+  for (auto& [name, images] : std::exchange(disk_.copies(), {})) {
+    if (name.epoch == epoch_->roster.epoch) epoch_->removed.emplace(name, std::move(images));
+  }
+  soon(workshop_.clock.up_to(1s), [this] { keep_mending(); });
+}
+
+bool FakeCrew::mend() {
+  if (epoch_->removed.empty()) return true;
+  if (disk_.is_full()) return false;
+  for (auto& [name, images] : std::exchange(epoch_->removed, {})) {
+    // A write that was under way has gone to the same file.
+    const auto [copy, is_new] = disk_.copies().emplace(name, images);
+    for (int slot : {0, 1}) {
+      if (copy->second[slot].checkpoint.iteration == 0) copy->second[slot] = images[slot];
+    }
+  }
+  return true;
+}
+
+void FakeCrew::keep_mending() {
+  if (!mend()) soon(1s, [this] { keep_mending(); });
+}
+
 void FakeCrew::store(TileRun tiles, const Image& image) {
+  mend();
   disk_.write_image(tiles, image, [this, tiles, checkpoint = image.checkpoint](bool synced) {
     if (!serves(checkpoint.epoch)) return;
-    if (!synced) return member_->failed(Kind::disk, "the disk is full");
+    if (!synced || !mend()) return member_->failed(Kind::disk, "the disk is full");
     const double iteration_s = 1e-6 * workshop_.iteration_time.count();
     member_->copy_synced(tiles, checkpoint.iteration,
                          {iteration_s, iteration_s * workshop_.clock.below(60),

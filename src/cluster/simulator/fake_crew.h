@@ -40,6 +40,8 @@ class FakeCrew final : public protocol::Crew {
   void report_to(protocol::Member& member) { member_ = &member; }
   /// Does nothing unless it has workers.
   void kill_a_worker();
+  /// Empties the disk, as a cleaner of old files does. The crew still has this epoch's copies open.
+  void clean_scratch();
   /// The last in which it has had a seat.
   std::optional<Epoch> last_epoch() const { return last_epoch_; }
 
@@ -54,6 +56,7 @@ class FakeCrew final : public protocol::Crew {
   bool was_idle() override;
   std::vector<int> awaited_ranks() override;
   int blocked_s() override;
+  bool lacks_copies() override { return !epoch_->removed.empty(); }
   std::optional<protocol::Health> health() override;
 
  private:
@@ -69,6 +72,7 @@ class FakeCrew final : public protocol::Crew {
         samples;              // At each heartbeat: the disk was busy, the gate held.
     std::set<int> strangers;  // Seats that it talks to, and has not been introduced to.
     std::optional<Time> blocked_since;
+    DiskContents::Copies removed;  // Open, but no longer on the disk.
     bool started = false, loaded = false, running = false;
   };
 
@@ -79,6 +83,9 @@ class FakeCrew final : public protocol::Crew {
   void meet_neighbours();
   void run_if_ready();
   void stage();
+  /// Puts the removed copies back on the disk. False if that has no room.
+  bool mend();
+  void keep_mending();
   void ship(const Image& image);
   void store(TileRun tiles, const Image& image);
   void print(std::int64_t number, const std::string& line);

@@ -23,7 +23,8 @@ struct DiskContents {
   checkpoint::HardState hard_state;
   CheckpointId committed;
   std::optional<protocol::UnheardStop> stop;
-  std::map<checkpoint::CopyName, std::array<Image, 2>> copies;
+  using Copies = std::map<checkpoint::CopyName, std::array<Image, 2>>;
+  Copies copies;
 
   checkpoint::HardState read_hard_state() const;
 };
@@ -68,6 +69,8 @@ class FakeDisk final : public protocol::Disk {
   /// Overwrites the older of the copy's two images, and says whether that could be done.
   void write_image(TileRun tiles, Image image, std::function<void(bool)> then);
   const Image* read_image(const CheckpointId& checkpoint, TileRun tiles) const;
+  DiskContents::Copies& copies() { return drive_.contents.copies; }
+  bool is_full() const { return drive_.full; }
   bool is_old() const { return drive_.old; }
   bool busy() const { return pending_ > 0; }
 

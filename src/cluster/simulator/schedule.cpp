@@ -34,7 +34,10 @@ enum class Kind {
   forsaken,
   rewound,
   deserted,
-  succeeded
+  succeeded,
+  cleaned,
+  drained,
+  preempted
 };
 
 bool loses_domains(Kind kind) { return kind == Kind::shaken || kind == Kind::racks; }
@@ -57,12 +60,13 @@ Shape draw_shape(Clock& clock, Kind kind) {
     job.spares = (job.machines + 1) / 2 + clock.below(6);
     job.processes += job.machines;
   }
-  if (kind == Kind::moved || clock.one_in(kind == Kind::orphaned ? 2 : 4)) {
+  if (kind == Kind::moved || kind == Kind::preempted ||
+      clock.one_in(kind == Kind::orphaned ? 2 : 4)) {
     job.archive = "archive";
     job.archive_period_s = clock.below(4);
   }
   if (kind == Kind::muted || kind == Kind::disabled || kind == Kind::slow ||
-      kind == Kind::haunted || kind == Kind::rewound)
+      kind == Kind::haunted || kind == Kind::rewound || kind == Kind::drained)
     job.spares = 1 + clock.below(2);
   job.tiles = job.processes + clock.below(4);
   if (job.tiles % 4 == 0) job.save_period_s = job.processes % 2;  // Most saves are then hastened.
@@ -141,6 +145,9 @@ class Schedule {
     if (kind_ == Kind::unheard) play_unheard_end();
     if (kind_ == Kind::haunted) play_late_notes();
     if (kind_ == Kind::succeeded) play_unheard_stop();
+    if (kind_ == Kind::cleaned) play_cleaning();
+    if (kind_ == Kind::drained) play_drain();
+    if (kind_ == Kind::preempted) play_preemption();
     if (kind_ == Kind::edited) play_changed_input();
     if (kind_ == Kind::edited && is_refused()) return;
     if (kind_ == Kind::forsaken && !play_new_machines()) return;
@@ -246,6 +253,45 @@ class Schedule {
     if (cluster_.outcome->message.ends_with("the same command resumes it")) {
       for (Cluster::Host& host : cluster_.hosts) host.drive.contents = {};
     }
+    play_calm();
+  }
+
+  void play_cleaning() {
+    await_a_save();
+    run_for(clock_.up_to(60 * shape_.iteration_time));
+    for (Cluster::Host& host : cluster_.hosts) {
+      host.node->crew.clean_scratch();
+      host.drive.full = clock_.one_in(2);
+    }
+    run_for(clock_.up_to(60s));
+    faults_.relent();
+    run_for(60s);
+  }
+
+  void play_drain() {
+    cluster_.workshop.iteration_time = 200ms;
+    await_a_save();
+    run_for(clock_.up_to(5s));
+    Cluster::Host& host = cluster_.hosts[clock_.below(cluster_.hosts.size())];
+    host.node->machine.give_notice();
+    run_for(10s);
+    if (host.up() && !finished()) throw Violation("a machine that was told to leave has stayed");
+    if (cluster_.events[EventKind::failed] + cluster_.events[EventKind::paused] > 0)
+      throw Violation("a machine that was told to leave caused a failure");
+    run_for(90s);
+  }
+
+  /// The notices come at slightly different times, and perhaps during a recovery.
+  void play_preemption() {
+    cluster_.workshop.iteration_time = 200ms;
+    await_a_save();
+    if (clock_.one_in(3)) cluster_.hosts[cluster_.holders()[0]].node->crew.kill_a_worker();
+    const Time spread = clock_.one_in(2) ? 10ms : 900ms;
+    for (Cluster::Host& host : cluster_.hosts)
+      clock_.after(clock_.up_to(spread), [node = host.node] { node->machine.give_notice(); });
+    run_for(30s);
+    cluster_.kill_nodes(true);
+    for (Cluster::Host& host : cluster_.hosts) host.drive.contents = {};
     play_calm();
   }
 
@@ -567,15 +613,18 @@ class Schedule {
 
 std::optional<std::string> run_schedule(std::uint64_t seed, Totals& totals, std::ostream* trace) {
   const Kind kind = seed % 8 < 2 ? Kind::lasting : seed % 8 < 7 ? Kind::stormy : Kind::reckless;
-  const auto violation = Schedule(seed, kind, trace).run(totals);
+  auto violation = Schedule(seed, kind, trace).run(totals);
   const std::map<std::uint64_t, Kind> seconds{
       {3, Kind::divided},   {13, Kind::muted},     {5, Kind::slow},      {15, Kind::shaken},
       {7, Kind::late},      {17, Kind::moved},     {9, Kind::racks},     {19, Kind::dusk},
       {11, Kind::torn},     {1, Kind::orphaned},   {2, Kind::crammed},   {4, Kind::unheard},
       {6, Kind::haunted},   {8, Kind::edited},     {10, Kind::forsaken}, {12, Kind::rewound},
       {14, Kind::deserted}, {16, Kind::succeeded}, {18, Kind::disabled}};
-  if (violation || !seconds.contains(seed % 20)) return violation;
-  return Schedule(seed, seconds.at(seed % 20), trace).run(totals);
+  if (!violation && seconds.contains(seed % 20))
+    violation = Schedule(seed, seconds.at(seed % 20), trace).run(totals);
+  const Kind thirds[] = {Kind::cleaned, Kind::drained, Kind::preempted};
+  if (violation || seed % 3 != 0) return violation;
+  return Schedule(seed, thirds[seed / 3 % std::size(thirds)], trace).run(totals);
 }
 
 }  // namespace tessel::simulator

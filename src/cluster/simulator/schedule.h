@@ -30,6 +30,12 @@
 //              confirm a stop
 //   succeeded  a stop is unheard, and the client is replaced; only the user may resume the job
 //
+// And every third seed plays one of these:
+//
+//   cleaned    all scratch is emptied, and some is full for a time; the job must finish unasked
+//   drained    one machine is told to leave; a spare must take over without a failure
+//   preempted  all are told to leave, and are gone after 30 s; the archive must have the last save
+//
 // In each, a `Referee` checks the promises at every step.
 #pragma once
 

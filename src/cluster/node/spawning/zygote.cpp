@@ -212,8 +212,9 @@ void close_all_but(int one, int other) {
   die_with(parent);
   ::prctl(PR_SET_NAME, "tessel-zygote");
   close_all_but(control, ends);
-  for (const int number : {SIGINT, SIGHUP, SIGPIPE, SIGUSR1}) std::signal(number, SIG_IGN);
-  for (const int number : {SIGTERM, SIGCHLD}) std::signal(number, SIG_DFL);
+  // Terminals and schedulers signal every process. The starter decides when the workers end.
+  for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGPIPE, SIGUSR1}) std::signal(number, SIG_IGN);
+  std::signal(SIGCHLD, SIG_DFL);
 
   Parent self(control, ends, main);
   try {
