@@ -295,3 +295,12 @@ def test_numbers_of_more_range_than_their_native_type_are_not_clipped(tmp_path, 
             dataset.write(h5py.h5s.ALL, h5py.h5s.ALL, np.frombuffer(value, f"V{len(value)}"), stored)
     assert_reads_as(f"{tmp_path}/x.h5:zero", np.zeros(1), kind)
     assert "conversion" in refusal(f"{tmp_path}/x.h5:large", (1,), kind)
+
+
+def test_a_dataset_in_a_newer_format_is_called_that(tmp_path):
+    with h5py.File(tmp_path / "x.h5", "w") as file:
+        offset = file.create_dataset("x", data=np.ones(6)).id.get_offset()
+    layout = bytes([1]) + offset.to_bytes(8, "little")  # Contiguous, after the message's version.
+    (tmp_path / "x.h5").write_bytes((tmp_path / "x.h5").read_bytes().replace(b"\3" + layout, b"\x09" + layout))
+    for source in tmp_path / "x.h5", f"{tmp_path}/x.h5:x":
+        assert "newer version" in refusal(source, [6])

@@ -53,11 +53,6 @@ def test_the_library_reads_what_is_written(tmp_path):
             np.testing.assert_array_equal(file["model"][:], array)
 
 
-def test_netcdf_3_is_refused_with_the_cure(tmp_path):
-    path = write(tmp_path / "x.nc", random_array((5, 6)), "f4", format="NETCDF3_CLASSIC")
-    assert "nccopy -k nc4" in refusal(path, [5, 6])
-
-
 @pytest.mark.parametrize("dtype", ["i1", "i2"])
 @pytest.mark.parametrize("attributes", [{}, dict(scale_factor=0.5), dict(valid_max=np.int8(-3)), dict(valid_range=np.int8([2, 100]))], ids=str)
 def test_unsigned_values_and_valid_ranges_are_read_as_the_library_reads_them(tmp_path, dtype, attributes):

@@ -44,22 +44,30 @@ void write_members(const std::string& path, std::string_view bytes) {
   write_archive(path, members, "");
 }
 
+Type record() {
+  Type type = Type::tuple({Type::integer(), {Type::Kind::f32}});
+  type.field_names = {"a", "b"};
+  return type;
+}
+
 void fuzz(std::span<const std::uint8_t> bytes) {
-  static const char* const kEndings[] = {".npy", ".npz", ".mtx", ".sgy", ".npz"};
+  static const char* const kEndings[] = {".npy", ".npz", ".mtx", ".sgy", ".npz",
+                                         ".nc",  ".csv", ".su",  ".gz"};
   static const Type kTypes[] = {{Type::Kind::c128},
                                 {Type::Kind::i32},
                                 Type::small(Type::real(), 2),
-                                Type::tuple({Type::integer(), {Type::Kind::f32}})};
+                                Type::tuple({Type::integer(), {Type::Kind::f32}}),
+                                record()};
   const std::string path = std::filesystem::temp_directory_path() /
-                           ("files-fuzz-" + std::to_string(getpid()) + kEndings[bytes[0] % 5]);
+                           ("files-fuzz-" + std::to_string(getpid()) + kEndings[bytes[0] % 9]);
   const std::string_view contents(reinterpret_cast<const char*>(bytes.data()) + 2,
                                   bytes.size() - 2);
-  if (bytes[0] % 5 == 4)
+  if (bytes[0] % 9 == 4)
     write_members(path, contents);
   else
     FileDescriptor::open(path, O_WRONLY | O_CREAT | O_TRUNC).write(contents);
   try {
-    read_all_ways({path}, {"x", kTypes[bytes[1] / 4 % 4], Shape(bytes[1] % 4)});
+    read_all_ways({path}, {"x", kTypes[bytes[1] / 4 % 5], Shape(bytes[1] % 4)});
   } catch (const UserError&) {
   }
   unlink(path.c_str());

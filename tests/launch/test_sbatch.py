@@ -67,3 +67,14 @@ def test_the_users_own_directory_and_archive_are_used(held, job):
     os.kill(script.pid, signal.SIGUSR1)
     script.wait(75)
     assert is_requeued(held) and not held.job.exists() and list(held.directory.glob("safe/job-*/iteration-*"))
+
+
+@pytest.mark.parametrize("cpus, processes", [("6,1", 2), ("2,3", 4)])
+def test_no_node_gets_more_processes_than_it_has_cpus(tessel, cpus, processes):
+    (tessel.directory / "bin").mkdir()
+    srun = '#!/bin/bash\nwhile [[ $1 == --* ]]; do shift; done\nfor n in 0 1; do SLURMD_NODENAME=n$n "$@" & done; wait\n'
+    tessel.write(srun, "bin/srun").chmod(0o755)
+    slurm = {"SLURM_JOB_ID": "7", "SLURM_JOB_NUM_NODES": "2", "SLURM_JOB_CPUS_PER_NODE": cpus,
+             "PATH": f"{tessel.directory}/bin:{os.environ['PATH']}"}
+    result = tessel("run", tessel.write("print 1"), "--job", "job", "--simulated", "--interface", "lo", env=slurm)
+    assert f"running on {processes} processes" in result.stderr

@@ -35,27 +35,6 @@ double from_ibm(std::uint32_t bits) {
          std::bit_cast<double>(std::uint64_t{bits >> 31} << 63 | exponent << 52);
 }
 
-Wide load_real(Number number, const std::byte* stored) {
-  alignas(Wide) std::byte bytes[16] = {};
-  for (int i = 0; i < number.bytes; ++i)
-    bytes[i] = stored[number.big_endian ? number.bytes - 1 - i : i];
-  const int spare_bits = 64 - 8 * number.bytes;
-  switch (number.kind) {
-    case Kind::boolean:
-      return bytes[0] != std::byte{};
-    case Kind::integer:
-      return from_bytes<std::int64_t>(bytes) << spare_bits >> spare_bits;
-    case Kind::natural:
-      return from_bytes<std::uint64_t>(bytes);
-    case Kind::ibm_real:
-      return from_ibm(from_bytes<std::uint32_t>(bytes));
-    default:
-      if (number.bytes == 2) return from_half(from_bytes<std::uint16_t>(bytes));
-      if (number.bytes == 4) return from_bytes<float>(bytes);
-      return number.bytes == 8 ? from_bytes<double>(bytes) : from_bytes<Wide>(bytes);
-  }
-}
-
 template <class T>
 bool store_exactly(Wide value, std::byte* out) {
   using Limits = std::numeric_limits<T>;
@@ -106,6 +85,19 @@ void widen(const std::byte* in, std::int64_t in_step, std::byte* out, std::int64
   }
 }
 
+template <class From, class To>
+void swap_and_widen(const std::byte* in, std::int64_t in_step, std::byte* out,
+                    std::int64_t out_step, std::int64_t count) {
+  for (std::int64_t i = 0; i < count; ++i) {
+    To value;
+    if constexpr (sizeof(From) == 4)
+      value = std::bit_cast<From>(__builtin_bswap32(from_bytes<std::uint32_t>(in + i * in_step)));
+    else
+      value = std::bit_cast<From>(__builtin_bswap64(from_bytes<std::uint64_t>(in + i * in_step)));
+    std::memcpy(out + i * out_step, &value, sizeof value);
+  }
+}
+
 /// Samples below 1e-38 are rounded. They are noise, and no reason to refuse a whole survey.
 template <bool kBigEndian>
 void ibm_to_float(const std::byte* in, std::int64_t in_step, std::byte* out, std::int64_t out_step,
@@ -124,6 +116,10 @@ void ibm_to_float(const std::byte* in, std::int64_t in_step, std::byte* out, std
 auto fast_loop(Number from, Number to) -> decltype(&widen<float, float>) {
   if (from.kind == Kind::ibm_real && to == Number{Kind::real, 4})
     return from.big_endian ? ibm_to_float<true> : ibm_to_float<false>;
+  if (from == Number{Kind::real, 4, true} && to.kind == Kind::real)
+    return to.bytes == 4 ? swap_and_widen<float, float> : swap_and_widen<float, double>;
+  if (from == Number{Kind::real, 8, true} && to == Number{Kind::real, 8})
+    return swap_and_widen<double, double>;
   if (from.big_endian || from.kind != to.kind) return nullptr;
   if (from == to && from.bytes == 4) return widen<std::uint32_t, std::uint32_t>;
   if (from == to && from.bytes == 8) return widen<std::uint64_t, std::uint64_t>;
@@ -186,6 +182,27 @@ bool has_same_shapes(const Element& from,
 }
 
 }  // namespace
+
+Wide load_real(Number number, const std::byte* stored) {
+  alignas(Wide) std::byte bytes[16] = {};
+  for (int i = 0; i < number.bytes; ++i)
+    bytes[i] = stored[number.big_endian ? number.bytes - 1 - i : i];
+  const int spare_bits = 64 - 8 * number.bytes;
+  switch (number.kind) {
+    case Kind::boolean:
+      return bytes[0] != std::byte{};
+    case Kind::integer:
+      return from_bytes<std::int64_t>(bytes) << spare_bits >> spare_bits;
+    case Kind::natural:
+      return from_bytes<std::uint64_t>(bytes);
+    case Kind::ibm_real:
+      return from_ibm(from_bytes<std::uint32_t>(bytes));
+    default:
+      if (number.bytes == 2) return from_half(from_bytes<std::uint16_t>(bytes));
+      if (number.bytes == 4) return from_bytes<float>(bytes);
+      return number.bytes == 8 ? from_bytes<double>(bytes) : from_bytes<Wide>(bytes);
+  }
+}
 
 Converter::Converter(const Element& from, const Type& to)
     : from_bytes_(from.bytes), to_bytes_(size_of(to)) {

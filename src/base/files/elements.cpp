@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <bit>
 #include <limits>
 
@@ -67,6 +68,11 @@ Element Element::repeated(std::int64_t count) const {
   for (std::int64_t i = 0; i < count && !fields.empty(); ++i)
     row.add(fmt::format("[{}]", i), *this, i * bytes);
   return row;
+}
+
+bool is_whole(const Type& type) {
+  return type.is_composite() ? std::ranges::all_of(type.fields, is_whole)
+                             : type.is_integer() || type == Type::boolean();
 }
 
 std::string field_name(const Type& tuple, std::size_t field) {

@@ -52,6 +52,12 @@ struct Element {
   void add(const std::string& name, const Element& member, std::size_t offset);
 };
 
+/// A real number's value. A long double holds every one exactly.
+long double load_real(Number number, const std::byte* stored);
+
+/// Whether all the numbers of an element are integers or booleans.
+bool is_whole(const Type& type);
+
 /// How a type lies in memory.
 Element element_of(const Type& type);
 

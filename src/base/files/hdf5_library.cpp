@@ -71,6 +71,12 @@ std::string reason_for_failure() {
   if (failure.disk_error)
     throw WorldError(
         fmt::format("cannot read or write an HDF5 file: {}", std::strerror(failure.disk_error)));
+  if (failure.reason.find("version") != std::string::npos)
+    throw Malformed(
+        fmt::format("it is in a newer version of HDF5's format than this library ({}.{}) reads, or "
+                    "else damaged: {}. Write it again without libver=\"latest\", or convert it "
+                    "with a newer `h5repack --high=2`",
+                    H5_VERS_MAJOR, H5_VERS_MINOR, failure.reason));
   return failure.reason;
 }
 

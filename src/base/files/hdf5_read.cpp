@@ -10,13 +10,7 @@
 namespace tessel::files {
 namespace {
 
-/// Whether all the numbers of an element are integers or booleans.
-bool is_whole(const Type& type) {
-  return type.is_composite() ? std::ranges::all_of(type.fields, is_whole)
-                             : type.is_integer() || type == Type::boolean();
-}
-
-class Hdf5Source : public DenseSource {
+class Hdf5Source : public BufferedSource {
  public:
   Hdf5Source(const Location& location, bool unpack, bool as_written = false) {
     auto header = library_.ask_for<DatasetHeader>(OpenDataset{location, unpack, as_written});
@@ -27,26 +21,6 @@ class Hdf5Source : public DenseSource {
       if (field.offset > element.bytes ||
           std::size_t(field.number.bytes) > element.bytes - field.offset)
         throw Malformed("expected a sound type, but found a field that lies outside its record");
-  }
-
-  void read_box(const View& view, const Box& box, const Converter& converter, std::byte* out,
-                const Shape& out_strides) override {
-    const Box cover = view.covering(box);
-    const auto cut = std::ranges::find_if(box.count, [](std::int64_t count) { return count > 1; });
-    if (volume(cover.count) > kBufferBytes / std::int64_t(element.bytes) &&
-        cut != box.count.end()) {
-      const std::size_t d = cut - box.count.begin();
-      Box half = box;
-      half.count[d] /= 2;
-      read_box(view, half, converter, out, out_strides);
-      out += half.count[d] * out_strides[d];
-      half.begin[d] += half.count[d];
-      half.count[d] = box.count[d] - half.count[d];
-      return read_box(view, half, converter, out, out_strides);
-    }
-    const auto stored = std::as_bytes(std::span(elements_of(cover)));
-    const Shape strides = packed_strides(cover.count, element.bytes);
-    convert_box(converter, box.count, stored.data(), view.strides(strides), out, out_strides);
   }
 
   /// Hashes only the elements' numbers, since the library gives text as pointers.
@@ -60,7 +34,7 @@ class Hdf5Source : public DenseSource {
     for (std::int64_t i = share.begin(chunks); i < share.end(chunks); ++i) {
       Hasher hasher(i);
       for (const Box& box : boxes_of_run(shape, i * step, std::min(step, count - i * step))) {
-        const std::string_view stored = elements_of(box);
+        const std::string_view stored = bytes_of(box);
         if (!element.is_record()) hasher.add(stored);
         for (std::size_t at = 0; element.is_record() && at < stored.size(); at += element.bytes)
           for (const Element::Field& field : element.fields)
@@ -72,9 +46,11 @@ class Hdf5Source : public DenseSource {
   }
 
  private:
-  static constexpr std::int64_t kBufferBytes = 8 << 20;
+  std::span<const std::byte> elements_of(const Box& box) override {
+    return std::as_bytes(std::span(bytes_of(box)));
+  }
 
-  std::string_view elements_of(const Box& box) {
+  std::string_view bytes_of(const Box& box) {
     const std::string_view stored = library_.ask(box);
     if (stored.size() != volume(box.count) * element.bytes)
       throw Malformed("expected a sound type, but found one whose sizes disagree");

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/errors.h"
@@ -20,6 +21,15 @@ constexpr std::pair<std::string_view, Format> kEndings[] = {
     {".h5", Format::hdf5},  {".hdf5", Format::hdf5}, {".nc", Format::hdf5},
     {".nc4", Format::hdf5}, {".sgy", Format::segy},  {".segy", Format::segy},
     {".bin", Format::raw},  {".raw", Format::raw},   {".dat", Format::raw}};
+
+/// These are only read. A file that has one gives way to another of the same name, which has
+/// usually been converted from it.
+constexpr std::pair<std::string_view, Format> kInputEndings[] = {
+    {".csv", Format::table},    {".tsv", Format::table},
+    {".txt", Format::table},    {".su", Format::seismic_unix},
+    {".csv.gz", Format::table}, {".tsv.gz", Format::table},
+    {".txt.gz", Format::table}, {".mtx.gz", Format::matrix_market},
+    {".npy.gz", Format::npy},   {".nc.gz", Format::hdf5}};
 
 std::string known_endings() {
   std::vector<std::string_view> endings;
@@ -46,13 +56,13 @@ std::optional<std::string> first_bound(const Bindings& bound,
   return std::nullopt;
 }
 
-}  // namespace
-
 /// Tries each ending, because listing a large shared directory from every process is slow.
-std::vector<std::string> files_named(const std::string& name, const std::string& directory) {
+std::vector<std::string> files_ending(
+    const std::string& name, const std::string& directory,
+    std::span<const std::pair<std::string_view, Format>> endings) {
   const fs::path stem = fs::path(directory) / name;
   std::vector<std::string> found;
-  for (const auto& [ending, format] : kEndings) {
+  for (const auto& [ending, format] : endings) {
     if (format == Format::raw) continue;  // It cannot be read without being told its type.
     for (const auto change : {::tolower, ::toupper}) {
       const std::string path = stem.string() + with_case(std::string(ending), change);
@@ -64,6 +74,20 @@ std::vector<std::string> files_named(const std::string& name, const std::string&
   return found;
 }
 
+}  // namespace
+
+std::vector<std::string> files_named(const std::string& name, const std::string& directory) {
+  const std::vector<std::string> found = files_ending(name, directory, kEndings);
+  return found.empty() ? files_ending(name, directory, kInputEndings) : found;
+}
+
+std::optional<Format> input_format_by_ending(const std::string& path) {
+  const std::string lower = with_case(path, std::tolower);
+  for (const auto& [ending, format] : kInputEndings)
+    if (lower.ends_with(ending)) return format;
+  return format_by_ending(path);
+}
+
 Location locate(const std::string& text, const std::string& directory) {
   Location location{.path = text};
   const auto is_file = [&](const std::string& path) {
@@ -72,7 +96,8 @@ Location locate(const std::string& text, const std::string& directory) {
   };
   for (auto colon = text.find(':'); colon != text.npos; colon = text.find(':', colon + 1)) {
     const std::string path = text.substr(0, colon);
-    if (!format_by_ending(path) && (format_by_ending(text) || is_file(text) || !is_file(path)))
+    if (!input_format_by_ending(path) &&
+        (input_format_by_ending(text) || is_file(text) || !is_file(path)))
       continue;
     location = {.path = path, .dataset = text.substr(colon + 1)};
     break;
@@ -105,6 +130,7 @@ Location find_input(const std::string& name, const std::string& directory, const
   const fs::path stem = fs::path(directory) / name;
   std::vector<std::string> found = files_named(name, directory);
   if (ignored) std::erase_if(found, ignored);
+  if (found.empty()) found = files_ending(name, directory, kInputEndings);
   if (found.size() == 1) return {.path = found[0], .name = name};
   if (!found.empty())
     throw UserError(
@@ -112,10 +138,11 @@ Location find_input(const std::string& name, const std::string& directory, const
                     name, fmt::join(found, " or ")));
   std::error_code error;
   const bool has_directory = directory.empty() || fs::is_directory(directory, error);
-  throw UserError(fmt::format(
-      "the input `{0}` is missing: expected {1}.* with one of the endings {2}, but found no such "
-      "{3}. Name its directory with --input DIR, or the file with --bind {0}=PATH",
-      name, stem.string(), known_endings(), has_directory ? "file" : "directory"));
+  throw UserError(
+      fmt::format("the input `{0}` is missing: expected {1}.* with one of the endings {2} .csv "
+                  ".tsv .txt .su, but found no such "
+                  "{3}. Name its directory with --input DIR, or the file with --bind {0}=PATH",
+                  name, stem.string(), known_endings(), has_directory ? "file" : "directory"));
 }
 
 Location place_output(const std::string& name, const std::string& directory,
@@ -127,10 +154,10 @@ Location place_output(const std::string& name, const std::string& directory,
 Format format_of(const Location& location) {
   if (location.memory >= 0) return Format::memory;
   if (const auto format = format_by_ending(location.path)) return *format;
-  const bool is_text = location.path.ends_with(".csv") || location.path.ends_with(".txt");
   throw UserError(fmt::format(
       "{}: expected a name that ends in one of {}, which tells the format{}", location.path,
-      known_endings(), is_text ? ". NumPy's `loadtxt` and `savetxt` convert tables of text" : ""));
+      known_endings(),
+      input_format_by_ending(location.path) ? ". This one is read, but not written" : ""));
 }
 
 bool has_known_ending(const std::string& path) { return format_by_ending(path).has_value(); }

@@ -11,12 +11,23 @@
 
 namespace tessel::files {
 
-enum class Format { npy, npz, matrix_market, hdf5, netcdf_3, segy, raw, memory };
+enum class Format {
+  npy,
+  npz,
+  matrix_market,
+  hdf5,
+  netcdf_3,
+  segy,
+  seismic_unix,
+  table,
+  raw,
+  memory
+};
 
 struct Location {
   std::string path;
   /// Inside an HDF5 file or an archive of dense arrays; if empty, it is the one called `name`. For
-  /// SEG-Y it is a trace header, and for raw binary the RawLayout.
+  /// SEG-Y it is a trace header, for a table a column, and for raw binary the RawLayout.
   std::string dataset;
   std::string name;  // What the program calls the input or output, if anything.
   /// The file is meant for this array alone, so its only dataset will do, whatever its name.
@@ -57,6 +68,10 @@ Location place_output(const std::string& name, const std::string& directory, con
 /// By the path's ending, as for an output; signatures.h has an input's.
 /// Throws a UserError, listing the known endings, for any other.
 Format format_of(const Location& location);
+
+/// The format that a name suggests for an input, also of those that are only read, and inside
+/// `.gz`.
+std::optional<Format> input_format_by_ending(const std::string& path);
 
 bool has_known_ending(const std::string& path);
 

@@ -8,70 +8,19 @@
 #include <optional>
 
 #include "base/files/entry_batch.h"
+#include "base/files/lines.h"
 
 namespace tessel::files {
 namespace {
 
-/// Reads lines from some offset on, through a buffer.
-class LineReader {
- public:
-  LineReader(ByteSource& contents, std::int64_t offset) : contents_(contents), offset_(offset) {}
-
-  /// Where the next line starts.
-  std::int64_t offset() const { return offset_; }
-
-  /// Valid until the next call. Empty at the end of the file.
-  std::string_view next() {
-    if (rest_.find('\n') == rest_.npos) refill();
-    const std::string_view line = rest_.substr(0, std::min(rest_.size() - 1, rest_.find('\n')) + 1);
-    rest_.remove_prefix(line.size());
-    offset_ += line.size();
-    return line;
+/// The next line that starts before `end`, and is neither blank nor a comment.
+std::optional<std::string_view> next_data(LineReader& lines, std::int64_t end) {
+  while (lines.offset() < end) {
+    const std::string_view line = lines.next();
+    const std::size_t start = line.find_first_not_of(" \t\r\n");
+    if (start != line.npos && line[start] != '%') return line;
   }
-
-  /// The next line that starts before `end`, and is neither blank nor a comment.
-  std::optional<std::string_view> next_data(std::int64_t end) {
-    while (offset_ < end) {
-      const std::string_view line = next();
-      const std::size_t start = line.find_first_not_of(" \t\r\n");
-      if (start != line.npos && line[start] != '%') return line;
-    }
-    return std::nullopt;
-  }
-
- private:
-  static constexpr std::int64_t kBufferBytes = 256 << 10;
-
-  void refill() {
-    buffer_.resize(std::min(kBufferBytes, contents_.size() - offset_));
-    contents_.read_at(offset_, std::as_writable_bytes(std::span(buffer_)));
-    std::ranges::replace(buffer_, '\r',
-                         '\n');  // Either may end a line, and blank ones are skipped.
-    rest_ = buffer_;
-    if (std::ssize(rest_) == kBufferBytes && rest_.find('\n') == rest_.npos)
-      throw Malformed(fmt::format("expected a line of text at byte {}, but found no end", offset_));
-  }
-
-  ByteSource& contents_;
-  std::int64_t offset_;
-  std::string buffer_;
-  std::string_view rest_;
-};
-
-/// The float32 that `word` is the rounded form of, if there is one, and otherwise its `value`. Text
-/// does not say how wide its numbers were: 1.0000000e-01 may be a float32, 1.000000000e-01 not.
-double as_single(std::string_view word, double value) {
-  float single = 0;
-  if (std::from_chars(word.begin(), word.end(), single).ec != std::errc() ||
-      !std::isfinite(single) || single == value)
-    return value;
-  const std::string_view digits =
-      word.substr(0, word.find_first_of("eE")).substr(word.find_first_of("123456789"));
-  const int count = std::ssize(digits) - std::ranges::count(digits, '.');
-  const std::string printed = fmt::format("{:.{}e}", double{single}, count - 1);
-  double read_back = 0;
-  std::from_chars(printed.data(), printed.data() + printed.size(), read_back);
-  return read_back == value ? single : value;
+  return std::nullopt;
 }
 
 class Words {
@@ -133,7 +82,7 @@ class MatrixMarket : public SparseSource {
   explicit MatrixMarket(std::unique_ptr<ByteSource> contents) : contents_(std::move(contents)) {
     LineReader lines(*contents_, 0);
     read_banner(Words(lines.next()));
-    read_sizes(Words(lines.next_data(contents_->size()).value_or("")));
+    read_sizes(Words(next_data(lines, contents_->size()).value_or("")));
     start_ = lines.offset();
     if (lines_ > contents_->size()) wrong_count(count_lines(contents_->size()));
     entries = symmetry_ == Symmetry::general ? lines_ : 2 * lines_;
@@ -157,7 +106,7 @@ class MatrixMarket : public SparseSource {
       batch.add(row, column, converted);
       if (batch.full()) batch.flush(visit);
     };
-    while (const auto line = lines.next_data(end)) {
+    while (const auto line = next_data(lines, end)) {
       Words words(*line);
       const auto [row, column] = next_place(words, place);
       const Value value = read_value(words, type);
@@ -207,7 +156,7 @@ class MatrixMarket : public SparseSource {
 
   std::int64_t count_lines(std::int64_t end) const {
     std::int64_t count = 0;
-    for (LineReader lines(*contents_, start_); lines.next_data(end);) ++count;
+    for (LineReader lines(*contents_, start_); next_data(lines, end);) ++count;
     return count;
   }
 

@@ -8,15 +8,18 @@
 
 #include "base/errors.h"
 #include "base/files/audience.h"
+#include "base/files/gzip.h"
 #include "base/files/hdf5.h"
 #include "base/files/matching.h"
 #include "base/files/matrix_market.h"
 #include "base/files/members.h"
+#include "base/files/netcdf_3.h"
 #include "base/files/npy.h"
 #include "base/files/npz.h"
 #include "base/files/raw.h"
 #include "base/files/segy.h"
 #include "base/files/signatures.h"
+#include "base/files/table.h"
 #include "base/files/zip_archive.h"
 #include "base/own_folder.h"
 #include "base/types/scalars.h"
@@ -55,6 +58,10 @@ FileDescriptor open_regular(const std::string& path) try {
   throw Malformed(refusal.what());
 }
 
+std::unique_ptr<ByteSource> plain_contents(FileDescriptor file) {
+  return is_gzip(file) ? gzip_contents(std::move(file)) : contents_of(std::move(file));
+}
+
 std::unique_ptr<Source> open_source(const Location& location, const Declared& array) {
   const Format format = format_of_input(location);
   if (!location.dataset.empty() && (format == Format::npy || format == Format::matrix_market))
@@ -64,15 +71,19 @@ std::unique_ptr<Source> open_source(const Location& location, const Declared& ar
     case Format::memory:
       return open_argument(location.memory, location.name);
     case Format::npy:
-      return open_npy(contents_of(std::move(file)));
+      return open_npy(plain_contents(std::move(file)));
     case Format::npz:
       return open_npz(std::move(file), location);
     case Format::matrix_market:
-      return open_matrix_market(contents_of(std::move(file)));
+      return open_matrix_market(plain_contents(std::move(file)));
     case Format::hdf5:
       return open_hdf5(location, array.element);
     case Format::netcdf_3:
-      throw Malformed("expected NetCDF-4, but found NetCDF-3. `nccopy -k nc4` converts it");
+      return open_netcdf_3(plain_contents(std::move(file)), location, array.element);
+    case Format::table:
+      return open_table(plain_contents(std::move(file)), location.dataset, array.element);
+    case Format::seismic_unix:
+      return open_seismic_unix(std::move(file), array, location.dataset);
     case Format::segy:
       return open_segy(std::move(file), array, location.dataset);
     case Format::raw:

@@ -75,12 +75,14 @@ std::uint64_t field_in(std::span<const std::byte> header, int byte, int bytes, b
 
 /// Where the traces are, as the file's headers say.
 struct Traces {
+  Traces() = default;
   explicit Traces(const FileDescriptor& file);
 
   std::int64_t stride() const { return SEGY_TRACE_HEADER_SIZE + samples * sample.bytes; }
 
   Number sample;
   std::int64_t samples = 0, start = 0, end = 0, count = 0;
+  bool is_seismic_unix = false;
 };
 
 Traces::Traces(const FileDescriptor& file) : end(file.size()) {
@@ -130,6 +132,39 @@ Traces::Traces(const FileDescriptor& file) : end(file.size()) {
   if (stated != 0 && stated != std::uint64_t(count))
     throw Malformed(
         fmt::format("expected the {} traces that its header states, but found {}", stated, count));
+}
+
+/// Nothing states the byte order. It is the one in which the traces fill the file, or if both do,
+/// the one in which the first header's counters are smaller.
+Traces seismic_unix_traces(const FileDescriptor& file) {
+  Bytes header(SEGY_TRACE_HEADER_SIZE);
+  if (file.size() >= std::ssize(header)) file.read_at(0, header);
+  std::multimap<std::uint64_t, Traces> readings;
+  for (const bool big_endian : {false, true}) {
+    Traces traces;
+    traces.is_seismic_unix = true;
+    traces.sample = {Kind::real, 4, big_endian};
+    traces.samples = field_in(header, SEGY_TR_SAMPLE_COUNT, 2, big_endian);
+    traces.end = file.size();
+    traces.count = traces.end / traces.stride();
+    if (traces.samples == 0 || traces.end % traces.stride() != 0) continue;
+    Bytes last(header.size());
+    file.read_at(traces.end - traces.stride(), last);
+    if (std::int64_t(field_in(last, SEGY_TR_SAMPLE_COUNT, 2, big_endian)) != traces.samples)
+      continue;
+    std::uint64_t counters = 0;
+    for (int byte = SEGY_TR_SEQ_LINE; byte < SEGY_TR_TRACE_ID; byte += 4)
+      counters += std::abs(std::int64_t(std::int32_t(field_in(header, byte, 4, big_endian))));
+    readings.emplace(counters, traces);
+  }
+  if (readings.empty())
+    throw Malformed(
+        "it is truncated or its traces differ in length: expected whole traces of Seismic Unix, "
+        "each as long as the first one's `ns` says");
+  if (readings.count(readings.begin()->first) > 1)
+    throw Malformed(
+        "its headers fit either byte order. Number its traces, as `sushw key=tracl a=1 b=1` does");
+  return readings.begin()->second;
 }
 
 /// The shape rests on a few headers, so each trace's own is tested when the trace is read.
@@ -194,6 +229,9 @@ class SegySource : public StridedSource {
   void test(std::int64_t trace) {
     if (is_tested_[trace]) return;
     const Header header = header_of(trace);
+    if (header.samples != traces_.samples && traces_.is_seismic_unix)
+      throw Malformed(fmt::format("expected traces of {} samples, but found one of {}",
+                                  traces_.samples, header.samples));
     if (header.samples != traces_.samples && !std::exchange(has_walked_, true)) expect_one_layout();
     if (!cube_.empty()) {
       const std::int64_t place = trace / cube_[2];
@@ -234,14 +272,11 @@ class SegySource : public StridedSource {
   bool has_walked_ = false;
 };
 
-}  // namespace
-
-std::unique_ptr<DenseSource> open_segy(FileDescriptor file, const Declared& array,
-                                       const std::string& trace_field) {
+std::unique_ptr<DenseSource> open_traces(FileDescriptor file, const Traces& traces,
+                                         const Declared& array, const std::string& trace_field) {
   const std::size_t rank = array.shape.size() + !trace_field.empty();  // As if it had samples.
-  const Traces traces(file);
   Shape cube;
-  if (rank > 2 && traces.count > 0) {
+  if (rank > 2 && traces.count > 0 && !traces.is_seismic_unix) {
     const Segy segy = open_with_segyio(path_to(file), "rb");
     if (!traces.sample.big_endian)
       segy_set_format(segy.get(), int(SEGY_LSB) | SEGY_IEEE_FLOAT_4_BYTE);
@@ -261,6 +296,13 @@ std::unique_ptr<DenseSource> open_segy(FileDescriptor file, const Declared& arra
   source->strides = packed_strides(source->shape, traces.stride());
   if (!trace_field.empty()) {
     source->element = trace_header(trace_field, traces.sample.big_endian);
+    if (traces.is_seismic_unix) {
+      constexpr std::size_t kSharedBytes = 180;  // Seismic Unix has its own uses for the rest.
+      std::erase_if(source->element.fields,
+                    [](const Element::Field& field) { return field.offset >= kSharedBytes; });
+      if (source->element.fields.empty())
+        throw Malformed(fmt::format("Seismic Unix has no trace header `{}`", trace_field));
+    }
     source->offset = traces.start;
     return source;
   }
@@ -269,6 +311,20 @@ std::unique_ptr<DenseSource> open_segy(FileDescriptor file, const Declared& arra
   source->element = Element::of(traces.sample);
   source->offset = traces.start + SEGY_TRACE_HEADER_SIZE;
   return source;
+}
+
+}  // namespace
+
+std::unique_ptr<DenseSource> open_segy(FileDescriptor file, const Declared& array,
+                                       const std::string& trace_field) {
+  const Traces traces(file);
+  return open_traces(std::move(file), traces, array, trace_field);
+}
+
+std::unique_ptr<DenseSource> open_seismic_unix(FileDescriptor file, const Declared& array,
+                                               const std::string& trace_field) {
+  const Traces traces = seismic_unix_traces(file);
+  return open_traces(std::move(file), traces, array, trace_field);
 }
 
 void SegyWriter::expect_writable(const Declared& array) {

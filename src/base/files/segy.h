@@ -11,6 +11,11 @@ namespace tessel::files {
 std::unique_ptr<DenseSource> open_segy(FileDescriptor file, const Declared& array,
                                        const std::string& trace_field = "");
 
+/// Seismic Unix has SEG-Y's traces without the file's headers: float32, in either byte order, and
+/// never a cube.
+std::unique_ptr<DenseSource> open_seismic_unix(FileDescriptor file, const Declared& array,
+                                               const std::string& trace_field);
+
 /// Writes floats as IEEE float32, rounding if need be but never to infinity, and integers as int32.
 class SegyWriter {
  public:

@@ -9,6 +9,7 @@
 #include "base/file.h"
 #include "base/files/audience.h"
 #include "base/files/elements.h"
+#include "base/files/gzip.h"
 #include "base/files/raw.h"
 #include "base/own_folder.h"
 #include "base/text.h"
@@ -29,6 +30,10 @@ std::string bytes_at(const FileDescriptor& file, std::int64_t offset, std::int64
   return bytes;
 }
 
+bool is_text(std::string_view head) {
+  return std::ranges::none_of(head, [](unsigned char c) { return c < ' ' && !std::isspace(c); });
+}
+
 /// Raw numbers may begin with any four bytes, and whoever skips a header knows that it is there.
 bool is_meant_as_raw(const Location& location, std::string_view signature) try {
   if (!has_known_ending(location.path) || format_of(location) != Format::raw) return false;
@@ -42,15 +47,32 @@ std::optional<Format> format_by_contents(const Location& location) try {
   if (stat(location.path.c_str(), &status) < 0 || !S_ISREG(status.st_mode)) return std::nullopt;
   const FileDescriptor file = open_input(location.path, O_RDONLY | O_NONBLOCK);
   if (!file) return std::nullopt;
-  const std::string head = bytes_at(file, 0, 32);
+  const std::optional<Format> named = input_format_by_ending(location.path);
+  const bool is_compressed = is_gzip(file) && !is_meant_as_raw(location, "gz") &&
+                             !(named == Format::seismic_unix && gzip_head(file, 1).empty());
+  constexpr int kHeadBytes = 512;
+  const std::string head =
+      is_compressed ? gzip_head(file, kHeadBytes) : bytes_at(file, 0, kHeadBytes);
+  std::optional<Format> found;
   for (const auto& [signature, format] : kSignatures)
     if (without_byte_order_mark(head).starts_with(signature))
-      return is_meant_as_raw(location, signature) ? Format::raw : format;
-  if (has_known_ending(location.path)) return std::nullopt;
+      found = is_meant_as_raw(location, signature) ? Format::raw : format;
+  const bool may_be_table = !named || (named == Format::raw && !is_meant_as_raw(location, ""));
+  if (is_compressed) {
+    if (!found && (named == Format::table || is_text(head))) found = Format::table;
+    if (found == Format::table || found == Format::matrix_market || found == Format::npy ||
+        found == Format::netcdf_3)
+      return found;
+    throw UserError(
+        location.path +
+        ": only tables, Matrix Market, .npy and NetCDF-3 are read through gzip. Run gunzip on it");
+  }
+  if (found) return found;
+  if (named && !may_be_table) return named;
   // HDF5 may follow a user block, as in MATLAB's files. Its size is a power of two.
   for (std::int64_t block = 512; block < status.st_size; block *= 2)
     if (bytes_at(file, block, kHdf5.size()) == kHdf5) return Format::hdf5;
-  return std::nullopt;
+  return !head.empty() && is_text(head) ? Format::table : named;
 } catch (const Untrusted&) {
   return std::nullopt;
 }
@@ -60,6 +82,7 @@ std::optional<Format> format_by_contents(const Location& location) try {
 Format format_of_input(const Location& location) {
   if (location.memory < 0)
     if (const std::optional<Format> format = format_by_contents(location)) return *format;
+  if (const std::optional<Format> format = input_format_by_ending(location.path)) return *format;
   return format_of(location);
 }
 

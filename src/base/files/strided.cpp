@@ -90,6 +90,25 @@ void StridedSource::read_box(const View& view, const Box& box, const Converter& 
                                                 start, out);
 }
 
+void BufferedSource::read_box(const View& view, const Box& box, const Converter& converter,
+                              std::byte* out, const Shape& out_strides) {
+  const Box cover = view.covering(box);
+  const auto cut = std::ranges::find_if(box.count, [](std::int64_t count) { return count > 1; });
+  if (volume(cover.count) > kBufferBytes / std::int64_t(element.bytes) && cut != box.count.end()) {
+    const std::size_t d = cut - box.count.begin();
+    Box half = box;
+    half.count[d] /= 2;
+    read_box(view, half, converter, out, out_strides);
+    out += half.count[d] * out_strides[d];
+    half.begin[d] += half.count[d];
+    half.count[d] = box.count[d] - half.count[d];
+    return read_box(view, half, converter, out, out_strides);
+  }
+  const auto stored = elements_of(cover);
+  const Shape strides = packed_strides(cover.count, element.bytes);
+  convert_box(converter, box.count, stored.data(), view.strides(strides), out, out_strides);
+}
+
 void convert_box(const Converter& converter, const Shape& count, const std::byte* from,
                  const Shape& from_strides, std::byte* to, const Shape& to_strides) {
   convert_axes(converter, axes_of(converter, count, from_strides, to_strides), from, to);

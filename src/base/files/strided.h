@@ -20,6 +20,19 @@ class StridedSource : public DenseSource {
   Bytes buffer_;
 };
 
+/// For a format that must be decoded, a few megabytes at a time.
+class BufferedSource : public DenseSource {
+ public:
+  void read_box(const View& view, const Box& box, const Converter& converter, std::byte* out,
+                const Shape& out_strides) override;
+
+ protected:
+  static constexpr std::int64_t kBufferBytes = 8 << 20;
+
+  /// A box of the file's own shape, packed. Valid until the next call.
+  virtual std::span<const std::byte> elements_of(const Box& box) = 0;
+};
+
 /// Converts a box of elements from one place in memory to another. Strides are in bytes.
 void convert_box(const Converter& converter, const Shape& count, const std::byte* from,
                  const Shape& from_strides, std::byte* to, const Shape& to_strides);

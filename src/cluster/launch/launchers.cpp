@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <sstream>
 
 #include "base/file.h"
 
@@ -128,9 +129,12 @@ std::string join_command(const Request& request) {
 std::optional<Allocation> slurm_allocation() {
   const char* machines = std::getenv("SLURM_JOB_NUM_NODES");
   if (!std::getenv("SLURM_JOB_ID") || !machines) return std::nullopt;
-  // Such as "32(x7),16". The first will do for a default.
-  const char* cores = std::getenv("SLURM_JOB_CPUS_PER_NODE");
-  return Allocation{std::atoi(machines), std::max(1, cores ? std::atoi(cores) : 1)};
+  const char* listed = std::getenv("SLURM_JOB_CPUS_PER_NODE");  // Such as "32(x7),16".
+  std::istringstream groups(listed ? listed : "");
+  std::vector<int> cpus;
+  for (std::string group; std::getline(groups, group, ',');)
+    cpus.push_back(std::atoi(group.c_str()));
+  return Allocation{std::atoi(machines), cpus.empty() ? 1 : std::max(1, std::ranges::min(cpus))};
 }
 
 std::string slurm_switches() {

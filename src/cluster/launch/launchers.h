@@ -19,7 +19,8 @@ std::vector<NodeCommand> node_commands(const Request& request);
 std::string join_command(const Request& request);
 
 struct Allocation {
-  int machines = 0, cores_each = 1;
+  int machines = 0;
+  int cores_each = 1;  // Of the smallest, since every machine gets as many workers.
 };
 
 /// The Slurm allocation that this process is in, if any.

@@ -1,0 +1,97 @@
+#include "base/files/table_cells.h"
+
+#include <algorithm>
+#include <charconv>
+
+namespace tessel::files {
+namespace {
+
+bool is_space(char c) { return c == ' ' || c == '\t' || c == '\r' || c == '\n'; }
+bool is_digit(char c) { return c >= '0' && c <= '9'; }
+
+std::string_view trimmed(std::string_view text) {
+  while (!text.empty() && is_space(text.front())) text.remove_prefix(1);
+  while (!text.empty() && is_space(text.back())) text.remove_suffix(1);
+  return text;
+}
+
+/// Two quotes in a row stand for one.
+std::size_t closing_quote(std::string_view row, std::size_t opening) {
+  std::size_t at = row.find('"', opening + 1);
+  while (at != row.npos && row.substr(at + 1).starts_with('"')) at = row.find('"', at + 2);
+  return at;
+}
+
+}  // namespace
+
+bool split_cells(std::string_view row, char separator, Cells& cells) {
+  cells.clear();
+  const bool by_spaces = separator == ' ';
+  for (std::size_t at = 0; at <= row.size(); ++at) {
+    while (at < row.size() && is_space(row[at]) && (by_spaces || row[at] != separator)) ++at;
+    if (by_spaces && at == row.size()) break;
+    const std::size_t begin = at;
+    if (row.substr(at).starts_with('"')) at = closing_quote(row, at);
+    if (at == row.npos) return false;
+    while (at < row.size() && !(by_spaces ? is_space(row[at]) : row[at] == separator)) ++at;
+    std::string_view cell = trimmed(row.substr(begin, at - begin));
+    if (by_spaces && cell == "#") break;  // A remark follows.
+    if (cell.size() > 1 && cell.front() == '"' && cell.back() == '"')
+      cell = trimmed(cell.substr(1, cell.size() - 2));
+    cells.push_back(cell);
+  }
+  return true;
+}
+
+bool is_blank(std::string_view line) {
+  return std::ranges::all_of(
+      line, [](char c) { return is_space(c) || c == ',' || c == ';' || c == '|'; });
+}
+
+bool is_comment(std::string_view line) {
+  line = trimmed(line);
+  if (!line.starts_with('#')) return line.starts_with('%');
+  constexpr std::string_view kErrors[] = {"#N/A",   "#DIV/0!", "#VALUE!", "#REF!",
+                                          "#NAME?", "#NUM!",   "#NULL!"};
+  return std::ranges::none_of(kErrors, [&](auto error) { return line.starts_with(error); });
+}
+
+std::string plain_name(std::string_view name) {
+  const std::size_t unit = name.find_last_of("([");
+  if (unit != name.npos && unit > 0 && !std::ranges::all_of(name.substr(unit + 1, 1), is_digit))
+    name = name.substr(0, unit);
+  std::string plain;
+  for (const unsigned char letter : name)
+    if (std::isalnum(letter) || letter >= 0x80) plain += char(std::tolower(letter));
+  return plain;
+}
+
+bool is_missing(std::string_view cell) {
+  constexpr std::string_view kMarks[] = {"", "NA", "N/A", "n/a", "#N/A", "null", "NULL", "None"};
+  return std::ranges::count(kMarks, cell) > 0;
+}
+
+std::string_view respelled(std::string_view cell, std::string& buffer) {
+  if (cell.starts_with('+') && !cell.starts_with("+-")) cell.remove_prefix(1);
+  if (std::ranges::none_of(cell, [](char c) { return c == ',' || c == 'D' || c == 'd'; }))
+    return cell;
+  buffer = cell;
+  for (char& letter : buffer) letter = letter == ',' ? '.' : (letter | 32) == 'd' ? 'e' : letter;
+  return buffer;
+}
+
+std::optional<double> real_in(std::string_view respelled) {
+  double value = 0;
+  const auto [end, error] = std::from_chars(respelled.begin(), respelled.end(), value);
+  if (error != std::errc() || end != respelled.end()) return std::nullopt;
+  return value;
+}
+
+bool may_be_thousands(std::string_view cell) {
+  if (cell.starts_with('-') || cell.starts_with('+')) cell.remove_prefix(1);
+  return cell.size() >= 5 && cell.size() <= 7 && cell[0] != '0' &&
+         (cell[cell.size() - 4] == '.' || cell[cell.size() - 4] == ',') &&
+         std::ranges::count_if(cell, is_digit) == std::ssize(cell) - 1;
+}
+
+}  // namespace tessel::files
