@@ -17,6 +17,7 @@ Start with [where the main job stands](the-main-job.md).
 | [Ordered](ordered-reductions.md) and [keyed](keyed-reductions.md) reductions | Index order on a grid; no flooded owner. *Partly overturned* |
 | Sparse [formats](sparse-formats.md), [placement](sparse-placement.md), [planning](sparse-planning.md), [exchange](sparse-exchange.md) and [queries](sparse-queries.md) | Counts choose the storage, never timings. *The kernels, the exchange and the rules for what is sparse are overturned* |
 | [Array files](array-files.md) | No process holds a whole array |
+| [Input formats](input-formats.md) | Contents tell the format. NetCDF-3 and tables are read by our own code |
 | [The transport](transport.md) | Our own shared memory. *UCX no longer carries TCP* |
 | [Starting jobs](starting-jobs.md), [wire-up](wire-up.md) | The submitter may die, and no machine hears about every other |
 | [The recovery protocol](recovery-protocol.md) | Safety rests on the machines' own records. *etcd has since gone* |

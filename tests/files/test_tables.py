@@ -47,6 +47,7 @@ def test_a_table_as_it_is_saved_reads_as_a_clean_one(tmp_path, form):
     (",2,", ",,", ["line 4", "whole number"]),
     (",2,", ",2.5,", ["line 4", '"2.5"']),
     ("MB02", '"MB02', ["line 3", "quote"]),
+    ("MB01,2", "Total,2", ["line 4", '"Total"']),
     ("time", "t", ["no column `time`", "Line 1"]),
     ("station", "time", ["line 1", "several columns"]),
 ])

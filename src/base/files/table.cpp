@@ -259,12 +259,29 @@ class Table : public BufferedSource {
 
   std::int64_t count_rows(Place start) {
     Cursor cursor(*contents_, start);
+    std::string label;
+    std::int64_t last_line = 0;
     for (std::int64_t rows = 0;; ++rows) {
       if (rows % kRowsPerPlace == 0) places_.push_back(cursor.place());
       const auto row = cursor.next_row(separator_, header_);
-      if (!row) return rows;
+      if (!row) {
+        expect_no_total(label, last_line);
+        return rows;
+      }
+      label = row->substr(0, row->find_first_of(",;\t|0123456789"));
+      last_line = cursor.place().lines;
       if (separator_ != ',' || row->find('"') != row->npos) note_decimals(*row);
     }
+  }
+
+  /// A spreadsheet's last row may add up the others.
+  static void expect_no_total(std::string_view label, std::int64_t line) {
+    const std::string plain = plain_name(label);
+    if (plain == "total" || plain == "totals" || plain == "grandtotal")
+      throw Malformed(
+          fmt::format("line {}, \"{:.40}\", seems to add up the others. Put # before it, or label "
+                      "it otherwise if it is a row",
+                      line, label));
   }
 
   /// A number such as 0,5 or 12.25 shows which mark is the decimal one.
