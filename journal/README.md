@@ -85,3 +85,4 @@ Start with [where the main job stands](the-main-job.md).
 | [Trying it as another user](trying-it-as-another-user.md) | Each security fix, tried again with other cases: four holes, now closed |
 | [An input is what was read from it](inputs-by-what-was-read.md) | Datasets and members, not files; a recovery checks only what it reads again |
 | [Calls from outside](outside-calls.md) | The checker binds them, and says which defaults cannot be copied |
+| [Format numbers and build ids](format-numbers-and-build-ids.md) | A build is its sources; one number for all that is stored |

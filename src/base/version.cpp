@@ -5,6 +5,10 @@
 
 #include <span>
 
+// Null in any program but `tessel` itself.
+extern "C" [[gnu::weak]] const char tessel_source_id[];
+extern "C" [[gnu::weak]] const char tessel_commit[];
+
 namespace tessel {
 namespace {
 
@@ -29,13 +33,21 @@ int read_build_id(dl_phdr_info* program, std::size_t, void* into) {
 
 }  // namespace
 
-const std::string& version() {
-  static const std::string text = [] {
-    std::string build = "unknown";
-    ::dl_iterate_phdr(read_build_id, &build);
-    return fmt::format("{} (build {})", TESSEL_VERSION, build);
+const std::string& program_id() {
+  static const std::string id = [] {
+    std::string found = "unknown";
+    ::dl_iterate_phdr(read_build_id, &found);
+    return found;
   }();
+  return id;
+}
+
+const std::string& version() {
+  static const std::string text = fmt::format("{} (build {})", TESSEL_VERSION,
+                                              tessel_source_id ? tessel_source_id : program_id());
   return text;
 }
+
+std::string commit() { return tessel_commit ? tessel_commit : "unknown"; }
 
 }  // namespace tessel

@@ -109,7 +109,7 @@ struct CachedPlan {
 std::string plan_name(const tree::Program& program, Options options, const Words& levels) {
   Words parts = levels;
   parts.insert(parts.end(),
-               {version(), encoding::encode(options), encoding::encode(program.fixed_settings),
+               {program_id(), encoding::encode(options), encoding::encode(program.fixed_settings),
                 encoding::encode(program.subnormals), encoding::encode(has_low_thresholds())});
   for (const SourceFile& file : program.sources) parts.insert(parts.end(), {file.name, file.text});
   // The plan holds their whole paths, which depend on the directory that the job starts in.

@@ -196,7 +196,7 @@ def another_build(tessel):
     """Returns its path, and this build's version."""
     version = re.search(r"\S+ \(build (\w+)\)", tessel("--version").stdout)
     other = tessel.directory / "other"
-    other.write_bytes(TESSEL.read_bytes().replace(bytes.fromhex(version[1]), bytes(6)))
+    other.write_bytes(TESSEL.read_bytes().replace(version[1].encode(), b"0" * 12))
     other.chmod(0o700)
     return other, version[0]
 

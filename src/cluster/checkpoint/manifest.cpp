@@ -11,7 +11,8 @@ namespace {
 static_assert(std::has_unique_object_representations_v<Superblock>);
 
 std::uint64_t hash_of(const Superblock& superblock) {
-  return hash_bytes(std::as_bytes(std::span(&superblock, 1)).subspan(sizeof superblock.own_hash));
+  const auto fields = std::as_bytes(std::span(&superblock, 1)).first(offsetof(Superblock, format));
+  return hash_bytes(fields.subspan(sizeof superblock.own_hash), superblock.format);
 }
 
 /// Whether `part` may follow `before`, if there is one, in a manifest.
@@ -54,6 +55,7 @@ std::optional<Superblock> Superblock::parse(std::span<const std::byte> page) {
   std::memcpy(&superblock, page.data(), sizeof superblock);
   if (superblock.own_hash != hash_of(superblock) || superblock.bytes > kLongestManifest)
     return std::nullopt;
+  require_stored_format(superblock.format, "a checkpoint");
   return superblock;
 }
 

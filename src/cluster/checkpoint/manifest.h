@@ -8,6 +8,7 @@
 
 #include "base/large_memory.h"
 #include "base/rounding.h"
+#include "base/stored_format.h"
 #include "cluster/checkpoint/record.h"
 
 namespace tessel::checkpoint {
@@ -72,10 +73,11 @@ struct Superblock {
   std::uint64_t own_hash = 0;  // Of the fields below.
   CheckpointId checkpoint;
   std::uint64_t offset = 0, bytes = 0, hash = 0;  // Of the manifest.
+  std::uint64_t format = kStoredFormat;  // The seed of `own_hash`. All formats start like this.
 
   static constexpr std::uint64_t kEnd = 2 * kPageBytes;
   static Superblock of(const Manifest& manifest, std::string_view encoded, std::uint64_t offset);
-  /// Nothing unless `page` starts with an intact superblock.
+  /// Nothing unless `page` starts with an intact superblock. May throw OtherFormat.
   static std::optional<Superblock> parse(std::span<const std::byte> page);
 };
 

@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/hash.h"
+#include "base/stored_format.h"
 #include "cluster/checkpoint/folders.h"
 #include "cluster/checkpoint/manifest.h"
 
@@ -12,7 +13,12 @@ namespace tessel::checkpoint {
 namespace {
 
 struct Header {
-  std::uint64_t hash = 0, serial = 0, bytes = 0;
+  std::uint64_t hash = 0, serial = 0;
+  std::uint32_t bytes = 0, format = kStoredFormat;
+
+  std::uint64_t hash_of(const std::string& value) const {
+    return hash_text(value, serial + (std::uint64_t{format} << 48));
+  }
 };
 
 }  // namespace
@@ -25,7 +31,9 @@ SlotPair::SlotPair(std::filesystem::path stem) : stem_(std::move(stem)) {
     if (contents.size() < sizeof header) continue;
     std::memcpy(&header, contents.data(), sizeof header);
     std::string value = contents.substr(sizeof header, header.bytes);
-    if (header.hash != hash_text(value, header.serial) || header.serial <= serial_) continue;
+    if (header.hash != header.hash_of(value)) continue;
+    require_stored_format(header.format, path(slot));
+    if (header.serial <= serial_) continue;
     serial_ = header.serial;
     value_ = std::move(value);
   }
@@ -44,7 +52,8 @@ bool SlotPair::has_another_writer() const {
 
 void SlotPair::write(std::string value) {
   std::uint64_t serial = serial_ + 1;
-  Header header{hash_text(value, serial), serial, value.size()};
+  Header header{.serial = serial, .bytes = std::uint32_t(value.size())};
+  header.hash = header.hash_of(value);
   std::string contents(reinterpret_cast<const char*>(&header), sizeof header);
   contents += value;
   contents.resize(whole_pages(contents.size()));

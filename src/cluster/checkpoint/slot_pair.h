@@ -9,7 +9,7 @@ namespace tessel::checkpoint {
 
 /// A small value kept in two files, `STEM.0` and `STEM.1`, which are overwritten in turn:
 ///
-///   checksum of the rest | serial number | length | value | zeros to the end of a page
+///   checksum of the rest | serial number | length | format | value | zeros to the end of a page
 ///
 /// A torn write leaves the value before. Unlike a rename, an overwrite takes one sync and works on
 /// a full disk.

@@ -119,7 +119,13 @@ std::set<std::filesystem::path> own_stores_in(const std::filesystem::path& scrat
 nlohmann::json verify(const std::filesystem::path& scratch) {
   nlohmann::json result{{"checkpoints", nlohmann::json::array()},
                         {"records", nlohmann::json::array()}};
-  for (const auto& store : own_stores_in(scratch)) verify_store(store, result);
+  for (const auto& store : own_stores_in(scratch)) {
+    try {
+      verify_store(store, result);
+    } catch (const OtherFormat& other) {
+      result["other_formats"][store.filename().string()] = other.what();
+    }
+  }
   return result;
 }
 

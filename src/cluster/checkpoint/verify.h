@@ -17,6 +17,7 @@ std::set<std::filesystem::path> own_stores_in(const std::filesystem::path& scrat
 /// `tiles` are the intact ones. `recorded` says that this store's record names the checkpoint; one
 /// that it does not name is half written or half overwritten, so damage there means nothing.
 /// That is not known of the jobs of `other_builds`, whose records cannot be read.
+/// If a store is in another format, "other_formats" has a sentence under its name.
 /// A store may be in use meanwhile. Throws a UserError if `scratch` is not a directory.
 nlohmann::json verify(const std::filesystem::path& scratch);
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/hash.h"
+#include "base/stored_format.h"
 #include "base/version.h"
 #include "cluster/launch/ledger.h"
 #include "compiler/plan/plan.h"
@@ -83,6 +84,9 @@ std::vector<std::string> changes(const Json& before, const Json& now) {
                                 now["program"].get<std::string>()));
   }
   std::ranges::move(changes_in(kFixedTerms, before, now), std::back_inserter(found));
+  if (differs("version"))
+    found.push_back(fmt::format("it needs a build of commit {}, in any folder",
+                                before.value("commit", "unknown")));
   if (found.empty() && differs("plan_hash")) {
     found.push_back(
         "the program is compiled with other options, such as --no-fusion or --flush-subnormals");
@@ -120,14 +124,25 @@ void require_same_job(const Request& request, Json earlier, Approach approach) {
 
 Json describe(const Request& request) {
   const job::Job& job = request.job;
+  Json sources = Json::object();
+  for (std::size_t i = 0; i < request.sources.size(); ++i)
+    sources[request.name_of_source(i)] = request.sources[i].name;
+  std::error_code if_removed;
   // Read back, so that text which is not UTF-8 compares equal to its stored form.
-  return Json::parse(to_line({{"program", request.program},
+  return Json::parse(to_line({{"format", kStoredFormat},
+                              {"program", request.program},
+                              {"sources", sources},
+                              {"command", request.command},
+                              {"directory", std::filesystem::current_path(if_removed).string()},
+                              {"fusion", request.fuses},
+                              {"flush_subnormals", request.flushes_subnormals},
                               {"program_hash", hexadecimal(request.program_hash)},
                               {"plan_hash", hexadecimal(hash_of_plan(job.executable.plan))},
                               {"read_whole", request.read_whole},
                               {"start_sparse", request.start_sparse},
                               {"have_vast_side", request.have_vast_side},
                               {"version", version()},
+                              {"commit", commit()},
                               {"parameters", job.parameters},
                               {"processes", job.processes},
                               {"tiles", job.tiles},

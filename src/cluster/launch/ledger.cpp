@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "base/files/originals.h"
+#include "base/stored_format.h"
 #include "cluster/net/keys.h"
 
 namespace tessel::launch {
@@ -18,6 +19,8 @@ namespace fs = std::filesystem;
 constexpr off_t kKeeperByte = 0, kViewerByte = 1, kDoorByte = 2;
 constexpr const char* kOrderFiles[] = {"order.leave", "order.stop", "order.accept-older",
                                        "order.revive"};
+
+constexpr char kSources[] = "program.sources";
 
 // What a job writes in its directory. An empty `lock` is never written to.
 constexpr const char* kJobsFiles[] = {
@@ -94,16 +97,30 @@ Ledger Ledger::make(const fs::path& directory) {
         "it. Choose another --job directory, such as {}",
         directory.string(), *taken, (directory / "job").string()));
   }
-  return Ledger(std::make_shared<const OwnFolder>(OwnFolder::make(directory)));
+  Ledger ledger(std::make_shared<const OwnFolder>(OwnFolder::make(directory)));
+  ledger.require_format();
+  return ledger;
 }
 
 bool Ledger::is_in(const fs::path& directory) { return is_present(directory / "job.json"); }
 
 Ledger Ledger::find(const fs::path& directory) {
-  if (is_in(directory) || is_present(directory / "addresses"))
-    return Ledger(node::open_job_folder(directory));
-  throw UserError(fmt::format("{} holds no job; give the directory that was named by --job",
-                              directory.string()));
+  if (!is_in(directory) && !is_present(directory / "addresses"))
+    throw UserError(fmt::format("{} holds no job; give the directory that was named by --job",
+                                directory.string()));
+  Ledger ledger(node::open_job_folder(directory));
+  ledger.require_format();
+  return ledger;
+}
+
+void Ledger::require_format() const {
+  const Json job =
+      Json::parse(folder_->read("job.json").value_or(""), nullptr, /*allow_exceptions=*/false);
+  const bool is_numbered = job.contains("format") && job["format"].is_number_unsigned();
+  // Whoever needs one that is damaged will say so.
+  if (is_numbered || job.contains("program_hash"))
+    require_stored_format(is_numbered ? job["format"].get<std::uint64_t>() : 0,
+                          "the job in " + folder_->path());
 }
 
 std::optional<Json> Ledger::description() const {
@@ -118,11 +135,26 @@ std::optional<Json> Ledger::description() const {
 }
 
 void Ledger::sync() const {
-  const OwnFolder keys = folder_->make_folder("keys");
-  for (const std::string& name : keys.names()) keys.open(name, O_RDONLY).sync();
-  keys.sync();
+  for (const char* inner : {"keys", kSources}) {
+    const OwnFolder folder = folder_->make_folder(inner);
+    for (const std::string& name : folder.names()) folder.open(name, O_RDONLY).sync();
+    folder.sync();
+  }
   folder_->sync();
   sync_ancestors(folder_->path());
+}
+
+void Ledger::keep_sources(const Request& request) const {
+  const OwnFolder sources = folder_->make_folder(kSources);
+  std::vector<std::string> stale = sources.names();
+  for (std::size_t i = 0; i < request.sources.size(); ++i) {
+    const std::string name = request.name_of_source(i);
+    const std::string& text = request.sources[i].text;
+    if (sources.read(name) != text) sources.replace(name, text, Durability::cached);
+    std::erase(stale, name);
+  }
+  for (const std::string& name : stale) sources.remove(name);
+  folder_->replace("program.tsl", request.sources.front().text, Durability::cached);
 }
 
 void Ledger::describe(const Json& description) const {

@@ -1,8 +1,9 @@
 // What `tessel run` keeps in a job's directory, beside the files of node/job_directory.h:
 //
-//   job.json       what the job is, so that a changed one is refused
+//   job.json       what the job is, so that a changed one is refused, and the format of all these
 //   keys/version   the build of Tessel that every node must be
 //   program.tsl    a copy of the program, for the report
+//   program.sources/   the same, and each file that it imports
 //   printed, log   every printed line, once; see log_file.h
 //   log.length     how many of its lines, and bytes, are synced
 //   events.jsonl   the events of all runs
@@ -89,10 +90,15 @@ class Ledger {
   OwnFolder node_logs() const { return folder_->make_folder("nodes"); }
   node::InputList inputs() const { return node::InputList(folder_); }
 
+  /// Throws OtherFormat if it holds a job of another format. `make` and `find` call this.
+  void require_format() const;
   /// Nothing only if there is no job.json.
   std::optional<Json> description() const;
   void describe(const Json& description) const;
-  /// Makes the directory and the keys survive a power cut. No checkpoint may be saved before.
+  /// Under the names that `describe` gives them in identity.h.
+  void keep_sources(const Request& request) const;
+  /// Makes the directory, the sources and the keys survive a power cut. No checkpoint may be saved
+  /// before.
   void sync() const;
   std::optional<RunState> state() const;
   void set_state(const RunState& state) const;

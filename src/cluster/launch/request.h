@@ -13,6 +13,7 @@
 #include "base/errors.h"
 #include "base/job/caller.h"
 #include "base/job/job.h"
+#include "base/source.h"
 #include "cluster/node/job_folder.h"
 #include "cluster/protocol/reports.h"
 
@@ -49,7 +50,10 @@ struct CallerAddress {
 
 struct Request {
   job::Job job;  // Its paths are absolute. Zero processes or tiles leave the choice to `settle`.
-  std::string program, program_text;
+  std::string program;
+  std::vector<SourceFile> sources;   // It, and then what it imports, but for the library.
+  std::vector<std::string> command;  // The words after `tessel`.
+  bool fuses = true, flushes_subnormals = false;
   std::uint64_t program_hash = 0;        // Of its text and its imports'.
   std::int64_t expected_iterations = 0;  // At most, or 0 if that cannot be told beforehand.
   /// The arrays for which it was compiled to read a file that has every element.
@@ -78,6 +82,11 @@ struct Request {
   bool quiet = false;
   std::chrono::steady_clock::time_point start = std::chrono::steady_clock::now();
 
+  /// In the job's folder `program.sources`.
+  std::string name_of_source(std::size_t i) const {
+    const std::string name = std::filesystem::path(sources[i].name).filename();
+    return std::to_string(i) + "-" + name.substr(0, 100);
+  }
   bool saves() const { return machines.count + machines.spares > 1 && checkpoints != false; }
 };
 

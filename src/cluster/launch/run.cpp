@@ -331,7 +331,7 @@ class Visit {
       require_unchanged_inputs(ledger_, /*has_results=*/false);
     ledger_.describe(is_running ? describe_attached(request_, *earlier) : describe(request_));
     if (request_.machines.launcher != Launcher::none) make_keys(request_, ledger_);
-    ledger_.folder()->replace("program.tsl", request_.program_text, Durability::cached);
+    ledger_.keep_sources(request_);
     return std::nullopt;
   }
 

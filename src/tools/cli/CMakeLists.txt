@@ -4,3 +4,9 @@ tessel_component(cli
 
 add_executable(tessel main.cpp)
 target_link_libraries(tessel tessel_cli)
+
+# Only this program has the stamp, so a change of it relinks nothing else.
+set(stamp ${CMAKE_CURRENT_BINARY_DIR}/stamp.cpp)
+add_custom_target(tessel_stamp BYPRODUCTS ${stamp}
+  COMMAND ${CMAKE_COMMAND} -DROOT=${PROJECT_SOURCE_DIR} -DSTAMP=${stamp} -P ${PROJECT_SOURCE_DIR}/cmake/stamp.cmake)
+target_sources(tessel PRIVATE ${stamp})

@@ -256,8 +256,8 @@ void add_options(CLI::App& command, ReportOptions& options) {
 
 template <class Options>
 void add_command(CLI::App& app, ExitStatus& status, const char* name, const char* help,
-                 ExitStatus (*action)(Options)) {
-  const auto options = std::make_shared<std::decay_t<Options>>();
+                 ExitStatus (*action)(Options), std::decay_t<Options> preset = {}) {
+  const auto options = std::make_shared<std::decay_t<Options>>(std::move(preset));
   CLI::App& command = *app.add_subcommand(name, help)->footer("");
   add_options(command, *options);
   command.callback([options, action, &status] { status = action(*options); });
@@ -297,11 +297,14 @@ std::vector<const char*> usual_spelling(int count, char** words) {
 
 ExitStatus parse_and_run(int count, char** words) {
   CLI::App app("Tessel runs array programs on many processes and machines.", "tessel");
-  app.set_version_flag("--version", "tessel " + version());
+  app.set_version_flag("--version", fmt::format("tessel {}, commit {}", version(), commit()));
   app.require_subcommand(0, 1)->footer(kExamples);
   app.get_formatter()->column_width(32);
   ExitStatus status = ExitStatus::mistake;
-  add_command(app, status, "run", "Run a program, or attach to or resume its job", run_program);
+  RunOptions run;
+  run.request.command.assign(words + 1, words + count);
+  add_command(app, status, "run", "Run a program, or attach to or resume its job", run_program,
+              run);
   add_command(app, status, "serve", "Be a resident job", serve_program);
   add_command(app, status, "check", "Find a program's mistakes", check_program);
   add_command(app, status, "explain", "Show what is fused, stored and sent", explain_program);

@@ -11,6 +11,7 @@
 #include "base/version.h"
 #include "cluster/checkpoint/verify.h"
 #include "cluster/launch/launchers.h"
+#include "cluster/launch/ledger.h"
 #include "cluster/launch/reception.h"
 #include "cluster/launch/status.h"
 #include "cluster/node/node.h"
@@ -65,6 +66,7 @@ void become_owner_if_root(const std::string& directory) {
 ExitStatus run_node(const NodeOptions& options) {
   const std::string name = node_name(options);
   const node::JobFolder job = node::open_job_folder(options.job_directory);
+  launch::Ledger(job).require_format();
   require_same_build(*job, name);
   const std::string ports = options.ports.empty() ? rule_of(*job, "ports") : options.ports;
   std::vector<std::filesystem::path> scratch;
@@ -130,7 +132,9 @@ ExitStatus verify_scratch(const DirectoryOptions& options) {
   }
   for (const std::string& folder : found.value("also_read", std::set<std::string>()))
     fmt::print("parts were read from {}, and from no copy of that\n", folder);
-  if (found["checkpoints"].empty()) {
+  const auto unread = found.value("other_formats", std::map<std::string, std::string>());
+  for (const auto& [store, why] : unread) fmt::print("{}: {}\n", store, why);
+  if (found["checkpoints"].empty() && unread.empty()) {
     fmt::print(
         "no checkpoints of yours, if this is one machine's scratch as `tessel status` names it. "
         "Nothing deeper has been looked at: no other machine's folder, and no archive\n");

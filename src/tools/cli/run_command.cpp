@@ -79,9 +79,12 @@ void complete_request(RunOptions& options, const LoadedProgram& program) {
   launch::Request& request = options.request;
   request.program = options.program.path;
   for (const SourceFile& source : program.tree.sources) {
-    if (!source.library) request.program_hash = hash_text(source.text, request.program_hash);
-    if (source.name == request.program) request.program_text = source.text;
+    if (source.library) continue;
+    request.program_hash = hash_text(source.text, request.program_hash);
+    request.sources.push_back(source);
   }
+  request.fuses = !options.program.no_fusion;
+  request.flushes_subnormals = program.tree.subnormals != Subnormals::kept;
   request.expected_iterations = forecast_iterations(program);
   fill_in(request.job, program);
   request.job_directory = full_path(request.job_directory);
