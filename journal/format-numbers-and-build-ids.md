@@ -23,3 +23,5 @@ So the same code that reads today's header recognises an old one, a flipped bit 
 ## Jobs of 0.1.0
 They hold the linker's hash, which cannot be reproduced. `scripts/resume-0.1.0` builds that commit and tells the linker which hash to write. It takes the user's command, because `job.json` then had neither the launcher nor the
 compiler's options. It now has the command itself.
+
+Tried on the main program as 0.1.0 had stopped it at iteration 353: every command of the new build refused it, and no file's size, mode or change time moved. The script then resumed it from 353, and all four outputs had an undisturbed run's hashes.

@@ -20,3 +20,13 @@ So the command still checks every input, and says that moving the file away lets
 
 **Writers.** HDF5's newer formats cannot be opened while a writer has them, and `savez` truncates first. A known input that is malformed is tried again while a lease, a lock, HDF5's mark or a moving stamp shows a writer.
 Values that can be read and differ are refused at once: waiting there would hang for ever behind an open `np.memmap`.
+
+**Cost.** A job that reads 320 MB and sums it, on two simulated machines; the median of three whole runs in turn with 0.1.0, on a busy machine.
+
+| Input | Before | After |
+|---|--:|--:|
+| Contiguous HDF5 | 0.54 s | 0.62 s |
+| HDF5 with gzip | 0.95 s | 1.73 s |
+| Stored `.npz` | 0.63 s | 0.45 s |
+
+A compressed dataset is now inflated twice. Hashing its raw chunks would be as fast as before, but `h5repack` would then strand a job. Hashing the values as they are read would cost nothing, and needs a hash that does not depend on the tiles' boxes. Neither was built.
