@@ -9,6 +9,7 @@
 #include "base/thresholds.h"
 #include "runtime/appender.h"
 #include "runtime/file_steps.h"
+#include "runtime/new_layouts.h"
 #include "runtime/snapshot.h"
 #include "runtime/survey.h"
 
@@ -172,7 +173,11 @@ void Executor::execute(const plan::Settle& settle) {
 }
 
 void Executor::execute(const plan::Prepare& prepare) {
-  worker_.products.prepare(instances_[prepare.matrix]);
+  Instance& matrix = instances_[prepare.matrix];
+  if (!prepare.may_lay_out_again) return worker_.products.prepare(matrix);
+  if (lay_out_again(worker_, matrix))
+    for (Kept& kept : kept_) kept = {};
+  if (matrix.is_sparse()) worker_.products.prepare(matrix);
 }
 
 void Executor::execute(const plan::Sweep& sweep) {

@@ -174,6 +174,30 @@ void Instances::update_sparse(Instance& instance, sparse::Updates updates) {
   instance.sparse_version = next_sparse_version_++;
 }
 
+void Instances::follow_registry() {
+  spare_halos_.clear();
+  for (const auto& [serial, instance] : all_) {
+    if (!instance->layout) continue;
+    const dense::SharedLayout layout = registry_.layout_of(instance->region);
+    if (std::exchange(instance->layout, layout) == layout || !instance->dense) continue;
+    finish_halo(*instance);
+    instance->halo.reset();
+    move_elements(*instance);
+  }
+}
+
+/// The version must change, so that a checkpoint stores the new tiles.
+void Instances::move_elements(Instance& instance) {
+  const std::uint64_t before = instance.dense->version();
+  const dense::Array old = *std::exchange(instance.dense, std::nullopt);
+  dense::Array& moved = instance.dense.emplace(instance.layout, instance.format, team_.own_tiles());
+  if (before == 0) return;
+  dense::redistribute(team_, old, moved);
+  for (std::uint64_t* version : {&instance.version_of_copy, &instance.version_read,
+                                 instance.origin ? &instance.origin->version : nullptr})
+    if (version && *version == before) *version = moved.version();
+}
+
 double Instances::memory_per_worker() {
   if (!memory_per_worker_) {
     const double here = memory_for_each_of(team_.endpoint().seats());

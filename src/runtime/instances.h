@@ -42,6 +42,10 @@ struct Instance {
   std::optional<Origin> origin;
   std::uint64_t version_read = 0;  // Just after it was last read from any file.
 
+  /// Its version and the registry's replacements, when it last had no wish to lay anything out
+  /// again.
+  std::optional<std::pair<std::uint64_t, std::int64_t>> content_at;
+
   /// Changes with its values, on all workers at once.
   std::uint64_t version() const {
     return is_sparse() ? sparse_version : dense ? dense->version() : 0;
@@ -95,6 +99,9 @@ class Instances {
   /// Stores it sparsely from now on, if it is not already.
   void update_sparse(Instance& instance, sparse::Updates updates);
 
+  /// Moves the arrays whose layouts the registry has replaced, one at a time.
+  void follow_registry();
+
   /// Starts to refresh its ghosts, if it has any and they are stale.
   void start_halo(Instance& instance);
   /// Ends the refresh that is under way, if any.
@@ -118,6 +125,7 @@ class Instances {
   };
 
   dense::Array& allocate(Instance& instance);
+  void move_elements(Instance& instance);
   double memory_per_worker();
   void check_memory(const Instance& added);
   [[noreturn]] void refuse(const Diagnostic& diagnostic, double bytes_per_worker);

@@ -65,7 +65,7 @@ Products::Prepared& Products::prepared_for(Instance& matrix) {
   std::shared_ptr<const sparse::Operator> made = make_operator(matrix);
   // Assembly needs several times the operator's memory, which one that changes will need again.
   if (!descriptions_.contains(matrix.declared_as)) release_free_memory();
-  if (const std::int64_t nonzeros = made->counts().formats.nonzeros(); nonzeros > most_nonzeros_) {
+  if (const std::int64_t nonzeros = made->counts().formats.nonzeros(); nonzeros >= most_nonzeros_) {
     most_nonzeros_ = nonzeros;
     imbalance_ = made->imbalance();
   }
@@ -92,6 +92,11 @@ void Products::forget_stale(std::uint64_t changed_serial) {
     for (const auto& [id, bound] : prepared.products) bound->product.settle();
     return true;
   });
+}
+
+void Products::forget_all() {
+  while (!prepared_.empty()) forget_stale(prepared_.begin()->first);
+  for (Current& current : current_) current = {};
 }
 
 const Products::SharedProduct& Products::product_for(plan::ProductId id) {

@@ -45,6 +45,9 @@ class Products {
   /// Prepares the operator now, so that it can choose the layouts of its regions.
   void prepare(Instance& matrix) { prepared_for(matrix); }
 
+  /// For when layouts have changed. No product may be under way.
+  void forget_all();
+
   /// Before a sweep that has such an action. Its tiles must be those of `layout`.
   BoundProduct& begin_feed(plan::ProductId id, const dense::Layout& layout, sparse::Last last);
   BoundProduct& begin_emit(plan::ProductId id, const dense::Layout& layout);

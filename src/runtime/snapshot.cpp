@@ -11,7 +11,7 @@
 namespace tessel::runtime {
 namespace {
 
-enum Key : std::uint64_t { kHeaderKey, kControlKey, kFrameKey, kLayoutsKey };
+enum Key : std::uint64_t { kHeaderKey, kControlKey, kFrameKey, kLayoutsKey, kTenuresKey };
 
 std::uint64_t first_key_of(const Instance& instance) {
   return (instance.serial + 1) * kKeysOfAnArray;
@@ -132,7 +132,7 @@ std::string encode_control(Worker& worker, std::vector<SavedInstance> instances)
 
 std::string encode_layouts(const dense::Registry& registry) {
   std::vector<SavedLayout> layouts;
-  for (const auto& [region, in_order, model, offered] : registry.entries()) {
+  for (const auto& [region, in_order, model, offered, tenure] : registry.entries()) {
     SavedLayout& saved = layouts.emplace_back(SavedLayout{{region}, in_order, model});
     if (!offered) continue;
     const dense::Layout::Recipe& recipe = offered->recipe();
@@ -140,6 +140,14 @@ std::string encode_layouts(const dense::Registry& registry) {
     for (const auto& cut : recipe.chosen) saved.offered->chosen.push_back({cut});
   }
   return encoding::encode(layouts);
+}
+
+using SavedTenures = std::vector<Plain<dense::Registry::Tenure>>;
+
+std::string encode_tenures(const dense::Registry& registry) {
+  SavedTenures tenures;
+  for (const dense::Registry::Entry& entry : registry.entries()) tenures.push_back({entry.tenure});
+  return encoding::encode(tenures);
 }
 
 /// Stores that are waiting are saved as they are, since sorting them in needs the whole team.
@@ -171,10 +179,12 @@ Value decode(std::span<const std::byte> bytes) {
   return std::move(*value);
 }
 
-void restore_layouts(dense::Registry& registry, const std::vector<SavedLayout>& layouts) {
+void restore_layouts(dense::Registry& registry, const std::vector<SavedLayout>& layouts,
+                     const SavedTenures& tenures) {
   std::vector<dense::Registry::Entry> entries;
   for (const SavedLayout& saved : layouts) {
     entries.push_back({saved.region.value, saved.in_order, saved.model});
+    if (!tenures.empty()) entries.back().tenure = tenures.at(entries.size() - 1).value;
     if (!saved.offered) continue;
     const auto& [model, rule, chosen, replicated] = *saved.offered;
     dense::Layout::Recipe recipe{model.value, rule.value, {}, replicated};
@@ -233,8 +243,9 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
     std::vector<job::Snapshot::Piece>& pieces = snapshot.images.front().pieces;
     pieces.push_back(piece_of(kControlKey, now, encode_control(worker, instances)));
     pieces.push_back(piece_of(kFrameKey, now, {worker.frame.data(), worker.frame.bytes().size()}));
-    pieces.push_back(
-        piece_of(kLayoutsKey, registry.entries().size() + 1, encode_layouts(registry)));
+    const std::uint64_t version = registry.entries().size() + registry.replacements() + 1;
+    pieces.push_back(piece_of(kLayoutsKey, version, encode_layouts(registry)));
+    pieces.push_back(piece_of(kTenuresKey, version, encode_tenures(registry)));
   }
   for (const SavedInstance& saved : instances) {
     Instance& instance = *worker.instances.all().at(saved.serial);
@@ -272,8 +283,10 @@ void restore(Worker& worker, std::span<const job::SavedImage> images) {
   }
   worker.traps.check_now();
 
+  const Bytes tenures = from_tile_0(kTenuresKey);  // Release 0.1.0 saved none.
   restore_layouts(worker.instances.registry(),
-                  decode<std::vector<SavedLayout>>(from_tile_0(kLayoutsKey)));
+                  decode<std::vector<SavedLayout>>(from_tile_0(kLayoutsKey)),
+                  tenures.empty() ? SavedTenures() : decode<SavedTenures>(tenures));
   restore_names(worker, control);
   for (const SavedInstance& saved : control.instances) {
     Instance& instance = *worker.instances.all().at(saved.serial);

@@ -13,6 +13,7 @@ namespace {
 /// `inside` holds the scopes that an Exit can leave without leaving the outermost statement.
 bool is_barrier(const Statement& statement, std::set<Label> inside = {}) {
   if (statement.as<Call>() || statement.as<Return>() || statement.as<Iteration>()) return true;
+  if (const auto* prepare = statement.as<Prepare>()) return prepare->may_lay_out_again;
   if (const auto* exit = statement.as<Exit>()) return !inside.contains(exit->label);
   if (const auto* scope = statement.as<Scope>()) inside.insert(scope->label);
   return std::ranges::any_of(blocks_of(statement), [&](const Block* block) {

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <ranges>
 
 #include "compiler/ir/affine.h"
 #include "compiler/ir/effects.h"
@@ -124,6 +125,115 @@ std::map<Axes, int> regions_used_in_layers(const Program& program) {
   return layered;
 }
 
+std::optional<ArrayId> operator_fed(const Program& program, const Statement& statement) {
+  const auto* sweep = statement.as<Sweep>();
+  const auto* feed = sweep ? std::get_if<Feed>(&sweep->tasks[0].work) : nullptr;
+  return feed ? std::optional(program.products[feed->product].info.matrix) : std::nullopt;
+}
+
+/// Lets a matrix that the program has built lay out its sides again, before its first product, if a
+/// loop is going to multiply by it. That changes the order of sums, so nothing may move past the
+/// step. It is therefore never put in a loop that has no other loop inside.
+class RebuildFinder {
+ public:
+  using Matrices = std::set<ArrayId>;
+
+  explicit RebuildFinder(const Program& program) : program_(program), effects_(program) {}
+
+  /// `built` may have changed since they last had the chance. Returns the same for the block's end.
+  Matrices visit(Block& block, Matrices built, const Matrices& reused) {
+    const std::vector<bool> is_quiet = quiet_places(block);
+    std::vector<std::pair<std::size_t, ArrayId>> steps;
+    std::size_t place = 0;  // The last quiet one.
+    Matrices since;         // Those written since.
+    for (std::size_t i = 0; i < block.size(); ++i) {
+      if (is_quiet[i]) {
+        place = i;
+        since.clear();
+      }
+      const Matrices written = effects_.of(block[i]).arrays.written;
+      for (ArrayId matrix : only_multiplied_by(block[i]))
+        if (built.erase(matrix) && reused.contains(matrix) && !since.contains(matrix))
+          steps.emplace_back(place, matrix);
+      since.insert(written.begin(), written.end());
+      built = after(block[i], std::move(built), is_quiet[i] && is_quiet[i + 1], reused);
+    }
+    for (const auto& [before, matrix] : steps | std::views::reverse)
+      block.insert(block.begin() + before, {Prepare{matrix, true}, block[before].span});
+    return built;
+  }
+
+  /// Those that a loop in the block multiplies by, and does not change.
+  Matrices reused_in(const Block& block) {
+    Matrices reused;
+    walk(block, [&](const Statement& statement) {
+      if (statement.as<Repeat>()) reused.merge(only_multiplied_by(statement));
+    });
+    return reused;
+  }
+
+ private:
+  /// Of a loop or a simple statement.
+  Matrices only_multiplied_by(const Statement& statement) {
+    Matrices matrices;
+    const auto note = [&](const Statement& inner) {
+      if (const auto matrix = operator_fed(program_, inner)) matrices.insert(*matrix);
+    };
+    note(statement);
+    if (const auto* loop = statement.as<Repeat>()) walk(loop->body, note);
+    if (matrices.empty()) return matrices;
+    for (ArrayId array : effects_.of(statement).arrays.written) matrices.erase(array);
+    return matrices;
+  }
+
+  Matrices after(Statement& statement, Matrices built, bool is_quiet, const Matrices& reused) {
+    // A matrix that is read is placed at once.
+    if (const auto* read = statement.as<Read>()) {
+      built.erase(read->array);
+      return built;
+    }
+    if (is_quiet && !statement.as<Repeat>() && !blocks_of(statement).empty()) {
+      Matrices of_any;
+      for (Block* inner : blocks_of(statement)) of_any.merge(visit(*inner, built, reused));
+      return of_any;
+    }
+    const auto note = [&](const Statement& inner) {
+      if (!inner.as<Read>() && !inner.as<Declare>() && blocks_of(inner).empty())
+        built.merge(effects_.of(inner).arrays.written);
+    };
+    note(statement);
+    for (const Block* inner : blocks_of(statement)) walk(*inner, note);
+    if (auto* loop = statement.as<Repeat>(); loop && is_quiet)
+      visit(loop->body, built, reused_in(loop->body));
+    return built;
+  }
+
+  /// For each statement, and for the block's end, whether all earlier products and reductions have
+  /// had their last use.
+  std::vector<bool> quiet_places(const Block& block) {
+    std::vector<bool> is_quiet(block.size() + 1, true);
+    std::map<ProductId, std::size_t> products;
+    std::map<ReductionId, std::size_t> reductions;
+    for (std::size_t i = 0; i < block.size(); ++i) {
+      const auto use = [&](auto& last_uses, auto id) {
+        std::size_t& last = last_uses.try_emplace(id, i).first->second;
+        while (last < i) is_quiet[++last] = false;
+      };
+      const Effects effects = effects_.of(block[i]);
+      for (ReductionId id : effects.states.written) use(reductions, id);
+      for (ProductId id : effects.vectors.written) use(products, id);
+      for (ProductId id : effects.vectors.read) use(products, id);
+      for (const std::set<ArrayId>* arrays : {&effects.arrays.read, &effects.arrays.written})
+        for (ArrayId array : *arrays)
+          if (const auto id = program_.arrays[array].product) use(products, *id);
+    }
+    return is_quiet;
+  }
+
+  const Program& program_;
+  EffectAnalysis effects_;
+};
+
 class Settler {
  public:
   /// What has been done on every path to some statement.
@@ -165,7 +275,7 @@ class Settler {
 
  private:
   void precede(const Statement& statement, Done& done, Block& block) {
-    if (const auto matrix = operator_fed(statement);
+    if (const auto matrix = operator_fed(program_, statement);
         matrix && done.operators.insert(*matrix).second)
       block.push_back({Prepare{*matrix}, statement.span});
     const Effects effects = effects_.of(statement);
@@ -192,12 +302,6 @@ class Settler {
     }
   }
 
-  std::optional<ArrayId> operator_fed(const Statement& statement) const {
-    const auto* sweep = statement.as<Sweep>();
-    const auto* feed = sweep ? std::get_if<Feed>(&sweep->tasks[0].work) : nullptr;
-    return feed ? std::optional(program_.products[feed->product].info.matrix) : std::nullopt;
-  }
-
   const Program& program_;
   EffectAnalysis effects_;
   std::set<Axes> in_order_;
@@ -208,6 +312,9 @@ class Settler {
 
 void choose_layouts(Program& program) {
   for_each_block(program, [&](Block& block) { read_operators_first(program, block); });
+  RebuildFinder finder(program);
+  Block& main = program.procedures[kMain].body;
+  finder.visit(main, {}, finder.reused_in(main));
   Settler settler(program);
   for (Procedure& procedure : program.procedures) settler.settle(procedure.body, {});
 }

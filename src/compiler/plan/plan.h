@@ -217,6 +217,9 @@ struct Settle {
 /// Makes the operator for products with an array, which chooses its sides' layouts if it still can.
 struct Prepare {
   ArrayId matrix;
+  /// Whether it may also change layouts that are settled. No product or reduction is then under
+  /// way, and no pass moves anything past it.
+  bool may_lay_out_again = false;
 };
 
 /// Starts to refresh an array's ghosts, if they are stale. Only a hint: a sweep refreshes, or waits

@@ -1,5 +1,7 @@
 #include "data/dense/registry.h"
 
+#include <utility>
+
 #include "base/errors.h"
 #include "base/thresholds.h"
 
@@ -77,11 +79,13 @@ SharedLayout Registry::layout_of(const Region& region) {
   return find(region);
 }
 
-SharedLayout Registry::offer(Layout layout) {
+SharedLayout Registry::offer(Layout layout, std::int64_t nonzeros) {
   TESSEL_CHECK(layout.tiles() == tiles_, "a layout has the wrong number of tiles");
   const Region region = layout.region();
   if (!is_settled(region))
-    entries_.push_back({.region = region, .offered = std::make_shared<Layout>(std::move(layout))});
+    entries_.push_back({.region = region,
+                        .offered = std::make_shared<Layout>(std::move(layout)),
+                        .tenure = {nonzeros}});
   return find(region);
 }
 
@@ -96,6 +100,49 @@ SharedLayout Registry::find(const Region& region) {
   while (std::ranges::count_if(made_, is_unused) >= kUnusedLayouts)
     made_.erase(std::ranges::find_if(made_, is_unused));
   return made_.emplace_back(std::move(layout));
+}
+
+/// The entry whose cuts the region has, or -1.
+int Registry::lender_to(const Region& region) const {
+  const auto entry = std::ranges::find(entries_, region, &Entry::region);
+  if (entry == entries_.end()) return -1;
+  return entry->model >= 0 ? entry->model : int(entry - entries_.begin());
+}
+
+std::optional<Registry::Tenure> Registry::tenure_of(const Region& region) const {
+  const int lender = lender_to(region);
+  return lender < 0 ? std::nullopt : std::optional(entries_[lender].tenure);
+}
+
+bool Registry::shares_cuts(const Region& region) const {
+  const int lender = lender_to(region);
+  return lender >= 0 && std::ranges::count(entries_, lender, &Entry::model) > 0;
+}
+
+void Registry::replace(const Layout& layout, std::int64_t nonzeros) {
+  const int number = lender_to(layout.region());
+  TESSEL_CHECK(number >= 0, "a layout that has no entry is replaced");
+  Entry& lender = entries_[number];
+  const Layout::Recipe old = make(lender)->recipe();
+  lender.offered = std::make_shared<Layout>(layout.carried_to(lender.region));
+  lender.tenure = {nonzeros, lender.tenure.replacements + 1};
+  for (Entry& entry : entries_) {
+    const bool is_in_layers =
+        entry.offered && entry.region.rank > lender.region.rank && entry.offered->recipe() == old;
+    if (is_in_layers && !layout.is_replicated())
+      entry.offered = std::make_shared<Layout>(layout.carried_to(entry.region));
+  }
+
+  for (const SharedLayout& before : std::exchange(made_, {})) {
+    const SharedLayout now = find(before->region());
+    if (now->recipe() == before->recipe()) std::ranges::replace(made_, now, before);
+  }
+}
+
+std::int64_t Registry::replacements() const {
+  std::int64_t count = 0;
+  for (const Entry& entry : entries_) count += entry.tenure.replacements;
+  return count;
 }
 
 Registry::Entry Registry::decide(const Region& region, bool prefer_order) {

@@ -75,8 +75,12 @@ void Array::keep_sorted(collectives::Team& team) {
 
 const std::shared_ptr<const Operator>& Array::as_operator(collectives::Team& team,
                                                           dense::Registry& registry) {
-  if (operator_) return operator_;
+  const auto is_current = [&](Side side) {
+    return operator_->side_plan(side).layout == registry.find(region_of(shape_, side));
+  };
+  if (operator_ && is_current(Side::rows) && is_current(Side::columns)) return operator_;
   sorted(team);
+  operator_.reset();
   Sorted entries = keeps_sorted_ ? Sorted(*sorted_) : std::move(*sorted_);
   if (!keeps_sorted_) sorted_.reset();
   return operator_ = std::make_shared<Operator>(team, std::move(entries), registry);

@@ -190,7 +190,61 @@ Choice cheapest(Team& team, const Sorted& matrix, const std::vector<Policy>& pol
   return best;
 }
 
+Side other_than(Side side) { return side == Side::rows ? Side::columns : Side::rows; }
+
+/// Keeps the `layouts` that exist.
+Layouts layouts_for(Team& team, const Sorted& matrix, const Choice& choice, Layouts layouts) {
+  const Side away = other_than(home_of(choice.policy).value_or(Side::columns));
+  const bool chooses_away = home_of(choice.policy) && !layouts[index(away)];
+  for (std::size_t i = 0; i < layouts.size(); ++i)
+    if (!layouts[i]) layouts[i] = choice.layouts[i];
+  layouts = completed(team, matrix, choice.policy, layouts);
+  if (const SharedLayout few = chooses_away ? on_few_owners(team, matrix, away, layouts) : nullptr)
+    layouts[index(away)] = few;
+  return layouts;
+}
+
+/// Takes the work of the busiest tile under each layout. The margin keeps a matrix that changes a
+/// little in each pass from moving the arrays each time.
+bool repays_moving(double now, double then, const Layout& layout) {
+  constexpr double kMargin = 1.15, kLikelyIterations = 100, kLikelyArrays = 8, kCostToMove = 5;
+  const double kLatency = threshold<double>(1e6, 0);
+  const double elements = double(layout.region().size()) / layout.tiles();
+  return now > kMargin * then &&
+         kLikelyIterations * (now - then) > kLatency + kLikelyArrays * kCostToMove * elements;
+}
+
 }  // namespace
+
+std::vector<SharedLayout> better_layouts(Team& team, const Sorted& matrix,
+                                         dense::Registry& registry) {
+  const Layouts existing{registry.find(matrix.shape.row_region()),
+                         registry.find(matrix.shape.column_region())};
+  const std::vector<Policy> policies = candidates(team, matrix, existing);
+  std::array<double, 2> busiest{};  // 0 if not even a perfect layout would repay.
+  for (const Policy policy : policies) {
+    const std::optional<Side> home = home_of(policy);
+    if (!home || !existing[index(*home)]) continue;
+    const TileWork work = work_under(team, matrix, *home, *existing[index(*home)]);
+    if (repays_moving(work.most, work.mean, *existing[index(*home)]))
+      busiest[index(*home)] = work.most;
+  }
+  if (busiest == std::array<double, 2>{}) return {};
+
+  const Choice choice = cheapest(team, matrix, policies);
+  const std::optional<Side> home = home_of(choice.policy);
+  if (!home || busiest[index(*home)] == 0) return {};
+  const Layouts wanted = layouts_for(team, matrix, choice, {});
+  const SharedLayout &at_home = wanted[index(*home)], &away = wanted[index(other_than(*home))];
+  if (!repays_moving(busiest[index(*home)], work_under(team, matrix, *home, *at_home).most,
+                     *at_home))
+    return {};
+  const SharedLayout& old_away = existing[index(other_than(*home))];
+  if (is_square(matrix.shape) || !old_away || *old_away == *away ||
+      registry.shares_cuts(away->region()))
+    return {at_home};
+  return {at_home, away};
+}
 
 std::string to_string(Policy policy) {
   switch (policy) {
@@ -209,14 +263,8 @@ NonzeroPlacement place(Team& team, const Sorted& matrix, dense::Registry& regist
                   registry.find(matrix.shape.column_region())};
   Choice choice =
       cheapest(team, matrix, forced ? std::vector{*forced} : candidates(team, matrix, layouts));
-  const Side away = home_of(choice.policy) == Side::rows ? Side::columns : Side::rows;
-  const bool chooses_away = home_of(choice.policy) && !layouts[index(away)];
-  for (std::size_t i = 0; i < layouts.size(); ++i)
-    if (!layouts[i]) layouts[i] = choice.layouts[i];
-  layouts = completed(team, matrix, choice.policy, layouts);
-  if (const SharedLayout few = chooses_away ? on_few_owners(team, matrix, away, layouts) : nullptr)
-    layouts[index(away)] = few;
-  for (SharedLayout& layout : layouts) layout = registry.offer(*layout);
+  layouts = layouts_for(team, matrix, choice, layouts);
+  for (SharedLayout& layout : layouts) layout = registry.offer(*layout, matrix.count);
 
   NonzeroPlacement placement{choice.policy,
                              layouts[index(Side::rows)],

@@ -43,4 +43,9 @@ struct NonzeroPlacement {
 NonzeroPlacement place(collectives::Team& team, const Sorted& matrix, dense::Registry& registry,
                        std::optional<Policy> forced = {});
 
+/// The layouts that the matrix would choose in place of those that its sides have, home side first.
+/// None unless the products that are likely to follow would repay moving the arrays. Collective.
+std::vector<dense::SharedLayout> better_layouts(collectives::Team& team, const Sorted& matrix,
+                                                dense::Registry& registry);
+
 }  // namespace tessel::sparse

@@ -71,6 +71,33 @@ double element_cost(std::int64_t elements, int tiles) {
   return elements / tiles > 200'000 ? 4 : elements / tiles > 30'000 ? 2 : 0.7;
 }
 
+TileWork work_under(collectives::Team& team, const Sorted& matrix, Side side,
+                    const Layout& layout) {
+  ByTile<std::int64_t> counts;
+  for (Locator locator(layout); const EntryList& list : matrix.tiles) {
+    if (side == Side::rows)
+      for (const EntryList::Run& run : list.runs()) counts[locator.owner(run.row)] += run.size();
+    else
+      for (const std::int64_t column : list.columns()) ++counts[locator.owner(column)];
+  }
+  struct Count {
+    std::int64_t tile, nonzeros;
+  };
+  std::vector<Count> held;
+  for (const auto& [tile, count] : counts.all()) held.push_back({tile, count});
+  const TileRun own = team.own_tiles();
+  std::vector<std::int64_t> nonzeros(own.size());
+  for (const Count& count :
+       deliver_each(team, held, [&](const Count& c) { return team.owner_of(TileId(c.tile)); }))
+    nonzeros[count.tile - own.begin] += count.nonzeros;
+  const double cost = element_cost(layout.region().size(), team.tiles());
+  double most = 0;
+  for (int i = 0; i < own.size(); ++i)
+    most = std::max(most, double(nonzeros[i]) + cost * double(layout.box(own.begin + i).size()));
+  return {(double(matrix.count) + cost * double(layout.region().size())) / team.tiles(),
+          collectives::combine_all(team, most, std::ranges::max)};
+}
+
 Layout weighted_layout(collectives::Team& team, const Sorted& matrix, Side side) {
   const dense::Region region = region_of(matrix.shape, side);
   const int tiles = team.tiles();

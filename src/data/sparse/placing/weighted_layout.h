@@ -16,6 +16,14 @@ inline dense::Region region_of(const Shape& shape, Side side) {
 /// one nonzero. It is more once a tile's vectors outgrow the caches.
 double element_cost(std::int64_t elements, int tiles);
 
+/// In those units, if each tile takes the nonzeros at its own positions.
+struct TileWork {
+  double mean = 0, most = 0;
+};
+/// From exact counts. Collective.
+TileWork work_under(collectives::Team& team, const Sorted& matrix, Side side,
+                    const dense::Layout& layout);
+
 /// A layout of one side that gives the tiles equal work, if each takes the nonzeros at its own
 /// positions. That is the balanced layout, unless it would be clearly worse. Collective.
 dense::Layout weighted_layout(collectives::Team& team, const Sorted& matrix, Side side);
