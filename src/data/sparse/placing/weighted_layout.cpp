@@ -99,23 +99,30 @@ TileWork work_under(collectives::Team& team, const Sorted& matrix, Side side,
 }
 
 Layout weighted_layout(collectives::Team& team, const Sorted& matrix, Side side) {
-  const dense::Region region = region_of(matrix.shape, side);
+  return weighted_layout(
+      team, region_of(matrix.shape, side), matrix.count, [&](std::int64_t wanted) {
+        return sample_entries<std::int64_t>(
+            matrix, wanted, [&](const EntryList& list, const EntryList::Run& run, std::size_t i) {
+              return side == Side::rows ? run.row : list.columns()[i];
+            });
+      });
+}
+
+Layout weighted_layout(collectives::Team& team, const dense::Region& region, std::int64_t nonzeros,
+                       const Sampler& sampler) {
   const int tiles = team.tiles();
   const Layout balanced = Layout::balanced(region, tiles);
-  if (tiles == 1 || matrix.count == 0) return balanced;
+  if (tiles == 1 || nonzeros == 0) return balanced;
 
   const double per_element = element_cost(region.size(), tiles);
-  const double work = double(matrix.count) + per_element * double(region.size());
-  const double share = double(matrix.count) / work;  // Only this much of the work is sampled.
-  const std::int64_t wanted = std::max<std::int64_t>(
-      std::clamp<std::int64_t>(matrix.count / 64, 32768, 131072) * share * share,
-      kSamplesPerTile * std::min(tiles, kMostFittedTiles));
-  const auto sample = sample_entries<std::int64_t>(
-      matrix, wanted, [&](const EntryList& list, const EntryList::Run& run, std::size_t i) {
-        return side == Side::rows ? run.row : list.columns()[i];
-      });
+  const double work = double(nonzeros) + per_element * double(region.size());
+  const double share = double(nonzeros) / work;  // Only this much of the work is sampled.
+  const std::int64_t wanted =
+      std::max<std::int64_t>(std::clamp<std::int64_t>(nonzeros / 64, 32768, 131072) * share * share,
+                             kSamplesPerTile * std::min(tiles, kMostFittedTiles));
+  const std::vector<std::int64_t> sample = sampler(wanted);
   const double count = double(collectives::sum_of_all(team, std::ssize(sample)));
-  const Weights weights{double(matrix.count) / count, per_element};
+  const Weights weights{double(nonzeros) / count, per_element};
   // A weighted layout would be fitted to the sample's noise too.
   const double noise = 2 * share * std::sqrt(tiles / count);
   if (most_work(team, balanced, sample, weights) <= (1.03 + noise) * work / tiles) return balanced;

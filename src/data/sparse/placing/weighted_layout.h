@@ -1,6 +1,9 @@
 // Cuts an operator's vectors so that tiles have equal work, not equal lengths.
 #pragma once
 
+#include <functional>
+#include <vector>
+
 #include "data/dense/layout.h"
 #include "data/sparse/sorted.h"
 
@@ -27,5 +30,11 @@ TileWork work_under(collectives::Team& team, const Sorted& matrix, Side side,
 /// A layout of one side that gives the tiles equal work, if each takes the nonzeros at its own
 /// positions. That is the balanced layout, unless it would be clearly worse. Collective.
 dense::Layout weighted_layout(collectives::Team& team, const Sorted& matrix, Side side);
+
+/// Gives this worker's part of a sample of about so many nonzeros, as their row-major positions.
+using Sampler = std::function<std::vector<std::int64_t>(std::int64_t wanted)>;
+/// The same, for a matrix that is known only by its samples.
+dense::Layout weighted_layout(collectives::Team& team, const dense::Region& region,
+                              std::int64_t nonzeros, const Sampler& sampler);
 
 }  // namespace tessel::sparse
