@@ -1,9 +1,12 @@
 """The counts of bench/real_size, at sizes that one host can afford."""
 
 import importlib.util
+import subprocess
 import sys
 
-from support import ROOT, events_in
+import pytest
+
+from support import ROOT, TESSEL, events_in
 
 sys.path.append(str(ROOT / "bench" / "real_size"))
 from rays import Survey, mistakes
@@ -32,3 +35,15 @@ def test_work_imbalance_shows_that_one_process_does_all_the_work(tessel):
     """
     tessel("run", tessel.write(program), "-n", 4, "--events", "events")
     assert 3 < events_in(tessel.directory / "events", "finished")[0]["work_imbalance"] <= 4
+
+
+@pytest.mark.parametrize("tiles, tiles_a_machine, most_between_machines", [(544, 4, 2.45e9), (8192, 32, 3.3e9)])
+def test_the_real_size_is_balanced_and_its_tiles_are_compact(tiles, tiles_a_machine, most_between_machines):
+    words = [TESSEL.parents[1] / "tests" / "count_balance", 2714, 2_600_000, tiles, tiles_a_machine, 4]
+    printed = subprocess.run(list(map(str, words)), capture_output=True, text=True, check=True).stdout
+    counts = {name: float(value) for name, value in map(str.split, printed.splitlines())}
+    assert counts["work_imbalance"] < 1.2 and counts["work_imbalance_with_cheap_cells"] < 1.25
+    assert counts["nonzero_imbalance"] < 6  # So none is displaced.
+    assert counts["byte_imbalance_of_machines"] < 2
+    assert counts["bytes_between_machines"] < most_between_machines
+    assert counts["chosen_cuts"] < 2000

@@ -25,14 +25,14 @@ double imbalance(const Box& box, const Cut& cut, int tiles) {
   return tiles * std::max(left / cut.left_tiles, (1 - left) / (tiles - cut.left_tiles));
 }
 
-Cut balanced_cut(const Box& box, int tiles) {
+Cut balanced_cut(const Box& box, int tiles, const CutRule& rule = {}) {
   if (box.empty()) return halve(box, 0, tiles);
   Cut best{box.high[0], 0, tiles / 2};
   double best_merit = 0;
   for (int d = 0; d < box.rank; ++d) {
     if (box.extent(d) < 2) continue;
     const Cut cut = halve(box, d, tiles);
-    if (const double merit = merit_of_cut(box, d, imbalance(box, cut, tiles)); merit > best_merit) {
+    if (const double merit = rule.merit(box, d, imbalance(box, cut, tiles)); merit > best_merit) {
       best = cut;
       best_merit = merit;
     }
@@ -62,7 +62,8 @@ Cut pencil_cut(const Box& box, int tiles, int whole) {
 Cut CutRule::operator()(const Box& box, int tiles) const {
   switch (kind) {
     case Kind::balanced:
-      return balanced_cut(box, tiles);
+    case Kind::compact:
+      return balanced_cut(box, tiles, *this);
     case Kind::in_order:
       return halve(box, first_long_dimension(box), tiles);
     case Kind::leading_first:
@@ -74,9 +75,10 @@ Cut CutRule::operator()(const Box& box, int tiles) const {
   }
 }
 
-double merit_of_cut(const Box& box, int dimension, double imbalance) {
-  double length = double(box.extent(dimension));
-  if (dimension == box.rank - 1) length /= box.extent(dimension) < 2 * kShortRow ? 64 : 8;
+double CutRule::merit(const Box& box, int along, double imbalance) const {
+  double length = double(box.extent(along));
+  if (along == box.rank - 1)
+    length /= box.extent(along) < 2 * kShortRow ? 64 : kind == Kind::compact ? 1.1 : 8;
   return length / (1 + 20 * (imbalance - 1));
 }
 

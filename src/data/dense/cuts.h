@@ -27,18 +27,20 @@ struct CutRule {
     pencils,
     /// The first tile gets everything.
     undivided,
+    /// As balanced, but long rows are cut as readily as any other dimension. Their ends are slow to
+    /// pack, which is worth the smaller surfaces if those cross a network.
+    compact,
   } kind = Kind::balanced;
   std::int32_t dimension = 0;
 
   /// `tiles` is at least 2, and each side gets one at least.
   Cut operator()(const Box& box, int tiles) const;
+  /// How good a cut is. A long dimension is better, since it leaves a smaller surface, but the last
+  /// counts as shorter than it is. `imbalance`, the work of the fuller side's tiles over the mean,
+  /// outweighs that.
+  double merit(const Box& box, int along, double imbalance) const;
   bool operator==(const CutRule&) const = default;
 };
-
-/// How good a cut is. A long dimension is better, since it leaves a smaller surface, but the last
-/// counts as shorter than it is. `imbalance`, the work of the fuller side's tiles over the mean,
-/// outweighs that.
-double merit_of_cut(const Box& box, int dimension, double imbalance);
 
 /// The first dimension with several positions, or else the last.
 int first_long_dimension(const Box& box);

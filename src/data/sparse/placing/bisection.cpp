@@ -17,9 +17,18 @@ using dense::Point;
 using Cuts = std::vector<dense::Layout::ChosenCut>;
 
 /// All workers cut the top of the tree together, from histograms with kSlices slices a dimension,
-/// until there are about kBranches branches. Each of those is then fitted by one worker. A branch
-/// has no fewer leaves than there are slices, so the slices' coarseness costs under a leaf.
-constexpr int kSlices = 64, kBranches = 16;
+/// until there are about kBranches branches, or more for a large sample. Each of those is then
+/// fitted by one worker. A branch has no fewer leaves than there are slices, so the slices'
+/// coarseness costs under a leaf.
+constexpr int kSlices = 64, kBranches = 16, kMostBranches = 256, kPointsOfABranch = 1 << 16;
+
+/// A cut as it travels, without its node. It says which of its sides have cuts of their own.
+struct FittedCut {
+  std::int64_t position;
+  std::int32_t left_tiles;
+  std::int16_t dimension;
+  std::array<bool, 2> goes_on;
+};
 
 struct Node {
   Box box;
@@ -85,8 +94,8 @@ class Fitter {
     }
   }
 
-  void cut(const Node& node, std::vector<Cut>& cuts) const {
-    if (node.leaves <= bisection_.most_uncut) return;
+  /// The node has several leaves.
+  void cut(const Node& node, std::vector<FittedCut>& cuts) const {
     const std::vector<Cut> choices = choices_for(node);
     Cut best = choices[0];
     if (node.leaves <= kMostSearched && choices.size() > 1) {
@@ -96,8 +105,11 @@ class Fitter {
         if (const double most = most_work(node, choices[i]); most < 0.98 * least)
           std::tie(best, least) = std::pair(choices[i], most);
     }
-    cuts.push_back(best);
-    for (const Node& child : children_of(node, best)) cut(child, cuts);
+    const std::array children = children_of(node, best);
+    const std::array goes_on{needs_fitting(children[0]), needs_fitting(children[1])};
+    cuts.push_back({best.position, best.left_tiles, std::int16_t(best.dimension), goes_on});
+    for (const int side : {0, 1})
+      if (goes_on[side]) cut(children[side], cuts);
   }
 
  private:
@@ -107,6 +119,20 @@ class Fitter {
     return bisection_.choose(node.box, node.leaves, [&](int d) {
       return WorkProfile(node.box, d, bisection_.weights, node.points);
     });
+  }
+
+  bool needs_fitting(const Node& node) const {
+    return node.leaves > bisection_.most_uncut || (node.leaves > 1 && !suits_rule(node));
+  }
+
+  bool suits_rule(const Node& node) const {
+    const auto [per_point, per_element] = bisection_.weights;
+    const double work =
+        per_point * double(node.points.size()) + per_element * double(node.box.size());
+    if (work <= bisection_.most_work || node.box.size() <= 1) return true;
+    return node.leaves > 1 &&
+           std::ranges::all_of(children_of(node, bisection_.rule(node.box, node.leaves)),
+                               [&](const Node& child) { return suits_rule(child); });
   }
 
   /// The heaviest position counts twice, since each of its nonzeros needs a slot of its own.
@@ -122,9 +148,8 @@ class Fitter {
   double most_work(const Node& node, const Cut& cut) const {
     double most = 0;
     for (const Node& child : children_of(node, cut))
-      most = std::max(most, child.leaves <= bisection_.most_uncut
-                                ? work_of(child) / child.leaves
-                                : most_work(child, choices_for(child)[0]));
+      most = std::max(most,
+                      child.leaves == 1 ? work_of(child) : most_work(child, choices_for(child)[0]));
     return most;
   }
 
@@ -134,16 +159,18 @@ class Fitter {
 
 /// A Fitter gives a subtree's cuts in preorder, without their nodes. This walks the subtree again
 /// to pair them up, and returns the first cut that it has not used.
-const Cut* replay(const Bisection& bisection, const Node& node, const Cut* next, Cuts& cuts) {
-  if (node.leaves <= bisection.most_uncut) return next;
-  cuts.push_back({node.first, node.leaves, *next});
-  for (const Node& child : children_of(node, *next++)) next = replay(bisection, child, next, cuts);
+const FittedCut* replay(const Node& node, const FittedCut* next, Cuts& cuts) {
+  const FittedCut& fitted = *next++;
+  cuts.push_back({node.first, node.leaves, {fitted.position, fitted.dimension, fitted.left_tiles}});
+  const std::array children = children_of(node, cuts.back().cut);
+  for (const int side : {0, 1})
+    if (fitted.goes_on[side]) next = replay(children[side], next, cuts);
   return next;
 }
 
 /// Sends each branch's points to one worker, and returns the cuts of this worker's branches.
-std::vector<Cut> cut_branches(Team& team, const Bisection& bisection,
-                              const std::vector<Node>& branches) {
+std::vector<FittedCut> cut_branches(Team& team, const Bisection& bisection,
+                                    const std::vector<Node>& branches) {
   const auto fitter_of = [&](const Node& branch) {
     return Rank(std::int64_t{branch.first} * team.size() / bisection.leaves);
   };
@@ -155,7 +182,7 @@ std::vector<Cut> cut_branches(Team& team, const Bisection& bisection,
   for (const collectives::Parcel& parcel : all_to_all(team, std::move(parcels)))
     std::ranges::copy(parcel.as<Point>(), std::back_inserter(points));
 
-  std::vector<Cut> cuts;
+  std::vector<FittedCut> cuts;
   for (Node branch : branches) {
     if (fitter_of(branch) != team.rank()) continue;
     branch.points =
@@ -216,7 +243,9 @@ std::int64_t WorkProfile::position_for(double share) const {
 }
 
 Cuts bisect(Team& team, const Bisection& bisection, std::vector<Point> points) {
-  const int most_alone = std::max(kSlices, 3 * bisection.leaves / (2 * kBranches));
+  const int wanted =
+      int(std::clamp<std::int64_t>(bisection.points / kPointsOfABranch, kBranches, kMostBranches));
+  const int most_alone = std::max<int>(kSlices, 3 * std::int64_t{bisection.leaves} / (2 * wanted));
   Cuts cuts;
   std::vector<Node> branches, level{{bisection.box, TileId(0), bisection.leaves, points}};
   while (true) {
@@ -226,10 +255,11 @@ Cuts bisect(Team& team, const Bisection& bisection, std::vector<Point> points) {
     if (level.empty()) break;
     level = cut_together(team, bisection, level, cuts);
   }
+  std::erase_if(branches, [](const Node& node) { return node.leaves == 1; });
   std::ranges::sort(branches, {}, &Node::first);
   const auto fitted = collectives::concatenate(team, cut_branches(team, bisection, branches));
-  for (const Cut* next = fitted.data(); const Node& branch : branches)
-    next = replay(bisection, {branch.box, branch.first, branch.leaves}, next, cuts);
+  for (const FittedCut* next = fitted.data(); const Node& branch : branches)
+    next = replay({branch.box, branch.first, branch.leaves}, next, cuts);
   std::ranges::sort(cuts, {},
                     [](const auto& cut) { return std::pair<int, int>(cut.first, -cut.tiles); });
   return cuts;

@@ -44,8 +44,6 @@ class WorkProfile {
 struct Bisection {
   dense::Box box;
   int leaves = 1;
-  /// Nodes with so few leaves are not cut.
-  int most_uncut = 1;
   Weights weights;
   /// The best cut as far as it can see, and then any others that are worth following up.
   std::function<std::vector<dense::Cut>(
@@ -54,6 +52,11 @@ struct Bisection {
       choose;
   /// If a leaf has this many times the mean work, those others are tried in the nodes above it.
   double tolerance = INFINITY;
+  /// A node with so few leaves is left to the `rule`, if that gives none of them over `most_work`.
+  int most_uncut = 1;
+  dense::CutRule rule;
+  double most_work = INFINITY;
+  std::int64_t points = 0;  // On all workers, roughly. More points are shared among more of them.
 };
 
 /// Takes this worker's part of the sample. The cuts do not depend on who has which. Collective.

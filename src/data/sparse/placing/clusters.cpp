@@ -59,7 +59,7 @@ dense::Layout grow_tree(collectives::Team& team, const dense::Box& columns, int 
     volume *= double(columns.extent(f / 2));
   }
   // The whole space weighs as much as one point, so that a box without any can still be cut.
-  const Bisection bisection{space.box(), leaves, 1, {1, 1 / volume}, median_cut};
+  const Bisection bisection{space.box(), leaves, {1, 1 / volume}, median_cut};
   return {space, leaves, {.model = space, .chosen = bisect(team, bisection, std::move(sample))}};
 }
 

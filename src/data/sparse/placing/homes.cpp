@@ -23,9 +23,6 @@ constexpr double kTolerance = 1.35;
 constexpr double kFullness = 1.1;
 /// A tile's nonzeros over the mean, when they are evened out by themselves.
 constexpr double kEvenness = 1.2;
-/// And the most that it may have in any case. The price of a cell is only a guess, so a tile with
-/// few cells is not left with all the nonzeros.
-constexpr double kMostOverMean = 6;
 
 /// How many entries a worker has at the positions of a tile.
 struct Holding {
@@ -93,10 +90,11 @@ Level least_level(Team& team, std::span<const Load> loads, std::int64_t needed, 
 }
 
 /// Returns false if no tile is overloaded.
-bool set_quotas(Team& team, std::span<Load> loads, std::int64_t total, double all_sweeps) {
+bool set_quotas(Team& team, std::span<Load> loads, std::int64_t total, std::int64_t elements) {
   const int tiles = team.tiles();
+  const double all_sweeps = element_cost(elements, tiles) * double(elements);
   const double mean = (all_sweeps + double(total)) / tiles;
-  const double most = kMostOverMean * total / tiles + kExchangeCost;
+  const double most = most_nonzeros(double(total), double(elements), tiles) + kExchangeCost;
   const bool is_overloaded = std::ranges::any_of(loads, [&](const Load& load) {
     if (load.count > most) return true;
     return load.count > kEvenness * total / tiles + kExchangeCost &&
@@ -219,7 +217,7 @@ Bins send_home(Team& team, const Sorted& matrix, Side side, const dense::Layout&
     loads.push_back({.sweeps = cost * double(layout.box(tile).size())});
   for (const Holding& holding : holdings)
     loads[holding.tile - team.own_tiles().begin].count += holding.count;
-  if (set_quotas(team, loads, matrix.count, cost * double(layout.region().size())))
+  if (set_quotas(team, loads, matrix.count, layout.region().size()))
     send_away(divert_excess(team, loads, holdings), bins);
   return bins;
 }

@@ -22,9 +22,8 @@ using dense::SharedLayout;
 
 // Costs, in readings of one nonzero. journal/sparse-placement.md has their measurements.
 constexpr double kSlotCost = 2, kRemoteSlotCost = 3;
-/// A job with more tiles than a machine is likely to have cores must send some slots over a
-/// network.
-constexpr double kNetworkSlotCost = 6, kTilesOfAMachine = 32;
+/// More, for the share of them that is likely to cross a network.
+constexpr double kNetworkSlotCost = 6;
 /// Far more than in shared memory, and far less than on a slow network: placement fixes the order
 /// of sums, so it may not know which there is. Aggregators keep a tile's messages to about so many.
 constexpr double kMessageCost = 8000;
@@ -78,7 +77,8 @@ Estimate estimate(Team& team, const Sorted& matrix, const std::array<SlotSample,
     if (sample.side() != home)
       add_slots(team, sample, *layouts[index(sample.side())], tile_of, estimate);
   const double remote_slot_cost =
-      kRemoteSlotCost + kNetworkSlotCost * std::max(0.0, 1 - kTilesOfAMachine / team.tiles());
+      kRemoteSlotCost +
+      kNetworkSlotCost * std::max(0.0, 1 - double(kTilesOfAMachine) / team.tiles());
   estimate.cost = double(matrix.count) * (home ? 1 : kFusedShare) + kSlotCost * estimate.slots +
                   remote_slot_cost * estimate.remote_slots + kMessageCost * estimate.messages;
   return estimate;
@@ -137,7 +137,8 @@ Layouts completed(Team& team, const Sorted& matrix, Policy policy, Layouts layou
 
 /// Every tile may have something for every owner of a short side, as it has for rays in file order.
 /// With k owners a tile sends k messages, and an owner handles a kth of the slots, so the best k is
-/// a square root. Returns null if that is not far below the number of tiles.
+/// a square root. Returns null if that is not far below the number of tiles, or is more than
+/// aggregators would leave a tile to speak to anyway.
 SharedLayout on_few_owners(Team& team, const Sorted& matrix, Side side, const Layouts& layouts) {
   constexpr double kElementCost = 10;  // Of a solver's sweeps and reductions over that side.
   constexpr int kLeastTiles = 16;
@@ -154,7 +155,7 @@ SharedLayout on_few_owners(Team& team, const Sorted& matrix, Side side, const La
   const double work =
       (kSlotCost + kRemoteSlotCost) * counts.slots + kElementCost * double(spread.region().size());
   const int owners = int(std::ceil(std::sqrt(work / kMessageCost)));
-  if (2 * owners > std::min(tiles, Layout::kGroups) ||
+  if (2 * owners > tiles || owners > kMostMessages ||
       counts.messages < tiles * std::min<double>(2 * owners, kMostMessages / 2))
     return nullptr;
   return std::make_shared<Layout>(Layout::on_few(spread.region(), tiles, owners));
@@ -220,24 +221,26 @@ std::vector<SharedLayout> better_layouts(Team& team, const Sorted& matrix,
                                          dense::Registry& registry) {
   const Layouts existing{registry.find(matrix.shape.row_region()),
                          registry.find(matrix.shape.column_region())};
+  if (matrix.count == 0) return {};
   const std::vector<Policy> policies = candidates(team, matrix, existing);
-  std::array<double, 2> busiest{};  // 0 if not even a perfect layout would repay.
+  std::array<std::optional<TileWork>, 2> now;  // Unless not even a perfect layout would repay.
   for (const Policy policy : policies) {
     const std::optional<Side> home = home_of(policy);
     if (!home || !existing[index(*home)]) continue;
     const TileWork work = work_under(team, matrix, *home, *existing[index(*home)]);
-    if (repays_moving(work.most, work.mean, *existing[index(*home)]))
-      busiest[index(*home)] = work.most;
+    if (repays_moving(work.most_at_any_price, work.mean, *existing[index(*home)]))
+      now[index(*home)] = work;
   }
-  if (busiest == std::array<double, 2>{}) return {};
+  if (!now[0] && !now[1]) return {};
 
   const Choice choice = cheapest(team, matrix, policies);
   const std::optional<Side> home = home_of(choice.policy);
-  if (!home || busiest[index(*home)] == 0) return {};
+  if (!home || !now[index(*home)]) return {};
   const Layouts wanted = layouts_for(team, matrix, choice, {});
   const SharedLayout &at_home = wanted[index(*home)], &away = wanted[index(other_than(*home))];
-  if (!repays_moving(busiest[index(*home)], work_under(team, matrix, *home, *at_home).most,
-                     *at_home))
+  const TileWork before = *now[index(*home)], after = work_under(team, matrix, *home, *at_home);
+  if (!repays_moving(before.most, after.most, *at_home) &&
+      !repays_moving(before.most_at_any_price, after.most_at_any_price, *at_home))
     return {};
   const SharedLayout& old_away = existing[index(other_than(*home))];
   if (is_square(matrix.shape) || !old_away || *old_away == *away ||

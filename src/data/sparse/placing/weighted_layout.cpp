@@ -5,6 +5,7 @@
 #include "comm/collectives/forwarding.h"
 #include "data/sparse/locator.h"
 #include "data/sparse/placing/bisection.h"
+#include "data/sparse/placing/crowds.h"
 #include "data/sparse/placing/sample.h"
 
 namespace tessel::sparse {
@@ -15,7 +16,7 @@ using dense::Layout;
 
 /// Like the balanced layout, it prefers long dimensions, and keeps rows whole unless that would
 /// cost much balance. Sides may get unequal numbers of tiles, if the work divides better so.
-std::vector<dense::Cut> good_cuts(const Box& box, int tiles,
+std::vector<dense::Cut> good_cuts(const dense::CutRule& rule, const Box& box, int tiles,
                                   const std::function<WorkProfile(int)>& profile_of) {
   std::vector<dense::Cut> cuts{{box.high[0], 0, tiles / 2}};
   double best_merit = 0;
@@ -28,7 +29,7 @@ std::vector<dense::Cut> good_cuts(const Box& box, int tiles,
       const double share = profile.share_below(position);
       const int left = std::clamp(int(std::lround(share * tiles)), 1, tiles - 1);
       const double imbalance = tiles * std::max(share / left, (1 - share) / (tiles - left));
-      const double merit = merit_of_cut(box, d, imbalance);
+      const double merit = rule.merit(box, d, imbalance);
       if (merit > best_merit * 1.02) {
         cuts[0] = {position, d, left};
         best_merit = merit;
@@ -43,32 +44,92 @@ std::vector<dense::Cut> good_cuts(const Box& box, int tiles,
   return cuts;
 }
 
-/// Only the top of the tree is fitted to the work, so that the sample and the cuts that everyone
-/// must be told do not grow with the job. Displacing nonzeros (homes.h) evens out what that leaves.
-constexpr int kMostFittedTiles = Layout::kGroups, kSamplesPerTile = 128;
+constexpr int kSamplesPerTile = 128;
 
-/// The most work that a tile has, given a sample of the nonzeros' positions.
-double most_work(collectives::Team& team, const Layout& layout,
-                 std::span<const std::int64_t> positions, Weights weights) {
-  std::vector<TileId> owners;
+/// The most work that a tile has under each of the `prices`, given the `points` of this worker's.
+std::vector<double> most_work(collectives::Team& team, const Layout& layout,
+                              const std::vector<std::int64_t>& points,
+                              std::span<const Weights> prices) {
+  std::vector<double> most(prices.size());
+  for (TileId tile = team.own_tiles().begin; const std::int64_t count : points) {
+    const double elements = double(layout.box(tile).size());
+    for (std::size_t i = 0; i < prices.size(); ++i)
+      most[i] =
+          std::max(most[i], prices[i].per_point * double(count) + prices[i].per_element * elements);
+    ++tile;
+  }
+  collectives::combine_each(team, std::span(most), std::ranges::max);
+  return most;
+}
+
+/// Adds up all workers' counts for each of this one's tiles.
+std::vector<std::int64_t> totals_of(collectives::Team& team, ByTile<std::int64_t>& counts) {
+  struct Count {
+    std::int64_t tile, value;
+  };
+  std::vector<Count> held;
+  for (const auto& [tile, count] : counts.all()) held.push_back({tile, count});
+  std::vector<std::int64_t> totals(team.own_tiles().size());
+  for (const Count& count :
+       deliver_each(team, held, [&](const Count& c) { return team.owner_of(TileId(c.tile)); }))
+    totals[count.tile - team.own_tiles().begin] += count.value;
+  return totals;
+}
+
+std::vector<std::int64_t> points_by_tile(collectives::Team& team, const Layout& layout,
+                                         std::span<const std::int64_t> positions) {
+  ByTile<std::int64_t> counts;
   for (Locator locator(layout); std::int64_t position : positions)
-    owners.push_back(locator.owner(position));
-  const TileRun own = team.own_tiles();
-  std::vector<std::int64_t> points(own.size());
-  for (const TileId tile :
-       deliver_each(team, owners, [&](TileId tile) { return team.owner_of(tile); }))
-    ++points[tile - own.begin];
-  double most = 0;
-  for (int i = 0; i < own.size(); ++i)
-    most = std::max(most, weights.per_point * double(points[i]) +
-                              weights.per_element * double(layout.box(own.begin + i).size()));
-  return collectives::combine_all(team, most, std::ranges::max);
+    ++counts[locator.owner(position)];
+  return totals_of(team, counts);
+}
+
+/// Beyond Layout::kGroups tiles the tree is fitted only where the work is uneven, so the cuts that
+/// everyone must be told do not grow with a job that has no need of them.
+Layout fitted(collectives::Team& team, const dense::Region& region, dense::CutRule rule,
+              Weights weights, const std::vector<std::int64_t>& sample) {
+  constexpr double kUneven = 1.06, kNegligibleWork = 3000;
+  const int tiles = team.tiles();
+  const std::int64_t count = collectives::sum_of_all(team, std::ssize(sample));
+  const double mean =
+      (weights.per_point * double(count) + weights.per_element * double(region.size())) / tiles;
+  const double noise = weights.per_point * std::sqrt(double(count) / tiles) / mean;
+  std::vector<dense::Point> points;
+  for (const Box whole = region.box(); std::int64_t position : sample)
+    points.push_back(whole.position_at(position));
+  const Bisection bisection{.box = region.box(),
+                            .leaves = tiles,
+                            .weights = weights,
+                            .choose = std::bind_front(good_cuts, rule),
+                            .tolerance = 1.03 + noise,
+                            .most_uncut = int(dense::divide_up(tiles, Layout::kGroups)),
+                            .rule = rule,
+                            .most_work = (kUneven + 3 * noise) * mean + kNegligibleWork,
+                            .points = count};
+  return {region, tiles, {region, rule, bisect(team, bisection, std::move(points))}};
+}
+
+/// An element's price is lower where memory is not the limit. A tile that has too much at
+/// that price, or is near `most_nonzeros`, has more than the mean work under one of these.
+std::array<Weights, 2> other_prices(Weights weights, double points, double elements, int tiles) {
+  constexpr double kCheapElement = 1.4, kMostIfCheap = 1.1, kShareOfMost = 2.0 / 3;
+  const double nonzeros = weights.per_point * points;
+  const double work = nonzeros + weights.per_element * elements;
+  const double cheap = std::min(kCheapElement, weights.per_element);
+  const double scale = work / (kMostIfCheap * (nonzeros + cheap * elements));
+  const double alone = work / tiles / (kShareOfMost * most_nonzeros(nonzeros, elements, tiles));
+  return {Weights{scale * weights.per_point, scale * cheap}, Weights{alone * weights.per_point, 0}};
 }
 
 }  // namespace
 
 double element_cost(std::int64_t elements, int tiles) {
   return elements / tiles > 200'000 ? 4 : elements / tiles > 30'000 ? 2 : 0.7;
+}
+
+double most_nonzeros(double nonzeros, double elements, int tiles) {
+  constexpr double kMostOverMean = 6, kForEachElement = 0.25;
+  return std::max(kMostOverMean * nonzeros, kForEachElement * elements) / tiles;
 }
 
 TileWork work_under(collectives::Team& team, const Sorted& matrix, Side side,
@@ -80,22 +141,13 @@ TileWork work_under(collectives::Team& team, const Sorted& matrix, Side side,
     else
       for (const std::int64_t column : list.columns()) ++counts[locator.owner(column)];
   }
-  struct Count {
-    std::int64_t tile, nonzeros;
-  };
-  std::vector<Count> held;
-  for (const auto& [tile, count] : counts.all()) held.push_back({tile, count});
-  const TileRun own = team.own_tiles();
-  std::vector<std::int64_t> nonzeros(own.size());
-  for (const Count& count :
-       deliver_each(team, held, [&](const Count& c) { return team.owner_of(TileId(c.tile)); }))
-    nonzeros[count.tile - own.begin] += count.nonzeros;
-  const double cost = element_cost(layout.region().size(), team.tiles());
-  double most = 0;
-  for (int i = 0; i < own.size(); ++i)
-    most = std::max(most, double(nonzeros[i]) + cost * double(layout.box(own.begin + i).size()));
-  return {(double(matrix.count) + cost * double(layout.region().size())) / team.tiles(),
-          collectives::combine_all(team, most, std::ranges::max)};
+  const double nonzeros = double(matrix.count), elements = double(layout.region().size());
+  const Weights weights{1, element_cost(layout.region().size(), team.tiles())};
+  const auto [cheap, alone] = other_prices(weights, nonzeros, elements, team.tiles());
+  const std::vector<double> most =
+      most_work(team, layout, totals_of(team, counts), std::array{weights, cheap, alone});
+  return {(nonzeros + weights.per_element * elements) / team.tiles(), most[0],
+          std::ranges::max(most)};
 }
 
 Layout weighted_layout(collectives::Team& team, const Sorted& matrix, Side side) {
@@ -111,28 +163,41 @@ Layout weighted_layout(collectives::Team& team, const Sorted& matrix, Side side)
 Layout weighted_layout(collectives::Team& team, const dense::Region& region, std::int64_t nonzeros,
                        const Sampler& sampler) {
   const int tiles = team.tiles();
-  const Layout balanced = Layout::balanced(region, tiles);
-  if (tiles == 1 || nonzeros == 0) return balanced;
+  const dense::CutRule rule{tiles > kTilesOfAMachine ? dense::CutRule::Kind::compact
+                                                     : dense::CutRule::Kind::balanced};
+  const Layout even = Layout::by_rule(region, tiles, rule);
+  if (tiles == 1 || nonzeros == 0) return even;
 
-  const double per_element = element_cost(region.size(), tiles);
-  const double work = double(nonzeros) + per_element * double(region.size());
+  const double elements = double(region.size()), per_element = element_cost(region.size(), tiles);
+  const double work = double(nonzeros) + per_element * elements;
   const double share = double(nonzeros) / work;  // Only this much of the work is sampled.
-  const std::int64_t wanted =
-      std::max<std::int64_t>(std::clamp<std::int64_t>(nonzeros / 64, 32768, 131072) * share * share,
-                             kSamplesPerTile * std::min(tiles, kMostFittedTiles));
-  const std::vector<std::int64_t> sample = sampler(wanted);
+  const std::vector<std::int64_t> sample = sampler(std::max<std::int64_t>(
+      std::clamp<std::int64_t>(nonzeros / 64, 32768, 131072) * share * share,
+      kSamplesPerTile *
+          std::min<std::int64_t>(
+              tiles, std::max<std::int64_t>(Layout::kGroups, nonzeros / (64 * kSamplesPerTile)))));
   const double count = double(collectives::sum_of_all(team, std::ssize(sample)));
   const Weights weights{double(nonzeros) / count, per_element};
   // A weighted layout would be fitted to the sample's noise too.
   const double noise = 2 * share * std::sqrt(tiles / count);
-  if (most_work(team, balanced, sample, weights) <= (1.03 + noise) * work / tiles) return balanced;
+  const bool is_even = most_work(team, even, points_by_tile(team, even, sample),
+                                 {&weights, 1})[0] <= (1.03 + noise) * work / tiles;
+  const Layout plain = is_even ? even : fitted(team, region, rule, weights, sample);
 
-  std::vector<dense::Point> points;
-  for (const Box whole = region.box(); std::int64_t position : sample)
-    points.push_back(whole.position_at(position));
-  const int group = int(dense::divide_up(tiles, kMostFittedTiles));
-  const Bisection bisection{region.box(), tiles, group, weights, good_cuts, 1.03 + noise / 2};
-  return {region, tiles, {.model = region, .chosen = bisect(team, bisection, std::move(points))}};
+  constexpr double kWorthAnotherFit = 1.1, kMostExtraWork = 0.12;
+  const std::array others = other_prices(weights, count, elements, tiles);
+  const auto is_dearer = [&](Weights other) {
+    return other.per_point > kWorthAnotherFit * weights.per_point;
+  };
+  if (std::ranges::none_of(others, is_dearer) ||
+      std::ranges::max(most_work(team, plain, points_by_tile(team, plain, sample), others)) <=
+          kWorthAnotherFit * work / tiles)
+    return plain;
+  const std::vector<std::int64_t> thickened = thicken(team, region.box(), sample, weights, others);
+  const double added = double(collectives::sum_of_all(team, std::ssize(thickened))) - count;
+  // If not, displacing the nonzeros (homes.h) costs less than taking tiles from all other work.
+  const bool is_affordable = added * weights.per_point <= kMostExtraWork * work;
+  return is_affordable ? fitted(team, region, rule, weights, thickened) : plain;
 }
 
 }  // namespace tessel::sparse

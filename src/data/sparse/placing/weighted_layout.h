@@ -15,13 +15,21 @@ inline dense::Region region_of(const Shape& shape, Side side) {
   return side == Side::rows ? shape.row_region() : shape.column_region();
 }
 
+/// A job with more tiles than a machine is likely to have cores must use a network.
+constexpr int kTilesOfAMachine = 32;
+
 /// What a solver's sweeps spend on one element of a vector, in units of what its products spend on
 /// one nonzero. It is more once a tile's vectors outgrow the caches.
 double element_cost(std::int64_t elements, int tiles);
 
+/// The most nonzeros that a tile may keep, however few elements it has. The price of an element is
+/// only a guess, and the time and memory of set-up go by the nonzeros alone.
+double most_nonzeros(double nonzeros, double elements, int tiles);
+
 /// In those units, if each tile takes the nonzeros at its own positions.
 struct TileWork {
   double mean = 0, most = 0;
+  double most_at_any_price = 0;  // Of those that a layout allows for, scaled to the same mean.
 };
 /// From exact counts. Collective.
 TileWork work_under(collectives::Team& team, const Sorted& matrix, Side side,
