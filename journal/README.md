@@ -44,6 +44,7 @@ Start with [where the main job stands](the-main-job.md).
 ## Then: general mechanisms
 | Entry | Outcome |
 |---|---|
+| [A verifier that sees guards](guards.md) | Marks on what can fail; errors only at the indices that are visited |
 | [A loop IR](loop-ir.md) | Passes over instructions, in place of strings |
 | [Pipelines](pipelines.md) | Any number of stages in a sweep, so `grid` takes one pass and one round |
 | [Tables](tables.md) | Code that runs for each element may loop and read arrays |

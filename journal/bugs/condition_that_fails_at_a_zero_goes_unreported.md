@@ -11,3 +11,5 @@
 **Test.** `tests/sparse/test_as_if_dense.py`: `test_a_condition_that_fails_at_a_zero_is_an_error`, and the two after it.
 
 **Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.
+
+**Since then** errors at skipped zeros are no longer promised, and the search and its tests have gone: see [guards.md](../guards.md).

@@ -11,3 +11,5 @@
 **Test.** `tests/sparse/test_as_if_dense.py`: `test_so_is_a_read_outside_an_array_by_a_reduction_in_the_condition`, and the last cases of the two tests after it.
 
 **Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.
+
+**Since then** errors at skipped zeros are no longer promised, and the search and its tests have gone: see [guards.md](../guards.md).

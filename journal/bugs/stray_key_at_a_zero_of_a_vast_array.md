@@ -1,4 +1,4 @@
-# Open, with no full cure: a rare stray key at a zero of a vast array may go unreported
+# No longer promised: a rare stray key at a zero of a vast array may go unreported
 
 **Showed.** Over more than 2^30 indices, a sum whose key follows them all gave no error if the key was outside only at zeros. Its results are right. The same goes for a condition that fails.
 
@@ -17,3 +17,5 @@ Otherwise 65,536 fixed, scattered indices are tried, unless the formula has a re
 **Test.** `tests/sparse/test_as_if_dense.py`: `test_a_key_outside_at_one_zero_of_a_vast_array_is_an_error` passes, and `test_so_is_one_that_only_a_visit_can_find` is expected to fail.
 
 **Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.
+
+**Since then** errors at skipped zeros are no longer promised, and the search and its tests have gone: see [guards.md](../guards.md).

@@ -14,3 +14,5 @@ index, if there are at most 2^30: see `keyed_sum_of_a_vast_array_never_ends`.
 `test_keys_that_stay_inside_leave_a_vast_array_unvisited`.
 
 **Found by** the independent review of 7604032.
+
+**Since then** errors at skipped zeros are no longer promised, and the search and its tests have gone: see [guards.md](../guards.md).

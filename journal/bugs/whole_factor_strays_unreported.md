@@ -12,3 +12,5 @@ condition of a key, as in `max[i in R, j in R per if 10 div (i - 3) > 0 and A !=
 **Test.** `tests/compiler/test_sparse_guards.py`: `test_an_error_at_a_zero_is_reported`.
 
 **Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.
+
+**Since then** errors at skipped zeros are no longer promised, and the search and its tests have gone: see [guards.md](../guards.md).

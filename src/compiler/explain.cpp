@@ -158,7 +158,6 @@ class Explainer {
                      : names({s.reduction}) + " along dimensions";
         },
         [&](const Append& s) {
-          if (s.is_search) return "look for " + name(s.array) + ", where bounds allow one";
           if (s.position)
             return "list stores to " + name(s.array) + ", which are sorted in when it is read";
           return "keep only the nonzeros of " + name(s.array) +

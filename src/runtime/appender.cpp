@@ -19,8 +19,6 @@ const std::int64_t kListedShare = 8, kAlwaysListed = threshold<std::int64_t>(1 <
 const std::int64_t kLeastSize = threshold<std::int64_t>(1 << 16, 2);
 /// No tile lists more for an array that could be dense instead. That is gigabytes.
 constexpr std::int64_t kMostListed = 1 << 28;
-/// A search may take about a second once, but only milliseconds on each trip of a loop.
-constexpr std::int64_t kMostBoxes = 1 << 18, kBoxesPerRun = 1 << 9;
 
 /// Checks of subscripts do not count, since they skip nothing.
 bool names_index(const plan::Support& formula) {
@@ -65,15 +63,13 @@ void Appender::begin(const Binding& binding) {
   swept_ = binding.region().box();
   updates_ = no_updates(worker_, swept_, action_.adds);
   is_replica_ = binding.layout().is_replicated() && worker_.team.rank() != 0;
-  allowances_.resize(binding.boxes().size(), kMostBoxes);
-  for (std::int64_t& boxes : allowances_) boxes = std::min(boxes + kBoxesPerRun, kMostBoxes);
   most_listed_.clear();
   for (std::size_t t = 0; const dense::Box& box : binding.boxes()) {
     const std::int64_t few =
         action_.positions
             ? std::min(most_stores(worker_, worker_.instances[action_.array]), kMostListed)
             : std::max(kAlwaysListed, box.size() / kListedShare);
-    most_listed_.push_back(action_.is_search ? 0 : action_.if_few ? few : box.size());
+    most_listed_.push_back(action_.if_few ? few : box.size());
     // Room that stays untouched costs nothing, and growing would copy.
     constexpr std::int64_t kMostReserved = 1 << 26;
     const std::size_t room =
@@ -122,16 +118,14 @@ bool Appender::has_too_many_indices() const {
          swept_.size() / worker_.team.tiles() > plan::kMostVisits;
 }
 
-bool Appender::is_hopeless() const {
-  return !action_.support && (action_.is_search || has_too_many_indices());
-}
+bool Appender::is_hopeless() const { return !action_.support && has_too_many_indices(); }
 
 bool Appender::hopes_in_arrays() const {
   return action_.support && has_too_many_indices() && !names_index(*action_.support);
 }
 
 bool Appender::are_few() const {
-  if (is_hopeless()) return action_.is_search;
+  if (is_hopeless()) return false;
   const std::int64_t most = action_.positions
                                 ? most_stores(worker_, worker_.instances[action_.array])
                                 : swept_.size() / plan::few_share();
@@ -151,7 +145,7 @@ void Appender::end() {
   const bool is_wanted = !action_.if_few || are_few();
   if (action_.if_few) worker_.frame.set(*action_.if_few, is_wanted);
   sparse::Updates updates = std::exchange(updates_, {});
-  if (!is_wanted || action_.is_search) return;
+  if (!is_wanted) return;
   if (action_.replaces) run_step(worker_, plan::Clear{action_.array});
   worker_.instances.update_sparse(worker_.instances[action_.array], std::move(updates));
 }

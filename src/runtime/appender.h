@@ -19,7 +19,6 @@ class Appender {
   void end();
 
   const std::optional<plan::Support>& support() const { return action_.support; }
-  bool is_search() const { return action_.is_search; }
   /// Whether it has too many indices to look for few stores among. Its sweep need not run.
   bool is_hopeless() const;
   /// Whether it would be so, but for what the values of arrays may let it skip.
@@ -29,8 +28,6 @@ class Appender {
     return std::ssize(updates_.tiles[tile].positions) > most_listed_[tile];
   }
   void give_up(int tile) { most_listed_[tile] = -1; }
-  /// How many boxes the tile's search may still look at. Each run adds a few.
-  std::int64_t& allowance(int tile) { return allowances_[tile]; }
 
  private:
   void add_nonzeros(int tile, const dense::Box& block, const char* values);
@@ -42,8 +39,7 @@ class Appender {
   dense::Box swept_;
   sparse::Updates updates_;
   std::vector<std::int64_t> most_listed_;  // By tile. Beyond that many, it gives up.
-  std::vector<std::int64_t> allowances_;
-  bool is_replica_ = false;  // Another worker has the same blocks.
+  bool is_replica_ = false;                // Another worker has the same blocks.
 };
 
 /// Whether the array is stored sparsely, and should stay so if it takes so many more stores. That

@@ -231,12 +231,9 @@ void Stages::run_supported(const Binding& binding) {
     const int tile = share.tile - worker_.team.own_tiles().begin;
     const auto run_block = [&](const Box& box) {
       run_on(box, worker_.workspaces[thread], binding, stages_[0], share);
-      return (all.box.size() <= kMostInVain && !appender_->is_search()) ||
-             !appender_->has_given_up(tile);
+      return all.box.size() <= kMostInVain || !appender_->has_given_up(tile);
     };
-    if (appender_->is_search())
-      for_each_if_few(all, appender_->allowance(tile), run_block);
-    else if (appender_->hopes_in_arrays() && skips_little(all))
+    if (appender_->hopes_in_arrays() && skips_little(all))
       appender_->give_up(tile);
     else
       for_each_supported(all, run_block);

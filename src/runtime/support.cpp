@@ -204,13 +204,10 @@ class Extremes {
 
 class Search {
  public:
-  explicit Search(const SupportedShare& share, std::function<bool(const Box&)> visit = {},
-                  std::int64_t most_boxes = INT64_MAX)
-      : share_(share), visit_(std::move(visit)), boxes_left_(most_boxes) {
+  explicit Search(const SupportedShare& share, std::function<bool(const Box&)> visit = {})
+      : share_(share), visit_(std::move(visit)) {
     note_elements(share.support);
   }
-
-  std::int64_t boxes_left() const { return std::max<std::int64_t>(boxes_left_, 0); }
 
   /// Whether `run` would come to the block that one way down leads to. Each bit picks a half.
   bool reaches(const Box& box, std::uint64_t way) {
@@ -221,7 +218,6 @@ class Search {
   }
 
   bool run(const Box& box, bool holds) {
-    if (--boxes_left_ < 0) return false;
     if (!holds) {
       const Interval found = evaluate(share_.support, box);
       if (rules_out(found)) return true;
@@ -317,7 +313,6 @@ class Search {
 
   const SupportedShare& share_;
   const std::function<bool(const Box&)> visit_;
-  std::int64_t boxes_left_;
   std::array<bool, dense::kMaxRank> is_followed_{};  // By the support's elements.
   Extremes<Interval> integers_;
   Extremes<RealInterval> reals_;
@@ -327,21 +322,6 @@ class Search {
 
 void for_each_supported(const SupportedShare& share, const std::function<bool(const Box&)>& visit) {
   Search(share, visit).run(share.box, false);
-}
-
-void for_each_if_few(const SupportedShare& share, std::int64_t& allowance,
-                     const std::function<bool(const Box&)>& visit) {
-  constexpr std::size_t kFirstFew = 256;
-  std::vector<Box> blocks;
-  const auto note = [&](const Box& block) {
-    blocks.push_back(block);
-    return true;
-  };
-  Search search(share, note, allowance);
-  if (!search.run(share.box, false)) blocks.resize(std::min(blocks.size(), kFirstFew));
-  allowance = search.boxes_left();
-  for (const Box& block : blocks)
-    if (!visit(block)) return;
 }
 
 bool skips_little(const SupportedShare& share) {

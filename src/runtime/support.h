@@ -26,10 +26,6 @@ struct SupportedShare {
 /// halves the share as a k-d tree would, and stops if `visit` gives false.
 void for_each_supported(const SupportedShare& share,
                         const std::function<bool(const dense::Box&)>& visit);
-/// The same, if it need look at no more than `allowance` boxes, which it counts down. Otherwise it
-/// visits only the first few blocks.
-void for_each_if_few(const SupportedShare& share, std::int64_t& allowance,
-                     const std::function<bool(const dense::Box&)>& visit);
 /// Whether a large part of the share would be visited, as far as a fixed sample of blocks shows.
 bool skips_little(const SupportedShare& share);
 

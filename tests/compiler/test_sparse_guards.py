@@ -1,4 +1,4 @@
-"""Over a sparse array, what a guard keeps from failing does not fail, and what fails at a zero does."""
+"""Over a sparse array, what a guard keeps from failing does not fail, and what fails at a nonzero does."""
 
 import pytest
 
@@ -43,8 +43,8 @@ def test_nor_does_an_inner_reduction_where_it_is_not_wanted(means_the_same, stat
     ("[K] h = sum[i in R, j in R per j % 5](A * t[(i - j) div 23 + 4])", "outside"),
     ("[K] h = max[i in R, j in R per if 10 div (i - 3) > 0 and A != 0 then 1 else 2](A)", "division")],
     ids=["a whole factor", "a converted factor", "by key", "a key's condition"])
-def test_an_error_at_a_zero_is_reported(means_the_same, statement, error):
-    means_the_same(PRELUDE + statement + TOTAL, error)
+def test_an_error_at_a_nonzero_is_reported(means_the_same, statement, error):
+    means_the_same(PRELUDE + "A[3, 5] = 1; A[23, 0] = 1\n" + statement + TOTAL, error)
 
 
 def test_a_condition_may_have_a_check_whose_bounds_follow_the_indices(means_the_same):

@@ -279,6 +279,7 @@ var A, B: STORAGE [R, R] f64 border 0
 [i in R] A[i, i % 100] = 1
 var label: [R] int
 label[250] = 5
+ENTRY
 var h: [0..5] f64
 STATEMENT
 print sum(h) + sum(B)
@@ -290,13 +291,16 @@ print sum(h) + sum(B)
     "[0..5] h = sum[i in R, j in R per label[j]](A)",
     "[0..5] h = sum[i in R, j in R where i < j per j - i - 1](A)",
     "[i in R, j in R] h[(i + j) div 100] += A",
-    "[0..301, R] B = 2 * A",
-    "[i in 0..301, j in R where j > 200] B = 2 * A",
+    "[0..301, R] B = 2 * A@(-1, 0)",
+    "[i in 0..301, j in R where j > 200] B = 2 * A[i - 1, j]",
 ])
-def test_a_key_or_store_outside_is_an_error_at_a_zero_too(tessel, statement):
+def test_a_key_or_store_outside_is_an_error_at_a_nonzero_and_at_any_index_if_interpreted(tessel, statement):
+    program = STRAYS.replace("STATEMENT", statement)
     for storage in "", "sparse", "dense":
-        program = STRAYS.replace("STORAGE", storage).replace("STATEMENT", statement)
-        assert "outside" in tessel("run", tessel.write(program), "-n", 2, status=1).stderr
+        stored = program.replace("STORAGE", storage).replace("ENTRY", "A[299, 250] = 1; A[0, 250] = 1")
+        assert "outside" in tessel("run", tessel.write(stored), "-n", 2, status=1).stderr
+    only_at_zeros = program.replace("STORAGE", "sparse").replace("ENTRY", "")
+    assert "outside" in tessel("run", tessel.write(only_at_zeros), "--interpret", status=1).stderr
 
 
 VAST = """
@@ -325,30 +329,9 @@ def test_a_key_or_store_outside_a_vast_array_is_reported_without_a_visit(tessel,
     assert "outside" in tessel("run", tessel.write(program), "-n", 2, status=1).stderr
 
 
-@pytest.mark.parametrize("key", [
-    "if i * j == 999983 * 999979 then 9 else 0", "if i * j == 99991 * 99989 then 9 else 0", "int(9.00002 * x[i] * x[j])",
-    "if p[i] == j and i % 250000 == 77 then 9 else 0", "K", "8 div (K - 9) + 1"],
-    ids=["a corner", "a curve", "floats", "a permutation", "a sparse key", "a division"])
-def test_a_key_outside_at_one_zero_of_a_vast_array_is_an_error(tessel, key):
-    keys = "var p: [R] int\n[i in R] p = i * 3 + 1\nvar K: sparse [R, R] int\nK[5, 7] = 9\n"
-    program = tessel.write(VAST + keys + f"[0..9] h = sum[i in R, j in R per {key}](A)\nprint sum(h)")
-    assert "outside" in tessel("run", program, "-n", 2, status=1).stderr
-
-
-def test_a_search_that_settles_nothing_is_short_on_later_trips(tessel):
-    key = "if (i * 1000003 + j + t) * 6364136223846793005 == 12345 then 9 else 0"
-    program = VAST + f"for t in 0..1000 {{ [0..9] h = sum[i in 0..10^5, j in 0..10^5 per {key}](A) }}\nprint sum(h)"
-    assert tessel("run", tessel.write(program), "-n", 1, prefix=["prlimit", "--cpu=60"]).stdout == "100000\n"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stray_key_at_a_zero_of_a_vast_array.md")
-def test_so_is_one_that_only_a_visit_can_find(tessel):
-    key = "if (i * 1000003 + j) * 6364136223846793005 == 3809116567361234524 then 9 else 0"  # At (777, 654321) alone.
-    tessel("run", tessel.write(VAST + f"[0..9] h = sum[i in R, j in R per {key}](A)\nprint sum(h)"), status=1)
-
-
-def test_any_key_outside_is_an_error_at_a_zero_of_a_vast_array(tessel):
-    tessel("run", tessel.write(VAST + "[0..9] h = sum[i in R, j in R per int(20 * abs(x[i] - x[j]))](A)\nprint sum(h)"), status=1)
+def test_a_key_that_is_outside_only_at_zeros_changes_no_value(tessel):
+    program = VAST + "[0..9] h = sum[i in R, j in R per int(20 * abs(x[i] - x[j]))](A)\nprint h[0], sum(h)"
+    assert tessel("run", tessel.write(program), "-n", 2).stdout == "1000000 1000000\n"
 
 
 def test_keys_that_stay_inside_leave_a_vast_array_unvisited(tessel):
@@ -365,27 +348,6 @@ var a, b, c, d: [-4..100] f64
 print sum(a), sum(b), sum(c), sum(d)
 """
     assert tessel("run", tessel.write(program), "-n", 2).stdout == "1000000 1000000 1000000 1000000\n"
-
-
-def test_a_condition_that_fails_at_a_zero_is_an_error(tessel):
-    program = """
-region R = [0..100]
-var A: sparse [R, R] f64
-[i in R] A[i, i] = 1
-[i in R, j in R] A = if 5 div (i - j - 7) > 0 then A else 0
-print sum(A)"""
-    tessel("run", tessel.write(program), status=1)
-
-
-def test_so_is_a_read_outside_an_array_by_a_reduction_in_the_condition(tessel):
-    program = """
-region R = [0..100]
-var A: sparse [R, R] f64
-var x: [0..160] f64 = 1
-[i in R] A[i, i] = 1
-[i in R, j in R] A = if sum[k in 0..40](x[abs(i - j) + 2 * k] * (i + j + k)) > 0 then A else 0
-print sum(A)"""
-    assert "outside `x`" in tessel("run", tessel.write(program), status=1).stderr
 
 
 CONDITIONS = """
@@ -411,18 +373,19 @@ print sum(B), sum(y)
     ("[i in R, j in R] B = if t[5 * j div n] > 0 then A else 0", "outside"),
     ("[i in R] y = sum[j in R where f(j)](A[i, j] * x[j])\nprint 1", "k != 77"),
     ("[i in R] y = sum[j in R where f(j - i)](A[i, j] * x[j])", "k != 77"),
-    ("[i in 0..90, j in 0..90] B = if 1 div K > 0 then A else 0", "divi"),
-    ("[R] y = sum[i in R, j in R per 5 div (j - i - 7) % 3](A)", "divi|no value"),
     ("[i in R, j in R] B = if 1 div K > 0 then A else 0", "divi"),
+    ("[R] y = sum[i in R, j in R per 5 div (j - i - 7) % 3](A)", "divi"),
     ("[i in R, j in R] B = if sum[k in 0..3](x[abs(i - j) + k] * (i + j + k)) > 0 then A else 0", "outside"),
     ("[i in R, j in R where max[k in 0..3 where k > 0](sum[m in 0..2](5 div (j - i - k - m))) < 9] B = A", "divi"),
     ("print max[i in R, j in R where i != j](if 5 div (j - i - 7) > 0 then A else 0)", "divi")],
     ids=["a mask", "and", "a gather", "a small array", "a call", "a call with both indices", "by a zero", "a key",
-         "by any zero", "a sum", "two reductions", "counted zeros"])
-def test_any_condition_that_fails_at_a_zero_is_an_error(tessel, statement, error):
-    program = tessel.write(CONDITIONS.replace("STATEMENT", statement))
-    for n in [100] if "f(j - i)" in statement else [100, 10**6]:
-        assert re.search(error, tessel("run", program, "--set", f"n={n}", "-n", 2, status=1).stderr)
+         "a sum", "two reductions", "counted zeros"])
+def test_a_condition_that_fails_is_an_error_at_a_nonzero_and_at_any_index_if_interpreted(tessel, statement, error):
+    stored = tessel.write(CONDITIONS.replace("STATEMENT", "[j in R] A[0, j] = 1\n" + statement))
+    for n in 100, 10**6:
+        assert error in tessel("run", stored, "--set", f"n={n}", "-n", 2, status=1).stderr
+    only_at_zeros = tessel.write(CONDITIONS.replace("STATEMENT", statement))
+    assert error in tessel("run", only_at_zeros, "--interpret", status=1).stderr
 
 
 @pytest.mark.parametrize("statement", [

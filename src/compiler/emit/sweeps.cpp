@@ -31,7 +31,6 @@ void write_stages(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
       auto& action = std::get<plan::Append>(written.actions.back());
       if (append->if_few) action.if_few = writer.slot(*append->if_few);
       action.support = support_of(writer, operands, sweep.region.rank(), *append);
-      action.is_search = append->is_search;
     }
     out.stages.push_back(std::move(written));
   }

@@ -253,6 +253,13 @@ Effects EffectAnalysis::of(const Expr& expr) {
   return effects;
 }
 
+Effects EffectAnalysis::of_operation(const Expr& expr) {
+  Effects effects;
+  add_operation(effects, program_, expr);
+  if (expr.op == Op::call) effects.merge(of(tree::FunctionId(expr.id)));
+  return effects;
+}
+
 Effects EffectAnalysis::of(const tree::Stmt& code) {
   Effects effects;
   for_each_statement(code, [&](const tree::Stmt& stmt) {

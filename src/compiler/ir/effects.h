@@ -68,6 +68,8 @@ class EffectAnalysis {
   Effects of(const Product& product, bool with_fusion);
   /// The effects of scalar code. Variables declared inside its branches and loops are left out.
   Effects of(const Expr& expr);
+  /// Those of its outermost operation alone, without its operands.
+  Effects of_operation(const Expr& expr);
   Effects of(const tree::Stmt& stmt);
   Effects of(const tree::Block& code);
 

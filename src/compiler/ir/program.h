@@ -138,7 +138,15 @@ struct Append {
   std::optional<Expr> position;
   bool adds = false, replaces = false;
   std::optional<VariableId> if_few;
-  bool is_search = false;
+};
+
+/// Something that must hold, or have happened, for an operation to run. See guards.h.
+struct Guard {
+  enum class Kind { branch, loop, exit, assertion, indices, condition, variable };
+  Kind kind;
+  std::uint64_t which = 0;
+  std::uint32_t side = 0;  // The branch or operand that is taken, or the dimension.
+  auto operator<=>(const Guard&) const = default;
 };
 
 /// One thing that a sweep does at each of its indices.
@@ -149,6 +157,7 @@ struct Task {
   std::uint32_t stage = 0;
   std::vector<Span> absorbed;  // Of the statements whose values it computes where it needs them.
   std::vector<VariableId> checks;  // The conditions of each `if_inside` that it must wait for.
+  std::uint32_t mark = 0;          // As in guards.h. It also names the mask.
 };
 
 using plan::Sharing;
@@ -326,7 +335,8 @@ struct Statement {
                TestRoom, ListPattern, Assemble, Clear, Traversal, MultiplyMatrices>
       node;
   Span span;
-  std::string remark;  // Only for `tessel explain` to show: why it is as it is.
+  std::string remark;      // Only for `tessel explain` to show: why it is as it is.
+  std::uint32_t mark = 0;  // As in guards.h.
 
   template <class Node>
   Node* as() {
@@ -370,6 +380,8 @@ struct Program {
   /// What the program calls the array that it reads or stores at each place, for messages. Once a
   /// function is inlined, its array parameters have the names of the caller's arrays.
   std::map<Span, std::string> names_as_written;
+  /// For each mark, the guards that its bearer needs. Mark 0 needs none.
+  std::vector<std::vector<Guard>> guards{{}};
 
   std::string quoted_as_written(const Expr& element) const {
     const auto found = names_as_written.find(element.span);

@@ -9,6 +9,7 @@
 #include "compiler/ir/affine.h"
 #include "compiler/ir/effects.h"
 #include "compiler/ir/expressions.h"
+#include "compiler/ir/guards.h"
 #include "compiler/ir/walk.h"
 
 namespace tessel::ir {
@@ -214,6 +215,8 @@ class Verifier {
 void verify(const Program& program, std::string_view after_pass) {
   Verifier verifier(program, after_pass);
   for (const Procedure& procedure : program.procedures) verifier.check(procedure.body);
+  const std::optional<std::string> escape = find_escape(program);
+  TESSEL_CHECK(!escape, fmt::format("after {}, {}", after_pass, *escape));
 }
 
 }  // namespace tessel::ir

@@ -10,10 +10,14 @@ Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep, IndexO
   for (const std::span<const ir::Task> tasks : stages_of(sweep)) {
     std::vector<Nest>& nests = stage++->nests;
     share_subexpressions(pipeline, nests.front());
+    // Sharing takes an operation out of a condition only if it is sure to run outside it too.
+    const Nest shared = nests.front();
     hoist_invariants(program, sweep.region.rank(), pipeline, nests.front());
+    verify_guards(program, shared, nests, "hoisting");
     const bool has_columns = skew_of(sweep, tasks[0]) == plan::Skew{} && !runs_alone(tasks[0]);
     if (has_columns && order == IndexOrder::any)
       nests = split_loop(program, sweep.region.rank(), pipeline, nests.front());
+    verify_guards(program, shared, nests, "splitting");
     for (Nest& nest : nests) narrow_rows(program, sweep.region, nest);
   }
   return pipeline;

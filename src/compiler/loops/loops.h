@@ -1,6 +1,7 @@
 // From a sweep to its loop nests, and the passes over those. None changes a bit of any result.
 #pragma once
 
+#include <span>
 #include <string>
 
 #include "compiler/loops/nest.h"
@@ -29,6 +30,11 @@ std::vector<Nest> split_loop(const ir::Program& program, int rank, Pipeline& pip
 
 /// Finds the nest's limits.
 void narrow_rows(const ir::Program& program, const ir::Region& region, Nest& nest);
+
+/// Stops the process if the pass has taken an operation that needs a guard out of a mask or a
+/// condition.
+void verify_guards(const ir::Program& program, const Nest& before, std::span<const Nest> after,
+                   std::string_view pass);
 
 std::string print(const ir::Program& program, const Pipeline& pipeline);
 

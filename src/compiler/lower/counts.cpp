@@ -239,8 +239,7 @@ Expr has_at_most(const Builder& builder, const Region& region, std::int64_t indi
                {times_size(builder, integer(1), region), as_real(integer(indices))});
 }
 
-Expr lower_count(Builder& builder, Expr count, const Region& region, const Site& site,
-                 std::optional<std::int64_t> most_visits) {
+Expr lower_count(Builder& builder, Expr count, const Region& region, const Site& site) {
   const std::vector<VariableId> indices = count.reduce[0].domain.indices;
   std::vector<VariableId> all = site.space.indices, visited;
   all.insert(all.end(), indices.begin(), indices.end());
@@ -282,18 +281,9 @@ Expr lower_count(Builder& builder, Expr count, const Region& region, const Site&
     use->reduce[0].domain.indices = visited;
     use->reduce[0].domain.region = runs;
   }
-  const auto lowered = [&] {
-    return multiply(ending ? lower_overlaps(builder, count, *ending, *sloping_key, site)
-                           : lower_dense_reduce(builder, count, site),
-                    builder.read(builder.hold(copies)));
-  };
-  if (!most_visits) return lowered();
-  const VariableId total = builder.new_variable("", Type::integer());
-  builder.assign(total, integer(-1));
-  builder.emit(If{builder.hold(has_at_most(builder, all_runs, *most_visits)),
-                  builder.collect([&] { builder.assign(total, lowered()); }),
-                  {}});
-  return builder.read(total);
+  return multiply(ending ? lower_overlaps(builder, count, *ending, *sloping_key, site)
+                         : lower_dense_reduce(builder, count, site),
+                  builder.read(builder.hold(copies)));
 }
 
 }  // namespace tessel::lower

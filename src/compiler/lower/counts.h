@@ -20,8 +20,6 @@ Expr has_at_most(const Builder& builder, const Region& region, std::int64_t indi
 
 /// Lowers such a count over a `region` that is not empty. It need not loop over an index that the
 /// mask and keys do not use, nor over one that the mask only compares with bounds, as in `i != j`.
-/// A single count that would take more than `most_visits` is given as -1.
-Expr lower_count(Builder& builder, Expr count, const Region& region, const Site& site,
-                 std::optional<std::int64_t> most_visits = {});
+Expr lower_count(Builder& builder, Expr count, const Region& region, const Site& site);
 
 }  // namespace tessel::lower

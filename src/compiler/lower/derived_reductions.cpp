@@ -152,21 +152,6 @@ tree::ReductionId declare_sum(tree::Program& program, std::string name, Span spa
   return program.reductions.add(std::move(sum));
 }
 
-tree::ReductionId declare_extreme(tree::Program& program, Builtin which, Span span) {
-  using Limits = std::numeric_limits<std::int64_t>;
-  const bool is_min = which == Builtin::min;
-  const tree::ReductionId id = declare_sum(program, is_min ? "min" : "max", span, Type::integer());
-  tree::Reduction& steps = program.reductions[id];
-  const Expr best = field(read(program, steps.state), 0);
-  const auto taking = [&](Expr other) {
-    return tree::Block{{tree::Assign{best, builtin(which, best.type, {best, std::move(other)})}}};
-  };
-  steps.identity = {{tree::Assign{best, integer(is_min ? Limits::max() : Limits::min())}}};
-  steps.accumulate = taking(read(program, steps.inputs[0]));
-  steps.combine = taking(field(read(program, steps.right), 0));
-  return id;
-}
-
 std::size_t state_bytes(const Builder& builder, const tree::Reduce& reduce) {
   const tree::Program& source = builder.program.source;
   return size_of(source.variables[source.reductions[reduce.reduction].state].type);

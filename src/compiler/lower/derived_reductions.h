@@ -14,9 +14,6 @@ Expr converted(Expr number, const Type& type);
 tree::ReductionId declare_sum(tree::Program& program, std::string name, Span span,
                               const Type& type);
 
-/// The least or the greatest of ints. `which` is Builtin::min or Builtin::max.
-tree::ReductionId declare_extreme(tree::Program& program, Builtin which, Span span);
-
 std::size_t state_bytes(const Builder& builder, const tree::Reduce& reduce);
 /// A guess: each input comes from an array, of 8 bytes an element or more.
 std::size_t element_bytes(const Builder& builder, const tree::Reduce& reduce);

@@ -4,7 +4,6 @@
 
 #include "compiler/lower/hazards.h"
 #include "compiler/lower/patterns.h"
-#include "compiler/lower/strays.h"
 
 namespace tessel::lower {
 namespace {
@@ -31,23 +30,6 @@ void emit_list(Builder& builder, const Query& query, const Pattern& pattern) {
   query.over_list(listing);
 }
 
-/// A traversal is only for what cannot fail, and its own `condition` sees to its subscripts.
-VariableId emit_all_tests(Builder& builder, const Query& query, const Pattern& pattern,
-                          const Expr& condition, bool is_traversal = false) {
-  const VariableId serves = emit_test(builder, query.space, pattern, condition);
-  const auto then_test = [&](const std::function<Expr()>& test) {
-    Block steps = builder.collect([&] {
-      if (Expr passes = test(); constant_of(passes) != 1) builder.assign(serves, std::move(passes));
-    });
-    if (!steps.empty()) builder.emit(If{serves, std::move(steps), {}});
-  };
-  if (!is_traversal)
-    then_test(
-        [&] { return lower_conditions_succeed(builder, query.space, query.mask, query.values); });
-  if (query.last_test) then_test(query.last_test);
-  return serves;
-}
-
 void emit_choices(Builder& builder, const Query& query, std::span<const Pattern> choices) {
   if (choices.empty()) return query.otherwise();
   const Pattern& pattern = choices.front();
@@ -60,9 +42,8 @@ void emit_choices(Builder& builder, const Query& query, std::span<const Pattern>
   if (!traversal && !query.over_list) return others();
 
   const VariableId serves =
-      traversal ? emit_all_tests(builder, query, pattern,
-                                 both(query.condition, traversal->condition()), true)
-                : emit_all_tests(builder, query, pattern, query.condition);
+      emit_test(builder, query.space, pattern,
+                traversal ? both(query.condition, traversal->condition()) : query.condition);
   auto sparse = [&] {
     if (traversal) {
       traversal->emit(query.remark);
@@ -128,7 +109,7 @@ void emit_query(Builder& builder, const Query& query) {
   if (!shortcut.emit) return emit_choices(builder, query, choices);
   Pattern tested = choices.front();
   tested.hazards.insert(tested.hazards.end(), shortcut.hazards.begin(), shortcut.hazards.end());
-  const VariableId serves = emit_all_tests(builder, query, tested, query.condition);
+  const VariableId serves = emit_test(builder, query.space, tested, query.condition);
   auto others = [&] {
     emit_choices(builder, query, std::span(choices).subspan(shortcut.hazards.empty()));
   };

@@ -37,10 +37,6 @@ struct Query {
   std::function<void(const Listing&)> over_list;  // If empty, lists are not wanted.
   std::function<void()> otherwise;
   Expr condition = boolean(true);  // Unless this holds it goes straight to `otherwise`.
-  /// The statement's, whose conditions are to fail wherever they would if it visited every index.
-  std::vector<Expr> mask, values;
-  /// If there is one, it emits a further test and gives its bool, once all the others have passed.
-  std::function<Expr()> last_test;
   std::string remark;
 };
 void emit_query(Builder& builder, const Query& query);

@@ -120,7 +120,6 @@ void ReducePattern::find_pattern() {
     for (const Expr& mask : reduce_.domain.mask)
       of_terms = only_if(builder_, mask, std::move(of_terms), indices_);
     pattern_ = in_both(pattern_, of_terms);
-    skips_terms_ = pattern_ && of_terms;
   }
   if (pattern_ || !reduce_.domain.mask.empty() || (reduce_.form == Form::keyed && !ignores_order()))
     return;
@@ -133,7 +132,6 @@ void ReducePattern::find_pattern() {
   has_gaps_ = has_pattern();
   if (pattern_ || !(is_sum_ || is_library_sum())) return;
   pattern_ = pattern_by_trial(builder_, reduce_.inputs[0], indices_);
-  skips_terms_ = pattern_.has_value();
 }
 
 void ReducePattern::find_background() {

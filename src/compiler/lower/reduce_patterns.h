@@ -40,7 +40,6 @@ class ReducePattern {
   bool may_stray_ = false;  // Then only a traversal will do, since it tests its subscripts first.
   std::vector<std::pair<Region, int>> dimensions_;  // Of the enclosing ones.
   std::optional<Pattern> pattern_;
-  bool skips_terms_ = false;      // Whether a sum leaves out elements that its mask would take.
   bool has_gaps_ = false;         // Whether the elements outside the pattern count.
   std::vector<Expr> background_;  // Their inputs, of which a reduction may have none.
   std::vector<Expr> key_of_gaps_;

@@ -11,7 +11,6 @@
 #include "compiler/lower/queries.h"
 #include "compiler/lower/reduce_patterns.h"
 #include "compiler/lower/row_states.h"
-#include "compiler/lower/strays.h"
 
 namespace tessel::lower {
 namespace {
@@ -159,22 +158,11 @@ class ReduceQuery : public ReducePattern {
                 .otherwise = [this] { store_dense(original_); },
                 .condition = condition_};
     if (has_pattern()) query.pattern = pattern_;
-    if (reduce_.reduction != builder_.count) {  // That may be the search for such errors.
-      query.mask = reduce_.domain.mask;
-      query.values = reduce_.inputs;
-      if (!key_of_gaps_.empty()) std::ranges::copy(reduce_.keys, std::back_inserter(query.values));
-    }
     return query;
   }
 
   Query query(bool sparse_result) {
     Query query = plain_query();
-    // The keys of a window that has been turned round are inside by its mask.
-    if (skips_terms_ && original_.reduce[0].form == Form::keyed)
-      query.last_test = [this] {
-        return lower_stays_inside(builder_, space_, reduce_.domain.mask, reduce_.keys,
-                                  results_.region);
-      };
     const Expr listed = has_gaps_ && reduce_.form == Form::fold
                             ? fill_gaps(builder_, expr_, own_, background_, query.remark)
                             : expr_;

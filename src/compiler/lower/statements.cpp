@@ -4,6 +4,7 @@
 
 #include "base/overloaded.h"
 #include "compiler/ir/constants.h"
+#include "compiler/ir/guards.h"
 #include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/lower.h"
 #include "compiler/lower/row_bounds.h"
@@ -48,6 +49,7 @@ Program StatementLowering::run() && {
   for (const Product& product : program.products)
     program.arrays[product.info.matrix].info.is_operator = true;
   for (const ArrayId id : builder_.may_be_sparse) program.arrays[id].may_be_sparse = true;
+  mark_guards(program);
   return std::move(program);
 }
 

@@ -10,7 +10,6 @@
 #include "compiler/lower/shared_rows.h"
 #include "compiler/lower/sparse_zeros.h"
 #include "compiler/lower/storage.h"
-#include "compiler/lower/strays.h"
 
 namespace tessel::lower {
 namespace {
@@ -221,11 +220,7 @@ class StoreQuery {
   }
 
   Query query(std::function<void()> otherwise) const {
-    Query query{.space = space_,
-                .pattern = pattern(),
-                .otherwise = std::move(otherwise),
-                .mask = domain_.mask,
-                .values = {value_}};
+    Query query{.space = space_, .pattern = pattern(), .otherwise = std::move(otherwise)};
     // A scan at each entry of a list would be a whole line for each entry.
     const bool scans = contains(value_, [](const Expr& part) {
       return part.op == Op::reduce && part.reduce[0].form > tree::Reduce::Form::keyed;
@@ -236,12 +231,6 @@ class StoreQuery {
     if (query.pattern &&
         (!replaces_all() || std::ranges::any_of(leaves_of(*query.pattern), is_target)))
       start_target_sparse();
-    // With other subscripts, the pattern is the mask's, and so every store is made.
-    if (!covers_sparse_array_ && (stores_at_its_indices() || stores_to_layer()))
-      query.last_test = [this] {
-        const Region whole = builder_.program.arrays[array_].region;
-        return lower_stays_inside(builder_, space_, domain_.mask, target_.operands, whole);
-      };
     query.work = [this](const Pattern&) -> std::optional<EntryWork> {
       if (!replaces_all()) return std::nullopt;
       return EntryWork{.inputs = {value_}, .target = target_};

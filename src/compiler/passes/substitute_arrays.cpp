@@ -3,6 +3,7 @@
 
 #include "compiler/ir/affine.h"
 #include "compiler/ir/expressions.h"
+#include "compiler/ir/guards.h"
 #include "compiler/ir/liveness.h"
 #include "compiler/ir/walk.h"
 #include "compiler/passes/passes.h"
@@ -250,7 +251,7 @@ class Substitution {
     Statement copy = user;
     store_of(*copy.as<Sweep>()).value = spare;
     Store& store = std::get<Store>(task.work);
-    if (mask) store.value = select(*mask, store.value, store.target);
+    if (mask) store.value = select_by_mask(task, *mask, store.value, store.target);
     store.target = spare;
     return copy;
   }

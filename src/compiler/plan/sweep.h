@@ -143,9 +143,6 @@ struct Append {
   /// The bool here says whether it was.
   std::optional<Slot> if_few;
   std::optional<Support> support;  // Where this is false, the sweep need not run.
-  /// It stores nothing, and `if_few` says whether it found no nonzero. It looks everywhere only if
-  /// the support leaves few indices.
-  bool is_search = false;
 };
 
 using Action = std::variant<Compute, Accumulate, Group, Lines, Feed, Emit, Append>;

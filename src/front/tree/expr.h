@@ -85,6 +85,8 @@ struct Expr {
   /// constant there.
   enum class Source : std::uint8_t { written, named, passed };
   Source source = Source::written;
+
+  std::uint32_t mark = 0;  // For the compiler's verifier alone; see compiler/ir/guards.h.
 };
 
 /// An Op::element of a table's type is not one element. It passes the whole array, by reference,
