@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Times bench/reductions.tsl against its hand-written MPI twin, in turn, and compares the results.
 
+With --summaries it takes bench/summaries.tsl instead: histograms, top-k, moments and an ordered reduction of a matrix.
 Run it after scripts/build. It prints microseconds for each reduction, and Tessel's over the twin's.
 """
 
@@ -40,7 +41,7 @@ def run_twin(args, values):
         else "--use-hwthread-cpus --bind-to hwthread"
     )
     command = ["mpirun.openmpi", "-n", args.n, *placement.split(), args.twin, values]
-    command += ["--repeats", repeats_for(args, 3 * values, 100)]
+    command += ["--repeats", repeats_for(args, 3 * values, 100), "--seed", args.seed]
     output = subprocess.check_output(list(map(str, command)), env=os.environ | OPEN_MPI, text=True)
     lines = [json.loads(line) for line in output.splitlines()]
     return {line["name"]: (line["microseconds"], line["result"]) for line in lines}
@@ -58,8 +59,10 @@ def in_twins_order(name, numbers):
 def run_tessel(args, values):
     """The same. The language has no clock, so this times the arrival of printed lines."""
     repeats, histograms = repeats_for(args, values, 5), repeats_for(args, 5 * values, 100)
-    settings = dict(n=values * args.n, repeats=repeats, histogram_repeats=histograms, batches=BATCHES)
-    command = [args.tessel, "run", HERE / "reductions.tsl", "-n", args.n, "--checkpoint", "off"]
+    settings = dict(n=values * args.n, repeats=repeats, histogram_repeats=histograms, batches=BATCHES, seed=args.seed)
+    if args.suite == "summaries":
+        repeats = settings["repeats"] = settings.pop("histogram_repeats")
+    command = [args.tessel, "run", HERE / f"{args.suite}.tsl", "-n", args.n, "--checkpoint", "off"]
     for name, value in settings.items():
         command += ["--set", f"{name}={value}"]
     arrivals, results = defaultdict(list), {}
@@ -97,30 +100,32 @@ def compare(args, values):
                 sys.exit(f"{name}: Tessel gives {result}, but the twin {theirs[name][1]}")
             pairs[name].append((microseconds, theirs[name][0]))
 
-    print(f"\n{args.n} processes, {values:,} values each\n{'':16}{'Tessel':>10}{'MPI':>10}   ratio (range)")
+    print(f"\n{args.n} processes, {values:,} values each\n{'':20}{'Tessel':>10}{'MPI':>10}   ratio (range)")
     medians = []
     for name, times in pairs.items():
         ours, theirs = (statistics.median(side) for side in zip(*times))
         ratios = [a / b for a, b in times]
         medians.append(statistics.median(ratios))
-        print(f"{name:16}{ours:10.1f}{theirs:10.1f}   {medians[-1]:.2f} ({min(ratios):.2f}-{max(ratios):.2f})")
-    print(f"{'geometric mean':39}{statistics.geometric_mean(medians):.2f}", flush=True)
+        print(f"{name:20}{ours:10.1f}{theirs:10.1f}   {medians[-1]:.2f} ({min(ratios):.2f}-{max(ratios):.2f})")
+    print(f"{'geometric mean':43}{statistics.geometric_mean(medians):.2f}", flush=True)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("values", type=int, nargs="*", default=[1000, 1000000], help="for each process")
+    parser.add_argument("values", type=int, nargs="*", help="for each process; with --summaries, a multiple of 500")
+    parser.add_argument("--summaries", dest="suite", action="store_const", const="summaries", default="reductions")
+    parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("-n", type=int, default=len(os.sched_getaffinity(0)), help="processes")
     parser.add_argument("--repeats", type=int, default=3, help="pairs of runs")
     parser.add_argument("--batch", type=float, default=0.1, help="seconds, roughly")
     parser.add_argument("--tessel", default=HERE.parent / "build/bin/tessel")
-    parser.add_argument("--twin", help="reductions_mpi, if it is built already")
+    parser.add_argument("--twin", help="the twin, if it is built already")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as work:
         if not args.twin:
-            args.twin = f"{work}/reductions_mpi"
+            args.twin = f"{work}/{args.suite}_mpi"
             subprocess.check_call(["make", "-s", "-C", HERE / "yardstick", f"OUT={work}", args.twin])
-        for values in args.values:
+        for values in args.values or {"reductions": [1000, 1000000], "summaries": [50000, 4000000]}[args.suite]:
             compare(args, values)
 
 
