@@ -32,3 +32,6 @@ Now errors are promised at the indices that a statement visits, and `--interpret
 The reproducer `stray_key_or_store_at_a_zero_goes_unreported` assumes the old promise. `test_a_key_or_store_outside_is_an_error_at_a_nonzero_and_at_any_index_if_interpreted`
 in `tests/sparse/test_as_if_dense.py` replaces it: the same statements must fail in all three storages once a nonzero is at fault, and under `--interpret` when only zeros are.
 The tests of failing conditions were changed in the same way. Those of the search's own reach were deleted.
+
+Random seed 283 divides by zero in the key of a sum whose array has no nonzero, and now runs on. So `tests/random/compare.py` excuses a missed error if `explain` says
+that its line visits only nonzeros. What was printed before it must still be right, and the two compiled runs must still agree in every bit.
