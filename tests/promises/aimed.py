@@ -1,5 +1,6 @@
 #!/usr/bin/python3
-"""Campaigns aimed at what a seed rarely draws: saves of one layer, relayed messages, and even splits."""
+"""Campaigns aimed at what a seed rarely draws: saves of one layer, relayed messages, even splits, the daily routine
+and jobs without a name."""
 
 import argparse
 import sys
@@ -11,7 +12,9 @@ sys.path[0] = str(Path(__file__).resolve().parents[1])
 
 from promises.campaign import add_options, run_all
 from promises.machines import CLIENT
+from promises.routine import WEATHERS
 from promises.trial import run_trial
+from promises.unnamed import run_unnamed
 from promises.weather import Weather
 
 
@@ -70,7 +73,14 @@ def splits(random):
                 lags=[random.choice([0, 5000, 20000, 100000]) for _ in range(2 + spares)])
 
 
-AIMS = {aim.__name__: aim for aim in (layers, relays, splits)}
+def routine(random):
+    weather, machines, spares = random.choice(WEATHERS), random.randint(2, 4), random.randint(1, 2)
+    program = "sharing" if weather == "meddled" else random.choice(["writing", "bulky", "patching", "crowding", "deferring"])
+    return dict(weather=weather, program=program, machines=machines, spares=spares, processes=random.randint(machines, 6),
+                lags=[random.choice([0, 5000, 20000]) for _ in range(machines + spares)])
+
+
+AIMS = {aim.__name__: aim for aim in (layers, relays, splits, routine)}
 
 
 def aimed_trial(aim, seed, directory):
@@ -80,10 +90,10 @@ def aimed_trial(aim, seed, directory):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("aim", choices=AIMS)
+    parser.add_argument("aim", choices=[*AIMS, "unnamed"])
     add_options(parser)
     options = parser.parse_args()
-    return run_all(partial(aimed_trial, AIMS[options.aim]), options)
+    return run_all(run_unnamed if options.aim == "unnamed" else partial(aimed_trial, AIMS[options.aim]), options)
 
 
 if __name__ == "__main__":

@@ -201,9 +201,10 @@ def stays_finished(world):
 
 
 def no_needless_pause(world):
-    if world.setup.weather in ("calm", "muted", "hail", "racks", "slow"):
+    if world.setup.weather in ("calm", "muted", "hail", "racks", "slow", "drained", "cleaned", "meddled", "sick", "harried"):
         for event in world.events("paused"):
-            yield f"one fault, with a spare at hand, gave {event}"
+            if not any(began < event["time"] < ended for began, ended in world.excused):
+                yield f"one fault, with a spare at hand, gave {event}"
 
 
 CHECKS = [same_bytes, whole_files, each_line_once, exit_status, well_formed_events, resumes_from_the_latest,

@@ -62,6 +62,8 @@ class History:
                 folders[name] = {entry: seen.setdefault(entry, []) for entry in self._listing(name, version)}
             elif change[0] == "was":
                 seen[name] = seen.pop(change[1], [])
+            elif change[0] == "is":
+                seen[name] = seen.setdefault(change[1], [])
             else:
                 seen.pop(name, None)
 
@@ -119,8 +121,13 @@ class Disk:
 
     def _begin_history(self):
         self.histories.append(History(self.directory / f"history-{len(self.histories)}"))
+        first_names = {}
         for name in self._files():
-            self.histories[-1].add(name, (self.scratch / name).read_bytes())
+            first = first_names.setdefault((self.scratch / name).stat().st_ino, name)
+            if first == name:
+                self.histories[-1].add(name, (self.scratch / name).read_bytes())
+            else:
+                self.histories[-1].add(name, b"", f" is {first.replace('/', '~')}")
         self._record_names()
 
     def _record_names(self):
@@ -139,6 +146,8 @@ class Disk:
                 history.add(name, b"", " gone")
         for name, version in older.items():
             if newer.get(name) != version and (self.scratch / name).parent.exists():
+                (self.scratch / name).unlink(missing_ok=True)  # Its file may have another name.
+                history.add(name, b"", " gone")
                 shutil.copy(version, self.scratch / name)
                 history.add(name, version.read_bytes())
 
@@ -167,6 +176,17 @@ class Disk:
     def erase(self):
         shutil.rmtree(self.scratch, ignore_errors=True)
         self._begin_history()
+
+    def clean(self, pattern):
+        """Removes files under a node that is frozen for the moment, and so goes on with the same history.
+        What that had until now is set aside as an earlier one."""
+        history, earlier = self.histories[-1], self.directory / f"history-{len(self.histories)}"
+        shutil.copytree(history.directory, earlier, copy_function=os.link, ignore=shutil.ignore_patterns(".*"))
+        self.histories.insert(-1, History(earlier))
+        for top in list(self.scratch.glob(pattern)):
+            for path in [*top.rglob("*"), top]:
+                history.add(str(path.relative_to(self.scratch)), b"", " gone")
+            shutil.rmtree(top) if top.is_dir() else top.unlink()
 
     def erase_second(self):
         shutil.rmtree(self.scratch / SECOND_DISK, ignore_errors=True)

@@ -2,6 +2,7 @@
 
 import errno
 import signal
+import time
 from contextlib import suppress
 from subprocess import CalledProcessError
 
@@ -11,7 +12,7 @@ from promises.programs import GRAPH
 
 class Faults:
     def __init__(self, world, random):
-        self.world, self.random = world, random
+        self.world, self.random, self._drained = world, random, []
 
     def _strike(self, text):
         self.world.note("fault", text)
@@ -87,6 +88,22 @@ class Faults:
         victim.signal_group(signal.SIGSTOP)
         return lambda: victim.signal_group(signal.SIGCONT)
 
+    def drain(self, victim=None):
+        """As a shutdown does. If several machines are told, the job may stop."""
+        world, victim = self.world, victim or self._victim()
+        if not victim.node or victim.node.process.poll() is not None:
+            return None
+        self._strike(f"drain {victim.name}")
+        if any(node.process.poll() is None for node in self._drained):
+            for command in world.commands:
+                if command.running.process.poll() is None:
+                    command.may_end_with.add(75)
+        self._drained.append(victim.node)
+        is_back = world.census.miss(victim)
+        victim.held_down += 1
+        victim.signal_group(signal.SIGTERM)
+        return lambda: [is_back(), setattr(victim, "held_down", victim.held_down - 1)]
+
     def lose(self, victim):
         """At once, for the moment matters."""
         how = self.random.choice(["kill", "freeze", "cut"])
@@ -110,6 +127,20 @@ class Faults:
         writes = self.world.setup.program.startswith(("writing", "rereading", "replacing", GRAPH))
         calls += ["output", "rename", "renamed"] * 2 * writes
         return self.ambush_at(self.random.choice(calls), [self._victim()])
+
+    def ambush_adoption(self):
+        """Strikes a machine that has just taken an old copy into a new epoch."""
+        victim = self._victim()
+        victim.set_dial("ambush-linked", self.random.choice([signal.SIGKILL, signal.SIGSTOP]))
+        self.kill_worker()
+        trap = victim.dials / "ambush-linked"
+        self.world.wait(lambda: self.world.finished() or not trap.exists(), 5)
+        try:
+            trap.unlink()
+            return None
+        except FileNotFoundError:
+            self._strike(f"ambush_adoption {victim.name}")
+            return self._cut_power([victim]) if self.random.random() < 0.5 else lambda: victim.signal_group(signal.SIGCONT)
 
     def ambush_at(self, call, machines, seconds=2, number=None):
         number = number or self.random.choice([signal.SIGKILL, signal.SIGSTOP])
@@ -192,6 +223,18 @@ class Faults:
         release = self.hold_down(victim)
         getattr(victim.disk, harm)() if harm.startswith("erase") else getattr(victim.disk, harm)(self.random)
         return release
+
+    def clean(self, victims):
+        """As a cleaner of old files does, under nodes that run."""
+        pattern = self.random.choice(["*", "*", "**/*.copy", "*/pledge.*", "*/*"])
+        self._strike(f"clean {pattern} {[victim.name for victim in victims]}")
+        for victim in victims:
+            victim.signal_group(signal.SIGSTOP)
+        time.sleep(0.1)  # For calls that are under way.
+        for victim in victims:
+            victim.disk.clean(pattern)
+        for victim in victims:
+            victim.signal_group(signal.SIGCONT)
 
     def ruin(self):
         """More disks are spoiled at once than the promises allow for."""

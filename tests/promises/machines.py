@@ -6,6 +6,7 @@ from contextlib import suppress
 
 from faults.namespaces import Namespaces
 from promises.disks import SECOND_DISK, Disk
+from promises.programs import LOW_THRESHOLDS
 from support import Tessel
 
 CLIENT = "client"
@@ -63,6 +64,7 @@ class Host:
             "PROBE_HISTORY": self.disk.histories[-1].directory,
             "PROBE_DIALS": self.dials,
         }
+        probe |= LOW_THRESHOLDS if self.world.setup.low_thresholds else {}
         environment = {name: str(value) for name, value in probe.items()}
         words = [*words, "--interface", Network.SUBNET, "--simulated"]
         return self.tessel.start(*words, env=environment, prefix=self.prefix)

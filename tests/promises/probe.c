@@ -7,14 +7,17 @@
 //   PROBE_SCRATCH  the machine's scratch directory
 //   PROBE_HISTORY  a directory that gets a copy of each scratch file as it is synced, named
 //                  "BEGAN ENDED PATH"; an empty "BEGAN ENDED PATH gone" when one is removed;
-//                  an empty "BEGAN ENDED PATH was OTHER" when one is renamed; and the names in a
-//                  directory as it is synced, in "BEGAN ENDED PATH names". Scratch itself is "."
-//                  there, and its parent ".."
+//                  an empty "BEGAN ENDED PATH was OTHER" when one is renamed, or "is OTHER" when
+//                  it gets a second name; and the names in a directory as it is synced, in
+//                  "BEGAN ENDED PATH names". Scratch itself is "." there, and its parent ".."
 //   PROBE_DIALS    a directory of files that hold one number each:
 //                    lag          microseconds that a sync takes
 //                    error        the errno of every write and sync in scratch
 //                    output-error the same, for output files
 //                    ambush-CALL  a signal for the whole machine at its next such call
+//                    stand        workers wait after an iteration while it is not 0
+//                    crash        a signal that each worker raises after an iteration
+//                    doom         the number of iterations after which a worker is killed
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <dlfcn.h>
@@ -203,6 +206,17 @@ int renameat(int from_folder, const char* from, int to_folder, const char* to) {
 
 int rename(const char* from, const char* to) { return renameat(AT_FDCWD, from, AT_FDCWD, to); }
 
+int linkat(int from_folder, const char* from, int to_folder, const char* to, int flags) {
+  Path old_path, new_path;
+  if (REAL(linkat)(from_folder, from, to_folder, to, flags) != 0) return -1;
+  const char* name = path_at(to_folder, to, new_path);
+  record_change(name, " is ", in_scratch(path_at(from_folder, from, old_path)));
+  if (in_scratch(name)) ambush("ambush-linked");
+  return 0;
+}
+
+int link(const char* from, const char* to) { return linkat(AT_FDCWD, from, AT_FDCWD, to, 0); }
+
 ssize_t pwrite(int file, const void* bytes, size_t count, off_t offset) {
   return write_fails(file) ? -1 : REAL(pwrite)(file, bytes, count, offset);
 }
@@ -212,6 +226,8 @@ ssize_t pwritev(int file, const struct iovec* vectors, int count, off_t offset) 
 }
 
 int64_t trace(int64_t iteration) {
+  static long age;
+  Path path;
   int file = open(setting("PROBE_TRACE"), O_WRONLY | O_APPEND | O_CLOEXEC);
   if (file < 0) return 0;
   dprintf(file, "%d %ld %ld %ld\n", getpid(), iteration, now(), born);
@@ -219,6 +235,10 @@ int64_t trace(int64_t iteration) {
   usleep(atol(setting("PROBE_PACE")));
   while (iteration == atol(setting("PROBE_LAST")) && access(setting("PROBE_LEASH"), F_OK) == 0)
     usleep(5000);
+  while (dial("stand", path)) usleep(5000);
+  const long crash = dial("crash", path), doom = dial("doom", path);
+  if (crash) raise(crash);
+  if (++age >= doom && doom) raise(SIGKILL);
   return 0;
 }
 

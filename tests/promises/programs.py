@@ -17,6 +17,8 @@ PROGRAMS = [*EXACT_PROGRAMS, "main", "main-traced"]  # `main` is the main job, u
 # `main-swept` takes the main job's one-sweep loop, and `in-pieces` is `patching` with `--pieces`.
 WIDER_PROGRAMS = ["solving", "patching", "in-pieces", "looping", "replacing", "main-swept"]
 NEWEST_PROGRAMS = ["routing"]
+GROWN_PROGRAMS = ["crowding", "deferring", "sharing"]
+LOW_THRESHOLDS = {"TESSEL_LOW_THRESHOLDS": "1"}  # Small arrays take the paths of large ones, and memory is short.
 GRAPH = "graph-"  # And a seed: a random call graph, which rewrites the files that it reads.
 GRAPH_PARAMETERS = "param n = 700\nparam salt = 1\nparam warm_up = 7\nparam length = 600\n"
 
@@ -62,19 +64,26 @@ def lay_out_inputs(name, directory):
     if name == "replacing":
         np.save(directory / "out" / "latest.npy", np.arange(2500) ** 2)
         np.save(directory / "out" / "fixed.npy", np.arange(2500) % 77)
+    if name == "sharing":
+        import h5py
+
+        (directory / "in").mkdir(exist_ok=True)
+        np.save(directory / "in" / "start.npy", np.arange(2500) ** 2)
+        with h5py.File(directory / "in" / "survey.h5", "w") as file:
+            file["weights"] = np.arange(2500) % 77
     if name.startswith(GRAPH):
         for number in range(_call_graphs().FILES):
             np.save(directory / "out" / f"state{number}.npy", np.arange(700) * (number + 2))
 
 
-def _run_in_peace(name, arguments, directory):
+def _run_in_peace(name, arguments, directory, environment):
     """One process, no checkpoints. Exact results are confirmed by the interpreter."""
     status = int(name == "mistaken")
     lay_out_inputs(name, directory)
     (trace := directory / "trace").touch()
     with Tessel(directory) as tessel:
         options = ["-n", 1, "--output", "out", "--events", "events"]
-        printed = tessel("run", *arguments, *options, status=status, env={"PROBE_TRACE": str(trace)}).stdout
+        printed = tessel("run", *arguments, *options, status=status, env=environment | {"PROBE_TRACE": str(trace)}).stdout
         files = files_in(directory / "out")
         if name in [*EXACT_PROGRAMS, *NEWEST_PROGRAMS, "looping"] and name not in TOO_LARGE_TO_INTERPRET:
             interpreted = tessel("run", arguments[0], "--interpret", "--output", "interpreted", status=status)
@@ -85,7 +94,7 @@ def _run_in_peace(name, arguments, directory):
     return [files, printed, iterations, status, traced]
 
 
-def prepare(shelf, name, tiles):
+def prepare(shelf, name, tiles, low_thresholds=False):
     """What all runs share is kept in the directory `shelf`."""
     shelf.mkdir(parents=True, exist_ok=True)
     shape, size = ("latency", [24]) if name == "main-swept" else ("tiny", [])
@@ -99,14 +108,14 @@ def prepare(shelf, name, tiles):
             source.write_text(_source(name.replace("in-pieces", "patching")).replace("PROBE", str(probe)))
 
     arguments = [source, "--tiles", tiles, *{"in-pieces": ["--pieces"], "replacing": ["--input", "out"]}.get(name, [])]
-    arguments += ["--input", "out"] * name.startswith(GRAPH)
+    arguments += ["--input", "out"] * name.startswith(GRAPH) + ["--input", "in"] * (name == "sharing")
     if name.startswith("main"):
         lengths = ["--set", "outer=3", "--set", f"inner={210 if tiles < 1000 else 70}"]
         arguments += ["--input", inputs, "--params", inputs / "params.json", *lengths]
-    directory = shelf / f"{name}-{tiles}"
+    directory = shelf / f"{name}-{tiles}{'-low' * low_thresholds}"
     directory.mkdir(exist_ok=True)
     with locked(directory / "lock"):
         expected = directory / "expected.json"
         if not expected.exists():
-            expected.write_text(json.dumps(_run_in_peace(name, arguments, directory)))
+            expected.write_text(json.dumps(_run_in_peace(name, arguments, directory, LOW_THRESHOLDS if low_thresholds else {})))
         return Program(arguments, probe, *json.loads(expected.read_text()))

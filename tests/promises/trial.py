@@ -7,8 +7,9 @@ from random import Random
 
 from promises.checks import CHECKS
 from promises.programs import prepare
-from promises.weather import (FIRST_GRAPH_SEED, FIRST_NEWEST_SEED, FIRST_WIDER_SEED, Weather, choose_setup,
-                              draw_a_graph, widen, widen_again)
+from promises.routine import FIRST_GROWN_SEED, Routine, grow
+from promises.weather import (FIRST_GRAPH_SEED, FIRST_NEWEST_SEED, FIRST_WIDER_SEED, choose_setup, draw_a_graph, widen,
+                              widen_again)
 from promises.world import World
 
 
@@ -34,7 +35,7 @@ def _await_departure(world):
         world.collect(machine)
 
 
-def run_trial(seed, directory, large=False, script=Weather, **changes):
+def run_trial(seed, directory, large=False, script=Routine, **changes):
     """Returns a summary. The record is kept in `directory`/`seed` only if there are findings.
 
     `script` and `changes` to the setup pin down a case that a campaign has found.
@@ -47,8 +48,10 @@ def run_trial(seed, directory, large=False, script=Weather, **changes):
         widen_again(setup, random)
     if seed >= FIRST_GRAPH_SEED and not large:
         draw_a_graph(setup, random)
+    if seed >= FIRST_GROWN_SEED and not large:
+        grow(setup, random)
     vars(setup).update(changes)
-    program = prepare(directory / "shelf", setup.program, setup.tiles)
+    program = prepare(directory / "shelf", setup.program, setup.tiles, setup.low_thresholds)
     shutil.rmtree(directory / str(seed), ignore_errors=True)
     world = World(directory / str(seed), setup, program)
     try:

@@ -54,6 +54,8 @@ class Setup:
     racks: str = ""  # The label of each machine.
     two_disks: bool = False
     save_period: int = 0  # Seconds, if not the default.
+    low_thresholds: bool = False
+    more_faults: tuple = ()  # Besides those that every seed draws.
 
 
 def choose_setup(random, large=False):
@@ -164,7 +166,7 @@ class Weather:
         world, random = self.world, self.random
         going = self._await_iteration(random.randint(1, 150))
         while going and self._linger(random.uniform(0, 0.1)):
-            name = random.choice(SURVIVABLE + ["stop"])
+            name = random.choice([*SURVIVABLE, "stop", *world.setup.more_faults])
             cure = stopping.stop_and_resume(world, random) if name == "stop" else getattr(self.faults, name)()
             going = self._await_fresh_save(f"the job to get past {name} unaided")
             if cure:
@@ -266,7 +268,7 @@ class Weather:
         """At most one disk is spoiled, as the promises assume."""
         world, random = self.world, self.random
         choices = [name for name in SURVIVABLE if name != "spoil_disk"] + OF_THE_SUBMITTER
-        names = random.choices(choices + ["lose_packets", "full_output"], k=count)
+        names = random.choices([*choices, "lose_packets", "full_output", *world.setup.more_faults], k=count)
         if random.random() < 0.5 and world.saved() > 0:
             names[random.randrange(count)] = "spoil_disk"
         for name in names:

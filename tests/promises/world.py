@@ -38,6 +38,7 @@ class World:
         self.cures, self.seen_files, self._file_stamps = [], set(), set()
         self.processes, self.extra_options, self.went_back = setup.processes, [], None
         self._next_restart, self.ignored_files = {}, set()
+        self.excused = []  # Spans of time in which a job that may not pause was given a reason to.
         self.verified, self.most_lost = 0, 0  # Measured by the checks.
         lay_out_inputs(setup.program, directory)
         (directory / "trace").touch()
@@ -77,6 +78,7 @@ class World:
         words += ["--machines", setup.machines, "--spares", setup.spares]
         words += ["--job", "job", "--output", "out", "--events", "events"]
         words += ["--save-period", setup.save_period] * bool(setup.save_period)
+        words += ["--archive", "archive"] * (setup.weather == "preempted")
         self.note("sent", " ".join(map(str, ["run -n", processes or self.processes, *options])))
         return self.client.launch("run", *words, *options)
 
