@@ -106,6 +106,13 @@ void free_large(void* memory, std::size_t bytes) {
   free_list().give_back(static_cast<char*>(memory), round_up(bytes, kPageBytes));
 }
 
+void discard_huge_pages(void* memory, std::size_t bytes) {
+  char* const start = static_cast<char*>(memory);
+  const std::size_t skipped = (kHugePageBytes - past_huge_page(start)) % kHugePageBytes;
+  if (bytes >= skipped + kHugePageBytes)
+    madvise(start + skipped, (bytes - skipped) / kHugePageBytes * kHugePageBytes, MADV_DONTNEED);
+}
+
 void release_free_memory() { free_list().release(); }
 
 char* map_huge_pages(std::size_t bytes, int file, std::size_t offset) {

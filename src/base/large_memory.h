@@ -21,6 +21,9 @@ enum class Contents { zeros, anything };
 char* allocate_large(std::size_t bytes, Contents contents);
 void free_large(void* memory, std::size_t bytes);
 
+/// Gives back the whole huge pages in part of an array. They lose their contents.
+void discard_huge_pages(void* memory, std::size_t bytes);
+
 /// For the end of some work whose scratch memory is unlikely to be wanted again.
 void release_free_memory();
 

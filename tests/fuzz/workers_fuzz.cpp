@@ -6,7 +6,7 @@
 #include "base/errors.h"
 #include "comm/collectives/framing.h"
 #include "comm/scatter/piece.h"
-#include "data/sparse/entries.h"
+#include "data/sparse/packed_entries.h"
 
 namespace {
 
@@ -24,11 +24,11 @@ void entries(const Bytes& image, std::size_t element_bytes) {
   list.for_each([&](sparse::Key, const std::byte* value) { touch(value, element_bytes); });
 }
 
-void two_images(const Bytes& message, std::size_t element_bytes) {
-  const std::span whole(message);
-  const std::array images{whole.first(whole.size() / 2), whole.subspan(whole.size() / 2)};
-  sparse::EntryList::from_images(images, element_bytes)
-      .for_each([&](sparse::Key, const std::byte* value) { touch(value, element_bytes); });
+void packed_entries(const Bytes& message, std::size_t element_bytes) {
+  std::vector<sparse::EntryList::Run> runs(3);
+  std::vector<std::int64_t> columns(10);
+  Bytes values(columns.size() * element_bytes);
+  sparse::EntryUnpacker(runs, 0, columns, values.data(), element_bytes).add(message);
 }
 
 void routed_parcels(const Bytes& message, int ranks) {
@@ -59,7 +59,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const auto message = [&] { return std::vector<std::byte>(rest.begin(), rest.end()); };
   try {
     if (kind == 0) routed_parcels(message(), number);
-    if (kind == 1) two_images(message(), number);
+    if (kind == 1) packed_entries(message(), number);
     if (kind == 2) pieces(message(), number);
     if (kind == 3) entries(message(), number);
   } catch (const WorldError&) {

@@ -81,6 +81,39 @@ void EntryList::append(const EntryList& from) {
   for (const Run& run : from.runs()) append(from, run);
 }
 
+void EntryList::splice(std::size_t begin, std::size_t end, const EntryList& others,
+                       std::size_t split) {
+  const auto splice_vector = [&](auto& own, const auto& theirs, std::size_t each) {
+    const std::size_t kept = (end - begin) * each, size = kept + theirs.size();
+    const auto* const from = own.data() + begin * each;
+    std::remove_reference_t<decltype(own)> larger(size > own.capacity() ? size : 0);
+    auto& to = larger.empty() ? own : larger;
+    if (to.size() < size) to.resize(size);
+    if (kept > 0 && to.data() + split * each != from)
+      std::memmove(to.data() + split * each, from, kept * sizeof own[0]);
+    std::copy_n(theirs.begin(), split * each, to.begin());
+    std::copy(theirs.begin() + split * each, theirs.end(), to.begin() + split * each + kept);
+    to.resize(size);
+    own.swap(to);
+  };
+  splice_vector(columns_, others.columns_, 1);
+  splice_vector(values_, others.values_, element_bytes_);
+
+  const LargeVector<Run> own_runs = std::exchange(runs_, {});
+  runs_.reserve(own_runs.size() + others.runs_.size() + 1);
+  const auto add_runs = [&](std::span<const Run> runs, std::size_t from, std::size_t to) {
+    for (const Run& run : runs) {
+      if (std::max(run.begin, from) >= std::min(run.end, to)) continue;
+      const std::size_t place = runs_.empty() ? 0 : runs_.back().end;
+      if (runs_.empty() || runs_.back().row != run.row) runs_.push_back({run.row, place, place});
+      runs_.back().end += std::min(run.end, to) - std::max(run.begin, from);
+    }
+  };
+  add_runs(others.runs_, 0, split);
+  add_runs(own_runs, begin, end);
+  add_runs(others.runs_, split, others.size());
+}
+
 void EntryList::clear(std::size_t element_bytes) {
   element_bytes_ = element_bytes;
   runs_.clear();
@@ -167,20 +200,6 @@ std::size_t EntryList::append_image(std::span<const std::byte> image) {
   reader.append_to(columns_, count, sizeof(std::int64_t));
   reader.append_to(values_, count, element_bytes_);
   return image.size() - reader.bytes_left();
-}
-
-EntryList EntryList::from_images(std::span<const std::span<const std::byte>> images,
-                                 std::size_t element_bytes) {
-  std::size_t runs = 0, bytes = 0;
-  for (const std::span<const std::byte> image : images) {
-    transport::MessageReader reader(image, "a list of entries");
-    runs += reader.take_bytes(reader.take<std::size_t>(), sizeof(RunEnd)).size() / sizeof(RunEnd);
-    bytes += reader.bytes_left();
-  }
-  EntryList list(element_bytes);
-  list.reserve(bytes / (sizeof(std::int64_t) + element_bytes), runs);
-  for (const std::span<const std::byte> image : images) list.append_image(image);
-  return list;
 }
 
 ZeroTest zero_test(const Type& element, Zeros zeros) {

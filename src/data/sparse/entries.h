@@ -127,6 +127,15 @@ class EntryList {
   /// Keeps its memory, for values of this size.
   void clear(std::size_t element_bytes);
 
+  /// Keeps the entries from `begin` up to `end`, in their own memory if there is room. Those of
+  /// `others` go before them, as far as its place `split`, and the rest after.
+  void splice(std::size_t begin, std::size_t end, const EntryList& others, std::size_t split);
+  /// As for a LargeVector. Only the entries from `end` on can then be read.
+  void discard_front(std::size_t earlier_end, std::size_t end) {
+    sparse::discard_front(columns_, earlier_end, end);
+    sparse::discard_front(values_, earlier_end * element_bytes_, end * element_bytes_);
+  }
+
   /// Leaves only the keys.
   LargeVector<std::byte> take_values() { return std::move(values_); }
 
@@ -159,9 +168,6 @@ class EntryList {
   Bytes image() const;
   /// Returns how many bytes it took, from the start of `image`.
   std::size_t append_image(std::span<const std::byte> image);
-  /// All of them in turn, in just the memory that they need.
-  static EntryList from_images(std::span<const std::span<const std::byte>> images,
-                               std::size_t element_bytes);
 
  private:
   /// A run in an image.

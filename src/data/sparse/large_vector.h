@@ -1,6 +1,7 @@
 // A vector with an element for each nonzero.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <vector>
 
@@ -35,5 +36,15 @@ struct LargeAllocator {
 /// Unlike those of a std::vector, new elements are not zeros unless that is asked for.
 template <class Value>
 using LargeVector = std::vector<Value, LargeAllocator<Value>>;
+
+/// Gives back the memory of the elements before `end`, which are not wanted again. That has been
+/// done already for those before `earlier_end`.
+template <class Value>
+void discard_front(LargeVector<Value>& vector, std::size_t earlier_end, std::size_t end) {
+  const std::size_t again = std::min(earlier_end, kHugePageBytes / sizeof(Value));
+  if (end > earlier_end)
+    discard_huge_pages(vector.data() + earlier_end - again,
+                       (end - earlier_end + again) * sizeof(Value));
+}
 
 }  // namespace tessel::sparse

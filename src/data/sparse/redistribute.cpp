@@ -1,12 +1,16 @@
+// Every bin is first told what it will get from whom. So an entry is unpacked straight into its
+// place, and the memory that it has left goes back to the system meanwhile.
 #include "data/sparse/redistribute.h"
 
 #include <algorithm>
 
 #include "comm/collectives/all_to_all.h"
+#include "comm/collectives/forwarding.h"
+#include "comm/collectives/framing.h"
 #include "comm/collectives/setup.h"
-#include "comm/scatter/piece.h"
 #include "comm/transport/message_reader.h"
 #include "data/sparse/by_tile.h"
+#include "data/sparse/packed_entries.h"
 
 namespace tessel::sparse {
 namespace {
@@ -20,6 +24,8 @@ using Run = EntryList::Run;
 constexpr std::int64_t kSmallWave = 1 << 13, kLargeWave = 1 << 16, kFewWaves = 64;
 /// A wave waits for the network, which outweighs the cache. So it grows with the machines, to this.
 constexpr std::int64_t kLargestWave = 1 << 19;
+/// A worker with no more keeps their memory, since to use it again is quicker than to get more.
+constexpr std::int64_t kFewEntries = 1 << 21;
 
 /// Calls `visit(bin, list, piece)` for each longest piece of a run that goes to one bin, among the
 /// entries from `first` up to `last`.
@@ -41,73 +47,163 @@ void for_each_piece(std::span<const EntryList> lists, const std::uint32_t* bins,
   }
 }
 
-/// Keeps what comes for this worker's bins. A parcel is a bin's number and an EntryList's image.
+/// What one worker has for one bin.
+struct Notice {
+  std::uint32_t bin;
+  Rank sender;
+  std::size_t entries, runs;
+};
+
+/// For one bin.
+struct Outbox {
+  std::size_t entries = 0, runs = 0;  // Entries that are still to be packed; runs in all.
+  std::int64_t last_row = 0;
+  EntryUnpacker* own = nullptr;  // If the bin is this worker's.
+  EntryPacker packer;
+};
+
+/// Returns those for this worker's bins, by bin and then by sender.
+std::vector<Notice> give_notice(Team& team, std::span<const EntryList> lists, const Bins& bins,
+                                int bins_per_tile, ByTile<Outbox>& outboxes) {
+  for_each_piece(lists, bins.data(), 0, bins.size(),
+                 [&](std::uint32_t bin, const EntryList&, const Run& piece) {
+                   Outbox& outbox = outboxes[TileId(bin)];
+                   outbox.runs += std::exchange(outbox.last_row, piece.row) != piece.row ||
+                                  outbox.entries == 0;
+                   outbox.entries += piece.size();
+                 });
+  std::vector<Notice> notices;
+  for (const auto& [bin, outbox] : outboxes.all())
+    notices.push_back({std::uint32_t(bin), team.rank(), outbox.entries, outbox.runs});
+  notices = deliver_each(team, std::move(notices), [&](const Notice& notice) {
+    return team.owner_of(TileId(notice.bin / bins_per_tile));
+  });
+  std::ranges::stable_sort(notices, {}, &Notice::bin);
+  return notices;
+}
+
+/// This worker's bins, while they are being filled.
 class Inbox {
  public:
-  Inbox(std::size_t first_bin, std::size_t bins) : first_bin_(first_bin), images_(bins) {}
-
-  void keep(const ParcelView& parcel) {
-    transport::MessageReader reader(parcel.bytes, "a parcel of sparse entries");
-    const std::size_t bin = reader.take<std::size_t>() - first_bin_;
-    reader.expect(bin < images_.size());
-    const auto image = reader.take_bytes(reader.bytes_left());
-    std::byte* const copy = arena_.make<std::byte>(image.size());
-    images_[bin].push_back({parcel.rank, {copy, std::copy(image.begin(), image.end(), copy)}});
+  Inbox(std::span<const Notice> notices, std::size_t first_bin, std::size_t bins,
+        std::size_t element_bytes)
+      : element_bytes_(element_bytes), bins_(bins) {
+    for (std::size_t number = first_bin; Bin & bin : bins_) {
+      const auto own = std::ranges::equal_range(notices, number++, {}, &Notice::bin);
+      std::size_t entries = 0, runs = 0;
+      for (const Notice& notice : own) {
+        entries += notice.entries;
+        runs += notice.runs;
+      }
+      bin = {LargeVector<Run>(runs), LargeVector<std::int64_t>(entries),
+             LargeVector<std::byte>(entries * element_bytes)};
+      entries = runs = 0;
+      for (const Notice& notice : own) {
+        sources_.emplace_back(notice.bin, notice.sender);
+        unpackers_.emplace_back(std::span(bin.runs).subspan(runs, notice.runs), entries,
+                                std::span(bin.columns).subspan(entries, notice.entries),
+                                bin.values.data() + entries * element_bytes, element_bytes);
+        entries += notice.entries;
+        runs += notice.runs;
+      }
+    }
   }
 
-  /// By sender.
-  EntryList unpack(std::size_t bin, std::size_t element_bytes) {
-    std::ranges::stable_sort(images_[bin], {}, &ParcelView::rank);
-    std::vector<std::span<const std::byte>> images;
-    for (const ParcelView& image : images_[bin]) images.push_back(image.bytes);
-    return EntryList::from_images(images, element_bytes);
+  EntryUnpacker& unpacker(std::uint64_t bin, Rank sender) {
+    const auto found = std::ranges::lower_bound(sources_, std::pair(bin, sender));
+    transport::expect_framed(found != sources_.end() && *found == std::pair(bin, sender),
+                             kParcelOfEntries);
+    return unpackers_[found - sources_.begin()];
+  }
+
+  std::vector<EntryList> finish() && {
+    transport::expect_framed(std::ranges::all_of(unpackers_, &EntryUnpacker::is_full),
+                             kParcelOfEntries);
+    std::vector<EntryList> lists;
+    for (auto& [runs, columns, values] : bins_) {
+      std::size_t kept = 0;  // One sender's last row may be the next one's first.
+      for (const Run& run : runs) {
+        if (kept > 0 && runs[kept - 1].row == run.row)
+          runs[kept - 1].end = run.end;
+        else
+          runs[kept++] = run;
+      }
+      runs.resize(kept);
+      lists.emplace_back(element_bytes_, std::move(runs), std::move(columns), std::move(values));
+    }
+    return lists;
   }
 
  private:
-  std::size_t first_bin_;
-  std::vector<std::vector<ParcelView>> images_;
-  scatter::Arena arena_;
+  struct Bin {
+    LargeVector<Run> runs;
+    LargeVector<std::int64_t> columns;
+    LargeVector<std::byte> values;
+  };
+
+  std::size_t element_bytes_;
+  std::vector<Bin> bins_;
+  std::vector<std::pair<std::uint64_t, Rank>> sources_;  // The bin and the sender of each unpacker.
+  std::vector<EntryUnpacker> unpackers_;
 };
 
-void send_in_waves(Team& team, std::span<const EntryList> lists, const Bins& bins,
-                   int bins_per_tile, Inbox& inbox) {
+/// Gives back the memory of the entries from `first` up to `last`, and of all before.
+void discard_sent(std::span<EntryList> lists, Bins& bins, std::size_t first, std::size_t last) {
+  discard_front(bins, first, std::min(last, bins.size()));
+  for (std::size_t before = 0; EntryList & list : lists) {
+    const auto within = [&](std::size_t i) {
+      return std::clamp(i, before, before + list.size()) - before;
+    };
+    list.discard_front(within(first), within(last));
+    before += list.size();
+  }
+}
+
+/// A short parcel would be passed on several times. So one waits until it is long, and also if all
+/// that is to follow it would be short.
+bool is_ready(const Outbox& outbox, std::size_t element_bytes) {
+  constexpr std::size_t kLong = collectives::RoutedParcel::kDirectBytes;
+  return outbox.entries == 0 ||
+         std::min(outbox.packer.bytes(),
+                  outbox.entries * (sizeof(std::uint32_t) + element_bytes)) >= kLong;
+}
+
+void send_in_waves(Team& team, std::vector<EntryList> lists, Bins bins, int bins_per_tile,
+                   ByTile<Outbox>& outboxes, Inbox& inbox) {
   const std::int64_t most = collectives::max_of_all(team, std::ssize(bins));
   const int other_machines = team.endpoint().placement().machines() - 1;
   const std::int64_t wave = std::max(std::clamp(most / kFewWaves, kSmallWave, kLargeWave),
                                      std::min(other_machines * kSmallWave, kLargestWave));
-  struct Outbox {
-    EntryList entries;
-    Bytes parcel;
+  const auto owner_of = [&](std::uint32_t bin) {
+    return team.owner_of(TileId(bin / bins_per_tile));
   };
-  ByTile<Outbox> by_bin;
+  for (auto& [bin, outbox] : outboxes.all())
+    if (owner_of(bin) == team.rank()) outbox.own = &inbox.unpacker(bin, team.rank());
+  std::vector<std::uint32_t> waiting;  // The bins whose packers have something.
   for (std::int64_t first = 0; first < most; first += wave) {
-    std::vector<std::size_t> used;
     for_each_piece(lists, bins.data(), first, first + wave,
                    [&](std::uint32_t bin, const EntryList& list, const Run& piece) {
-                     EntryList& entries = by_bin[TileId(bin)].entries;
-                     if (entries.empty()) {
-                       entries.clear(list.element_bytes());
-                       used.push_back(bin);
-                     }
-                     entries.append(list, piece);
+                     Outbox& outbox = outboxes[TileId(bin)];
+                     if (outbox.own) return outbox.own->add(list, piece);
+                     if (outbox.packer.bytes() == 0) waiting.push_back(bin);
+                     outbox.packer.add(list, piece);
+                     outbox.entries -= piece.size();
                    });
+    if (std::ssize(bins) > kFewEntries) discard_sent(lists, bins, first, first + wave);
+
+    const auto leaving = std::ranges::partition(waiting, [&](std::uint32_t bin) {
+      return !is_ready(outboxes[TileId(bin)], lists.front().element_bytes());
+    });
     std::vector<ParcelView> parcels;
-    for (const std::size_t& bin : used) {
-      auto& [entries, bytes] = by_bin[TileId(bin)];
-      const auto write = [&bytes = bytes](auto part) {
-        bytes.insert(bytes.end(), part.begin(), part.end());
-      };
-      bytes.clear();
-      write(std::as_bytes(std::span(&bin, 1)));
-      entries.write_image(write);
-      entries.clear(0);
-      const ParcelView parcel{team.owner_of(TileId(bin / bins_per_tile)), bytes};
-      if (parcel.rank == team.rank())
-        inbox.keep(parcel);
-      else
-        parcels.push_back(parcel);
-    }
-    collectives::all_to_all(team, parcels, [&](const ParcelView& parcel) { inbox.keep(parcel); });
+    for (const std::uint32_t bin : leaving)
+      parcels.push_back({owner_of(bin), outboxes[TileId(bin)].packer.finish(bin)});
+    collectives::all_to_all(team, parcels, [&](const ParcelView& parcel) {
+      transport::MessageReader reader(parcel.bytes, kParcelOfEntries);
+      EntryUnpacker& unpacker = inbox.unpacker(reader.take<std::uint64_t>(), parcel.rank);
+      unpacker.add(reader.take_bytes(reader.bytes_left()));
+    });
+    for (const std::uint32_t bin : leaving) outboxes[TileId(bin)].packer.clear();
+    waiting.erase(leaving.begin(), leaving.end());
   }
 }
 
@@ -124,10 +220,13 @@ std::vector<EntryList> redistribute(Team& team, std::vector<EntryList> lists, Bi
     own.front() = std::move(lists.front());
     return own;
   }
-  Inbox inbox(first_bin, own.size());
-  send_in_waves(team, std::exchange(lists, {}), std::exchange(bins, {}), bins_per_tile, inbox);
-  for (std::size_t bin = 0; bin < own.size(); ++bin) own[bin] = inbox.unpack(bin, element_bytes);
-  return own;
+  ByTile<Outbox> outboxes;
+  Inbox inbox(give_notice(team, lists, bins, bins_per_tile, outboxes), first_bin, own.size(),
+              element_bytes);
+  const bool discards = std::ssize(bins) > kFewEntries;
+  send_in_waves(team, std::move(lists), std::move(bins), bins_per_tile, outboxes, inbox);
+  if (discards) release_free_memory();  // Or it would be used before free memory that has pages.
+  return std::move(inbox).finish();
 }
 
 std::vector<EntryList> redistribute(Team& team, EntryList list, Bins tiles) {

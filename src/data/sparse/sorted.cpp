@@ -78,14 +78,38 @@ void for_each_piece(const EntryList& list, const Summary& earlier, std::int64_t 
   }
 }
 
+/// A list that was read from its share of a file has nearly the right entries for its worker, if
+/// that has one tile. Those stay in their memory, and only the list's ends travel.
 void deal(Team& team, EntryList list, Sorted& sorted) {
   const Summary earlier = collectives::combine_earlier(team, summary_of(list), followed_by);
   sorted.count = collectives::sum_of_all(team, std::ssize(list));
-  Bins bins(list.size());
-  for_each_piece(
-      list, earlier, sorted.count, sorted.longest_whole_row(team.tiles()), team.tiles(),
-      [&](const Run& piece, TileId tile) { std::fill_n(&bins[piece.begin], piece.size(), tile); });
-  sorted.tiles = redistribute(team, std::move(list), std::move(bins));
+  const auto for_each = [&](auto visit) {
+    for_each_piece(list, earlier, sorted.count, sorted.longest_whole_row(team.tiles()),
+                   team.tiles(), visit);
+  };
+  const TileId first = team.own_tiles().begin;
+  Run kept;
+  for_each([&](const Run& piece, TileId tile) {
+    if (tile == first) kept = kept.size() == 0 ? piece : Run{kept.row, kept.begin, piece.end};
+  });
+  const bool stays = 8 * (list.size() - kept.size()) < list.size();
+
+  EntryList ends(list.element_bytes());
+  Bins bins;
+  bins.reserve(list.size() - (stays ? kept.size() : 0));
+  for_each([&](const Run& piece, TileId tile) {
+    if (stays && tile == first) return;
+    if (stays) ends.append(list, piece);
+    bins.insert(bins.end(), piece.size(), tile);
+  });
+  sorted.tiles = redistribute(team, std::move(stays ? ends : list), std::move(bins));
+  if (stays) {
+    const Key front{kept.row, list.columns()[kept.begin]};
+    std::size_t before = 0;
+    sorted.tiles.front().for_each([&](Key key, const std::byte*) { before += key < front; });
+    list.splice(kept.begin, kept.end, sorted.tiles.front(), before);
+    sorted.tiles.front() = std::move(list);
+  }
 
   const std::int64_t held = sorted.held();
   sorted.before = collectives::exclusive_sums(team, {&held, 1}).front();

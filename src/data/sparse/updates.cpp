@@ -131,12 +131,31 @@ Merge keeping_last(std::size_t stamp_bytes, std::size_t bytes) {
   };
 }
 
+/// Whether each worker's positions come after those of all lower ranks, as when each has built some
+/// rows. Then no element has stores on two workers.
+bool lie_apart(collectives::Team& team, std::span<const UpdateList> lists) {
+  if (team.size() == 1) return true;
+  struct Extent {
+    std::int64_t low = INT64_MAX, high = -1, apart = true;
+  } own;
+  for (const UpdateList& list : lists)
+    for (const std::int64_t position : list.positions)
+      own = {std::min(own.low, position), std::max(own.high, position)};
+  const auto followed_by = [](const Extent& a, const Extent& b) {
+    return Extent{std::min(a.low, b.low), std::max(a.high, b.high),
+                  a.apart && b.apart && a.high < b.low};
+  };
+  return collectives::combine_all(team, own, followed_by).apart;
+}
+
 /// Where nothing adds, only an element's last store matters, so only a worker's last one travels.
 Sorted apply_stores(collectives::Team& team, Sorted old, Updates updates, Zeros zeros) {
   const Type element = old.element;
-  const std::size_t bytes = size_of(element), stamp_bytes = team.size() == 1 ? 0 : sizeof(Stamp);
+  std::vector<UpdateList> lists = with_old_entries(old, std::move(updates));
+  const std::size_t bytes = size_of(element),
+                    stamp_bytes = lie_apart(team, lists) ? 0 : sizeof(Stamp);
   const Merge merge = keeping_last(stamp_bytes, bytes);
-  UpdateList list = by_position(with_old_entries(old, std::move(updates)), bytes, stamp_bytes);
+  UpdateList list = by_position(std::move(lists), bytes, stamp_bytes);
   EntryList entries = with_size(stamp_bytes + bytes, [&](auto size) {
     return as_entries(std::move(list), old.shape.column_region().size(), size, &merge);
   });

@@ -7,6 +7,7 @@
 #include "data/sparse/convert.h"
 #include "data/sparse/key_ranges.h"
 #include "data/sparse/queries/look_up.h"
+#include "data/sparse/redistribute.h"
 #include "matrices.h"
 #include "support/workers.h"
 
@@ -48,6 +49,33 @@ TEST(Sorted, SumsRepeatsInOrderDropsZerosAndEvensOutTheTiles) {
 }
 
 /// So many workers form groups, and none knows the keys of all.
+TEST(Redistribute, KeepsTheOrderOfSendersAndOfTheirListsWhateverTheColumnsWidth) {
+  constexpr int kWorkers = 3, kTiles = 5,
+                kEach = 40'000;  // Several waves, with long and short parcels.
+  const auto entry = [](std::int64_t number) {
+    const std::int64_t column = number / 7 % 3 << 32 | (number * 2654435761 & UINT32_MAX);
+    return Held{{number / 900 % 5, column}, double(number), number % 97 == 0 ? 4 : number / 3 % 4};
+  };
+  std::vector<Held> expected;
+  for (std::int64_t number = 0; number < kWorkers * kEach; ++number)
+    expected.push_back(entry(number));
+  std::ranges::stable_sort(expected, {}, &Held::tile);
+  testing::run_workers({.workers = kWorkers, .tiles = kTiles, .machines = 2}, [&](Team& team) {
+    EntryList list(sizeof(double));
+    Bins tiles;
+    for (int i = 0; i < kEach; ++i) {
+      const Held held = entry(team.rank() * kEach + i);
+      list.append(held.key, &held.value);
+      tiles.push_back(held.tile);
+    }
+    const Sorted moved{.tiles = redistribute(team, std::move(list), std::move(tiles))};
+    EXPECT_TRUE(all_of(team, moved) == expected);
+    for (const EntryList& tile : moved.tiles)
+      EXPECT_EQ(std::ranges::adjacent_find(tile.runs(), {}, &EntryList::Run::row),
+                tile.runs().end());
+  });
+}
+
 TEST(Sorted, IsSortedAndSearchedInGroupsOfWorkers) {
   testing::run_workers({.workers = 300, .machines = 3, .seconds = 600}, [](Team& team) {
     constexpr std::int64_t kRows = 3001, kEach = 40;

@@ -12,6 +12,7 @@ namespace tessel::sparse {
 namespace {
 
 constexpr std::uint32_t kBlock = dense::Blocks::kMostElements;
+static_assert(kBlock <= 1 << 16);
 
 PanelDraft transpose_as(Nonzeros& nonzeros, LargeVector<Address> addresses, std::int64_t blocks,
                         auto bytes) {
@@ -20,18 +21,22 @@ PanelDraft transpose_as(Nonzeros& nonzeros, LargeVector<Address> addresses, std:
   const std::size_t count = addresses.size();
   std::partial_sum(starts.begin(), starts.end(), starts.begin());
 
-  struct Item {
-    std::uint32_t offset, minor;
-  };
-  std::byte* const values = nonzeros.values.data();
-  LargeVector<Item> items(count);
-  LargeVector<std::byte> by_block(count * bytes);
+  // One vector at a time, so that each can take the memory that the last has left.
+  LargeVector<std::byte> values(count * bytes);
+  std::byte *const to = values.data(), *const from = nonzeros.values.data();
   std::vector<std::size_t> next = starts;
+  for (std::size_t i = 0; i < count; ++i)
+    std::memcpy(to + next[addresses[i] / kBlock]++ * bytes, from + i * bytes, bytes);
+  nonzeros.values = std::exchange(values, {});
+  LargeVector<std::uint32_t> minors(count);
+  LargeVector<std::uint16_t> offsets(count);
+  next = starts;
   for (std::size_t i = 0; i < count; ++i) {
     const std::size_t place = next[addresses[i] / kBlock]++;
-    items[place] = {addresses[i] % kBlock, nonzeros.minors[i]};
-    std::memcpy(&by_block[place * bytes], values + i * bytes, bytes);
+    offsets[place] = addresses[i] % kBlock;
+    minors[place] = nonzeros.minors[i];
   }
+  nonzeros.minors = std::exchange(minors, {});
   addresses = LargeVector<Address>();
 
   PanelDraft draft;
@@ -39,17 +44,22 @@ PanelDraft transpose_as(Nonzeros& nonzeros, LargeVector<Address> addresses, std:
   for (std::int64_t block = 0; block < blocks; ++block, draft.end_panel()) {
     if (starts[block] == starts[block + 1]) continue;
     std::array<std::size_t, kBlock> places{};
-    for (std::size_t i = starts[block]; i < starts[block + 1]; ++i) ++places[items[i].offset];
+    for (std::size_t i = starts[block]; i < starts[block + 1]; ++i) ++places[offsets[i]];
     std::size_t place = starts[block];
     for (std::uint32_t offset = 0; offset < kBlock; ++offset) {
       const std::size_t size = std::exchange(places[offset], place);
       if (size > 0) draft.lines.push_back({offset, std::uint32_t(size), place});
       place += size;
     }
-    for (std::size_t i = starts[block]; i < starts[block + 1]; ++i) {
-      place = places[items[i].offset]++;
-      nonzeros.minors[place] = items[i].minor;
-      std::memcpy(values + place * bytes, &by_block[i * bytes], bytes);
+    const std::size_t first = starts[block], size = starts[block + 1] - first;
+    minors.resize(size);
+    values.resize(size * bytes);
+    std::memcpy(minors.data(), &nonzeros.minors[first], size * sizeof minors[0]);
+    std::memcpy(values.data(), nonzeros.values.data() + first * bytes, size * bytes);
+    for (std::size_t i = 0; i < size; ++i) {
+      place = places[offsets[first + i]]++;
+      nonzeros.minors[place] = minors[i];
+      std::memcpy(nonzeros.values.data() + place * bytes, values.data() + i * bytes, bytes);
     }
   }
   return draft;
