@@ -78,6 +78,12 @@ Start with [where the main job stands](the-main-job.md).
 | [Libraries](libraries.md) | `asio::ssl`, Highway, FFTW and pocketfft were built with; only the first is used |
 | [The size of the source](the-size-of-the-source.md) | It was not to grow, and grew by over a quarter. The design's counts, and a newcomer's trial |
 
+## Growth: the main job
+| Entry | Outcome |
+|---|---|
+| [The kernels against the hardware](main-job-roofline.md) | They run at the speed of memory. Where `skew`'s regression was, and why the example keeps two loops |
+| [Putting an update off](deferred-updates.md) | `m` is touched in every second sweep, and its log comes a trip late: 0.90 on `grid` |
+
 ## The last round: fix what is broken
 | Entry | Outcome |
 |---|---|

@@ -164,9 +164,11 @@ class Explainer {
                  (s.if_few ? ", if they are few" : "");
         },
         [&](const Feed& s) {
+          const plan::Product& product = program_.products[s.product].info;
           return "feed the product with " + name(s.product) +
-                 (program_.products[s.product].info.fusion ? " (and its transpose, in one reading)"
-                                                           : "");
+                 (product.fusion ? " (and its transpose, in one reading)" : "") +
+                 (product.factors > 1 ? "; two factors travel, where `A * (w * x)` would send one"
+                                      : "");
         });
   }
 
@@ -205,8 +207,14 @@ class Explainer {
 
   void describe(const Sweep& sweep, Span span) {
     say(span, "one pass over " + name(sweep.region));
+    std::set<Span> deferred;
     for (const Task& task : sweep.tasks) {
       const plan::Skew skew = skew_of(sweep, task);
+      if (task.when) {
+        if (deferred.insert(task.span).second)
+          say(task.span, describe(task) + "; on every second trip, for both", 1);
+        continue;
+      }
       say(task.span,
           describe(task) + (skew.on_ghosts    ? ", and its ghosts, so that they need no exchange"
                             : skew.has_seam() ? "; at the tile's edges, after the halo has come"
@@ -232,6 +240,11 @@ class Explainer {
 
   void describe(const If& branch, Span span) {
     if (branch.asks == If::Asks::if_inside) return;
+    if (branch.asks == If::Asks::if_deferred) {
+      if (is_brief_) return describe(branch.otherwise);
+      nested(span, "if an update has been put off", branch.then);
+      return nested(span, "unless this trip puts an update off", branch.otherwise);
+    }
     if (is_brief_ && branch.asks == If::Asks::if_listable) {
       hid_dense_versions_ = true;
       for (const Statement& statement : branch.then)

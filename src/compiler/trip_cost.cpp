@@ -16,7 +16,7 @@ using namespace ir;
 std::vector<const Block*> distinct_blocks(const Statement& statement) {
   const auto* branch = statement.as<If>();
   if (!branch || branch->asks == If::Asks::the_program) return blocks_of(statement);
-  return {&branch->then};
+  return {branch->asks == If::Asks::if_deferred ? &branch->otherwise : &branch->then};
 }
 
 bool makes_checks(const Program& program, const Statement& statement) {

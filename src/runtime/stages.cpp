@@ -57,6 +57,7 @@ Stages::Stages(Worker& worker, const plan::Sweep& sweep, BlockChooser chooser)
   for (const plan::Stage& planned : sweep.stages) {
     Stage stage{.skew = planned.skew,
                 .follows_blocks = planned.skew == plan::Skew{},
+                .when = planned.when,
                 .first_action = actions_.size(),
                 .first_lanes = in_lanes_.size()};
     for (const plan::Action& action : planned.actions) add(action, stage);
@@ -72,6 +73,7 @@ Stages::Stages(Worker& worker, const plan::Sweep& sweep, BlockChooser chooser)
       std::ranges::copy(array.below, stage.below.begin());
       std::ranges::copy(array.above, stage.above.begin());
     }
+    if (stage.skew.on_ghosts) lead_ = stage.skew.ahead;
     stage.end_action = actions_.size();
     stage.end_lanes = in_lanes_.size();
     stages_.push_back(stage);
@@ -102,11 +104,12 @@ void Stages::run(const Binding& binding) {
     run_recurrence(binding);
   } else if (workspaces_used_ == 1) {
     run_alone(binding, stages_);
-  } else if (binding.shares().size() >= workspaces_used_) {
+  } else if (binding.shares().size() >= workspaces_used_ || in_any_order(stages_)) {
     run_together(binding, stages_);
   } else {
     // A pipeline keeps a tile on one thread, which would leave the others idle.
-    for (const Stage& stage : stages_) run_together(binding, {&stage, 1});
+    for (const Stage& stage : stages_)
+      if (stage.runs) run_together(binding, {&stage, 1});
   }
   const char* states = slab_states_.data();
   for (const Binding::Share& share : binding.shares())
@@ -116,7 +119,13 @@ void Stages::run(const Binding& binding) {
 
 void Stages::begin(const Binding& binding) {
   const bool replicated = binding.layout().is_replicated();
-  for (const InLanes& reduction : in_lanes_) reduction.whole->begin(replicated);
+  for (Stage& stage : stages_) {
+    stage.runs = !stage.when || worker_.frame.get<bool>(*stage.when);
+    for (std::size_t i = stage.first_lanes; i < stage.end_lanes; ++i) {
+      in_lanes_[i].runs = stage.runs;
+      if (stage.runs) in_lanes_[i].whole->begin(replicated);
+    }
+  }
   slab_states_.reserve(binding.slabs() * slab_state_bytes_);
   for (const Action& action : actions_) {
     if (action.whole) action.whole->begin(replicated);
@@ -167,6 +176,14 @@ void Stages::lay_out(Workspace& workspace, const Binding& binding) const {
     workspace.lanes.push_back(std::exchange(next, next + whole_lines(reduction.lanes_bytes)));
   for (std::uint32_t value_bytes : sweep_.columns)
     workspace.columns.push_back(std::exchange(next, next + room_for(value_bytes)));
+}
+
+/// Stages with a `when` touch only their own block's elements, so they bind no order.
+bool Stages::in_any_order(Pass pass) {
+  if (pass.size() == 1) return pass[0].in_any_order;
+  return std::ranges::count_if(pass, [](const Stage& stage) { return !stage.when; }) <= 1 &&
+         std::ranges::all_of(
+             pass, [](const Stage& stage) { return stage.follows_blocks && stage.in_any_order; });
 }
 
 void Stages::run_alone(const Binding& binding, Pass pass) {
@@ -275,16 +292,16 @@ void Stages::run_slab(Workspace& workspace, const Binding& binding, Pass pass,
                       .lanes = workspace.lanes.data(),
                       .is_cached = binding.elements() <= kMostCached};
   kernel::Block moved = block;
-  const plan::Skew& lead = stages_.front().skew;
   const std::int64_t end = share.blocks.first_of_slab(slab + 1);
   for (std::int64_t number = share.blocks.first_of_slab(slab); number < end; ++number) {
     share.blocks.get_bounds(number, block.low, block.high);
-    if (lead.on_ghosts && !block.is_cached && number + 1 < share.blocks.count()) {
+    if (lead_ && !block.is_cached && number + 1 < share.blocks.count()) {
       share.blocks.get_bounds(number + 1, moved.low, moved.high);
       for (int d = 0; d < sweep_.rank; ++d)
-        block.to_lead[d] = moved.to_lead[d] = moved.low[d] + lead.ahead[d] - block.low[d];
+        block.to_lead[d] = moved.to_lead[d] = moved.low[d] + (*lead_)[d] - block.low[d];
     }
     for (std::size_t i = 0; i < pass.size(); ++i) {
+      if (!pass[i].runs) continue;
       const auto run = [&] { run_actions(workspace, binding, pass[i], share.tile, number, block); };
       if (chooser_)
         chooser_(workspace, share.tile, number, run);
@@ -315,18 +332,20 @@ void Stages::finish_seams(const Binding& binding, std::uint32_t number) {
 
 void Stages::open_lanes(Workspace& workspace, Pass pass) const {
   for (std::size_t i = pass.front().first_lanes; i < pass.back().end_lanes; ++i)
-    in_lanes_[i].reducer->open_lanes(&workspace.context, workspace.lanes[i]);
+    if (in_lanes_[i].runs) in_lanes_[i].reducer->open_lanes(&workspace.context, workspace.lanes[i]);
 }
 
 void Stages::close_lanes(Workspace& workspace, Pass pass, char* states) const {
   for (std::size_t i = pass.front().first_lanes; i < pass.back().end_lanes; ++i)
-    in_lanes_[i].reducer->close_lanes(&workspace.context, workspace.lanes[i],
-                                      states + in_lanes_[i].state_offset);
+    if (in_lanes_[i].runs)
+      in_lanes_[i].reducer->close_lanes(&workspace.context, workspace.lanes[i],
+                                        states + in_lanes_[i].state_offset);
 }
 
 void Stages::append_states(Pass pass, TileId tile, const char* states) const {
   for (std::size_t i = pass.front().first_lanes; i < pass.back().end_lanes; ++i)
-    in_lanes_[i].whole->append(worker_.context(), tile, states + in_lanes_[i].state_offset);
+    if (in_lanes_[i].runs)
+      in_lanes_[i].whole->append(worker_.context(), tile, states + in_lanes_[i].state_offset);
 }
 
 void Stages::run_actions(Workspace& workspace, const Binding& binding, const Stage& stage,
@@ -384,7 +403,8 @@ void Stages::catch_trap(Workspace& workspace, const Binding& binding, const Acti
 }
 
 void Stages::end() {
-  for (const InLanes& reduction : in_lanes_) reduction.whole->end();
+  for (const InLanes& reduction : in_lanes_)
+    if (reduction.runs) reduction.whole->end();
   for (const Action& action : actions_)
     if (action.whole) action.whole->end();
   if (appender_) appender_->end();

@@ -42,11 +42,14 @@ class Stages {
     reductions::WholeReduction* whole;
     const kernel::Reducer* reducer;
     std::size_t lanes_bytes, state_offset;  // The offset is among the states of one slab.
+    bool runs = true;                       // This time, as its stage does.
   };
   struct Stage {
     plan::Skew skew;
     dense::Point below{}, above{};  // How far it runs on ghosts.
     bool follows_blocks = true, in_any_order = true;
+    std::optional<plan::Slot> when;
+    bool runs = true;  // This time.
     std::size_t first_action = 0, end_action = 0, first_lanes = 0, end_lanes = 0;
   };
   /// Stages that go through the blocks together.
@@ -77,12 +80,13 @@ class Stages {
   /// All that the stage runs on during the pass.
   static dense::Box box_for(const Stage& stage, const Binding& binding,
                             const Binding::Share& share);
-  static bool in_any_order(Pass pass) { return pass.size() == 1 && pass[0].in_any_order; }
+  static bool in_any_order(Pass pass);
 
   Worker& worker_;
   const plan::Sweep& sweep_;
   BlockChooser chooser_;
   std::vector<Stage> stages_;
+  std::optional<plan::Offsets> lead_;  // How far ahead the stage on ghosts runs, if there is one.
   std::vector<Action> actions_;
   std::vector<InLanes> in_lanes_;
   std::unique_ptr<Appender> appender_;

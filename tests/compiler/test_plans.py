@@ -50,6 +50,35 @@ def test_the_main_job_takes_one_round_and_one_pass_over_the_grid_or_else_two_and
     assert "in one reading" in two
 
 
+def test_the_main_job_touches_its_model_in_every_second_sweep(tessel):
+    text = tessel("explain", ROOT / "examples/tomography.tsl").stdout
+    assert text.count("store `m`; on every second trip") == 1 and "two factors travel" not in text
+
+
+WAVE = "[Grid] b = 2 * a - b + 0.1 * (a@(0,1) + a@(0,-1))\n(a, b) = (b, a)\n[Grid] c = max(c, abs(a))\n"
+
+
+@pytest.mark.parametrize(
+    "rest, is_put_off",
+    [
+        ("", True),
+        ("total += sum(c)", True),
+        ("if k % 4 == 0 { print sum(c) }", True),
+        ("if sum(a) > 9 { break }", True),
+        ("print sum(c)", False),
+        ("if sum(c) > 9 { break }", False),
+        ("if sum(a) > 9 { print sum(c) }", False),
+    ],
+)
+def test_an_update_is_put_off_only_while_nothing_waits_for_it(tessel, rest, is_put_off):
+    text = explained(tessel, in_loop(WAVE + rest) + "print total")
+    assert ("store `c`; on every second trip" in text) == is_put_off
+
+
+def test_explain_tells_of_a_product_that_sends_two_factors(tessel):
+    assert "two factors travel" in tessel("explain", ROOT / "bench/tomography_textbook.tsl").stdout
+
+
 def test_the_textbook_form_never_stores_q(tessel):
     text = tessel("explain", ROOT / "bench/tomography_textbook.tsl").stdout
     assert "2 rounds" in text and "`q`" not in text

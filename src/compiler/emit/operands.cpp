@@ -11,11 +11,10 @@ namespace tessel::emit {
 
 Operands::Operands(Writer& writer, const Region& region, std::span<const Task> tasks,
                    plan::Sweep& sweep)
-    : writer_(writer),
-      region_(region),
-      operands_(sweep.operands),
-      stage_(sweep.stages.size()),
-      is_after_lead_(stage_ == 1 && sweep.stages[0].skew.on_ghosts) {
+    : writer_(writer), region_(region), operands_(sweep.operands), stage_(sweep.stages.size()) {
+  for (std::uint32_t i = 0; i < stage_ && !tasks.front().when; ++i)
+    if (!sweep.stages[i].when)
+      lead_ = sweep.stages[i].skew.on_ghosts ? std::optional(i) : std::nullopt;
   for (const Task& task : tasks) {
     for (const Expr* value : values_of(task)) note_reads(*value);
     if (const auto* store = std::get_if<Store>(&task.work)) {
@@ -33,9 +32,9 @@ Operands::Operands(Writer& writer, const Region& region, std::span<const Task> t
 }
 
 bool Operands::follows_lead(std::uint32_t operand) const {
-  return is_after_lead_ && std::ranges::any_of(operands_, [&](const plan::Operand& other) {
-           return other.stage == 0 && other.access.array == operands_[operand].access.array;
-         });
+  return std::ranges::any_of(operands_, [&](const plan::Operand& other) {
+    return other.stage == lead_ && other.access.array == operands_[operand].access.array;
+  });
 }
 
 void Operands::note_reads(const Expr& value) {

@@ -51,7 +51,7 @@ class Operands {
   std::vector<Use> uses_;
   std::vector<plan::Operand>& operands_;
   std::uint32_t stage_;
-  bool is_after_lead_;
+  std::optional<std::uint32_t> lead_;  // The stage before, if that runs on ghosts.
 };
 
 }  // namespace tessel::emit

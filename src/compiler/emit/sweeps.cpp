@@ -21,6 +21,7 @@ void write_stages(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
   for (const std::span<const Task> tasks : stages_of(sweep)) {
     const Operands operands(writer, sweep.region, tasks, out);
     plan::Stage written{skew_of(sweep, tasks.front()), stage->before, stage->in_lanes};
+    if (const auto when = tasks.front().when) written.when = writer.slot(*when);
     for (const loops::Nest& nest : stage->nests) {
       written.actions.push_back(plan::Compute{
           write_loop_nest(writer, sweep.region, operands, pipeline, nest, out.recurrence)});

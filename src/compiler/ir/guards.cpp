@@ -184,6 +184,15 @@ class Marker : public GuardWalk<Marker> {
   std::size_t first_for_checks_ = 0;  // Of `around_`.
 };
 
+class Eraser : public GuardWalk<Eraser> {
+ public:
+  void visit(Statement& statement) { statement.mark = 0; }
+  void visit(Task& task, const Region&) { task.mark = 0; }
+  void visit(Expr& expr, Span, const Region&) { expr.mark = 0; }
+  void walk_then(If& branch) { walk_block(branch.then); }
+  void go_past(const Statement&) {}
+};
+
 const char* name_of(Kind kind) {
   switch (kind) {
     // clang-format off
@@ -244,6 +253,8 @@ void mark_guards(Program& program) {
   Marker marker(program);
   for (Procedure& procedure : program.procedures) marker.walk_block(procedure.body);
 }
+
+void forget_guards(Block& copies) { Eraser().walk_block(copies); }
 
 std::optional<std::string> find_escape(const Program& program) {
   Checker checker(program);

@@ -18,6 +18,10 @@ namespace tessel::ir {
 /// Marks all that is Effects::needs_guard() or visible, and names each mask and condition.
 void mark_guards(Program& program);
 
+/// For copies that a pass runs elsewhere, under a flag that is set only where the originals were
+/// reached.
+void forget_guards(Block& copies);
+
 /// Describes the first operation that is no longer under all of its guards.
 std::optional<std::string> find_escape(const Program& program);
 

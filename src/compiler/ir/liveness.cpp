@@ -11,7 +11,8 @@ namespace tessel::ir {
 std::optional<ArrayId> overwritten_by(const Program& program, const Task& task,
                                       const Region& region) {
   const auto* store = std::get_if<Store>(&task.work);
-  if (!store || task.mask || !is_aligned(program, store->target, region)) return std::nullopt;
+  if (!store || task.mask || task.when || !is_aligned(program, store->target, region))
+    return std::nullopt;
   return array_of(store->target);
 }
 

@@ -112,6 +112,7 @@ class Printer {
         return fmt::format("({})", fmt::join(std::span(offsets).first(sweep.region.rank()), ", "));
       };
       std::string heading = skew.on_ghosts ? "stage, on ghosts too" : "stage";
+      if (const auto when = tasks.front().when) heading += ", if " + name(*when);
       if (skew.ahead != plan::Offsets{}) heading += ", ahead by " + point(skew.ahead);
       if (skew.has_seam())
         heading += ", with seams of " + point(skew.seam_below) + " and " + point(skew.seam_above);

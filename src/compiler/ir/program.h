@@ -156,6 +156,8 @@ struct Task {
   Span span;
   std::uint32_t stage = 0;
   std::vector<Span> absorbed;  // Of the statements whose values it computes where it needs them.
+  /// If there is one, the task runs only when this bool is true. So do all of its stage.
+  std::optional<VariableId> when;
   std::vector<VariableId> checks;  // The conditions of each `if_inside` that it must wait for.
   std::uint32_t mark = 0;          // As in guards.h. It also names the mask.
 };
@@ -163,8 +165,9 @@ struct Task {
 using plan::Sharing;
 
 /// A pipeline, as in plan/sweep.h. If a task stores to an array, all in its stage that name the
-/// array do so at the same subscripts, and no other stage stores to it. But the task itself may
-/// read a slice of it (`is_slice`), and sees the values from before the sweep.
+/// array do so at the same subscripts, and no other stage stores to it, unless both have a `when`.
+/// But the task itself may read a slice of it (`is_slice`), and sees the values from before the
+/// sweep.
 struct Sweep {
   Region region;
   /// Each index runs on the tile that owns this element. With none, the region's own layout
@@ -213,6 +216,7 @@ struct If {
     if_rows_are_whole,  // Has only an `otherwise`, which does what a Recurrence could not.
     if_fetching_pays,   // Likewise for a Fetching.
     if_first_trip,      // Has only a `then`, whose results a loop keeps.
+    if_deferred,        // Its `then` puts work off, or does what was put off (`defer_updates`).
     if_inside,          // Has only an `otherwise`, which reports a read outside an array.
   };
   Asks asks = Asks::the_program;

@@ -109,6 +109,7 @@ Effects EffectAnalysis::of(const Task& task, const Region& region) {
   Effects effects;
   effects.variables.read.insert(region.variable);
   effects.variables.read.insert(task.checks.begin(), task.checks.end());
+  if (task.when) effects.variables.read.insert(*task.when);
   for (const Expr* value : values_of(task)) add(effects, *value);
   for (const Expr* read : elements_read(task))
     effects.can_fail |= !always_readable(program_, *read, region);

@@ -81,13 +81,17 @@ class Verifier {
       for (const Expr* value : values_of(task))
         walk(*value, [&](const Expr& part) { check(part, sweep.region.rank()); });
       check_types(task);
+      for (const Task& other : sweep.tasks)
+        require(other.stage != task.stage || other.when == task.when,
+                "the tasks of a stage run at different times");
       const auto* store = std::get_if<Store>(&task.work);
       if (!store) continue;
       check(store->target, sweep.region.rank());
       require(sweep.sharing == Sharing::by_layout, "an ordered sweep stores");
       for (const Task& other : sweep.tasks) {
         if (other.stage != task.stage) {
-          require(!target_of(other) || target_of(other)->id != store->target.id,
+          require(!target_of(other) || target_of(other)->id != store->target.id ||
+                      (task.when && other.when),
                   "two stages store to one array");
           continue;
         }

@@ -64,10 +64,11 @@ std::vector<std::pair<ArrayId, ArrayId>> ghost_constraints(const Program& progra
       });
     }
     if (const auto* sweep = statement.as<Sweep>())
-      for (const Task& task : sweep->tasks) {
-        if (!skew_of(*sweep, task).on_ghosts) break;
+      for (std::optional<ArrayId> last; const Task& task : sweep->tasks) {
+        if (!skew_of(*sweep, task).on_ghosts) continue;
         const ArrayId target = array_of(*target_of(task));
-        alike(target, array_of(*target_of(sweep->tasks[0])));
+        alike(target, last.value_or(target));
+        last = target;
         for (const Expr* read : elements_read(task)) pairs.emplace_back(array_of(*read), target);
       }
   });

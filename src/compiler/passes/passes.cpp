@@ -34,6 +34,7 @@ void optimise(ir::Program& program, bool fuse, const Observer& observer) {
     run(drop_dead_stores, "drop_dead_stores");
     run(overwrite_dying_arrays, "overwrite_dying_arrays");
     run(keep_spare_arrays, "keep_spare_arrays");
+    run(defer_updates, "defer_updates");
   }
   run(size_ghosts, "size_ghosts");
   if (fuse) run(start_halos_early, "start_halos_early");

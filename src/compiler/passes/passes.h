@@ -70,6 +70,11 @@ void overwrite_dying_arrays(ir::Program& program);
 /// keeps its border from trip to trip.
 void keep_spare_arrays(ir::Program& program);
 
+/// Makes an update such as `x += alpha * p` on every second trip only, for both trips, if the next
+/// trip's sweep reads that `p` anyway. Then x comes from memory half as often. Reductions of x, and
+/// what stores their results, come a trip late with it. It changes the skew of those reductions.
+void defer_updates(ir::Program& program);
+
 /// Gives each array the ghosts that its shifts need.
 void size_ghosts(ir::Program& program);
 

@@ -168,6 +168,9 @@ struct Stage {
   Skew skew;
   std::vector<Action> actions;
   std::vector<ReductionId> in_lanes;  // Whole reductions that its kernels accumulate.
+  /// If there is one, the stage runs only when this bool is true. It then has only kernels, which
+  /// read and write at their own index.
+  std::optional<Slot> when;
 };
 
 /// One of a sweep's dimensions counts the entries of a ListPattern, which has these `indices`. An
