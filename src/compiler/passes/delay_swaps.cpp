@@ -1,5 +1,7 @@
 // Moves each Swap past the sweeps that can read the new values where they still lie.
 #include <algorithm>
+#include <map>
+#include <ranges>
 
 #include "compiler/ir/affine.h"
 #include "compiler/ir/effects.h"
@@ -25,20 +27,46 @@ bool only_reads_in_place(const Program& program, const Statement& statement, con
          });
 }
 
-void delay(const Program& program, EffectAnalysis& analysis, Block::iterator swap,
-           Block::iterator end) {
-  const auto [target, source] = *swap->as<Swap>();
-  if (!program.arrays[target].is_swappable()) return;
-  for (auto later = swap + 1; later != end; ++later) {
+/// How many of the last statements are swaps that share arrays, as the three of `(a, b) = (b, a)`
+/// do.
+std::size_t chain_at_end(std::span<const Statement> statements) {
+  std::set<ArrayId> arrays;
+  std::size_t length = 0;
+  for (const Statement& statement : statements | std::views::reverse) {
+    const Swap* const swap = statement.as<Swap>();
+    if (!swap || (length > 0 && !arrays.contains(swap->first) && !arrays.contains(swap->second)))
+      break;
+    arrays.insert({swap->first, swap->second});
+    ++length;
+  }
+  return length;
+}
+
+/// A chain of swaps moves as one.
+void delay(const Program& program, EffectAnalysis& analysis, std::span<Statement> swaps,
+           Statement* end) {
+  std::map<ArrayId, ArrayId> earlier_names;
+  for (const Statement& statement : swaps) {
+    const auto [target, source] = *statement.as<Swap>();
+    if (!program.arrays[target].is_swappable() || !program.arrays[source].is_swappable()) return;
+    std::swap(earlier_names.try_emplace(target, target).first->second,
+              earlier_names.try_emplace(source, source).first->second);
+  }
+  for (Statement* later = swaps.data() + swaps.size(); later != end; ++later) {
     const Effects effects = analysis.of(*later);
-    if (effects.barrier || effects.arrays.has(source)) break;
-    if (!effects.arrays.has(target)) continue;
-    if (!only_reads_in_place(program, *later, effects, target)) break;
+    const auto is_named = [&](ArrayId array) { return effects.arrays.has(array); };
+    const auto can_be_renamed = [&](ArrayId array) {
+      return !is_named(array) || only_reads_in_place(program, *later, effects, array);
+    };
+    if (effects.barrier || !std::ranges::all_of(earlier_names | std::views::keys, can_be_renamed))
+      break;
+    if (std::ranges::none_of(earlier_names | std::views::keys, is_named)) continue;
     for (Expr* value : values_of(later->as<Sweep>()->tasks[0]))
       rewrite(*value, [&](Expr& part) {
-        if (part.op == Op::element && array_of(part) == target) part.id = source.value;
+        if (part.op == Op::element && earlier_names.contains(array_of(part)))
+          part.id = earlier_names[array_of(part)].value;
       });
-    swap = std::rotate(swap, swap + 1, later + 1);
+    swaps = {std::rotate(swaps.data(), swaps.data() + swaps.size(), later + 1), swaps.size()};
   }
 }
 
@@ -48,8 +76,13 @@ void delay_swaps(Program& program) {
   EffectAnalysis analysis(program);
   for_each_block(program, [&](Block& block) {
     // From the last, so that each swap is visited once.
-    for (std::size_t i = block.size(); i-- > 0;)
-      if (block[i].as<Swap>()) delay(program, analysis, block.begin() + i, block.end());
+    for (std::size_t end = block.size(); end > 0;) {
+      const std::size_t first = end - chain_at_end(std::span(block).first(end));
+      if (first < end)
+        delay(program, analysis, std::span(block).subspan(first, end - first),
+              block.data() + block.size());
+      end = std::min(first, end - 1);
+    }
   });
 }
 
