@@ -269,19 +269,15 @@ class Deferral {
   std::map<VariableId, VariableId> kept_for_tasks_, kept_for_uses_, set_aside_;
 };
 
-/// Whether only its exits and its own end interrupt the body.
-bool is_straight(const Block& body) {
-  bool is_so = true;
-  walk(body, [&](const Statement& statement) {
-    is_so &= !statement.as<Call>() && !statement.as<Return>() &&
-             (!statement.as<Iteration>() || &statement == &body.back());
-  });
-  return is_so;
+bool calls_or_returns(const Block& body) {
+  bool found = false;
+  walk(body, [&](const Statement& each) { found |= each.as<Call>() || each.as<Return>(); });
+  return found;
 }
 
 /// Returns what must precede the loop, if it found an update to put off.
 std::optional<Block> defer_one(Program& program, Block& body) {
-  if (!is_straight(body)) return std::nullopt;
+  if (calls_or_returns(body)) return std::nullopt;
   EffectAnalysis analysis(program);
   analysis.trust_library_reductions();
   std::vector<Effects> effects;
