@@ -75,6 +75,11 @@ def test_an_update_is_put_off_only_while_nothing_waits_for_it(tessel, rest, is_p
     assert ("store `c`; on every second trip" in text) == is_put_off
 
 
+@pytest.mark.parametrize("first", ["var v: [Grid] f64\nv = a + b\ntotal += sum(v)\nc += v", "c = a + b\ntotal += sum(c)\nc += c * a"])
+def test_an_update_from_values_in_registers_is_not_put_off(tessel, first):
+    assert "second trip" not in explained(tessel, in_loop(first) + "print total")
+
+
 def test_explain_tells_of_a_product_that_sends_two_factors(tessel):
     assert "two factors travel" in tessel("explain", ROOT / "bench/tomography_textbook.tsl").stdout
 

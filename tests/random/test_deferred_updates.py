@@ -40,9 +40,14 @@ class Loop:
         )
 
     def update(self, name, inputs):
-        source = self.pick(*inputs)
+        source, lines, uses = self.pick(*inputs), [], []
+        if self.random.random() < 0.2:  # These stay in registers, so the next trip cannot find them.
+            fleeting = self.pick(name, self.fresh())
+            lines += [f"var {fleeting}: [Grid] int"] * (fleeting != name)
+            lines += [f"[Grid] {fleeting} = p + r + k", f"seen += sum[Grid]({fleeting} * {fleeting})"][: self.pick(1, 2)]
+            source = self.pick(source, fleeting)
         value = self.pick(f"{name} + alpha * {source}", f"max({name}, {source} - k)", f"{name} + {source} * fixed")
-        lines, uses = [f"[Grid] {name} = {value}"], []
+        lines += [f"[Grid] {name} = {value}"]
         for _ in range(self.pick(0, 1, 1, 2)):
             result, is_rough = self.fresh(), self.random.random() < 0.4
             if is_rough:

@@ -13,6 +13,11 @@ namespace {
 
 using namespace ir;
 
+/// Also if the value stays in a register, which is no effect.
+bool stores(const Task& task, ArrayId array) {
+  return target_of(task) && array_of(*target_of(task)) == array;
+}
+
 class Finder {
  public:
   Finder(const Program& program, const Block& body, const std::vector<Effects>& effects,
@@ -31,7 +36,7 @@ class Finder {
     if (!array || !of(store).arrays.read.contains(*array)) return std::nullopt;
     update_ = {*array, {store}};
     for (std::size_t i = 0; i < sweep_.tasks.size(); ++i) {
-      if (i == store || !of(i).arrays.has(*array)) continue;
+      if (i == store || !(of(i).arrays.has(*array) || stores(sweep_.tasks[i], *array))) continue;
       if (i < store || !std::holds_alternative<Fold>(sweep_.tasks[i].work)) return std::nullopt;
       update_.tasks.push_back(i);
     }
@@ -90,17 +95,18 @@ class Finder {
 
   /// Whether the input that a task sees is still there for the next trip, and costs it no traffic.
   bool lasts(ArrayId input, std::size_t reader) {
-    if (!loop_.arrays.written.contains(input)) return true;
+    if (!loop_.arrays.written.contains(input) &&
+        std::ranges::none_of(sweep_.tasks, [&](const Task& task) { return stores(task, input); }))
+      return true;
     const ArrayId later = name_after_swaps(body_, at_, at_, input);
     bool is_read_anyway = false;
     for (std::size_t i = 0; i < sweep_.tasks.size(); ++i) {
       const Task& task = sweep_.tasks[i];
-      const Expr* const target = target_of(task);
-      if (target && array_of(*target) == input) {
+      if (stores(task, input)) {
         if (i > reader || task.when || !std::get<Store>(task.work).kept) return false;
         makers_.insert(task.stage);
       }
-      if (target && array_of(*target) == later) overwriters_.insert(task.stage);
+      if (stores(task, later)) overwriters_.insert(task.stage);
       is_read_anyway |= !task.when && std::ranges::count(update_.tasks, i) == 0 &&
                         of(i).arrays.read.contains(later);
     }
