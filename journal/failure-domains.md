@@ -1,5 +1,7 @@
 # Where the second copy goes, and when a checkpoint may be given up
 
+[recovery-in-proportion.md](recovery-in-proportion.md) overturns the choosing of partners afresh in each epoch.
+
 ## The problem
 On separate machines the partner was the next seat, and seats were sorted by name. Two neighbours lost at once, with three spares idle, cost 4,226 iterations; three
 machines that were not neighbours cost 41. `--accept-older` was ignored by a paused job, and yet, left in the command, it threw away iteration 587 because its holders were 6 s late.

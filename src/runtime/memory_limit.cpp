@@ -8,7 +8,22 @@
 #include <fstream>
 #include <string>
 
+#include "base/thresholds.h"
+
 namespace tessel::runtime {
+namespace {
+
+/// What other programs on this machine have left.
+std::int64_t available_memory() {
+  std::ifstream lines("/proc/meminfo");
+  std::int64_t kibibytes = 0;
+  for (std::string word; lines >> word;) {
+    if (word == "MemAvailable:" && lines >> kibibytes) return kibibytes * 1024;
+  }
+  return INT64_MAX;
+}
+
+}  // namespace
 
 std::int64_t memory_limit() {
   std::int64_t limit = std::int64_t{sysconf(_SC_PHYS_PAGES)} * sysconf(_SC_PAGESIZE);
@@ -36,6 +51,16 @@ std::optional<std::int64_t> process_memory_limit() {
   getrlimit(RLIMIT_DATA, &data);
   const rlim_t least = std::min(space.rlim_cur, data.rlim_cur);
   return least == RLIM_INFINITY ? std::nullopt : std::optional<std::int64_t>(least);
+}
+
+bool has_memory_to_spare(std::int64_t bytes, int workers) {
+  if (has_low_thresholds()) return false;
+  static const std::int64_t share =
+      std::min(memory_limit() / workers, process_memory_limit().value_or(INT64_MAX));
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  if (2 * (std::int64_t{usage.ru_maxrss} * 1024 + bytes) > share) return false;
+  return bytes == 0 || 2 * bytes * workers <= available_memory();
 }
 
 }  // namespace tessel::runtime

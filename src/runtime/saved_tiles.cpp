@@ -68,6 +68,8 @@ void restore_tiles(std::span<const job::SavedImage> images, std::uint64_t first_
       const dense::Box box = box_of(piece, tile);
       unpack(piece.open(), kRunBytes, tile.patch, box);
       array.mark_box_written(image.tile, box);
+      array.seal_changes(
+          image.tile);  // So it stays a piece of its own, which need not be rewritten.
     }
   }
 }

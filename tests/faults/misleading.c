@@ -1,7 +1,7 @@
 // Preloaded into nodes, this misleads them in the way that $MISLEAD names:
 //
 //   message, tiles   while the file $SABOTEUR/garble exists, damages one message between workers,
-//                    or the place to which a checkpoint's bytes go, and then removes that file
+//                    or the tile to which a checkpoint's bytes go, and then removes that file
 //   flock            locks reach no other process, as on NFS
 //   nfs              every file system is NFS
 #define _GNU_SOURCE
@@ -36,10 +36,12 @@ ssize_t readv(int socket, const struct iovec* pieces, int count) {
 
 ssize_t recv(int socket, void* into, size_t bytes, int flags) {
   const ssize_t got = REAL(recv)(socket, into, bytes, flags);
-  uint64_t* header = into;  // The iteration, the offset, a count, the length, and so on.
-  if (misleads("tiles") && got >= 40 && got <= 64 && header[0] < 10000 && header[1] % 4096 == 0 &&
-      header[3] % 4096 == 0 && header[3] >= 16384 && takes_turn())
-    header[1] += 1 << 22;
+  // A parcel's header has three words, of which the first is the length of its list of parts.
+  static __thread uint64_t list_bytes;
+  enum { kTileOfFirstPart = 36 };
+  if (misleads("tiles") && got > kTileOfFirstPart && got == list_bytes && takes_turn())
+    ((char*)into)[kTileOfFirstPart] ^= 1;
+  list_bytes = got == 24 ? *(uint64_t*)into : 0;
   return got;
 }
 

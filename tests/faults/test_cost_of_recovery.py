@@ -1,24 +1,28 @@
-"""A recovery needs no more memory and no more scratch than the healthy job."""
+"""What saving and recovering may cost in memory, in scratch and in bytes moved."""
 
 import json
 import os
 import shutil
 import signal
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
 from faults.jobs import library
 from support import SANITIZED, events_in, wait_until
 
-# The job stands at iteration 130, after at least two saves, for as long as the file `hold` exists.
+# Half of its state never changes. It stands at iteration 130, after at least two saves, while the file `hold` exists,
+# and anywhere while `stand` does.
 PROGRAM = """
 extern fn pause_at(step: int, at: int) -> int from "LIBRARY"
 region Line = [0..CELLS]
-var x: [Line] f64
+var x, c: [Line] f64
 [i in Line] x = random(0, i)
+[i in Line] c = random(1, i)
 iterate k in 0..260 {
-  [i in Line] x = 1 - x
   assert pause_at(k, 130) == 0
+  x = c - x
 }
 print sum(x)
 """
@@ -27,51 +31,107 @@ LIBRARY = """
 #include <unistd.h>
 long pause_at(long step, long at) {
   while (step == at && access("HERE/hold", F_OK) == 0) close(creat("HERE/held", 0600)), usleep(2000);
+  while (access("HERE/stand", F_OK) == 0) usleep(2000);
   return 0;
 }
 """
+measures_memory = pytest.mark.skipif(SANITIZED, reason="most of the memory is the sanitizer's")
 
 
-def run(tessel, name, cells, *options, lose=False, prefix=()):
-    """Gives what the job has printed, and its events."""
-    source = PROGRAM.replace("CELLS", str(cells)).replace("LIBRARY", str(library(tessel, "pause.so", LIBRARY)))
-    hold, held = tessel.write("", "hold"), tessel.directory / "held"
-    held.unlink(missing_ok=True)
-    words = ["--spares", 1, "--job", name, "--events", f"{name}.events", "--pause-limit", 10, *options]
-    job = tessel.start("run", tessel.write(source), *words, prefix=prefix)
-    wait_until(held.exists, "iteration 130")
-    if lose:
-        machines = json.loads(tessel("status", name, "--json", prefix=prefix).stdout)["machines"]
-        os.kill(next(one["pid"] for one in machines if one["workers"] and not one["coordinator"]), signal.SIGKILL)
-    hold.unlink()
-    printed = job.wait().stdout
-    events = events_in(tessel.directory / f"{name}.events")
-    assert any(one["event"] == "resumed" and one["iteration"] >= 80 for one in events) == lose
-    return printed, events
+class Run:
+    """A job that has come to iteration 130."""
+
+    def __init__(self, tessel, name, cells, *options, prefix=()):
+        self.tessel, self.name, self.prefix = tessel, name, prefix
+        source = PROGRAM.replace("CELLS", str(cells)).replace("LIBRARY", str(library(tessel, "pause.so", LIBRARY)))
+        self.hold, held = tessel.write("", "hold"), tessel.directory / "held"
+        held.unlink(missing_ok=True)
+        words = ["--job", name, "--events", f"{name}.events", "--pause-limit", 10, *options]
+        self.job = tessel.start("run", tessel.write(source), *words, prefix=prefix)
+        wait_until(held.exists, "iteration 130")
+
+    def events(self, kind=None):
+        return events_in(self.tessel.directory / f"{self.name}.events", kind)
+
+    def machines(self):
+        return json.loads(self.tessel("status", self.name, "--json", prefix=self.prefix).stdout)["machines"]
+
+    def lose_a_machine(self):
+        victim = next(one for one in self.machines() if one["workers"] and not one["coordinator"])
+        os.kill(victim["pid"], signal.SIGKILL)
+        assert wait_until(lambda: self.events("resumed"), "the recovery")[0]["iteration"] >= 80
+        return self
+
+    def finish(self):
+        self.hold.unlink()
+        self.printed = self.job.wait().stdout
+        self.peak = self.events("finished")[0]["peak_memory_bytes"]
+        return self
 
 
-@pytest.mark.skipif(SANITIZED, reason="most of the memory is the sanitizer's")
+def machines(count):
+    return ["-n", count, "--simulate-machines", count, "--spares", 1]
+
+
+@measures_memory
 def test_a_resumed_worker_needs_no_more_memory(tessel):
-    machines = ["-n", 2, "--simulate-machines", 2]
-    expected, healthy = run(tessel, "healthy", 12_000_000, *machines)
-    printed, recovered = run(tessel, "struck", 12_000_000, *machines, lose=True)
-    assert printed == expected
-    assert recovered[-1]["peak_memory_bytes"] < 1.1 * healthy[-1]["peak_memory_bytes"]
+    healthy = Run(tessel, "healthy", 6_000_000, *machines(2)).finish()
+    struck = Run(tessel, "struck", 6_000_000, *machines(2)).lose_a_machine().finish()
+    assert struck.printed == healthy.printed
+    assert struck.peak < 1.1 * healthy.peak
 
 
-@pytest.mark.parametrize("machines", [3, 4])
-def test_a_job_resumes_on_disks_that_it_nearly_fills(tessel, namespaces, machines):
-    disks = [tessel.directory / "disks" / f"machine{number}" for number in range(machines + 1)]
+@measures_memory
+def test_saves_take_little_memory_when_it_is_short(tessel):
+    short = ["prlimit", "--data=400000000"]
+    off = Run(tessel, "off", 16_000_000, *machines(2), "--checkpoint", "off", prefix=short).finish()
+    struck = Run(tessel, "struck", 16_000_000, *machines(2), prefix=short).lose_a_machine().finish()
+    assert struck.printed == off.printed
+    assert struck.peak < 1.3 * off.peak
+
+
+@pytest.mark.parametrize("count", [3, 4])
+def test_a_job_resumes_on_disks_that_it_nearly_fills(tessel, namespaces, count):
+    disks = [tessel.directory / "disks" / f"machine{number}" for number in range(count + 1)]
     seen = [namespaces.small_disk("all", disk, 200) for disk in disks]
     inside = namespaces.enter(namespaces.machine("all"))
-    options = ["-n", machines, "--simulate-machines", machines, "--allow-memory-scratch", "--scratch", "disks"]
-    expected, _ = run(tessel, "healthy", machines * 2_000_000, *options, prefix=inside)
+    options = [*machines(count), "--allow-memory-scratch", "--scratch", "disks"]
+    healthy = Run(tessel, "healthy", count * 2_000_000, *options, prefix=inside).finish()
     used = max(shutil.disk_usage(disk).used for disk in seen)
     assert used > 20e6
     for disk in seen:
         shutil.rmtree(next(disk.glob("job-*")))
         with open(disk / "ballast", "wb") as ballast:
             os.posix_fallocate(ballast.fileno(), 0, shutil.disk_usage(disk).free - used * 11 // 10)
-    printed, events = run(tessel, "struck", machines * 2_000_000, *options, lose=True, prefix=inside)
-    assert printed == expected
-    assert [one["event"] for one in events if one["event"] in ("failed", "paused")] == ["failed"]
+    struck = Run(tessel, "struck", count * 2_000_000, *options, prefix=inside).lose_a_machine().finish()
+    assert struck.printed == healthy.printed
+    assert len(struck.events("failed")) == 1 and not struck.events("paused")
+
+
+@pytest.mark.parametrize("count", [2, 4, 9])
+def test_a_recovery_moves_and_stores_at_most_three_times_what_was_lost(tessel, namespaces, count):
+    host, cells = namespaces.machine("all"), 500_000
+    run = Run(tessel, "job", count * cells, *machines(count), prefix=namespaces.enter(host))
+    wait_until(lambda: run.events("saved")[-1]["iteration"] > 80, "a late save")
+    nodes = [one["pid"] for one in run.machines()]
+
+    def sent():
+        return next(int(line.split()[9]) for line in Path(f"/proc/{host}/net/dev").read_text().splitlines() if "lo:" in line)
+
+    def stored():
+        """By each node that lives."""
+        counts = {}
+        for pid in nodes:
+            with suppress(OSError):
+                counts[pid] = int(Path(f"/proc/{pid}/io").read_text().split("wchar:")[1].split()[0])
+        return counts
+
+    stand = tessel.write("", "stand")
+    sent_before, stored_before = sent(), stored()
+    run.lose_a_machine()
+    moved, written = sent() - sent_before, sum(now - stored_before[pid] for pid, now in stored().items())
+    stand.unlink()
+    run.finish()
+    lost = 2 * 2 * cells * 7.1  # Two shares of two arrays, as they are packed.
+    print(f"moved {moved / lost:.2f} and stored {written / lost:.2f} times the loss")
+    assert 0.9 * lost < moved < 3 * lost and 0.9 * lost < written < 3 * lost

@@ -147,10 +147,11 @@ def fill(disk):
 @pytest.mark.parametrize("spares", [0, 1])
 def test_a_full_disk(job, namespaces, spares):
     disk = namespaces.small_disk("m0", job.scratch("m0"), megabytes=48)
+    job.set_trap("delay", "iteration", "at-30.")  # So only one of its two checkpoints has its room.
     worker = job.start(spares=spares, namespaces=namespaces).worker(3)
     with job.standing_still():
         fill(disk)
-        job.kill_process(worker)  # A new epoch needs new files.
+        job.kill_process(worker)
     if spares == 0:
         assert "No space left" in job.wait_for("paused")["reason"]
         saved = job.events("saved")[-1]["iteration"]

@@ -51,7 +51,7 @@ void read_delivery(std::string_view bytes) {
   FileDescriptor sender, receiver = socket_with(bytes, sender);
   static checkpoint::ReceiveWindow buffer;
   try {
-    while (true) checkpoint::bulk::receive_write(receiver, buffer);
+    while (true) checkpoint::bulk::receive(receiver, buffer);
   } catch (const WorldError&) {
   }
 }

@@ -7,6 +7,7 @@
 
 #include <system_error>
 
+#include "base/encoding.h"
 #include "base/errors.h"
 #include "base/hash.h"
 #include "base/sockets.h"
@@ -14,10 +15,8 @@
 namespace tessel::checkpoint::bulk {
 namespace {
 
-struct WriteHeader {
-  std::int64_t iteration = 0;
-  std::uint64_t offset = 0, count = 0, bytes = 0, checks = 0;
-  std::uint64_t hash_of_checks = 0, own_hash = 0;
+struct ParcelHeader {
+  std::uint64_t parcel_bytes = 0, hash_of_parcel = 0, own_hash = 0;  // Of its description.
 };
 
 struct FetchRequest {
@@ -158,17 +157,14 @@ Sender::Sender(const FileDescriptor& socket) : socket_(socket) {
   ::fcntl(inlet_.get(), F_SETPIPE_SZ, 256 << 10);  // A user's pipes may have only 64 MB in all.
 }
 
-void Sender::send(const Write& write) {
-  const std::span checks = std::as_bytes(std::span(write.checks));
-  send_header(socket_,
-              WriteHeader{write.iteration, write.offset, write.count, write.bytes.size(),
-                          write.checks.size(), hash_bytes(checks)},
-              MSG_MORE);
-  send_all(socket_, checks, MSG_MORE);
-  if (write.staged) {
-    lend(write.bytes);
+void Sender::send(const Parcel& parcel, std::span<const std::byte> bytes, Lifetime lifetime) {
+  const std::string description = encoding::encode(parcel);
+  send_header(socket_, ParcelHeader{description.size(), hash_text(description)}, MSG_MORE);
+  send_all(socket_, std::as_bytes(std::span(description)), bytes.empty() ? 0 : MSG_MORE);
+  if (lifetime == Lifetime::until_saved) {
+    lend(bytes);
   } else {
-    send_all(socket_, write.bytes);
+    send_all(socket_, bytes);
   }
 }
 
@@ -188,25 +184,26 @@ void Sender::lend(std::span<const std::byte> bytes) {
   }
 }
 
-Write receive_write(const FileDescriptor& socket, ReceiveWindow& window) {
-  constexpr std::uint64_t kMostChecks = 1 << 20, kLongestFile = std::uint64_t{1} << 46;
-  auto header = receive_header<WriteHeader>(socket);
-  expect(header.bytes > 0 && header.bytes <= Write::kMaxBytes && header.checks <= kMostChecks &&
-         header.offset < kLongestFile && (header.offset | header.bytes) % kPageBytes == 0);
-  Write write{header.iteration, header.offset, header.count};
-  write.checks.resize(header.checks);
-  receive_all(socket, std::as_writable_bytes(std::span(write.checks)));
-  expect(hash_bytes(std::as_bytes(std::span(write.checks))) == header.hash_of_checks);
-  std::shared_ptr<std::byte[]> owner = window.take(header.bytes);
-  const std::span bytes(owner.get(), header.bytes);
+Delivery receive(const FileDescriptor& socket, ReceiveWindow& window) {
+  constexpr std::uint64_t kLongestDescription = 1 << 30;
+  const auto header = receive_header<ParcelHeader>(socket);
+  expect(header.parcel_bytes <= kLongestDescription);
+  std::string description(header.parcel_bytes, '\0');
+  receive_all(socket, std::as_writable_bytes(std::span(description)));
+  expect(hash_text(description) == header.hash_of_parcel);
+  std::optional<Parcel> parcel = encoding::decode<Parcel>(description);
+  expect(parcel && parcel->bytes <= Parcel::kMaxBytes && parcel->bytes % kPageBytes == 0 &&
+         parcel->tiles >= 0);
+
+  std::shared_ptr<std::byte[]> owner = parcel->bytes > 0 ? window.take(parcel->bytes) : nullptr;
+  const std::span bytes(owner.get(), parcel->bytes);
   receive_all(socket, bytes);
-  for (const Write::Check& check : write.checks) {
-    expect(check.offset <= bytes.size() && check.bytes <= bytes.size() - check.offset &&
-           hash_bytes(bytes.subspan(check.offset, check.bytes)) == check.hash);
+  for (const Part& part : parcel->parts) {
+    expect(part.offset == Part::kKept ||
+           (part.offset <= bytes.size() && part.bytes <= bytes.size() - part.offset &&
+            hash_bytes(bytes.subspan(part.offset, part.bytes)) == part.hash));
   }
-  write.bytes = bytes;
-  write.owner = std::move(owner);
-  return write;
+  return {std::move(*parcel), bytes, std::move(owner)};
 }
 
 std::unique_ptr<CopyReader> fetch_from(const DockAddress& dock, const CopyName& copy) {

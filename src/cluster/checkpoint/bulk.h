@@ -6,7 +6,7 @@
 //
 //   caller:            Hello
 //   dock:              Password
-//   then, to deliver:  (WriteHeader, its checks, its bytes)...
+//   then, to deliver:  (ParcelHeader, the encoded Parcel, its bytes)...
 //   or, to fetch:      (FetchRequest, answered by a FetchAnswer and perhaps the bytes)...
 #pragma once
 
@@ -48,11 +48,15 @@ struct Unreachable : WorldError {
 void call(const FileDescriptor& socket, const DockAddress& dock, Purpose purpose,
           const CopyName& copy);
 
-/// Staged bytes are lent to the kernel and not copied, by way of a pipe. SIGPIPE must be ignored.
+/// For how long bytes that are sent stay as they are.
+enum class Lifetime { call, until_saved };
+
+/// Bytes that last are lent to the kernel and not copied, by way of a pipe. SIGPIPE must be
+/// ignored.
 class Sender {
  public:
   explicit Sender(const FileDescriptor& socket);
-  void send(const Write& write);
+  void send(const Parcel& parcel, std::span<const std::byte> bytes, Lifetime lifetime);
 
  private:
   void lend(std::span<const std::byte> bytes);
@@ -61,8 +65,13 @@ class Sender {
   FileDescriptor inlet_, outlet_;
 };
 
-/// The write's bytes are in `window`, and have been checked.
-Write receive_write(const FileDescriptor& socket, ReceiveWindow& window);
+struct Delivery {
+  Parcel parcel;
+  std::span<const std::byte> bytes;
+  std::shared_ptr<const void> owner;  // Of `bytes`.
+};
+/// The bytes are in `window`, and have been checked.
+Delivery receive(const FileDescriptor& socket, ReceiveWindow& window);
 
 std::unique_ptr<CopyReader> fetch_from(const DockAddress& dock, const CopyName& copy);
 /// Answers requests until the connection fails.

@@ -181,9 +181,20 @@ bool CopyWriter::write(std::span<const Write> run) {
   return true;
 }
 
+void CopyWriter::take_over(const std::filesystem::path& earlier_name) {
+  std::lock_guard lock(mutex_);
+  open();
+  const std::vector<std::filesystem::path> earlier = files_of_copy(earlier_name);
+  for (std::size_t disk = 0; disk < files_.size(); ++disk) {
+    if (disk >= earlier.size() || !is_same_file(earlier[disk], path_to(files_[disk].descriptor)))
+      throw WorldError(files_[disk].path.string() + " was removed while it was in use");
+  }
+}
+
 void CopyWriter::open() {
   for (std::size_t disk = 0; disk < files_.size(); ++disk) {
     files_[disk].descriptor = open_on(disk);
+    files_[disk].size = files_[disk].descriptor.size();
     ::fcntl(files_[disk].descriptor.get(), F_SETFL, O_DIRECT);  // Not every file system has it.
   }
 }
@@ -191,13 +202,7 @@ void CopyWriter::open() {
 FileDescriptor CopyWriter::open_on(std::size_t disk) const {
   const std::filesystem::path& path = files_[disk].path;
   if (!is_retired_ && !find_folder(path.parent_path())) make_folder(path.parent_path());
-  if (disk > 0) {
-    const std::filesystem::path link = link_to_disk(files_[0].path, disk);
-    const OwnFolder first = make_folder(link.parent_path());
-    if (::symlinkat(path.c_str(), first.descriptor().get(), link.filename().c_str()) != 0 &&
-        errno != EEXIST)
-      throw_errno("cannot make " + link.string());
-  }
+  if (disk > 0) make_link_to_disk(files_[0].path, disk, path);
   return open_to_write(path);
 }
 

@@ -3,8 +3,9 @@
 //   superblock 0 | superblock 1 | parts and manifests, wherever there was room
 //
 // It holds the last saved checkpoint and the one being written, which overwrites only what the
-// saved one does not use. Both holders get the same bytes at the same offsets. Nothing orders the
-// writes of a checkpoint, because no record names it until all are synced.
+// saved one does not use. Nothing orders the writes of a checkpoint, because no record names it
+// until all are synced. A later epoch may adopt the file (gathering.h). Only the superblocks of the
+// epoch in a file's name count as held under that name.
 #pragma once
 
 #include <atomic>
@@ -59,19 +60,13 @@ std::unique_ptr<CopyReader> read_copy(const std::filesystem::path& file);
 
 /// Whole pages for one stretch of a copy.
 struct Write {
-  /// Lets a receiver check the stretch `offset` bytes into the write.
-  struct Check {
-    std::uint64_t offset = 0, bytes = 0, hash = 0;
-  };
   static constexpr std::uint64_t kMaxBytes = 4 << 20;
 
   std::int64_t iteration = 0;
   std::uint64_t offset = 0;
   std::uint64_t count = 0;  // On one of a checkpoint's writes, how many there are. Otherwise 0.
   std::span<const std::byte> bytes;
-  std::vector<Check> checks;
   std::shared_ptr<const void> owner;  // Of `bytes`.
-  bool staged = false;  // It is a worker's memory, unchanged until the checkpoint is saved.
 
   std::uint64_t end() const { return offset + bytes.size(); }
 };
@@ -84,6 +79,10 @@ class CopyWriter {
   explicit CopyWriter(
       std::filesystem::path file, std::span<const std::filesystem::path> other_disks = {},
       std::function<void(std::int64_t iteration)> reclaim = [](std::int64_t) {});
+
+  /// Opens files that have been linked from those of another copy. Throws a WorldError unless they
+  /// are still those, since a writer would otherwise begin an empty one.
+  void take_over(const std::filesystem::path& earlier_name);
 
   /// The writes are adjacent, and in order. True if they were the last of a checkpoint's, and all
   /// are now synced. Throws a WorldError if the disk is full or fails.

@@ -42,6 +42,11 @@ FileDescriptor open_to_write(const std::filesystem::path& file) {
   return as_trouble([&] { return folder->open(file.filename(), O_WRONLY | O_CREAT); });
 }
 
+bool is_same_file(const std::filesystem::path& one, const std::filesystem::path& other) {
+  const auto first = status_if_present(one), second = status_if_present(other);
+  return first && second && first->st_dev == second->st_dev && first->st_ino == second->st_ino;
+}
+
 void remove_if_present(const std::filesystem::path& file_or_folder) {
   if (const std::optional<OwnFolder> folder = find_folder(directory_of(file_or_folder)))
     folder->remove(file_or_folder.filename());

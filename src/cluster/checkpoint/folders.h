@@ -23,6 +23,8 @@ std::vector<std::string> names_in(const std::filesystem::path& directory);
 std::optional<FileDescriptor> open_to_read(const std::filesystem::path& file);
 /// Makes the file if need be, but not its folder.
 FileDescriptor open_to_write(const std::filesystem::path& file);
+/// Follows links. False if either is missing.
+bool is_same_file(const std::filesystem::path& one, const std::filesystem::path& other);
 void remove_if_present(const std::filesystem::path& file_or_folder);
 
 }  // namespace tessel::checkpoint

@@ -25,20 +25,18 @@ bool follows(const Part* before, const Part& part) {
 
 }  // namespace
 
-std::span<const Part> Manifest::parts_of(int tile) const {
-  return {std::ranges::lower_bound(parts, tile, {}, &Part::tile),
-          std::ranges::upper_bound(parts, tile, {}, &Part::tile)};
+std::span<const Part> Manifest::parts_of(TileRun run) const {
+  return {std::ranges::lower_bound(parts, run.begin, {}, &Part::tile),
+          std::ranges::lower_bound(parts, run.end, {}, &Part::tile)};
 }
 
-std::uint64_t StagingCursor::next(std::uint64_t bytes) const {
-  constexpr std::uint64_t kCacheLine = 64;
-  const bool cut = bytes >= kMaxPartBytes || end_ - last_cut_ >= kMaxPartBytes;
-  return round_up(end_, cut ? kPageBytes : kCacheLine);
-}
-
-void StagingCursor::add(const Part& part) {
-  if (part.offset % kPageBytes == 0) last_cut_ = part.offset;
-  end_ = part.offset + part.bytes;
+void Parcel::add(Part part) {
+  if (part.offset != Part::kKept) {
+    part.offset = end();
+    end_ = part.offset + part.bytes;
+    bytes = whole_pages(end_);
+  }
+  parts.push_back(part);
 }
 
 Superblock Superblock::of(const Manifest& manifest, std::string_view encoded,

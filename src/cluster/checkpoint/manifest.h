@@ -37,34 +37,29 @@ struct Manifest {
   TileRun tiles;
   std::vector<Part> parts;
 
-  std::span<const Part> parts_of(int tile) const;
+  std::span<const Part> parts_of(TileRun run) const;
+  std::span<const Part> parts_of(int tile) const { return parts_of({tile, tile + 1}); }
   TESSEL_FIELDS(checkpoint, tiles, parts)
 };
 
-/// What one worker has put in its staging memory. Offsets are in that memory.
+/// Some of a worker's parts, on their way to both copies. Offsets are within its bytes. A worker
+/// sends one after another, so the disks start while it is still packing.
 struct Parcel {
-  std::int64_t iteration = 0;
+  static constexpr std::uint64_t kMaxBytes = 2 * kMaxPartBytes;
+
+  CheckpointId checkpoint;
+  int tiles = 0;            // In a worker's last parcel, how many it has. Otherwise 0.
   std::uint64_t bytes = 0;  // Whole pages.
   std::vector<Part> parts;
-  TESSEL_FIELDS(iteration, bytes, parts)
-};
 
-/// Places pieces one after another in staging memory. At least every other megabyte a part starts
-/// on a page, where a write may be cut.
-class StagingCursor {
- public:
-  /// The most that a piece of `bytes` adds, with the gaps.
-  static std::uint64_t room_for(std::uint64_t bytes) { return bytes + bytes / 128 + 64; }
+  /// Where the next part's bytes go.
+  std::uint64_t end() const { return round_up(end_, 64); }
+  bool has_room_for(std::uint64_t more) const { return end() + more <= kMaxBytes; }
+  /// Puts the part at `end`, unless it is kept.
+  void add(Part part);
+  TESSEL_FIELDS(checkpoint, tiles, bytes, parts)
 
-  /// Where the next piece goes, if it has at most `bytes`.
-  std::uint64_t next(std::uint64_t bytes) const;
-  /// Says that a part has been put there, or after the one before in its piece.
-  void add(const Part& part);
-  /// Whole pages.
-  std::uint64_t bytes() const { return whole_pages(end_); }
-
- private:
-  std::uint64_t end_ = 0, last_cut_ = 0;
+  std::uint64_t end_ = 0;
 };
 
 /// The first two pages of a copy's file are superblocks, used in turn, each of which leads to a

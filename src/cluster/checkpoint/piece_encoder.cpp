@@ -25,6 +25,13 @@ void copy_past_caches(std::byte* to, const std::byte* from, std::size_t bytes) {
 
 }  // namespace
 
+PieceEncoder::PieceEncoder(std::uint64_t bytes, BeginPart begin_part, EndPart end_part)
+    : most_bytes_left_(packing::bound(bytes)),
+      begin_part_(std::move(begin_part)),
+      end_part_(std::move(end_part)) {
+  this->begin_part();
+}
+
 void PieceEncoder::add(std::span<const std::byte> bytes) {
   while (!bytes.empty()) {
     std::size_t taken = std::min(bytes.size() / block_.size() * block_.size(), kStepBytes);
@@ -47,22 +54,29 @@ void PieceEncoder::pack(std::span<const std::byte> blocks) {
 
 void PieceEncoder::drain(std::size_t bytes) {
   static_assert(kMaxPartBytes % kDrainBytes == 0);
-  copy_past_caches(into_ + result_.bytes, packed_.data(), bytes);
+  if (in_part_ == kMaxPartBytes) {
+    end_part();
+    begin_part();
+  }
+  copy_past_caches(part_ + in_part_, packed_.data(), bytes);
+  in_part_ += bytes;
   hasher_.add(std::span(packed_).first(bytes));
   std::memmove(packed_.data(), packed_.data() + bytes, in_packed_ -= bytes);
-  if ((result_.bytes += bytes) % kMaxPartBytes == 0) {
-    result_.hashes.push_back(std::exchange(hasher_, Hasher()).value());
-  }
 }
 
-PieceEncoder::Result PieceEncoder::finish() {
+void PieceEncoder::begin_part() { part_ = begin_part_(std::min(most_bytes_left_, kMaxPartBytes)); }
+
+void PieceEncoder::end_part() {
+  std::atomic_thread_fence(std::memory_order_seq_cst);  // Such stores are not ordered otherwise.
+  most_bytes_left_ -= in_part_;
+  end_part_(std::exchange(in_part_, 0), std::exchange(hasher_, Hasher()).value());
+}
+
+void PieceEncoder::finish() {
   std::memcpy(packed_.data() + in_packed_, block_.data(), in_block_);
   in_packed_ += in_block_;
   while (in_packed_ > 0) drain(std::min(in_packed_, kDrainBytes));
-  if (result_.bytes % kMaxPartBytes != 0 || result_.bytes == 0)
-    result_.hashes.push_back(hasher_.value());
-  std::atomic_thread_fence(std::memory_order_seq_cst);  // Such stores are not ordered otherwise.
-  return std::move(result_);
+  end_part();
 }
 
 }  // namespace tessel::checkpoint

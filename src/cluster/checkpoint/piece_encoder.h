@@ -1,7 +1,7 @@
 #pragma once
 
 #include <array>
-#include <vector>
+#include <functional>
 
 #include "base/hash.h"
 #include "cluster/checkpoint/manifest.h"
@@ -15,29 +15,33 @@ namespace tessel::checkpoint {
 /// written past the caches. A plain copy and hash would also read the destination, twice.
 class PieceEncoder {
  public:
-  struct Result {
-    std::uint64_t bytes = 0;
-    std::vector<std::uint64_t> hashes;  // Of each part. There is at least one.
-  };
+  /// Gives the place, on a cache line, for a part of at most so many bytes.
+  using BeginPart = std::function<std::byte*(std::uint64_t most_bytes)>;
+  using EndPart = std::function<void(std::uint64_t bytes, std::uint64_t hash)>;
 
-  /// `into` starts on a cache line, and has room for `packing::bound` of all that is added.
-  explicit PieceEncoder(std::byte* into) : into_(into) {}
+  /// For a piece of `bytes`. It has at least one part.
+  PieceEncoder(std::uint64_t bytes, BeginPart begin_part, EndPart end_part);
 
   void add(std::span<const std::byte> bytes);
-  Result finish();
+  void finish();
 
  private:
   static constexpr std::size_t kDrainBytes = 8 << 10, kStepBytes = 4 * packing::kBlockBytes;
 
   void pack(std::span<const std::byte> blocks);
   void drain(std::size_t bytes);
+  void begin_part();
+  void end_part();
 
   alignas(64) std::array<std::byte, kDrainBytes + packing::bound(kStepBytes)> packed_{};
   std::array<std::byte, packing::kBlockBytes> block_{};  // Begun by the end of one `add`.
   std::size_t in_packed_ = 0, in_block_ = 0;
-  std::byte* into_;
+  std::uint64_t most_bytes_left_;
+  BeginPart begin_part_;
+  EndPart end_part_;
+  std::byte* part_ = nullptr;
+  std::uint64_t in_part_ = 0;
   Hasher hasher_;
-  Result result_;
 };
 
 }  // namespace tessel::checkpoint

@@ -4,33 +4,33 @@
 
 namespace tessel::checkpoint {
 
-/// Turns the parcels of one machine's workers into the writes that make its copy.
+/// Turns the parcels of one machine's workers into the writes that make one copy. Each of the two
+/// holders has its own, so their files need not be alike.
 ///
-/// A parcel's writes are given out at once, so that the disk and the network start while other
-/// workers are still copying. A checkpoint must be saved before the next begins.
+/// A checkpoint must be saved before the next begins.
 class Planner {
  public:
-  Planner(CopyName name, int parcels);
+  /// For a new file.
+  explicit Planner(TileRun tiles);
+  /// For a file in which this checkpoint is the last one saved.
+  explicit Planner(const CopyReader::Found& saved);
 
-  /// `memory` is the worker's staging memory, which `owner` keeps mapped. After the last parcel of
-  /// a checkpoint, the writes include its manifest and its superblock.
-  std::vector<Write> add(const Parcel& parcel, std::span<const std::byte> memory,
+  /// `owner` keeps the parcel's `bytes` there. After the last parcel of a checkpoint, the writes
+  /// include its manifest and its superblock. Throws a WorldError if the parcel does not belong.
+  std::vector<Write> add(const Parcel& parcel, std::span<const std::byte> bytes,
                          const std::shared_ptr<const void>& owner);
 
  private:
-  void keep(const Part& part);
-  void append(std::span<const Part> parts, std::uint64_t start, std::span<const std::byte> stretch,
-              const std::shared_ptr<const void>& owner);
-  void finish();
-  void add_write(std::uint64_t offset, std::span<const std::byte> bytes, std::uint64_t count);
-  std::uint64_t allocate(std::uint64_t bytes);
+  Part kept(const Part& part) const;
+  void finish(std::vector<Write>& writes);
+  Write write_of(std::uint64_t offset, std::span<const std::byte> bytes);
+  std::uint64_t allocate(std::uint64_t bytes, std::uint64_t wanted);
 
-  int parcels_, arrived_ = 0;
-  std::uint64_t checkpoints_ = 0, writes_ = 0;
   Manifest manifest_, previous_;
-  Gaps gaps_;                                // Where nothing saved is.
-  std::uint64_t last_end_ = 0, wanted_ = 0;  // The latter is the least gap that is worth starting.
-  std::vector<Write> ready_;
+  int tiles_done_ = 0;
+  int slot_ = 0;  // Of the next superblock.
+  std::uint64_t writes_ = 0, last_end_ = 0;
+  Gaps gaps_;  // Where nothing saved is.
 };
 
 }  // namespace tessel::checkpoint

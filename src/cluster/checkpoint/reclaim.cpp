@@ -53,10 +53,12 @@ void reclaim(const std::filesystem::path& store, std::span<const std::filesystem
     prune(store, other_disks, {}, epoch);
   } else {
     for (const CopyName& name : copies_in(store)) {
-      if (name.epoch == needed.epoch)
-        trim(store / name.file_name(), other_disks, needed);
-      else if (name.epoch < epoch)
-        remove_copy(store / name.file_name(), other_disks);
+      const std::filesystem::path file = store / name.file_name();
+      if (name.epoch != needed.epoch) {
+        if (name.epoch < epoch) remove_copy(file, other_disks);
+      } else if (!is_same_file(file, store / CopyName{epoch, name.tiles}.file_name())) {
+        trim(file, other_disks, needed);
+      }
     }
   }
   sync_directory(store);

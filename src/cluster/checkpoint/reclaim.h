@@ -12,7 +12,8 @@ namespace tessel::checkpoint {
 /// been saved again, and then none (iteration 0).
 ///
 /// What goes is the other generation in each file, and the files of failed attempts. They are of
-/// use only to `--accept-older`, so they stay as long as there is room. It does what the disk
+/// use only to `--accept-older`, so they stay as long as there is room. A file that this epoch has
+/// adopted is left alone. It does what the disk
 /// allows, and throws nothing.
 void reclaim(const std::filesystem::path& store, std::span<const std::filesystem::path> other_disks,
              Epoch epoch, const CheckpointId& needed);

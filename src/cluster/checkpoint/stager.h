@@ -3,60 +3,81 @@
 #include <chrono>
 #include <map>
 
-#include "base/errors.h"
 #include "base/job/host.h"
 #include "cluster/checkpoint/copy.h"
 #include "cluster/checkpoint/shared_mapping.h"
 
 namespace tessel::checkpoint {
 
-/// Every copy of some tile could be read, and none was intact.
-struct Damaged : WorldError {
-  using WorldError::WorldError;
+/// Where a parcel's bytes are in a worker's staging memory.
+struct Shelf {
+  std::uint64_t offset = 0;
+  std::uint64_t memory_bytes = 0;  // The size of that memory.
+  int slot = -1;  // In the ring, if there is one. Otherwise the bytes stay until they are saved.
+  TESSEL_FIELDS(offset, memory_bytes, slot)
 };
 
-/// A copy from which some tiles may be loaded. It is opened only if it is needed.
-struct Origin {
-  TileRun tiles;
-  std::function<std::unique_ptr<CopyReader>()> open;
-};
-
-/// A worker's end of checkpoints. It puts the worker's tile images in memory that its node shares,
-/// from where they go to both disks without another copy.
+/// A worker's end of checkpoints. It packs the worker's tile images into memory that its node
+/// shares, from where they go to both disks without another copy.
+///
+/// If there is room, that memory takes a whole checkpoint, and the worker goes on while it is
+/// written. Otherwise it is a ring of a few parcels, and the worker waits for the disks.
 class Stager {
  public:
+  static constexpr int kRingSlots = 4;
+
+  class Node {
+   public:
+    virtual ~Node() = default;
+    /// Whether the worker can afford so many more bytes of memory.
+    virtual bool has_room_for(std::uint64_t bytes) = 0;
+    virtual void post(Parcel parcel, const Shelf& shelf) = 0;
+    /// Waits until the node has no more use for the last parcel in this slot of the ring.
+    virtual void await_slot(int slot) = 0;
+  };
+
   /// The staging memory is that of the memory file `file`, from `offset` on.
-  Stager(int file, std::uint64_t offset) : file_(file), offset_(offset) {}
+  Stager(Epoch epoch, int file, std::uint64_t offset)
+      : epoch_(epoch), file_(file), offset_(offset) {}
 
-  /// Packs and checksums the pieces that have changed. The last parcel must have been saved.
-  Parcel stage(std::int64_t iteration, const job::Snapshot& snapshot);
+  /// Packs, checksums and posts the pieces that have changed. The last checkpoint must have been
+  /// saved.
+  void stage(std::int64_t iteration, const job::Snapshot& snapshot, Node& node);
 
-  /// Reads and checks `tiles`, each part from the first of `origins` that has it intact. The parcel
-  /// is ready to be saved again. Throws `Damaged`, or a WorldError if a copy was out of reach.
-  Parcel load(
-      const CheckpointId& checkpoint, TileRun tiles, const std::vector<Origin>& origins,
-      const std::function<void()>& after_each_part = [] {});
-  /// What `load` has read. It is valid until the next `stage`.
-  std::vector<job::SavedImage> images(const Parcel& loaded, TileRun tiles);
+  /// The images of `tiles`, which read from `copy` when they are opened. They throw a WorldError if
+  /// it is not intact, as this does.
+  std::vector<job::SavedImage> load(std::shared_ptr<CopyReader> copy,
+                                    const CheckpointId& checkpoint, TileRun tiles);
+  /// Makes what was loaded a checkpoint of this epoch too, where it lies.
+  void stage_loaded(Node& node);
 
  private:
   struct Known {
     std::uint64_t version = 0, bytes = 0;
     std::vector<Part> parts;  // As they are when kept.
+    /// If it was loaded, it has no version, and this reads it.
+    std::function<ByteSource()> open;
   };
+  using Key = std::pair<int, std::uint64_t>;  // A tile, and a piece's key.
+
   /// Null unless the piece may stay where the last checkpoint has it.
   const Known* unchanged(int tile, const job::Snapshot::Piece& piece) const;
+  std::vector<Part> encode(int tile, const job::Snapshot::Piece& piece, Node& node);
+  void post(Node& node);
   void renew_if_due();
-  void reserve(std::uint64_t bytes);
+  void reserve(std::uint64_t bytes, Node& node);
 
+  Epoch epoch_;
   int file_;
   std::uint64_t offset_;
   SharedMapping memory_;
+  Parcel parcel_;  // That is being filled, or that keeps what was loaded.
+  Shelf shelf_;
   struct {
-    std::uint64_t parcels = 0, bytes = 0;
+    std::uint64_t checkpoints = 0, bytes = 0;
     std::chrono::steady_clock::time_point start = std::chrono::steady_clock::now();
   } since_renewal_;
-  std::map<std::pair<int, std::uint64_t>, Known> known_;  // By tile and key.
+  std::map<Key, Known> known_;
 };
 
 }  // namespace tessel::checkpoint

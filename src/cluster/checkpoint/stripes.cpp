@@ -24,6 +24,15 @@ bool was_written_in(const std::filesystem::path& file, const std::filesystem::pa
 
 }  // namespace
 
+void make_link_to_disk(const std::filesystem::path& file, std::size_t disk,
+                       const std::filesystem::path& target) {
+  const std::filesystem::path link = link_to_disk(file, disk);
+  const OwnFolder folder = make_folder(link.parent_path());
+  if (::symlinkat(target.c_str(), folder.descriptor().get(), link.filename().c_str()) != 0 &&
+      errno != EEXIST)
+    throw_errno("cannot make " + link.string());
+}
+
 std::vector<std::filesystem::path> files_of_copy(const std::filesystem::path& file) {
   std::vector files{file};
   const std::optional<OwnFolder> folder = find_folder(directory_of(file));

@@ -32,6 +32,10 @@ inline std::filesystem::path link_to_disk(const std::filesystem::path& file, std
   return file.string() + "." + std::to_string(disk);
 }
 
+/// Leads from the copy's own file to its file on `disk`, unless it does. Throws a WorldError.
+void make_link_to_disk(const std::filesystem::path& file, std::size_t disk,
+                       const std::filesystem::path& target);
+
 /// The copy's own file, and then those that its links lead to. Throws a WorldError.
 std::vector<std::filesystem::path> files_of_copy(const std::filesystem::path& file);
 

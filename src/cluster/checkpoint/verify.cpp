@@ -34,6 +34,7 @@ void check_copy(CopyReader& reader, const CopyName& name, const CheckpointId& re
       found[recorded].damaged.insert(tile);
   }
   for (const Superblock& superblock : superblocks) {
+    if (superblock.checkpoint.epoch != name.epoch) continue;  // The file has been adopted.
     std::optional<Manifest> manifest = reader.manifest(superblock);
     Findings& findings = found[superblock.checkpoint];
     for (int tile = name.tiles.begin; tile < name.tiles.end; ++tile) {

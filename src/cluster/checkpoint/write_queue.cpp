@@ -2,10 +2,10 @@
 
 namespace tessel::checkpoint {
 
-void WriteQueue::push(Write write) {
+void WriteQueue::push(std::vector<Write> writes) {
   std::unique_lock lock(mutex_);
   if (closed_) return;
-  writes_.emplace(write.offset, std::move(write));
+  for (Write& write : writes) writes_.emplace(write.offset, std::move(write));
   lock.unlock();
   changed_.notify_one();
 }

@@ -12,7 +12,7 @@ namespace tessel::checkpoint {
 /// many small ones, so neighbours that have come while it was busy leave together.
 class WriteQueue {
  public:
-  void push(Write write);
+  void push(std::vector<Write> writes);
   /// Writes that are adjacent in the file, in order. Waits for one. Empty once it is closed.
   std::vector<Write> pop();
   void close();

@@ -6,25 +6,25 @@
 #include <thread>
 
 #include "base/errors.h"
-#include "cluster/checkpoint/planner.h"
-#include "cluster/checkpoint/reclaim.h"
-#include "cluster/checkpoint/write_queue.h"
+#include "cluster/checkpoint/archive.h"
+#include "cluster/checkpoint/folders.h"
 
 namespace tessel::node {
 namespace {
 
 namespace bulk = checkpoint::bulk;
-using checkpoint::Write;
+using checkpoint::Origin;
 using Kind = protocol::Fault::Kind;
 
-struct Copy {
-  Copy(const Copier::Setting& setting, checkpoint::CopyName name,
-       std::function<void(std::int64_t)> reclaim)
-      : name(name), writer(setting.store / name.file_name(), setting.other_disks, reclaim) {}
-  checkpoint::CopyName name;
-  checkpoint::WriteQueue queue;
-  checkpoint::CopyWriter writer;
-};
+Kind kind_of(const WorldError& error) {
+  if (dynamic_cast<const DiskTrouble*>(&error)) return Kind::disk;
+  if (dynamic_cast<const checkpoint::Damaged*>(&error)) return Kind::unreadable;
+  return dynamic_cast<const bulk::Unreachable*>(&error) ? Kind::unreachable : Kind::trouble;
+}
+
+Origin origin_at(const protocol::DockAddress& dock, const checkpoint::CopyName& copy) {
+  return {copy.tiles, [=] { return bulk::fetch_from(dock, copy); }};
+}
 
 }  // namespace
 
@@ -33,32 +33,47 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
   Shared(net::Loop& loop, Setting setting, Handlers handlers)
       : setting_(std::move(setting)),
         handlers_(std::move(handlers)),
-        own_(setting_, setting_.own, std::bind_front(&Shared::reclaim, this)),
-        guarded_(setting_, setting_.guarded, std::bind_front(&Shared::reclaim, this)),
+        own_(setting_.store, setting_.own),
+        guarded_(setting_.store, setting_.guarded),
         loop_(&loop) {}
 
-  void begin(const checkpoint::CheckpointId& from) {
-    from_ = from;
-    if (!guarded_.name.tiles.empty()) start_writers(guarded_);
+  void begin(Whereabouts whereabouts) {
+    whereabouts_ = std::move(whereabouts);
+    if (guarded_.name().tiles.empty()) return;
+    start_writers(guarded_);
+    start_thread([this] {
+      guarded_.begin(whereabouts_.from, {sources(), [this] { return wards_copy(); }}, [] {});
+    });
   }
 
-  void serve(std::shared_ptr<Board> board, const protocol::DockAddress& partner) {
+  void serve(std::shared_ptr<Board> board) {
     board_ = std::move(board);
-    planner_.emplace(own_.name, board_->workers());
     staging_.resize(board_->workers());
     start_writers(own_);
+    is_restoring = true;
+    start_thread([this] {
+      own_.begin(whereabouts_.from, {sources(), [this] { return archived_copies(); }},
+                 [this] { archive_reads += archive_reads > 0; });
+      archive_reads = 0;
+      is_restoring = false;
+      board_->post_copy_is_ready();
+    });
     for (int lane = 0; lane < board_->lanes(); ++lane) {
       start_thread([=, this, &socket = sockets_.emplace_back(bulk::make_socket())] {
-        bulk::call(socket, partner, bulk::Purpose::deliver, own_.name);
+        bulk::call(socket, setting_.partner, bulk::Purpose::deliver, own_.name());
         send_parcels(lane, socket);
       });
     }
   }
 
   void receive(const checkpoint::CopyName& copy, FileDescriptor connection) {
-    if (copy != guarded_.name) return;
+    if (copy != guarded_.name()) return;
     start_thread([this, &socket = sockets_.emplace_back(std::move(connection))] {
-      while (true) guarded_.queue.push(bulk::receive_write(socket, window_));
+      while (true) {
+        const auto [parcel, bytes, owner] = bulk::receive(socket, window_);
+        end_wait_for_ward();
+        guarded_.add(parcel, bytes, owner);
+      }
     });
   }
 
@@ -66,9 +81,9 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
     if (is_looking_.exchange(true)) return;
     start_thread([this] {
       try {
-        lacks_copies = own_.writer.is_removed() || guarded_.writer.is_removed();
-        own_.writer.mend();
-        guarded_.writer.mend();
+        lacks_copies = own_.writer().is_removed() || guarded_.writer().is_removed();
+        own_.writer().mend();
+        guarded_.writer().mend();
         lacks_copies = false;
       } catch (const WorldError&) {
         // The next look tries again, and the next save reports it.
@@ -79,77 +94,109 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
   std::atomic<bool> lacks_copies = false;
 
   void close() {
-    own_.writer.retire();
-    guarded_.writer.retire();
     {
       std::lock_guard lock(mutex_);
       loop_ = nullptr;
     }
     if (board_) board_->close_lanes();
-    own_.queue.close();
-    guarded_.queue.close();
+    own_.close();
+    guarded_.close();
+    end_wait_for_ward();
     for (const FileDescriptor& socket : sockets_) ::shutdown(socket.get(), SHUT_RDWR);
   }
 
+  std::atomic<bool> is_restoring = false;
+  std::atomic<std::uint64_t> archive_reads = 0;
+
  private:
-  void start_thread(std::function<void()> work, Kind failure = Kind::trouble) {
-    std::thread([this, self = shared_from_this(), work = std::move(work), failure] {
+  void start_thread(std::function<void()> work) {
+    std::thread([this, self = shared_from_this(), work = std::move(work)] {
       try {
         work();
       } catch (const WorldError& error) {
-        const Kind kind =
-            dynamic_cast<const bulk::Unreachable*>(&error) ? Kind::unreachable : failure;
-        tell([this, kind, text = std::string(error.what())] { handlers_.on_failure(kind, text); });
+        tell([this, kind = kind_of(error), text = std::string(error.what())] {
+          handlers_.on_failure(kind, text);
+        });
       }
     }).detach();
+  }
+
+  std::vector<Origin> sources() const {
+    std::vector<Origin> origins;
+    for (const protocol::CopySource& source : whereabouts_.sources)
+      origins.push_back(origin_at(source.dock, {whereabouts_.from.epoch, source.tiles}));
+    return origins;
+  }
+
+  std::vector<Origin> archived_copies() {
+    const auto& [from, sources, archive, all_tiles, is_archived] = whereabouts_;
+    if (archive.empty()) return {};
+    ++archive_reads;
+    // That is this machine's trouble, and no reason to give the checkpoint up.
+    if (is_archived && !checkpoint::find_folder(archive))
+      throw WorldError("it does not see the archive " + archive);
+    return checkpoint::origins_in(checkpoint::Archive(archive, all_tiles).directory_of(from),
+                                  from.epoch);
+  }
+
+  /// So the archive is read only once. The ward has its copy by the time it sends a parcel, and if
+  /// none is to be had, it is the one that says so.
+  std::vector<Origin> wards_copy() {
+    awaits_ward_.wait(true);
+    const Origin origin = origin_at(setting_.ward, guarded_.name());
+    const auto lost = []() -> std::unique_ptr<checkpoint::CopyReader> {
+      throw WorldError("the copy of its ward cannot be read");
+    };
+    return {origin, {origin.tiles, lost}};
+  }
+
+  void end_wait_for_ward() {
+    if (awaits_ward_.exchange(false)) awaits_ward_.notify_all();
   }
 
   void send_parcels(int lane, const FileDescriptor& socket) {
     bulk::Sender sender(socket);
     while (const std::optional<int> worker = board_->await_parcel(lane)) {
-      const std::vector<Write> writes = plan(*worker, board_->take_parcel(*worker));
-      for (const Write& write : writes) own_.queue.push(write);
-      for (const Write& write : writes) {
-        sender.send(write);
-        Activity::Scope progress(*setting_.activity);
+      const auto [parcel, shelf, pace] = board_->take_parcel(*worker);
+      if (*worker == 0) {
+        std::lock_guard lock(mutex_);
+        pace_ = pace;
       }
+      const std::shared_ptr<const checkpoint::SharedMapping> memory = borrow(*worker, shelf);
+      const auto bytes = memory->bytes().subspan(shelf.offset, parcel.bytes);
+      own_.add(parcel, bytes, memory);
+      sender.send(parcel, bytes,
+                  shelf.slot < 0 ? bulk::Lifetime::until_saved : bulk::Lifetime::call);
+      Activity::Scope progress(*setting_.store->activity);
     }
   }
 
-  std::vector<Write> plan(int worker, const Staged& staged) {
+  /// A slot of a ring goes back to its worker with the last copy of the result.
+  std::shared_ptr<const checkpoint::SharedMapping> borrow(int worker,
+                                                          const checkpoint::Shelf& shelf) {
     std::shared_ptr<checkpoint::SharedMapping>& memory = staging_[worker];
-    if (!memory || memory->bytes().size() < staged.parcel.bytes) {
+    if (!memory || memory->bytes().size() < shelf.memory_bytes) {
       memory = std::make_shared<checkpoint::SharedMapping>(
-          board_->descriptor(), Board::staging_offset(worker), staged.parcel.bytes);
+          board_->descriptor(), Board::staging_offset(worker), shelf.memory_bytes);
     }
-    std::lock_guard lock(planning_);
-    if (worker == 0) pace_ = staged.pace;
-    return planner_->add(staged.parcel, memory->bytes(), memory);
+    if (shelf.slot < 0) return memory;
+    return {memory.get(), [memory, board = board_, worker, slot = shelf.slot](const void*) {
+              board->return_slot(worker, slot);
+            }};
   }
 
-  void start_writers(Copy& copy) {
-    for (std::size_t disk = 0; disk <= setting_.other_disks.size(); ++disk)
-      start_thread([this, &copy] { store(copy); }, Kind::disk);
-  }
-
-  void store(Copy& copy) {
-    while (true) {
-      const std::vector<Write> run = copy.queue.pop();
-      if (run.empty()) return;
-      Activity::Scope busy(*setting_.activity);
-      for (const Write& write : run) setting_.activity->bytes += write.bytes.size();
-      if (!copy.writer.write(run)) continue;
-      std::lock_guard lock(planning_);
-      tell([this, &copy, at = run.front().iteration, pace = pace_] {
-        handlers_.on_synced(copy.name.tiles, at, pace);
+  void start_writers(HeldCopy& copy) {
+    for (std::size_t disk = 0; disk <= setting_.store->other_disks.size(); ++disk) {
+      start_thread([this, &copy] {
+        while (const std::optional<std::int64_t> synced = copy.write_until_synced())
+          tell([this, &copy, synced] { handlers_.on_synced(copy.name().tiles, *synced, pace()); });
       });
     }
   }
 
-  /// No worker passes the iteration that it began from until that has been saved again.
-  void reclaim(std::int64_t writing) {
-    checkpoint::reclaim(setting_.store, setting_.other_disks, setting_.own.epoch,
-                        writing > from_.iteration ? checkpoint::CheckpointId() : from_);
+  protocol::Pace pace() {
+    std::lock_guard lock(mutex_);
+    return pace_;
   }
 
   void tell(net::Callback news) {
@@ -162,20 +209,19 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
 
   const Setting setting_;
   const Handlers handlers_;
-  checkpoint::CheckpointId from_;
+  Whereabouts whereabouts_;
   checkpoint::ReceiveWindow window_;
-  Copy own_, guarded_;
+  HeldCopy own_, guarded_;
+  std::atomic<bool> awaits_ward_ = true;
 
   std::shared_ptr<Board> board_;
-  std::vector<std::shared_ptr<checkpoint::SharedMapping>>
-      staging_;  // By worker; only its lane uses each.
-  std::mutex planning_;
-  std::optional<checkpoint::Planner> planner_;
-  protocol::Pace pace_;
+  /// By worker; only its lane uses each.
+  std::vector<std::shared_ptr<checkpoint::SharedMapping>> staging_;
 
   std::list<FileDescriptor> sockets_;  // Changed only on the loop.
   std::atomic<bool> is_looking_ = false;
   std::mutex mutex_;
+  protocol::Pace pace_;
   net::Loop* loop_;  // Null once closed.
 };
 
@@ -184,11 +230,13 @@ Copier::Copier(net::Loop& loop, Setting setting, Handlers handlers)
 
 Copier::~Copier() { shared_->close(); }
 
-void Copier::begin(const checkpoint::CheckpointId& from) { shared_->begin(from); }
+void Copier::begin(Whereabouts whereabouts) { shared_->begin(std::move(whereabouts)); }
 
-void Copier::serve(std::shared_ptr<Board> board, const protocol::DockAddress& partner) {
-  shared_->serve(std::move(board), partner);
-}
+void Copier::serve(std::shared_ptr<Board> board) { shared_->serve(std::move(board)); }
+
+bool Copier::is_restoring() const { return shared_->is_restoring; }
+
+std::uint64_t Copier::archive_reads() const { return shared_->archive_reads; }
 
 void Copier::look_at_copies() { shared_->look_at_copies(); }
 

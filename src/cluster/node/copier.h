@@ -4,7 +4,7 @@
 
 #include "cluster/checkpoint/bulk.h"
 #include "cluster/net/loop.h"
-#include "cluster/node/activity.h"
+#include "cluster/node/held_copy.h"
 #include "cluster/node/workers/board.h"
 #include "cluster/protocol/messages.h"
 
@@ -17,15 +17,22 @@ namespace tessel::node {
 /// lanes, each with a thread that a worker wakes to send its parcel, and one that receives: all
 /// workers are then interrupted at the same moment, and briefly. See journal/checkpoint-speed.md.
 ///
-/// Destroying it does not wait for the threads, which may be stuck in a slow disk. All that they
-/// can still touch is the unsaved part of this epoch's own files.
+/// Destroying it does not wait for the threads, which may be stuck in a slow disk or a file server.
+/// They begin no further write.
 class Copier {
  public:
   struct Setting {
-    std::filesystem::path store;
-    std::vector<std::filesystem::path> other_disks;
+    std::shared_ptr<CopyStore> store;
     checkpoint::CopyName own, guarded;
-    std::shared_ptr<Activity> activity;
+    protocol::DockAddress partner, ward;
+  };
+  /// Where the checkpoint is from which an epoch begins.
+  struct Whereabouts {
+    checkpoint::CheckpointId from;
+    std::vector<protocol::CopySource> sources;  // Other machines.
+    std::string archive;                        // The job's directory there, or empty.
+    int all_tiles = 0;
+    bool is_archived = false;  // It has been seen there.
   };
   /// These are called on the loop, and not after the copier is destroyed.
   struct Handlers {
@@ -36,10 +43,14 @@ class Copier {
   Copier(net::Loop& loop, Setting setting, Handlers handlers);
   ~Copier();
 
-  /// The epoch has begun from this checkpoint. Until then nothing is written.
-  void begin(const checkpoint::CheckpointId& from);
-  /// From now on, saves the parcels that are posted on `board`.
-  void serve(std::shared_ptr<Board> board, const protocol::DockAddress& partner);
+  /// The epoch has begun. Comes by both copies of that checkpoint. Until then nothing is written.
+  void begin(Whereabouts whereabouts);
+  /// Tells the workers on `board` when they can load, and saves the parcels that they post.
+  void serve(std::shared_ptr<Board> board);
+  /// Whether it is still coming by the copy that its workers wait for.
+  bool is_restoring() const;
+  /// Rises while that is read from the archive, and is else 0.
+  std::uint64_t archive_reads() const;
   /// Takes a connection that delivers `copy`, unless that is not the one it guards.
   void receive(const checkpoint::CopyName& copy, FileDescriptor socket);
   /// Has a thread write anew any file of the two copies that was removed. See CopyWriter::mend.

@@ -17,14 +17,14 @@ using Kind = protocol::Fault::Kind;
 
 void Crew::open(const protocol::Roster& roster, int seat, const protocol::JobTerms& job) {
   epoch_.emplace(EpochState{roster, seat, job, Gauges(*setting_.activity, job.threads)});
-  if (!job.saves) return;
+  if (!job.saves || roster.is_spare(seat)) return;
   epoch_->copier = std::make_unique<Copier>(
       loop_,
-      Copier::Setting{.store = setting_.store,
-                      .other_disks = other_stores(setting_.options, setting_.job_name),
+      Copier::Setting{.store = copy_store_,
                       .own = {roster.epoch, roster.tiles_of(seat)},
                       .guarded = {roster.epoch, roster.guarded_by(seat)},
-                      .activity = setting_.activity},
+                      .partner = roster.seats.at(roster.partner_of(seat)).dock,
+                      .ward = roster.seats.at(roster.seats.at(seat).ward).dock},
       Copier::Handlers{
           .on_synced = std::bind_front(&protocol::Member::copy_synced, member_),
           .on_failure = [this](Kind kind, std::string text) { fail(kind, std::move(text)); }});
@@ -34,16 +34,19 @@ void Crew::take_delivery(const checkpoint::CopyName& copy, FileDescriptor socket
   if (epoch_ && epoch_->copier) epoch_->copier->receive(copy, std::move(socket));
 }
 
-void Crew::begin_copies(const checkpoint::CheckpointId& from, const protocol::Begin&) {
-  epoch_->copier->begin(from);
+void Crew::begin_copies(const checkpoint::CheckpointId& from, const protocol::Begin& begin) {
+  const protocol::JobTerms& job = epoch_->job;
+  std::vector<protocol::CopySource> others = begin.sources;
+  std::erase_if(others, [&](const protocol::CopySource& source) {
+    return source.peer == epoch_->roster.seats.at(epoch_->seat).peer;
+  });
+  epoch_->copier->begin({from, std::move(others), job.archive, job.tiles, job.has_archived(from)});
 }
 
 void Crew::start(const checkpoint::CheckpointId& from, const protocol::Begin& begin) {
   try {
     start_workers(from, begin);
-    const protocol::Roster& roster = epoch_->roster;
-    const protocol::DockAddress& partner = roster.seats.at(roster.partner_of(epoch_->seat)).dock;
-    if (epoch_->copier) epoch_->copier->serve(epoch_->board, partner);
+    if (epoch_->copier) epoch_->copier->serve(epoch_->board);
   } catch (const WorldError& error) {
     epoch_->coming_failure =
         loop_.after({}, [this, text = std::string(error.what())] { fail(Kind::trouble, text); });
@@ -75,17 +78,13 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
       .saves = epoch_->job.saves,
       .accept_older = begin.accept_older,
       .from = from,
-      .store = setting_.store,
-      .archive = epoch_->job.archive,
-      .is_archived = epoch_->job.has_archived(from)};
+      .epoch = roster.epoch,
+      .copy = setting_.store /
+              checkpoint::CopyName{roster.epoch, roster.tiles_of(epoch_->seat)}.file_name(),
+      .workers_on_host = setting_.options.simulated ? roster.processes : ranks().size()};
   order.earlier_end_mark = setting_.earlier_end_mark;
   order.restarts = setting_.options.restarts;
   order.job_directory = setting_.options.job_directory;
-  checkpoint::TileRun own = roster.tiles_of(epoch_->seat);
-  for (const protocol::CopySource& source : begin.sources) {
-    bool is_own = source.peer == roster.seats.at(epoch_->seat).peer;
-    if (source.tiles.overlaps(own) && !is_own) order.sources.push_back(source);
-  }
   return order;
 }
 
@@ -259,8 +258,7 @@ void Crew::watch_disk() {
 
 void Crew::watch_archive() {
   namespace ticks = protocol::ticks;
-  std::uint64_t reads = 0;
-  for (int index = 0; index < count(); ++index) reads += epoch_->board->vitals(index).archive_reads;
+  const std::uint64_t reads = epoch_->copier ? epoch_->copier->archive_reads() : 0;
   const bool stuck = std::exchange(epoch_->archive_reads, reads) == reads && reads > 0;
   epoch_->archive_silence = stuck ? epoch_->archive_silence + 1 : 0;
   const auto limit = std::clamp<std::int64_t>(epoch_->job.pause_limit_s * ticks::second,
@@ -282,6 +280,7 @@ std::int64_t Crew::iteration() {
 bool Crew::was_idle() {
   const Activity& activity = *setting_.activity;
   bool idle = std::exchange(operations_at_heartbeat_, activity.ended) == activity.begun;
+  idle = idle && !(epoch_->copier && epoch_->copier->is_restoring());
   for (int index = 0; index < count(); ++index) {
     idle = idle && epoch_->board->vitals(index).is_waiting();
   }

@@ -95,6 +95,8 @@ class Crew final : public protocol::Crew {
   net::Loop& loop_;
   Zygote& zygote_;
   Setting setting_;
+  std::shared_ptr<CopyStore> copy_store_{new CopyStore{
+      setting_.store, other_stores(setting_.options, setting_.job_name), setting_.activity}};
   std::string draft_mark_ = setting_.job_name + unique_suffix();
   protocol::Member* member_ = nullptr;
   std::optional<EpochState> epoch_;

@@ -51,19 +51,54 @@ Machines balanced(Machines holders, const Machines& line) {
   return holders;
 }
 
-/// How many holders share a domain with their partner, and how many share a third of the line.
-std::pair<int, int> exposure(const Machines& holders, const Machines& line) {
-  const auto place = [&](const NodeProfile* machine) {
-    return std::ranges::lower_bound(line, machine, comes_before) - line.begin();
-  };
-  const std::vector<int> partners = choose_partners(holders);
-  int in_one_domain = 0, near = 0;
-  for (std::size_t i = 0; i < holders.size(); ++i) {
-    const NodeProfile *one = holders[i], *partner = holders[partners[i]];
-    in_one_domain += !one->domain.empty() && one->domain == partner->domain;
-    near += 3 * std::abs(place(one) - place(partner)) < std::ssize(line);
+/// Judges pairs of holders, by their indices.
+class Pairs {
+ public:
+  /// How many share a domain, and how many share a third of the line.
+  using Exposure = std::pair<int, int>;
+
+  Pairs(const Machines& holders, const Machines& line) : holders_(holders), length_(line.size()) {
+    for (const NodeProfile* holder : holders)
+      places_.push_back(std::ranges::lower_bound(line, holder, comes_before) - line.begin());
   }
-  return {in_one_domain, near};
+
+  int distance(int one, int other) const { return std::abs(places_[one] - places_[other]); }
+  Exposure exposure(int one, int other) const {
+    if (one == other) return {length_ + 1, 0};  // Worse than all true pairs together.
+    const std::string& domain = holders_[one]->domain;
+    return {!domain.empty() && domain == holders_[other]->domain,
+            3 * distance(one, other) < length_};
+  }
+  Exposure exposure(const std::vector<int>& partners) const {
+    Exposure all;
+    for (int i = 0; i < std::ssize(partners); ++i) all = sum(all, exposure(i, partners[i]));
+    return all;
+  }
+  static Exposure sum(Exposure a, Exposure b) { return {a.first + b.first, a.second + b.second}; }
+
+ private:
+  const Machines& holders_;
+  int length_;
+  std::vector<int> places_;
+};
+
+Pairs::Exposure exposure(const Machines& holders, const Machines& line) {
+  return Pairs(holders, line).exposure(choose_partners(holders));
+}
+
+/// Grants the wishes, and deals out the partners that are left, even one to itself.
+std::vector<int> completed(std::vector<int> partners) {
+  std::vector<bool> is_taken(partners.size());
+  for (int& partner : partners) {
+    if (partner >= 0 && is_taken[partner]) partner = -1;
+    if (partner >= 0) is_taken[partner] = true;
+  }
+  for (int next = 0; int& partner : partners) {
+    if (partner >= 0) continue;
+    while (is_taken[next]) ++next;
+    partner = next++;
+  }
+  return partners;
 }
 
 /// Whether some contiguous third of the line has half of the voters, or more.
@@ -128,6 +163,37 @@ std::vector<int> choose_partners(const Machines& holders) {
   std::ranges::sort(line, comes_before, [&](int index) { return holders[index]; });
   for (int i = 0; i < count; ++i) partners[line[i]] = line[(i + count / 2) % count];
   return partners;
+}
+
+std::vector<int> choose_partners(const Machines& holders, Machines all,
+                                 const std::vector<int>& wished) {
+  std::vector<int> safest = choose_partners(holders);
+  if (std::ranges::max(wished) < 0) return safest;
+  put_in_line(all);
+  const Pairs pairs(holders, all);
+  const int count = std::ssize(holders);
+  std::vector<int> partners = completed(wished);
+  // An exposed holder trades partners with whoever makes the two safest, at the cost of least
+  // moves.
+  for (int one = 0; one < count; ++one) {
+    if (pairs.exposure(one, partners[one]) == Pairs::Exposure()) continue;
+    const auto change_with = [&](int other) {
+      const int mine = partners[one], theirs = partners[other];
+      const auto before = Pairs::sum(pairs.exposure(one, mine), pairs.exposure(other, theirs));
+      const auto after = Pairs::sum(pairs.exposure(one, theirs), pairs.exposure(other, mine));
+      const int moves = (mine == wished[one]) + (theirs == wished[other]) -
+                        (theirs == wished[one]) - (mine == wished[other]);
+      // Each loss between two partners brings them nearer.
+      const int slack = std::min(pairs.distance(one, theirs), pairs.distance(other, mine));
+      return std::tuple(after.first - before.first, after.second - before.second, moves, -slack);
+    };
+    int best = one;
+    for (int other = 0; other < count; ++other) {
+      if (change_with(other) < change_with(best)) best = other;
+    }
+    std::swap(partners[one], partners[best]);
+  }
+  return pairs.exposure(partners) <= pairs.exposure(safest) ? partners : safest;
 }
 
 bool is_safer_with(const Machines& newcomers, const Machines& holders, const Machines& spares,

@@ -7,7 +7,8 @@
 //   line       a1  a2  a3  b1  b2  b3  c1  c2  c3      three racks, of which c is spare
 //   partner    b1  b2  b3  a1  a2  a3
 //
-// That parts every pair unless one domain has more than half of the holders.
+// That parts every pair unless one domain has more than half of the holders. After a loss the
+// survivors keep their partners, but for the few that must trade to keep every pair apart.
 #pragma once
 
 #include <string>
@@ -30,6 +31,10 @@ Machines choose_holders(const Machines& machines, int count, const Peer& favouri
 
 /// For each holder, the index of the holder that keeps the second copy of its tiles.
 std::vector<int> choose_partners(const Machines& holders);
+/// The same, but each holder keeps the partner in `wished` (-1 for none) as far as that is no less
+/// safe. A new partner must be sent the whole share. `all` includes the spares.
+std::vector<int> choose_partners(const Machines& holders, Machines all,
+                                 const std::vector<int>& wished);
 
 /// Whether a new epoch with `newcomers` could survive the loss of a domain, or of a contiguous
 /// third of the line, that would take both copies of a tile or the majority from the present one.

@@ -165,7 +165,7 @@ struct Accept {
   bool has_saved = false;  // So no copy of an earlier epoch is needed.
   TESSEL_FIELDS(record, has_saved)
 };
-/// Start workers from the record's checkpoint. They save it again before they compute.
+/// Start workers from the record's checkpoint. It is saved again before they compute.
 struct Begin {
   Gate gate;
   std::vector<CopySource> sources;

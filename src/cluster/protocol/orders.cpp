@@ -11,7 +11,10 @@ Adopt part_for(const Adopt& adopt, const Roster& roster, int seat) {
 
 Begin part_for(const Begin& begin, const Roster& roster, int seat) {
   std::vector<TileRun> needed;
-  for (collectives::Run level : roster.subtree_of(seat)) needed.push_back(roster.tiles_of(level));
+  for (collectives::Run level : roster.subtree_of(seat)) {
+    needed.push_back(roster.tiles_of(level));
+    for (int one = level.begin; one < level.end; ++one) needed.push_back(roster.guarded_by(one));
+  }
   Begin part = begin;
   std::erase_if(part.sources, [&](const CopySource& source) {
     return std::ranges::none_of(needed, [&](TileRun run) { return run.overlaps(source.tiles); });

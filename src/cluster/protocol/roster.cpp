@@ -45,7 +45,8 @@ void Roster::add(const NodeProfile& machine, int workers) {
 
 std::vector<int> Roster::acquaintances_of(int seat) const {
   std::vector<int> known{seat, (seat + 1) % size(), (seat + 2) % size()};
-  if (!is_spare(seat) && seats.contains(seat)) known.push_back(partner_of(seat));
+  if (!is_spare(seat) && seats.contains(seat))
+    known.insert(known.end(), {partner_of(seat), seats.at(seat).ward});
   if (parent_of(seat) != kRootSeat) known.push_back(parent_of(seat));
   return known;
 }

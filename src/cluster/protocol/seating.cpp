@@ -29,24 +29,40 @@ std::optional<std::vector<int>> deal(const JobTerms& job,
 
 /// Orders machines so that seat k goes to a holder of the k-th share of the tiles, as far as that
 /// is possible, and so that the others keep their order.
+///
+/// A machine holds two shares and a share has two holders, so they form rings, which losses break
+/// into chains. Each is followed from one end. Then every machine owns one of its shares and can
+/// guard the other, and only the ends of chains are left to newcomers.
 void put_holders_first(Machines& machines, std::span<const CopySource> sources) {
   std::map<Peer, const NodeProfile*> unseated;
   for (const NodeProfile* machine : machines) unseated[machine->peer] = machine;
-  std::map<int, std::vector<Peer>> holders;  // By the first tile of a share.
-  std::map<Peer, int> shares_left;
+  std::map<TileRun, Machines> holders;
+  std::map<Peer, std::vector<TileRun>> shares_of;
   for (const CopySource& source : sources) {
-    holders[source.tiles.begin].push_back(source.peer);
-    ++shares_left[source.peer];
+    Machines& of_share = holders[source.tiles];
+    if (unseated.contains(source.peer)) of_share.push_back(unseated[source.peer]);
+    shares_of[source.peer].push_back(source.tiles);
   }
 
+  std::map<TileRun, const NodeProfile*> owners;
+  const auto is_unseated = [&](const NodeProfile* one) { return unseated.contains(one->peer); };
+  const auto follow = [&](TileRun share) {
+    while (!owners.contains(share)) {
+      put_in_line(holders[share]);
+      const auto owner = std::ranges::find_if(holders[share], is_unseated);
+      if (owner == holders[share].end()) return;
+      owners[share] = unseated.extract((*owner)->peer).mapped();
+      const std::vector<TileRun>& both = shares_of[(*owner)->peer];
+      share = both.front() == share ? both.back() : both.front();
+    }
+  };
+  for (const auto& [share, of_share] : holders) {
+    if (of_share.size() == 1) follow(share);
+  }
   std::vector<const NodeProfile*> seated;
-  for (auto& [first_tile, peers] : holders) {
-    std::erase_if(peers, [&](const Peer& peer) { return !unseated.contains(peer); });
-    for (const Peer& peer : peers) --shares_left[peer];
-    auto best = std::ranges::min_element(peers, {}, [&](const Peer& peer) {
-      return std::tie(shares_left[peer], unseated[peer]->name);
-    });
-    seated.push_back(best == peers.end() ? nullptr : unseated.extract(*best).mapped());
+  for (const auto& [share, of_share] : holders) {
+    follow(share);
+    seated.push_back(owners.contains(share) ? owners[share] : nullptr);
   }
 
   std::erase_if(machines, [&](const NodeProfile* one) { return !unseated.contains(one->peer); });
@@ -57,6 +73,23 @@ void put_holders_first(Machines& machines, std::span<const CopySource> sources) 
   std::erase(seated, nullptr);
   seated.insert(seated.end(), next, machines.end());
   machines = std::move(seated);
+}
+
+/// For each seat, another that has a copy of its tiles, or -1.
+std::vector<int> guards_with_copies(const Roster& roster, std::span<const CopySource> sources) {
+  std::map<Peer, int> seat_of;
+  std::map<TileRun, int> owner_of;
+  for (const auto& [number, seat] : roster.seats) {
+    seat_of[seat.peer] = number;
+    owner_of[roster.tiles_of(number)] = number;
+  }
+  std::vector<int> guards(roster.holders, -1);
+  for (const CopySource& source : sources) {
+    if (!seat_of.contains(source.peer) || !owner_of.contains(source.tiles)) continue;
+    if (seat_of[source.peer] != owner_of[source.tiles])
+      guards[owner_of[source.tiles]] = seat_of[source.peer];
+  }
+  return guards;
 }
 
 /// A job that starts wholly in one domain has no better choice, so nothing is said of that. One
@@ -97,7 +130,8 @@ std::optional<Seating> seat_machines(const JobTerms& job, Epoch epoch, Machines 
                 .fan_out = job.fan_out};
   for (int seat = 0; seat < count; ++seat)
     roster.add(*holders[seat], seat < std::ssize(*workers) ? (*workers)[seat] : 0);
-  const std::vector<int> partners = choose_partners(holders);
+  const std::vector<int> partners =
+      choose_partners(holders, machines, guards_with_copies(roster, sources));
   for (int seat = 0; seat < count; ++seat) {
     roster.seats[seat].partner = partners[seat];
     roster.seats[partners[seat]].ward = seat;

@@ -18,24 +18,23 @@ std::pair<FileDescriptor, FileDescriptor> pair_of_sockets() {
   return {FileDescriptor(ends[0]), FileDescriptor(ends[1])};
 }
 
-Write received(const std::string& stream) {
+Delivery received(const std::string& stream) {
   auto [from, to] = pair_of_sockets();
   from.write(stream);
   from.close();
   static ReceiveWindow window;
-  return receive_write(to, window);
+  return receive(to, window);
 }
 
 TEST(Bulk, DamageToAnyByteOfAWriteIsNoticed) {
   const std::vector<std::byte> page(kPageBytes, std::byte{7});
   auto [from, to] = pair_of_sockets();
-  Sender(from).send({.iteration = 50,
-                     .offset = 4 * kPageBytes,
-                     .bytes = page,
-                     .checks = {{0, page.size(), hash_bytes(page)}}});
+  Parcel parcel{{.iteration = 50}};
+  parcel.add({.bytes = page.size(), .hash = hash_bytes(page)});
+  Sender(from).send(parcel, page, Lifetime::call);
   from.close();
   const std::string stream = to.read_to_end();
-  EXPECT_EQ(received(stream).offset, 4 * kPageBytes);
+  EXPECT_EQ(received(stream).parcel.checkpoint.iteration, 50);
   for (std::size_t at = 0; at < stream.size(); ++at) {
     std::string damaged = stream;
     damaged[at] ^= 0x10;

@@ -6,7 +6,7 @@
 #include <random>
 
 #include "cluster/checkpoint/archive.h"
-#include "cluster/checkpoint/planner.h"
+#include "cluster/checkpoint/gathering.h"
 #include "cluster/checkpoint/reclaim.h"
 #include "cluster/checkpoint/stager.h"
 #include "cluster/checkpoint/store.h"
@@ -26,11 +26,32 @@ struct Value {
 };
 using State = std::map<int, std::map<std::uint64_t, Value>>;  // By tile and key.
 
+/// A node that copies each parcel at once, so that a ring never waits.
+struct Planning final : Stager::Node {
+  bool has_room_for(std::uint64_t) override { return has_room; }
+  void await_slot(int) override {}
+  void post(Parcel parcel, const Shelf& shelf) override {
+    const SharedMapping staging(file, offset, shelf.memory_bytes);
+    const std::shared_ptr<char> copy(allocate_large(Parcel::kMaxBytes, Contents::anything),
+                                     [](char* memory) { free_large(memory, Parcel::kMaxBytes); });
+    const auto bytes = std::as_writable_bytes(std::span(copy.get(), parcel.bytes));
+    std::ranges::copy(staging.bytes().subspan(shelf.offset, parcel.bytes), bytes.begin());
+    std::ranges::move(planner.add(parcel, bytes, copy), std::back_inserter(writes));
+  }
+
+  Planner planner{TileRun{0, 4}};
+  int file = -1;
+  std::uint64_t offset = 0;
+  bool has_room = true;
+  std::vector<Write> writes;
+};
+
 /// Two workers with two tiles each, and two holders of their copy.
 class Copies : public testing::Test {
  protected:
   Copies() {
     memory_.resize(3 * region);
+    node_.file = memory_.get();
     for (int holder : {0, 1}) {
       std::filesystem::create_directories(store(holder));
       writers_.emplace_back(file(holder));
@@ -52,7 +73,6 @@ class Copies : public testing::Test {
   }
 
   std::vector<Write> plan(std::int64_t iteration) {
-    std::vector<Write> writes;
     for (int worker : {1, 0}) {
       job::Snapshot snapshot;
       for (int tile : {2 * worker, 2 * worker + 1}) {
@@ -66,17 +86,18 @@ class Copies : public testing::Test {
                             }});
         }
       }
-      Parcel parcel = stagers_[worker].stage(iteration, snapshot);
-      auto pages = std::make_shared<SharedMapping>(memory_.get(), worker * region, parcel.bytes);
-      std::ranges::move(planner_.add(parcel, pages->bytes(), pages), std::back_inserter(writes));
+      node_.offset = worker * region;
+      stagers_[worker].stage(iteration, snapshot, node_);
     }
+    std::vector<Write> writes = std::exchange(node_.writes, {});
     std::ranges::shuffle(writes, random_);
     return writes;
   }
 
   /// Returns the bytes written to each holder.
-  std::uint64_t save(std::int64_t iteration) {
-    std::vector<Write> writes = plan(iteration);
+  std::uint64_t save(std::int64_t iteration) { return write_all(plan(iteration)); }
+
+  std::uint64_t write_all(const std::vector<Write>& writes) {
     std::uint64_t bytes = 0;
     for (const Write& write : writes) {
       EXPECT_LE(write.bytes.size(), Write::kMaxBytes);
@@ -87,14 +108,46 @@ class Copies : public testing::Test {
     return bytes;
   }
 
+  /// Gathers the checkpoint from `files` into a new one, and reads that.
   void expect_to_load(std::int64_t iteration, const State& expected,
                       const std::vector<std::filesystem::path>& files) {
-    std::vector<Origin> origins;
+    Origins origins;
     for (const auto& path : files)
-      origins.push_back({name_.tiles, [=] { return read_copy(path); }});
-    Stager loader(memory_.get(), 2 * region);
-    for (const auto& image :
-         loader.images(loader.load({epoch, iteration}, {0, 4}, origins), {0, 4})) {
+      origins.nearest.push_back({name_.tiles, [=] { return read_copy(path); }});
+    const CheckpointId checkpoint{name_.epoch, iteration};
+    const TemporaryDirectory elsewhere;
+    CopyWriter writer(elsewhere.path / "gathered");
+    gather(
+        checkpoint, name_.tiles, origins,
+        [&](const Write& write) {
+          writer.write({&write, 1});
+        },
+        [] {});
+    expect_to_read(checkpoint, expected, elsewhere.path / "gathered");
+  }
+
+  /// As a new epoch does with the copies of both holders.
+  void adopt(Epoch later, std::int64_t iteration) {
+    const CheckpointId from{name_.epoch, iteration};
+    const CopyName before = std::exchange(name_, {later, name_.tiles});
+    writers_.clear();
+    for (int holder : {0, 1}) {
+      const auto old = store(holder) / before.file_name();
+      node_.planner = Planner(find_intact(old, from, [](const auto& read) { read(); }).value());
+      ASSERT_TRUE(link_copy(old, name_.file_name(), {}));
+      writers_.emplace_back(file(holder));
+    }
+    for (int worker : {0, 1}) {
+      stagers_[worker] = Stager(later, memory_.get(), worker * region);
+      stagers_[worker].load(read_copy(file(worker)), from, {2 * worker, 2 * worker + 2});
+      stagers_[worker].stage_loaded(node_);
+    }
+    EXPECT_LT(write_all(std::exchange(node_.writes, {})), 20'000);
+  }
+
+  void expect_to_read(const CheckpointId& checkpoint, const State& expected,
+                      const std::filesystem::path& copy) {
+    for (const auto& image : Stager({}, -1, 0).load(read_copy(copy), checkpoint, {0, 4})) {
       ASSERT_EQ(image.pieces.size(), expected.at(image.tile).size());
       for (const auto& [key, bytes, open] : image.pieces) {
         std::string text(bytes, '\0');
@@ -121,8 +174,8 @@ class Copies : public testing::Test {
   TemporaryDirectory directory_;
   CopyName name_{epoch, {0, 4}};
   FileDescriptor memory_{::memfd_create("staging", 0)};
-  Stager stagers_[2] = {{memory_.get(), 0}, {memory_.get(), region}};
-  Planner planner_{name_, 2};
+  Stager stagers_[2] = {{epoch, memory_.get(), 0}, {epoch, memory_.get(), region}};
+  Planning node_;
   std::deque<CopyWriter> writers_;
   State state_;
   std::mt19937 random_{1};
@@ -139,7 +192,8 @@ TEST_F(Copies, TheSavedCheckpointSurvivesAnyPartOfTheNext) {
     set(random_() % 4, 5 + iteration % 2, 100);
     for (const Write& write : plan(iteration)) {
       writers_[0].write({&write, 1});
-      if (iteration > 1 && random_() % 3 == 0) expect_to_load(iteration - 1, saved, {file(0)});
+      if (iteration > 1 && random_() % 3 == 0)
+        expect_to_read({epoch, iteration - 1}, saved, file(0));
     }
     if (iteration > 1) expect_to_load(iteration - 1, saved, {file(0)});
     expect_to_load(iteration, state_, {file(0)});
@@ -164,7 +218,7 @@ TEST_F(Copies, SmallParcelsReachTheDiskInOneRequest) {
   for (std::int64_t iteration = 1; iteration < 10; ++iteration) {
     for (int tile = 0; tile < 4; ++tile) set(tile, 1, 100'000);
     WriteQueue queue;
-    for (Write& write : plan(iteration)) queue.push(std::move(write));
+    queue.push(plan(iteration));
     EXPECT_FALSE(writers_[0].write(queue.pop()));  // The root.
     ASSERT_TRUE(writers_[0].write(queue.pop()));
     expect_to_load(iteration, state_, {file(0)});
@@ -214,6 +268,50 @@ TEST_F(Copies, ReclaimingLeavesOnlyTheCheckpointThatIsNeeded) {
   expect_to_load(1, first, {file(1)});
   reclaim(store(0), {}, {5}, {});
   EXPECT_TRUE(exists(current) && !exists(file(0)));
+}
+
+TEST_F(Copies, AnAdoptedCopyHoldsTheCheckpointOfBothEpochsAndIsNotWrittenAgain) {
+  for (int tile = 0; tile < 4; ++tile) set(tile, 0, 3'000'000);
+  for (std::uint32_t iteration = 1; iteration < 6; ++iteration) {
+    const State saved = state_;
+    for (int tile = 0; tile < 4; ++tile) set(tile, 1, 100'000);
+    state_[2][0].bytes.back() ^= iteration == 3;  // Only comparing it with the disk can tell.
+    const std::uint64_t written = save(iteration);
+    if (iteration > 1) {
+      EXPECT_LT(written, iteration == 3 ? 3'500'000 : 450'000);
+      expect_to_read({name_.epoch, iteration - 1}, saved, file(0));
+    }
+    const Epoch before = name_.epoch;
+    adopt({before.number + 1}, iteration);
+    reclaim(store(0), {}, name_.epoch, {before, iteration});
+    expect_to_read({before, iteration}, state_, store(0) / CopyName{before, {0, 4}}.file_name());
+    expect_to_read({name_.epoch, iteration}, state_, file(0));
+    EXPECT_EQ(Store(store(0)).holdings().size(), 2);
+  }
+}
+
+TEST_F(Copies, ADamagedCopyIsNotAdopted) {
+  for (int tile = 0; tile < 4; ++tile) set(tile, 0, 5'000'000);
+  save(1);
+  flip_byte(0, 3, 1);
+  for (int holder : {0, 1})
+    EXPECT_EQ(find_intact(file(holder), {epoch, 1}, [](auto& read) { read(); }).has_value(),
+              holder);
+}
+
+TEST_F(Copies, WhenMemoryIsShortARingTakesThePlaceOfTheWholeCopy) {
+  const auto bytes_held = [&] { return status_if_present(path_to(memory_))->st_blocks * 512; };
+  for (std::int64_t iteration = 1; iteration <= 3; ++iteration) {
+    node_.has_room = iteration == 1;
+    for (int tile = 0; tile < 4; ++tile) {
+      set(tile, 0, 9'000'000);
+      set(tile, 1, 70'001);
+    }
+    save(iteration);
+    expect_to_load(iteration, state_, {file(0)});
+    EXPECT_EQ(std::uint64_t(bytes_held()) <= 2 * Stager::kRingSlots * Parcel::kMaxBytes,
+              !node_.has_room);
+  }
 }
 
 TEST_F(Copies, TheArchiveKeepsTheLatestWholeCheckpoints) {

@@ -18,11 +18,15 @@ double round_trip(std::span<const std::byte> bytes, std::size_t run) {
     std::byte bytes[64];
   };
   std::vector<Line> memory(round_up(packing::bound(bytes.size()), 64) / 64);
-  PieceEncoder encoder(memory[0].bytes);
+  std::size_t stored = 0;
+  PieceEncoder encoder(
+      bytes.size(), [&](std::uint64_t) { return memory[stored / 64].bytes; },
+      [&](std::uint64_t part_bytes, std::uint64_t) { stored += part_bytes; });
   for (std::size_t at = 0; at < bytes.size(); at += run) {
     encoder.add(bytes.subspan(at, std::min(run, bytes.size() - at)));
   }
-  const auto packed = std::as_bytes(std::span(memory)).first(encoder.finish().bytes);
+  encoder.finish();
+  const auto packed = std::as_bytes(std::span(memory)).first(stored);
   std::vector<std::byte> back(bytes.size());
   const auto blocks = std::span(back).first(back.size() - back.size() % packing::kBlockBytes);
   const std::size_t tail = back.size() - blocks.size();

@@ -26,6 +26,19 @@ void ring(std::atomic<std::uint32_t>& bell) {
   ::syscall(SYS_futex, &bell, FUTEX_WAKE, INT_MAX);
 }
 
+std::string with_length(const std::string& text) {
+  const std::uint64_t length = text.size();
+  return std::string(reinterpret_cast<const char*>(&length), sizeof length) + text;
+}
+
+std::string read_with_length(const FileDescriptor& file, std::uint64_t offset) {
+  std::uint64_t length = 0;
+  file.read_at(offset, std::as_writable_bytes(std::span(&length, 1)));
+  std::string text(length, '\0');
+  file.read_at(offset + sizeof length, std::as_writable_bytes(std::span(text)));
+  return text;
+}
+
 FileDescriptor make_file(int workers) {
   FileDescriptor file(::memfd_create("tessel-board", MFD_CLOEXEC), "the workers' shared memory");
   if (!file) throw_errno("cannot make shared memory");
@@ -39,7 +52,7 @@ struct alignas(64) Board::Notices {
   std::atomic<std::int64_t> saved, next_save, gate_ns, logged_lines;
   std::atomic<std::uint64_t> reception;  // Its offset in the file, where its length comes first.
   std::atomic<std::uint32_t> posts;
-  std::atomic<bool> pinned, gate_closed, lanes_closed;
+  std::atomic<bool> pinned, gate_closed, lanes_closed, copy_is_ready;
 };
 
 /// Where a rank's address is in the file. The offset is 0 until it is there.
@@ -67,7 +80,8 @@ Board::Board(FileDescriptor file, int workers, int ranks)
     : file_(std::move(file)),
       workers_(workers),
       memory_(file_.get(), 0, sizeof(Notices) + workers * sizeof(Vitals) + ranks * sizeof(Entry)),
-      addresses_end_(kAddressesOffset) {}
+      addresses_end_(kAddressesOffset),
+      parcels_end_(workers) {}
 
 Board::Entry& Board::entry(int rank) const {
   return reinterpret_cast<Entry*>(&vitals(workers_))[rank];
@@ -117,9 +131,12 @@ std::chrono::steady_clock::time_point Board::gate_posted() const {
 int Board::lanes() const { return pinned() ? workers_ : std::min(workers_, 16); }
 
 void Board::post_parcel(int worker, const Staged& staged) {
-  const std::string encoded = encoding::encode(staged);
-  file_.write_at(parcel_offset(worker), std::as_bytes(std::span(encoded)));
-  vitals(worker).parcel_bytes = encoded.size();
+  const std::string frame = with_length(encoding::encode(staged));
+  std::uint64_t& end = parcels_end_[worker];
+  file_.write_at(parcel_offset(worker) + end, std::as_bytes(std::span(frame)));
+  end = staged.parcel.tiles > 0 ? 0 : end + frame.size();
+  if (staged.shelf.slot >= 0) vitals(worker).lent_slots |= 1 << staged.shelf.slot;
+  ++vitals(worker).parcels;
   ring(vitals(worker % lanes()).bell);
 }
 
@@ -128,17 +145,32 @@ std::optional<int> Board::await_parcel(int lane) const {
     const std::uint32_t rings = vitals(lane).bell;
     if (notices().lanes_closed) return std::nullopt;
     for (int worker = lane; worker < workers_; worker += lanes()) {
-      if (vitals(worker).parcel_bytes > 0) return worker;
+      if (vitals(worker).parcels > 0) return worker;
     }
     ::syscall(SYS_futex, &vitals(lane).bell, FUTEX_WAIT, rings, nullptr);
   }
 }
 
 Staged Board::take_parcel(int worker) {
-  std::string encoded(vitals(worker).parcel_bytes.exchange(0), '\0');
-  file_.read_at(parcel_offset(worker), std::as_writable_bytes(std::span(encoded)));
-  return encoding::decode<Staged>(encoded).value();
+  std::uint64_t& end = parcels_end_[worker];
+  const std::string encoded = read_with_length(file_, parcel_offset(worker) + end);
+  Staged staged = encoding::decode<Staged>(encoded).value();
+  end = staged.parcel.tiles > 0 ? 0 : end + sizeof(std::uint64_t) + encoded.size();
+  --vitals(worker).parcels;
+  return staged;
 }
+
+void Board::return_slot(int worker, int slot) {
+  vitals(worker).lent_slots &= ~(1 << slot);
+  wake_workers();
+}
+
+void Board::post_copy_is_ready() {
+  notices().copy_is_ready = true;
+  wake_workers();
+}
+
+bool Board::copy_is_ready() const { return notices().copy_is_ready; }
 
 void Board::close_lanes() {
   notices().lanes_closed = true;
@@ -170,21 +202,15 @@ std::optional<std::string> Board::address_of(int rank) const {
 }
 
 void Board::post_reception(const protocol::Recipient& recipient) {
-  const std::string text = encoding::encode(recipient);
-  const std::uint64_t length = text.size();
-  file_.write_at(addresses_end_, std::as_bytes(std::span(&length, 1)));
-  file_.write_at(addresses_end_ + sizeof length, std::as_bytes(std::span(text)));
-  notices().reception = std::exchange(addresses_end_, addresses_end_ + sizeof length + length);
+  const std::string frame = with_length(encoding::encode(recipient));
+  file_.write_at(addresses_end_, std::as_bytes(std::span(frame)));
+  notices().reception = std::exchange(addresses_end_, addresses_end_ + frame.size());
 }
 
 protocol::Recipient Board::reception() const {
   const std::uint64_t offset = notices().reception;
   if (offset == 0) return {};
-  std::uint64_t length = 0;
-  file_.read_at(offset, std::as_writable_bytes(std::span(&length, 1)));
-  std::string text(length, '\0');
-  file_.read_at(offset + sizeof length, std::as_writable_bytes(std::span(text)));
-  return encoding::decode<protocol::Recipient>(text).value();
+  return encoding::decode<protocol::Recipient>(read_with_length(file_, offset)).value();
 }
 
 std::uint32_t Board::posts() const { return notices().posts; }

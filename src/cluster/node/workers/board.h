@@ -7,18 +7,18 @@
 #include <vector>
 
 #include "base/file.h"
-#include "cluster/checkpoint/manifest.h"
-#include "cluster/checkpoint/shared_mapping.h"
+#include "cluster/checkpoint/stager.h"
 #include "cluster/protocol/pacing.h"
 #include "cluster/protocol/roster.h"
 
 namespace tessel::node {
 
-/// What a worker hands over at a snapshot.
+/// What a worker hands over at a snapshot, one after another.
 struct Staged {
   checkpoint::Parcel parcel;
-  protocol::Pace pace;
-  TESSEL_FIELDS(parcel, pace)
+  checkpoint::Shelf shelf;
+  protocol::Pace pace;  // With its last.
+  TESSEL_FIELDS(parcel, shelf, pace)
 };
 
 /// The memory that a node shares with its workers for one epoch. It is a sparse memory file, with
@@ -31,9 +31,10 @@ class Board {
     std::atomic<std::int64_t> iteration;
     std::atomic<std::int64_t> last_waiting_ns;  // When it last found itself in a long wait.
     std::atomic<int> awaited_rank;
-    std::atomic<std::uint64_t> parcel_bytes;   // Of the encoded `Staged`, until that is taken.
-    std::atomic<std::uint32_t> bell;           // Of the lane with this worker's number.
-    std::atomic<std::uint32_t> archive_reads;  // Rises while it loads from there, and is else 0.
+    std::atomic<std::uint32_t> parcels;  // That it has posted, and the node has not taken.
+    std::atomic<std::uint32_t>
+        lent_slots;                   // A bit for each of its ring's that the node still reads.
+    std::atomic<std::uint32_t> bell;  // Of the lane with this worker's number.
 
     void note_waiting(int rank = -1);
     void note_end();  // It counts as waiting from now on. The node notes this of a dead one.
@@ -64,7 +65,12 @@ class Board {
   /// Waits for a worker of this lane to post one. Nothing after `close_lanes`.
   std::optional<int> await_parcel(int lane) const;
   Staged take_parcel(int worker);
+  void return_slot(int worker, int slot);
   void close_lanes();
+
+  /// The machine's store has the checkpoint from which its workers resume.
+  void post_copy_is_ready();
+  bool copy_is_ready() const;
 
   void post_logged_lines(std::int64_t count);
   std::int64_t logged_lines() const;
@@ -92,6 +98,8 @@ class Board {
   int workers_;
   checkpoint::SharedMapping memory_;
   std::uint64_t addresses_end_;
+  /// By worker: how many bytes of this checkpoint's `Staged` this process has posted, or taken.
+  std::vector<std::uint64_t> parcels_end_;
 };
 
 }  // namespace tessel::node

@@ -62,8 +62,6 @@ void run_worker(WorkerStart start) {
     host.load_checkpoint();
     endpoint.connect([&host](Rank other) { return host.address_of(other); });
     runtime::run(job, endpoint, host);
-  } catch (const checkpoint::Damaged& error) {
-    host.tell(says::Failed{protocol::Fault::Kind::unreadable, error.what()});
   } catch (const files::Changed& error) {
     host.tell(says::Failed{protocol::Fault::Kind::refusal, error.what()});
   } catch (const UserError& error) {

@@ -4,8 +4,7 @@
 
 #include <thread>
 
-#include "cluster/checkpoint/archive.h"
-#include "cluster/checkpoint/bulk.h"
+#include "runtime/memory_limit.h"
 
 namespace tessel::node {
 namespace {
@@ -24,7 +23,7 @@ WorkerHost::WorkerHost(const job::Job& job, const WorkerOrder& order, const Work
       board_(board),
       vitals_(board.vitals(index_)),
       channel_(start.channel.get()),
-      stager_(board.descriptor(), Board::staging_offset(index_)),
+      stager_(order.epoch, board.descriptor(), Board::staging_offset(index_)),
       staged_(order.from.iteration),
       last_line_(*start.last_line) {}
 
@@ -36,59 +35,11 @@ std::string WorkerHost::address_of(int rank) {
   return *address;
 }
 
-/// The nearest first: this machine's store, the other machines', the archive.
-std::vector<checkpoint::Origin> WorkerHost::origins(bool with_archive) const {
-  std::vector<checkpoint::Origin> origins;
-  auto add_files = [&](const std::filesystem::path& directory) {
-    try {
-      for (const checkpoint::CopyName& name : checkpoint::copies_in(directory)) {
-        if (name.epoch != order_.from.epoch) continue;
-        origins.push_back({name.tiles, [file = directory / name.file_name()] {
-                             return checkpoint::read_copy(file);
-                           }});
-      }
-    } catch (const WorldError& error) {
-      // It may hold any tile, but that matters only if no other origin does.
-      origins.push_back(
-          {{0, job_.tiles}, [error]() -> std::unique_ptr<checkpoint::CopyReader> { throw error; }});
-    }
-  };
-  add_files(order_.store);
-  for (const protocol::CopySource& source : order_.sources) {
-    origins.push_back({source.tiles, [&source, epoch = order_.from.epoch] {
-                         return checkpoint::bulk::fetch_from(source.dock, {epoch, source.tiles});
-                       }});
-  }
-  if (with_archive)
-    add_files(checkpoint::Archive(order_.archive, job_.tiles).directory_of(order_.from));
-  return origins;
-}
-
-/// The archive may hang, so it is not even listed if the machines have the tiles.
-checkpoint::Parcel WorkerHost::load(checkpoint::TileRun tiles) {
-  try {
-    return stager_.load(order_.from, tiles, origins(/*with_archive=*/false));
-  } catch (const WorldError&) {
-    if (order_.archive.empty()) throw;
-  }
-  auto& reads = board_.vitals(index_).archive_reads;
-  ++reads;
-  // That is this machine's trouble, and no reason to give the checkpoint up.
-  if (order_.is_archived && !OwnFolder::find(order_.archive))
-    throw WorldError("it does not see the archive " + order_.archive);
-  checkpoint::Parcel parcel =
-      stager_.load(order_.from, tiles, origins(/*with_archive=*/true), [&] { ++reads; });
-  reads = 0;
-  return parcel;
-}
-
 void WorkerHost::load_checkpoint() {
   if (order_.from.iteration == 0) return;
   tessel::TileRun own = collectives::Ownership(job_.tiles, job_.processes).tiles_of(Rank(rank_));
-  checkpoint::TileRun tiles{own.begin, own.end};
-  checkpoint::Parcel parcel = load(tiles);
-  images_ = stager_.images(parcel, tiles);
-  board_.post_parcel(index_, {std::move(parcel)});
+  wait_until([&] { return board_.copy_is_ready(); }, nullptr);
+  images_ = stager_.load(checkpoint::read_copy(order_.copy), order_.from, {own.begin, own.end});
   if (rank_ == 0) saved_lines_ = unlogged_lines_.take_from(images_->front());
 }
 
@@ -134,7 +85,9 @@ void WorkerHost::lacks(const std::string& path) {
 }
 
 void WorkerHost::running(std::int64_t iteration) {
-  images_.reset();
+  // Restoring is collective, so every tile has proved intact. Until now an older checkpoint might
+  // have been needed, and this overwrites it.
+  if (std::exchange(images_, std::nullopt)) stager_.stage_loaded(*this);
   for (const says::Line& line : std::exchange(saved_lines_, {})) print(line.number, line.text);
   tell(says::Running{});
   if (order_.saves) wait_until([&] { return board_.gate().next_save > iteration; }, nullptr);
@@ -148,7 +101,10 @@ void WorkerHost::end_iteration(std::int64_t iteration,
   if (!order_.saves) return;
   auto may_go_on = [&] {
     protocol::Gate gate = board_.gate();
-    if (gate.next_save == iteration && staged_ < iteration) stage(iteration, snapshot);
+    if (gate.next_save == iteration && staged_ < iteration) {
+      progress_ = progress;
+      stage(iteration, snapshot);
+    }
     return !gate.holds(iteration);
   };
   if (may_go_on()) return;
@@ -162,19 +118,34 @@ void WorkerHost::stage(std::int64_t iteration, const std::function<job::Snapshot
   Clock::time_point began = Clock::now();
   job::Snapshot state = snapshot();
   if (rank_ == 0) unlogged_lines_.add_to(state.images.front(), board_.logged_lines());
-  protocol::Pace pace{Seconds(began - computing_since_).count() / (iteration - staged_)};
+  pace_ = {Seconds(began - computing_since_).count() / (iteration - staged_)};
   if (const auto before = std::exchange(last_snapshot_, began)) {
-    pace.save_s = Seconds(board_.gate_posted() - *before).count();
-    pace.period_s = Seconds(began - *before).count();
+    pace_.save_s = Seconds(board_.gate_posted() - *before).count();
+    pace_.period_s = Seconds(began - *before).count();
   }
-  checkpoint::Parcel parcel = stager_.stage(iteration, state);
-  pace.into_pass = iteration - state.passes.last_end;
-  pace.pass_length = state.passes.last_length;
-  (pace.into_pass == 0 ? bytes_at_pass_end_ : bytes_elsewhere_) = parcel.bytes;
-  if (bytes_elsewhere_ > 0) pace.share_at_pass_end = bytes_at_pass_end_ / bytes_elsewhere_;
-  board_.post_parcel(index_, {std::move(parcel), pace});
+  pace_.into_pass = iteration - state.passes.last_end;
+  pace_.pass_length = state.passes.last_length;
+  staged_bytes_ = 0;
+  stager_.stage(iteration, state, *this);
   staged_ = iteration;
   computing_since_ = Clock::now();
+}
+
+bool WorkerHost::has_room_for(std::uint64_t bytes) {
+  return runtime::has_memory_to_spare(bytes, order_.workers_on_host);
+}
+
+void WorkerHost::post(checkpoint::Parcel parcel, const checkpoint::Shelf& shelf) {
+  staged_bytes_ += parcel.bytes;
+  if (parcel.tiles > 0 && staged_bytes_ > 0) {
+    (pace_.into_pass == 0 ? bytes_at_pass_end_ : bytes_elsewhere_) = staged_bytes_;
+    if (bytes_elsewhere_ > 0) pace_.share_at_pass_end = bytes_at_pass_end_ / bytes_elsewhere_;
+  }
+  board_.post_parcel(index_, {std::move(parcel), shelf, pace_});
+}
+
+void WorkerHost::await_slot(int slot) {
+  wait_until([&] { return (vitals_.lent_slots >> slot & 1) == 0; }, progress_);
 }
 
 void WorkerHost::wait_until(const std::function<bool()>& done,

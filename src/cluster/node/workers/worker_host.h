@@ -13,11 +13,11 @@
 namespace tessel::node {
 
 /// The host of a worker under a node.
-class WorkerHost final : public job::Host {
+class WorkerHost final : public job::Host, checkpoint::Stager::Node {
  public:
   WorkerHost(const job::Job& job, const WorkerOrder& order, const WorkerStart& start, Board& board);
 
-  /// Reads this worker's tiles, if the job resumes, and has them saved again meanwhile.
+  /// If the job resumes, waits until this machine has an intact copy of its tiles.
   void load_checkpoint();
   void tell(const WorkerMessage& message) const { node::tell(channel_, message); }
   /// Waits for the node to find it out, if it must.
@@ -50,9 +50,10 @@ class WorkerHost final : public job::Host {
   /// is no longer this job's.
   const JobDirectory& directory() const;
   InputList input_list() const;
-  std::vector<checkpoint::Origin> origins(bool with_archive) const;
-  checkpoint::Parcel load(checkpoint::TileRun tiles);
   void stage(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot);
+  bool has_room_for(std::uint64_t bytes) override;
+  void post(checkpoint::Parcel parcel, const checkpoint::Shelf& shelf) override;
+  void await_slot(int slot) override;
 
   const job::Job& job_;
   const WorkerOrder& order_;
@@ -69,7 +70,10 @@ class WorkerHost final : public job::Host {
   std::optional<Sender> sender_;
   job::Inputs listed_;  // In this machine's job directory, when the worker started.
   std::vector<says::Line> saved_lines_;  // The checkpoint's. They follow the news of its inputs.
-  double bytes_at_pass_end_ = 0, bytes_elsewhere_ = 0;  // Of the last parcel of each kind.
+  protocol::Pace pace_;                  // These three are of the checkpoint that is being staged.
+  std::uint64_t staged_bytes_ = 0;
+  std::function<void()> progress_;
+  double bytes_at_pass_end_ = 0, bytes_elsewhere_ = 0;  // Of the last checkpoint of each kind.
   std::optional<Clock::time_point> last_snapshot_;
   Clock::time_point computing_since_;  // The last snapshot's end, moved on by each wait since.
 };

@@ -29,12 +29,12 @@ struct WorkerOrder {
 
   bool saves = false, accept_older = false;
   checkpoint::CheckpointId from;
-  std::string store, archive;                 // Directories. The archive's may be empty.
-  bool is_archived = false;                   // `from` has been seen there.
-  std::vector<protocol::CopySource> sources;  // Other machines that have `from`.
+  checkpoint::Epoch epoch;
+  std::string copy;         // The file of this machine's tiles.
+  int workers_on_host = 0;  // That share its memory. Simulated machines have one host.
   TESSEL_FIELDS(job, job_name, machine, draft_mark, rows, first_rank, workers, host, rdma, ports,
                 secret, tenure, job_directory, restarts, earlier_end_mark, saves, accept_older,
-                from, store, archive, is_archived, sources)
+                from, epoch, copy, workers_on_host)
 };
 
 namespace says {

@@ -1,0 +1,58 @@
+# Recovering only what was lost
+
+This overturns "a recovery saves again anyway" in [failure-domains.md](failure-domains.md).
+
+## The problem
+At the main job's real size one lost machine cost 525 GB of traffic for 7.4 GB lost, since every worker loaded its tiles and saved them again as a new
+checkpoint. That also broke a promise. A job could announce saves that it could never resume:
+
+| | Healthy | In a recovery | Why |
+|---|---|---|---|
+| Memory, over the arrays | 2.0 | 2.8 | A resumed worker held its arrays, the packed parcel, and all of it unpacked |
+| Scratch, over a machine's state | 4 | 6 | New files were written beside two old generations of two shares |
+
+The kernel killed a worker in both recoveries of the first full-size run. On one host, disks that were 80% full ended the job after one loss.
+
+## First, make the old way fit (6daaa15c)
+Pieces became streams, which are unpacked straight into the arrays. A worker with 64 MB of data then peaked at 141 MB with and without a recovery.
+A piece ends with its box, which a stream needs first. Moving the box would have changed the stored format. But a piece as large as its tile can only be the tile,
+so only the smaller ones are read twice.
+
+A full disk now punches holes in its old files, wherever the checkpoint that is being resumed has nothing. We first meant to do that always, before anything new is written.
+But the other generation is what `--accept-older` falls back on if the last one proves damaged, and nobody knows that until every machine has read its tiles. So it goes only when a write finds no room.
+
+That left two cases of the same cause. An array that never changes was written once more after the recovery, beside its first copy. And a resumed worker held its packed parcel while it placed the matrix again, which the healthy one had done before its first save.
+
+## Then adopt copies where they lie
+| Option | Why not |
+|---|---|
+| Let the record go on naming the old epoch's checkpoint | Every rule about which copies may be pruned, and which epoch vouches for them, would change, in the protocol and in its models |
+| Rename the old file | Until the new record is chosen, the next recovery looks for the old name |
+| **A hard link, and a new superblock that names the same parts** | The protocol sees the same first save as before, only smaller |
+
+What it took:
+- **Each holder plans its own file.** The owner used to choose the offsets for both, which two files of different histories cannot share. Now parcels cross the network in place of writes, and the manifest and superblock do not cross it at all.
+- **Both copies are read and checked before they are adopted,** or a save would be announced with a rotten second copy. A copy with one bad part is gathered anew, part by part.
+- **The superblock waits for all workers.** It overwrites the older generation's, so it is written only once every tile has been loaded.
+- **A fence.** A thread of the old epoch could still be in a slow write to what it took for free space. That was harmless while each epoch had its own files.
+- **A loaded piece is compared with the disk at the next save,** byte for byte, and kept if it is the same. Versions do not survive a restart. Equal checksums would have been cheaper, but would make a result depend on them.
+
+## Seats and partners
+Adoption is useless if the seating moves the shares, and the old one did: a partner was halfway round the line of names, so a spare at the line's end shifted up to half of them.
+Now survivors keep their pairs, and a pair trades with another only if it would share a domain or a third of the line. The rule for safety is unchanged, and if trading cannot meet it the old pairing is used.
+
+Shares moved for each machine lost, where 2 is the least; 30 random losses in a row, each replaced at the end of the line:
+
+| Machines | 2, 3 | 4 | 7 | 16 | 33 | 136 | 500 |
+|---|---|---|---|---|---|---|---|
+| Mean | 2 | 4.0 | 4.6 | 3.9 | 4.1 | 3.2 | 2.7 |
+| Most | 2 | 5 | 8 | 9 | 9 | 5 | 5 |
+
+So the aim of three times the loss holds on average and for a first loss, but not for every later one: losses between two partners bring them nearer, and several pairs can cross the limit at once.
+A survivor may become the owner of the share that it guarded, and guard the one that it owned. Both are on its disk, so we did not teach the protocol which was which.
+
+Counted on the loopback device and in the nodes' writes, by `tests/faults/test_cost_of_recovery.py`, a recovery of 2, 4 and 9 machines moved 1.0, 2.6 and 1.0 times the bytes lost, and stored the same.
+
+## Memory
+A worker now hands over parcels of 2 MB while it packs. If a whole packed copy would take the machine's workers past half of their memory (of the control group, `ulimit` or the machine), or take more than half of what is free, they go through a ring of four, and the worker waits for the disks.
+That is the schedule of stopping for each save, which [costs at most S / 50 an iteration](the-disk.md). Pages in a ring cannot be lent to the socket, since nothing says when the kernel is done with them.

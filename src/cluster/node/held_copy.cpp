@@ -1,0 +1,104 @@
+#include "cluster/node/held_copy.h"
+
+#include "cluster/checkpoint/reclaim.h"
+
+namespace tessel::node {
+
+using checkpoint::Planner;
+using checkpoint::Write;
+
+HeldCopy::HeldCopy(std::shared_ptr<CopyStore> store, checkpoint::CopyName name)
+    : store_(std::move(store)),
+      name_(name),
+      writer_(store_->directory / name.file_name(), store_->other_disks,
+              std::bind_front(&HeldCopy::reclaim, this)) {}
+
+void HeldCopy::begin(const checkpoint::CheckpointId& from, checkpoint::Origins origins,
+                     const std::function<void()>& after_each_part) {
+  from_ = from;
+  std::optional<Planner> planner = from.iteration == 0 ? Planner(name_.tiles) : adopt();
+  if (!planner) {
+    const auto own = checkpoint::origins_in(store_->directory, from.epoch);
+    origins.nearest.insert(origins.nearest.begin(), own.begin(), own.end());
+    planner = checkpoint::gather(
+        from, name_.tiles, origins,
+        [this](const Write& one) {
+          write({&one, 1});
+        },
+        [&] {
+          expect_open();
+          after_each_part();
+        });
+  }
+  std::lock_guard lock(planning_);
+  planner_ = std::move(planner);
+  begun_.notify_all();
+}
+
+std::optional<Planner> HeldCopy::adopt() try {
+  { std::lock_guard earlier_writes_have_ended(store_->writing); }
+  const auto file = store_->directory / checkpoint::CopyName{from_.epoch, name_.tiles}.file_name();
+  const auto found = checkpoint::find_intact(file, from_, [this](const auto& read) {
+    expect_open();
+    Activity::Scope busy(*store_->activity);
+    read();
+  });
+  if (!found) return std::nullopt;
+  std::shared_lock writing(store_->writing);
+  std::lock_guard alone(store_->reclaiming);
+  expect_open();
+  if (!checkpoint::link_copy(file, name_.file_name(), store_->other_disks)) return std::nullopt;
+  writer_.take_over(file);
+  return Planner(*found);
+} catch (const WorldError& error) {
+  throw DiskTrouble(error.what());
+}
+
+void HeldCopy::add(const checkpoint::Parcel& parcel, std::span<const std::byte> bytes,
+                   const std::shared_ptr<const void>& owner) {
+  std::unique_lock lock(planning_);
+  begun_.wait(lock, [this] { return planner_ || is_closed_; });
+  expect_open();
+  std::vector<Write> writes = planner_->add(parcel, bytes, owner);
+  lock.unlock();
+  queue_.push(std::move(writes));
+}
+
+std::optional<std::int64_t> HeldCopy::write_until_synced() {
+  while (true) {
+    const std::vector<Write> run = queue_.pop();
+    if (run.empty()) return std::nullopt;
+    if (write(run)) return run.front().iteration;
+  }
+}
+
+bool HeldCopy::write(std::span<const Write> run) try {
+  std::shared_lock writing(store_->writing);
+  expect_open();
+  Activity::Scope busy(*store_->activity);
+  for (const Write& write : run) store_->activity->bytes += write.bytes.size();
+  return writer_.write(run);
+} catch (const WorldError& error) {
+  throw DiskTrouble(error.what());
+}
+
+/// No worker passes the iteration that it began from until that has been saved again.
+void HeldCopy::reclaim(std::int64_t writing) {
+  std::lock_guard alone(store_->reclaiming);
+  checkpoint::reclaim(store_->directory, store_->other_disks, name_.epoch,
+                      writing > from_.iteration ? checkpoint::CheckpointId() : from_);
+}
+
+void HeldCopy::expect_open() const {
+  if (is_closed_) throw WorldError("the epoch has ended");
+}
+
+void HeldCopy::close() {
+  is_closed_ = true;
+  writer_.retire();
+  queue_.close();
+  std::lock_guard lock(planning_);
+  begun_.notify_all();
+}
+
+}  // namespace tessel::node
