@@ -53,6 +53,11 @@ A survivor may become the owner of the share that it guarded, and guard the one 
 
 Counted on the loopback device and in the nodes' writes, by `tests/faults/test_cost_of_recovery.py`, a recovery of 2, 4 and 9 machines moved 1.0, 2.6 and 1.0 times the bytes lost, and stored the same.
 
+## Claim the room at the first save
+With all that, our own test of nearly full disks failed now and then. A share has a part C that never changes and a part V that does, so a healthy machine used 2C + 4V.
+One that trades partners must keep the share that it hands on until the new copy is synced, which makes 3C + 4V, or 4C + 4V if it trades both. Freeing sooner would leave one copy, and not trading would leave two copies near each other.
+The hourly renewal of unchanged pieces needs 4C + 4V too, so such a job would have failed in the end anyway. Each file now claims twice its checkpoint before that is announced. It is only a `fallocate`.
+
 ## Memory
 A worker now hands over parcels of 2 MB while it packs. If a whole packed copy would take the machine's workers past half of their memory (of the control group, `ulimit` or the machine), or take more than half of what is free, they go through a ring of four, and the worker waits for the disks.
 That is the schedule of stopping for each save, which [costs at most S / 50 an iteration](the-disk.md). Pages in a ring cannot be lent to the socket, since nothing says when the kernel is done with them.

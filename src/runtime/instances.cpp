@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/errors.h"
+#include "base/show_bytes.h"
 #include "comm/collectives/setup.h"
 #include "data/dense/array_files.h"
 #include "data/sparse/convert.h"
@@ -19,14 +20,6 @@ double bytes_of(const Instance& instance) {
   double bytes = double(instance.format.element_bytes);
   for (int d = 0; d < instance.region.rank; ++d) bytes *= double(instance.region.ranges[d].count);
   return bytes;
-}
-
-std::string show_bytes(double bytes) {
-  for (const char* unit : {"bytes", "kB", "MB", "GB", "TB"}) {
-    if (bytes < 999.5) return fmt::format("{:.3g} {}", bytes, unit);
-    bytes /= 1000;
-  }
-  return fmt::format("{:.3g} PB", bytes);
 }
 
 /// What this machine could give to each of so many workers.

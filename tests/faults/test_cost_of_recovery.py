@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 from contextlib import suppress
@@ -106,6 +107,17 @@ def test_a_job_resumes_on_disks_that_it_nearly_fills(tessel, namespaces, count):
     struck = Run(tessel, "struck", count * 2_000_000, *options, prefix=inside).lose_a_machine().finish()
     assert struck.printed == healthy.printed
     assert len(struck.events("failed")) == 1 and not struck.events("paused")
+
+
+def test_no_save_is_announced_without_the_room_to_recover(tessel, namespaces):
+    for number in 0, 1:
+        namespaces.small_disk("all", tessel.directory / "disks" / f"machine{number}", 44)  # Shares of 14 MB.
+    source = PROGRAM.replace("CELLS", "2000000").replace("LIBRARY", str(library(tessel, "pause.so", LIBRARY)))
+    words = ["-n", 2, "--simulate-machines", 2, "--allow-memory-scratch", "--scratch", "disks", "--job", "job"]
+    result = tessel("run", tessel.write(source), *words, "--events", "events", "--pause-limit", 1, status=75,
+                    prefix=namespaces.enter(namespaces.machine("all")))
+    assert re.search(r"needs about 5\d(\.\d)? MB of scratch", result.stderr)
+    assert not events_in(tessel.directory / "events", "saved")
 
 
 @pytest.mark.parametrize("count", [2, 4, 9])

@@ -1,6 +1,7 @@
 """Disks that come back old, damaged or full."""
 
 import errno
+import os
 import shutil
 
 import pytest
@@ -144,19 +145,36 @@ def fill(disk):
     assert caught.value.errno == errno.ENOSPC
 
 
+def holds_the_last_save(job, name):
+    saved = job.events("saved")[-1]["iteration"]
+    with job.standing_still():
+        return any(one["iteration"] >= saved and len(one["tiles"]) == 12 for one in job.verify(name)["checkpoints"])
+
+
+def test_a_disk_that_others_fill_keeps_the_room_for_a_recovery(job, namespaces):
+    disk = namespaces.small_disk("m0", job.scratch("m0"), megabytes=48)
+    worker = job.start(spares=0, namespaces=namespaces).worker(3)
+    with job.standing_still():
+        fill(disk)
+        job.kill_process(worker)
+    job.wait_for("resumed")
+    assert holds_the_last_save(job, "m0")
+    (disk / "filler").unlink()
+    job.finish(may_pause=True)  # Its state may have outgrown that room meanwhile.
+
+
 @pytest.mark.parametrize("spares", [0, 1])
 def test_a_full_disk(job, namespaces, spares):
     disk = namespaces.small_disk("m0", job.scratch("m0"), megabytes=48)
-    job.set_trap("delay", "iteration", "at-30.")  # So only one of its two checkpoints has its room.
     worker = job.start(spares=spares, namespaces=namespaces).worker(3)
     with job.standing_still():
+        for copy in disk.glob("*/*.copy"):  # So the next epoch needs new files.
+            os.truncate(copy, 0)
         fill(disk)
         job.kill_process(worker)
     if spares == 0:
         assert "No space left" in job.wait_for("paused")["reason"]
-        saved = job.events("saved")[-1]["iteration"]
-        held = job.verify("m0")["checkpoints"]
-        assert any(one["iteration"] >= saved and len(one["tiles"]) == 12 for one in held)
+        assert holds_the_last_save(job, "m1")
         (disk / "filler").unlink()
     job.wait_for_recovery()
     wait_until(lambda: ("m0" in job.working()) == (spares == 0), "the right machines to work")

@@ -68,6 +68,16 @@ void write_vectors(const FileDescriptor& file, std::uint64_t offset,
   }
 }
 
+/// Gives a file blocks from `start` to `end`, and one part in `slack` more if there is room.
+/// Returns where they end.
+std::uint64_t allocate(const FileDescriptor& file, std::uint64_t start, std::uint64_t end,
+                       int slack) {
+  for (const std::uint64_t size : {whole_pages(end + end / slack), whole_pages(end)}) {
+    if (::fallocate(file.get(), 0, start, size - start) == 0 || errno == EOPNOTSUPP) return size;
+  }
+  throw_errno("cannot make room in " + file.name());
+}
+
 void copy_bytes(const FileDescriptor& from, const FileDescriptor& to) {
   std::vector<std::byte> buffer(Write::kMaxBytes);
   for (std::int64_t at = 0, size = from.size(); at < size; at += buffer.size()) {
@@ -158,15 +168,33 @@ void CopyWriter::put(std::span<const Write> run) {
   }
 }
 
-bool CopyWriter::write(std::span<const Write> run) {
-  std::shared_lock in_use(descriptors_);
+void CopyWriter::reclaiming_if_full(std::int64_t iteration, const std::function<void()>& work) {
   try {
-    put(run);
+    work();
   } catch (const WorldError&) {
     if (errno != ENOSPC && errno != EDQUOT) throw;
-    reclaim_(run.front().iteration);
-    put(run);
+    reclaim_(iteration);
+    work();
   }
+}
+
+void CopyWriter::reserve(std::uint64_t bytes, std::int64_t iteration) {
+  std::shared_lock in_use(descriptors_);
+  reclaiming_if_full(iteration, [&] {
+    std::lock_guard lock(mutex_);
+    if (!files_.back().descriptor) open();
+    const std::uint64_t each = bytes / files_.size();
+    for (File& file : files_) {
+      // A state that grows a little at each save should not have to wait for this each time.
+      if (each > file.reserved) file.reserved = allocate(file.descriptor, file.reserved, each, 64);
+      file.size = std::max(file.size, file.reserved);
+    }
+  });
+}
+
+bool CopyWriter::write(std::span<const Write> run) {
+  std::shared_lock in_use(descriptors_);
+  reclaiming_if_full(run.front().iteration, [&] { put(run); });
   {
     std::lock_guard lock(mutex_);
     for (const Write& write : run) expected_ = std::max(expected_, write.count);
@@ -250,16 +278,8 @@ void CopyWriter::mend() {
 void CopyWriter::make_room(File& file, std::uint64_t end) {
   std::lock_guard lock(mutex_);
   if (!files_.back().descriptor) open();
-  if (end <= file.size) return;
   // Writes that extend a file go one at a time, and so does growing it, so grow it in strides.
-  for (std::uint64_t size : {end + end / 8, end}) {
-    if (::fallocate(file.descriptor.get(), 0, file.size, size - file.size) == 0 ||
-        errno == EOPNOTSUPP) {
-      file.size = size;
-      return;
-    }
-  }
-  throw_errno("cannot make room in " + file.path.string());
+  if (end > file.size) file.size = allocate(file.descriptor, file.size, end, 8);
 }
 
 void CopyWriter::sync() {

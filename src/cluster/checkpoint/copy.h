@@ -66,7 +66,8 @@ struct Write {
   std::uint64_t offset = 0;
   std::uint64_t count = 0;  // On one of a checkpoint's writes, how many there are. Otherwise 0.
   std::span<const std::byte> bytes;
-  std::shared_ptr<const void> owner;  // Of `bytes`.
+  std::shared_ptr<const void> owner;   // Of `bytes`.
+  std::uint64_t checkpoint_bytes = 0;  // With `count`: all that it takes in the file, kept or not.
 
   std::uint64_t end() const { return offset + bytes.size(); }
 };
@@ -83,6 +84,10 @@ class CopyWriter {
   /// Opens files that have been linked from those of another copy. Throws a WorldError unless they
   /// are still those, since a writer would otherwise begin an empty one.
   void take_over(const std::filesystem::path& earlier_name);
+
+  /// Claims so much of the disks for this copy, while `iteration` is being written. Throws a
+  /// WorldError if they lack it.
+  void reserve(std::uint64_t bytes, std::int64_t iteration);
 
   /// The writes are adjacent, and in order. True if they were the last of a checkpoint's, and all
   /// are now synced. Throws a WorldError if the disk is full or fails.
@@ -101,9 +106,11 @@ class CopyWriter {
     std::filesystem::path path;
     FileDescriptor descriptor;
     std::uint64_t size = 0;
+    std::uint64_t reserved = 0;  // So far it has no holes.
   };
 
   void open();
+  void reclaiming_if_full(std::int64_t iteration, const std::function<void()>& work);
   void put(std::span<const Write> run);
   FileDescriptor open_on(std::size_t disk) const;
   bool is_removed(std::size_t disk) const;

@@ -77,6 +77,8 @@ void Planner::finish(std::vector<Write>& writes) {
   }
   writes.push_back(write_of(slot_ * kPageBytes, std::as_bytes(std::span(&superblock, 1))));
   writes.back().count = writes_;
+  writes.back().checkpoint_bytes = Superblock::kEnd + encoded.size();
+  for (const Part& part : manifest_.parts) writes.back().checkpoint_bytes += part.bytes;
 
   previous_ = manifest_;
   gaps_ = gaps_around(manifest_, superblock);

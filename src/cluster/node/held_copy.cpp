@@ -1,5 +1,8 @@
 #include "cluster/node/held_copy.h"
 
+#include <fmt/format.h>
+
+#include "base/show_bytes.h"
 #include "cluster/checkpoint/reclaim.h"
 
 namespace tessel::node {
@@ -76,10 +79,23 @@ bool HeldCopy::write(std::span<const Write> run) try {
   std::shared_lock writing(store_->writing);
   expect_open();
   Activity::Scope busy(*store_->activity);
-  for (const Write& write : run) store_->activity->bytes += write.bytes.size();
+  for (const Write& write : run) {
+    store_->activity->bytes += write.bytes.size();
+    if (write.checkpoint_bytes > 0 && write.iteration > from_.iteration) reserve_for(write);
+  }
   return writer_.write(run);
 } catch (const WorldError& error) {
   throw DiskTrouble(error.what());
+}
+
+/// Pieces that never change are stored once, so two checkpoints may take little more than one. But
+/// a recovery may have to hold a share that it is handing on beside the one that it takes, and even
+/// those pieces are renewed in the end. So no save is announced without room for two whole ones.
+void HeldCopy::reserve_for(const Write& last) try {
+  writer_.reserve(2 * last.checkpoint_bytes, last.iteration);
+} catch (const WorldError& error) {
+  throw WorldError(fmt::format("{}. Each machine needs about {} of scratch for this job",
+                               error.what(), show_bytes(4 * last.checkpoint_bytes)));
 }
 
 /// No worker passes the iteration that it began from until that has been saved again.

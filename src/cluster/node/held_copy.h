@@ -49,6 +49,7 @@ class HeldCopy {
  private:
   std::optional<checkpoint::Planner> adopt();
   bool write(std::span<const checkpoint::Write> run);
+  void reserve_for(const checkpoint::Write& last);
   void reclaim(std::int64_t writing);
   void expect_open() const;
 
