@@ -25,6 +25,8 @@ def renumber(folder, number):
     """Rewrites the headers as docs/stored-jobs.md lays them out. Release 0.1.0 had zeros there."""
     for path in [*folder.rglob("pledge.?"), *folder.rglob("commit.?")]:
         data = bytearray(path.read_bytes())
+        if not data:
+            continue
         checksum, serial, length, old = struct.unpack_from("<QQII", data)
         assert checksum == xxh3(data[24:24 + length], serial + (old << 48))
         struct.pack_into("<QQII", data, 0, xxh3(data[24:24 + length], serial + (number << 48)), serial, length, number)

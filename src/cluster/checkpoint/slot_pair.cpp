@@ -1,5 +1,7 @@
 #include "cluster/checkpoint/slot_pair.h"
 
+#include <fcntl.h>
+
 #include <cstring>
 
 #include "base/errors.h"
@@ -60,7 +62,11 @@ void SlotPair::write(std::string value) {
 
   FileDescriptor file = open_to_write(path(serial));
   bool& name_is_synced = name_is_synced_[serial % 2];
-  if (file.size() == 0) name_is_synced = false;
+  if (file.size() == 0) {
+    name_is_synced = name_is_synced_[(serial + 1) % 2] = false;
+    // So the next value has its room, even if others fill the disk meanwhile.
+    ::fallocate(open_to_write(path(serial + 1)).get(), FALLOC_FL_KEEP_SIZE, 0, contents.size());
+  }
   attempted_ = value;
   file.write(contents);
   file.sync();

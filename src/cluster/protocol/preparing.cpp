@@ -163,8 +163,11 @@ void Coordinator::tend_pause(Preparing& phase) {
                      *shortage.at_stake, grace / ticks::second)});
   }
   const Ticks waited = now_ - std::max(phase.since, arrivals_.last);
-  const bool expired = pause_ && paused_for_ > job_.pause_limit_s * ticks::second;
-  if (!shortage.reason.empty() && (expired || waited >= patience_before_pause(phase))) {
+  const bool is_due = !shortage.reason.empty() && waited >= patience_before_pause(phase);
+  // A job that computes between its pauses, but never saves, must reach the limit too.
+  if (is_due && !pause_ && paused_for_ > 0) paused_for_ += waited;
+  const bool expired = (pause_ || is_due) && paused_for_ > job_.pause_limit_s * ticks::second;
+  if (is_due || (expired && !shortage.reason.empty())) {
     // Most pauses pass, and the user should not be tempted to throw work away in one that will.
     const bool lasting =
         shortage.final || expired || (pause_ && now_ - pause_->since >= ticks::before_advice);

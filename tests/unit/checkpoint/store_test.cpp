@@ -61,6 +61,7 @@ TEST(Store, AHardStateThatCannotBeReadIsNotTakenForAnOlderOne) {
   TemporaryDirectory directory;
   Store store(directory.path / "job-x");
   store.write({.promised = {1, 7}, .store = 12});
+  std::filesystem::remove(store.directory() / "pledge.0");
   std::filesystem::create_directory(store.directory() / "pledge.0");
   EXPECT_THROW(Store{store.directory()}, WorldError);
 }
