@@ -263,9 +263,10 @@ Point LineSweeper::shape_of_batch(const Box& share, const Pass& pass) const {
 }
 
 /// Where lines run across rows, the kernel goes down them a few at a time. So that memory is still
-/// read nearly in order, a call has only so many rows.
+/// read nearly in order, a call has only so many rows; but enough to repay fetching the states.
 Point LineSweeper::shape_of_call(const Box& lines, const Pass& pass) const {
-  constexpr std::int64_t kRowsOfScan = 1, kRows = 16, kShortLine = 128, kLeastElements = 2048;
+  constexpr std::int64_t kRowsOfScan = 1, kShortLine = 128, kLeastElements = 2048;
+  const auto rows = std::clamp<std::int64_t>(operation_.state_bytes() / 8, 16, 32);
   Point shape = extents_of(lines);
   for (const int d : lines_.reduced)
     if (has(pass.keys, d)) shape[d] = 1;
@@ -273,7 +274,7 @@ Point LineSweeper::shape_of_call(const Box& lines, const Pass& pass) const {
   if (!has(lines_.kept, lines.rank - 1)) return shape;
   if (!scan_ && projection(lines, lines_.reduced).size() <= kShortLine) return shape;
   fit(shape, lines_.reduced,
-      std::max(scan_ && pass.kernel == scan_ ? kRowsOfScan : kRows,
+      std::max(scan_ && pass.kernel == scan_ ? kRowsOfScan : rows,
                kLeastElements / lines.extent(lines.rank - 1)));
   return shape;
 }

@@ -8,6 +8,10 @@
 //         for each lane of the strip                         state += element
 //           state[lane] += element
 //
+// A large state, such as a histogram's, stays in memory. A strip's inputs are then computed in
+// vectors, and taken one by one. If a test lets few of them in, as in a top-k, what it reads of the
+// states lies in lanes, and the whole strip is tested at once.
+//
 // Short lines along rows would not repay starting and combining lanes. They go side by side
 // instead, a line to each lane.
 
@@ -126,12 +130,32 @@ class LineWriter {
     return fmt::format("State* const first = (State*)states.origin + ({});\n", offset);
   }
 
+  std::string step(const char* name, std::string arguments,
+                   const std::vector<std::string>& inputs) const {
+    for (const std::string& input : inputs) arguments += ", " + input;
+    return call_step(writer_, lines_.reduction, name, arguments);
+  }
+
+  /// Arrays that hold the inputs of some lanes.
+  struct Buffers {
+    std::string declarations, stores;
+    std::vector<std::string> at_lane;
+  };
+  Buffers buffers(std::size_t lanes) const {
+    Buffers all;
+    for (std::size_t i = 0; i < steps_.inputs.size(); ++i) {
+      const Type& type = writer_.type_of(steps_.inputs[i]);
+      all.declarations +=
+          fmt::format("alignas(64) {} in{}[{}];\n", writer_.type(column_type(type)), i, lanes);
+      all.stores += writer_.copy(all.at_lane.emplace_back(fmt::format("in{}[l]", i)), text_.inputs[i], type);
+    }
+    return all;
+  }
+
   /// Takes the inputs into `state`. A scan also stores its result.
-  std::string take(const std::string& state) const {
-    std::string arguments = state;
-    for (const std::string& input : text_.inputs) arguments += ", " + input;
-    const std::string accumulate =
-        call_step(writer_, lines_.reduction, "accumulate", arguments) + ";\n";
+  std::string take(const std::string& state) const { return take(state, text_.inputs); }
+  std::string take(const std::string& state, const std::vector<std::string>& inputs) const {
+    const std::string accumulate = step("accumulate", state, inputs) + ";\n";
     const std::string give =
         !target_
             ? ""
@@ -159,6 +183,9 @@ class LineWriter {
     const bool are_adjacent =
         lines_.kept.back() == last_ && (!use_.is_scan() || lines_.reduced.size() == 1);
     const std::string step = are_adjacent ? "1" : fmt::format("states.step[{}]", last_);
+    const auto is_scalar = [&](VariableId input) { return writer_.type_of(input).is_scalar(); };
+    if (!is_flat_ && !target_ && std::ranges::all_of(steps_.inputs, is_scalar))
+      return across_large_states(fmt::format("first[(start + l) * {}]", step));
     if (!is_flat_)
       return skip_idle_lines(1) +
              each_row("#pragma GCC ivdep\nfor (int64_t l = start; l < length; ++l)\n" +
@@ -177,6 +204,37 @@ class LineWriter {
            fmt::format(
                "for (; start + {0} <= length; start += {0})\n{1}if (start < length)\n{2}}}\n",
                width, strip(std::to_string(width)), strip(fmt::format("length % {}", width)));
+  }
+
+  /// `state` is that of lane `l`.
+  std::string across_large_states(const std::string& state) const {
+    constexpr std::size_t kMostLanes = 64, kBytesInCache = 32 << 10;
+    const auto tested = Lanes::tested(writer_, lines_.reduction, kMostLanes);
+    const std::size_t fitting = kBytesInCache / (1 + size_of(writer_.type_of(steps_.state)));
+    const int width = tested ? kMostLanes : std::clamp<std::size_t>(fitting & -16, 16, kMostLanes);
+    const Buffers inputs = buffers(width);
+    std::string before, test, taking = take(state, inputs.at_lane);
+    if (tested) {
+      const std::string note = fmt::format("{{\nconst State& state = {};\n{}}}\n", state, tested->put("lanes"));
+      before = fmt::format("{} lanes;\n#pragma GCC unroll 1\nfor (int64_t l = 0; l < count; ++l) {}",
+                           writer_.type(tested->type()), note);
+      test = fmt::format(
+          "{{\ntk::Speculative k{{context}};\n{}const bool passes = {};\n"
+          "wanted |= uint64_t(passes | (k.failures != 0)) << l;\n}}\n",
+          tested->get("lanes"), step("wanted", "state", text_.inputs));
+      taking = fmt::format(
+          "for (; wanted != 0; wanted &= wanted - 1) {{\nconst int64_t l = __builtin_ctzll(wanted);\n{}{}}}\n",
+          taking, note);
+    } else {
+      taking = "#pragma GCC unroll 4\nfor (int64_t l = 0; l < count; ++l)\n" + taking;
+    }
+    const std::string row = prefetch_next_rows(width) + inputs.declarations + "uint64_t wanted = 0;\n" +
+                            each_lane("count", 1) + at("start + l", inputs.stores + test) + taking;
+    return skip_idle_lines(1) +
+           fmt::format(
+               "for (; start < length; start += {0}) {{\n"
+               "const int64_t count = tk::min<int64_t>({0}, length - start);\n{1}{2}}}\n}}\n",
+               width, before, each_row(row));
   }
 
   /// Asks for the same strip of the rows that the next call will take, in arrays that are read
@@ -282,20 +340,16 @@ class LineWriter {
     std::size_t bytes = 1;
     for (VariableId input : steps_.inputs) bytes += size_of(column_type(writer_.type_of(input)));
     const std::size_t most = std::clamp<std::size_t>(kColumnBytes / bytes / 64 * 64, 1, 2048);
-    std::string columns, addresses, stores;
-    for (std::size_t i = 0; i < steps_.inputs.size(); ++i) {
-      columns += fmt::format("alignas(64) {} in{}[{}];\n",
-                             writer_.type(column_type(writer_.type_of(steps_.inputs[i]))), i, most);
+    const Buffers inputs = buffers(most);
+    std::string addresses;
+    for (std::size_t i = 0; i < steps_.inputs.size(); ++i)
       addresses += fmt::format("(const char*)in{}, ", i);
-      stores += writer_.copy(fmt::format("in{}[l]", i), text_.inputs[i],
-                             writer_.type_of(steps_.inputs[i]));
-    }
-    return fmt::format("{}const char* const inputs[] = {{{}nullptr}};\n", columns, addresses) +
+    return fmt::format("{}const char* const inputs[] = {{{}nullptr}};\n", inputs.declarations, addresses) +
            each_row(fmt::format(
                "for (int64_t start = 0; start < length; start += {0}) {{\n"
                "const int64_t count = tk::min<int64_t>({0}, length - start);\n{1}{2}"
                "tessel_reducer_{3}.accumulate(context, (char*)first, inputs, count);\n}}\n",
-               most, each_lane("count"), at("start + l", stores), lines_.reduction.value));
+               most, each_lane("count"), at("start + l", inputs.stores), lines_.reduction.value));
   }
 
   Writer& writer_;

@@ -13,6 +13,7 @@
 #include <algorithm>
 
 #include "compiler/ir/columns.h"
+#include "compiler/ir/constants.h"
 #include "compiler/ir/reduction_traits.h"
 
 namespace tessel::emit {
@@ -29,6 +30,26 @@ std::vector<VariableId> with_globals(Writer& writer, tree::ReductionId id,
   const auto& globals = writer.effects.of(id).variables.read;
   own.insert(own.end(), globals.begin(), globals.end());
   return own;
+}
+
+/// The start of `accumulate`, which returns the outcome of its sifting test.
+tree::Block trial_of(const tree::Reduction& reduction) {
+  tree::Block trial(reduction.accumulate.begin(), reduction.accumulate.end() - 1);
+  trial.push_back({tree::Return{sifting_test(reduction)->condition}});
+  return trial;
+}
+
+/// What selects this part of the variable in C++, if it is always the same part.
+std::optional<std::string> path_from(VariableId whole, const Expr& part) {
+  if (is_variable(part, whole)) return "";
+  if (part.op != Op::field && part.op != Op::small_element) return std::nullopt;
+  const auto outer = path_from(whole, part.operands[0]);
+  if (!outer) return std::nullopt;
+  if (part.op == Op::field) return fmt::format("{}.f{}", *outer, part.id);
+  Expr subscript = part.operands[1];
+  rewrite(subscript, fold_constants);
+  const auto at = constant_of(subscript);
+  return at ? std::optional(fmt::format("{}.at[{}]", *outer, *at)) : std::nullopt;
 }
 
 void write_steps(Writer& writer, tree::ReductionId id) {
@@ -57,11 +78,20 @@ void write_steps(Writer& writer, tree::ReductionId id) {
          fmt::format(changes_state ? fmt::runtime("{} {}") : fmt::runtime("const {}& {}"), state,
                      Writer::name(reduction.state)),
          writer.block(reduction.finalize, "{}") + "return {};\n");
-  const tree::If* test = sifting_test(reduction);
-  if (!test) return;
+  const auto is_keyed = [&](const Reduction& use) {
+    return use.declaration == id && use.form == Reduction::Form::keyed;
+  };
+  // Where elements go one by one, a branch on their values would be mispredicted. One that also
+  // asks the state, as `x > best` does, nearly always goes one way.
+  const auto is_erratic = [&](const Expr& condition) {
+    return uses(condition, reduction.inputs) && !uses(condition, {&reduction.state, 1});
+  };
+  if (std::ranges::any_of(writer.program.reductions, is_keyed))
+    define("void", "accumulate_alone", self + inputs,
+           writer.block_with_blends(reduction.accumulate, is_erratic));
+  if (!sifting_test(reduction)) return;
   // Elements are tried ahead of their turn, on a state that they might never have met.
-  tree::Block trial(reduction.accumulate.begin(), reduction.accumulate.end() - 1);
-  trial.push_back({tree::Return{test->condition}});
+  const tree::Block trial = trial_of(reduction);
   define("bool", "wanted", "const " + self + inputs,
          writer.effects.of(trial).may_do_harm() ? "return true;\n" : writer.block(trial, "true"));
 }
@@ -254,9 +284,24 @@ class ReducerWriter {
         "*(State*)states = *(const State*)memory;\n");
   }
 
+  /// GCC would pack the fields of a state into one vector to store them. Each would then wait for
+  /// the slowest, and the next element with the same key for all.
+  std::string take_at(const std::string& slot) const {
+    const std::string place = fmt::format("((State*)states)[{}]", slot);
+    const Type& state = writer_.type_of(reduction_.state);
+    if (state.fields.size() < 3 || !std::ranges::all_of(state.fields, &Type::is_scalar) || !flat_ ||
+        sifting_test(reduction_))
+      return step("accumulate_alone", place + inputs("i"));
+    std::string code =
+        fmt::format("State state = {};\n", place) + step("accumulate_alone", "state" + inputs("i"));
+    for (const auto& [path, type] : scalars_of(state))
+      code += fmt::format("(volatile {0}&){1}{2} = state{2};\n", writer_.type(type), place, path);
+    return code;
+  }
+
   void add_keyed() {
     add("accumulate_at", "char* states, const int64_t* slots, Inputs inputs, int64_t count",
-        columns() + each(step("accumulate", "((State*)states)[slots[i]]" + inputs("i"))));
+        columns() + each(take_at("slots[i]")));
     add("accumulate_while_ready",
         "char* states, const int64_t* slots, const char* ready, Inputs inputs, int64_t first, "
         "int64_t count",
@@ -265,7 +310,7 @@ class ReducerWriter {
                     "if (!ready[slot / tk::kKeysPerGroup]) [[unlikely]] return i;\n{}}}\n"
                     "return count;\n",
                     columns(), flat_ ? 4 : 1,
-                    step("accumulate", "((State*)states)[slot]" + inputs("i"))),
+                    take_at("slot")),
         "int64_t");
   }
 
@@ -295,12 +340,37 @@ void write_reducers(Writer& writer) {
   }
 }
 
-Lanes::Lanes(Writer& writer, ReductionId id, int width) : writer_(writer), id_(id), width_(width) {
-  for (const auto& [path, type] :
-       scalars_of(writer.type_of(declaration_of(writer.program, id).state))) {
+Lanes::Lanes(Writer& writer, ReductionId id, int width)
+    : Lanes(writer, id, width, scalars_of(writer.type_of(declaration_of(writer.program, id).state))) {}
+
+Lanes::Lanes(Writer& writer, ReductionId id, int width, const Scalars& scalars)
+    : writer_(writer), id_(id), width_(width) {
+  for (const auto& [path, type] : scalars) {
     type_.fields.push_back(Type::small(column_type(type), width));
     paths_.push_back("state" + path);
   }
+}
+
+std::optional<Lanes> Lanes::tested(Writer& writer, ReductionId id, int width) {
+  constexpr std::size_t kMostBytes = 32;
+  const tree::Reduction& reduction = declaration_of(writer.program, id);
+  if (!sifting_test(reduction) || writer.effects.of(trial_of(reduction)).may_do_harm())
+    return std::nullopt;
+  Scalars scalars;
+  std::size_t bytes = 0;
+  const auto search = [&](const auto& self, const Expr& expr) -> void {
+    const auto path = path_from(reduction.state, expr);
+    for (const Expr& operand : path ? std::span<const Expr>() : expr.operands) self(self, operand);
+    if (!path) return;
+    if (size_of(expr.type) > kMostBytes) bytes += size_of(expr.type);
+    for (const auto& [rest, type] : bytes > kMostBytes ? Scalars() : scalars_of(expr.type))
+      if (!std::ranges::count(scalars, *path + rest, &Scalars::value_type::first))
+        bytes += size_of(scalars.emplace_back(*path + rest, type).second);
+  };
+  for (const tree::Stmt& stmt : trial_of(reduction))
+    for_each_expression(stmt, [&](const Expr& expr) { search(search, expr); });
+  if (bytes > kMostBytes || scalars.empty()) return std::nullopt;
+  return Lanes(writer, id, width, scalars);
 }
 
 std::string Lanes::get(const std::string& lanes) const {

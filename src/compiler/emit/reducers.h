@@ -19,6 +19,10 @@ class Lanes {
  public:
   Lanes(Writer& writer, ReductionId id, int width = kernel::kLanes);
 
+  /// Lanes for only those few scalars of the state that its sifting test reads, if it has such a
+  /// test. The worst of the best so far is one.
+  static std::optional<Lanes> tested(Writer& writer, ReductionId id, int width);
+
   const Type& type() const { return type_; }
 
   /// Code for lane `l` of the C++ variable `lanes`. `get` declares `state`, and `put` takes it.
@@ -32,6 +36,8 @@ class Lanes {
   std::string close(int first_lane) const;
 
  private:
+  Lanes(Writer& writer, ReductionId id, int width, const Scalars& scalars);
+
   Writer& writer_;
   ReductionId id_;
   int width_;

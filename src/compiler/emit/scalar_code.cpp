@@ -84,6 +84,48 @@ std::string Writer::lazy(const Expr& expr, const ElementName& element) {
                      std::string(is_eager ? 1 : 2, symbol), expression(expr.operands[1], element));
 }
 
+bool Writer::can_blend(const Expr& value) {
+  return (value.type.is_integer() || value.type.is_float()) && is_cheap(value) &&
+         !contains(value, calls_library) && !effects.of(value).needs_guard();
+}
+
+std::string Writer::selection(const Expr& select, const ElementName& element) {
+  const auto& parts = select.operands;
+  const bool blends =
+      is_erratic_ && is_erratic_(parts[0]) && can_blend(parts[1]) && can_blend(parts[2]);
+  const std::string condition = expression(parts[0], element), one = expression(parts[1], element),
+                    other = expression(parts[2], element);
+  return blends ? fmt::format("tk::blend<{}>(-int64_t({}), {}, {})", type(select.type), condition,
+                              one, other)
+                : fmt::format("({} ? {} : {})", condition, one, other);
+}
+
+std::string Writer::branch(const tree::If& branch) {
+  constexpr std::size_t kMostBlends = 4;
+  const auto is_plain = [&](const tree::Stmt& stmt) {
+    const auto* assign = std::get_if<tree::Assign>(&stmt.node);
+    return assign && can_blend(assign->target) && can_blend(assign->value);
+  };
+  const bool blends = is_erratic_ && is_erratic_(branch.condition) &&
+                      branch.then.size() + branch.otherwise.size() <= kMostBlends &&
+                      std::ranges::all_of(branch.then, is_plain) &&
+                      std::ranges::all_of(branch.otherwise, is_plain);
+  const auto arm = [&](const tree::Block& block, const char* mask) {
+    std::string code;
+    for (const tree::Stmt& stmt : block) {
+      const auto* assign = std::get_if<tree::Assign>(&stmt.node);
+      code += blends ? fmt::format("{0} = tk::blend<{1}>({2}, {3}, {0});\n", expression(assign->target),
+                                   type(assign->target.type), mask, expression(assign->value))
+                     : statement(stmt);
+    }
+    return code;
+  };
+  const std::string condition = expression(branch.condition), then = arm(branch.then, "mask"),
+                    otherwise = arm(branch.otherwise, "~mask");
+  return blends ? fmt::format("{{\nconst int64_t mask = -int64_t({});\n{}{}}}\n", condition, then, otherwise)
+                : fmt::format("if ({}) {{\n{}}} else {{\n{}}}\n", condition, then, otherwise);
+}
+
 std::string Writer::expression(const Expr& expr, const ElementName& element) {
   auto operand = [&](int i) { return expression(expr.operands[i], element); };
   auto operands = [&] { return list(expr.operands, element); };
@@ -120,7 +162,7 @@ std::string Writer::expression(const Expr& expr, const ElementName& element) {
     case Op::less_equal: return infix("<=");
     case Op::logical_not: return "!" + operand(0);
     case Op::logical_and: case Op::logical_or: return lazy(expr, element);
-    case Op::select: return fmt::format("({} ? {} : {})", operand(0), operand(1), operand(2));
+    case Op::select: return selection(expr, element);
     case Op::convert:
       if (is_truncation(expr))
         return fmt::format("tk::float_to_integer<{}>(k, {})", type(expr.type), operand(0));
@@ -272,6 +314,14 @@ std::string Writer::block(const tree::Block& block, const std::string& result) {
   return code;
 }
 
+std::string Writer::block_with_blends(const tree::Block& step,
+                                      const std::function<bool(const Expr&)>& is_erratic) {
+  is_erratic_ = is_erratic;
+  const std::string code = block(step, "");
+  is_erratic_ = {};
+  return code;
+}
+
 std::string Writer::copy(const std::string& target, const std::string& value, const Type& of) {
   constexpr std::size_t kMostBytes = 128;
   if (size_of(of) > kMostBytes || (of.fields.empty() && !of.is_complex()))
@@ -366,11 +416,6 @@ std::string Writer::failure(const tree::Fail& fail, Span span) {
 }
 
 std::string Writer::statement(const tree::Stmt& stmt) {
-  auto statements = [&](const tree::Block& block) {
-    std::string code;
-    for (const tree::Stmt& inner : block) code += statement(inner);
-    return code;
-  };
   return match(
       stmt.node,
       [&](const tree::Declare& s) {
@@ -378,10 +423,7 @@ std::string Writer::statement(const tree::Stmt& stmt) {
                            s.value ? expression(*s.value) : "{}");
       },
       [&](const tree::Assign& s) { return assignment(s); },
-      [&](const tree::If& s) {
-        return fmt::format("if ({}) {{\n{}}} else {{\n{}}}\n", expression(s.condition),
-                           statements(s.then), statements(s.otherwise));
-      },
+      [&](const tree::If& s) { return branch(s); },
       [&](const tree::Loop& s) { return loop(s); },
       [](const tree::Break&) { return std::string("break;\n"); },
       [](const tree::Continue&) { return std::string("continue;\n"); },

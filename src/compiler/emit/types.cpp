@@ -38,9 +38,9 @@ std::vector<std::pair<Type, std::size_t>> members_of(const Type& type) {
 
 }  // namespace
 
-std::vector<std::pair<std::string, Type>> scalars_of(const Type& type) {
+Scalars scalars_of(const Type& type) {
   if (type.fields.empty() && !type.is_complex()) return {{"", type}};
-  std::vector<std::pair<std::string, Type>> scalars;
+  Scalars scalars;
   for (int i = 0; const auto& [member, offset] : members_of(type)) {
     const std::string selector = type.is_complex()          ? (i == 0 ? ".re" : ".im")
                                  : type.kind == Kind::small ? fmt::format(".at[{}]", i)

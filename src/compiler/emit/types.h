@@ -23,6 +23,7 @@ class TypeNames {
 };
 
 /// The real numbers and bools in a value, each with what selects it in C++, such as ".f1.at[2].re".
-std::vector<std::pair<std::string, Type>> scalars_of(const Type& type);
+using Scalars = std::vector<std::pair<std::string, Type>>;
+Scalars scalars_of(const Type& type);
 
 }  // namespace tessel::emit

@@ -41,6 +41,10 @@ class Writer {
   std::string copy(const std::string& target, const std::string& value, const Type& type);
   /// `result` is what the enclosing C++ function returns, should it have to give up.
   std::string block(const tree::Block& block, const std::string& result);
+  /// The same for a step. Where a condition `is_erratic`, and what it guards is cheap and harmless,
+  /// both ways are computed and blended without a branch.
+  std::string block_with_blends(const tree::Block& step,
+                                const std::function<bool(const Expr&)>& is_erratic);
 
   plan::Slot slot(VariableId variable) const { return slots_.at(variable); }
   std::pair<plan::Slot, plan::Slot> slots_of(ProcedureId id) const { return frames_.at(id); }
@@ -70,6 +74,9 @@ class Writer {
  private:
   std::string list(const std::vector<Expr>& exprs, const ElementName& element);
   std::string lazy(const Expr& expr, const ElementName& element);
+  bool can_blend(const Expr& value);
+  std::string selection(const Expr& select, const ElementName& element);
+  std::string branch(const tree::If& branch);
   /// If a parameter is `in_place`, calls the version that leaves its result there.
   std::string call(tree::FunctionId function, const std::string& arguments,
                    std::optional<std::size_t> in_place = {});
@@ -89,6 +96,7 @@ class Writer {
   std::set<std::uint32_t> externs_written_;
   std::string declarations_, definitions_, give_up_ = "return;";
   std::vector<std::string> pieces_;
+  std::function<bool(const Expr&)> is_erratic_;
   int loop_depth_ = 0;
   bool calls_library_ = false;
 };

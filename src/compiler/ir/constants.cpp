@@ -54,4 +54,23 @@ void fold_constants(Expr& expr) {
   }
 }
 
+void propagate_constant(tree::Program& source, VariableId name, const Expr& value) {
+  const auto put_in = [&](tree::Block& code) {
+    if (!uses(code, {&name, 1})) return;
+    rewrite(code, [&](Expr& part) {
+      const Span span = part.span;
+      if (is_variable(part, name)) part = value;
+      part.span = span;
+      fold_constants(part);
+    });
+  };
+  for (tree::Function& function : source.functions)
+    if (function.pure) put_in(function.body);
+  for (tree::Reduction& steps : source.reductions) {
+    for (tree::Block* step : {&steps.identity, &steps.accumulate, &steps.combine, &steps.finalize})
+      put_in(*step);
+    if (steps.accumulate_run) put_in(steps.accumulate_run->body);
+  }
+}
+
 }  // namespace tessel::ir

@@ -13,4 +13,8 @@ bool is_whole_constant(const Expr& expr);
 /// not fail.
 void fold_constants(Expr& expr);
 
+/// Puts a whole constant in place of its name in pure functions and in reductions' steps, and folds
+/// them. Then `x % prime` is known not to fail, and needs no guard.
+void propagate_constant(tree::Program& source, VariableId name, const Expr& value);
+
 }  // namespace tessel::ir

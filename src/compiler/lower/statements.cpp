@@ -164,6 +164,8 @@ void StatementLowering::bind(VariableId source, std::optional<Expr> value) {
   const bool is_copy = constant && value && builder_.is_constant(*value) &&
                        (value->op == Op::variable || is_whole_constant(*value));
   if (!is_copy || current_ == &main_) builder_.declare(variable, value, constant);
+  if (is_copy && current_ == &main_ && is_whole_constant(*value))
+    propagate_constant(builder_.program.source, variable, *value);
   current_->variables.insert_or_assign(source, is_copy ? *value : builder_.read(variable));
 }
 
