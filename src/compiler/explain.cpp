@@ -206,7 +206,7 @@ class Explainer {
   }
 
   void describe(const Sweep& sweep, Span span) {
-    say(span, "one pass over " + name(sweep.region));
+    say(span, std::exchange(shares_pass_, false) ? "in the same pass, where tiles allow" : "one pass over " + name(sweep.region));
     std::set<Span> deferred;
     for (const Task& task : sweep.tasks) {
       const plan::Skew skew = skew_of(sweep, task);
@@ -225,7 +225,10 @@ class Explainer {
   }
 
   void describe(const Block& block) {
-    for (const Statement& statement : block) describe(statement);
+    for (std::size_t i = 0; i < block.size(); ++i) {
+      shares_pass_ = i > 0 && can_share_pass(program_, block[i - 1], block[i]);
+      describe(block[i]);
+    }
   }
 
   void nested(Span span, const std::string& heading, const Block& block) {
@@ -356,6 +359,7 @@ class Explainer {
   const Program& program_;
   const bool is_brief_;
   bool hid_dense_versions_ = false;
+  bool shares_pass_ = false;  // The statement in hand, with the one before it.
   std::set<std::string> arrays_seen_;  // Each version of a statement declares its own arrays.
   std::string text_;
   int depth_ = 0;

@@ -56,6 +56,11 @@ class Binding {
   /// Whether a recurrence cannot run on these layouts.
   bool splits_rows() const { return splits_rows_; }
   bool fetches() const { return !fetched_.empty() || expands(); }
+  std::size_t copied_bytes() const {
+    std::size_t bytes = 0;
+    for (const BoundOperand& operand : operands_) bytes += operand.copied_bytes();
+    return bytes;
+  }
 
  private:
   struct Shape {

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "compiler/plan/shared_passes.h"
 #include "base/errors.h"
 #include "base/hash.h"
 #include "base/thresholds.h"
@@ -185,11 +186,7 @@ void Executor::execute(const plan::Sweep& sweep) {
   constexpr std::int64_t kLong = std::int64_t{1} << 28;
   const auto visits = dense::checked_size(worker_.frame.region(sweep.region, sweep.rank));
   if (!visits || *visits / worker_.team.tiles() > kLong) worker_.traps.settle();
-  if (const auto* lines = std::get_if<plan::Lines>(&sweep.stages[0].actions[0])) {
-    std::unique_ptr<LineSweeper>& kept = kept_[current_].line_sweeper;
-    if (!kept) kept = std::make_unique<LineSweeper>(worker_, sweep, *lines);
-    return kept->run();
-  }
+  if (std::holds_alternative<plan::Lines>(sweep.stages[0].actions[0])) return run_lines();
   if (sweep.fetching) {
     std::unique_ptr<FetchingSweeper>& kept = kept_[current_].fetching_sweeper;
     if (!kept) kept = std::make_unique<FetchingSweeper>(worker_, sweep);
@@ -213,6 +210,22 @@ void Executor::execute(const plan::Sweep& sweep) {
     current_ = own;
   });
   if (sweep.listed && sweep.can_fail) check_listed_sweep(worker_, *sweep.listed);
+}
+
+void Executor::run_lines() {
+  const auto& steps = worker_.plan.steps;
+  const auto sweeper_of = [&](plan::StepId step) {
+    const auto& sweep = std::get<plan::Sweep>(steps[step].action);
+    std::unique_ptr<LineSweeper>& kept = kept_[step].line_sweeper;
+    if (!kept)
+      kept = std::make_unique<LineSweeper>(worker_, sweep, std::get<plan::Lines>(sweep.stages[0].actions[0]));
+    return kept.get();
+  };
+  plan::StepId& next = worker_.progress.next;
+  if (worker_.job.survey || !shares_pass(steps[current_], steps[next])) return sweeper_of(current_)->run();
+  std::vector group{sweeper_of(current_)};
+  for (; shares_pass(steps[current_], steps[next]); ++next.value) group.push_back(sweeper_of(next));
+  LineSweeper::run_together(group);
 }
 
 void Executor::execute(const plan::Traversal& traversal) {

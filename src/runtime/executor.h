@@ -66,6 +66,8 @@ class Executor {
   /// The other kinds keep nothing from one time to the next.
   void execute(const auto& step) { run_step(worker_, step); }
 
+  /// Runs the current step, a plan::Lines, and those after it that share its pass.
+  void run_lines();
   template <class Indirect>
   void run_indirect(std::unique_ptr<Indirect>& kept, plan::ArrayId from, plan::ArrayId positions,
                     plan::ArrayId to, auto... settings);

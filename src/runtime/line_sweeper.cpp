@@ -126,12 +126,16 @@ LineSweeper::LineSweeper(Worker& worker, const plan::Sweep& sweep, const plan::L
 }
 
 void LineSweeper::run() {
-  if (scan_)
-    with_elements_.run_instead([this](const Binding& binding) { scan(binding); });
-  else if (prefers_results())
-    elsewhere_.run_instead([this](const Binding& binding) { reduce_with_results(binding); });
+  if (!scan_) return reduce(std::bind_front(&LineSweeper::run_pass, this));
+  with_elements_.run_instead([this](const Binding& binding) { scan(binding); });
+  worker_.note_trap();
+}
+
+void LineSweeper::reduce(const Runner& runner) {
+  if (prefers_results())
+    elsewhere_.run_instead([&](const Binding& binding) { reduce_with_results(binding, runner); });
   else
-    with_elements_.run_instead([this](const Binding& binding) { reduce_with_elements(binding); });
+    with_elements_.run_instead([&](const Binding& binding) { reduce_with_elements(binding, runner); });
   worker_.note_trap();
 }
 
@@ -199,20 +203,20 @@ bool LineSweeper::is_cheaper_with_results(const Situation& situation) const {
          }) <= with_elements;
 }
 
-void LineSweeper::reduce_with_results(const Binding& binding) {
+void LineSweeper::reduce_with_results(const Binding& binding, const Runner& runner) {
   dense::Array& target = worker_.instances.for_writing(lines_.target);
-  run_pass(binding, [&](const auto&) { return Pass{fold_, lines_.kept, nullptr, &target}; });
+  runner(binding, [&](const auto&) { return Pass{fold_, lines_.kept, nullptr, &target}; });
   target.mark_written();
 }
 
-void LineSweeper::reduce_with_elements(const Binding& binding) {
+void LineSweeper::reduce_with_elements(const Binding& binding, const Runner& runner) {
   const bool replicated = binding.layout().is_replicated();
   const SharedInstance& target = worker_.instances.name(lines_.target);
   worker_.groupings[lines_.reduction] = {target, replicated};
   reductions::KeyedReduction& keyed = worker_.keyed(lines_.reduction);
   keyed.begin(worker_.instances.dense(*target).shared_layout(),
               {binding.boxes(), replicated, lines_.kept});
-  run_pass(binding, [&](const Binding::Share& share) {
+  runner(binding, [&](const Binding::Share& share) {
     return Pass{fold_, lines_.kept, keyed.states(share.tile)};
   });
 }
@@ -244,6 +248,17 @@ void LineSweeper::run_pass(const Binding& binding, const PassFor& pass_for) {
     worker_.threads.run(count, run_batch);
   else
     for (std::int64_t number = 0; number < count; ++number) run_batch(0, number);
+  collect_traps();
+}
+
+void LineSweeper::run_slab(Workspace& workspace, const Binding& binding, const Binding::Share& share,
+                           const Pass& pass, const Box& slab) const {
+  const Cutting batches(slab, shape_of_batch(slab, pass));
+  for (std::int64_t number = 0; number < batches.count(); ++number)
+    run_lines(workspace, binding, share, pass, batches[number]);
+}
+
+void LineSweeper::collect_traps() {
   for (Workspace& workspace : worker_.workspaces) {
     if (workspace.first_trap) worker_.traps.note(std::exchange(workspace.first_trap, {}));
     worker_.note_trap(workspace);
@@ -358,11 +373,14 @@ void LineSweeper::run_lines(Workspace& workspace, const Binding& binding,
     has_failed |= inner_failed || workspace.trap.check != 0;
     if (workspace.trap.check != 0) catch_trap(workspace, binding, lines_, block);
   }
-  if (!pass.results) return;
+  if (!pass.results || pass.goes_on) return;
+  // An earlier slab may have left stand-ins in these states.
+  has_failed |= pass.states && workspace.first_trap;
+  const Box own = projection(lines, pass.keys);
   const dense::Patch& results = pass.results->tile(share.tile).patch;
   workspace.run(has_failed, [&] {
-    dense::for_each_row(keys, [&](const Point& start) {
-      operation.finalize(states.at(start), results.at(start), keys.extent(keys.rank - 1));
+    dense::for_each_row(own, [&](const Point& start) {
+      operation.finalize(states.at(start), results.at(start), own.extent(own.rank - 1));
     });
   });
   if (workspace.trap.check != 0) catch_trap(workspace, binding, lines_, block);

@@ -33,6 +33,8 @@ class LineSweeper {
   LineSweeper(Worker& worker, const plan::Sweep& sweep, const plan::Lines& lines);
 
   void run();
+  /// Runs neighbouring reductions that plan::shares_pass. Defined in line_slabs.cpp.
+  static void run_together(std::span<LineSweeper* const> group);
 
  private:
   /// One pass over the tiles' shares.
@@ -43,8 +45,17 @@ class LineSweeper {
     /// The states of a tile's share. If this is null, each line starts from the identity.
     char* states = nullptr;
     dense::Array* results = nullptr;  // Where to finalize the lines, if anywhere.
+    bool goes_on = false;             // In a later slab, so the lines are not yet to be finalized.
   };
   using PassFor = std::function<std::optional<Pass>(const Binding::Share&)>;
+
+  using Runner = std::function<void(const Binding&, const PassFor&)>;
+
+  struct Member {
+    LineSweeper& sweeper;
+    const Binding& binding;
+    const PassFor& pass_for;
+  };
 
   struct Inner {
     const plan::Lines& lines;
@@ -63,8 +74,17 @@ class LineSweeper {
 
   bool prefers_results();
   bool is_cheaper_with_results(const Situation& situation) const;
-  void reduce_with_results(const Binding& binding);
-  void reduce_with_elements(const Binding& binding);
+  /// Chooses the place, and leaves the pass itself to `runner`.
+  void reduce(const Runner& runner);
+  void reduce_with_results(const Binding& binding, const Runner& runner);
+  void reduce_with_elements(const Binding& binding, const Runner& runner);
+  static void gather(std::span<LineSweeper* const> group, std::vector<Member>& members);
+  bool takes_slabs(const Binding& binding) const;
+  /// On the `number`-th of this worker's shares.
+  static void run_slabs(std::span<const Member> members, std::size_t number);
+  void run_slab(Workspace& workspace, const Binding& binding, const Binding::Share& share,
+                const Pass& pass, const dense::Box& slab) const;
+  void collect_traps();
   void scan(const Binding& binding);
   bool are_lines_fewer_bytes(const Binding& binding) const;
   void fold_carries(const Binding& binding, const Binding::Share& share, reductions::Runs& runs);
@@ -91,6 +111,7 @@ class LineSweeper {
   std::vector<Inner> inners_;
   std::vector<int> inner_dimensions_;                // No tile or block may cut these.
   std::vector<std::pair<Situation, bool>> choices_;  // The latest few.
+  Buffer lasting_states_;  // From slab to slab, if it runs with the results.
 };
 
 }  // namespace tessel::runtime

@@ -43,6 +43,12 @@ class BoundOperand {
 
   bool needs_ghosts() const { return reach_ == Reach::ghosts; }
   bool fetches() const { return transfer_ || broadcast_ || reach_ == Reach::scattered; }
+  /// The memory that its copies take just now.
+  std::size_t copied_bytes() const {
+    std::size_t bytes = 0;
+    for (const TileView& share : shares_) bytes += share.copy.size();
+    return bytes;
+  }
 
   /// Only if it fetches. `put_back` stores what was written to copies; `drop_copies` frees them.
   void start_fetch(collectives::Team& team, const dense::Array& array);

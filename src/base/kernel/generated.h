@@ -142,6 +142,20 @@ inline bool any_lane(const int64_t (&flags)[kLanes]) {
 #endif
 }
 
+/// How many keys in a row are the first one, in whole vectors; or 0 if not about kLeast are.
+template <int kLeast>
+inline int64_t length_of_run(const int64_t* keys, int64_t count) {
+  if (count < kLeast || ((keys[kLeast - 1] ^ keys[0]) | (keys[kLeast / 2] ^ keys[0])) != 0) return 0;
+  int64_t length = 0;
+  for (; length + kLanes <= count; length += kLanes) {
+    int64_t differences[kLanes];
+#pragma GCC unroll 1
+    for (int l = 0; l < kLanes; ++l) differences[l] = keys[length + l] ^ keys[0];
+    if (any_lane(differences)) break;
+  }
+  return length > kLeast - kLanes ? length : 0;
+}
+
 /// tile[j][l] = from[l * share + j]: the next few elements of each lane's share of a column.
 template <class T>
 [[gnu::always_inline]] inline void deal(T (&tile)[kLanes][kLanes], const T* from, int64_t share) {

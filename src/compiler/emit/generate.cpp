@@ -11,6 +11,7 @@
 #include "compiler/emit/traversals.h"
 #include "compiler/ir/expressions.h"
 #include "compiler/ir/walk.h"
+#include "compiler/plan/shared_passes.h"
 
 namespace tessel::emit {
 namespace {
@@ -35,6 +36,7 @@ class PlanWriter {
     }
     for (const auto& [step, procedure] : calls_)
       action<plan::Call>(step).entry = entries[procedure];
+    name_shared_passes();
     return std::move(writer_).finish();
   }
 
@@ -55,6 +57,14 @@ class PlanWriter {
                                   writer_.slot(parameter.given), writer_.slot(parameter.is_set),
                                   declared.span});
     }
+  }
+
+  /// A profile charges a shared pass to its first step, which so names the lines of the others.
+  void name_shared_passes() {
+    std::vector<plan::Step>& steps = plan_.steps.items;
+    for (std::size_t i = steps.size(); i-- > 1;)
+      if (shares_pass(steps[i - 1], steps[i]))
+        std::ranges::copy(steps[i].spans, std::back_inserter(steps[i - 1].spans));
   }
 
   StepId here() const { return StepId(plan_.steps.size()); }

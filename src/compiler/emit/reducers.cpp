@@ -299,18 +299,36 @@ class ReducerWriter {
     return code;
   }
 
+  /// Neighbours often have one key, as a row's elements or sorted data do. One by one, each would
+  /// wait for the one before. So a long run goes into lanes, and meets the key's state once.
+  std::string take_while_ready() const {
+    const auto one_by_one = [&](const char* end) {
+      return fmt::format(
+          "#pragma GCC unroll {}\nfor (; i < {}; ++i) {{\nconst uint64_t slot = slots[i];\n"
+          "if (!ready[slot / tk::kKeysPerGroup]) [[unlikely]] return i;\n{}}}\n",
+          flat_ ? 4 : 1, end, take_at("slot"));
+    };
+    if (!flat_ || !reduction_.commutative || sifting_test(reduction_))
+      return "int64_t i = first;\n" + one_by_one("count") + "return count;\n";
+    const Lanes lanes(writer_, id_);
+    return fmt::format(
+        "for (int64_t i = first; i < count;) {{\n"
+        "const int64_t run = tk::length_of_run<{least}>(slots + i, count - i), end = tk::min<int64_t>(i + {least}, count);\n"
+        "if (run == 0 || !ready[slots[i] / tk::kKeysPerGroup]) {{\n{one_by_one}continue;\n}}\n"
+        "State& total = ((State*)states)[slots[i]];\n{type} lanes;\n{{\n{open}}}\n"
+        "for (const int64_t stop = i + run; i < stop; i += tk::kLanes)\n{fill}{close}}}\nreturn count;\n",
+        "least"_a = shortest_line_for_lanes(writer_.program.source, reduction_),
+        "one_by_one"_a = one_by_one("end"), "type"_a = writer_.type(lanes.type()), "open"_a = lanes.open(),
+        "fill"_a = each_lane(lanes.accumulate("lanes", inputs("i + l"))), "close"_a = lanes.close(0));
+  }
+
   void add_keyed() {
     add("accumulate_at", "char* states, const int64_t* slots, Inputs inputs, int64_t count",
         columns() + each(take_at("slots[i]")));
     add("accumulate_while_ready",
         "char* states, const int64_t* slots, const char* ready, Inputs inputs, int64_t first, "
         "int64_t count",
-        fmt::format("{}#pragma GCC unroll {}\nfor (int64_t i = first; i < count; ++i) {{\n"
-                    "const uint64_t slot = slots[i];\n"
-                    "if (!ready[slot / tk::kKeysPerGroup]) [[unlikely]] return i;\n{}}}\n"
-                    "return count;\n",
-                    columns(), flat_ ? 4 : 1,
-                    take_at("slot")),
+        columns() + take_while_ready(),
         "int64_t");
   }
 
