@@ -1,8 +1,10 @@
-// Builds kernels into a shared object for each processor level, cached by all that went into it.
+// Builds kernels into a shared object for each processor level. Each is cached by all that went into
+// it, and so is each translation unit of a program that has several.
 
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cereal/types/set.hpp>
 #include <filesystem>
 #include <future>
@@ -20,6 +22,7 @@
 #include "compiler/compiler.h"
 #include "compiler/kernel_cache.h"
 #include "compiler/miscompilations.h"
+#include "compiler/units.h"
 
 namespace tessel {
 std::span<const EmbeddedFile> kernel_headers();
@@ -86,17 +89,20 @@ Words flags_for(const emit::KernelSource& source, const std::string& level) {
 }
 
 /// The compiler is no part of the key: kernels give the same bits whichever one built them.
-std::string cache_name(const emit::KernelSource& source, const std::string& level) {
+std::string cache_name(const Words& flags, std::string_view code) {
   std::string name;
   for (std::uint64_t seed : {0, 1}) {
     Hasher hasher(seed);
     for (const EmbeddedFile& header : kernel_headers()) hasher.add(header.text);
-    for (const std::string& flag : flags_for(source, level)) hasher.add(flag);
-    hasher.add(source.prelude);
-    for (const std::string& piece : source.pieces) hasher.add(piece);
+    for (const std::string& flag : flags) hasher.add(flag);
+    hasher.add(code);
     name += fmt::format("{:016x}", hasher.value());
   }
-  return name + ".so";
+  return name;
+}
+
+std::string library_name(const Compiled& compiled, const std::string& level) {
+  return cache_name(flags_for(compiled.source, level), dump_kernels(compiled)) + ".so";
 }
 
 /// A cached plan. Its kernels are cached apart, since many builds of Tessel may share them.
@@ -128,20 +134,6 @@ std::optional<job::Executable> read_cached_plan(const KernelCache& cache, const 
     executable.kernels[level] = std::move(*object);
   }
   return executable;
-}
-
-/// Deals the pieces out to translation units. Each costs a compiler's start, so small programs get
-/// one.
-std::vector<std::string> split(const emit::KernelSource& source, std::size_t most) {
-  constexpr std::size_t kBytesPerUnit = 6000;
-  auto pieces = source.pieces;
-  std::ranges::stable_sort(pieces, std::greater(), &std::string::size);
-  std::size_t bytes = 0;
-  for (const std::string& piece : pieces) bytes += piece.size();
-  std::vector units(std::clamp<std::size_t>(bytes / kBytesPerUnit, 1, most), source.prelude);
-  for (const std::string& piece : pieces)
-    *std::ranges::min_element(units, {}, &std::string::size) += piece;
-  return units;
 }
 
 /// Another user who could rename it could swap what is compiled in it.
@@ -187,21 +179,24 @@ class BuildFolder {
     fs::remove_all(folder_, ignored);
   }
 
-  std::string build(const std::vector<std::string>& units, const std::string& level,
-                    const Words& flags) const {
+  /// Gives the object file's path. It is taken from the cache, if there is one.
+  std::string make_object(const std::string& unit, const Words& flags, const KernelCache* cache) const {
+    const std::string name = cache_name(flags, unit), stem = folder_ / name;
+    if (const auto cached = cache ? cache->read(name + ".o") : std::nullopt) {
+      write_file_atomically(stem + ".o", *cached, Durability::cached);
+      return stem + ".o";
+    }
+    write_file_atomically(stem + ".cpp", unit, Durability::cached);
+    compile(stem, flags);
+    if (cache) cache->write(name + ".o", read_file(stem + ".o"));
+    return stem + ".o";
+  }
+
+  std::string link(Words objects, const std::string& level) const {
     const fs::path library = folder_ / (level + ".so");
     // The worker itself supplies libc and SLEEF.
-    Words link = {"-shared", "-nostdlib", "-s", "-o", library};
-    std::vector<std::future<void>> compilations;
-    for (std::size_t i = 0; i < units.size(); ++i) {
-      const std::string stem = folder_ / fmt::format("{}-{}", level, i);
-      write_file_atomically(stem + ".cpp", units[i], Durability::cached);
-      compilations.push_back(std::async(std::launch::async, [=, this] { compile(stem, flags); }));
-      link.push_back(stem + ".o");
-    }
-    for (auto& compilation : compilations) compilation.get();
-    link.push_back("-lgcc");
-    run(link);
+    objects.insert(objects.end(), {"-shared", "-nostdlib", "-s", "-o", library, "-lgcc"});
+    run(objects);
     return read_file(library);
   }
 
@@ -264,11 +259,22 @@ class BuildFolder {
   std::string compiler_;
 };
 
+/// Does the jobs 0..count, starting them in that order.
+void in_parallel(std::size_t count, std::size_t threads, const std::function<void(std::size_t)>& work) {
+  std::atomic<std::size_t> next = 0;
+  std::vector<std::future<void>> helpers(std::min(count, threads));
+  for (std::future<void>& helper : helpers)
+    helper = std::async(std::launch::async, [&] {
+      for (std::size_t job; (job = next++) < count;) work(job);
+    });
+  for (std::future<void>& helper : helpers) helper.get();
+}
+
 job::Executable build(const Compiled& compiled, Processors processors, const KernelCache& cache) {
   job::Executable executable{plan::encode(compiled.plan)};
   Words missing;
   for (const std::string& level : levels_for(processors)) {
-    auto cached = cache.read(cache_name(compiled.source, level));
+    auto cached = cache.read(library_name(compiled, level));
     if (cached)
       executable.kernels[level] = std::move(*cached);
     else
@@ -276,19 +282,19 @@ job::Executable build(const Compiled& compiled, Processors processors, const Ker
   }
   if (missing.empty()) return executable;
 
-  constexpr std::size_t kMostUnits = 8;
   const BuildFolder folder;
-  const auto units = split(compiled.source,
-                           std::clamp<std::size_t>(usable_cores() / missing.size(), 1, kMostUnits));
-  std::map<std::string, std::future<std::string>> builds;
-  for (const std::string& level : missing)
-    builds[level] = std::async(std::launch::async, [&, level] {
-      return folder.build(units, level, flags_for(compiled.source, level));
-    });
-  for (auto& [level, built] : builds) {
-    const std::string& object = executable.kernels[level] = built.get();
-    cache.write(cache_name(compiled.source, level), object);
-  }
+  const std::size_t cores = usable_cores();
+  Words units = make_units(compiled.source, std::max<std::size_t>(1, cores / missing.size()));
+  std::ranges::stable_sort(units, std::greater(), &std::string::size);
+  std::vector<Words> objects(missing.size(), Words(units.size()));
+  in_parallel(missing.size() * units.size(), cores, [&](std::size_t job) {
+    const std::size_t unit = job / missing.size(), level = job % missing.size();
+    objects[level][unit] = folder.make_object(units[unit], flags_for(compiled.source, missing[level]),
+                                              units.size() > 1 ? &cache : nullptr);
+  });
+  for (std::size_t i = 0; i < missing.size(); ++i)
+    cache.write(library_name(compiled, missing[i]),
+                executable.kernels[missing[i]] = folder.link(objects[i], missing[i]));
   return executable;
 }
 
@@ -309,7 +315,7 @@ job::Executable compile_and_build(const tree::Program& program, Options options,
   job::Executable executable = build(compiled, processors, cache);
   CachedPlan entry{executable.plan};
   for (const std::string& level : levels)
-    entry.kernel_files[level] = cache_name(compiled.source, level);
+    entry.kernel_files[level] = library_name(compiled, level);
   cache.write(name, encoding::encode(entry));
   return executable;
 }

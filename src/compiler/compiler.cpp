@@ -36,7 +36,8 @@ std::string dump_ir(const tree::Program& checked, Options options) {
 
 std::string dump_kernels(const Compiled& compiled) {
   std::string text = compiled.source.prelude;
-  for (const std::string& piece : compiled.source.pieces) text += "\n" + piece;
+  for (const auto& definition : compiled.source.definitions) text += definition.code;
+  for (const auto& piece : compiled.source.pieces) text += "\n" + piece.code;
   return text;
 }
 

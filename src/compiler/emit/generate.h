@@ -8,10 +8,15 @@
 
 namespace tessel::emit {
 
-/// C++ for a program's kernels. The prelude followed by any of the pieces is a translation unit.
+/// C++ for a program's kernels. The prelude, the definitions and any of the pieces make a translation
+/// unit.
 struct KernelSource {
+  struct Named {
+    std::string name, code;
+  };
   std::string prelude;
-  std::vector<std::string> pieces;
+  std::vector<Named> definitions;  // Of functions. A declaration has the same name.
+  std::vector<Named> pieces;       // Each exports the one symbol that it is named after.
   Subnormals subnormals = Subnormals::kept;
   bool calls_library = false;  // As ir::calls_library, anywhere.
 };

@@ -59,7 +59,7 @@ void write_steps(Writer& writer, tree::ReductionId id) {
   const std::string inputs = writer.parameters(reduction.inputs);
   auto define = [&](const std::string& result, const char* step, const std::string& parameters,
                     const std::string& body) {
-    writer.define(
+    writer.define(step + std::to_string(id.value),
         fmt::format("// {}\ntemplate <class K> [[gnu::always_inline]] static inline {} {}{}(K& k, "
                     "{}{}) {{\n{}}}\n",
                     reduction.name, result, step, id.value, parameters,
@@ -125,7 +125,7 @@ class ReducerWriter {
       add("combine_at", "char* left, const uint16_t* slots, const char* right, int64_t count",
           each(step("combine", "((State*)left)[slots[i]], ((const State*)right)[i]")));
 
-    writer_.add_piece(fmt::format(
+    writer_.add_piece(fmt::format("tessel_reducer_{}", id_.value), fmt::format(
         "// {0}\nnamespace reducer{1} {{\nusing Inputs = tk::Reducer::Inputs;\nusing State = {2};\n"
         "{3}}}\nextern \"C\" const tk::Reducer tessel_reducer_{1} = {{\n{4}}};\n",
         reduction_.name, id_.value, writer_.type(writer_.type_of(reduction_.state)), functions_,

@@ -240,7 +240,7 @@ std::string Writer::extern_caller(const Expr& call) {
         "int64_t room) {{\n{}}});\n",
         bad_count, bad_position, size_of(*function.entry), body);
   }
-  define(
+  define(name,
       fmt::format("template <class K> static inline {} {}(K& k{}) {{\n"
                   "if (!tk::may_call_out(k)) return {{}};\n{}}}\n",
                   type(call.type), name, head, body));
@@ -291,7 +291,7 @@ std::string Writer::call(tree::FunctionId id, const std::string& values,
                   ? fmt::format(", {} {}", type(type_of(parameter)), name(parameter))
                   : parameters({parameter});
     head += parameters(globals) + ")";
-    declarations_ += head + ";\n";
+    define(callee, head + ";\n");
     std::string body = in_place ? block(body_in_place(program.source, function, *in_place), "")
                                 : block(function.body, "{}") + "return {};\n";
     if (is_recursive(program.source, id)) {
@@ -301,7 +301,7 @@ std::string Writer::call(tree::FunctionId id, const std::string& values,
       body = fmt::format("const tk::Nested nested(k, {}, {});\nif (k.must_stop()) return {{}};\n{}",
                          too_deep, too_large, body);
     }
-    define(fmt::format("// {}\n{} {{\n{}}}\n", function.name, head, body));
+    define(callee, fmt::format("// {}\n{} {{\n{}}}\n", function.name, head, body));
   }
   return fmt::format("{}(k{}{}{})", callee, values.empty() ? "" : ", ", values, arguments(globals));
 }

@@ -90,8 +90,9 @@ plan::KernelId Writer::add_kernel(KernelKind kind, const std::string& body,
                                   const std::string& helpers) {
   // A call that is left in a block's loop keeps all of it from vectorising.
   const char* inlining = kind != KernelKind::scalar ? "[[gnu::flatten]] " : "";
-  add_piece(fmt::format("{}extern \"C\" {}void tessel_kernel_{}({}) {{\n{}}}\n", helpers, inlining,
-                        plan.kernel_count, parameters_of(kind), body));
+  const std::string symbol = fmt::format("tessel_kernel_{}", plan.kernel_count);
+  add_piece(symbol, fmt::format("{}extern \"C\" {}void {}({}) {{\n{}}}\n", helpers, inlining,
+                        symbol, parameters_of(kind), body));
   return plan::KernelId(plan.kernel_count++);
 }
 
@@ -108,8 +109,8 @@ Generated Writer::finish() && {
       "#include \"base/kernel/generated.h\"\n#include \"base/kernel/spmv.h\"\n#include "
       "\"base/kernel/tables.h\"\nnamespace tk = "
       "tessel::kernel;\n" +
-      types_.definitions() + declarations_ + definitions_;
-  KernelSource source{prelude, std::move(pieces_), plan.subnormals, calls_library_};
+      types_.definitions();
+  KernelSource source{prelude, std::move(definitions_), std::move(pieces_), plan.subnormals, calls_library_};
   return {std::move(plan), std::move(source)};
 }
 

@@ -58,12 +58,12 @@ class Writer {
   std::string parameters(const std::vector<VariableId>& variables);
   static std::string arguments(const std::vector<VariableId>& variables);
 
-  void define(const std::string& code) { definitions_ += code; }
+  void define(std::string name, std::string code) { definitions_.push_back({std::move(name), std::move(code)}); }
   /// Adds `tessel_kernel_N`, after the helpers that it needs.
   plan::KernelId add_kernel(KernelKind kind, const std::string& body,
                             const std::string& helpers = "");
   plan::KernelId next_kernel() const { return plan::KernelId(plan.kernel_count); }
-  void add_piece(std::string code) { pieces_.push_back(std::move(code)); }
+  void add_piece(std::string symbol, std::string code) { pieces_.push_back({std::move(symbol), std::move(code)}); }
   int add_check(plan::Check check);
   Generated finish() &&;
 
@@ -94,8 +94,8 @@ class Writer {
   std::set<std::string> written_;  // The names of functions.
   std::map<tree::FunctionId, std::size_t> nodes_inlined_;
   std::set<std::uint32_t> externs_written_;
-  std::string declarations_, definitions_, give_up_ = "return;";
-  std::vector<std::string> pieces_;
+  std::string give_up_ = "return;";
+  std::vector<KernelSource::Named> definitions_, pieces_;
   std::function<bool(const Expr&)> is_erratic_;
   int loop_depth_ = 0;
   bool calls_library_ = false;
