@@ -6,7 +6,7 @@ import pytest
 HEAD = """
 region Rows = [0..?]
 region Columns = [0..?]
-input x: [Rows, Columns] f64
+input x: dense [Rows, Columns] f64
 """
 
 
