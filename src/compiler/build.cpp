@@ -1,5 +1,5 @@
-// Builds kernels into a shared object for each processor level. Each is cached by all that went into
-// it, and so is each translation unit of a program that has several.
+// Builds kernels into a shared object for each processor level. Each is cached by all that went
+// into it, and so is each translation unit of a program that has several.
 
 #include <fmt/format.h>
 
@@ -180,7 +180,8 @@ class BuildFolder {
   }
 
   /// Gives the object file's path. It is taken from the cache, if there is one.
-  std::string make_object(const std::string& unit, const Words& flags, const KernelCache* cache) const {
+  std::string make_object(const std::string& unit, const Words& flags,
+                          const KernelCache* cache) const {
     const std::string name = cache_name(flags, unit), stem = folder_ / name;
     if (const auto cached = cache ? cache->read(name + ".o") : std::nullopt) {
       write_file_atomically(stem + ".o", *cached, Durability::cached);
@@ -260,7 +261,8 @@ class BuildFolder {
 };
 
 /// Does the jobs 0..count, starting them in that order.
-void in_parallel(std::size_t count, std::size_t threads, const std::function<void(std::size_t)>& work) {
+void in_parallel(std::size_t count, std::size_t threads,
+                 const std::function<void(std::size_t)>& work) {
   std::atomic<std::size_t> next = 0;
   std::vector<std::future<void>> helpers(std::min(count, threads));
   for (std::future<void>& helper : helpers)
@@ -289,8 +291,9 @@ job::Executable build(const Compiled& compiled, Processors processors, const Ker
   std::vector<Words> objects(missing.size(), Words(units.size()));
   in_parallel(missing.size() * units.size(), cores, [&](std::size_t job) {
     const std::size_t unit = job / missing.size(), level = job % missing.size();
-    objects[level][unit] = folder.make_object(units[unit], flags_for(compiled.source, missing[level]),
-                                              units.size() > 1 ? &cache : nullptr);
+    objects[level][unit] =
+        folder.make_object(units[unit], flags_for(compiled.source, missing[level]),
+                           units.size() > 1 ? &cache : nullptr);
   });
   for (std::size_t i = 0; i < missing.size(); ++i)
     cache.write(library_name(compiled, missing[i]),
@@ -314,8 +317,7 @@ job::Executable compile_and_build(const tree::Program& program, Options options,
   const Compiled compiled = compile(program, options);
   job::Executable executable = build(compiled, processors, cache);
   CachedPlan entry{executable.plan};
-  for (const std::string& level : levels)
-    entry.kernel_files[level] = library_name(compiled, level);
+  for (const std::string& level : levels) entry.kernel_files[level] = library_name(compiled, level);
   cache.write(name, encoding::encode(entry));
   return executable;
 }

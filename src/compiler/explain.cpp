@@ -206,7 +206,8 @@ class Explainer {
   }
 
   void describe(const Sweep& sweep, Span span) {
-    say(span, std::exchange(shares_pass_, false) ? "in the same pass, where tiles allow" : "one pass over " + name(sweep.region));
+    say(span, std::exchange(shares_pass_, false) ? "in the same pass, where tiles allow"
+                                                 : "one pass over " + name(sweep.region));
     std::set<Span> deferred;
     for (const Task& task : sweep.tasks) {
       const plan::Skew skew = skew_of(sweep, task);
@@ -359,7 +360,7 @@ class Explainer {
   const Program& program_;
   const bool is_brief_;
   bool hid_dense_versions_ = false;
-  bool shares_pass_ = false;  // The statement in hand, with the one before it.
+  bool shares_pass_ = false;           // The statement in hand, with the one before it.
   std::set<std::string> arrays_seen_;  // Each version of a statement declares its own arrays.
   std::string text_;
   int depth_ = 0;

@@ -56,9 +56,11 @@ class Definitions {
 
 /// Whether it is a variable or a helper, with the number that the program happened to give it.
 bool is_numbered_local(std::string_view word) {
-  return std::ranges::any_of(std::array<std::string_view, 3>{"v", "reducer", "find_trap"}, [&](auto stem) {
-    return word.starts_with(stem) && word.size() > stem.size() && std::isdigit(word[stem.size()]);
-  });
+  return std::ranges::any_of(std::array<std::string_view, 3>{"v", "reducer", "find_trap"},
+                             [&](auto stem) {
+                               return word.starts_with(stem) && word.size() > stem.size() &&
+                                      std::isdigit(word[stem.size()]);
+                             });
 }
 
 /// The piece and all that it needs, with the names that it defines numbered as they first appear.
@@ -69,7 +71,8 @@ std::string without_names(const KernelSource::Named& piece, const Definitions& d
   std::unordered_map<std::string_view, std::size_t> numbers;
   std::string code;
   for_each_token(whole, [&](std::string_view token) {
-    if (token.size() > 1 && (token == piece.name || is_numbered_local(token) || definitions.has(token)))
+    if (token.size() > 1 &&
+        (token == piece.name || is_numbered_local(token) || definitions.has(token)))
       code += fmt::format("@{}@", numbers.try_emplace(token, numbers.size()).first->second);
     else
       code += token;
@@ -84,8 +87,9 @@ std::vector<std::size_t> deal(const KernelSource& source, std::size_t cores) {
   for (const KernelSource::Named& piece : source.pieces)
     lines.push_back(std::ranges::count(piece.code, '\n'));
   const std::size_t total = std::reduce(lines.begin(), lines.end());
-  std::vector<std::size_t> loads(std::max(
-      std::clamp<std::size_t>(total / kLeastLines, 1, std::min(cores, kMostForCores)), total / kMostLines));
+  std::vector<std::size_t> loads(
+      std::max(std::clamp<std::size_t>(total / kLeastLines, 1, std::min(cores, kMostForCores)),
+               total / kMostLines));
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, std::greater(), [&](std::size_t i) { return lines[i]; });
   for (const std::size_t i : order)
@@ -102,10 +106,11 @@ std::vector<std::string> make_units(const KernelSource& source, std::size_t core
   std::map<std::size_t, std::string> bodies;
   for (std::size_t i = 0; i < source.pieces.size(); ++i) {
     const KernelSource::Named& piece = source.pieces[i];
-    const std::size_t first = first_alike.try_emplace(without_names(piece, definitions), i).first->second;
-    bodies[unit_of[first]] +=
-        first == i ? piece.code
-                   : fmt::format("asm(\".globl {0}\\n.set {0}, {1}\");\n", piece.name, source.pieces[first].name);
+    const std::size_t first =
+        first_alike.try_emplace(without_names(piece, definitions), i).first->second;
+    bodies[unit_of[first]] += first == i ? piece.code
+                                         : fmt::format("asm(\".globl {0}\\n.set {0}, {1}\");\n",
+                                                       piece.name, source.pieces[first].name);
   }
   std::vector<std::string> units;
   for (const auto& [number, body] : bodies) {

@@ -8,8 +8,8 @@
 
 namespace tessel::compiler {
 
-/// Each unit has only the definitions that its pieces need, and a piece's unit depends on the numbers
-/// of lines alone. So a changed constant changes only the units that hold it.
+/// Each unit has only the definitions that its pieces need, and a piece's unit depends on the
+/// numbers of lines alone. So a changed constant changes only the units that hold it.
 ///
 /// Of pieces that differ only in their names, as the reducers of two sums do, one is kept, and the
 /// others' symbols become its aliases.

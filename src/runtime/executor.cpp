@@ -4,10 +4,10 @@
 
 #include <utility>
 
-#include "compiler/plan/shared_passes.h"
 #include "base/errors.h"
 #include "base/hash.h"
 #include "base/thresholds.h"
+#include "compiler/plan/shared_passes.h"
 #include "runtime/appender.h"
 #include "runtime/file_steps.h"
 #include "runtime/new_layouts.h"
@@ -218,11 +218,13 @@ void Executor::run_lines() {
     const auto& sweep = std::get<plan::Sweep>(steps[step].action);
     std::unique_ptr<LineSweeper>& kept = kept_[step].line_sweeper;
     if (!kept)
-      kept = std::make_unique<LineSweeper>(worker_, sweep, std::get<plan::Lines>(sweep.stages[0].actions[0]));
+      kept = std::make_unique<LineSweeper>(worker_, sweep,
+                                           std::get<plan::Lines>(sweep.stages[0].actions[0]));
     return kept.get();
   };
   plan::StepId& next = worker_.progress.next;
-  if (worker_.job.survey || !shares_pass(steps[current_], steps[next])) return sweeper_of(current_)->run();
+  if (worker_.job.survey || !shares_pass(steps[current_], steps[next]))
+    return sweeper_of(current_)->run();
   std::vector group{sweeper_of(current_)};
   for (; shares_pass(steps[current_], steps[next]); ++next.value) group.push_back(sweeper_of(next));
   LineSweeper::run_together(group);

@@ -1,5 +1,6 @@
-// Several reductions along dimensions in one pass over memory. Each keeps its own kernel and states,
-// and they take turns on slabs: a few positions of the first dimension, which fit the L2 cache.
+// Several reductions along dimensions in one pass over memory. Each keeps its own kernel and
+// states, and they take turns on slabs: a few positions of the first dimension, which fit the L2
+// cache.
 //
 // A slab cuts no line that runs along rows, and a line across rows takes its elements one by one
 // anyway. So no bit depends on whether a pass is shared, and each worker decides for itself.
@@ -21,8 +22,8 @@ constexpr std::int64_t kMostStateBytes = 256 << 10;
 const Box& box_of(const Binding::Share& share) { return share.blocks.box(); }
 
 std::int64_t rows_of_slab(const Box& share) {
-  return kLeastRows * std::max<std::int64_t>(1, kSlabElements / kLeastRows /
-                                                    (share.size() / share.extent(0)));
+  return kLeastRows *
+         std::max<std::int64_t>(1, kSlabElements / kLeastRows / (share.size() / share.extent(0)));
 }
 
 }  // namespace
@@ -37,16 +38,18 @@ void LineSweeper::gather(std::span<LineSweeper* const> group, std::vector<Member
   for (bool has_joined = false; !group.empty(); group = group.subspan(1)) {
     LineSweeper& next = *group.front();
     next.reduce([&](const Binding& binding, const PassFor& pass_for) {
-      has_joined = group.size() + members.size() > 1 && next.takes_slabs(binding) &&
-                   (members.empty() || std::ranges::equal(binding.shares(), members[0].binding.shares(),
-                                                          {}, box_of, box_of));
+      has_joined =
+          group.size() + members.size() > 1 && next.takes_slabs(binding) &&
+          (members.empty() ||
+           std::ranges::equal(binding.shares(), members[0].binding.shares(), {}, box_of, box_of));
       if (!has_joined) return next.run_pass(binding, pass_for);
       members.push_back({next, binding, pass_for});
       gather(group.subspan(1), members);
     });
     if (has_joined) return;
   }
-  if (members.size() == 1) return members[0].sweeper.run_pass(members[0].binding, members[0].pass_for);
+  if (members.size() == 1)
+    return members[0].sweeper.run_pass(members[0].binding, members[0].pass_for);
   for (std::size_t i = 0; !members.empty() && i < members[0].binding.shares().size(); ++i)
     run_slabs(members, i);
 }
@@ -86,7 +89,8 @@ void LineSweeper::run_slabs(std::span<const Member> members, std::size_t number)
     for (std::size_t m = 0; m < members.size(); ++m) {
       Pass& pass = passes[m];
       pass.goes_on = pass.states && slab.high[0] < all.high[0];
-      members[m].sweeper.run_slab(workspace, members[m].binding, members[m].binding.shares()[number], pass, slab);
+      members[m].sweeper.run_slab(workspace, members[m].binding,
+                                  members[m].binding.shares()[number], pass, slab);
     }
   }
   members[0].sweeper.collect_traps();

@@ -135,7 +135,8 @@ void LineSweeper::reduce(const Runner& runner) {
   if (prefers_results())
     elsewhere_.run_instead([&](const Binding& binding) { reduce_with_results(binding, runner); });
   else
-    with_elements_.run_instead([&](const Binding& binding) { reduce_with_elements(binding, runner); });
+    with_elements_.run_instead(
+        [&](const Binding& binding) { reduce_with_elements(binding, runner); });
   worker_.note_trap();
 }
 
@@ -251,8 +252,8 @@ void LineSweeper::run_pass(const Binding& binding, const PassFor& pass_for) {
   collect_traps();
 }
 
-void LineSweeper::run_slab(Workspace& workspace, const Binding& binding, const Binding::Share& share,
-                           const Pass& pass, const Box& slab) const {
+void LineSweeper::run_slab(Workspace& workspace, const Binding& binding,
+                           const Binding::Share& share, const Pass& pass, const Box& slab) const {
   const Cutting batches(slab, shape_of_batch(slab, pass));
   for (std::int64_t number = 0; number < batches.count(); ++number)
     run_lines(workspace, binding, share, pass, batches[number]);

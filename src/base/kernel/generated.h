@@ -145,7 +145,8 @@ inline bool any_lane(const int64_t (&flags)[kLanes]) {
 /// How many keys in a row are the first one, in whole vectors; or 0 if not about kLeast are.
 template <int kLeast>
 inline int64_t length_of_run(const int64_t* keys, int64_t count) {
-  if (count < kLeast || ((keys[kLeast - 1] ^ keys[0]) | (keys[kLeast / 2] ^ keys[0])) != 0) return 0;
+  if (count < kLeast || ((keys[kLeast - 1] ^ keys[0]) | (keys[kLeast / 2] ^ keys[0])) != 0)
+    return 0;
   int64_t length = 0;
   for (; length + kLanes <= count; length += kLanes) {
     int64_t differences[kLanes];

@@ -8,8 +8,8 @@
 
 namespace tessel::emit {
 
-/// C++ for a program's kernels. The prelude, the definitions and any of the pieces make a translation
-/// unit.
+/// C++ for a program's kernels. The prelude, the definitions and any of the pieces make a
+/// translation unit.
 struct KernelSource {
   struct Named {
     std::string name, code;

@@ -147,7 +147,8 @@ class LineWriter {
       const Type& type = writer_.type_of(steps_.inputs[i]);
       all.declarations +=
           fmt::format("alignas(64) {} in{}[{}];\n", writer_.type(column_type(type)), i, lanes);
-      all.stores += writer_.copy(all.at_lane.emplace_back(fmt::format("in{}[l]", i)), text_.inputs[i], type);
+      all.stores +=
+          writer_.copy(all.at_lane.emplace_back(fmt::format("in{}[l]", i)), text_.inputs[i], type);
     }
     return all;
   }
@@ -166,8 +167,8 @@ class LineWriter {
         writer_.plan.reductions[lines_.reduction].can_fail ? "tk::Checked k{context};\n" : "",
         use_.form == Reduction::Form::exclusive_scan ? give + accumulate : accumulate + give);
   }
-  std::string take_in_lane(const Lanes& lanes) const {
-    return lanes.get("lanes") + take("state") + lanes.put("lanes");
+  std::string take_in_lane(const Lanes& lanes, const std::string& before = "") const {
+    return lanes.get("lanes") + before + take("state") + lanes.put("lanes");
   }
 
   /// Runs `work` with the states of some lines in lanes. `state` is that of lane `l`.
@@ -193,12 +194,21 @@ class LineWriter {
              "}\n";
     const int width = Lanes(writer_, lines_.reduction).type().fields.size() <= 2 ? 32 : 16;
     const Lanes lanes(writer_, lines_.reduction, width);
+    // A count that all lanes share is a scalar, so a running mean divides once for the whole strip.
+    std::string first_count, own_count, next_count;
+    if (const tree::Assign* counting = use_.is_scan() ? nullptr : counting_statement(steps_)) {
+      first_count = fmt::format("auto taken = first[start * {}].f{};\n", step, counting->target.id);
+      own_count = fmt::format("state.f{} = taken;\n", counting->target.id);
+      next_count = fmt::format("taken = tk::add(taken, {});\n",
+                               writer_.expression(counting->value.operands[1]));
+    }
     const auto strip = [&](const std::string& count) {
       const std::string each = each_lane(count, width / 4);
       return with_lanes(
           lanes, each, fmt::format("first[(start + l) * {}]", step),
-          each_row((target_ ? prefetches(std::to_string(width)) : prefetch_next_rows(width)) +
-                   each + at("start + l", take_in_lane(lanes))));
+          first_count +
+              each_row((target_ ? prefetches(std::to_string(width)) : prefetch_next_rows(width)) +
+                       each + at("start + l", take_in_lane(lanes, own_count)) + next_count));
     };
     return skip_idle_lines(width) +
            fmt::format(
@@ -215,21 +225,25 @@ class LineWriter {
     const Buffers inputs = buffers(width);
     std::string before, test, taking = take(state, inputs.at_lane);
     if (tested) {
-      const std::string note = fmt::format("{{\nconst State& state = {};\n{}}}\n", state, tested->put("lanes"));
-      before = fmt::format("{} lanes;\n#pragma GCC unroll 1\nfor (int64_t l = 0; l < count; ++l) {}",
-                           writer_.type(tested->type()), note);
+      const std::string note =
+          fmt::format("{{\nconst State& state = {};\n{}}}\n", state, tested->put("lanes"));
+      before =
+          fmt::format("{} lanes;\n#pragma GCC unroll 1\nfor (int64_t l = 0; l < count; ++l) {}",
+                      writer_.type(tested->type()), note);
       test = fmt::format(
           "{{\ntk::Speculative k{{context}};\n{}const bool passes = {};\n"
           "wanted |= uint64_t(passes | (k.failures != 0)) << l;\n}}\n",
           tested->get("lanes"), step("wanted", "state", text_.inputs));
       taking = fmt::format(
-          "for (; wanted != 0; wanted &= wanted - 1) {{\nconst int64_t l = __builtin_ctzll(wanted);\n{}{}}}\n",
+          "for (; wanted != 0; wanted &= wanted - 1) {{\nconst int64_t l = "
+          "__builtin_ctzll(wanted);\n{}{}}}\n",
           taking, note);
     } else {
       taking = "#pragma GCC unroll 4\nfor (int64_t l = 0; l < count; ++l)\n" + taking;
     }
-    const std::string row = prefetch_next_rows(width) + inputs.declarations + "uint64_t wanted = 0;\n" +
-                            each_lane("count", 1) + at("start + l", inputs.stores + test) + taking;
+    const std::string row = prefetch_next_rows(width) + inputs.declarations +
+                            "uint64_t wanted = 0;\n" + each_lane("count", 1) +
+                            at("start + l", inputs.stores + test) + taking;
     return skip_idle_lines(1) +
            fmt::format(
                "for (; start < length; start += {0}) {{\n"
@@ -344,7 +358,8 @@ class LineWriter {
     std::string addresses;
     for (std::size_t i = 0; i < steps_.inputs.size(); ++i)
       addresses += fmt::format("(const char*)in{}, ", i);
-    return fmt::format("{}const char* const inputs[] = {{{}nullptr}};\n", inputs.declarations, addresses) +
+    return fmt::format("{}const char* const inputs[] = {{{}nullptr}};\n", inputs.declarations,
+                       addresses) +
            each_row(fmt::format(
                "for (int64_t start = 0; start < length; start += {0}) {{\n"
                "const int64_t count = tk::min<int64_t>({0}, length - start);\n{1}{2}"

@@ -59,7 +59,8 @@ void write_steps(Writer& writer, tree::ReductionId id) {
   const std::string inputs = writer.parameters(reduction.inputs);
   auto define = [&](const std::string& result, const char* step, const std::string& parameters,
                     const std::string& body) {
-    writer.define(step + std::to_string(id.value),
+    writer.define(
+        step + std::to_string(id.value),
         fmt::format("// {}\ntemplate <class K> [[gnu::always_inline]] static inline {} {}{}(K& k, "
                     "{}{}) {{\n{}}}\n",
                     reduction.name, result, step, id.value, parameters,
@@ -125,11 +126,13 @@ class ReducerWriter {
       add("combine_at", "char* left, const uint16_t* slots, const char* right, int64_t count",
           each(step("combine", "((State*)left)[slots[i]], ((const State*)right)[i]")));
 
-    writer_.add_piece(fmt::format("tessel_reducer_{}", id_.value), fmt::format(
-        "// {0}\nnamespace reducer{1} {{\nusing Inputs = tk::Reducer::Inputs;\nusing State = {2};\n"
-        "{3}}}\nextern \"C\" const tk::Reducer tessel_reducer_{1} = {{\n{4}}};\n",
-        reduction_.name, id_.value, writer_.type(writer_.type_of(reduction_.state)), functions_,
-        members_));
+    writer_.add_piece(
+        fmt::format("tessel_reducer_{}", id_.value),
+        fmt::format("// {0}\nnamespace reducer{1} {{\nusing Inputs = tk::Reducer::Inputs;\nusing "
+                    "State = {2};\n"
+                    "{3}}}\nextern \"C\" const tk::Reducer tessel_reducer_{1} = {{\n{4}}};\n",
+                    reduction_.name, id_.value, writer_.type(writer_.type_of(reduction_.state)),
+                    functions_, members_));
     return info;
   }
 
@@ -313,13 +316,16 @@ class ReducerWriter {
     const Lanes lanes(writer_, id_);
     return fmt::format(
         "for (int64_t i = first; i < count;) {{\n"
-        "const int64_t run = tk::length_of_run<{least}>(slots + i, count - i), end = tk::min<int64_t>(i + {least}, count);\n"
+        "const int64_t run = tk::length_of_run<{least}>(slots + i, count - i), end = "
+        "tk::min<int64_t>(i + {least}, count);\n"
         "if (run == 0 || !ready[slots[i] / tk::kKeysPerGroup]) {{\n{one_by_one}continue;\n}}\n"
         "State& total = ((State*)states)[slots[i]];\n{type} lanes;\n{{\n{open}}}\n"
-        "for (const int64_t stop = i + run; i < stop; i += tk::kLanes)\n{fill}{close}}}\nreturn count;\n",
+        "for (const int64_t stop = i + run; i < stop; i += tk::kLanes)\n{fill}{close}}}\nreturn "
+        "count;\n",
         "least"_a = shortest_line_for_lanes(writer_.program.source, reduction_),
-        "one_by_one"_a = one_by_one("end"), "type"_a = writer_.type(lanes.type()), "open"_a = lanes.open(),
-        "fill"_a = each_lane(lanes.accumulate("lanes", inputs("i + l"))), "close"_a = lanes.close(0));
+        "one_by_one"_a = one_by_one("end"), "type"_a = writer_.type(lanes.type()),
+        "open"_a = lanes.open(), "fill"_a = each_lane(lanes.accumulate("lanes", inputs("i + l"))),
+        "close"_a = lanes.close(0));
   }
 
   void add_keyed() {
@@ -328,8 +334,7 @@ class ReducerWriter {
     add("accumulate_while_ready",
         "char* states, const int64_t* slots, const char* ready, Inputs inputs, int64_t first, "
         "int64_t count",
-        columns() + take_while_ready(),
-        "int64_t");
+        columns() + take_while_ready(), "int64_t");
   }
 
   Writer& writer_;
@@ -359,7 +364,8 @@ void write_reducers(Writer& writer) {
 }
 
 Lanes::Lanes(Writer& writer, ReductionId id, int width)
-    : Lanes(writer, id, width, scalars_of(writer.type_of(declaration_of(writer.program, id).state))) {}
+    : Lanes(writer, id, width,
+            scalars_of(writer.type_of(declaration_of(writer.program, id).state))) {}
 
 Lanes::Lanes(Writer& writer, ReductionId id, int width, const Scalars& scalars)
     : writer_(writer), id_(id), width_(width) {

@@ -114,15 +114,17 @@ std::string Writer::branch(const tree::If& branch) {
     std::string code;
     for (const tree::Stmt& stmt : block) {
       const auto* assign = std::get_if<tree::Assign>(&stmt.node);
-      code += blends ? fmt::format("{0} = tk::blend<{1}>({2}, {3}, {0});\n", expression(assign->target),
-                                   type(assign->target.type), mask, expression(assign->value))
-                     : statement(stmt);
+      code +=
+          blends ? fmt::format("{0} = tk::blend<{1}>({2}, {3}, {0});\n", expression(assign->target),
+                               type(assign->target.type), mask, expression(assign->value))
+                 : statement(stmt);
     }
     return code;
   };
   const std::string condition = expression(branch.condition), then = arm(branch.then, "mask"),
                     otherwise = arm(branch.otherwise, "~mask");
-  return blends ? fmt::format("{{\nconst int64_t mask = -int64_t({});\n{}{}}}\n", condition, then, otherwise)
+  return blends ? fmt::format("{{\nconst int64_t mask = -int64_t({});\n{}{}}}\n", condition, then,
+                              otherwise)
                 : fmt::format("if ({}) {{\n{}}} else {{\n{}}}\n", condition, then, otherwise);
 }
 
@@ -240,10 +242,9 @@ std::string Writer::extern_caller(const Expr& call) {
         "int64_t room) {{\n{}}});\n",
         bad_count, bad_position, size_of(*function.entry), body);
   }
-  define(name,
-      fmt::format("template <class K> static inline {} {}(K& k{}) {{\n"
-                  "if (!tk::may_call_out(k)) return {{}};\n{}}}\n",
-                  type(call.type), name, head, body));
+  define(name, fmt::format("template <class K> static inline {} {}(K& k{}) {{\n"
+                           "if (!tk::may_call_out(k)) return {{}};\n{}}}\n",
+                           type(call.type), name, head, body));
   return name;
 }
 
@@ -423,8 +424,7 @@ std::string Writer::statement(const tree::Stmt& stmt) {
                            s.value ? expression(*s.value) : "{}");
       },
       [&](const tree::Assign& s) { return assignment(s); },
-      [&](const tree::If& s) { return branch(s); },
-      [&](const tree::Loop& s) { return loop(s); },
+      [&](const tree::If& s) { return branch(s); }, [&](const tree::Loop& s) { return loop(s); },
       [](const tree::Break&) { return std::string("break;\n"); },
       [](const tree::Continue&) { return std::string("continue;\n"); },
       [&](const tree::Return& s) {

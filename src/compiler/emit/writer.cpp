@@ -92,7 +92,7 @@ plan::KernelId Writer::add_kernel(KernelKind kind, const std::string& body,
   const char* inlining = kind != KernelKind::scalar ? "[[gnu::flatten]] " : "";
   const std::string symbol = fmt::format("tessel_kernel_{}", plan.kernel_count);
   add_piece(symbol, fmt::format("{}extern \"C\" {}void {}({}) {{\n{}}}\n", helpers, inlining,
-                        symbol, parameters_of(kind), body));
+                                symbol, parameters_of(kind), body));
   return plan::KernelId(plan.kernel_count++);
 }
 
@@ -110,7 +110,8 @@ Generated Writer::finish() && {
       "\"base/kernel/tables.h\"\nnamespace tk = "
       "tessel::kernel;\n" +
       types_.definitions();
-  KernelSource source{prelude, std::move(definitions_), std::move(pieces_), plan.subnormals, calls_library_};
+  KernelSource source{prelude, std::move(definitions_), std::move(pieces_), plan.subnormals,
+                      calls_library_};
   return {std::move(plan), std::move(source)};
 }
 

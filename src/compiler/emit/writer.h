@@ -58,12 +58,16 @@ class Writer {
   std::string parameters(const std::vector<VariableId>& variables);
   static std::string arguments(const std::vector<VariableId>& variables);
 
-  void define(std::string name, std::string code) { definitions_.push_back({std::move(name), std::move(code)}); }
+  void define(std::string name, std::string code) {
+    definitions_.push_back({std::move(name), std::move(code)});
+  }
   /// Adds `tessel_kernel_N`, after the helpers that it needs.
   plan::KernelId add_kernel(KernelKind kind, const std::string& body,
                             const std::string& helpers = "");
   plan::KernelId next_kernel() const { return plan::KernelId(plan.kernel_count); }
-  void add_piece(std::string symbol, std::string code) { pieces_.push_back({std::move(symbol), std::move(code)}); }
+  void add_piece(std::string symbol, std::string code) {
+    pieces_.push_back({std::move(symbol), std::move(code)});
+  }
   int add_check(plan::Check check);
   Generated finish() &&;
 

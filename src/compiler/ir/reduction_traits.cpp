@@ -156,6 +156,28 @@ bool updates_densely(const tree::Program& source, const tree::Reduction& reducti
   return !sifting_test(reduction) && has_fixed_subscripts(source, reduction.accumulate);
 }
 
+const tree::Assign* counting_statement(const tree::Reduction& reduction) {
+  for (const tree::Stmt& stmt : reduction.accumulate) {
+    const auto* count = std::get_if<tree::Assign>(&stmt.node);
+    if (!count || count->target.op != Op::field ||
+        !is_variable(count->target.operands[0], reduction.state) || count->value.op != Op::add ||
+        !same(count->value.operands[0], count->target) || !real_constant(count->value.operands[1]))
+      continue;
+    bool is_spoilt = false;
+    for_each_statement(reduction.accumulate, [&](const tree::Stmt& other) {
+      const auto* assign = std::get_if<tree::Assign>(&other.node);
+      is_spoilt |=
+          std::holds_alternative<tree::Return>(other.node) ||
+          std::holds_alternative<tree::Fail>(other.node) ||
+          std::holds_alternative<tree::Loop>(other.node) ||
+          (assign && assign != count &&
+           (is_variable(assign->target, reduction.state) || same(assign->target, count->target)));
+    });
+    if (!is_spoilt) return count;
+  }
+  return nullptr;
+}
+
 int shortest_line_for_lanes(const tree::Program& source, const tree::Reduction& reduction) {
   constexpr int kElementsPerNode = 4, kLeast = 48, kMost = 512;
   int nodes = 0;

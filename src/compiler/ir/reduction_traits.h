@@ -28,6 +28,10 @@ bool has_flat_state(const tree::Program& source, const tree::Reduction& reductio
 /// Whether `accumulate` goes through the state's arrays, and does not pick elements of them.
 bool updates_densely(const tree::Program& source, const tree::Reduction& reduction);
 
+/// The statement `n = n + 1` or the like, if `accumulate` always runs it, and changes that field in
+/// no other way. Lines that have taken equally many elements then have one `n`.
+const tree::Assign* counting_statement(const tree::Reduction& reduction);
+
 /// From this many elements, a line repays dealing it out to lanes and combining those.
 int shortest_line_for_lanes(const tree::Program& source, const tree::Reduction& reduction);
 

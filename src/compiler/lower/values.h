@@ -148,7 +148,7 @@ Expr lower_single_element(Builder& builder, Expr element);
 void lower_sibling_reductions(Builder& builder, Expr& expr, const Site& site);
 
 // windows.cpp
-/// A short sum over a window, term by term. It is not yet lowered.
+/// A short sum over a window or over layers, term by term. It is not yet lowered.
 std::optional<Expr> written_out(const Builder& builder, const Expr& expr, const Site& site);
 /// Writes out all short windows over sparse arrays, so that their shifts make a pattern. Any but a
 /// sum becomes nested calls of its steps; trying that on zeros shows whether it keeps them.

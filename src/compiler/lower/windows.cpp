@@ -1,6 +1,7 @@
 // A short sum over a window, such as  sum[d in -4..5](w[d + 4] * a[i + d]),  is a stencil. Written
 // out term by term it is served by ghosts and joins its neighbours' sweep; as a reduction along a
-// dimension it would cost a state for every index, and a round.
+// dimension it would cost a state for every index, and a round. So would a sum over a few layers of
+// an array, such as  sum[q in 0..9](f[q, i, j]).
 
 #include <algorithm>
 
@@ -14,7 +15,7 @@
 namespace tessel::lower {
 namespace {
 
-constexpr std::size_t kMostTerms = 125, kMostNodes = 4000;
+constexpr std::size_t kMostTerms = 125, kMostLayers = 16, kMostNodes = 4000;
 
 std::optional<std::int64_t> literal_value(const Expr& expr) {
   const auto affine = affine_in(expr, {});
@@ -49,6 +50,21 @@ bool reads_window(const Expr& term, const tree::Domain& domain, const Site& site
   });
 }
 
+/// Whether each term reads whole rows of a dense array, and the statement may have many indices.
+bool reads_layers(const Builder& builder, const Expr& term, const tree::Domain& domain,
+                  const Site& site) {
+  constexpr std::int64_t kManyIndices = 64;
+  const auto is_long = [&](Axis axis) {
+    return builder.known_count(axis).value_or(kManyIndices) >= kManyIndices;
+  };
+  const auto is_layer = [&](const Expr& part) {
+    return part.op == Op::element && !is_table(part) && uses(part, domain.indices) &&
+           uses(part.operands.back(), site.space.indices) && has_plain_subscripts(part);
+  };
+  return std::ranges::any_of(site.space.region.axes, is_long) && contains(term, is_layer) &&
+         !reads_sparse(builder, term);
+}
+
 /// Puts numbers in place of the indices, and drops the checks that they are then seen to pass.
 Expr at(Expr term, const std::vector<VariableId>& names, const std::vector<std::int64_t>& index) {
   rewrite(term, [&](Expr& part) {
@@ -66,8 +82,9 @@ Expr at(Expr term, const std::vector<VariableId>& names, const std::vector<std::
 std::vector<std::vector<std::int64_t>> window_of(const Builder& builder, const Expr& terms,
                                                  const tree::Domain& domain, const Site& site) {
   std::vector<std::vector<std::int64_t>> indices(1);
-  if (!reads_window(terms, domain, site) || has_reduction(terms) ||
-      !enumerate(builder, domain.region, indices) ||
+  const bool is_window = reads_window(terms, domain, site);
+  if ((!is_window && !reads_layers(builder, terms, domain, site)) || has_reduction(terms) ||
+      !enumerate(builder, domain.region, indices) || (!is_window && indices.size() > kMostLayers) ||
       indices.size() * node_count(terms) > kMostNodes)
     return {};
   return indices;

@@ -1,4 +1,5 @@
-// Reductions along dimensions that take turns on slabs of their region, so that memory is read once.
+// Reductions along dimensions that take turns on slabs of their region, so that memory is read
+// once.
 #pragma once
 
 #include "compiler/plan/plan.h"
