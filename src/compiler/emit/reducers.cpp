@@ -255,18 +255,14 @@ class ReducerWriter {
         each_lane(lanes.accumulate("lanes", inputs("l * share + j"))));
   }
 
-  /// The elements of a chunk that come before the first to pass the test change nothing. Once that
-  /// one is taken, the rest are tested again.
+  /// If no element of a chunk passes the test then none changes the state, so all can be skipped.
   std::string sift() const {
     if (!sifting_test(reduction_)) return "";
     return fmt::format(
-        "for (constexpr int kChunk = 32; i + kChunk <= count; i += kChunk)\n"
-        "for (uint64_t left = -1;;) {{\nuint64_t wanted = 0;\n#pragma GCC unroll 4\n"
-        "for (int64_t l = 0; l < kChunk; ++l) {{\ntk::Speculative k{{context}};\nconst bool passes "
-        "= {};\n"
-        "wanted |= uint64_t(passes | (k.failures != 0)) << l;\n}}\n"
-        "if ((wanted &= left) == 0) break;\nconst int l = __builtin_ctzll(wanted);\n"
-        "left = uint64_t(-2) << l;\n{}}}\n",
+        "for (constexpr int kChunk = 32; i + kChunk <= count; i += kChunk) {{\n"
+        "int64_t any = 0;\n{{\ntk::Speculative k{{context}};\n#pragma GCC unroll 1\n"
+        "for (int l = 0; l < kChunk; ++l) any |= {};\nany |= k.failures;\n}}\n"
+        "if (any)\n#pragma GCC unroll 1\nfor (int l = 0; l < kChunk; ++l) {}}}\n",
         call_step(writer_, id_, "wanted", "total" + inputs("i + l")),
         step("accumulate", "total" + inputs("i + l")));
   }
