@@ -44,6 +44,8 @@ Start with [where the main job stands](the-main-job.md).
 ## Then: general mechanisms
 | Entry | Outcome |
 |---|---|
+| [Users' reductions in four forms](four-forms.md) | Strips, sifting across columns, runs of keys and shared passes, against MPI twins |
+| [A quick edit](quick-edit.md) | Kernels are built once each, and cached in units |
 | [A verifier that sees guards](guards.md) | Marks on what can fail; errors only at the indices that are visited |
 | [A loop IR](loop-ir.md) | Passes over instructions, in place of strings |
 | [Pipelines](pipelines.md) | Any number of stages in a sweep, so `grid` takes one pass and one round |

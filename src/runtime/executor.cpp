@@ -223,10 +223,18 @@ void Executor::run_lines() {
     return kept.get();
   };
   plan::StepId& next = worker_.progress.next;
-  if (worker_.job.survey || !shares_pass(steps[current_], steps[next]))
-    return sweeper_of(current_)->run();
+  const auto region_of = [&](plan::StepId step) {
+    const auto& sweep = std::get<plan::Sweep>(steps[step].action);
+    return worker_.frame.region(sweep.region, sweep.rank);
+  };
+  // One over another region may be long, and so must first learn of any trap.
+  const auto joins = [&] {
+    return !worker_.job.survey && shares_pass(steps[current_], steps[next]) &&
+           region_of(current_) == region_of(next);
+  };
+  if (!joins()) return sweeper_of(current_)->run();
   std::vector group{sweeper_of(current_)};
-  for (; shares_pass(steps[current_], steps[next]); ++next.value) group.push_back(sweeper_of(next));
+  for (; joins(); ++next.value) group.push_back(sweeper_of(next));
   LineSweeper::run_together(group);
 }
 

@@ -2,6 +2,8 @@
 // once.
 #pragma once
 
+#include <algorithm>
+
 #include "compiler/plan/plan.h"
 
 namespace tessel::plan {
@@ -14,7 +16,11 @@ inline bool shares_pass(const Step& step, const Step& next) {
     const auto* lines = sweep ? std::get_if<Lines>(&sweep->stages[0].actions[0]) : nullptr;
     return lines && !lines->scan;
   };
-  return reduces_lines(step) && reduces_lines(next) && !next.settles_traps;
+  if (!reduces_lines(step) || !reduces_lines(next) || next.settles_traps) return false;
+  const auto array_of = [](const Operand& operand) { return operand.access.array; };
+  const std::vector<Operand>& own = std::get<Sweep>(step.action).operands;
+  return std::ranges::find_first_of(own, std::get<Sweep>(next.action).operands, {}, array_of,
+                                    array_of) != own.end();
 }
 
 }  // namespace tessel::plan
