@@ -6,7 +6,7 @@ import pytest
 HEAD = """
 region Rows = [0..?]
 region Columns = [0..?]
-input x: dense [Rows, Columns] f64
+input x: [Rows, Columns] f64
 """
 
 
@@ -72,7 +72,7 @@ reduction latest(v: f64) noncommutative {
   combine(right) { if right.seen { state = right } }
   finalize { return value }
 }
-[i in Rows] total = sum[j in Columns](x[i, j])
+[i in Rows] total = mean[j in Columns](x[i, j])
 [j in Columns] spread = variance[i in Rows](x[i, j])
 [i in Rows] most = max[j in Columns](x[i, j])
 [j in Columns] last = latest[i in Rows](x[i, j])
@@ -83,7 +83,7 @@ output total, most, spread, last, least"""
 @pytest.mark.parametrize("shape, environment", [((3001, 70), {}), ((41, 13), {"TESSEL_LOW_THRESHOLDS": "1"})], ids=["large", "small"])
 def test_reductions_that_share_a_pass_keep_their_bits(tessel, shape, environment):
     x = np.random.default_rng(3).normal(size=shape)
-    wanted = {"total": x.sum(1), "most": x.max(1), "spread": x.var(0), "last": x[-1], "least": np.sort(x, 0)[2]}
+    wanted = {"total": x.mean(1), "most": x.max(1), "spread": x.var(0), "last": x[-1], "least": np.sort(x, 0)[2]}
     for tiles in 1, 4:
         apart = run(tessel, SEVERAL, {"x": x}, "--tiles", tiles, "-n", 1, "--no-fusion", env=environment)
         together = run(tessel, SEVERAL, {"x": x}, "--tiles", tiles, "-n", min(tiles, 3), env=environment)
