@@ -25,6 +25,7 @@ SAVED = {
     "other spellings": CLEAN.replace("event,time", "EVENT, Time (s)").replace("12.5", "+1.25D+01").replace(",2,", ",2.0,"),
     "quotes": CLEAN.replace("MB02", '"Rock, ""big""\nhill"').replace("12.5", '"12.5"').replace("event", '"event"'),
     "joined": CLEAN.replace("MB02", "station,event,time\nMB02"),
+    "labelled": "# Columns: " + CLEAN.replace(",", " ").replace("MB02", "# station event time\nMB02"),
     "counted": CLEAN.replace("station", "#"),
 }
 
@@ -86,6 +87,28 @@ def test_plain_numbers_are_rows_by_columns(tmp_path, name, options):
 
 def test_a_bad_first_row_is_not_taken_for_a_header(tmp_path):
     assert "line 1" in refusal(saved(tmp_path, "1 2 x\n4 5 6\n"), [1, 3])
+
+
+@pytest.mark.parametrize("first", ["\u22121.5", "0.1234-100", "1.5\u00a0", "-1.50-2.50", " *****"])
+def test_a_garbled_first_number_is_not_taken_for_a_title(tmp_path, first):
+    assert "line 1" in refusal(saved(tmp_path, first + "\n2.5\n"), [1, 1])
+    assert read(saved(tmp_path, "*****\n3D model\n2.5\n"), [1, 1]).tolist() == [[2.5]]
+
+
+@pytest.mark.parametrize("separator", ",;\t")
+def test_a_row_of_missing_numbers_is_not_dropped(tmp_path, separator):
+    path = saved(tmp_path, "1,2,3\n\n,,\n4,5,6\n".replace(",", separator))
+    assert "line 3" in refusal(path, [2, 3])
+    assert read(path, [2, 3], "int").tolist() == [[1, 2, 3], [4, 5, 6]]
+
+
+def test_joined_files_must_have_their_columns_in_one_order(tmp_path):
+    assert "line 3" in refusal(saved(tmp_path, "# event time\n1 2\n# time event\n4 3\n"), [2], PICK)
+
+
+@pytest.mark.parametrize("error", ["#NV", "#WERT!", "#SPILL!", "#DIV/0!"])
+def test_a_spreadsheet_error_is_no_comment(tmp_path, error):
+    assert "line 4" in refusal(saved(tmp_path, f"time;event\n#Note! late\n2;1\n{error};2\n"), [2], PICK)
 
 
 def test_a_program_finds_its_table_unless_it_was_converted(tessel, tmp_path):

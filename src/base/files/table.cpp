@@ -6,6 +6,7 @@
 #include <bit>
 #include <charconv>
 #include <cmath>
+#include <functional>
 #include <sstream>
 
 #include "base/files/lines.h"
@@ -28,8 +29,11 @@ struct Place {
 /// Goes through a table from some place on.
 class Cursor {
  public:
-  Cursor(ByteSource& contents, Place place)
-      : reader_(contents, place.offset), lines_(place.lines) {}
+  /// Hears of each blank line and comment that is passed over.
+  using Skipped = std::function<void(std::string_view line, std::int64_t number)>;
+
+  Cursor(ByteSource& contents, Place place, Skipped skipped = {})
+      : reader_(contents, place.offset), lines_(place.lines), skipped_(std::move(skipped)) {}
 
   Place place() const { return {reader_.offset(), lines_}; }
 
@@ -39,6 +43,7 @@ class Cursor {
       ++lines_;
       line = without_byte_order_mark(line);
       if (!is_blank(line)) return line.substr(0, line.find_last_not_of("\r\n") + 1);
+      if (skipped_) skipped_(line, lines_);
     }
     return std::nullopt;
   }
@@ -46,7 +51,8 @@ class Cursor {
   /// Skips comments, and the `header` where files were joined. Quotes may hold line ends.
   std::optional<std::string_view> next_row(char separator, std::string_view header) {
     std::optional<std::string_view> line = next_line();
-    while (line && (is_comment(*line) || *line == header)) line = next_line();
+    for (; line && (is_comment(*line) || *line == header); line = next_line())
+      if (skipped_ && *line != header) skipped_(*line, lines_);
     if (!line || line->find('"') == line->npos || split_cells(*line, separator, cells_))
       return line;
     constexpr std::size_t kLongestRow = 64 << 10;
@@ -71,6 +77,7 @@ class Cursor {
 
   LineReader reader_;
   std::int64_t lines_;
+  Skipped skipped_;
   std::string joined_;
   Cells cells_;
 };
@@ -94,6 +101,23 @@ std::vector<std::size_t> columns_called(const Cells& names, const std::string& n
 bool is_number(std::string_view cell) {
   std::string buffer;
   return real_in(respelled(cell, buffer)).has_value();
+}
+
+/// Such as a Fortran number that has run into its neighbour, or lost its E.
+bool is_garbled_number(std::string_view line) {
+  return std::ranges::any_of(line, [](unsigned char c) { return std::isdigit(c); }) &&
+         std::ranges::none_of(line, [](unsigned char c) {
+           return std::isalpha(c) && (c | 32) != 'e' && (c | 32) != 'd';
+         });
+}
+
+/// What follows a comment's mark, and a label such as `Columns:`.
+std::string_view uncommented(std::string_view line) {
+  std::string_view text = line.substr(std::min(line.size(), line.find_first_not_of("#% ")));
+  const std::size_t end = text.find_first_of(kSeparators);
+  if (is_comment(line) && end != text.npos && text.substr(0, end + 1).ends_with(": "))
+    text.remove_prefix(end + 1);
+  return text;
 }
 
 /// The separators that cut the line. Tabs that only line up columns count as spaces.
@@ -167,8 +191,7 @@ class Table : public BufferedSource {
     Cursor cursor(*contents_, {});
     while (const auto line = cursor.next_line()) {
       if (cursor.place().lines > kMostLinesAbove) break;
-      const std::string_view text =
-          line->substr(std::min(line->size(), line->find_first_not_of("#% ")));
+      const std::string_view text = uncommented(*line);
       // A lone # may be the name of a column that counts the rows.
       const bool is_counter =
           line->size() > 1 && kSeparators.substr(0, 4).find((*line)[1]) != line->npos;
@@ -210,6 +233,7 @@ class Table : public BufferedSource {
 
   void take_header(std::string_view line, char separator) {
     header_ = line;
+    names_.assign(cells_.begin(), cells_.end());
     separator_ = separator;
     repeated_.clear();
     for (Column& column : columns_) {
@@ -229,9 +253,10 @@ class Table : public BufferedSource {
   Place find_numbers() {
     const auto is_value = [](std::string_view cell) { return is_missing(cell) || is_number(cell); };
     Cursor cursor(*contents_, {});
+    std::int64_t stars = 0;  // The line above, if it is a rule or a Fortran number that overflowed.
     for (Place start; const auto line = cursor.next_line(); start = cursor.place()) {
       if (is_comment(*line)) continue;
-      bool has_number = false;
+      bool has_number = is_garbled_number(*line);
       for (const char separator : kSeparators) {
         if (separator != ' ' && line->find(separator) == line->npos) continue;
         split_cells(*line, separator, cells_);
@@ -242,6 +267,10 @@ class Table : public BufferedSource {
               fmt::format("line {} has a tab that may mark an empty cell or only line up columns. "
                           "Write nan, or remove the tab",
                           cursor.place().lines));
+        if (stars > 0 && cells_.size() == 1)
+          throw Malformed(fmt::format(
+              "expected a number, but line {} has only stars. If it is no row, put # before it",
+              stars));
         separator_ = separator;
         width_ = cells_.size();
         columns_.resize(width_, Column(columns_[0]));
@@ -253,12 +282,13 @@ class Table : public BufferedSource {
             fmt::format("expected only numbers, but line {} is \"{:.80}\". If it is a title, put # "
                         "before it. Otherwise declare a record, or name one column after a colon",
                         cursor.place().lines, *line));
+      stars = line->find_first_not_of("* ") == line->npos ? cursor.place().lines : 0;
     }
     throw Malformed("expected a table of numbers, but found none");
   }
 
   std::int64_t count_rows(Place start) {
-    Cursor cursor(*contents_, start);
+    Cursor cursor(*contents_, start, std::bind_front(&Table::expect_harmless, this));
     std::string label;
     std::int64_t last_line = 0;
     for (std::int64_t rows = 0;; ++rows) {
@@ -272,6 +302,30 @@ class Table : public BufferedSource {
       last_line = cursor.place().lines;
       if (separator_ != ',' || row->find('"') != row->npos) note_decimals(*row);
     }
+  }
+
+  /// Of a line that is skipped.
+  void expect_harmless(std::string_view line, std::int64_t number) {
+    if (header_.empty() && is_blank(line) && separator_ != ' ' &&
+        columns_[0].wanted.kind == Kind::real &&
+        std::ranges::count(line, separator_) + 1 == std::int64_t(width_))
+      throw Malformed(fmt::format(
+          "line {} has only empty cells, so it may be a row of NaNs or a gap. Write nan in them, "
+          "or remove the line",
+          number));
+    // Files that were joined may each have their header in a comment.
+    if (header_.empty() || !split_cells(uncommented(line), separator_, cells_)) return;
+    const auto is_name = [&](std::string_view cell) {
+      return !cell.empty() && std::ranges::count(names_, cell) > 0;
+    };
+    if (cells_.size() != names_.size() || std::ranges::count_if(cells_, is_name) < 2) return;
+    for (const Column& column : columns_)
+      if (const auto found = columns_called(cells_, column.name);
+          found.size() == 1 && found[0] != column.index)
+        throw Malformed(fmt::format(
+            "line {} seems to be a header that has `{}` in another column. Give all the rows one "
+            "order, and remove that line",
+            number, column.name));
   }
 
   /// A spreadsheet's last row may add up the others.
@@ -397,6 +451,7 @@ class Table : public BufferedSource {
   std::unique_ptr<ByteSource> contents_;
   std::vector<Column> columns_;
   std::string header_, repeated_;
+  std::vector<std::string> names_;  // The header's cells.
   char separator_ = ' ', stated_decimal_ = 0;
   bool has_commas_ = false, has_points_ = false;
   std::size_t width_ = 0;

@@ -51,9 +51,12 @@ bool is_blank(std::string_view line) {
 bool is_comment(std::string_view line) {
   line = trimmed(line);
   if (!line.starts_with('#')) return line.starts_with('%');
-  constexpr std::string_view kErrors[] = {"#N/A",   "#DIV/0!", "#VALUE!", "#REF!",
-                                          "#NAME?", "#NUM!",   "#NULL!"};
-  return std::ranges::none_of(kErrors, [&](auto error) { return line.starts_with(error); });
+  // In any language an error is in capitals, and all but "not available" end in ! or ?.
+  const std::string_view cell = line.substr(0, line.find_first_of(kSeparators));
+  constexpr std::string_view kUnavailable[] = {"#N/A", "#NV", "#N/D", "#N/B"};
+  const bool is_error = cell.size() > 4 && (cell.ends_with('!') || cell.ends_with('?')) &&
+                        std::ranges::none_of(cell, [](unsigned char c) { return std::islower(c); });
+  return !is_error && std::ranges::count(kUnavailable, cell) == 0;
 }
 
 std::string plain_name(std::string_view name) {
