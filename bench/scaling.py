@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Fits the cost model of docs/scaling.md to runs on separate machines, and draws its plot.
+"""Fits the cost model of journal/scaling-at-0.1.0.md to runs on separate machines, and draws its plot.
 
 The runs come from bench/machines.py. The model is fitted to the small ones of exchange.json alone, and
 then tried on its larger ones, and on later.json: a later build, on other machines. The plot is of machines.json.

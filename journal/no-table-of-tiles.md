@@ -1,5 +1,7 @@
 # Nothing for every tile on every worker
 
+**Overturned in part:** a weighted layout is now fitted below the groups where the work is uneven; see `balance-at-real-size.md`.
+
 **Problem.** At 64,000 processes, 16 bytes a tile on each worker is 65 GB in all, and a walk over the tiles is 4 billion steps, for each layout and in each recovery. After
 [the first pass](one-scatter-plan.md#planning-that-does-not-grow-with-the-job) little of that was *sent*, but much was still kept or computed. We searched for every loop over tiles or ranks, and every gather:
 
@@ -14,7 +16,7 @@
 | The list of all rows that clustering might cut | Their pieces travel in a bin of their own |
 | Rank 0 fitted a layout to 131,000 points, and grew the clusters' tree from 65,000 | One bisection serves both, and all workers share it |
 
-Keyed reductions' bins, the sort's splitters and the look-up of rows changed with the rest of their code. [The counts](../docs/scaling.md#set-up) say what remains.
+Keyed reductions' bins, the sort's splitters and the look-up of rows changed with the rest of their code. [The counts](scaling-at-0.1.0.md#set-up) say what remains.
 
 ## A layout is a rule
 Three designs were weighed, on paper, and one was built.

@@ -2,7 +2,7 @@
 
 **Problem.** Simulated machines share a kernel, a disk cache and a fast loopback. They hide what a
 message costs and what a power cut loses. So we ran on up to 125 virtual machines; the figures are in
-[docs/scaling.md](../docs/scaling.md). The first job there worked, and gave the same bytes on AMD
+[scaling-at-0.1.0.md](scaling-at-0.1.0.md). The first job there worked, and gave the same bytes on AMD
 processors as at home on Intel. Three things were wrong that no local test had shown.
 
 ## A round that nobody counted

@@ -1,6 +1,7 @@
 # Where an operator's nonzeros live
 
-**Overturned in part:** the cost model now counts messages too; see `one-scatter-plan.md`.
+**Overturned in part:** the cost model now counts messages too; see `one-scatter-plan.md`. Later: [laying out again](laying-out-again.md),
+[balance at the real size](balance-at-real-size.md) and [moving each nonzero once](moving-nonzeros-once.md).
 
 **Problem.** One declaration, `A: [Rays, Grid] f64`, must serve a matrix with 0.2 nonzeros a cell and one with 100,
 a band, a graph, and a row that holds half of everything. The choice may use counts but not timings, and may not

@@ -98,7 +98,7 @@ On `rays`, PETSc took only twice the rival's time on this machine.
 | The same, solving alone | 0.28 | 0.15 | 1.0 |
 | 64 separate machines, with checkpoints, 800 iterations, three checked pairs | 0.53 (0.50-0.54) | 0.83 (0.80-0.90) | 1.0 |
 
-`rays` on those 64 machines is a loss, 1.04. [The manual](../docs/scaling.md) has the rest.
+`rays` on those 64 machines is a loss, 1.04. [The page on scaling](scaling-at-0.1.0.md) has the rest.
 
 ## The baseline
 `bench/BASELINE` is 27c4d37, the first commit that did the whole job with checkpoints. One pair each, 600 iterations (8,000 for

@@ -1,6 +1,6 @@
 # Tiles, layouts and how a sweep reaches its operands
 
-**Overturned in part:** a layout is no longer a table of T - 1 cuts; see `no-table-of-tiles.md`.
+**Overturned in part:** a layout is no longer a table of T - 1 cuts; see `no-table-of-tiles.md`. Nor is it settled for good; see `laying-out-again.md`.
 
 **Problem.** Every bit of a result must be a function of the program, its inputs and T, on any number
 of processes. Regions are run-time values, so layouts cannot be chosen by the compiler. And at 2,000

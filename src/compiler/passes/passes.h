@@ -21,7 +21,8 @@ void optimise(ir::Program& program, bool fuse, const Observer& observer = {});
 void keep_subscripts(ir::Program& program);
 
 /// Reads operators first, so that they can choose the layouts of their sides, and settles every
-/// other layout just before its first use. It runs before any pass that moves or removes a use.
+/// other layout just before its first use. A matrix that is built may replace layouts. It runs
+/// before any pass that moves or removes a use.
 void choose_layouts(ir::Program& program);
 
 /// Moves a whole reduction from behind `and`, `or` or a test that leaves, to beside the reduction

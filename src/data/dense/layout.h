@@ -15,7 +15,8 @@ namespace tessel::dense {
 /// one another and every query takes logarithmic time. A tile may be empty.
 ///
 /// The tree follows from a short recipe. Only its top is tabulated, down to about kGroups groups of
-/// tiles, and a query works out the cuts below. So a layout's size does not grow with the job.
+/// tiles, and a query works out the cuts below. So a layout's size does not grow with the job,
+/// unless its recipe chooses cuts inside the groups.
 class Layout {
  public:
   static constexpr int kGroups = 1024;
