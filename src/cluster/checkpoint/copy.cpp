@@ -1,5 +1,4 @@
 #include "cluster/checkpoint/copy.h"
-#include "cluster/checkpoint/trace.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -164,9 +163,7 @@ void CopyWriter::put(std::span<const Write> run) {
     const Stripe stripe = Stripe::at(at, end - at, files_.size());
     File& file = files_[stripe.disk];
     make_room(file, stripe.offset + stripe.bytes);
-    trace("write");
     write_vectors(file.descriptor, stripe.offset, bytes_between(run, at, at + stripe.bytes));
-    trace("written");
     at += stripe.bytes;
   }
 }
@@ -208,9 +205,7 @@ bool CopyWriter::write(std::span<const Write> run) {
   in_use.unlock();
   mend();
   in_use.lock();
-  trace("sync");
   sync();
-  trace("synced");
   return true;
 }
 

@@ -1,5 +1,4 @@
 #include "cluster/checkpoint/slot_pair.h"
-#include "cluster/checkpoint/trace.h"
 
 #include <fcntl.h>
 
@@ -61,19 +60,6 @@ void SlotPair::write(std::string value) {
   contents += value;
   contents.resize(whole_pages(contents.size()));
 
-  trace("record");
-  static FileDescriptor held[2];
-  if (knob("SV_DIRECT", 0) && stem_.filename() == "commit" && serial > 2) {
-    FileDescriptor& file = held[serial % 2];
-    if (!file) file = FileDescriptor::open(path(serial), O_WRONLY | O_DIRECT | O_DSYNC);
-    alignas(4096) static std::byte page[4096];
-    memcpy(page, contents.data(), 4096);
-    file.write_at(0, page);
-    serial_ = serial;
-    value_ = std::move(value);
-    trace("recorded");
-    return;
-  }
   FileDescriptor file = open_to_write(path(serial));
   bool& name_is_synced = name_is_synced_[serial % 2];
   if (file.size() == 0) {
@@ -86,7 +72,6 @@ void SlotPair::write(std::string value) {
   file.sync();
   if (!name_is_synced) sync_directory(stem_.parent_path());
   name_is_synced = true;
-  trace("recorded");
   serial_ = serial;
   value_ = std::move(value);
 }

@@ -21,8 +21,6 @@ class WriteQueue {
   std::mutex mutex_;
   std::condition_variable changed_;
   std::multimap<std::uint64_t, Write> writes_;  // By offset.
-  std::uint64_t waiting_ = 0;
-  bool last_ = false;
   bool closed_ = false;
 };
 

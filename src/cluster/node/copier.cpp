@@ -1,5 +1,4 @@
 #include "cluster/node/copier.h"
-#include "cluster/checkpoint/trace.h"
 
 #include <sys/socket.h>
 
@@ -72,7 +71,6 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
     start_thread([this, &socket = sockets_.emplace_back(std::move(connection))] {
       while (true) {
         const auto [parcel, bytes, owner] = bulk::receive(socket, window_);
-        trace("received");
         end_wait_for_ward();
         guarded_.add(parcel, bytes, owner);
       }
@@ -160,7 +158,6 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
     bulk::Sender sender(socket);
     while (const std::optional<int> worker = board_->await_parcel(lane)) {
       const auto [parcel, shelf, pace] = board_->take_parcel(*worker);
-      trace("taken");
       if (*worker == 0) {
         std::lock_guard lock(mutex_);
         pace_ = pace;
@@ -170,7 +167,6 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
       own_.add(parcel, bytes, memory);
       sender.send(parcel, bytes,
                   shelf.slot < 0 ? bulk::Lifetime::until_saved : bulk::Lifetime::call);
-      trace("sent");
       Activity::Scope progress(*setting_.store->activity);
     }
   }
@@ -190,7 +186,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
   }
 
   void start_writers(HeldCopy& copy) {
-    for (std::size_t disk = 0; disk < std::size_t(knob("SV_WRITERS", 1)); ++disk) {
+    for (std::size_t disk = 0; disk <= setting_.store->other_disks.size(); ++disk) {
       start_thread([this, &copy] {
         while (const std::optional<std::int64_t> synced = copy.write_until_synced())
           tell([this, &copy, synced] { handlers_.on_synced(copy.name().tiles, *synced, pace()); });

@@ -1,5 +1,4 @@
 #include "cluster/protocol/leader.h"
-#include "cluster/checkpoint/trace.h"
 
 #include "cluster/protocol/orders.h"
 #include "cluster/protocol/timing.h"
@@ -103,7 +102,6 @@ void Leader::introduce(std::vector<WorkerContact> workers) {
 }
 
 void Leader::commit(std::int64_t iteration) {
-  trace("commit");
   last_commit_ = stopping_for_.has_value();
   // If failures come faster than the archive is written, each epoch must still get further.
   const bool is_due =
@@ -116,7 +114,6 @@ void Leader::commit(std::int64_t iteration) {
 }
 
 void Leader::release(const Report& recorded) {
-  trace("release");
   committing_.reset();
   replicator_.note_saved();
   saved_ = recorded.iteration;
@@ -126,7 +123,7 @@ void Leader::release(const Report& recorded) {
   if (stopped_) return;
   // After a hastened save, workers may be further ahead than an interval.
   const std::int64_t reachable = gate_.saved + kMaxUnsavedIterations;
-  const std::int64_t planned = *saved_ + knob("SV_EVERY", pacer_.next_interval(pace_));
+  const std::int64_t planned = *saved_ + pacer_.next_interval(pace_);
   gate_ = {*saved_, gate_.saved == *saved_ ? planned : std::max(planned, reachable)};
   since_save_ = 0;
   hastened_ = false;

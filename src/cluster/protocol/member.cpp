@@ -1,5 +1,4 @@
 #include "cluster/protocol/member.h"
-#include "cluster/checkpoint/trace.h"
 
 #include <fmt/format.h>
 
@@ -209,7 +208,6 @@ void Member::end_archiving(std::string error) {
 void Member::take(const Release& release) {
   gate_.saved = release.gate.saved;
   if (job_->saves) saved_ = {gate_.saved, 0, hard_state_.record->generation};
-  trace("gate");
   world_.crew.release(release.gate);
   prune({});
   expect_copies(release.gate.next_save);

@@ -1,5 +1,4 @@
 #include "cluster/node/workers/worker_host.h"
-#include "cluster/checkpoint/trace.h"
 
 #include <fmt/format.h>
 
@@ -111,13 +110,11 @@ void WorkerHost::end_iteration(std::int64_t iteration,
   if (may_go_on()) return;
   Clock::time_point held = Clock::now();
   wait_until(may_go_on, progress);
-  trace("go");
   computing_since_ =
       computing_since_ > held ? Clock::now() : computing_since_ + (Clock::now() - held);
 }
 
 void WorkerHost::stage(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot) {
-  trace("stage", iteration);
   Clock::time_point began = Clock::now();
   job::Snapshot state = snapshot();
   if (rank_ == 0) unlogged_lines_.add_to(state.images.front(), board_.logged_lines());
@@ -130,7 +127,6 @@ void WorkerHost::stage(std::int64_t iteration, const std::function<job::Snapshot
   pace_.pass_length = state.passes.last_length;
   staged_bytes_ = 0;
   stager_.stage(iteration, state, *this);
-  trace("staged");
   staged_ = iteration;
   computing_since_ = Clock::now();
 }
@@ -156,8 +152,7 @@ void WorkerHost::wait_until(const std::function<bool()>& done,
                             const std::function<void()>& progress) {
   const Clock::time_point began = Clock::now();
   // A core that has gone idle is slow to wake, above all a virtual one.
-  static const bool sleeps = knob("SV_SLEEP", 0);
-  while (!sleeps && board_.pinned() && Clock::now() - began < 50ms) {
+  while (board_.pinned() && Clock::now() - began < 50ms) {
     if (done()) return;
     if (progress) progress();
     std::this_thread::yield();
