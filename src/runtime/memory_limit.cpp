@@ -53,13 +53,17 @@ std::optional<std::int64_t> process_memory_limit() {
   return least == RLIM_INFINITY ? std::nullopt : std::optional<std::int64_t>(least);
 }
 
+std::int64_t peak_memory_bytes() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return std::int64_t{usage.ru_maxrss} * 1024;
+}
+
 bool has_memory_to_spare(std::int64_t bytes, int workers) {
   if (has_low_thresholds()) return false;
   static const std::int64_t share =
       std::min(memory_limit() / workers, process_memory_limit().value_or(INT64_MAX));
-  rusage usage{};
-  getrusage(RUSAGE_SELF, &usage);
-  if (2 * (std::int64_t{usage.ru_maxrss} * 1024 + bytes) > share) return false;
+  if (2 * (peak_memory_bytes() + bytes) > share) return false;
   return bytes == 0 || 2 * bytes * workers <= available_memory();
 }
 

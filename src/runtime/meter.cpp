@@ -1,12 +1,11 @@
 #include "runtime/meter.h"
 
-#include <sys/resource.h>
-
 #include <ctime>
 #include <filesystem>
 #include <map>
 
 #include "comm/collectives/setup.h"
+#include "runtime/memory_limit.h"
 
 namespace tessel::runtime {
 namespace {
@@ -35,12 +34,6 @@ double thread_seconds() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   return double(time.tv_sec) + 1e-9 * double(time.tv_nsec);
-}
-
-std::int64_t peak_memory_bytes() {
-  rusage usage{};
-  getrusage(RUSAGE_SELF, &usage);
-  return std::int64_t{usage.ru_maxrss} * 1024;
 }
 
 /// The step's lines, under the first file that has any. The program's own comes first.

@@ -80,6 +80,9 @@ def test_a_resumed_worker_needs_no_more_memory(tessel):
     struck = Run(tessel, "struck", 6_000_000, *machines(2)).lose_a_machine().finish()
     assert struck.printed == healthy.printed
     assert struck.peak < 1.1 * healthy.peak
+    ((scratch, memory),) = re.findall(r"needs up to (\d+) MB of scratch and (\d+) MB of memory", struck.job.stderr)
+    assert int(scratch) == pytest.approx(4 * 3 * 2 * 7.1, rel=0.05)
+    assert int(memory) == pytest.approx(healthy.peak / 1e6, rel=0.1)
 
 
 @measures_memory

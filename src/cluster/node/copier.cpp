@@ -105,6 +105,8 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
     for (const FileDescriptor& socket : sockets_) ::shutdown(socket.get(), SHUT_RDWR);
   }
 
+  std::uint64_t scratch_bytes() const { return own_.claimed_bytes() + guarded_.claimed_bytes(); }
+
   std::atomic<bool> is_restoring = false;
   std::atomic<std::uint64_t> archive_reads = 0;
 
@@ -235,6 +237,8 @@ void Copier::begin(Whereabouts whereabouts) { shared_->begin(std::move(whereabou
 void Copier::serve(std::shared_ptr<Board> board) { shared_->serve(std::move(board)); }
 
 bool Copier::is_restoring() const { return shared_->is_restoring; }
+
+std::uint64_t Copier::scratch_bytes() const { return shared_->scratch_bytes(); }
 
 std::uint64_t Copier::archive_reads() const { return shared_->archive_reads; }
 

@@ -49,6 +49,7 @@ class Copier {
   void serve(std::shared_ptr<Board> board);
   /// Whether it is still coming by the copy that its workers wait for.
   bool is_restoring() const;
+  std::uint64_t scratch_bytes() const;
   /// Rises while that is read from the archive, and is else 0.
   std::uint64_t archive_reads() const;
   /// Takes a connection that delivers `copy`, unless that is not the one it guards.

@@ -277,6 +277,13 @@ std::int64_t Crew::iteration() {
   return least.value_or(0);
 }
 
+protocol::Needs Crew::needs() {
+  protocol::Needs needs{epoch_->copier->scratch_bytes()};
+  for (int index = 0; index < count(); ++index)
+    needs.memory_bytes += epoch_->board->vitals(index).peak_memory_bytes;
+  return needs;
+}
+
 bool Crew::was_idle() {
   const Activity& activity = *setting_.activity;
   bool idle = std::exchange(operations_at_heartbeat_, activity.ended) == activity.begun;

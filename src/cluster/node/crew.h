@@ -50,6 +50,7 @@ class Crew final : public protocol::Crew {
   void note_reception(const protocol::Recipient& recipient) override;
   void close() override { epoch_.reset(); }
   std::int64_t iteration() override;
+  protocol::Needs needs() override;
   bool was_idle() override;
   std::vector<int> awaited_ranks() override;
   int blocked_s() override { return epoch_->blocked_s; }

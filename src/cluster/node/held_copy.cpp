@@ -92,7 +92,7 @@ bool HeldCopy::write(std::span<const Write> run) try {
 /// a recovery may have to hold a share that it is handing on beside the one that it takes, and even
 /// those pieces are renewed in the end. So no save is announced without room for two whole ones.
 void HeldCopy::reserve_for(const Write& last) try {
-  writer_.reserve(2 * last.checkpoint_bytes, last.iteration);
+  writer_.reserve(claimed_bytes_ = 2 * last.checkpoint_bytes, last.iteration);
 } catch (const WorldError& error) {
   throw WorldError(fmt::format("{}. Each machine needs about {} of scratch for this job",
                                error.what(), show_bytes(4 * last.checkpoint_bytes)));

@@ -33,6 +33,9 @@ class HeldCopy {
   const checkpoint::CopyName& name() const { return name_; }
   checkpoint::CopyWriter& writer() { return writer_; }
 
+  /// What it has claimed of the disks at the last save.
+  std::uint64_t claimed_bytes() const { return claimed_bytes_; }
+
   /// Adopts or gathers the checkpoint from which the epoch begins, unless that is the job's start.
   /// `origins` are tried after this machine's own files.
   void begin(const checkpoint::CheckpointId& from, checkpoint::Origins origins,
@@ -59,6 +62,7 @@ class HeldCopy {
   checkpoint::WriteQueue queue_;
   checkpoint::CopyWriter writer_;
   std::atomic<bool> is_closed_ = false;
+  std::atomic<std::uint64_t> claimed_bytes_ = 0;
 
   std::mutex planning_;
   std::condition_variable begun_;

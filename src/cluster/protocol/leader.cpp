@@ -1,5 +1,6 @@
 #include "cluster/protocol/leader.h"
 
+#include "base/show_bytes.h"
 #include "cluster/protocol/orders.h"
 #include "cluster/protocol/timing.h"
 
@@ -43,6 +44,7 @@ void Leader::hear(const Peer& child, Report report) {
       return;
     case Milestone::stored:
       pace_ = all->pace;
+      if (!saved_ && origin().iteration == 0) announce(all->needs);
       if (!last_commit_) commit(all->iteration);
       return;
     case Milestone::recorded:
@@ -152,6 +154,15 @@ void Leader::retime(const Report& held) {
   if (committing_ || held.iteration != gate_.next_save || !hastened_) return;
   gate_.next_save = std::min(gate_.next_save, held.furthest);
   order(Retime{gate_.next_save});
+}
+
+void Leader::announce(const Needs& needs) {
+  constexpr std::uint64_t kWorthSaying = 100'000'000;
+  if (needs.scratch_bytes < kWorthSaying) return;
+  clients_.tell({Event::Kind::notice, 0,
+                 fmt::format("so far a machine needs up to {} of scratch and {} of memory; a spare "
+                             "needs the same, and a recovery no more",
+                             show_bytes(needs.scratch_bytes), show_bytes(needs.memory_bytes))});
 }
 
 void Leader::announce_computing() {

@@ -66,6 +66,7 @@ class Leader {
   void ask_client();
   void begin();
   void introduce(std::vector<WorkerContact> workers);
+  void announce(const Needs& needs);
   void commit(std::int64_t iteration);
   void release(const Report& recorded);
   void note_archived(const std::string& error);

@@ -238,7 +238,9 @@ void Member::copy_synced(TileRun tiles, std::int64_t iteration, const Pace& pace
     return;
   }
   if (tiles == roster_.tiles_of(seat_)) pace_ = pace;
-  if (awaited_copies_.empty()) report(Milestone::stored, {.iteration = iteration, .pace = pace_});
+  if (awaited_copies_.empty())
+    report(Milestone::stored,
+           {.iteration = iteration, .pace = pace_, .needs = world_.crew.needs()});
 }
 
 void Member::workers_listening(std::vector<WorkerContact> workers) {

@@ -223,6 +223,12 @@ struct Locate {
 
 enum class Milestone : std::uint8_t { accepted, listening, running, stored, recorded, held };
 
+/// What a machine needs for the job, as far as its last save shows. A recovery needs no more.
+struct Needs {
+  std::uint64_t scratch_bytes = 0, memory_bytes = 0;
+  TESSEL_FIELDS(scratch_bytes, memory_bytes)
+};
+
 /// The sender and all below it have reached `stage`.
 struct Report {
   Epoch epoch;
@@ -230,11 +236,13 @@ struct Report {
   std::int64_t iteration = 0;          // For `stored`, `recorded` and `held`.
   std::vector<WorkerContact> workers;  // For `listening`.
   Pace pace;                           // For `stored`.
+  Needs needs;                         // For `stored`: the greatest.
   std::string archive_error;           // For `recorded`.
   std::int64_t furthest = 0;           // For `held`: no worker will end a later iteration.
   RecordVersion version;               // For `accepted`.
   bool to_root = false;                // A coordinator's node also has a seat, with children.
-  TESSEL_FIELDS(epoch, stage, iteration, workers, pace, archive_error, furthest, version, to_root)
+  TESSEL_FIELDS(epoch, stage, iteration, workers, pace, needs, archive_error, furthest, version,
+                to_root)
 };
 
 /// Something ended the epoch on the sender's machine.

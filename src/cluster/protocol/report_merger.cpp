@@ -9,6 +9,8 @@ namespace {
 void merge(Report& into, Report from) {
   std::ranges::move(from.workers, std::back_inserter(into.workers));
   into.pace.merge(from.pace);
+  into.needs = {std::max(into.needs.scratch_bytes, from.needs.scratch_bytes),
+                std::max(into.needs.memory_bytes, from.needs.memory_bytes)};
   into.furthest = std::max(into.furthest, from.furthest);
   if (into.archive_error.empty()) into.archive_error = std::move(from.archive_error);
 }

@@ -92,6 +92,7 @@ class Crew {
   virtual int blocked_s() = 0;
   /// Whether a file of its copies was removed and is not written anew yet, as of its last look.
   virtual bool lacks_copies() = 0;
+  virtual Needs needs() { return {}; }
   /// Nothing in the first seconds of an epoch.
   virtual std::optional<Health> health() = 0;
 };

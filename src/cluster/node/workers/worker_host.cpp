@@ -141,6 +141,7 @@ void WorkerHost::post(checkpoint::Parcel parcel, const checkpoint::Shelf& shelf)
     (pace_.into_pass == 0 ? bytes_at_pass_end_ : bytes_elsewhere_) = staged_bytes_;
     if (bytes_elsewhere_ > 0) pace_.share_at_pass_end = bytes_at_pass_end_ / bytes_elsewhere_;
   }
+  if (parcel.tiles > 0) vitals_.peak_memory_bytes = runtime::peak_memory_bytes();
   board_.post_parcel(index_, {std::move(parcel), shelf, pace_});
 }
 
