@@ -164,8 +164,9 @@ void Coordinator::tend_pause(Preparing& phase) {
   }
   const Ticks waited = now_ - std::max(phase.since, arrivals_.last);
   const bool is_due = !shortage.reason.empty() && waited >= patience_before_pause(phase);
-  // A job that computes between its pauses, but never saves, must reach the limit too.
-  if (is_due && !pause_ && paused_for_ > 0) paused_for_ += waited;
+  // A job that computes between its pauses, but never saves, must reach the limit too, even if each
+  // pause ends within its tick.
+  if (is_due && !pause_) paused_for_ += paused_for_ > 0 ? waited : 1;
   const bool expired = (pause_ || is_due) && paused_for_ > job_.pause_limit_s * ticks::second;
   if (is_due || (expired && !shortage.reason.empty())) {
     // Most pauses pass, and the user should not be tempted to throw work away in one that will.
