@@ -30,3 +30,10 @@ def test_traces_must_be_whole_and_of_one_length(tmp_path):
     traces["ns"][1] = 6
     traces.tofile(path)
     assert "found one of 6" in refusal(path, [4, 5])
+
+
+def test_a_first_trace_number_that_is_smaller_backwards_does_not_decide_the_order(tmp_path):
+    traces, path = traces_of("<", 1028), tmp_path / "shot.su"
+    traces["tracl"] += 65535
+    traces.tofile(path)
+    assert_reads_as(path, traces["samples"], "f32")

@@ -135,7 +135,7 @@ Traces::Traces(const FileDescriptor& file) : end(file.size()) {
 }
 
 /// Nothing states the byte order. It is the one in which the traces fill the file, or if both do,
-/// the one in which the first header's counters are smaller.
+/// the one in which the first and last headers' counters are smaller.
 Traces seismic_unix_traces(const FileDescriptor& file) {
   Bytes header(SEGY_TRACE_HEADER_SIZE);
   if (file.size() >= std::ssize(header)) file.read_at(0, header);
@@ -153,8 +153,9 @@ Traces seismic_unix_traces(const FileDescriptor& file) {
     if (std::int64_t(field_in(last, SEGY_TR_SAMPLE_COUNT, 2, big_endian)) != traces.samples)
       continue;
     std::uint64_t counters = 0;
-    for (int byte = SEGY_TR_SEQ_LINE; byte < SEGY_TR_TRACE_ID; byte += 4)
-      counters += std::abs(std::int64_t(std::int32_t(field_in(header, byte, 4, big_endian))));
+    for (const Bytes& each : {header, last})
+      for (int byte = SEGY_TR_SEQ_LINE; byte < SEGY_TR_TRACE_ID; byte += 4)
+        counters += std::abs(std::int64_t(std::int32_t(field_in(each, byte, 4, big_endian))));
     readings.emplace(counters, traces);
   }
   if (readings.empty())
