@@ -93,6 +93,7 @@ Start with [where the main job stands](the-main-job.md).
 | [What the fixes cost](what-the-fixes-cost.md) | The main job takes 0.76 of MPI's time, up from 0.71, and somewhat more since |
 | [Trying it as another user](trying-it-as-another-user.md) | Each security fix, tried again with other cases: four holes, now closed |
 | [An input is what was read from it](inputs-by-what-was-read.md) | Datasets and members, not files; a recovery checks only what it reads again |
+| [The steps of a save](the-steps-of-a-save.md) | A trace, six variants and five predictors; none gained |
 | [Recovering only what was lost](recovery-in-proportion.md) | Copies are adopted where they lie; a recovery needs no more memory or scratch than the job |
 | [Calls from outside](outside-calls.md) | The checker binds them, and says which defaults cannot be copied |
 | [Format numbers and build ids](format-numbers-and-build-ids.md) | A build is its sources; one number for all that is stored |

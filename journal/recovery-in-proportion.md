@@ -23,7 +23,7 @@ But the other generation is what `--accept-older` falls back on if the last one 
 
 That left two cases of the same cause. An array that never changes was written once more after the recovery, beside its first copy. And a resumed worker held its packed parcel while it placed the matrix again, which the healthy one had done before its first save.
 
-## Then adopt copies where they lie
+## Then adopt copies where they lie (db53a94b)
 | Option | Why not |
 |---|---|
 | Let the record go on naming the old epoch's checkpoint | Every rule about which copies may be pruned, and which epoch vouches for them, would change, in the protocol and in its models |
@@ -53,11 +53,22 @@ A survivor may become the owner of the share that it guarded, and guard the one 
 
 Counted on the loopback device and in the nodes' writes, by `tests/faults/test_cost_of_recovery.py`, a recovery of 2, 4 and 9 machines moved 1.0, 2.6 and 1.0 times the bytes lost, and stored the same.
 
+Time gained nothing on one host, where the network is as fast as the disk. With `grid` on 4 processes and two machines, on three cores of a busy machine, a killed machine cost 0.60 to 1.15 s before
+and 0.62 to 1.03 after, in four runs each. A newcomer now writes its share and then reads it, where it used to load and save at once. The gain should show where the network is slow, and that has not been measured.
+
 ## Claim the room at the first save
 With all that, our own test of nearly full disks failed now and then. A share has a part C that never changes and a part V that does, so a healthy machine used 2C + 4V.
 One that trades partners must keep the share that it hands on until the new copy is synced, which makes 3C + 4V, or 4C + 4V if it trades both. Freeing sooner would leave one copy, and not trading would leave two copies near each other.
 The hourly renewal of unchanged pieces needs 4C + 4V too, so such a job would have failed in the end anyway. Each file now claims twice its checkpoint before that is announced. It is only a `fallocate`.
 
+The test of that refusal found an older fault. With every disk too small, each pause was followed at once by another attempt, so `--pause-limit` was never reached.
+
 ## Memory
 A worker now hands over parcels of 2 MB while it packs. If a whole packed copy would take the machine's workers past half of their memory (of the control group, `ulimit` or the machine), or take more than half of what is free, they go through a ring of four, and the worker waits for the disks.
 That is the schedule of stopping for each save, which [costs at most S / 50 an iteration](the-disk.md). Pages in a ring cannot be lent to the socket, since nothing says when the kernel is done with them.
+
+## Not done
+- **The placed operator is not saved,** so a recovery still reads, sorts and places its matrix. A matrix that the program has built is also still kept sorted beside its operator, for the saves, and the ring does not help with that.
+  Saving each tile's placed entries would cure both. The stager could keep them as a piece that never changes, but it must be able to write any piece again, and an operator gives its entries only to the whole team.
+- A spare's disk and memory are not compared with the job's needs before it is called on.
+- The simulator knows the new seating, but not adoption or reclaiming. To it a recovery still writes every copy anew.
