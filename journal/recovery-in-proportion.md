@@ -66,6 +66,7 @@ The test of that refusal found an older fault. With every disk too small, each p
 ## Memory
 A worker now hands over parcels of 2 MB while it packs. If a whole packed copy would take the machine's workers past half of their memory (of the control group, `ulimit` or the machine), or take more than half of what is free, they go through a ring of four, and the worker waits for the disks.
 That is the schedule of stopping for each save, which [costs at most S / 50 an iteration](the-disk.md). Pages in a ring cannot be lent to the socket, since nothing says when the kernel is done with them.
+With `grid` on 4 processes under `ulimit -d` of 400 MB, a worker peaked at 163 MB without checkpoints, and at 170 with them after a recovery.
 
 ## Not done
 - **The placed operator is not saved,** so a recovery still reads, sorts and places its matrix. A matrix that the program has built is also still kept sorted beside its operator, for the saves, and the ring does not help with that.
