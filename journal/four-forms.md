@@ -43,7 +43,10 @@ Cells that are not bold ran much the same code both times, and show the noise. T
 - Keyed moments were not slow for their division. GCC packed four fields into one store, so each waited for the slowest, and the next element for all.
 - Slabs first gained nothing, since they refused any binding that fetches. On one process a fetch moves nothing, but still counts as one. They now ask how many bytes were copied.
 - A sift could take its first passing element and test the rest of the chunk again, in place of taking all 32 one by one. The top 16 of rows went from 2.5 to 4.5 ns small, and
-  stayed at 5.0 large. The commit "Test a chunk again after each element that a sift takes" has it.
+  stayed at 5.0 large. Commit 95889862 has it.
+
+With all of these in, 92 random programs with low thresholds and 88 of the oracle's, with optimised kernels, showed no difference. On three processes the benchmark's
+answers agree with the twin's, but its wall times there ran from 0.07 to 88 of the twin's, and say only how busy the machine was.
 
 ## What is left
 - **Whole moments** wait for Welford's chain and a division in eight lanes. Sums about a pivot that moves to the mean whenever the count doubles need neither, and cancel by at most a factor
