@@ -31,6 +31,7 @@ Coordinator::Coordinator(Messenger& messenger, Takeover takeover)
   note_archive(job_.archived);
   if (takeover.predecessor && takeover.predecessor->failure) {
     last_loss_ = now_;
+    pacer_.note_failure(0);
     clients_.tell({Event::Kind::failed, iteration_, *takeover.predecessor->failure});
   }
   prepare();

@@ -109,8 +109,8 @@ class Coordinator {
   };
   struct Leading {
     Leading(Messenger& messenger, Clients& clients, const JobTerms& job, Archiving& archiving,
-            Choice choice, Ticks now)
-        : leader(messenger, clients, job, archiving, std::move(choice)), since(now) {}
+            Pacer& pacer, Choice choice, Ticks now)
+        : leader(messenger, clients, job, archiving, pacer, std::move(choice), now), since(now) {}
     Leader leader;
     Muster muster;
     Ticks since, stalled_for = 0;
@@ -223,6 +223,7 @@ class Coordinator {
   void tick(Leading& phase);
   void note_iteration(Leading& phase, std::int64_t reached);
   void note_progress(Leading& phase);
+  void forget_failures(const Leader& leader);
   void watch_for_stall(Leading& phase);
   void note_wait(Waits& waits, const Peer& waiter, const std::vector<int>& ranks) const;
   void suspect(const Waits& waits);
@@ -295,6 +296,7 @@ class Coordinator {
   // What outlasts an epoch.
   std::int64_t iteration_ = 0, furthest_saved_ = 0;
   Archiving archiving_;
+  Pacer pacer_;
   CrashLoopDetector crash_loops_;
   Stragglers stragglers_;
   Deafness deafness_;

@@ -2,15 +2,32 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <utility>
+
 namespace tessel::protocol {
 
-CrashLoopDetector::Verdict CrashLoopDetector::add(Fault::Kind kind) {
+CrashLoopDetector::Verdict CrashLoopDetector::add(Fault::Kind kind, std::int64_t reached) {
   constexpr int kMostCrashes = 3, kMostKills = 10, kMostTroubles = 5;
+  if (std::exchange(has_saved_, false) && reached > last_reached_ + 1) counts_.clear();
+  if (counts_.empty()) first_reached_ = last_reached_ = reached;
+  last_reached_ = std::max(last_reached_, reached);
   int count = ++counts_[kind];
   if (kind == Fault::Kind::bug && count >= kMostCrashes) return Verdict::give_up;
   if (kind == Fault::Kind::killed && count >= kMostKills) return Verdict::give_up;
   if (kind == Fault::Kind::trouble && count >= kMostTroubles) return Verdict::pause;
   return Verdict::retry;
+}
+
+bool CrashLoopDetector::note_save(std::int64_t saved) {
+  if (counts_.empty()) return false;
+  has_saved_ = true;
+  if (saved <= first_reached_ + 1) {
+    if (counts_.contains(Fault::Kind::killed)) counts_[Fault::Kind::killed] = 0;
+    return false;
+  }
+  counts_.clear();
+  return true;
 }
 
 int CrashLoopDetector::count(Fault::Kind kind) const {

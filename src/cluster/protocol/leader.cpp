@@ -7,11 +7,13 @@
 namespace tessel::protocol {
 
 Leader::Leader(Messenger& messenger, Clients& clients, const JobTerms& job, Archiving& archiving,
-               Choice choice)
+               Pacer& pacer, Choice choice, std::int64_t now)
     : messenger_(messenger),
       clients_(clients),
       job_(job),
       archiving_(archiving),
+      pacer_(pacer),
+      now_(now),
       choice_(std::move(choice)),
       replicator_(messenger, job, choice_),
       proposed_(choice_.record.version()) {
@@ -83,7 +85,7 @@ void Leader::begin() {
   replicator_.settle();
   // A resumed epoch first saves what it has loaded, which puts every tile on two machines again.
   std::int64_t from = origin().iteration;
-  gate_ = {from, from > 0 ? from : kShortestInterval};
+  gate_ = from > 0 ? Gate{from, from, from} : pacer_.first_gate();
   order(Begin{gate_, std::move(choice_.sources), choice_.accept_older, record().generation});
 }
 
@@ -123,10 +125,7 @@ void Leader::release(const Report& recorded) {
   if (is_archiving_) note_archived(recorded.archive_error);
   stopped_ = last_commit_;
   if (stopped_) return;
-  // After a hastened save, workers may be further ahead than an interval.
-  const std::int64_t reachable = gate_.saved + kMaxUnsavedIterations;
-  const std::int64_t planned = *saved_ + pacer_.next_interval(pace_);
-  gate_ = {*saved_, gate_.saved == *saved_ ? planned : std::max(planned, reachable)};
+  gate_ = pacer_.next_gate(gate_, *saved_, pace_, double(now_) / ticks::second);
   since_save_ = 0;
   hastened_ = false;
   order(Release{gate_});
@@ -199,6 +198,9 @@ bool Leader::awaits_last_save() const {
 }
 
 void Leader::tick(std::int64_t reached, bool disks_work) {
+  ++now_;
+  // The first iteration ends the set-up, which is worth saving at once if it took long.
+  if (reached_ == 0 && reached > 0 && !saved_ && since_save_ >= ticks::costly_set_up) hasten();
   time_iterations(reached);
   replicator_.tick();
   go_on_if_chosen();                 // A smaller configuration may need fewer spares.

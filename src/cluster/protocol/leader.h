@@ -24,7 +24,7 @@ namespace tessel::protocol {
 class Leader {
  public:
   Leader(Messenger& messenger, Clients& clients, const JobTerms& job, Archiving& archiving,
-         Choice choice);
+         Pacer& pacer, Choice choice, std::int64_t now);
 
   void hear(const Peer& child, Report report);
   void hear_client_accept();
@@ -78,6 +78,8 @@ class Leader {
   Clients& clients_;
   const JobTerms& job_;
   Archiving& archiving_;
+  Pacer& pacer_;
+  std::int64_t now_;  // The coordinator's ticks.
   Choice choice_;
   std::map<Peer, int> seat_of_;
   ReportMerger reports_;
@@ -88,7 +90,6 @@ class Leader {
   bool awaits_client_ = false, running_ = false, computing_ = false, stopped_ = false;
   std::optional<std::int64_t> saved_, committing_;
   Pace pace_;
-  Pacer pacer_;
   Gate gate_;
   bool hastened_ = false;  // The save that `gate_` names.
   std::int64_t since_save_ = 0;

@@ -29,8 +29,8 @@ void Coordinator::lead(Choice choice) {
   Muster muster{epoch_.number};
   for (const auto& [number, seat] : choice.roster.seats)
     muster.add(followers_.at(seat.peer).profile);
-  phase_.emplace<Leading>(messenger_, clients_, job_, archiving_, std::move(choice), now_).muster =
-      muster;
+  phase_.emplace<Leading>(messenger_, clients_, job_, archiving_, pacer_, std::move(choice), now_)
+      .muster = muster;
   heartbeat();
 }
 
@@ -92,14 +92,7 @@ void Coordinator::note_progress(Leading& phase) {
     furthest_saved_ = saved;
     paused_for_ = 0;
     deafness_ = {};
-    if (!crash_loops_.empty()) {
-      for (auto& [peer, follower] : followers_) {
-        follower.troubles = follower.kills = 0;
-        if (phase.leader.is_holder(peer) && saved > phase.leader.origin().iteration)
-          follower.suspicion = 0;
-      }
-    }
-    crash_loops_ = {};
+    if (crash_loops_.note_save(saved)) forget_failures(phase.leader);
   }
   if (const CheckpointId& last = archiving_.proven;
       last.epoch == epoch_ && !job_.has_archived(last)) {
@@ -109,6 +102,14 @@ void Coordinator::note_progress(Leading& phase) {
   }
   if (phase.leader.stopped()) return stop();
   if (phase.leader.computing()) admit_newcomers(phase);
+}
+
+void Coordinator::forget_failures(const Leader& leader) {
+  for (auto& [peer, follower] : followers_) {
+    follower.troubles = follower.kills = 0;
+    if (leader.is_holder(peer) && leader.saved() > leader.origin().iteration)
+      follower.suspicion = 0;
+  }
 }
 
 std::int64_t Coordinator::reached_by_all(const Leading& phase) const {
@@ -287,7 +288,7 @@ bool Coordinator::lose_spare(Leading& phase, const Peer& peer, const std::string
 }
 
 void Coordinator::fail(Fault::Kind kind, const std::string& what) {
-  CrashLoopDetector::Verdict verdict = crash_loops_.add(kind);
+  CrashLoopDetector::Verdict verdict = crash_loops_.add(kind, iteration_);
   if (verdict == CrashLoopDetector::Verdict::give_up || (!job_.saves && kind == Fault::Kind::bug)) {
     clients_.tell({Event::Kind::failed, iteration_, what});
     return finish(job_.saves ? crash_loops_.diagnose(kind, what, clients_.saved())
@@ -307,6 +308,7 @@ void Coordinator::end_epoch(const std::string& what) {
   // An attempt to leave a pause that fails is no news.
   if (!pause_) clients_.tell({Event::Kind::failed, iteration_, what});
   occasion_ = Occasion::recovery;
+  pacer_.note_failure(double(now_) / ticks::second);
   if (job_.saves) return prepare_anew();
   phase_ = Preparing{};
   if (stopping_since_) return stop();

@@ -124,7 +124,7 @@ void Member::take(const Begin& begin) {
     hard_state_.record->settle();
     world_.disk.write_hard_state(hard_state_, once_written([](Disk::Written) {}));
     prune(hard_state_.record->first_attempt);
-    gate_.saved = begin.gate.saved;
+    gate_ = begin.gate;
     expect_copies(begin.gate.next_save);
     world_.crew.begin_copies(from, begin);
   }
@@ -206,7 +206,7 @@ void Member::end_archiving(std::string error) {
 }
 
 void Member::take(const Release& release) {
-  gate_.saved = release.gate.saved;
+  gate_ = release.gate;
   if (job_->saves) saved_ = {gate_.saved, 0, hard_state_.record->generation};
   world_.crew.release(release.gate);
   prune({});
@@ -218,7 +218,7 @@ void Member::take(const Hold& hold) {
 }
 
 void Member::take(const Retime& retime) {
-  world_.crew.release({gate_.saved, retime.next_save});
+  world_.crew.release({gate_.saved, retime.next_save, gate_.limit});
   if (retime.next_save != gate_.next_save) expect_copies(retime.next_save);
 }
 

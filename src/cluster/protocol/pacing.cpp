@@ -2,94 +2,118 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 #include <utility>
 #include <vector>
 
 namespace tessel::protocol {
+namespace {
 
-bool Gate::holds(std::int64_t iteration) const {
-  if (closed) return true;
-  return iteration >= saved + kMaxUnsavedIterations;
-}
+constexpr std::size_t kRemembered = 7;
+constexpr double kLeastShare = 0.3;  // However small a save is, it waits for the disk twice.
+/// Copying also takes memory's bandwidth, and interrupts workers that move in step.
+constexpr double kSlowingPerCopying = 2;
+
+std::int64_t ceil_div(std::int64_t whole, std::int64_t part) { return (whole + part - 1) / part; }
+
+}  // namespace
 
 void Pace::merge(const Pace& other) {
-  iteration_s = std::max(iteration_s, other.iteration_s);
-  save_s = std::max(save_s, other.save_s);
-  period_s = std::max(period_s, other.period_s);
+  for (auto field : {&Pace::iteration_s, &Pace::save_s, &Pace::staging_s, &Pace::copying_s,
+                     &Pace::share_at_pass_end})
+    this->*field = std::max(this->*field, other.*field);
   into_pass = std::max(into_pass, other.into_pass);
   pass_length = std::max(pass_length, other.pass_length);
-  share_at_pass_end = std::max(share_at_pass_end, other.share_at_pass_end);
 }
 
 void Pacer::Recent::add(double value) {
-  constexpr std::size_t kMost = 7;
   if (!(value > 0 && std::isfinite(value))) return;
   values.push_back(value);
-  if (values.size() > kMost) values.pop_front();
+  if (values.size() > kRemembered) values.pop_front();
 }
 
-double Pacer::Recent::typical() const {
+double Pacer::Recent::median() const {
   if (values.empty()) return 0;
   std::vector<double> sorted(values.begin(), values.end());
   std::ranges::sort(sorted);
-  sorted.resize(sorted.size() - (sorted.size() + 1) / 3);
-  return std::reduce(sorted.begin(), sorted.end()) / sorted.size();
+  return sorted[(sorted.size() - 1) / 2];
 }
 
-std::int64_t Pacer::next_interval(const Pace& pace) {
-  // Workers may already be 50 iterations past the save before this one.
-  const std::int64_t least =
-      last_interval_ > 0 ? kMaxUnsavedIterations - last_interval_ : kShortestInterval;
-  last_interval_ = std::max(least, interval_of_best_way(pace));
-  if (pace.pass_length <= 0) return last_interval_;
-  // The latest end of a pass that the limit allows, if passes go on being as long as the last.
-  const std::int64_t to_pass_end =
-      kMaxUnsavedIterations - (pace.into_pass + kMaxUnsavedIterations) % pace.pass_length;
-  constexpr double kLeastShare = 0.3;  // However small a save is, it waits for the disk twice.
+void Pacer::note_failure(double now_s) {
+  failures_s_.push_back(now_s);
+  if (failures_s_.size() > kRemembered) failures_s_.pop_front();
+  ramp_ = 1;
+}
+
+Gate Pacer::first_gate() {
+  return gate_for(0, std::min(ramp_, kShortestInterval), kMaxUnsavedIterations);
+}
+
+Gate Pacer::next_gate(const Gate& last, std::int64_t saved, const Pace& pace, double now_s) {
+  const bool is_small = pace.into_pass == 0 && pace.pass_length > kMaxUnsavedIterations;
+  iteration_s_.add(pace.iteration_s);
+  if (!is_small) work_s_.add(pace.staging_s + kSlowingPerCopying * pace.copying_s);
+  if (!std::exchange(last_was_small_, is_small)) save_s_.add(pace.save_s);  // Of the save before.
+
+  const std::int64_t safe = longest_safe_interval(now_s);
+  const std::int64_t interval = std::min({cheapest_interval(pace), safe, ramp_});
+  return gate_for(saved, std::max(interval, last.limit - saved), safe);
+}
+
+Gate Pacer::gate_for(std::int64_t saved, std::int64_t interval, std::int64_t safe_interval) {
+  // A step that would save less work than it costs is skipped.
+  const double least = std::min<double>(cost(kMaxUnsavedIterations), kMaxUnsavedIterations);
+  ramp_ = std::min(std::max<std::int64_t>(2 * ramp_, 2 * least), kMaxUnsavedIterations);
+  const std::int64_t lead = std::min(ramp_, safe_interval);
+  return {saved, saved + interval, saved + std::min(interval + lead, kMaxUnsavedIterations)};
+}
+
+double Pacer::cost(std::int64_t interval, double share) const {
+  const double iteration_s = iteration_s_.median();
+  if (iteration_s == 0) return 0;
+  const double length = share * save_s_.median() / iteration_s;
+  const double work = std::min(length, share * work_s_.median() / iteration_s);
+  return std::max(work, length - (kMaxUnsavedIterations - interval));
+}
+
+std::int64_t Pacer::cheapest_interval(const Pace& pace) const {
+  if (cost(kMaxUnsavedIterations) == 0) return kShortestInterval;
+  // One save in a few takes longer than usual, and more of them wear the disk.
+  constexpr double kLeastGain = 0.002;
+  std::int64_t best = kMaxUnsavedIterations;
+  double least = cost(best) / best - kLeastGain;
+  const auto consider = [&](std::int64_t interval, double cost_of_iteration) {
+    if (cost_of_iteration >= least) return;
+    least = cost_of_iteration;
+    best = interval;
+  };
+  for (std::int64_t interval = best - 1; interval >= kShortestInterval; --interval)
+    consider(interval, cost(interval) / interval);
+  if (pace.pass_length <= 0) return best;
+
+  // The latest end of a pass that one interval can reach, or else the next, in even steps.
+  const std::int64_t into = pace.into_pass % pace.pass_length;
+  const std::int64_t way =
+      std::max<std::int64_t>((into + kMaxUnsavedIterations) / pace.pass_length, 1) *
+          pace.pass_length -
+      into;
   const double share = std::max(kLeastShare, pace.share_at_pass_end);
-  if (to_pass_end >= least && to_pass_end >= share * last_interval_) last_interval_ = to_pass_end;
-  return last_interval_;
+  if (best == kMaxUnsavedIterations) least += kLeastGain;
+  for (std::int64_t interval = std::min(way, kMaxUnsavedIterations);; --interval) {
+    const std::int64_t saves = ceil_div(way, interval), step = ceil_div(way, saves);
+    const double all = (saves - 1) * cost(step) + cost(step, share);
+    consider(step, all / way + (saves > ceil_div(way, kMaxUnsavedIterations)) * kLeastGain);
+    if (interval <= kShortestInterval) return best;
+  }
 }
 
-std::int64_t Pacer::interval_of_best_way(const Pace& pace) {
-  // The period just past held the save before this one, which the interval before had placed. One
-  // at the end of a long pass is unlike the rest, and would favour whichever way it fell to.
-  const bool is_unusual = pace.into_pass == 0 && pace.pass_length > kMaxUnsavedIterations;
-  if (!std::exchange(last_was_unusual_, is_unusual)) {
-    if (last_way_ == way_before_) costs_[last_way_].add(pace.period_s / last_interval_);
-    lengths_[way_before_].add(pace.save_s / pace.iteration_s);
-  }
-
-  // If a save lasts longer than the limit, most of it would show anyway. If it is over in a few
-  // iterations, hiding it hardly adds to the number of saves.
-  constexpr double kNegligible = 5, kMargin = 1.15;
-  const double length = lengths_[way_before_].typical();
-  const Way way = length > kMaxUnsavedIterations ? stopped
-                  : length < kNegligible         ? hidden
-                                                 : next_way();
-  way_before_ = std::exchange(last_way_, way);
-  if (way == stopped) return kMaxUnsavedIterations;
-  const double overlap = length > 0 ? kMargin * std::max(length, lengths_[hidden].typical()) : 1e9;
-  return std::max<double>(kShortestInterval, kMaxUnsavedIterations - overlap);
-}
-
-/// Takes the faster way, but gives the other a short trial: soon after a change of mind, which some
-/// passing disturbance may have caused, and then ever more seldom.
-Pacer::Way Pacer::next_way() {
-  constexpr std::int64_t kTrialSaves = 3, kSecondThoughts = 8, kFirstGap = 32;
-  const Way other = best_ == hidden ? stopped : hidden;
-  if (trial_left_ > 0 && --trial_left_ > 0) return other;
-  if (const double cost = costs_[other].typical(); cost > 0 && cost < costs_[best_].typical()) {
-    trial_gap_ = 0;
-    until_trial_ = kSecondThoughts;
-    return best_ = other;
-  }
-  if (--until_trial_ > 0) return best_;
-  until_trial_ = trial_gap_ = std::max(kFirstGap, 4 * trial_gap_);
-  trial_left_ = kTrialSaves;
-  costs_[other] = {};
-  return other;
+/// Young's formula: failures lose half an interval each, and that is to equal the cost of saving.
+/// The mean time between failures grows for as long as none comes.
+std::int64_t Pacer::longest_safe_interval(double now_s) const {
+  if (failures_s_.size() < 2 || cost(kMaxUnsavedIterations) == 0) return kMaxUnsavedIterations;
+  const double between =
+      (now_s - failures_s_.front()) / (failures_s_.size() - 1) / iteration_s_.median();
+  const double interval = std::sqrt(2 * cost(kShortestInterval) * between);
+  return std::clamp<double>(interval, 1, kMaxUnsavedIterations);
 }
 
 }  // namespace tessel::protocol

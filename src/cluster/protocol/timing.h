@@ -39,6 +39,7 @@ inline constexpr int vain_retries = 200;  // Until TCP's retries to a dead machi
 inline constexpr int relapse = 80;  // If one shows so soon after a swap, the swap did not help.
 inline constexpr int bench = 600;   // Before one that was swapped out may replace another.
 inline constexpr int longest_before_reseating = 3000;  // For newcomers that keep coming and going.
+inline constexpr int costly_set_up = 100;              // One that takes so long is saved at once.
 inline constexpr int last_save = 50;  // For the workers to come to one more save before stopping.
 inline constexpr int longest_last_save = 600;  // The same, if their iterations are long.
 // A scheduler gives a machine about 30 s of notice. See draining.cpp.

@@ -217,7 +217,7 @@ void FakeCrew::store(TileRun tiles, const Image& image) {
     const double iteration_s = 1e-6 * workshop_.iteration_time.count();
     member_->copy_synced(tiles, checkpoint.iteration,
                          {iteration_s, iteration_s * workshop_.clock.below(60),
-                          iteration_s * workshop_.clock.below(99)});
+                          iteration_s * workshop_.clock.below(99) / 4});
   });
 }
 

@@ -49,7 +49,7 @@ FileDescriptor make_file(int workers) {
 }  // namespace
 
 struct alignas(64) Board::Notices {
-  std::atomic<std::int64_t> saved, next_save, gate_ns, logged_lines;
+  std::atomic<std::int64_t> saved, next_save, limit, gate_ns, logged_lines;
   std::atomic<std::uint64_t> reception;  // Its offset in the file, where its length comes first.
   std::atomic<std::uint32_t> posts;
   std::atomic<bool> pinned, gate_closed, lanes_closed, copy_is_ready;
@@ -103,6 +103,7 @@ std::uint64_t Board::staging_offset(int worker) { return (2 + worker) * kRegionB
 void Board::post_gate(const protocol::Gate& gate) {
   if (!notices().gate_closed || gate.saved > notices().saved) notices().gate_ns = now_ns();
   notices().next_save = gate.next_save;
+  notices().limit = gate.limit;
   notices().saved = gate.saved;
   notices().gate_closed = false;
   wake_workers();
@@ -110,7 +111,8 @@ void Board::post_gate(const protocol::Gate& gate) {
 
 protocol::Gate Board::gate() const {
   const bool closed = notices().gate_closed;
-  return {notices().saved, notices().next_save, closed};
+  const std::int64_t limit = notices().limit;
+  return {notices().saved, notices().next_save, limit, closed};
 }
 
 // As in Dekker's algorithm: a worker posts its iteration and then looks at the gate, and this

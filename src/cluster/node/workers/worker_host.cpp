@@ -119,10 +119,8 @@ void WorkerHost::stage(std::int64_t iteration, const std::function<job::Snapshot
   job::Snapshot state = snapshot();
   if (rank_ == 0) unlogged_lines_.add_to(state.images.front(), board_.logged_lines());
   pace_ = {Seconds(began - computing_since_).count() / (iteration - staged_)};
-  if (const auto before = std::exchange(last_snapshot_, began)) {
+  if (const auto before = std::exchange(last_snapshot_, began))
     pace_.save_s = Seconds(board_.gate_posted() - *before).count();
-    pace_.period_s = Seconds(began - *before).count();
-  }
   pace_.into_pass = iteration - state.passes.last_end;
   pace_.pass_length = state.passes.last_length;
   staged_bytes_ = 0;
@@ -142,6 +140,7 @@ void WorkerHost::post(checkpoint::Parcel parcel, const checkpoint::Shelf& shelf)
     if (bytes_elsewhere_ > 0) pace_.share_at_pass_end = bytes_at_pass_end_ / bytes_elsewhere_;
   }
   if (parcel.tiles > 0) vitals_.peak_memory_bytes = runtime::peak_memory_bytes();
+  if (last_snapshot_) pace_.staging_s = Seconds(Clock::now() - *last_snapshot_).count();
   board_.post_parcel(index_, {std::move(parcel), shelf, pace_});
 }
 
