@@ -78,7 +78,6 @@ def test_a_job_that_takes_long_to_send_gets_started(job_of, namespaces):
     job.start(spares=0, processes=2, options=["--checkpoint", "off"], namespaces=namespaces, until="started")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/machine_that_drops_incoming_packets_is_never_named.md")
 def test_a_machine_that_loses_incoming_packets_is_named(job_of, namespaces):
     job = job_of(NAP + """var a: [0..1000] int
 iterate k in 0..100000 {

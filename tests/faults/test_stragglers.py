@@ -1,5 +1,7 @@
 """Machines that are only slow. The simulator's tests have the rest of the rules."""
 
+import time
+
 import pytest
 
 from support import wait_until
@@ -37,6 +39,24 @@ def test_a_straggler_is_named_and_replaced(integer_job, request, resource, role)
     finish(job)
     job.tessel("report", "job")
     assert f"machine {victim} holds the job back" in (job.directory / "job" / "report.html").read_text()
+
+
+@pytest.mark.parametrize("role", ["coordinator", "follower"])
+def test_a_machine_that_stutters_is_named_and_replaced(integer_job, role):
+    job = integer_job.start(machines=3, processes=3)
+    victim = job.coordinator() if role == "coordinator" else job.followers()[0]
+
+    def stutter():
+        job.freeze(victim)
+        time.sleep(0.4)
+        job.thaw(victim)
+        time.sleep(0.2)
+        return job.events("resumed")
+
+    wait_until(stutter, "a swap")
+    assert [(one["machine"], one["resource"]) for one in job.events("straggler")] == [(victim, "processor")]
+    assert victim not in job.working()
+    finish(job)
 
 
 def test_without_a_spare_the_job_says_so_once_and_goes_on(integer_job):

@@ -2,11 +2,47 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <cstdlib>
 #include <sstream>
 
 #include "base/file.h"
 
 namespace tessel::node {
+namespace {
+
+long long running_time_ns(const std::filesystem::path& thread) {
+  return std::atoll(read_or_nothing(thread / "schedstat").c_str());
+}
+
+long long family_running_time_ns(pid_t pid) {
+  long long sum = 0;
+  for (const std::filesystem::path& thread : paths_in("/proc/" + std::to_string(pid) + "/task")) {
+    sum += running_time_ns(thread);
+    std::istringstream children(read_or_nothing(thread / "children"));
+    for (pid_t child = 0; children >> child;) sum += family_running_time_ns(child);
+  }
+  return sum;
+}
+
+}  // namespace
+
+int Blockage::look_for_idlers(std::span<const int> pids) {
+  constexpr long long kWorkNs = 20'000'000;  // Less is only some thread's polling.
+  std::map<int, Idler> idlers;
+  int most = 0;
+  for (const int pid : pids) {
+    Idler& now = idlers[pid] = {running_time_ns("/proc/" + std::to_string(pid)),
+                                family_running_time_ns(pid)};
+    const auto before = idlers_.find(pid);
+    // A kernel that keeps no such times gives 0.
+    if (before != idlers_.end() && now.ran_ns > 0 && now.ran_ns == before->second.ran_ns &&
+        std::abs(now.helpers_ran_ns - before->second.helpers_ran_ns) < kWorkNs)
+      now.looks = before->second.looks + 1;
+    most = std::max(most, now.looks);
+  }
+  idlers_ = std::move(idlers);
+  return most;
+}
 
 int Blockage::look(std::span<const int> pids) {
   std::map<std::string, Sleeper> sleepers;

@@ -14,8 +14,17 @@ class Blockage {
  public:
   /// For how many looks in a row one thread of these processes, or of their children, has been so.
   int look(std::span<const int> pids);
+  /// For how many looks in a row one of these processes has not woken at all, nor have its other
+  /// threads and its children been at work. That is how a lock or a dead server's socket shows.
+  int look_for_idlers(std::span<const int> pids);
 
  private:
+  struct Idler {
+    long long ran_ns = 0, helpers_ran_ns = 0;
+    int looks = 0;
+  };
+  std::map<int, Idler> idlers_;
+
   struct Sleeper {
     long processor_ticks = 0;
     int looks = 0;

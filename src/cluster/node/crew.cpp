@@ -240,8 +240,8 @@ protocol::Peer Crew::next_to_time() {
   return seat == epoch_->seat ? protocol::Peer() : epoch_->roster.seats.at(seat).peer;
 }
 
-void Crew::note_round_trip(std::chrono::nanoseconds time) {
-  if (epoch_) epoch_->gauges.note_round_trip(time);
+void Crew::note_round_trip(const protocol::Peer& other, std::chrono::nanoseconds time) {
+  if (epoch_) epoch_->gauges.note_round_trip(other, time);
 }
 
 void Crew::watch_workers() {
@@ -249,9 +249,13 @@ void Crew::watch_workers() {
   if (!epoch_->workers || epoch_->ticks % (kSecondsPerLook * protocol::ticks::second) != 0) return;
   const std::int64_t reached = iteration();
   const bool gets_on = std::exchange(epoch_->iteration_at_look, reached) != reached;
-  std::span<const int> pids;
-  if (!gets_on) pids = epoch_->workers->pids();
-  epoch_->blocked_s = kSecondsPerLook * epoch_->blockage.look(pids);
+  std::vector<int> pids, awaited;
+  for (int index = 0; index < count() && !gets_on; ++index) {
+    pids.push_back(epoch_->workers->pids()[index]);
+    if (!epoch_->board->vitals(index).is_waiting()) awaited.push_back(pids.back());
+  }
+  epoch_->blocked_s = kSecondsPerLook * std::max(epoch_->blockage.look(pids),
+                                                 epoch_->blockage.look_for_idlers(awaited));
 }
 
 void Crew::watch_disk() {

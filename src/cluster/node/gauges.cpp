@@ -12,6 +12,7 @@
 
 #include "base/file.h"
 #include "base/hash.h"
+#include "base/process.h"
 #include "cluster/protocol/timing.h"
 
 namespace tessel::node {
@@ -74,7 +75,11 @@ void keep_best(float& best, float time) {
 
 }  // namespace
 
-void Gauges::note_round_trip(std::chrono::duration<double> time) {
+void Gauges::note_round_trip(const std::string& other, std::chrono::duration<double> time) {
+  constexpr double kLateS = 0.05;
+  Sample::Trips& trips = running_.trips[other];
+  ++trips.all;
+  trips.late += time.count() > kLateS;
   keep_best(running_.round_trip_s, time.count());
 }
 
@@ -88,6 +93,8 @@ void Gauges::take_sample() {
   constexpr std::size_t kSeconds = 3;
   Sample& sample = samples_.emplace_back(running_);
   running_.round_trip_s = 0;
+  running_.trips.clear();
+  sample.has_stopped_worker = std::ranges::any_of(workers_, is_stopped);
   sample.time_s = seconds_on(CLOCK_MONOTONIC);
   sample_processors(sample);
   std::map<std::string, double> tcp = tcp_counts();
@@ -145,6 +152,23 @@ double Gauges::starvation_between(const Sample& first, const Sample& last) const
                            stolen_s / std::max(seconds, used_s + stolen_s));
 }
 
+float Gauges::share_of_late_trips() const {
+  std::map<std::string, Sample::Trips> links;
+  for (auto sample = samples_.begin() + 1; sample != samples_.end(); ++sample) {
+    for (const auto& [other, trips] : sample->trips) {
+      links[other].all += trips.all;
+      links[other].late += trips.late;
+    }
+  }
+  Sample::Trips sum, worst;
+  for (const auto& [other, trips] : links) {
+    sum.all += trips.all;
+    sum.late += trips.late;
+    if (trips.late > worst.late) worst = trips;
+  }
+  return float(sum.late - worst.late) / std::max(1, sum.all - worst.all);
+}
+
 protocol::Health Gauges::health_between(const Sample& first, const Sample& last) const {
   const auto gain = [&](auto total) { return double(last.*total - first.*total); };
   const double seconds = gain(&Sample::time_s);
@@ -158,6 +182,12 @@ protocol::Health Gauges::health_between(const Sample& first, const Sample& last)
       .wake_s = float(gain(&Sample::node_queued_s) / std::max(1.0, gain(&Sample::node_turns))),
       .lost_per_s = float(lost / seconds),
       .lost_share = float(lost / std::max(1.0, gain(&Sample::sent)))};
+  health.late = share_of_late_trips();
+  // A node that is stopped misses its ticks. So does one that waits for a processor.
+  const double awake_s =
+      gain(&Sample::ticks) / protocol::ticks::second + gain(&Sample::node_queued_s);
+  const double stopped = std::ranges::count(samples_, true, &Sample::has_stopped_worker);
+  health.still = std::max(1 - awake_s / seconds, stopped / samples_.size());
   for (auto sample = samples_.begin() + 1; sample != samples_.end(); ++sample) {
     keep_best(health.loop_s, sample->loop_s);
     keep_best(health.round_trip_s, sample->round_trip_s);

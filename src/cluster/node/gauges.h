@@ -5,6 +5,7 @@
 
 #include <chrono>
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "cluster/node/activity.h"
@@ -22,7 +23,7 @@ class Gauges {
   void add_worker(pid_t pid) { workers_.push_back(pid); }
   /// To be called every `protocol::kTickLength`. `held` says that the workers wait for a save.
   void tick(bool held);
-  void note_round_trip(std::chrono::duration<double> time);
+  void note_round_trip(const std::string& other, std::chrono::duration<double> time);
   const std::optional<protocol::Health>& health() const { return health_; }
 
  private:
@@ -35,11 +36,17 @@ class Gauges {
     std::vector<double> queued_s;              // For each worker, while it was ready to run.
     int ticks = 0, busy_ticks = 0, held_ticks = 0;
     float loop_s = 0, round_trip_s = 0;  // 0 for none.
+    struct Trips {
+      int all = 0, late = 0;
+    };
+    std::map<std::string, Trips> trips;  // Within it, by the machine at the other end.
+    bool has_stopped_worker = false;
   };
 
   void take_sample();
   void sample_processors(Sample& sample) const;
   double starvation_between(const Sample& first, const Sample& last) const;
+  float share_of_late_trips() const;
   protocol::Health health_between(const Sample& first, const Sample& last) const;
 
   const Activity& disk_;

@@ -193,8 +193,13 @@ class Node {
     if (status_) return;
     if (std::holds_alternative<protocol::StatusRequest>(message)) return tell_status(from);
     if (const auto* ping = std::get_if<protocol::Ping>(&message);
-        ping && ping->answer && ping->sent_ns)
-      return crew_.note_round_trip(std::chrono::nanoseconds(now_ns() - ping->sent_ns));
+        ping && ping->answer && ping->sent_ns) {
+      const protocol::RoundTrip trip{now_ns() - ping->sent_ns};
+      mesh_.send(from, trip);
+      message = trip;
+    }
+    if (const auto* trip = std::get_if<protocol::RoundTrip>(&message))
+      return crew_.note_round_trip(from, std::chrono::nanoseconds(trip->took_ns));
     machine_.receive(from, std::move(message));
     leave_if_ended();
   }

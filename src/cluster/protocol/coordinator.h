@@ -175,7 +175,7 @@ class Coordinator {
     int troubles = 0;         // That it has reported since the job last got further.
     int kills = 0;            // Of its workers, in that time.
     int blame = 0;            // How many broken links it has been an end of.
-    int suspicion = 0;        // That its link to the workers' network is broken.
+    int suspicion = 0;        // That it is broken, or its link to the workers' network.
   };
 
   // Each is null in the other phases.
@@ -300,8 +300,9 @@ class Coordinator {
   CrashLoopDetector crash_loops_;
   Stragglers stragglers_;
   Deafness deafness_;
-  std::optional<Ticks> last_loss_;  // Of a machine.
-  bool had_caveat_ = false;         // The last epoch had both copies in one domain.
+  std::optional<Ticks> last_loss_;        // Of a machine.
+  bool had_caveat_ = false;               // The last epoch had both copies in one domain.
+  std::optional<Ticks> last_start_took_;  // In the last epoch that completed an iteration.
   std::optional<Benched> resignation_;
   int swaps_for_hangs_ = 0;
   int reseatings_in_a_row_ = 0;

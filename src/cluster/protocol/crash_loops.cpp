@@ -43,7 +43,8 @@ Outcome CrashLoopDetector::diagnose(Fault::Kind kind, const std::string& what,
               "the job failed {} times in a row in the {} iterations after iteration {}, so it was "
               "given up. The last time, {}. {}",
               count(kind), kMaxUnsavedIterations, saved, what,
-              crashed ? "A crash that keeps recurring is a bug in Tessel or in an `extern fn`"
+              crashed ? "A crash that keeps recurring is a bug in Tessel or in an `extern fn`, "
+                        "unless it is always on one machine that no spare could replace"
                       : "Workers that keep being killed have usually run out of memory; run on "
                         "more machines, with --allow-resize")};
 }

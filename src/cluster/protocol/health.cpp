@@ -29,19 +29,26 @@ const char* name_of(Resource resource) {
                                          : "network";
 }
 
+double unavoidable_cost(std::vector<double> costs, std::size_t spares) {
+  constexpr std::size_t kFewMachines = 4;  // The user may well find spares for so many.
+  const std::size_t replaced = std::max(spares, kFewMachines);
+  std::ranges::sort(costs, std::greater{});
+  return replaced < costs.size() ? costs[replaced] : 0;
+}
+
 Baseline::Baseline(std::span<const Health> machines, double iterations_per_s)
     : iterations_per_s_(iterations_per_s) {
   for (auto gauge : {&Health::starved, &Health::loop_s, &Health::disk_busy, &Health::held,
                      &Health::written_bytes, &Health::round_trip_s, &Health::wake_s,
-                     &Health::lost_per_s, &Health::lost_share})
+                     &Health::lost_per_s, &Health::lost_share, &Health::still, &Health::late})
     median_.*gauge = median_of(machines, gauge);
   for (const Health& machine : machines) processors_.insert(machine.processors);
 }
 
 std::optional<Slowness> Baseline::judge(const Health& machine) const {
   std::optional<Slowness> worst;
-  for (auto found :
-       {judge_processor(machine), judge_disk(machine), judge_delay(machine), judge_loss(machine)}) {
+  for (auto found : {judge_processor(machine), judge_stillness(machine), judge_lateness(machine),
+                     judge_disk(machine), judge_delay(machine), judge_loss(machine)}) {
     if (found && found->cost >= (worst ? worst->cost : kLeastCost)) worst = std::move(found);
   }
   if (worst) worst->cost = std::min(worst->cost, kGreatestCost);
@@ -63,6 +70,25 @@ std::optional<Slowness> Baseline::judge_processor(const Health& machine) const {
   return Slowness{Resource::processor, 1 - median_.loop_s / machine.loop_s,
                   fmt::format("its processor is {:.1f} times as slow as the others'",
                               machine.loop_s / median_.loop_s)};
+}
+
+std::optional<Slowness> Baseline::judge_stillness(const Health& machine) const {
+  constexpr double kLeastStill = 0.25;
+  if (machine.still - median_.still < kLeastStill) return std::nullopt;
+  return Slowness{Resource::processor, machine.still - median_.still,
+                  fmt::format("it stands still {:.0f}% of the time", 100 * machine.still)};
+}
+
+/// Whatever delays these small messages, such as packets lost on the way in or a stutter too quick
+/// to be seen otherwise, keeps the workers waiting too. A busy link seldom does.
+std::optional<Slowness> Baseline::judge_lateness(const Health& machine) const {
+  constexpr double kLeastLate = 0.1, kLongestWake = 0.005;
+  if (machine.late < std::max(kLeastLate, kOutlier * median_.late) ||
+      machine.wake_s > kLongestWake || judge_stillness(machine))
+    return std::nullopt;
+  return Slowness{Resource::network, machine.late - median_.late,
+                  fmt::format("{:.0f}% of its round trips are late, and {:.0f}% of the others'",
+                              100 * machine.late, 100 * median_.late)};
 }
 
 std::optional<Slowness> Baseline::judge_disk(const Health& machine) const {

@@ -10,6 +10,7 @@
 #include <set>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/fields.h"
 
@@ -25,8 +26,12 @@ struct Health {
   float round_trip_s = 0;         // The best to any of a few other machines, or 0 if none answered.
   float wake_s = 0;               // How long the node waits for a processor, on average.
   float lost_per_s = 0, lost_share = 0;  // Stalls of TCP; the share is of the segments sent.
+  float still = 0;  // The share in which the node or a worker was stopped or suspended.
+  /// The share of round trips to and from it that were late. Its worst link is left out, since that
+  /// may be the other end's fault.
+  float late = 0;
   TESSEL_FIELDS(processors, starved, loop_s, disk_busy, held, written_bytes, round_trip_s, wake_s,
-                lost_per_s, lost_share)
+                lost_per_s, lost_share, still, late)
 };
 
 enum class Resource : std::uint8_t { processor, disk, network };
@@ -42,6 +47,10 @@ struct Slowness {
 /// Anything that costs less is not worth a word.
 inline constexpr double kLeastCost = 0.1;
 
+/// All wait for the slowest machine, so replacing it gains only its lead over those that must stay.
+/// This is the cost of the worst of those, given the `costs` of all that are slow.
+double unavoidable_cost(std::vector<double> costs, std::size_t spares);
+
 /// What is usual among the machines that work.
 class Baseline {
  public:
@@ -52,6 +61,8 @@ class Baseline {
 
  private:
   std::optional<Slowness> judge_processor(const Health& machine) const;
+  std::optional<Slowness> judge_stillness(const Health& machine) const;
+  std::optional<Slowness> judge_lateness(const Health& machine) const;
   std::optional<Slowness> judge_disk(const Health& machine) const;
   std::optional<Slowness> judge_delay(const Health& machine) const;
   std::optional<Slowness> judge_loss(const Health& machine) const;

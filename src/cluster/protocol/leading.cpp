@@ -75,7 +75,7 @@ void Coordinator::tick(Leading& phase) {
 void Coordinator::note_iteration(Leading& phase, std::int64_t reached) {
   if (reached <= std::max(iteration_, phase.leader.origin().iteration)) return;
   iteration_ = reached;
-  if (!phase.start_took) phase.start_took = now_ - phase.since;
+  if (!phase.start_took) last_start_took_ = phase.start_took = now_ - phase.since;
   phase.stalled_for = 0;
 }
 
@@ -200,6 +200,8 @@ void Coordinator::handle(Leading& phase, Follower& follower, const Fault& fault)
     const bool is_first = !phase.crash;
     if (is_first || fault.after_line < phase.crash->after_line)
       phase.crash = {what, fault.after_line};
+    // Bad memory crashes workers too. Only a crash that follows the ranks to a spare is the job's.
+    follower.suspicion += is_first;
     if (is_first) heartbeat();  // Before any machine takes the echo for trouble of its own.
     return fail_if_crashed(phase);
   }

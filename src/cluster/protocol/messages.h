@@ -111,6 +111,11 @@ struct Ping {
   std::int64_t sent_ns = 0;  // If the node is timing the round trip. The protocol has no clock.
   TESSEL_FIELDS(answer, sent_ns)
 };
+/// The sender's `Ping` took so long. The receiver's gauges count it too.
+struct RoundTrip {
+  std::int64_t took_ns = 0;
+  TESSEL_FIELDS(took_ns)
+};
 /// A long message between these two is moving, and heartbeats and pings wait behind it. The network
 /// of the end that receives it says so to both, about once a second.
 struct Underway {
@@ -358,7 +363,7 @@ using Message =
     std::variant<FindCoordinator, Redirect, SubmitJob, Invitation, Join, Heartbeat, HeartbeatReply,
                  Ping, Prepare, Promise, Order, Locate, Report, Fault, PrintedLines, Finished, Halt,
                  Halted, End, Attach, Attached, Logged, RequestVote, Memory, Event, EndHeard, Stop,
-                 StatusRequest, Status, Underway, Leaving>;
+                 StatusRequest, Status, Underway, Leaving, RoundTrip>;
 
 std::string encode(const Message& message);
 /// Nothing if the bytes are not a message.

@@ -30,7 +30,7 @@ void Coordinator::watch_for_hangs(Leading& phase) {
   }
   if (!hung) return;
   const std::string what =
-      fmt::format("on machine {}, a worker has waited {} s for a disk or a file server",
+      fmt::format("on machine {}, a worker has waited {} s for a disk, a file server or the like",
                   hung->profile.name, patience_s);
   const bool is_shared = 2 * blocked > phase.leader.roster().holders;
   if (job_.saves && !is_shared && std::ssize(able) >= machines_needed(job_)) {
@@ -59,8 +59,17 @@ void Coordinator::watch_for_stragglers(Leading& phase) {
   }
   if (std::ssize(working) < std::max(2, phase.leader.roster().holders)) return;
   const Baseline baseline(working, rate);
+  std::map<Peer, std::optional<Slowness>> findings;
+  std::vector<double> costs;
   for (const auto& [peer, follower] : followers_) {
-    Stragglers::Case* slow = stragglers_.observe(peer, judge(baseline, follower), now_);
+    const auto& found = findings[peer] = judge(baseline, follower);
+    if (found && phase.leader.is_holder(peer)) costs.push_back(found->cost);
+  }
+  const double unavoidable = unavoidable_cost(costs, std::ssize(followers_) - std::ssize(working));
+  for (const auto& [peer, follower] : followers_) {
+    std::optional<Slowness>& found = findings[peer];
+    if (found && (found->cost -= unavoidable) < kLeastCost) found.reset();
+    Stragglers::Case* slow = stragglers_.observe(peer, std::move(found), now_);
     const bool matters = phase.leader.is_holder(peer) || peer == self_;
     if (slow && matters && swap_if_it_pays(phase, follower, *slow, rate)) return;
   }
@@ -100,8 +109,9 @@ bool Coordinator::swap_if_it_pays(Leading& phase, const Follower& follower, Stra
                                   double rate) {
   const Peer& peer = follower.profile.peer;
   const Slowness slowness = slow.slowness;
-  const double start_s =
-      std::max<Ticks>(phase.start_took.value_or(0), ticks::second) / double(ticks::second);
+  // A swap repeats the whole set-up. Until one has ended, nobody knows how long that is.
+  const Ticks start = last_start_took_.value_or(now_ - phase.since);
+  const double start_s = std::max<Ticks>(start, ticks::second) / double(ticks::second);
   // A slow disk only adds waits, but anything else has slowed the iterations that would be
   // repeated.
   const double iteration_s = phase.leader.pace().iteration_s *

@@ -88,7 +88,7 @@ class Crew {
   virtual bool was_idle() = 0;
   /// Some of the ranks that its workers are waiting for, or have lost contact with.
   virtual std::vector<int> awaited_ranks() = 0;
-  /// For how long some worker has waited in vain for a disk or a file server.
+  /// For how long some worker has waited in vain, but not for another worker.
   virtual int blocked_s() = 0;
   /// Whether a file of its copies was removed and is not written anew yet, as of its last look.
   virtual bool lacks_copies() = 0;

@@ -27,6 +27,14 @@ void FakeCrew::kill_a_worker() {
     soon(1ms, [this] { member_->failed(Kind::killed, "a worker died"); });
 }
 
+void FakeCrew::crash_a_worker() {
+  if (!epoch_ || !epoch_->started) return;
+  soon(1ms, [this] {
+    epoch_->running = false;
+    member_->crashed("a worker crashed", -1);
+  });
+}
+
 void FakeCrew::open(const protocol::Roster& roster, int seat, const protocol::JobTerms&) {
   epoch_ = EpochState{roster, seat, roster.tiles_of(seat)};
   last_epoch_ = roster.epoch;
@@ -99,6 +107,7 @@ void FakeCrew::run_if_ready() {
     epoch_->running = true;
     member_->workers_running();
     if (epoch_->tiles.begin == 0) drive();
+    if (workshop_.sick.contains(process_.host())) crash_a_worker();
   });
 }
 
@@ -157,6 +166,7 @@ std::optional<protocol::Health> FakeCrew::health() {
       .starved = 0.1f * blur() + (epoch_->started && workshop_.crowded.contains(host) ? 0.5f : 0),
       .round_trip_s = 1e-3f * (1 + blur()) + 1e-6f * workshop_.network.delay_of(host).count()};
   if (workshop_.lossy.contains(host)) health.lost_per_s = 5, health.lost_share = 0.01f;
+  if (workshop_.stuttering.contains(host)) health.still = 0.7f + 0.1f * blur();
   for (auto [busy, held] : samples) {
     health.disk_busy += float(busy) / kSamples;
     health.held += float(held) / kSamples;

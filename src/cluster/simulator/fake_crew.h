@@ -22,6 +22,8 @@ struct Workshop {
   std::set<std::pair<int, int>> data_cuts;  // Hosts whose nodes can talk, but not their workers.
   std::set<int> walled;                     // Hosts that take no connection for copies.
   std::set<int> unable;                     // Hosts whose workers cannot load, as without an input.
+  std::set<int> sick;                       // Hosts whose workers crash soon after they start.
+  std::set<int> stuttering;                 // Hosts that stand still most of the time.
   std::map<int, Time> hangs;  // On these hosts, each write of an output takes so long.
   std::set<int> lossy;        // Hosts whose gauges count lost packets.
   std::set<int> crowded;      // Hosts on which other programs take half of the processors.
@@ -40,6 +42,7 @@ class FakeCrew final : public protocol::Crew {
   void report_to(protocol::Member& member) { member_ = &member; }
   /// Does nothing unless it has workers.
   void kill_a_worker();
+  void crash_a_worker();
   /// Empties the disk, as a cleaner of old files does. The crew still has this epoch's copies open.
   void clean_scratch();
   /// The last in which it has had a seat.

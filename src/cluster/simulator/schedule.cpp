@@ -37,7 +37,10 @@ enum class Kind {
   succeeded,
   cleaned,
   drained,
-  preempted
+  preempted,
+  sick,
+  stuttering,
+  harried
 };
 
 bool loses_domains(Kind kind) { return kind == Kind::shaken || kind == Kind::racks; }
@@ -66,7 +69,8 @@ Shape draw_shape(Clock& clock, Kind kind) {
     job.archive_period_s = clock.below(4);
   }
   if (kind == Kind::muted || kind == Kind::disabled || kind == Kind::slow ||
-      kind == Kind::haunted || kind == Kind::rewound || kind == Kind::drained)
+      kind == Kind::haunted || kind == Kind::rewound || kind == Kind::drained ||
+      kind == Kind::sick || kind == Kind::stuttering)
     job.spares = 1 + clock.below(2);
   job.tiles = job.processes + clock.below(4);
   if (job.tiles % 4 == 0) job.save_period_s = job.processes % 2;  // Most saves are then hastened.
@@ -147,6 +151,9 @@ class Schedule {
     if (kind_ == Kind::succeeded) play_unheard_stop();
     if (kind_ == Kind::cleaned) play_cleaning();
     if (kind_ == Kind::drained) play_drain();
+    if (kind_ == Kind::sick) play_sickness();
+    if (kind_ == Kind::stuttering) play_stutter();
+    if (kind_ == Kind::harried) play_frequent_failures();
     if (kind_ == Kind::preempted) play_preemption();
     if (kind_ == Kind::edited) play_changed_input();
     if (kind_ == Kind::edited && is_refused()) return;
@@ -266,6 +273,44 @@ class Schedule {
     run_for(clock_.up_to(60s));
     faults_.relent();
     run_for(60s);
+  }
+
+  void play_sickness() {
+    await_a_save();
+    const int host = cluster_.holders()[0];
+    cluster_.workshop.sick.insert(host);
+    cluster_.hosts[host].node->crew.crash_a_worker();
+    run_for(40s);
+  }
+
+  void play_stutter() {
+    cluster_.workshop.iteration_time = 100ms;
+    await_a_save();
+    const int host = cluster_.holders()[0];
+    Node& node = *cluster_.hosts[host].node;
+    cluster_.workshop.stuttering.insert(host);
+    cluster_.referee.slowed(host);
+    cluster_.workshop.iteration_time = 2s;
+    for (int spells = 0; std::ranges::count(cluster_.holders(), host) > 0; ++spells) {
+      if (spells == 90) throw Violation("a machine that stutters was not replaced");
+      node.freeze();
+      run_for(700ms);
+      node.thaw();
+      run_for(300ms);
+    }
+    if (cluster_.events[EventKind::failed] > 0) throw Violation("a slow machine caused a failure");
+    play_calm();
+  }
+
+  void play_frequent_failures() {
+    cluster_.workshop.iteration_time = 300ms;
+    const auto starts = [&] { return cluster_.events[EventKind::resumed] + 1; };
+    await([&] { return cluster_.events[EventKind::started] > 0; }, "the start");
+    for (int failures = 0; failures < 200 && !finished(); ++failures) {
+      await([&] { return starts() > failures; }, "a recovery");
+      run_for(3s + clock_.up_to(3s));
+      cluster_.hosts[cluster_.holders()[0]].node->crew.kill_a_worker();
+    }
   }
 
   void play_drain() {
@@ -622,7 +667,8 @@ std::optional<std::string> run_schedule(std::uint64_t seed, Totals& totals, std:
       {14, Kind::deserted}, {16, Kind::succeeded}, {18, Kind::disabled}};
   if (!violation && seconds.contains(seed % 20))
     violation = Schedule(seed, seconds.at(seed % 20), trace).run(totals);
-  const Kind thirds[] = {Kind::cleaned, Kind::drained, Kind::preempted};
+  const Kind thirds[] = {Kind::cleaned, Kind::drained,    Kind::preempted,
+                         Kind::sick,    Kind::stuttering, Kind::harried};
   if (violation || seed % 3 != 0) return violation;
   return Schedule(seed, thirds[seed / 3 % std::size(thirds)], trace).run(totals);
 }

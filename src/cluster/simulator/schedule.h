@@ -35,6 +35,9 @@
 //   cleaned    all scratch is emptied, and some is full for a time; the job must finish unasked
 //   drained    one machine is told to leave; a spare must take over without a failure
 //   preempted  all are told to leave, and are gone after 30 s; the archive must have the last save
+//   sick       one machine's workers always crash; a spare must take over
+//   stuttering one machine stands still most of the time; the same, without a failure
+//   harried    workers die every few iterations, for ever; the job must finish all the same
 //
 // In each, a `Referee` checks the promises at every step.
 #pragma once

@@ -37,5 +37,25 @@ TEST(Blockage, CountsOnlyAProcessThatSleepsAsOnAHungDisk) {
   EXPECT_EQ(Blockage().look(hanging), 0);
 }
 
+TEST(Blockage, CountsAProcessThatNeverWakesButNotOneThatPolls) {
+  const auto start = [](useconds_t nap) {
+    if (const pid_t pid = ::fork()) return pid;
+    while (true) ::usleep(nap);
+  };
+  const int asleep[] = {start(1'000'000'000)}, polling[] = {start(1000)};
+  for (Blockage blockage; blockage.look_for_idlers(asleep) < 5;) std::this_thread::yield();
+  Blockage blockage;
+  int looks = blockage.look_for_idlers(polling);
+  for (int more = 0; more < 5; ++more) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    looks = blockage.look_for_idlers(polling);
+  }
+  EXPECT_LT(looks, 5);
+  for (const int pid : {asleep[0], polling[0]}) {
+    ::kill(pid, SIGKILL);
+    ::waitpid(pid, nullptr, 0);
+  }
+}
+
 }  // namespace
 }  // namespace tessel::node

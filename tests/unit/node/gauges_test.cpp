@@ -31,7 +31,7 @@ TEST(Gauges, SeeACrowdedProcessorABusyDiskAndTheBestRoundTrip) {
   gauges.add_worker(spinners.front());
   const Activity::Scope writing(disk);
   for (int tick = 0; !gauges.health(); ++tick) {
-    gauges.note_round_trip(tick % 7 == 0 ? 1ms : 50ms);
+    gauges.note_round_trip("other", tick % 7 == 0 ? 1ms : 50ms);
     gauges.tick(/*held=*/tick % 2 == 0);
     std::this_thread::sleep_for(protocol::kTickLength / 4);
   }

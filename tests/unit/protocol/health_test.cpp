@@ -47,5 +47,11 @@ TEST(Health, ADelayMattersOnlyToShortIterationsAndLossOnlyIfItIsThisMachines) {
   EXPECT_FALSE(verdict(lossy, {.lost_per_s = 2, .lost_share = 0.008}));
 }
 
+TEST(Health, ReplacingOneOfManySlowMachinesGainsOnlyItsLeadOverTheRest) {
+  EXPECT_EQ(unavoidable_cost({0.5, 0.5}, 0), 0);
+  EXPECT_EQ(unavoidable_cost({0.3, 0.9, 0.3, 0.3, 0.3, 0.2}, 2), 0.3);
+  EXPECT_EQ(unavoidable_cost({0.3, 0.9, 0.3, 0.3, 0.3, 0.2}, 6), 0);
+}
+
 }  // namespace
 }  // namespace tessel::protocol

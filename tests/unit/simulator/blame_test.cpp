@@ -38,6 +38,16 @@ TEST(Blame, AMachineWhoseWorkersKeepBeingKilledGivesWayToASpare) {
   }
 }
 
+TEST(Blame, ACrashThatFollowsTheRanksToASpareEndsTheJob) {
+  Rehearsal job(3, 4);
+  ASSERT_TRUE(job.await(Kind::saved));
+  for (int host = 0; host < 7; ++host) job.cluster.workshop.sick.insert(host);
+  kill_a_worker(job);
+  job.run_for(30s);
+  ASSERT_TRUE(job.cluster.outcome);
+  EXPECT_EQ(job.cluster.outcome->status, ExitStatus::bug);
+}
+
 TEST(Blame, AMachineBehindAFirewallIsLeftOutAndNotItsWard) {
   for (int seat = 0; seat < 4; ++seat) {
     Rehearsal job(4, 1);
