@@ -54,6 +54,15 @@ def test_the_main_job_loses_a_node_and_finishes_with_the_same_bytes(tessel, tiny
     assert files_in(home / "out") == files_in(home / "expected")
 
 
+def test_a_killed_node_is_started_again(tessel, persistent):
+    submit(Slurm(tessel, nodes=2), 2, *persistent.arguments(pause=30000))
+    wait_for(tessel, "saved", lambda event: event["iteration"] > 50)
+    os.kill(next(one["pid"] for one in tessel.status("job")["machines"] if one["name"] == "n1"), 9)
+    wait_for(tessel, "finished")
+    assert events_in(persistent.events, "resumed")
+    persistent.check()
+
+
 def test_a_warned_job_saves_and_resumes_on_other_disks(tessel, persistent):
     slurm = Slurm(tessel, nodes=2)
     number = submit(slurm, 2, *persistent.arguments())

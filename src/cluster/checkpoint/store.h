@@ -2,6 +2,7 @@
 //
 //   pledge.0, pledge.1   its name, its promise and its record; written up to thrice an epoch
 //   commit.0, commit.1   the checkpoint that the record names now; written at each save
+//   job                  where the job's directory is, for node/litter.h
 //   stop                 the node's own note of an `UnheardStop`
 //   epoch-*.copy         see copy.h
 #pragma once

@@ -20,6 +20,8 @@ class Fleet {
   bool empty() const { return running_.empty(); }
   int size() const { return std::ssize(running_); }
   bool has(const std::string& name) const;
+  /// Whether that command runs, and was started less than so long ago.
+  bool has_young(const std::string& name, net::Clock::duration age) const;
   /// Signals each command's process group.
   void signal(int number);
   /// Kills that command, if it runs. Its end is not reported.
@@ -32,6 +34,7 @@ class Fleet {
     Running(const NodeCommand& started, const FileDescriptor& log);
     std::string name;
     Process process;
+    net::Clock::time_point since = net::Clock::now();
   };
   void reap();
 

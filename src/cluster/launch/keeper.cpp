@@ -7,6 +7,7 @@
 
 #include <csignal>
 
+#include "cluster/launch/absentees.h"
 #include "cluster/launch/blind_spots.h"
 #include "cluster/launch/client.h"
 #include "cluster/launch/desk.h"
@@ -80,10 +81,12 @@ class Keeper {
       start_nodes(node_commands(request_));
     }
     if (request_.saves()) ledger_.sync();  // While the nodes start. They get no job before it ends.
-    timers_ = {loop_.every(100ms, [this] { obey(); }), loop_.every(1s, [this] { sync_log(); }),
+    timers_ = {loop_.every(100ms, [this] { obey(); }),
+               loop_.every(1s, [this] { sync_log(); }),
                loop_.every(500ms, [this] { leave_if_useless(); }),
                loop_.every(200ms, [this] { end_if_removed(); }),
-               loop_.every(2s, [this] { revive(); })};
+               loop_.every(2s, [this] { revive(); }),
+               loop_.every(1s, [this] { refill(); })};
   }
 
   /// Running the command again resumes a job whose pause has lasted too long, so it should do as
@@ -121,6 +124,42 @@ class Keeper {
     for (const NodeCommand& each : commands) fleet_.dismiss(each.name);
     wants_revival_ = false;
     start_nodes(std::move(commands));
+  }
+
+  /// Starts lost machines again, so that the job has its spares back. Only while a coordinator
+  /// answers: nodes that have all gone may have been stopped on purpose.
+  void refill() {
+    const Machines& machines = request_.machines;
+    const protocol::Watcher& watcher = client_->watcher();
+    if (machines.launcher == Launcher::user || !request_.saves() || stopping_ ||
+        !watcher.has_worked() || !watcher.has_coordinator() || watcher.expects_end())
+      return;
+    const bool is_whole = watcher.followers() >= machines.count + machines.spares;
+    if ((is_whole && was_whole_) || std::exchange(refilling_, true)) return;
+    background_.run([this, is_whole]() -> net::Callback {
+      return [this, is_whole, status = ask()] {
+        refilling_ = false;
+        if (ended_ || stopping_ || !status || status->machines.empty()) return;
+        was_whole_ = is_whole;
+        start_absentees(*status);
+      };
+    });
+  }
+
+  void start_absentees(const protocol::Status& status) {
+    const Launcher launcher = request_.machines.launcher;
+    std::set<std::string> present(status.joining.begin(), status.joining.end());
+    for (const protocol::Status::Machine& machine : status.machines) present.insert(machine.name);
+    if (launcher != Launcher::slurm && !std::exchange(expects_all_, true)) {
+      for (const NodeCommand& each : node_commands(request_)) absentees_.expect(each.name);
+    }
+    std::set<std::string> due = absentees_.due(present, net::Clock::now());
+    std::erase_if(due, [&](const std::string& name) {
+      return launcher == Launcher::ssh ? fleet_.has_young(name, 1min) : fleet_.has(name);
+    });
+    if (due.empty() || was_whole_) return;
+    for (const std::string& name : due) fleet_.dismiss(name);
+    start_nodes(node_commands(request_, due));
   }
 
   void start_nodes(std::vector<NodeCommand> commands) {
@@ -352,6 +391,8 @@ class Keeper {
   bool wants_revival_ = false;  // Until the job is seen to run, or its machines are started.
   bool attached_ = false, ended_ = false, syncing_ = false, asking_ = false, reviving_ = false,
        stopping_ = false, is_cut_short_ = false;
+  Absentees absentees_;
+  bool refilling_ = false, was_whole_ = false, expects_all_ = false;
   net::Clock::time_point nodes_started_, revival_asked_;
 
   net::Loop loop_;

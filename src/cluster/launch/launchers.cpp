@@ -94,16 +94,18 @@ NodeCommand ssh_command(const Request& request, std::size_t index) {
            .input = remote_script(request, node_options(request, name, domain))}};
 }
 
-NodeCommand srun_command(const Request& request) {
-  const int nodes = request.machines.count + request.machines.spares;
+/// For all the machines, unless `name` is given.
+NodeCommand srun_command(const Request& request, const std::string& name = "") {
+  const int nodes = name.empty() ? request.machines.count + request.machines.spares : 1;
   Words words = {"srun", fmt::format("--nodes={}", nodes), fmt::format("--ntasks={}", nodes),
                  "--ntasks-per-node=1",
                  // The node shares out the machine's cores itself.
                  "--whole", "--overlap", "--cpu-bind=none", "--mpi=none", "--export=ALL",
                  // Tessel, not Slurm, decides what a lost machine means.
                  "--no-kill", "--kill-on-bad-exit=0", "--wait=0"};
+  if (!name.empty()) words.insert(words.end(), {"--nodelist=" + name, "--immediate=20"});
   std::ranges::copy(node_words(request, ""), std::back_inserter(words));
-  return {"srun", {.words = words}};
+  return {name.empty() ? "srun" : name, {.words = words}};
 }
 
 }  // namespace
@@ -119,6 +121,14 @@ std::vector<NodeCommand> node_commands(const Request& request) {
       commands.push_back({name, {.words = node_words(request, name)}});
     }
   }
+  return commands;
+}
+
+std::vector<NodeCommand> node_commands(const Request& request, const std::set<std::string>& names) {
+  std::vector<NodeCommand> commands = node_commands(request);
+  std::erase_if(commands, [&](const NodeCommand& each) { return !names.contains(each.name); });
+  if (request.machines.launcher != Launcher::slurm) return commands;
+  for (const std::string& name : names) commands.push_back(srun_command(request, name));
   return commands;
 }
 

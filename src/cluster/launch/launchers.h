@@ -14,6 +14,8 @@ struct NodeCommand {
 
 /// Call it once the job's directory has its keys and the client's address.
 std::vector<NodeCommand> node_commands(const Request& request);
+/// Those that start only the machines with these names.
+std::vector<NodeCommand> node_commands(const Request& request, const std::set<std::string>& names);
 
 /// What a user would type on each machine.
 std::string join_command(const Request& request);

@@ -142,6 +142,7 @@ std::vector<std::string> JobDirectory::addresses(std::size_t limit) const {
          entry.increment(error))
       names.push_back(entry->path().filename());
     std::erase(names, kClientName);
+    std::erase(names, kCoordinatorName);
     std::ranges::shuffle(names, std::mt19937(std::random_device()()));
     // A power cut leaves some empty, and those do not count.
     const auto add = [&](const std::string& name) {
@@ -155,6 +156,27 @@ std::vector<std::string> JobDirectory::addresses(std::size_t limit) const {
       if (addresses.size() - clients < limit) add(name);
   });
   return addresses;
+}
+
+std::vector<std::string> JobDirectory::leading_addresses() const {
+  std::vector<std::string> addresses;
+  for (const char* name : {kClientName, kCoordinatorName}) {
+    if_possible([&] {
+      const auto all = folder_->find_folder(kAddresses);
+      if (const auto address = all ? all->read(name) : std::nullopt; address && !address->empty())
+        addresses.push_back(*address);
+    });
+  }
+  return addresses;
+}
+
+bool JobDirectory::has_more_addresses_than(std::size_t count) const {
+  std::error_code error;
+  std::size_t seen = 0;
+  for (std::filesystem::directory_iterator entry(folder_->path(kAddresses), error), end;
+       !error && entry != end && seen <= count; entry.increment(error))
+    ++seen;
+  return seen > count;
 }
 
 bool JobDirectory::has_ended(const std::string& earlier) const {

@@ -2,7 +2,7 @@
 //
 //   keys/            from net::make_keys, before any node starts
 //   keys/restarts    how often the finished job has been run from the start again
-//   addresses/NAME   where each node and the client listen, and where a later client may
+//   addresses/NAME   where each node, the coordinator and the client listen, and a later client may
 //   witness          the client's memory; see launch/desk.h
 //   inputs           see input_list.h
 //   places, writer   see output_places.h
@@ -40,7 +40,8 @@ struct KeysReplaced : WorldError {
 
 class JobDirectory {
  public:
-  static constexpr char kClientName[] = "client", kNotedSaves[] = "shown";
+  static constexpr char kClientName[] = "client", kCoordinatorName[] = "coordinator",
+                        kNotedSaves[] = "shown";
 
   /// Throws a UserError if it has no usable keys. The job is known to have had so many restarts.
   explicit JobDirectory(JobFolder folder, int least_restarts = 0);
@@ -70,6 +71,9 @@ class JobDirectory {
   void withdraw(const std::string& name, const std::string& address) const;
   /// The client's address, and up to `limit` others drawn at random.
   std::vector<std::string> addresses(std::size_t limit) const;
+  /// The client's and the last coordinator's, as far as they are there.
+  std::vector<std::string> leading_addresses() const;
+  bool has_more_addresses_than(std::size_t count) const;
 
   /// Whether the job has ended since this was made, or since the mark was `earlier`.
   /// False if that cannot be told just now.

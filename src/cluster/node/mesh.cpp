@@ -1,12 +1,28 @@
 #include "cluster/node/mesh.h"
 
 #include <algorithm>
+#include <bit>
 #include <thread>
 
 namespace tessel::node {
 namespace {
 
-constexpr std::size_t kAddressesPerLook = 8;
+constexpr std::size_t kAddressesPerLook = 8, kLargeJob = 32;
+
+/// If each node of a large job kept calling others at random, the calls would grow with the square
+/// of their number. So it calls the client and the coordinator, and one stranger whenever the
+/// number of its looks has doubled, in case both of those are gone.
+std::vector<protocol::Peer> peers_to_call(const JobDirectory& directory, std::uint64_t looks) {
+  constexpr std::uint64_t kFirstStranger = 4, kMostBetweenStrangers = 32;
+  if (!directory.has_more_addresses_than(kLargeJob)) return directory.addresses(kAddressesPerLook);
+  std::vector<protocol::Peer> peers = directory.leading_addresses();
+  if (looks >= kFirstStranger &&
+      (std::has_single_bit(looks) || looks % kMostBetweenStrangers == 0)) {
+    for (protocol::Peer& peer : directory.addresses(1))
+      if (std::ranges::count(peers, peer) == 0) peers.push_back(std::move(peer));
+  }
+  return peers;
+}
 
 }  // namespace
 
@@ -30,7 +46,7 @@ Mesh::Mesh(net::Loop& loop, const JobDirectory& directory, const std::string& ho
       directory_(directory),
       handlers_(std::move(handlers)),
       security_(directory.security()),
-      addresses_(directory.addresses(kAddressesPerLook)),
+      addresses_(peers_to_call(directory, 0)),
       looker_(loop) {
   if (!host.empty()) {
     listener_.emplace(loop, security_, host, ports, [this](auto made) { accept(std::move(made)); });
@@ -59,8 +75,8 @@ void Mesh::send_waiting(Line& line) {
 
 std::vector<protocol::Peer> Mesh::look_up() {
   if (!std::exchange(looking_, true)) {
-    looker_.run([this]() -> net::Callback {
-      return [this, found = directory_.addresses(kAddressesPerLook)] {
+    looker_.run([this, looks = ++looks_]() -> net::Callback {
+      return [this, found = peers_to_call(directory_, looks)] {
         addresses_ = found;
         looking_ = false;
       };

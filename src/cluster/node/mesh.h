@@ -77,6 +77,7 @@ class Mesh final : public protocol::Messenger {
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   std::vector<protocol::Peer> addresses_;
   bool looking_ = false;
+  std::uint64_t looks_ = 0;
   net::BackgroundThread looker_;
 };
 

@@ -19,6 +19,7 @@
 #include "cluster/node/crew.h"
 #include "cluster/node/disk.h"
 #include "cluster/node/dock.h"
+#include "cluster/node/litter.h"
 #include "cluster/node/mesh.h"
 #include "cluster/node/workers/worker.h"
 #include "cluster/protocol/machine.h"
@@ -135,6 +136,9 @@ class Node {
         noter_(loop_) {
     checkpoint::turn_links_to(other_stores(options, directory_.job_name()), store_.directory());
     crew_.report_to(machine_.member());
+    for (const OwnFolder& store : locks_) {
+      if (sees_job_) note_job_directory(store, options.job_directory);
+    }
   }
 
   ExitStatus run() {
@@ -148,12 +152,14 @@ class Node {
     crew_.close();
     if (beats_) directory_.stop_beating();
     directory_.withdraw(address_name(), mesh_.self());
+    directory_.withdraw(JobDirectory::kCoordinatorName, mesh_.self());
     const auto& outcome = machine_.ended();
     const auto& job = machine_.member().job();
     if (job && (outcome || status_ == ExitStatus::done)) crew_.disband(*job);
     // A piece is on one machine only. If it is lost, the last checkpoint can make it again.
-    if (options_.tidy && outcome && outcome->status == ExitStatus::done && outcome->heard &&
-        !outcome->summary.has_pieces) {
+    const bool is_spent = outcome && outcome->status == ExitStatus::done && outcome->heard &&
+                          !outcome->summary.has_pieces;
+    if (options_.tidy && (is_spent || (sees_job_ && is_removed(*directory_.folder())))) {
       std::error_code ignored;
       std::filesystem::remove_all(store_.directory(), ignored);
     }
@@ -235,6 +241,7 @@ class Node {
     machine_.tick();
     leave_if_ended();
     note_unheard();
+    advertise();
     if (++ticks_ % protocol::ticks::second != 0 || std::exchange(reading_mark_, true)) return;
     const bool leads = machine_.leads(), led = std::exchange(beats_, leads);
     mark_reader_.run([this, leads, led]() -> net::Callback {
@@ -243,6 +250,16 @@ class Node {
       return nullptr;
     });
     heed_directory([this] { reading_mark_ = false; });
+  }
+
+  /// The nodes of a large job find their coordinator so. Of two, the one that leads writes last.
+  void advertise() {
+    const int standing = machine_.coordinates() + machine_.leads();
+    if (standing <= std::exchange(standing_, standing)) return;
+    noter_.run([this]() -> net::Callback {
+      if (!directory_.is_lost()) directory_.publish(JobDirectory::kCoordinatorName, mesh_.self());
+      return nullptr;
+    });
   }
 
   /// If the directory is shared, the next client can then expose disks that have been put back.
@@ -296,6 +313,7 @@ class Node {
 
   const NodeOptions& options_;
   JobDirectory directory_;
+  const bool sees_job_ = is_job_directory(*directory_.folder());
   std::vector<OwnFolder> locks_;
   std::string caveat_;
   checkpoint::Store store_;
@@ -314,7 +332,7 @@ class Node {
   bool noting_ = false;
   bool reading_mark_ = false, beats_ = false, has_left_word_ = false;
   std::int64_t ticks_ = 0;
-  int unwritten_restarts_ = 0;
+  int unwritten_restarts_ = 0, standing_ = 0;
   std::optional<ExitStatus> status_;
   std::vector<net::Wait> waits_;
   std::map<protocol::Peer, net::Wait> askers_;  // For the status, until they are answered.

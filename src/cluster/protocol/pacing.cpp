@@ -107,12 +107,13 @@ std::int64_t Pacer::cheapest_interval(const Pace& pace) const {
 }
 
 /// Young's formula: failures lose half an interval each, and that is to equal the cost of saving.
+/// It overshoots where saves are dear, as Daly showed, and most epochs would then save nothing.
 /// The mean time between failures grows for as long as none comes.
 std::int64_t Pacer::longest_safe_interval(double now_s) const {
   if (failures_s_.size() < 2 || cost(kMaxUnsavedIterations) == 0) return kMaxUnsavedIterations;
   const double between =
       (now_s - failures_s_.front()) / (failures_s_.size() - 1) / iteration_s_.median();
-  const double interval = std::sqrt(2 * cost(kShortestInterval) * between);
+  const double interval = std::min(std::sqrt(2 * cost(kShortestInterval) * between), between / 2);
   return std::clamp<double>(interval, 1, kMaxUnsavedIterations);
 }
 

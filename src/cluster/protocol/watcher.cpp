@@ -176,6 +176,7 @@ void Watcher::hear(Message message) {
 void Watcher::hear(const Heartbeat& heartbeat) {
   followed_ = heartbeat.claim;
   has_worked_ |= heartbeat.claim.working;
+  followers_ = heartbeat.followers;
   is_job_stopping_ = heartbeat.is_stopping;
   if (Muster& muster = diary_.latest().muster;
       heartbeat.muster.epoch > muster.epoch && heartbeat.claim.generation >= generation())

@@ -55,6 +55,9 @@ class Watcher {
   /// It is repeated to each coordinator, until one confirms it or none can be found.
   void stop();
   bool has_coordinator() const { return !followed_.coordinator.empty(); }
+  /// Whether it has heard of an epoch, and how many nodes followed its coordinator when last heard.
+  bool has_worked() const { return has_worked_; }
+  int followers() const { return followers_; }
   /// Whether the job is stopping, or has ended and that is being recorded.
   bool expects_end() const { return ending_ || (has_coordinator() && is_job_stopping_); }
   /// The user agrees to give up what the present pause names. Without one, this does nothing.
@@ -112,7 +115,7 @@ class Watcher {
   Claim followed_;
   std::uint64_t attachments_ = 0;
   bool attaching_ = false;  // Until the last `Attach` is answered.
-  int silence_ = 0;
+  int silence_ = 0, followers_ = 0;
   std::int64_t alone_for_ = 0;
   std::set<Peer> hinted_;  // Who has been asked in this tick.
   bool has_followed_ = false, has_worked_ = false;

@@ -247,6 +247,13 @@ void add_options(CLI::App& command, DirectoryOptions& options) {
     command.add_flag("--json", options.json, "For programs to read");
 }
 
+void add_options(CLI::App& command, CleanOptions& options) {
+  option(command, "SCRATCH", " ", options.scratch, "By default /var/tmp/tessel-UID");
+  command.add_flag("--dry-run", options.dry_run, "Only list them");
+  command.add_flag("--unknown", options.unknown,
+                   "Also those of jobs whose directories this machine cannot see");
+}
+
 void add_options(CLI::App& command, ReportOptions& options) {
   option(command, "DIRECTORY", " ", options.directory, "The job's")->required();
   option(command, "-o,--output", "FILE", options.page, "By default DIRECTORY/report.html");
@@ -314,6 +321,8 @@ ExitStatus parse_and_run(int count, char** words) {
   add_command(app, status, "node", "Lend this machine to a job", run_node);
   add_command(app, status, "verify", "Check the checkpoints in a scratch directory",
               verify_scratch);
+  add_command(app, status, "clean",
+              "Remove this machine's checkpoints of jobs that no longer exist", clean_scratch);
   try {
     app.parse(count, usual_spelling(count, words).data());
   } catch (const CLI::Success& request) {

@@ -61,6 +61,12 @@ ExitStatus show_status(const DirectoryOptions& options);
 ExitStatus stop_job(const DirectoryOptions& options);
 ExitStatus verify_scratch(const DirectoryOptions& options);
 
+struct CleanOptions {
+  std::vector<std::string> scratch;
+  bool dry_run = false, unknown = false;
+};
+ExitStatus clean_scratch(const CleanOptions& options);
+
 struct ReportOptions {
   std::string directory, page;
 };

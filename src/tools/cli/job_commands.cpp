@@ -14,6 +14,7 @@
 #include "cluster/launch/ledger.h"
 #include "cluster/launch/reception.h"
 #include "cluster/launch/status.h"
+#include "cluster/node/litter.h"
 #include "cluster/node/node.h"
 #include "tools/cli/program.h"
 #include "tools/report/page.h"
@@ -111,6 +112,28 @@ ExitStatus write_report(const ReportOptions& options) {
   file.file().write(page);
   file.publish();
   fmt::print("{}\n", path);
+  return ExitStatus::done;
+}
+
+ExitStatus clean_scratch(const CleanOptions& options) {
+  using node::Cleaning;
+  const Cleaning asked = options.unknown ? Cleaning::also_of_unknown_jobs : Cleaning::of_gone_jobs;
+  const char* const reasons[] = {"its job is running", "its job can be resumed",
+                                 "this machine cannot see its job's directory", "its job is gone"};
+  for (const std::string& scratch :
+       options.scratch.empty() ? std::vector{default_scratch()} : options.scratch) {
+    if (!std::filesystem::is_directory(scratch)) throw UserError("there is no folder " + scratch);
+    const auto stores = node::clean(full_path(scratch), options.dry_run ? Cleaning::none : asked);
+    for (const node::FoundStore& store : stores) {
+      const char* deed = !removes(asked, store.job) ? "kept"
+                         : options.dry_run          ? "would remove"
+                                                    : "removed";
+      fmt::print("{} {}, {:.1f} MB: {}{}\n", deed, store.path.string(), store.bytes / 1e6,
+                 reasons[int(store.job)],
+                 store.job_directory.empty() ? "" : " (" + store.job_directory.string() + ")");
+    }
+    if (stores.empty()) fmt::print("no checkpoints of yours are in {}\n", scratch);
+  }
   return ExitStatus::done;
 }
 

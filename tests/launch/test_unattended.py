@@ -1,0 +1,55 @@
+"""What nobody should have to come and do: start lost machines, and clear up after old jobs."""
+
+import os
+import shutil
+import signal
+
+from held import SIMULATED, printed
+
+from support import wait_until
+
+
+def test_lost_machines_are_started_again(held, tessel):
+    run = held.submit(*SIMULATED, "--spares", 1)
+    for losses, k in enumerate([60, 120, 180]):
+        held.run_to(k)
+        victim = next(one for one in tessel.status("job")["machines"] if one["workers"])
+        os.killpg(victim["pid"], signal.SIGKILL)
+        wait_until(lambda: len(held.events("resumed")) > losses, "a recovery")
+    wait_until(lambda: len(tessel.status("job")["machines"]) == 3, "the spare")
+    held.allow()
+    assert run.wait().stdout == printed()
+
+
+def stores(held):
+    return list(held.directory.glob("disk/*/job-*"))
+
+
+def stopped_job(held):
+    run = held.submit(*SIMULATED, "--scratch", "disk")
+    held.run_to(120)
+    assert held.tessel("clean", "disk", "--unknown").stdout.count("its job is running") == 2
+    held.kill_everything()
+    run.wait(None)
+
+
+def test_clean_removes_only_the_stores_of_jobs_that_are_gone(held, tessel):
+    stopped_job(held)
+    (held.directory / "disk" / "job-of-my-own").mkdir()
+    assert tessel("clean", "disk", "--unknown").stdout.count("can be resumed") == 2
+    held.job.rename(held.directory / "renamed")
+    assert tessel("clean", "disk").stdout.count("can be resumed") == 2
+    shutil.rmtree(held.directory / "renamed")
+    assert tessel("clean", "disk", "--dry-run").stdout.count("would remove") == 2 == len(stores(held))
+    assert tessel("clean", "disk").stdout.count("removed") == 2
+    assert not stores(held) and (held.directory / "disk" / "job-of-my-own").exists()
+
+
+def test_clean_keeps_a_store_whose_job_it_cannot_see_unless_told(held, tessel):
+    stopped_job(held)
+    for store in stores(held):
+        (store / "job").write_text("/not/mounted/here/job")
+    assert tessel("clean", "disk").stdout.count("kept") == 2 == len(stores(held))
+    tessel("clean", "disk", "--unknown")
+    assert not stores(held)
+    assert "no folder" in tessel("clean", "nowhere", status=1).stderr
