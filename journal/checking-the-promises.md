@@ -21,7 +21,7 @@ No job gave a wrong byte or line, or lost an announced save. Two runs of `736503
 Of its two reproducers, `stopped_job_runs_on` met the race that is described below, and `fence_misses_a_machine_that_shares` failed to set itself up under load; both passed a second time. The harness crashed in two of the last runs, which are unjudged.
 
 Every finding cost only time. Most were one machine's lasting trouble, charged to another or to nobody, or work that was slow but moved and was given up. The earlier checks missed them because their faults were total or brief.
-[One is open](bugs/machine_that_drops_incoming_packets_is_never_named.md); [the index](bugs/README.md) has the rest.
+[One stayed open for a round](bugs/machine_that_drops_incoming_packets_is_never_named.md); [the index](bugs/README.md) has the rest.
 
 ## The third result after the review
 

@@ -16,7 +16,7 @@ directory or the command line, and their checkers excused what the manual admitt
 | Status 0 did not mean that the submitter had the outputs and the lines | `cluster/launch/reception`, `cluster/launch/job_files` | [copied directory is taken for shared](copied_directory_is_taken_for_shared.md), [crash cuts off earlier lines](crash_cuts_off_earlier_lines.md), [dataset added beside pieces fails the job](dataset_added_beside_pieces_fails_the_job.md), [dataset with two names is called overwritten](dataset_with_two_names_is_called_overwritten.md), [deleted datasets come back](deleted_datasets_come_back.md), [delivered file lacks the inputs datasets](delivered_file_lacks_the_inputs_datasets.md), [delivery misses a write of the same bytes](delivery_misses_a_write_of_the_same_bytes.md), [error hides an overwritten output](error_hides_an_overwritten_output.md), [events and printed lines overwrite each other](events_and_printed_lines_overwrite_each_other.md), [events are appended through a strangers link](events_are_appended_through_a_strangers_link.md), [events to stdout vanish](events_to_stdout_vanish.md), [finished job vouches for anothers output](finished_job_vouches_for_anothers_output.md), [folder made anew is taken for a backup](folder_made_anew_is_taken_for_a_backup.md) **(open)**, [killed check fails a finished job](killed_check_fails_a_finished_job.md), [long printed line crashes](long_printed_line_crashes.md), [lost piece is not written again](lost_piece_is_not_written_again.md), [moved log swallows the printed lines](moved_log_swallows_the_printed_lines.md), [moved output directory is read from the start](moved_output_directory_is_read_from_the_start.md), [moved output directory is taken for a backup](moved_output_directory_is_taken_for_a_backup.md), [moved output is taken for lost](moved_output_is_taken_for_lost.md), [new submitter inherits the proof of sharing](new_submitter_inherits_the_proof_of_sharing.md), [old submitter disk loses an output](old_submitter_disk_loses_an_output.md), [output left on a machine](output_left_on_a_machine.md), [output moved from a computed folder](output_moved_from_a_computed_folder.md) **(open)**, [outputs go to the submitters old address](outputs_go_to_the_submitters_old_address.md), [outputs restored during a stop are trusted](outputs_restored_during_a_stop_are_trusted.md), [outputs restored on a file server are trusted](outputs_restored_on_a_file_server_are_trusted.md) **(open)**, [overwritten output is not noticed](overwritten_output_is_not_noticed.md), [receipt vouches for a replaced folder](receipt_vouches_for_a_replaced_folder.md), [slow delivery never finishes](slow_delivery_never_finishes.md), [slow rank loses lines to a crash](slow_rank_loses_lines_to_a_crash.md), [touched file is never delivered](touched_file_is_never_delivered.md), [unsaved job takes an old file for its output](unsaved_job_takes_an_old_file_for_its_output.md) |
 | An input was known by less than its contents | `base/files/fingerprint` | [attaching ignores a changed input](attaching_ignores_a_changed_input.md), [attaching to an unsaved job misjudges inputs](attaching_to_an_unsaved_job_misjudges_inputs.md), [changed input mixes two answers](changed_input_mixes_two_answers.md), [chmod makes the job forget its originals](chmod_makes_the_job_forget_its_originals.md), [differing copies of an input are mixed](differing_copies_of_an_input_are_mixed.md), [input changed through a mapping](input_changed_through_a_mapping.md), [libraries with one file name](libraries_with_one_file_name.md), [mapped write between small readings](mapped_write_between_small_readings.md), [new file over a replaced input is ignored](new_file_over_a_replaced_input_is_ignored.md), [new input in another format is ignored](new_input_in_another_format_is_ignored.md), [new job is not told of a replaced input](new_job_is_not_told_of_a_replaced_input.md), [resume is refused when a file comes or goes](resume_is_refused_when_a_file_comes_or_goes.md), [small readings from memory hash the whole file](small_readings_from_memory_hash_the_whole_file.md), [submitter without an input is refused](submitter_without_an_input_is_refused.md) |
 | A save was not two sound copies on two disks | `cluster/checkpoint/medium`, `cluster/checkpoint/store` | [archive on local disks is called complete](archive_on_local_disks_is_called_complete.md), [copied archive passes for shared](copied_archive_passes_for_shared.md), [copied scratch deletes the originals stripes](copied_scratch_deletes_the_originals_stripes.md), [leaving a disk out damages the checkpoint](leaving_a_disk_out_damages_the_checkpoint.md), [memory under an overlay passes for a disk](memory_under_an_overlay_passes_for_a_disk.md), [nan makes a checkpoint unreadable elsewhere](nan_makes_a_checkpoint_unreadable_elsewhere.md), [scratch on a file server counts twice](scratch_on_a_file_server_counts_twice.md), [shared scratch holds one copy](shared_scratch_holds_one_copy.md), [verify calls a ruined copy undamaged](verify_calls_a_ruined_copy_undamaged.md) |
-| One machine's trouble, or the archive's, cost the job | `cluster/protocol`, `examples/slurm` | [changing coordinators outlast the pause limit](changing_coordinators_outlast_the_pause_limit.md) **(open)**, [coordinator with a wrong mtu drops healthy machines](coordinator_with_a_wrong_mtu_drops_healthy_machines.md), [emptied archive is never used again](emptied_archive_is_never_used_again.md), [firewalled machine pauses the job](firewalled_machine_pauses_the_job.md), [hung archive holds a resume for ever](hung_archive_holds_a_resume_for_ever.md), [hung archive stops the job for good](hung_archive_stops_the_job_for_good.md), [hung disk under an output is never noticed](hung_disk_under_an_output_is_never_noticed.md), [later input missing on one machine ends the job](later_input_missing_on_one_machine_ends_the_job.md), [machine that drops incoming packets is never named](machine_that_drops_incoming_packets_is_never_named.md) **(open)**, [node dies of its last message](node_dies_of_its_last_message.md), [one bad disk prevents every resume](one_bad_disk_prevents_every_resume.md), [one machine that kills workers ends the job](one_machine_that_kills_workers_ends_the_job.md), [one machine without the input pauses the job](one_machine_without_the_input_pauses_the_job.md), [read only disk is called a mistake](read_only_disk_is_called_a_mistake.md), [recoveries put off the archive](recoveries_put_off_the_archive.md), [returning machines cost a retry](returning_machines_cost_a_retry.md), [sbatch overrides job and archive](sbatch_overrides_job_and_archive.md), [sbatch repeats consent](sbatch_repeats_consent.md), [sbatch requeues an unsaved job for ever](sbatch_requeues_an_unsaved_job_for_ever.md), [second warning ends sbatch in mid save](second_warning_ends_sbatch_in_mid_save.md), [small spare ends the job as a mistake](small_spare_ends_the_job_as_a_mistake.md), [status hangs nodes whose directory hangs](status_hangs_nodes_whose_directory_hangs.md) |
+| One machine's trouble, or the archive's, cost the job | `cluster/protocol`, `examples/slurm` | [changing coordinators outlast the pause limit](changing_coordinators_outlast_the_pause_limit.md) **(open)**, [coordinator with a wrong mtu drops healthy machines](coordinator_with_a_wrong_mtu_drops_healthy_machines.md), [emptied archive is never used again](emptied_archive_is_never_used_again.md), [firewalled machine pauses the job](firewalled_machine_pauses_the_job.md), [hung archive holds a resume for ever](hung_archive_holds_a_resume_for_ever.md), [hung archive stops the job for good](hung_archive_stops_the_job_for_good.md), [hung disk under an output is never noticed](hung_disk_under_an_output_is_never_noticed.md), [later input missing on one machine ends the job](later_input_missing_on_one_machine_ends_the_job.md), [machine that drops incoming packets is never named](machine_that_drops_incoming_packets_is_never_named.md), [node dies of its last message](node_dies_of_its_last_message.md), [one bad disk prevents every resume](one_bad_disk_prevents_every_resume.md), [one machine that kills workers ends the job](one_machine_that_kills_workers_ends_the_job.md), [one machine without the input pauses the job](one_machine_without_the_input_pauses_the_job.md), [read only disk is called a mistake](read_only_disk_is_called_a_mistake.md), [recoveries put off the archive](recoveries_put_off_the_archive.md), [returning machines cost a retry](returning_machines_cost_a_retry.md), [sbatch overrides job and archive](sbatch_overrides_job_and_archive.md), [sbatch repeats consent](sbatch_repeats_consent.md), [sbatch requeues an unsaved job for ever](sbatch_requeues_an_unsaved_job_for_ever.md), [second warning ends sbatch in mid save](second_warning_ends_sbatch_in_mid_save.md), [small spare ends the job as a mistake](small_spare_ends_the_job_as_a_mistake.md), [status hangs nodes whose directory hangs](status_hangs_nodes_whose_directory_hangs.md) |
 | A loop was not counted | `compiler/lower/statements` | [loop of reads and writes is never saved](loop_of_reads_and_writes_is_never_saved.md), [recurrence in one pass is never saved](recurrence_in_one_pass_is_never_saved.md), [trip left by return is no iteration](trip_left_by_return_is_no_iteration.md) |
 
 ## Files and callers

@@ -1,4 +1,4 @@
-# Open: a machine that loses incoming packets is neither named nor replaced
+# A machine that loses incoming packets is neither named nor replaced
 
 **Showed.** One of 5 machines lost 20% of what was sent to it. The job fell from 90 iterations a second to 11-16 and stayed there, beside an idle spare. One that loses what it sends is replaced in 10 s.
 
@@ -15,8 +15,10 @@ behind equal ports of 1 Gbit/s. Counts in 9 s, for that machine and then for eac
 
 Charging the senders' timeouts to their destination fails on the last row too. A spare that took those tiles would be named next, so no such rule was built in. A cure must test the machine while the job sends it nothing.
 
-**Cost.** None.
+**Fix.** The nodes' pings are such a test: they are small and evenly spaced. Both ends count those that take over 50 ms, and leave out their worst link. See [the entry](../unattended-jobs.md).
 
-**Test.** `tests/faults/test_slowness.py`: `test_a_machine_that_loses_incoming_packets_is_named` is expected to fail.
+**Cost.** One more small message for each ping.
+
+**Test.** `tests/faults/test_slowness.py`: `test_a_machine_that_loses_incoming_packets_is_named`.
 
 **Found by** a tester of the cluster's core.

@@ -123,6 +123,14 @@ def test_a_cleaner_that_empties_every_scratch_costs_nothing(job, files):
     job.finish()
 
 
+def test_the_record_is_written_anew_also_between_saves(integer_job):
+    job = integer_job.start()
+    for path in job.directory.glob("scratch/*/*"):
+        shutil.rmtree(path, ignore_errors=True)
+    wait_until(lambda: all(list(job.scratch(name).glob("*/pledge.*")) for name in job.nodes), "the spare's record too")
+    job.finish()
+
+
 def test_workers_that_hold_the_only_state_wait_for_a_disk(job):
     first, second = job.start().working()
     with job.standing_still():

@@ -33,10 +33,36 @@ PLANTED = {
     ),
     "no 50-iteration wait": (
         "pacing.cpp",
-        "return iteration >= saved + kMaxUnsavedIterations;",
+        "return iteration >= limit;",
         "return iteration < 0;",
         "ran with only",
     ),
+    "a disk's fault ends the epoch at once": (
+        "leading.cpp",
+        "if (roster.tiles_of(seat).empty() || !lacks(seat) || !lacks(roster.partner_of(seat))) continue;",
+        "if (roster.holders > 0 || lacks(seat)) continue;",
+        "did not finish",
+    ),
+    "notice to all machines stops nothing": (
+        "draining.cpp",
+        "phase->stopping |= 2 * leavers.size() > followers_.size();",
+        "",
+        "did not finish",
+    ),
+    "a machine that is told to leave goes at once": (
+        "draining.cpp",
+        "if (needed == leavers.end()) return let_go(leavers);",
+        "return let_go(leavers);",
+        "told to leave caused a failure",
+    ),
+    "a crash blames no machine": ("leading.cpp", "follower.suspicion += is_first;", "", "did not finish"),
+    "no early save after a failure": (
+        "leading.cpp",
+        "pacer_.note_failure(double(now_) / ticks::second);",
+        "",
+        "waits in vain for a recovery",
+    ),
+    "a stutter goes unseen": ("health.cpp", "kLeastStill = 0.25;", "kLeastStill = 2;", "stutters was not replaced"),
     "announcing before the record is synced": (
         "leader.cpp",
         "if (!last_commit_) commit(all->iteration);",
@@ -231,7 +257,8 @@ def test_a_seed_that_once_broke_one(seed):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/woken_coordinator_lists_every_machine.md")
 def test_machines_are_listed_only_once_they_count():
-    assert simulate(SIMULATOR, 50899649, 1).returncode == 0
+    words = ["--gtest_also_run_disabled_tests", "--gtest_filter=*AWokenCoordinatorListsNoMachines"]
+    assert "do not count yet" not in subprocess.run([BUILD / "tests" / "simulator_test", *words], capture_output=True, text=True).stdout
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/changing_coordinators_outlast_the_pause_limit.md")

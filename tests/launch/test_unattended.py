@@ -16,7 +16,7 @@ def test_lost_machines_are_started_again(held, tessel):
         victim = next(one for one in tessel.status("job")["machines"] if one["workers"])
         os.killpg(victim["pid"], signal.SIGKILL)
         wait_until(lambda: len(held.events("resumed")) > losses, "a recovery")
-    wait_until(lambda: len(tessel.status("job")["machines"]) == 3, "the spare")
+    wait_until(lambda: len((now := tessel.status("job"))["machines"] + now.get("joining", [])) == 3, "the spare")
     held.allow()
     assert run.wait().stdout == printed()
 

@@ -75,12 +75,16 @@ void Store::write(const HardState& hard_state) {
 }
 
 void Store::commit(const CheckpointId& checkpoint) {
-  // A commit means nothing without the hard state, whose files a cleaner takes first as the oldest.
-  if (hard_states_.is_removed()) {
-    make_folder(directory_);
-    hard_states_.write(*hard_states_.value());
-  }
+  mend();  // A commit means nothing without the hard state.
   commits_.write(encoding::encode(checkpoint));
+}
+
+void Store::mend() {
+  for (SlotPair* pair : {&hard_states_, &commits_}) {
+    if (!pair->is_removed()) continue;
+    make_folder(directory_);
+    pair->write(*pair->value());
+  }
 }
 
 void remove_copy(const std::filesystem::path& file,

@@ -37,6 +37,9 @@ class Store {
 
   void write(const HardState& hard_state);
   void commit(const CheckpointId& checkpoint);
+  /// Writes anew whichever of those two a cleaner of old files has removed.
+  void mend();
+  bool needs_mending() const { return hard_states_.is_removed() || commits_.is_removed(); }
 
  private:
   std::filesystem::path directory_;

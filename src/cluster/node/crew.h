@@ -35,6 +35,11 @@ class Crew final : public protocol::Crew {
   /// Another machine to time a round trip to: each of a few in turn, or nobody outside an epoch.
   protocol::Peer next_to_time();
   void note_round_trip(const protocol::Peer& other, std::chrono::nanoseconds time);
+  /// As Copier::mender.
+  std::function<void()> copy_mender() const {
+    if (epoch_ && epoch_->copier) return epoch_->copier->mender();
+    return [] {};
+  }
   void take_delivery(const checkpoint::CopyName& copy, FileDescriptor socket);
   /// For when the job is over. Workers that were frozen may have woken and begun an output since
   /// the client cleared such files away, so this kills them and does it again.

@@ -31,6 +31,20 @@ void Disk::write_commit(const checkpoint::CheckpointId& checkpoint, OnWritten th
   run([this, checkpoint](Written&) { store_.commit(checkpoint); }, std::move(then));
 }
 
+void Disk::mend(std::function<void()> mend_copies) {
+  if (std::exchange(is_mending_, true)) return;
+  writer_.run([this, mend_copies]() -> net::Callback {
+    try {
+      if (store_.needs_mending()) {
+        mend_copies();
+        store_.mend();
+      }
+    } catch (const WorldError&) {
+    }
+    return [this] { is_mending_ = false; };
+  });
+}
+
 void Disk::archive(const protocol::JobTerms& job, const checkpoint::CheckpointId& checkpoint,
                    checkpoint::TileRun tiles, const checkpoint::CheckpointId& kept,
                    std::function<void()> on_progress, OnWritten then) {

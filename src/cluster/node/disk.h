@@ -27,8 +27,12 @@ class Disk final : public protocol::Disk {
                checkpoint::TileRun tiles, const checkpoint::CheckpointId& kept,
                std::function<void()> on_progress, OnWritten then) override;
   void prune(checkpoint::Epoch first, checkpoint::Epoch end) override;
+  /// As Store::mend, in its turn. A failure shows at the next write.
+  /// The copies come first, so that no record names what is not there.
+  void mend(std::function<void()> mend_copies);
 
  private:
+  bool is_mending_ = false;
   void run(std::function<void(Written&)> write, OnWritten then);
 
   checkpoint::Store& store_;

@@ -249,7 +249,10 @@ class Node {
       if (led && !leads) directory_.stop_beating();
       return nullptr;
     });
-    heed_directory([this] { reading_mark_ = false; });
+    heed_directory([this] {
+      reading_mark_ = false;
+      if (!status_) disk_.mend(crew_.copy_mender());
+    });
   }
 
   /// The nodes of a large job find their coordinator so. Of two, the one that leads writes last.

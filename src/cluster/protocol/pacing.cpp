@@ -8,7 +8,7 @@
 namespace tessel::protocol {
 namespace {
 
-constexpr std::size_t kRemembered = 7;
+constexpr std::size_t kRemembered = 15;
 constexpr double kLeastShare = 0.3;  // However small a save is, it waits for the disk twice.
 /// Copying also takes memory's bandwidth, and interrupts workers that move in step.
 constexpr double kSlowingPerCopying = 2;
@@ -16,6 +16,11 @@ constexpr double kSlowingPerCopying = 2;
 std::int64_t ceil_div(std::int64_t whole, std::int64_t part) { return (whole + part - 1) / part; }
 
 }  // namespace
+
+bool Gate::holds(std::int64_t iteration) const {
+  if (closed) return true;
+  return iteration >= limit;
+}
 
 void Pace::merge(const Pace& other) {
   for (auto field : {&Pace::iteration_s, &Pace::save_s, &Pace::staging_s, &Pace::copying_s,
@@ -69,15 +74,20 @@ Gate Pacer::gate_for(std::int64_t saved, std::int64_t interval, std::int64_t saf
 
 double Pacer::cost(std::int64_t interval, double share) const {
   const double iteration_s = iteration_s_.median();
-  if (iteration_s == 0) return 0;
-  const double length = share * save_s_.median() / iteration_s;
-  const double work = std::min(length, share * work_s_.median() / iteration_s);
-  return std::max(work, length - (kMaxUnsavedIterations - interval));
+  if (iteration_s == 0 || save_s_.values.empty()) return 0;
+  const double work = share * work_s_.median() / iteration_s;
+  // Disks stall now and then, and a lead hides that too. So each recent save counts.
+  double sum = 0;
+  for (const double save_s : save_s_.values) {
+    const double length = share * save_s / iteration_s;
+    sum += std::max(std::min(work, length), length - (kMaxUnsavedIterations - interval));
+  }
+  return sum / save_s_.values.size();
 }
 
 std::int64_t Pacer::cheapest_interval(const Pace& pace) const {
   if (cost(kMaxUnsavedIterations) == 0) return kShortestInterval;
-  // One save in a few takes longer than usual, and more of them wear the disk.
+  // More saves wear the disk, so they must gain this share of the time.
   constexpr double kLeastGain = 0.002;
   std::int64_t best = kMaxUnsavedIterations;
   double least = cost(best) / best - kLeastGain;

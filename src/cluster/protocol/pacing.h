@@ -30,7 +30,7 @@ struct Gate {
   bool closed = false;  // While the next save is being named anew.
 
   /// Whether a worker that has completed `iteration` may not begin another.
-  bool holds(std::int64_t iteration) const { return closed || iteration >= limit; }
+  bool holds(std::int64_t iteration) const;
   TESSEL_FIELDS(saved, next_save, limit, closed)
 };
 
@@ -63,6 +63,8 @@ class Pacer {
  public:
   /// An epoch has failed. `now_s` is on any clock that the caller keeps to.
   void note_failure(double now_s);
+  /// A slow machine is being replaced, so saves will not take as long as they did.
+  void note_swap() { save_s_ = {}; }
   /// Before the first save of a job that starts from nothing.
   Gate first_gate();
   /// Called at each save, with the gate so far and what was measured up to its snapshot.

@@ -141,6 +141,7 @@ bool Coordinator::swap_if_it_pays(Leading& phase, const Follower& follower, Stra
                  fmt::format("replacing machine {} at iteration {}; it stays as a spare",
                              follower.profile.name, iteration_)});
   const Benched benched = stragglers_.bench(peer, now_);
+  pacer_.note_swap();
   // Coordinating writes nothing, so a slow disk is no reason to stop.
   if (peer == self_ && slowness.resource != Resource::disk) {
     resignation_ = benched;

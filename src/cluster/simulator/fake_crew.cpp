@@ -112,6 +112,8 @@ void FakeCrew::run_if_ready() {
 }
 
 void FakeCrew::release(const protocol::Gate& gate) {
+  if (gate.saved > epoch_->gate.saved)
+    epoch_->save_took = workshop_.clock.now() - epoch_->staged_at;
   const bool is_news = std::exchange(epoch_->gate, gate).next_save != gate.next_save;
   if (epoch_->started && is_news && gate.next_save == iteration()) stage();
 }
@@ -175,6 +177,7 @@ std::optional<protocol::Health> FakeCrew::health() {
 }
 
 void FakeCrew::stage() {
+  epoch_->staged_at = workshop_.clock.now();
   store(epoch_->tiles, epoch_->image);
   ship(epoch_->image);
 }
@@ -225,9 +228,12 @@ void FakeCrew::store(TileRun tiles, const Image& image) {
     if (!serves(checkpoint.epoch)) return;
     if (!synced || !mend()) return member_->failed(Kind::disk, "the disk is full");
     const double iteration_s = 1e-6 * workshop_.iteration_time.count();
-    member_->copy_synced(tiles, checkpoint.iteration,
-                         {iteration_s, iteration_s * workshop_.clock.below(60),
-                          iteration_s * workshop_.clock.below(99) / 4});
+    protocol::Pace pace{iteration_s, epoch_->started ? 1e-6 * epoch_->save_took.count() : 0};
+    if (workshop_.has_wild_pace) {
+      pace.save_s = iteration_s * workshop_.clock.below(60);
+      pace.staging_s = iteration_s * workshop_.clock.below(99) / 4;
+    }
+    member_->copy_synced(tiles, checkpoint.iteration, pace);
   });
 }
 

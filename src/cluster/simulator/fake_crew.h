@@ -22,11 +22,12 @@ struct Workshop {
   std::set<std::pair<int, int>> data_cuts;  // Hosts whose nodes can talk, but not their workers.
   std::set<int> walled;                     // Hosts that take no connection for copies.
   std::set<int> unable;                     // Hosts whose workers cannot load, as without an input.
-  std::set<int> sick;                       // Hosts whose workers crash soon after they start.
-  std::set<int> stuttering;                 // Hosts that stand still most of the time.
-  std::map<int, Time> hangs;  // On these hosts, each write of an output takes so long.
-  std::set<int> lossy;        // Hosts whose gauges count lost packets.
-  std::set<int> crowded;      // Hosts on which other programs take half of the processors.
+  bool has_wild_pace = false;  // Saves are said to cost anything, so that all intervals are tried.
+  std::set<int> sick;          // Hosts whose workers crash soon after they start.
+  std::set<int> stuttering;    // Hosts that stand still most of the time.
+  std::map<int, Time> hangs;   // On these hosts, each write of an output takes so long.
+  std::set<int> lossy;         // Hosts whose gauges count lost packets.
+  std::set<int> crowded;       // Hosts on which other programs take half of the processors.
   /// The hash of the job's input as it is now, or 0 if it has none. Its lines then end in "@HASH".
   std::uint64_t input = 0;
   /// If the job writes an output beside each line: the latest fence in that directory.
@@ -75,6 +76,7 @@ class FakeCrew final : public protocol::Crew {
         samples;              // At each heartbeat: the disk was busy, the gate held.
     std::set<int> strangers;  // Seats that it talks to, and has not been introduced to.
     std::optional<Time> blocked_since;
+    Time staged_at{}, save_took{};
     DiskContents::Copies removed;  // Open, but no longer on the disk.
     bool started = false, loaded = false, running = false;
   };

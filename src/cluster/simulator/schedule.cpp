@@ -130,6 +130,7 @@ class Schedule {
     cluster_.is_directory_shared = kind_ == Kind::unheard || kind_ == Kind::haunted ||
                                    kind_ == Kind::rewound ||
                                    (kind_ == Kind::edited && clock_.one_in(2));
+    cluster_.workshop.has_wild_pace = true;
     cluster_.workshop.input = kind_ == Kind::unheard || kind_ == Kind::edited;
     add_hosts(job.machines + job.spares);
     run_the_command();

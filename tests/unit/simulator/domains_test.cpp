@@ -204,5 +204,16 @@ TEST(Domains, AThirdOfHundredsMayBeLostWithAllWhoKnowTheWholeRoster) {
   EXPECT_TRUE(goes_on(job));
 }
 
+// tests/faults/test_simulator.py expects this to fail.
+TEST(Domains, DISABLED_AWokenCoordinatorListsNoMachines) {
+  Rehearsal job(2, 1);
+  ASSERT_TRUE(job.await(Kind::saved));
+  Node& first = *job.cluster.hosts[job.coordinator()].node;
+  first.freeze();
+  ASSERT_TRUE(job.await(Kind::resumed));
+  first.thaw();
+  EXPECT_FALSE(job.cluster.all_are_listed()) << "they do not count yet";
+}
+
 }  // namespace
 }  // namespace tessel::simulator
