@@ -123,11 +123,26 @@ def test_a_cleaner_that_empties_every_scratch_costs_nothing(job, files):
     job.finish()
 
 
-def test_the_record_is_written_anew_also_between_saves(integer_job):
-    job = integer_job.start()
-    for path in job.directory.glob("scratch/*/*"):
-        shutil.rmtree(path, ignore_errors=True)
-    wait_until(lambda: all(list(job.scratch(name).glob("*/pledge.*")) for name in job.nodes), "the spare's record too")
+@pytest.mark.parametrize("files", ["*", "*/pledge.*", "*/commit.*"])
+def test_all_that_a_cleaner_took_is_back_before_the_next_save(integer_job, files):
+    job = integer_job
+    job.set_trap("delay", "iteration", "at-120.")
+    job.start()
+    job.wait_for_trap()
+    wait_until(lambda: job.events("saved")[-1]["iteration"] >= 70, "a late save")
+
+    def records():
+        return [job.verify(name)["records"] for name in job.living()]
+
+    before = wait_until(lambda: (now := records()) == records() and now, "the disks to be at rest")
+    with job.standing_still():
+        for path in job.directory.glob(f"scratch/*/{files}"):
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+    wait_until(lambda: records() == before, "the records to be written anew", 15)
+    job.assert_two_copies()
+    job.kill_everything()
+    job.restart()
+    job.wait_for("resumed")
     job.finish()
 
 

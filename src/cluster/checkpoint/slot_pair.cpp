@@ -45,7 +45,11 @@ std::string SlotPair::path(std::uint64_t serial) const {
   return stem_.string() + (serial % 2 == 0 ? ".0" : ".1");
 }
 
-bool SlotPair::is_removed() const { return value_ && !status_if_present(path(serial_)); }
+bool SlotPair::is_removed() const {
+  if (!value_ || status_if_present(path(serial_))) return false;
+  const SlotPair now(stem_);
+  return !now.value_ || now.serial_ + 1 == serial_;
+}
 
 bool SlotPair::has_another_writer() const {
   const SlotPair now(stem_);

@@ -22,7 +22,7 @@ class SlotPair {
   const std::optional<std::string>& value() const { return value_; }
   /// Returns once it is synced. Throws a WorldError.
   void write(std::string value);
-  /// Whether the file with its value is gone.
+  /// Whether the file with its value is gone, and no other writer's has taken its place.
   bool is_removed() const;
   /// Whether the files now hold a value, no older than this one's, that it did not write.
   bool has_another_writer() const;
