@@ -68,6 +68,8 @@ Start with [where the main job stands](the-main-job.md).
 | [Without etcd](without-etcd.md), [spares and saves](spares-and-saves.md) | A fixed order of succession; no save waits for a spare |
 | [Stragglers](stragglers.md) | Gauges against the median machine, and a swap when it has paid |
 | [What checkpoints cost](what-checkpoints-cost.md) | Mostly the second machine, not the saves. Scatters pack past the caches, and smooth fields shrink fourfold |
+| [When to save](pacing-saves.md) | By a save's measured length and work, and by the time between failures |
+| [A job that nobody watches](unattended-jobs.md) | Mended scratch, notice by SIGTERM, more signs of a bad machine, and a linear start |
 | [Outputs in pieces](outputs-in-pieces.md) | A result may stay on the machines |
 | [One allocator](one-allocator.md) | Dense arrays, sparse vectors and arriving checkpoints share one list of huge pages |
 

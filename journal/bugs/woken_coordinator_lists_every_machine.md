@@ -7,6 +7,6 @@ the old coordinator's status was `running`, with every machine listed. The sched
 
 **No fix was tried.** It was found last. A coordinator would have to hear from a majority before it answers.
 
-**Test.** `tests/faults/test_simulator.py`: `test_machines_are_listed_only_once_they_count` is expected to fail.
+**Test.** `tests/faults/test_simulator.py`: `test_machines_are_listed_only_once_they_count` is expected to fail. It stages the case, since the seed no longer reaches it.
 
 **Found by** the simulator's last campaign.

@@ -37,7 +37,8 @@ def test_clean_removes_only_the_stores_of_jobs_that_are_gone(held, tessel):
     stopped_job(held)
     (held.directory / "disk" / "job-of-my-own").mkdir()
     assert tessel("clean", "disk", "--unknown").stdout.count("can be resumed") == 2
-    held.job.rename(held.directory / "renamed")
+    (held.directory / "renamed").mkdir()
+    held.job.rename(held.directory / "renamed" / "old")
     assert tessel("clean", "disk").stdout.count("can be resumed") == 2
     shutil.rmtree(held.directory / "renamed")
     assert tessel("clean", "disk", "--dry-run").stdout.count("would remove") == 2 == len(stores(held))
@@ -47,8 +48,9 @@ def test_clean_removes_only_the_stores_of_jobs_that_are_gone(held, tessel):
 
 def test_clean_keeps_a_store_whose_job_it_cannot_see_unless_told(held, tessel):
     stopped_job(held)
+    (held.directory / "unmounted").mkdir()
     for store in stores(held):
-        (store / "job").write_text("/not/mounted/here/job")
+        (store / "job").write_text((store / "job").read_text().removesuffix("job") + "unmounted/job")
     assert tessel("clean", "disk").stdout.count("kept") == 2 == len(stores(held))
     tessel("clean", "disk", "--unknown")
     assert not stores(held)

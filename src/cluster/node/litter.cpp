@@ -1,6 +1,8 @@
 #include "cluster/node/litter.h"
 
 #include <sys/file.h>
+#include <sys/vfs.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -14,7 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 using Job = FoundStore::Job;
 
-constexpr char kNote[] = "job";
+constexpr char kNote[] = "job";  // The identity of the folder around the directory, and its path.
 
 /// Throws if that cannot be told.
 bool is_directory_of(const fs::path& directory, const fs::path& store) {
@@ -23,16 +25,35 @@ bool is_directory_of(const fs::path& directory, const fs::path& store) {
   return checkpoint::Store::directory_of(store.parent_path(), job.job_name()) == store;
 }
 
-Job judge(const fs::path& directory, const fs::path& store) try {
-  if (directory.empty()) return Job::unknown;
-  if (is_directory_of(directory, store)) return Job::exists;
-  // Its file system may not be mounted here.
-  if (!status_if_present(directory.parent_path())) return Job::unknown;
-  for (const fs::path& renamed : all_paths_in(directory.parent_path())) {
-    const auto status = status_if_present(renamed);
-    if (status && has_trusted_owner(*status) && is_directory_of(renamed, store)) return Job::exists;
+/// Tells a folder from the empty mount point that stands in its place while it is not mounted.
+std::string identity_of(const fs::path& folder) {
+  const auto status = status_if_present(folder);
+  struct statfs system;
+  if (!status || ::statfs(folder.c_str(), &system) != 0) return "";
+  return std::to_string(system.f_type) + ":" + std::to_string(status->st_ino);
+}
+
+/// Looks for the store's job in this user's folders below `top`, the nearest first.
+Job search(const fs::path& top, const fs::path& store) {
+  constexpr std::size_t kMostFolders = 100'000;
+  std::vector<fs::path> folders{top};
+  for (std::size_t next = 0; next < folders.size(); ++next) {
+    if (next == kMostFolders) return Job::unknown;
+    for (const fs::path& path : all_paths_in(folders[next])) {
+      const auto status = status_if_present(path, LastLink::kept);
+      if (!status || !S_ISDIR(status->st_mode) || status->st_uid != ::geteuid()) continue;
+      if (is_directory_of(path, store)) return Job::exists;
+      folders.push_back(path);
+    }
   }
   return Job::gone;
+}
+
+Job judge(const fs::path& directory, const std::string& identity, const fs::path& store) try {
+  if (directory.empty()) return Job::unknown;
+  if (is_directory_of(directory, store)) return Job::exists;
+  if (identity.empty() || identity != identity_of(directory.parent_path())) return Job::unknown;
+  return search(directory.parent_path(), store);
 } catch (const std::runtime_error&) {
   return Job::unknown;
 }
@@ -41,10 +62,12 @@ std::optional<FoundStore> visit(const fs::path& path, Cleaning cleaning) try {
   const std::optional<OwnFolder> store = OwnFolder::find(path);
   if (!store || !(store->has(kNote) || store->has("pledge.0") || store->has("pledge.1")))
     return std::nullopt;
-  FoundStore found{path, store->read(kNote).value_or("")};
+  const std::string note = store->read(kNote).value_or("");
+  const std::size_t space = std::min(note.find(' '), note.size());
+  FoundStore found{path, note.substr(std::min(space + 1, note.size()))};
   // The lock also keeps a node from starting there meanwhile.
   const bool is_free = ::flock(store->descriptor().get(), LOCK_EX | LOCK_NB) == 0;
-  found.job = is_free ? judge(found.job_directory, path) : Job::running;
+  found.job = is_free ? judge(found.job_directory, note.substr(0, space), path) : Job::running;
   for (const std::string& name : store->names()) {
     if (const auto status = status_if_present(store->path(name), LastLink::kept))
       found.bytes += status->st_size;
@@ -67,8 +90,8 @@ bool is_removed(const OwnFolder& folder) {
 }
 
 void note_job_directory(const OwnFolder& store, const fs::path& directory) try {
-  if (store.read(kNote) != directory.string())
-    store.replace(kNote, directory.string(), Durability::cached);
+  const std::string note = identity_of(directory.parent_path()) + " " + directory.string();
+  if (store.read(kNote) != note) store.replace(kNote, note, Durability::cached);
 } catch (const std::runtime_error&) {
 }
 

@@ -1,0 +1,55 @@
+# A job that nobody watches
+
+**Problem.** No fault changed a byte, but ordinary trouble ended jobs or slowed them unseen. Each case below had a reproducer that failed at 3fed95f2.
+All times are from a host that many other programs were using.
+
+## A cleaner empties the scratch of two partners
+The failed save ended the epoch, and killed the only state that was left.
+
+| Option | Verdict |
+|---|---|
+| Hold the workers, and stage everything again into new files | Needs a second name for a copy within an epoch, and a planner that can forget a half-written save. It restores only the new save. Not built |
+| Save to another machine | Needs new holders without new workers, which is a new kind of epoch. Not built |
+| **Write the open file anew** | A cleaner takes only the name. The node's descriptor still has both checkpoints, so nothing is staged, sent or repeated |
+
+The protocol then needs one rule: a disk's fault ends the epoch only once each tile is on some disk (`tests/model/erasures.pml`).
+Two things were missed at first. The simulator found that failing *spares* also end an epoch, if they are half of the voters. An independent check found that the record came back only with the next save, so a restart in between asked for `--accept-older`.
+Still lost: both files are removed, neither disk can be written, and a worker then dies.
+
+The fault test of an erased scratch expected a recovery, and there is none now. It kills the partner instead, so the job must resume from the mended copy.
+
+## SIGTERM
+A stop at the first signal would let one drained machine stop the whole job. So a node only gives notice, and the coordinator counts: a majority is a stop, and fewer are a handover.
+The first version called `stop()`, which cannot be taken back. The simulator showed that a worker which died just then left nothing archived. Now only the epoch is stopped, and its successor tries again.
+A second signal changes nothing, because Slurm sends one at the start of a grace time and another at its end. Slurm kills all that is left once the batch script has gone, so the script must stay too.
+
+## Judging a machine by its effect
+The aim was one rule, by how long the others wait for each machine. **It was not built.** Waits cannot tell a slow machine from one with more to do, and for a lost packet the receiver and the sender both wait.
+Wall time less processor time would do for stutters, but blames a rank that writes a file or sleeps in an `extern fn`. So the gauges stay, and there are three more signs:
+
+| Sign | Sees |
+|---|---|
+| The node misses its ticks, or a worker is stopped | A stutter |
+| Pings over 50 ms, counted at both ends, without the worst link | Packets lost either way, from about a tenth; a quick stutter |
+| A worker that others wait for has not woken at all | A lock, or a dead server's socket |
+
+Effect does enter the price. All wait for the slowest, so a machine counts only by its lead over the slow ones that no spare could replace; a run at real size had named 75 of 136. A swap costs the last whole set-up, or during the first, all the time so far. Neither has been tried at that size.
+
+One crash now makes its machine a spare. That costs nothing, since the workers restart anyway, and a true bug still ends the job at its third crash.
+
+## Starting from a shared directory
+Each node without a coordinator called eight strangers twice a second, and the handshakes starved the coordinator that they sought. In a job of more than 32, a node now calls the client and the coordinator, whose address is in the directory, and one stranger at doubling intervals.
+On 3 cores, with one worker a machine, until the first save:
+
+| Machines | 125 | 250 | 500 | 1,000 |
+|---|---|---|---|---|
+| Before: seconds; connections | | No start in 50; 21,554 | | |
+| Now | 5.7; 2,287 | 9.5; 5,684 | 27; 14,130 | No start in 75; 23,569 |
+| Processor seconds of all nodes; of the busiest | 10; 0.6 | 20; 0.9 | 65; 2.7 | 241; 5.5 |
+
+The connections include the workers' and the copies'. What limits a rehearsal now is the host: a node takes 0.08 s to start, and seems to take 2 to 3 ms a second while it waits, so 1,000 fill three cores. A machine takes 6 MB. 2,000 were not run.
+
+## Lost nodes, and old stores
+The keeper starts nodes again only while a coordinator answers. Nodes that have all gone may have been stopped by a command that the keeper did not hear.
+
+`tessel clean` believes a job gone only if the folder around its directory is the very one that the node saw, and has no directory of that job anywhere below it. A directory that was moved further away cannot be told from a removed one. An unmounted file system must not look like a removed job.
