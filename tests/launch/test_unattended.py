@@ -11,11 +11,13 @@ from support import wait_until
 
 def test_lost_machines_are_started_again(held, tessel):
     run = held.submit(*SIMULATED, "--spares", 1)
-    for losses, k in enumerate([60, 120, 180]):
+    for k in 60, 120, 180:
         held.run_to(k)
-        victim = next(one for one in tessel.status("job")["machines"] if one["workers"])
+        # A machine that has come back may make the workers restart.
+        victim = wait_until(lambda: [one for one in tessel.status("job")["machines"] if one["workers"]], "workers")[0]
+        resumed = len(held.events("resumed"))
         os.killpg(victim["pid"], signal.SIGKILL)
-        wait_until(lambda: len(held.events("resumed")) > losses, "a recovery")
+        wait_until(lambda: len(held.events("resumed")) > resumed, "a recovery")
     wait_until(lambda: len((now := tessel.status("job"))["machines"] + now.get("joining", [])) == 3, "the spare")
     held.allow()
     assert run.wait().stdout == printed()
