@@ -8,6 +8,7 @@ import pytest
 
 from faults.namespaces import Namespaces
 from promises.checks import stays_finished
+from promises.programs import prepare
 from promises.records import submitters_clock
 from promises.trial import run_trial
 from promises.weather import Weather
@@ -36,6 +37,12 @@ def trial(shared_directory):
 )
 def test_a_sample(trial, seed, weather, program):
     assert trial(seed, weather=weather, program=program, leashed=True)["faults"]
+
+
+@pytest.mark.parametrize("name, words", [("crowding", "over the columns, cut by work"), ("deferring", "on every second trip")])
+def test_a_program_takes_the_path_that_it_is_meant_for(tessel, shared_directory, name, words):
+    program = prepare(shared_directory / "promises" / "shelf", name, 6)
+    assert words in tessel("explain", *program.arguments, "-n", 1, "--input", ".").stdout
 
 
 # What campaigns have found. The journal tells of each.
