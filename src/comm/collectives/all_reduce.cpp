@@ -11,6 +11,8 @@ constexpr std::size_t kStepBytes = 48 << 10;
 constexpr std::size_t kLongBytes = 512 << 10;
 /// A long field goes in strips of this size, which bounds the memory that messages take.
 constexpr std::size_t kStripBytes = 2 << 20;
+/// Lanes are no shorter than this, and a machine sends no more messages than that in one step.
+constexpr std::size_t kLaneBytes = 2048, kMostMessages = 16;
 
 Forest forest_of_machines(const transport::Placement& placement, const Ownership& ownership,
                           Run machines) {
@@ -31,6 +33,18 @@ std::size_t most_bytes_to_swap(const transport::Placement& placement, const Owne
   return kStepBytes * routes.stages().size() / nodes;
 }
 
+/// Every machine must have a seat for each lane.
+int most_lanes(const transport::Placement& placement) {
+  std::size_t peers = 1;
+  const Routes routes = Routes::between_machines(placement, placement.machines() / 2);
+  for (const RouteStage& stage : routes.stages())
+    peers = std::max(peers, stage.subgroups.size() - 1);
+  int lanes = std::max<int>(1, kMostMessages / peers);
+  for (int machine = 0; machine < placement.machines(); ++machine)
+    lanes = std::min(lanes, placement.workers_on(machine));
+  return lanes;
+}
+
 /// Where each field of each node of a packed forest is.
 std::vector<const std::byte*> states_in(const Packing& packing, const std::byte* forest,
                                         std::size_t nodes) {
@@ -46,10 +60,12 @@ std::vector<const std::byte*> states_in(const Packing& packing, const std::byte*
 AllReduce::AllReduce(transport::Endpoint& endpoint, const Ownership& ownership)
     : endpoint_(endpoint),
       most_bytes_to_swap_(most_bytes_to_swap(endpoint.placement(), ownership)),
+      most_lanes_(most_lanes(endpoint.placement())),
       has_one_tile_(ownership.tiles_of(endpoint.rank()).size() == 1),
       own_fold_(TreeFold::of_tiles(ownership.tiles_of(endpoint.rank()), ownership.tiles())),
       local_(endpoint, ownership, own_fold_),
-      machines_(endpoint, Routes::between_machines(endpoint.placement(), endpoint.machine()),
+      machines_(endpoint,
+                Routes::between_machines(endpoint.placement(), endpoint.machine(), endpoint.seat()),
                 ownership.tiles(),
                 [&](Run machines) {
                   return forest_of_machines(endpoint.placement(), ownership, machines);
@@ -83,16 +99,31 @@ void AllReduce::finish() {
 
 void AllReduce::finish_short_fields() {
   local_.help(short_);
-  if (endpoint_.placement().machines() == 1) return short_.unpack_results(local_.forest(short_));
-  if (!local_.is_leader()) return short_.unpack_results(local_.result(short_));
+  if (endpoint_.placement().machines() == 1) return local_.take_results(short_);
+  cut_into_slices(short_, is_worth_slicing(short_) ? most_lanes_ : 1, kLaneBytes, lanes_);
+  if (const std::span lane = slices_of(lanes_, endpoint_.seat()); !lane.empty()) trade_lane(lane);
+  local_.take_results(short_, lanes_);
+}
 
-  const std::byte* forest = local_.forest(short_);
-  if (short_.bytes() <= most_bytes_to_swap_) {
-    short_.unpack_results(machines_.swap_forests(short_, forest));
-  } else {
-    machines_.scatter_and_gather(short_, states_in(short_, forest, local_.nodes()));
+void AllReduce::trade_lane(std::span<const Slice> lane) {
+  lane_fields_.clear();
+  for (const Slice& slice : lane) {
+    const Field& field = short_.field(slice.field);
+    lane_fields_.push_back({.parts = slice.parts.size(),
+                            .part_bytes = field.part_bytes,
+                            .combine = std::cref(field.combine)});
   }
-  local_.announce_results(short_);
+  lane_.clear();
+  for (const Field& field : lane_fields_) lane_.add(field);
+
+  const std::byte* const forest = local_.forest(short_, lane, lane_);
+  std::byte* const results = local_.room_for_results(short_);
+  for (std::size_t i = 0; i < lane.size(); ++i) lane_fields_[i].result = results + lane[i].offset;
+  if (short_.bytes() <= most_bytes_to_swap_)
+    lane_.unpack_results(machines_.swap_forests(lane_, forest));
+  else
+    machines_.scatter_and_gather(lane_, states_in(lane_, forest, local_.nodes()));
+  local_.announce_results();
   endpoint_.flush();
 }
 

@@ -9,7 +9,7 @@ namespace {
 using transport::prefetch;
 
 constexpr int kArity = 4;
-constexpr std::size_t kShareFromBytes = 4096, kSliceBytes = 256;
+constexpr std::size_t kSliceBytes = 256;
 
 /// Cuts seats where their ranks are multiples of a power of 4. With the usual numbers of tiles each
 /// child then brings just one node of the fixed tree.
@@ -36,16 +36,17 @@ struct alignas(128) CombiningTree::Vertex {
   std::uint64_t forests[kArity];
 };
 
-/// Followed by a vertex and two notices for each seat. Those are used only when work is shared.
+/// Followed by a vertex and three notices for each seat.
 struct CombiningTree::Board {
-  Notice forest, result;
+  Notice forest;
 
   static std::size_t bytes_for(std::size_t seats) {
-    return sizeof(Board) + seats * (sizeof(Vertex) + 2 * sizeof(Notice));
+    return sizeof(Board) + seats * (sizeof(Vertex) + 3 * sizeof(Notice));
   }
   Vertex* vertices() { return reinterpret_cast<Vertex*>(this + 1); }
   Notice* own_forests(std::size_t seats) { return reinterpret_cast<Notice*>(vertices() + seats); }
   Notice* combined_slices(std::size_t seats) { return own_forests(seats) + seats; }
+  Notice* results(std::size_t seats) { return combined_slices(seats) + seats; }
 };
 
 CombiningTree::CombiningTree(transport::Endpoint& endpoint, const Ownership& ownership,
@@ -58,7 +59,7 @@ CombiningTree::CombiningTree(transport::Endpoint& endpoint, const Ownership& own
       own_fold_(own_fold) {
   const transport::Tag tag = endpoint.new_tag();
   std::uint64_t offset;
-  if (is_leader()) {
+  if (seat_ == 0) {
     const std::size_t bytes = alignof(Board) + Board::bytes_for(seats_);
     std::memset(reserve(board_memory_, bytes), 0, bytes);
     offset = (endpoint.offset_of(board_memory_.data()) / alignof(Board) + 1) * alignof(Board);
@@ -82,50 +83,56 @@ void CombiningTree::arrive(const Packing& packing) {
   std::byte* own = reserve(own_, own_fold_.registers() * packing.bytes());
   packing.fold_tiles(own_fold_, own);
 
-  sharing_ = shares_work(packing);
+  sharing_ = seats_ > 1 && !endpoint_.is_crowded() && is_worth_slicing(packing);
   if (sharing_) return post(board_->own_forests(seats_)[seat_], own);
   if (const std::byte* forest = climb(packing, own)) post(board_->forest, forest);
 }
 
 void CombiningTree::help(const Packing& packing) {
   if (!sharing_) return;
-  plan_slices(packing);
-  const std::span mine(std::ranges::lower_bound(slices_, seat_, {}, &Slice::seat),
-                       std::ranges::upper_bound(slices_, seat_, {}, &Slice::seat));
+  if (!everyone_) {
+    std::vector<Forest> forests;
+    for (int seat = 0; seat < seats_; ++seat) forests.push_back(forest_of({seat, seat + 1}));
+    everyone_.emplace(forests, ownership_.tiles());
+  }
+  cut_into_slices(packing, seats_, kSliceBytes, slices_);
+  const std::span mine = slices_of(slices_, seat_);
   if (mine.empty()) return;
   const std::span notices(board_->own_forests(seats_), seats_);
   await_all(notices);
   forests_.clear();
   for (const Notice& notice : notices) forests_.push_back(endpoint_.at(notice.offset));
   std::byte* registers = reserve(slice_registers_, everyone_->fold.registers() * packing.bytes());
+  const std::size_t first = mine.front().offset, end = mine.back().offset + mine.back().bytes;
+  for (const auto [seat, node] : everyone_->origins)
+    prefetch({forests_[seat] + node * packing.bytes() + first, end - first});
   for (const Slice& slice : mine) {
-    for (const auto [seat, node] : everyone_->origins)
-      prefetch({forests_[seat] + node * packing.bytes() + slice.offset, slice.bytes});
     packing.merge(*everyone_, forests_.data(), registers, slice.field, slice.parts);
     count_read(everyone_->origins.size() * slice.bytes);
   }
   post(board_->combined_slices(seats_)[seat_], registers);
 }
 
-const std::byte* CombiningTree::forest(const Packing& packing) {
-  if (!levels_.empty()) count_read(nodes() * packing.bytes());
-  if (sharing_) return collect_slices(packing);
-  const std::byte* forest = await(board_->forest);
-  prefetch({forest, packing.bytes()});
-  return forest;
+const std::byte* CombiningTree::forest(const Packing& packing, std::span<const Slice> wanted,
+                                       const Packing& part) {
+  collected_.resize(std::max(collected_.size(), nodes() * part.bytes()));
+  targets_.clear();
+  for (const Slice& slice : wanted)
+    targets_.push_back({slice.offset, slice.bytes, &collected_[part.offset(targets_.size())]});
+  collect_forest(packing, part.bytes());
+  return collected_.data();
 }
 
-void CombiningTree::announce_results(const Packing& packing) {
-  if (levels_.empty()) return;
-  packing.pack_results(reserve(result_, packing.bytes()));
-  post(board_->result, result_.data());
+void CombiningTree::take_results(const Packing& packing) {
+  aim_at_results(packing);
+  collect_forest(packing, 0);
 }
 
-const std::byte* CombiningTree::result(const Packing& packing) {
-  const std::byte* result = await(board_->result);
-  prefetch({result, packing.bytes()});
-  count_read(packing.bytes());
-  return result;
+void CombiningTree::announce_results() { post(board_->results(seats_)[seat_], result_.data()); }
+
+void CombiningTree::take_results(const Packing& packing, std::span<const Slice> fetched) {
+  aim_at_results(packing);
+  collect(packing, fetched, board_->results(seats_), 1, 0);
 }
 
 Forest CombiningTree::forest_of(Run seats) const {
@@ -152,58 +159,49 @@ void CombiningTree::plan_levels() {
   }
 }
 
-bool CombiningTree::shares_work(const Packing& packing) const {
-  if (packing.bytes() < kShareFromBytes || seats_ == 1 || endpoint_.is_crowded()) return false;
-  std::size_t divisible = 0;
-  for (std::size_t f = 0; f < packing.count(); ++f)
-    if (packing.field(f).parts > 1) divisible += packing.field(f).bytes();
-  return 2 * divisible > packing.bytes();
-}
-
 std::byte* CombiningTree::reserve(transport::Buffer& buffer, std::size_t bytes) {
   if (buffer.size() < bytes) buffer = endpoint_.allocate(endpoint_.rank(), bytes);
   return buffer.data();
 }
 
-void CombiningTree::plan_slices(const Packing& packing) {
-  if (!everyone_) {
-    std::vector<Forest> forests;
-    for (int seat = 0; seat < seats_; ++seat) forests.push_back(forest_of({seat, seat + 1}));
-    everyone_.emplace(forests, ownership_.tiles());
-  }
-  slices_.clear();
-  const std::size_t share = std::max(kSliceBytes, packing.bytes() / seats_);
-  int seat = 0;
-  for (std::size_t f = 0, given = 0; f < packing.count(); ++f) {
-    const Field& field = packing.field(f);
-    for (std::size_t begin = 0, end; begin < field.parts; begin = end) {
-      const std::size_t wanted =
-          ((seat + 1) * share - given + field.part_bytes - 1) / field.part_bytes;
-      end = seat == seats_ - 1 ? field.parts : std::min(field.parts, begin + wanted);
-      slices_.push_back({seat,
-                         f,
-                         {begin, end},
-                         packing.offset(f) + begin * field.part_bytes,
-                         (end - begin) * field.part_bytes});
-      given += slices_.back().bytes;
-      if (seat < seats_ - 1 && given >= (seat + 1) * share) given = ++seat * share;
-    }
-  }
+void CombiningTree::aim_at_results(const Packing& packing) {
+  targets_.clear();
+  for (std::size_t f = 0; f < packing.count(); ++f)
+    targets_.push_back({packing.offset(f), packing.field(f).bytes(), packing.field(f).result});
 }
 
-const std::byte* CombiningTree::collect_slices(const Packing& packing) {
-  const std::span notices(board_->combined_slices(seats_), slices_.back().seat + 1);
-  await_all(notices);
-  collected_.resize(nodes() * packing.bytes());
-  for (std::size_t node = 0; node < collected_.size(); node += packing.bytes()) {
-    const auto bytes_of = [&](const Slice& slice) {
-      return endpoint_.at(notices[slice.seat].offset) + node + slice.offset;
-    };
-    for (const Slice& slice : slices_) prefetch({bytes_of(slice), slice.bytes});
-    for (const Slice& slice : slices_)
-      std::memcpy(&collected_[node + slice.offset], bytes_of(slice), slice.bytes);
-  }
-  return collected_.data();
+void CombiningTree::collect_forest(const Packing& packing, std::size_t stride) {
+  if (sharing_) return collect(packing, slices_, board_->combined_slices(seats_), nodes(), stride);
+  const Slice whole{.seat = 0, .offset = 0, .bytes = packing.bytes()};
+  collect(packing, {&whole, 1}, &board_->forest, nodes(), stride);
+}
+
+void CombiningTree::collect(const Packing& packing, std::span<const Slice> slices,
+                            const Notice* notices, std::size_t nodes, std::size_t stride) {
+  const auto end_of = [](const auto& bytes) { return bytes.offset + bytes.bytes; };
+  slices = {std::ranges::upper_bound(slices, targets_.front().offset, {}, end_of),
+            std::ranges::lower_bound(slices, end_of(targets_.back()), {}, &Slice::offset)};
+  await_all({notices + slices.front().seat, notices + slices.back().seat + 1});
+  const auto for_each_piece = [&](auto visit) {
+    auto slice = slices.begin();
+    for (auto target = targets_.begin(); target != targets_.end() && slice != slices.end();) {
+      const std::size_t first = std::max(slice->offset, target->offset),
+                        end = std::min(end_of(*slice), end_of(*target));
+      const std::byte* const from = endpoint_.at(notices[slice->seat].offset) + first;
+      for (std::size_t node = 0; node < nodes; ++node)
+        visit(std::span(from + node * packing.bytes(), end - first),
+              target->to + node * stride + (first - target->offset));
+      if (end == end_of(*slice)) ++slice;
+      if (end == end_of(*target)) ++target;
+    }
+  };
+  std::size_t bytes = 0;
+  for_each_piece([&](std::span<const std::byte> from, std::byte*) {
+    prefetch(from);
+    bytes += from.size();
+  });
+  for_each_piece([](auto from, std::byte* to) { std::memcpy(to, from.data(), from.size()); });
+  if (seats_ > 1) count_read(bytes);
 }
 
 const std::byte* CombiningTree::climb(const Packing& packing, const std::byte* forest) {
@@ -227,11 +225,6 @@ void CombiningTree::post(Notice& notice, const std::byte* bytes) {
   notice.offset = endpoint_.offset_of(bytes);
   notice.round.store(round_, std::memory_order_release);
   endpoint_.wake_machine();
-}
-
-std::byte* CombiningTree::await(const Notice& notice) {
-  endpoint_.wait_until([&] { return notice.round.load(std::memory_order_acquire) == round_; });
-  return endpoint_.at(notice.offset);
 }
 
 void CombiningTree::await_all(std::span<const Notice> notices) {

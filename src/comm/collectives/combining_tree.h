@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "comm/collectives/packing.h"
+#include "comm/collectives/slices.h"
 #include "comm/collectives/tiles.h"
 #include "comm/transport/endpoint.h"
 
@@ -26,7 +26,6 @@ class CombiningTree {
                 const TreeFold& own_fold);
   ~CombiningTree();
 
-  bool is_leader() const { return seat_ == 0; }
   /// In the machine's forest.
   std::size_t nodes() const {
     return (levels_.empty() ? own_fold_ : levels_.back().merge.fold).outputs().size();
@@ -36,12 +35,20 @@ class CombiningTree {
   void arrive(const Packing& packing);
   /// Everyone calls this after `arrive`, to do their share of combining long fields.
   void help(const Packing& packing);
-  /// Waits for the packed forest of the machine's tiles. It lasts until this worker next arrives.
-  const std::byte* forest(const Packing& packing);
 
-  /// With several machines, the leader announces the fields' results, and the rest wait for them.
-  void announce_results(const Packing& packing);
-  const std::byte* result(const Packing& packing);
+  /// Waits for some of the machine's forest, and packs it as `part` says, whose fields are those
+  /// `wanted`. It lasts until the next call.
+  const std::byte* forest(const Packing& packing, std::span<const Slice> wanted,
+                          const Packing& part);
+  /// If this is the only machine: waits for the fields' results, and writes them.
+  void take_results(const Packing& packing);
+
+  /// With several machines, each of the first few seats fetches some of the results. Once it has
+  /// read their `forest`, it writes them to their places in this packed node, and announces them.
+  std::byte* room_for_results(const Packing& packing) { return reserve(result_, packing.bytes()); }
+  void announce_results();
+  /// Waits for all that, and writes the fields' results.
+  void take_results(const Packing& packing, std::span<const Slice> fetched);
 
  private:
   struct Notice;
@@ -57,24 +64,24 @@ class CombiningTree {
     transport::Buffer registers;
   };
 
-  /// Some parts of a field, which one seat combines for all.
-  struct Slice {
-    int seat;
-    std::size_t field;
-    Share parts;
-    std::size_t offset, bytes;  // In a packed node.
+  /// Bytes of a packed node, and where to copy them.
+  struct Target {
+    std::size_t offset, bytes;
+    std::byte* to;
   };
 
   Forest forest_of(Run seats) const;
   void plan_levels();
-  bool shares_work(const Packing& packing) const;
   std::byte* reserve(transport::Buffer& buffer, std::size_t bytes);
-  void plan_slices(const Packing& packing);
-  const std::byte* collect_slices(const Packing& packing);
+  void aim_at_results(const Packing& packing);
+  /// Fills the targets from each node of the machine's forest. Their nodes are `stride` apart.
+  void collect_forest(const Packing& packing, std::size_t stride);
+  /// The same from any packed nodes, each of whose `slices` is behind the notice of its seat.
+  void collect(const Packing& packing, std::span<const Slice> slices, const Notice* notices,
+               std::size_t nodes, std::size_t stride);
   /// Returns the machine's forest if this worker was the last to arrive.
   const std::byte* climb(const Packing& packing, const std::byte* forest);
   void post(Notice& notice, const std::byte* bytes);
-  std::byte* await(const Notice& notice);
   void await_all(std::span<const Notice> notices);
   void count_read(std::size_t bytes);
 
@@ -91,6 +98,7 @@ class CombiningTree {
   bool sharing_ = false;
   std::vector<Slice> slices_;  // By seat.
   std::vector<const std::byte*> forests_;
+  std::vector<Target> targets_;  // By offset.
   std::vector<std::byte> collected_;
 };
 

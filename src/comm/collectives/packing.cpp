@@ -43,9 +43,4 @@ void Packing::unpack_results(const std::byte* node) const {
     std::copy_n(node + offsets_[i], fields_[i]->bytes(), fields_[i]->result);
 }
 
-void Packing::pack_results(std::byte* node) const {
-  for (std::size_t i = 0; i < count(); ++i)
-    std::copy_n(fields_[i]->result, fields_[i]->bytes(), node + offsets_[i]);
-}
-
 }  // namespace tessel::collectives

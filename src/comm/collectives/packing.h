@@ -54,9 +54,8 @@ class Packing {
   void merge(const Merge& merge, const std::byte* const* forests, std::byte* registers,
              std::size_t field, Share parts) const;
 
-  /// Copies between a packed node and the fields' results.
+  /// Copies a packed node to the fields' results.
   void unpack_results(const std::byte* node) const;
-  void pack_results(std::byte* node) const;
 
  private:
   std::vector<const Field*> fields_;

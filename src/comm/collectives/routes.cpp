@@ -111,9 +111,10 @@ Routes Routes::narrow(int workers, Rank rank) {
   return routes;
 }
 
-Routes Routes::between_machines(const transport::Placement& placement, int machine) {
+Routes Routes::between_machines(const transport::Placement& placement, int machine, int seat) {
   Routes routes;
   routes.machines_ = &placement;
+  routes.seat_ = seat;
   for (Run group{0, placement.machines()}; group.size() > 1;) {
     const std::vector<Run> subgroups = split(group, kNetworkRadix);
     group = subgroups[routes.descend(subgroups, machine)];

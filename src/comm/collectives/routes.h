@@ -57,14 +57,14 @@ class Routes {
   /// Members are ranks, in groups of about four that follow the fixed tree and not the machines.
   /// That takes more stages, but each brings a member few states.
   static Routes narrow(int workers, Rank rank);
-  /// Members are machines, for which their lowest ranks speak.
-  static Routes between_machines(const transport::Placement& placement, int machine);
+  /// Members are machines, for which the workers in this seat speak.
+  static Routes between_machines(const transport::Placement& placement, int machine, int seat = 0);
 
   /// Smallest group first. There are none if there is one member. On uneven machines their number
   /// differs between members, so no common decision may rest on it.
   const std::vector<RouteStage>& stages() const { return stages_; }
   Rank rank_of(int member) const {
-    return machines_ ? machines_->first_rank_on(member) : Rank(member);
+    return machines_ ? machines_->first_rank_on(member) + seat_ : Rank(member);
   }
 
  private:
@@ -73,6 +73,7 @@ class Routes {
 
   std::vector<RouteStage> stages_;
   const transport::Placement* machines_ = nullptr;  // If they are the members.
+  int seat_ = 0;
 };
 
 /// Whether any worker's `Routes::between_workers` has more than one stage. The same on all.

@@ -117,6 +117,31 @@ TEST(Round, CarriesEverythingThatIsWaiting) {
   });
 }
 
+/// How many messages each worker puts on the network in a round.
+std::vector<std::int64_t> network_messages(const Crew& crew, std::size_t words, bool divisible) {
+  const Shared<std::int64_t> messages(crew.workers);
+  run_workers(crew, [&](Team& team) {
+    Words few(team, 3, false, 1), many(team, words, divisible, 2);
+    const std::int64_t before = team.endpoint().counters().network_messages;
+    team.enqueue(few.field());
+    team.await(team.enqueue(many.field()));
+    messages[team.rank()] = team.endpoint().counters().network_messages - before;
+    few.expect_result();
+    many.expect_result();
+  });
+  return {messages.begin(), messages.end()};
+}
+
+TEST(Round, CrossesOnceInOneMessageOrIfItIsLongInOneForEachLane) {
+  using Counts = std::vector<std::int64_t>;
+  EXPECT_EQ(network_messages({4, 4, 2}, 100, true), (Counts{1, 0, 1, 0}));
+  EXPECT_EQ(network_messages({4, 4, 2}, 2000, false), (Counts{1, 0, 1, 0}));
+  EXPECT_EQ(network_messages({4, 7, 2}, 2000, true), (Counts{1, 1, 1, 1}));
+  EXPECT_EQ(network_messages({5, 9, 2}, 2000, true), (Counts{1, 1, 0, 1, 1}));
+  EXPECT_EQ(network_messages({4, 4, 2, true}, 2000, true), (Counts{1, 0, 0, 1}));
+  EXPECT_EQ(network_messages({6, 6, 3}, 2000, true), Counts(6, 2));
+}
+
 TEST(Round, StaysRightBackToBackAndWithLateWorkers) {
   for (const Crew& crew : {Crew{9, 9}, Crew{9, 12, 3}}) {
     run_workers(crew, [](Team& team) {
