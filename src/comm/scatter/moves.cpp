@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <limits>
 
 #ifdef __x86_64__
 #include <emmintrin.h>
@@ -15,36 +16,66 @@ namespace tessel::scatter {
 namespace {
 
 constexpr std::size_t kLongRun = 64, kLine = 64;
-/// A listed source is often in another core's cache, and is asked for this many elements ahead.
+/// An element of a long list is seldom in this core's cache, and is asked for this many ahead.
 constexpr std::size_t kAhead = 48;
+
+}  // namespace
 
 /// Elements in memory: those from `start` on, or if there is a list, those that it names.
 struct Elements {
   char* start;
   const Index* list;
+  const ShortIndex* short_list;
+  bool is_cached;  // As a register is.
+
+  bool is_run() const { return !list && !short_list; }
+  Elements after(std::size_t count, std::size_t bytes) const {
+    if (list) return {start, list + count, nullptr, is_cached};
+    if (short_list) return {start, nullptr, short_list + count, is_cached};
+    return {start + count * bytes};
+  }
+  char* first(std::size_t bytes) const {
+    return start + (list ? *list : short_list ? *short_list : 0) * bytes;
+  }
+  /// Calls `work` with a function from i to the address of the i-th element.
+  void with_addresses(auto bytes, auto work) const {
+    char* const base = start;
+    if (list) return work([=, at = list](std::size_t i) { return base + at[i] * bytes; });
+    if (short_list)
+      return work([=, at = short_list](std::size_t i) { return base + at[i] * bytes; });
+    work([=](std::size_t i) { return base + i * bytes; });
+  }
 };
+
+namespace {
 
 /// Calls `act(to, from, bytes)` for each pair in turn.
 template <class Size>
 void for_each_pair(Elements to, Elements from, std::size_t count, Size bytes, auto act) {
-  const auto loop = [=](auto target) {
-    if (!from.list) {
-      for (std::size_t i = 0; i < count; ++i) act(target(i), from.start + i * bytes, bytes);
-      return;
-    }
-    std::size_t i = 0;
-    for (; i + kAhead < count; ++i) {
-      __builtin_prefetch(from.start + from.list[i + kAhead] * bytes);
-      act(target(i), from.start + from.list[i] * bytes, bytes);
-    }
-    for (; i < count; ++i) act(target(i), from.start + from.list[i] * bytes, bytes);
-  };
-  if (to.list) return loop([=](std::size_t i) { return to.start + to.list[i] * bytes; });
-  loop([=](std::size_t i) { return to.start + i * bytes; });
+  const bool reads_ahead = !from.is_run() && !from.is_cached,
+             writes_ahead = !to.is_run() && !to.is_cached;
+  to.with_addresses(bytes, [=](auto target) {
+    from.with_addresses(bytes, [=](auto source) {
+      std::size_t i = 0;
+      if (reads_ahead) {
+        for (; i + kAhead < count; ++i) {
+          __builtin_prefetch(source(i + kAhead));
+          act(target(i), source(i), bytes);
+        }
+      } else if (writes_ahead) {
+        for (; i + kAhead < count; ++i) {
+          __builtin_prefetch(target(i + kAhead), 1);
+          act(target(i), source(i), bytes);
+        }
+      }
+#pragma GCC unroll 2
+      for (; i < count; ++i) act(target(i), source(i), bytes);
+    });
+  });
 }
 
 void copy(Elements to, Elements from, std::size_t count, std::size_t bytes) {
-  if (!to.list && !from.list) return void(std::memcpy(to.start, from.start, count * bytes));
+  if (to.is_run() && from.is_run()) return void(std::memcpy(to.start, from.start, count * bytes));
   with_size(bytes, [&](auto size) {
     for_each_pair(to, from, count, size,
                   [](char* left, const char* right, auto n) { std::memcpy(left, right, n); });
@@ -52,19 +83,30 @@ void copy(Elements to, Elements from, std::size_t count, std::size_t bytes) {
 }
 
 /// An ordinary store would first fetch its line, from memory or from the last reader's cache.
-void stream(Elements to, Elements from, std::size_t count, std::size_t bytes) {
+/// Returns whether the stores need a fence.
+bool stream(Elements to, Elements from, std::size_t count, std::size_t bytes) {
 #ifdef __x86_64__
-  using Word = long long;
-  if (bytes == sizeof(Word) && from.list && !to.list && count >= kLongRun) {
-    for_each_pair(to, from, count, std::integral_constant<std::size_t, sizeof(Word)>(),
-                  [](char* left, const char* right, auto) {
-                    _mm_stream_si64(reinterpret_cast<Word*>(left),
-                                    *reinterpret_cast<const Word*>(right));
-                  });
-    return _mm_sfence();
+  if (!from.is_run() && to.is_run() && count >= kLongRun) {
+    if (bytes == 8) {
+      for_each_pair(to, from, count, std::integral_constant<std::size_t, 8>(),
+                    [](char* left, const char* right, auto) {
+                      _mm_stream_si64(reinterpret_cast<long long*>(left),
+                                      *reinterpret_cast<const long long*>(right));
+                    });
+      return true;
+    }
+    if (bytes == 16) {
+      for_each_pair(to, from, count, std::integral_constant<std::size_t, 16>(),
+                    [](char* left, const char* right, auto) {
+                      _mm_stream_si128(reinterpret_cast<__m128i*>(left),
+                                       _mm_loadu_si128(reinterpret_cast<const __m128i*>(right)));
+                    });
+      return true;
+    }
   }
 #endif
   copy(to, from, count, bytes);
+  return false;
 }
 
 template <class Real>
@@ -80,7 +122,7 @@ template <class Real>
 
 template <class Real>
 void add(Elements to, Elements from, std::size_t count, std::size_t bytes) {
-  if (!to.list && !from.list) return add_reals<Real>(to.start, from.start, count * bytes);
+  if (to.is_run() && from.is_run()) return add_reals<Real>(to.start, from.start, count * bytes);
   with_size(bytes, [&](auto size) {
     for_each_pair(to, from, count, size,
                   [](char* left, const char* right, auto n) { add_reals<Real>(left, right, n); });
@@ -92,20 +134,21 @@ void append_in_batches(const Combiner& combiner, Elements to, Elements from, std
                        bool may_repeat) {
   constexpr std::size_t kBatchBytes = 8 << 10;
   thread_local Buffer lefts, rights;
-  if (!to.list && !from.list) return combiner.append(to.start, from.start, count);
+  if (to.is_run() && from.is_run()) return combiner.append(to.start, from.start, count);
   const std::size_t bytes = combiner.element_bytes;
   const std::size_t batch = may_repeat ? 1 : kBatchBytes / (bytes + 1) + 1;
   const auto as_run = [&](Elements all, std::size_t done, std::size_t size, Buffer& spare) {
-    if (!all.list || size == 1) return all.start + (all.list ? all.list[done] : done) * bytes;
+    all = all.after(done, bytes);
+    if (all.is_run() || size == 1) return all.first(bytes);
     spare.reserve(batch * bytes);
-    copy({spare.data()}, {all.start, all.list + done}, size, bytes);
+    copy({spare.data()}, all, size, bytes);
     return spare.data();
   };
   for (std::size_t done = 0; done < count; done += batch) {
     const std::size_t size = std::min(batch, count - done);
     char* const left = as_run(to, done, size, lefts);
     combiner.append(left, as_run(from, done, size, rights), size);
-    if (left == lefts.data()) copy({to.start, to.list + done}, {left}, size, bytes);
+    if (left == lefts.data()) copy(to.after(done, bytes), {left}, size, bytes);
   }
 }
 
@@ -132,22 +175,29 @@ Combiner Combiner::sum(std::size_t element_bytes, std::size_t real_bytes) {
 
 Moves::Operand Moves::keep(const Selection& selection, std::size_t count) {
   bool is_run = true;
-  Index last = selection[count - 1];
+  Index last = selection[count - 1], least = selection[0];
   for (std::size_t i = 0; i < count && !selection.list.empty(); ++i) {
     is_run &= selection.list[i] == selection.list[0] + i;
+    least = std::min(least, selection[i]);
     last = std::max(last, selection[i]);
   }
   if (selection.row < register_row(0)) {
     scratch_registers_ = std::max(scratch_registers_, ~selection.row);
     register_elements_ = std::max(register_elements_, last + 1);
   }
-  if (is_run) return {selection.row, selection[0], false};
-  const std::size_t first = lists_.size();
-  if (first + count > UINT32_MAX)
-    throw UserError("one process has over 4 billion indexed elements to move; use more processes");
-  lists_.resize(first + count);
-  for (std::size_t i = 0; i < count; ++i) lists_[first + i] = selection[i];
-  return {selection.row, Index(first), true};
+  if (is_run) return {selection.row, least, 0, Operand::Form::run};
+  const auto list_in = [&](auto& lists, Operand::Form form) -> Operand {
+    const std::size_t at = lists.size();
+    if (at + count > UINT32_MAX)
+      throw UserError(
+          "one process has over 4 billion indexed elements to move; use more processes");
+    lists.resize(at + count);
+    for (std::size_t i = 0; i < count; ++i) lists[at + i] = selection[i] - least;
+    return {selection.row, least, Index(at), form};
+  };
+  if (last - least <= std::numeric_limits<ShortIndex>::max())
+    return list_in(short_lists_, Operand::Form::short_list);
+  return list_in(lists_, Operand::Form::list);
 }
 
 void Moves::add(Action action, Selection from, Selection to, std::size_t count) {
@@ -188,13 +238,17 @@ std::span<const Moves::Move> Moves::of_group(std::size_t group) const {
 
 void Moves::run(std::size_t group, const Combiner& combiner, char* const* rows,
                 char* subject) const {
-  const Mover mover(combiner, rows, subject, scratch_registers_, register_elements_);
+  Mover mover(combiner, rows, subject, scratch_registers_, register_elements_);
   for (const Move& move : of_group(group)) {
-    const auto selection = [&](const Operand& operand) -> Selection {
-      if (operand.is_listed) return {operand.row, 0, {&lists_[operand.first], move.count}};
-      return {operand.row, operand.first};
+    const auto find = [&](const Operand& operand) {
+      Elements elements = mover.find(operand.row, operand.first);
+      if (operand.form == Operand::Form::list) elements.list = &lists_[operand.at];
+      if (operand.form == Operand::Form::short_list)
+        elements.short_list = &short_lists_[operand.at];
+      return elements;
     };
-    mover.add(move.action, selection(move.from), selection(move.to), move.count);
+    mover.move(move.action, find(move.from), find(move.to), move.count,
+               move.from.row == move.to.row);
   }
 }
 
@@ -210,23 +264,37 @@ Mover::Mover(const Combiner& combiner, char* const* rows, char* subject, int reg
   scratch_ = scratch.data();
 }
 
+Mover::~Mover() {
+#ifdef __x86_64__
+  if (has_streamed_) _mm_sfence();
+#endif
+}
+
+Elements Mover::find(RowId row, std::int64_t first) const {
+  char* const start = row >= 0                 ? rows_[row]
+                      : row == register_row(0) ? subject_
+                                               : scratch_ + (~row - 1) * stride_;
+  return {.start = start + first * combiner_.element_bytes, .is_cached = row < 0};
+}
+
 void Mover::add(Moves::Action action, const Selection& from, const Selection& to,
-                std::size_t count) const {
+                std::size_t count) {
+  const auto elements_of = [&](const Selection& selection) {
+    Elements elements = find(selection.row, selection.first);
+    if (!selection.list.empty()) elements.list = selection.list.data();
+    return elements;
+  };
+  if (count > 0) move(action, elements_of(from), elements_of(to), count, from.row == to.row);
+}
+
+void Mover::move(Moves::Action action, const Elements& from, const Elements& to, std::size_t count,
+                 bool may_repeat) {
   using enum Moves::Action;
   const std::size_t bytes = combiner_.element_bytes;
-  const auto find = [&](const Selection& selection) -> Elements {
-    char* const row = selection.row >= 0 ? rows_[selection.row]
-                      : selection.row == register_row(0)
-                          ? subject_
-                          : scratch_ + (~selection.row - 1) * stride_;
-    return {row + selection.first * bytes,
-            selection.list.empty() ? nullptr : selection.list.data()};
-  };
-  if (count == 0) return;
-  if (action == copy) scatter::copy(find(to), find(from), count, bytes);
-  if (action == stream) scatter::stream(find(to), find(from), count, bytes);
-  if (action == append) scatter::append(combiner_, find(to), find(from), count, to.row == from.row);
-  if (action == zero) std::memset(find(to).start, 0, count * bytes);
+  if (action == copy) scatter::copy(to, from, count, bytes);
+  if (action == stream) has_streamed_ |= scatter::stream(to, from, count, bytes);
+  if (action == append) scatter::append(combiner_, to, from, count, may_repeat);
+  if (action == zero) std::memset(to.start, 0, count * bytes);
 }
 
 }  // namespace tessel::scatter

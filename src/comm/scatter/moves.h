@@ -11,6 +11,8 @@ namespace tessel::scatter {
 
 /// Counts elements from the start of a tile's roots, its leaves, or a message's part.
 using Index = std::uint32_t;
+/// Lists are read from memory at every use, so those that can be are kept in half the bytes.
+using ShortIndex = std::uint16_t;
 
 /// How the elements of a Reduce combine.
 struct Combiner {
@@ -74,8 +76,9 @@ class Moves {
  private:
   struct Operand {
     RowId row;
-    Index first;  // In the row, or if `is_listed`, in `lists_`.
-    bool is_listed;
+    Index first;  // In the row. A list counts from there.
+    Index at;     // Where its list begins.
+    enum class Form : std::uint8_t { run, list, short_list } form;
   };
   struct Move {
     Action action;
@@ -89,23 +92,35 @@ class Moves {
   std::vector<std::size_t> starts_;
   std::vector<Move> moves_;
   std::vector<Index> lists_;
+  std::vector<ShortIndex> short_lists_;
   int scratch_registers_ = 0;
   Index register_elements_ = 0;
 };
+
+struct Elements;
 
 /// Makes moves at once. A thread may have only one at a time, since they share their scratch.
 class Mover {
  public:
   /// `subject` is register 0, and each of the other `registers` has room for so many `elements`.
   Mover(const Combiner& combiner, char* const* rows, char* subject, int registers, Index elements);
-  void add(Moves::Action action, const Selection& from, const Selection& to,
-           std::size_t count) const;
+  Mover(const Mover&) = delete;
+  /// What was streamed can then be handed to another core.
+  ~Mover();
+  void add(Moves::Action action, const Selection& from, const Selection& to, std::size_t count);
 
  private:
+  friend class Moves;
+
+  Elements find(RowId row, std::int64_t first) const;
+  void move(Moves::Action action, const Elements& from, const Elements& to, std::size_t count,
+            bool may_repeat);
+
   const Combiner& combiner_;
   char* const* rows_;
   char *subject_, *scratch_;
   std::size_t stride_;
+  bool has_streamed_ = false;
 };
 
 }  // namespace tessel::scatter
