@@ -42,6 +42,11 @@ Bins::Found Bins::find_tile(auto is_left) const {
 }
 
 Piece::Label Bins::label(std::int64_t bin) const {
+  if (!first_bins_.empty()) {
+    const auto first = std::ranges::upper_bound(first_bins_, bin) - 1;
+
+    return {.owner = TileId(int(first - first_bins_.begin())), .block = std::int32_t(bin - *first)};
+  }
   const Found found = find_tile([&](const dense::Cut&, std::int64_t next) { return bin < next; });
   return {.owner = found.tile, .block = std::int32_t(bin - found.first_bin)};
 }

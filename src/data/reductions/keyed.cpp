@@ -5,6 +5,7 @@
 #include "base/copying.h"
 #include "base/thresholds.h"
 #include "comm/collectives/routes.h"
+#include "data/reductions/exact.h"
 #include "data/reductions/table.h"
 
 namespace tessel::reductions {
@@ -100,10 +101,9 @@ void KeyedReduction::deliver(collectives::Team& team, std::span<const Delivery> 
   for (const auto [keyed, target] : deliveries) {
     keyed->cut(static_cast<int>(combiners.size()), arena, keyed->replicated_ ? complete : pieces);
     const Operation& operation = keyed->operation_;
-    combiners.push_back(keyed->records_ ? scatter::Combiner{operation.state_bytes()}
-                                        : operation.combiner());
-    mergers.push_back(keyed->records_ ? std::bind_front(&Records::merge, &*keyed->records_)
-                                      : scatter::ReduceOnce::Merger());
+    mergers.push_back(keyed->merger());
+    combiners.push_back(mergers.back() ? scatter::Combiner{operation.state_bytes()}
+                                       : operation.combiner());
     if (keyed->replicated_) continue;
     travels = true;
     is_nearly_local &=
@@ -123,6 +123,12 @@ void KeyedReduction::deliver(collectives::Team& team, std::span<const Delivery> 
   for (int i = 0; i < std::ssize(deliveries); ++i)
     deliveries[i].reduction->finalize(reduce, those_with(pieces, &Piece::Label::reduction, i),
                                       *deliveries[i].target);
+}
+
+scatter::ReduceOnce::Merger KeyedReduction::merger() {
+  if (records_) return std::bind_front(&Records::merge, &*records_);
+  if (operation_.plan->exact) return std::bind_front(merge_exact, operation_);
+  return {};
 }
 
 void KeyedReduction::cut(int number, Arena& arena, std::vector<Piece>& pieces) {
@@ -190,12 +196,7 @@ void KeyedReduction::finalize_exact_bin(std::span<const Piece> pieces, std::int6
   if (!in_place) scratch_.resize(std::max(scratch_.size(), keys * operation_.state_bytes()));
   char* const states = in_place ? results : scratch_.data();
   operation_.identity(states, keys);
-  for (const auto& [label, offsets, elements] : pieces) {
-    if (label.first >= 0)
-      operation_.combine(states + label.first * operation_.state_bytes(), elements, label.count);
-    else
-      operation_.reducer->combine_at(operation_.context, states, offsets, elements, label.count);
-  }
+  combine_exact(operation_, pieces, states);
   if (!in_place) operation_.finalize(states, results, keys);
 }
 

@@ -52,6 +52,8 @@ class KeyedReduction {
   static void deliver(collectives::Team& team, std::span<const Delivery> deliveries);
 
  private:
+  /// None if pieces combine along the fixed tree.
+  scatter::ReduceOnce::Merger merger();
   /// Appends the pieces of all this worker's tiles.
   void cut(int number, Arena& arena, std::vector<Piece>& pieces);
   /// Finalizes into this worker's tiles. Takes all of this reduction's pieces, sorted.
