@@ -237,8 +237,10 @@ void Binding::bind_operands(std::span<Instance* const> arrays) {
 
 void Binding::open(std::span<Instance* const> arrays) {
   for (auto& [i, expansion] : expanded_) expansion.fetch(worker_.team, partition_, *arrays[i]);
-  for (std::uint32_t i : with_ghosts_) worker_.instances.start_halo(*arrays[i]);
-  for (std::uint32_t i : fetched_) operands_[i].start_fetch(worker_.team, *arrays[i]->dense);
+  worker_.team.endpoint().send_together([&] {
+    for (std::uint32_t i : with_ghosts_) worker_.instances.start_halo(*arrays[i]);
+    for (std::uint32_t i : fetched_) operands_[i].start_fetch(worker_.team, *arrays[i]->dense);
+  });
   for (std::uint32_t i : with_ghosts_) Instances::finish_halo(*arrays[i]);
   for (std::uint32_t i : written_) Instances::finish_halo(*arrays[i]);
   for (std::uint32_t i : fetched_) operands_[i].finish_fetch();
@@ -278,8 +280,10 @@ void Binding::close(std::uint32_t stage, std::span<Instance* const> arrays) {
     if (skew_of(i).on_ghosts && worker_.plan.arrays[arrays[i]->declared_as].far_shifts.empty())
       array.mark_ghosts_fresh();
   }
-  for (std::uint32_t i : awaited_)
-    if (sweep_.operands[*producer_of(i)].stage == stage) worker_.instances.start_halo(*arrays[i]);
+  worker_.team.endpoint().send_together([&] {
+    for (std::uint32_t i : awaited_)
+      if (sweep_.operands[*producer_of(i)].stage == stage) worker_.instances.start_halo(*arrays[i]);
+  });
   if (stage + 1 == sweep_.stages.size())
     for (std::uint32_t i : fetched_) operands_[i].drop_copies();
 }

@@ -252,12 +252,20 @@ void Executor::execute(const plan::Traversal& traversal) {
 void Executor::execute(const plan::StartHalo& start) {
   // Others wait for a worker to join a round, so a short halo is better sent just after it has.
   const std::int64_t kMostElementsToDelay = threshold<std::int64_t>(1 << 17, 8);
-  const SharedInstance& instance = instances_.name(start.array);
-  if (!instance || !instance->dense) return;
-  if (start.before_round && instance->region.size() / worker_.team.size() <= kMostElementsToDelay)
-    delayed_halos_.push_back(instance);
-  else
-    instances_.start_halo(*instance);
+  worker_.team.endpoint().send_together([&] {
+    if (const SharedInstance& instance = instances_.name(start.array);
+        instance && instance->dense) {
+      const bool is_short = instance->region.size() / worker_.team.size() <= kMostElementsToDelay;
+      if (start.before_round && is_short)
+        delayed_halos_.push_back(instance);
+      else
+        instances_.start_halo(*instance);
+    }
+    const plan::StepId next = worker_.progress.next;
+    if (next.value < worker_.plan.steps.size() &&
+        std::holds_alternative<plan::StartHalo>(worker_.plan.steps[next].action))
+      take_step();
+  });
 }
 
 /// A reduction's steps run on whichever worker holds the states, so only that one sees them fail.
@@ -270,7 +278,9 @@ void Executor::after_combining(std::span<const plan::ReductionId> reductions) {
 
 void Executor::execute(const plan::Round& round) {
   if (!delayed_halos_.empty()) worker_.team.start_round();
-  for (const SharedInstance& instance : delayed_halos_) instances_.start_halo(*instance);
+  worker_.team.endpoint().send_together([&] {
+    for (const SharedInstance& instance : delayed_halos_) instances_.start_halo(*instance);
+  });
   delayed_halos_.clear();
   bool suspicious = false;
   for (plan::ReductionId id : round.reductions) suspicious |= worker_.whole(id).finish();

@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "comm/collectives/framing.h"
 #include "comm/scatter/piece.h"
+#include "comm/transport/bundle.h"
 #include "data/sparse/packed_entries.h"
 
 namespace {
@@ -50,11 +51,16 @@ void pieces(const Bytes& message, std::size_t bytes) {
   if (total != message.size()) std::abort();
 }
 
+void bundle(const Bytes& message) {
+  transport::unbundle(message,
+                      [](Rank, transport::Tag, auto part) { touch(part.data(), part.size()); });
+}
+
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   if (size < 2) return 0;
-  const int kind = data[0] % 4, number = data[1] % 25;
+  const int kind = data[0] % 5, number = data[1] % 25;
   const auto rest = std::as_bytes(std::span(data + 2, size - 2));
   const auto message = [&] { return std::vector<std::byte>(rest.begin(), rest.end()); };
   try {
@@ -62,6 +68,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     if (kind == 1) packed_entries(message(), number);
     if (kind == 2) pieces(message(), number);
     if (kind == 3) entries(message(), number);
+    if (kind == 4) bundle(message());
   } catch (const WorldError&) {
   }
   return 0;

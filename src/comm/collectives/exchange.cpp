@@ -18,6 +18,10 @@ using transport::Buffer;
 /// A receiver on another machine sends a credit at every so many uses.
 constexpr std::uint64_t kUsesPerCredit = 8;
 
+/// Posted messages may overtake one another, so each use has a tag of its own. Credits keep a
+/// sender far closer to its receiver than the 65,536 uses after which these repeat.
+transport::Tag tag_for(transport::Tag tag, std::uint64_t use) { return tag | use << 48; }
+
 /// Shared by a sender and a receiver on one machine, and followed by two slots that take turns.
 struct Channel {
   alignas(64) std::atomic<std::uint64_t> started;  // The receiver's latest use.
@@ -84,7 +88,7 @@ Exchange::~Exchange() {
   for (std::size_t j = 0; j < inlets_.size(); ++j) {
     const Inlet& inlet = inlets_[j];
     if (inlet.near ? !inlet.memory : inlet.arrived < use_)
-      endpoint_->discard(receives_[j].rank, data_tag_);
+      endpoint_->discard(receives_[j].rank, inlet.near ? data_tag_ : tag_for(data_tag_, use_));
   }
   for (std::size_t i = 0; i < outlets_.size(); ++i) {
     if (outlets_[i].near || !outlets_[i].one_way) continue;
@@ -95,7 +99,7 @@ Exchange::~Exchange() {
 
 void Exchange::start() {
   for (std::size_t j = 0; j < inlets_.size(); ++j)
-    endpoint_->wait_until([&] { return poll(j); }, receives_[j].rank);
+    endpoint_->wait_until([&] { return has_arrived(j); }, receives_[j].rank);
   ++use_;
   for (std::size_t j = 0; j < inlets_.size(); ++j) {
     const Inlet& inlet = inlets_[j];
@@ -123,7 +127,7 @@ void Exchange::send(std::size_t i) {
   const auto [rank, bytes] = sends_[i];
   if (!outlet.near) {
     outgoing(i);
-    return endpoint_->send(rank, data_tag_, std::move(outlet.memory));
+    return endpoint_->post(rank, tag_for(data_tag_, use_), std::move(outlet.memory));
   }
   Channel::in(outlet.memory).sent.store(use_, std::memory_order_release);
   endpoint_->wake(rank);
@@ -131,24 +135,18 @@ void Exchange::send(std::size_t i) {
 }
 
 std::span<const std::byte> Exchange::incoming(std::size_t j) {
-  endpoint_->wait_until([&] { return poll(j); }, receives_[j].rank);
+  endpoint_->wait_until([&] { return has_arrived(j); }, receives_[j].rank);
   const Inlet& inlet = inlets_[j];
   return inlet.near ? Channel::in(inlet.memory).slot(use_, receives_[j].bytes)
                     : inlet.memory.bytes();
 }
 
 bool Exchange::has_arrived(std::size_t j) {
-  if (poll(j)) return true;
-  endpoint_->progress();
-  return poll(j);
-}
-
-bool Exchange::poll(std::size_t j) {
   Inlet& inlet = inlets_[j];
   if (inlet.arrived == use_) return true;
   const auto [rank, bytes] = receives_[j];
   if (!inlet.near) {
-    if (!(inlet.memory = endpoint_->try_receive(rank, data_tag_))) return false;
+    if (!(inlet.memory = endpoint_->try_receive(rank, tag_for(data_tag_, use_)))) return false;
     transport::expect_framed(inlet.memory.size() == bytes, "a message of an exchange");
   } else {
     if (!inlet.memory && !(inlet.memory = endpoint_->try_borrow(rank, data_tag_))) return false;

@@ -14,7 +14,7 @@ namespace tessel::collectives {
 /// entries. Inside a machine the sender packs straight into memory that the receiver reads.
 ///
 ///   exchange.start();
-///   for each i:  fill exchange.outgoing(i);  exchange.send(i);
+///   inside Endpoint::send_together, for each i:  fill exchange.outgoing(i);  exchange.send(i);
 ///   ... other work, and other exchanges ...
 ///   for each j:  read exchange.incoming(j);
 ///
@@ -44,14 +44,13 @@ class Exchange {
   void send(std::size_t i);
   /// Waits for the bytes from `receives()[j]`, aligned to 64. They stay until the next `start`.
   std::span<const std::byte> incoming(std::size_t j);
-  /// Whether `incoming(j)` would return at once.
+  /// Whether `incoming(j)` would return at once, from what the endpoint has seen so far.
   bool has_arrived(std::size_t j);
 
  private:
   struct Outlet;
   struct Inlet;
 
-  bool poll(std::size_t j);
   void wait_for_room(std::size_t i);
 
   transport::Endpoint* endpoint_;

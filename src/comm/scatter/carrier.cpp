@@ -20,7 +20,8 @@ char* as_row(const std::byte* bytes) {
 }  // namespace
 
 Carrier::Carrier(collectives::Team& team, const Schedule& schedule, Combiner combiner)
-    : schedule_(schedule),
+    : endpoint_(team.endpoint()),
+      schedule_(schedule),
       combiner_(std::move(combiner)),
       rows_(schedule.rows),
       hop_(schedule.hops.size()) {
@@ -39,19 +40,42 @@ void Carrier::open() {
 
 void Carrier::send() {
   hop_ = 0;
-  send_hop();
+  endpoint_.begin_errand(*this);
+  endpoint_.send_together([&] {
+    send_hop();
+    advance();
+  });
+}
+
+void Carrier::reach_network() {
   const auto& hops = schedule_.hops;
-  const std::size_t network =
-      std::ranges::find(hops, true, &Schedule::Hop::crosses_network) - hops.begin();
-  while (hop_ < network && network < hops.size()) advance();
+  const auto first = std::ranges::find(hops, true, &Schedule::Hop::crosses_network);
+  if (first != hops.end()) reach(first - hops.begin());
 }
 
 void Carrier::send_hop() {
+  heard_ = 0;
   Exchange& exchange = exchanges_[hop_];
   for (std::size_t peer = 0; peer < exchange.sends().size(); ++peer) exchange.send(peer);
 }
 
-void Carrier::advance() {
+bool Carrier::advance() {
+  const std::size_t before = hop_;
+  while (hop_ < exchanges_.size()) {
+    Exchange& exchange = exchanges_[hop_];
+    for (; heard_ < exchange.receives().size(); ++heard_)
+      if (!exchange.has_arrived(heard_)) return hop_ > before;
+    forward();
+  }
+  return hop_ > before;
+}
+
+void Carrier::reach(std::size_t hop) {
+  if (hop_ < hop) advance();
+  for (; hop_ < hop; advance()) exchanges_[hop_].incoming(heard_);
+}
+
+void Carrier::forward() {
   const Schedule::Hop& hop = schedule_.hops[hop_];
   Exchange& exchange = exchanges_[hop_];
   const std::size_t bytes = combiner_.element_bytes;
@@ -62,18 +86,15 @@ void Carrier::advance() {
     if (combiner_.real_bytes > 0) combiner_.identity(subject, count);
     run(hop.forwarding, group++, subject);
   }
-  if (++hop_ < exchanges_.size()) send_hop();
+  if (++hop_ < exchanges_.size()) return send_hop();
+  endpoint_.end_errand(*this);
 }
 
 bool Carrier::has_arrived() {
-  for (; hop_ < exchanges_.size(); advance())
-    for (std::size_t peer = 0; peer < exchanges_[hop_].receives().size(); ++peer)
-      if (!exchanges_[hop_].has_arrived(peer)) return false;
-  return true;
+  if (hop_ < exchanges_.size()) endpoint_.progress();
+  return hop_ == exchanges_.size();
 }
 
-void Carrier::finish() {
-  while (hop_ < exchanges_.size()) advance();
-}
+void Carrier::finish() { reach(exchanges_.size()); }
 
 }  // namespace tessel::scatter

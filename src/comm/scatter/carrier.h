@@ -8,14 +8,17 @@
 namespace tessel::scatter {
 
 /// Runs a schedule's hops, for a Fetch or a Reduce, and knows where each of its rows now lies.
-/// Each use goes: `open`, `send`, `finish`. Those are collective.
-class Carrier {
+/// Each use goes: `open`, `send`, `finish`. Those are collective. Between the last two, what
+/// comes for others is passed on whenever this worker waits for anything.
+class Carrier final : transport::Errand {
  public:
   Carrier(collectives::Team& team, const Schedule& schedule, Combiner combiner);
+  Carrier(const Carrier&) = delete;
+  ~Carrier() { endpoint_.end_errand(*this); }
 
   /// Gives up what came in the last use, and finds room for what will be sent.
   void open();
-  /// Returns once something is on the network, if anything will be, so that work can overlap it.
+  /// Returns once something is on the network, as Endpoint::send_together does.
   void send();
   /// Passes on what has come for others, and says whether `finish` would return at once.
   bool has_arrived();
@@ -27,15 +30,21 @@ class Carrier {
   }
 
  private:
+  bool advance() override;
+  void reach_network() override;
   void send_hop();
-  /// Waits for the hop under way, and sends the next.
-  void advance();
+  /// Waits for the hops before this one, and sends it.
+  void reach(std::size_t hop);
+  /// Takes what came in the hop under way, and sends the next.
+  void forward();
 
+  transport::Endpoint& endpoint_;
   const Schedule& schedule_;
   Combiner combiner_;
   std::vector<collectives::Exchange> exchanges_;  // By hop.
   std::vector<char*> rows_;
-  std::size_t hop_;  // The one under way, or their number.
+  std::size_t hop_;        // The one under way, or their number.
+  std::size_t heard_ = 0;  // So many of its first messages are known to have come.
 };
 
 }  // namespace tessel::scatter

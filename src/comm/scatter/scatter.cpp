@@ -26,7 +26,7 @@ Fetch::Fetch(SharedPlan plan, std::size_t element_bytes)
     : plan_(std::move(plan)), element_bytes_(element_bytes), store_(*plan_, element_bytes) {
   if (plan_->is_replicated()) return;
   schedule_ = &plan_->schedule({});
-  carrier_.emplace(plan_->team(), *schedule_, Combiner{element_bytes});
+  carrier_ = std::make_unique<Carrier>(plan_->team(), *schedule_, Combiner{element_bytes});
 }
 
 void Fetch::begin(Last last) {
@@ -82,7 +82,7 @@ Reduce::Reduce(SharedPlan plan, Combiner combiner, Totals totals)
     return;
   }
   schedule_ = &plan_->schedule({combiner_.real_bytes > 0 ? Gaps::zeros : Gaps::skipped, totals});
-  carrier_.emplace(plan_->team(), *schedule_, combiner_);
+  carrier_ = std::make_unique<Carrier>(plan_->team(), *schedule_, combiner_);
 }
 
 void Reduce::begin(Last last) {

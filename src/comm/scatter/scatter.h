@@ -5,7 +5,7 @@
 // finished before its object is destroyed, unless the job is over.
 #pragma once
 
-#include <optional>
+#include <memory>
 
 #include "base/buffer.h"
 #include "comm/scatter/carrier.h"
@@ -59,7 +59,7 @@ class Fetch {
   SharedPlan plan_;
   std::size_t element_bytes_;
   const Schedule* schedule_ = nullptr;
-  std::optional<Carrier> carrier_;
+  std::unique_ptr<Carrier> carrier_;
   LeafStore store_;
   std::vector<char*> leaves_;
 };
@@ -95,7 +95,7 @@ class Reduce {
   SharedPlan plan_;
   Combiner combiner_;
   const Schedule* schedule_ = nullptr;
-  std::optional<Carrier> carrier_;
+  std::unique_ptr<Carrier> carrier_;
   LeafStore store_;
   std::vector<char*> leaves_;
   bool has_begun_ = false;

@@ -10,6 +10,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "comm/transport/bundle.h"
 #include "comm/transport/heap.h"
 #include "comm/transport/message_reader.h"
 #include "comm/transport/pin.h"
@@ -26,6 +27,8 @@ using namespace std::chrono_literals;
 
 constexpr auto kNap = 100ms, kTrimEvery = 250ms;
 constexpr int kSpinsBetweenPolls = 16;
+/// Passing on a longer message would take as long as sending it by itself.
+constexpr std::size_t kMostBytesToBundle = 16 << 10;
 
 void relax() {
 #if defined(__x86_64__)
@@ -92,18 +95,6 @@ struct Endpoint::Parts {
     transport::wake(shared_header, to_seat);
   }
 
-  /// Returns whether the network had anything to do.
-  bool poll() {
-    shared_header.seat(seat).mail.drain(shared_header.base(), [&](BufferHeader* message) {
-      file({heap, message});
-    });
-    if (!network) return false;
-    const bool moved = network->progress(arrived);
-    for (Buffer& message : arrived) file(std::move(message));
-    arrived.clear();
-    return moved;
-  }
-
   void trim_if_due(Clock::time_point now) {
     if (now < next_trim) return;
     heap.trim();
@@ -119,6 +110,9 @@ struct Endpoint::Parts {
   std::multimap<Channel, Buffer> inbox;  // Equal keys stay in order of arrival.
   std::multiset<Channel> unwanted;
   std::vector<Buffer> arrived;
+  std::vector<Letter> held;
+  std::vector<Errand*> errands;
+  Clock::duration spent_on_errands{};  // In the latest wait.
   std::unique_ptr<Network> network;
   Clock::time_point next_trim;
 };
@@ -172,6 +166,10 @@ void Endpoint::send(Rank to, Tag tag, Buffer message) {
   if (to != rank_) counters_.count_sent(message.size());
   message.header()->envelope = {tag, rank_};
   if (is_near(to)) return parts_->hand_over(seat_of(to), std::move(message));
+  send_far(to, std::move(message));
+}
+
+void Endpoint::send_far(Rank to, Buffer message) {
   ++counters_.network_messages;
   counters_.network_bytes += message.size();
   parts_->network->send(to, std::move(message));
@@ -183,6 +181,41 @@ void Endpoint::send(Rank to, Tag tag, std::span<const std::byte> bytes) {
   // GCC 12 would make std::ranges::copy a loop over single bytes.
   std::copy(bytes.begin(), bytes.end(), message.data());
   send(to, tag, std::move(message));
+}
+
+void Endpoint::post(Rank to, Tag tag, Buffer message) {
+  if (!is_holding_ || message.size() > kMostBytesToBundle) return send(to, tag, std::move(message));
+  counters_.count_sent(message.size());
+  message.header()->envelope = {tag, rank_};
+  parts_->held.push_back({to, std::move(message)});
+}
+
+void Endpoint::send_held() {
+  if (parts_->held.empty()) return;
+  for (Letter& letter : bundle(std::exchange(parts_->held, {}), placement_, seat(), parts_->heap))
+    send_far(letter.to, std::move(letter.message));
+}
+
+void Endpoint::set_off() {
+  // Waiting for one errand may end others.
+  for (std::size_t i = parts_->errands.size(); i > 0; i = std::min(i - 1, parts_->errands.size()))
+    parts_->errands[i - 1]->reach_network();
+  is_holding_ = false;
+  send_held();
+}
+
+void Endpoint::begin_errand(Errand& errand) { parts_->errands.push_back(&errand); }
+
+void Endpoint::end_errand(Errand& errand) { std::erase(parts_->errands, &errand); }
+
+void Endpoint::pass_on(const Buffer& bundle) {
+  unbundle(bundle.bytes(), [&](Rank to, Tag tag, std::span<const std::byte> bytes) {
+    expect_framed(to >= 0 && is_near(to), "a bundle");
+    Buffer message = allocate(to, bytes.size());
+    std::copy(bytes.begin(), bytes.end(), message.data());
+    message.header()->envelope = {tag, bundle.header()->envelope.source};
+    parts_->hand_over(seat_of(to), std::move(message));
+  });
 }
 
 void Endpoint::lend(Rank to, Tag tag, const Buffer& memory) {
@@ -221,12 +254,42 @@ void Endpoint::discard(Rank from, Tag tag) {
   if (!try_borrow(from, tag)) parts_->unwanted.emplace(tag, from);
 }
 
+bool Endpoint::poll() {
+  Parts& parts = *parts_;
+  send_held();
+  parts.shared_header.seat(parts.seat).mail.drain(shared_, [&](BufferHeader* message) {
+    parts.file({parts.heap, message});
+  });
+  if (!parts.network) return advance_errands();
+  const bool moved = parts.network->progress(parts.arrived);
+  for (Buffer& message : std::exchange(parts.arrived, {})) {
+    if (message.header()->envelope.tag == kBundleTag)
+      pass_on(message);
+    else
+      parts.file(std::move(message));
+  }
+  return advance_errands() || moved;
+}
+
+bool Endpoint::advance_errands() {
+  if (parts_->errands.empty()) return false;
+  const bool was_holding = std::exchange(is_holding_, true);
+  const Clock::time_point start = Clock::now();
+  bool moved = false;
+  for (std::size_t i = 0; i < parts_->errands.size(); ++i) moved |= parts_->errands[i]->advance();
+  is_holding_ = was_holding;
+  send_held();
+  if (moved) parts_->spent_on_errands += Clock::now() - start;
+  return moved;
+}
+
 void Endpoint::progress() {
-  while (parts_->poll()) {
+  while (poll()) {
   }
 }
 
 void Endpoint::flush() {
+  send_held();
   if (parts_->network) wait_until([&] { return !parts_->network->is_sending(); });
 }
 
@@ -238,13 +301,14 @@ void Endpoint::wait(Condition done, Rank rank) {
   const Clock::time_point start = Clock::now();
   parts_->trim_if_due(start);
   if (!parts_->policy.is_wary(start)) parts_->pin.go_home();
+  parts_->spent_on_errands = {};
   if (!wait_awake(done, start)) wait_asleep(done, rank, start);
-  counters_.waited_s += seconds(Clock::now() - start);
+  counters_.waited_s += seconds(Clock::now() - start - parts_->spent_on_errands);
 }
 
 bool Endpoint::wait_awake(Condition done, Clock::time_point start) {
   for (Clock::time_point now = start, resumed = start;;) {
-    const bool moved = parts_->poll();
+    const bool moved = poll();
     if (done()) return true;
     if (moved) continue;
     switch (parts_->policy.way(start, resumed, now)) {
@@ -271,7 +335,7 @@ void Endpoint::wait_asleep(Condition done, Rank rank, Clock::time_point start) {
   Sleeper sleeper(parts_->shared_header, parts_->seat);
   const bool is_far = rank >= 0 && !is_near(rank);
   for (Clock::time_point quiet_since = start, next_report = start + kNap;;) {
-    while (parts_->poll()) quiet_since = Clock::now();
+    while (poll()) quiet_since = Clock::now();
     if (done()) return;
     if (is_far) network->expect_alive(rank);
     const int descriptor = network ? network->arm() : -1;

@@ -48,6 +48,19 @@ struct Counters {
   }
 };
 
+/// Messages that take several hops, such as a scatter's. While an errand is under way, it advances
+/// whenever its worker waits or makes progress, whatever for.
+class Errand {
+ public:
+  /// Does what can be done without waiting, and returns whether there was any.
+  virtual bool advance() = 0;
+  /// Waits until it has sent something to other machines, if it is going to.
+  virtual void reach_network() = 0;
+
+ protected:
+  ~Errand() = default;
+};
+
 /// For one thread at a time. Sending to or waiting for a dead worker on another machine throws a
 /// WorldError. A stopped worker, or a dead one on this machine, is for the host to notice.
 /// Sleeping workers wake one another with SIGURG.
@@ -93,6 +106,23 @@ class Endpoint {
   /// Never waits: the message is kept until it is received.
   void send(Rank to, Tag tag, Buffer message);
   void send(Rank to, Tag tag, std::span<const std::byte> bytes);
+
+  /// Like `send` to another machine, but the message may wait for others (see `send_together`), and
+  /// go by way of another worker for whom this one has posted the same tag. It may overtake earlier
+  /// messages, so no other for `to` may have its tag.
+  void post(Rank to, Tag tag, Buffer message);
+  /// Runs `work`. The short messages that it posts for one machine leave as one, when it ends or
+  /// has to wait. Then waits until each errand is on the network, so that computing can overlap it.
+  /// Inside another such call, it leaves all that to the outer one.
+  template <class Work>
+  void send_together(Work work) {
+    const bool was_holding = std::exchange(is_holding_, true);
+    work();
+    if (!was_holding) set_off();
+  }
+  /// An errand must be ended before it is destroyed. It may end itself as it advances.
+  void begin_errand(Errand& errand);
+  void end_errand(Errand& errand);
 
   /// The next message from `from` with this tag, or a null buffer if `progress` has seen none.
   Buffer try_receive(Rank from, Tag tag);
@@ -140,6 +170,13 @@ class Endpoint {
 
   int seat_of(Rank rank) const { return rank - placement_.first_rank_on(machine_); }
   void compare_with_neighbour(const std::string& details, std::source_location where);
+  void send_far(Rank to, Buffer message);
+  void send_held();
+  void set_off();
+  void pass_on(const Buffer& bundle);
+  /// Returns whether the network or an errand had anything to do.
+  bool poll();
+  bool advance_errands();
   void wait(Condition done, Rank rank);
   bool wait_awake(Condition done, std::chrono::steady_clock::time_point start);
   void wait_asleep(Condition done, Rank rank, std::chrono::steady_clock::time_point start);
@@ -149,6 +186,7 @@ class Endpoint {
   int machine_;
   std::byte* shared_;
   Tag last_tag_ = 0;
+  bool is_holding_ = false;
   /// Turns workers that decide differently into an error at once, instead of a hang. Off, since it
   /// adds a message to every step and collective; neither that cost nor the gain was measured. Turn
   /// it on in tests, and when a job hangs. See journal/what-is-saved-and-when.md.

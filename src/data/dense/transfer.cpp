@@ -44,7 +44,8 @@ void Transfer::Message::unpack_from(const std::byte* packed, std::span<const Pat
 }
 
 Transfer::Transfer(collectives::Team& team, const Layout& layout, const Format& format,
-                   std::span<const Request> requests, Census* census) {
+                   std::span<const Request> requests, Census* census)
+    : endpoint_(&team.endpoint()) {
   const TileRun owned = team.own_tiles();
   const Box whole = layout.region().box();
   Box held{whole.rank};
@@ -121,13 +122,15 @@ void Transfer::plan_relay(collectives::Team& team, Census& census, ByRank& to_ra
 
 void Transfer::start(const Array& source, std::span<const Patch> targets) {
   exchange_->start();
-  for (std::size_t i = 0; i < outgoing_.size(); ++i) {
-    outgoing_[i].pack_into(exchange_->outgoing(i).data(), source);
-    exchange_->send(i);
-  }
-  for (std::size_t i = 0; i < relayed_out_.size(); ++i)
-    relayed_out_[i].pack_into(relay_->outgoing(i), source);
-  if (relay_) relay_->start();
+  endpoint_->send_together([&] {
+    for (std::size_t i = 0; i < outgoing_.size(); ++i) {
+      outgoing_[i].pack_into(exchange_->outgoing(i).data(), source);
+      exchange_->send(i);
+    }
+    for (std::size_t i = 0; i < relayed_out_.size(); ++i)
+      relayed_out_[i].pack_into(relay_->outgoing(i), source);
+    if (relay_) relay_->start();
+  });
   for (const auto& [echo, tile, target, offset] : local_)
     copy(source.tile(tile).patch, echo.first(), echo.direction, targets[target], echo.box);
   for (const Request& side : constant_)

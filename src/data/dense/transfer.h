@@ -73,6 +73,7 @@ class Transfer {
   /// Takes the messages that are to be relayed, if any, out of these.
   void plan_relay(collectives::Team& team, Census& census, ByRank& to_rank, ByRank& from_rank);
 
+  transport::Endpoint* endpoint_;
   std::vector<Part> local_;
   std::vector<Request> constant_;  // What lies beyond a constant border.
   std::vector<Message> outgoing_, incoming_, relayed_out_, relayed_in_;

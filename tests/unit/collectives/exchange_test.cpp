@@ -36,13 +36,17 @@ Exchange random_exchange(Team& team, int salt) {
   return Exchange(team, sends, receives);
 }
 
-void send_all(Team& team, Exchange& exchange, int use) {
-  exchange.start();
+void fill_and_send(Team& team, Exchange& exchange, int use) {
   for (std::size_t i = 0; i < exchange.sends().size(); ++i) {
     const auto [to, bytes] = exchange.sends()[i];
     std::ranges::copy(contents(team.rank(), to, use, bytes), exchange.outgoing(i).begin());
     exchange.send(i);
   }
+}
+
+void send_all(Team& team, Exchange& exchange, int use) {
+  exchange.start();
+  fill_and_send(team, exchange, use);
 }
 
 void expect_all(Team& team, Exchange& exchange, int use) {
@@ -84,6 +88,55 @@ TEST(Exchange, HoldsBackASenderThatNeverReceives) {
         if (use % 25 == 0) std::this_thread::sleep_for(std::chrono::milliseconds(30));
         expect_all(team, exchange, use);
         ASSERT_LE(sent[0], use + 16);
+      }
+    });
+  }
+}
+
+/// Each worker sends to all the others in each of two exchanges. Checks how many messages it puts
+/// on the network for that.
+void expect_network_messages(const Crew& crew, std::size_t bytes, int expected) {
+  run_workers(crew, [&](Team& team) {
+    std::vector<Exchange::Peer> peers;
+    for (Rank rank; rank < team.size(); ++rank) peers.push_back({rank, bytes});
+    Exchange first(team, peers, peers), second(team, peers, peers);
+    for (int use = 0; use < 20; ++use) {
+      const std::int64_t before = team.endpoint().counters().network_messages;
+      first.start();
+      second.start();
+      team.endpoint().send_together([&] {
+        fill_and_send(team, first, use);
+        fill_and_send(team, second, -use);
+      });
+      ASSERT_EQ(team.endpoint().counters().network_messages - before, expected);
+      expect_all(team, second, -use);
+      expect_all(team, first, use);
+    }
+  });
+}
+
+TEST(Exchange, SendsAWorkersShortMessagesForAMachineAsOne) {
+  expect_network_messages({8, 8, 2}, 1000, 1);
+  expect_network_messages({7, 7, 3}, 0, 2);
+  expect_network_messages({4, 4, 4}, 7, 3);
+  expect_network_messages({6, 6, 2}, 100'000, 2 * 3);
+}
+
+TEST(Exchange, DeliversEachUseWhenSomeGoInBundlesAndSomeDoNot) {
+  for (const Crew& crew : assorted_crews()) {
+    run_workers(crew, [](Team& team) {
+      Exchange first = random_exchange(team, 4), second = random_exchange(team, 5);
+      for (int use = 0; use < 40; ++use) {
+        const auto send_both = [&] {
+          send_all(team, first, use);
+          send_all(team, second, -use);
+        };
+        if (mix(team.rank(), 0, use) % 2 == 0)
+          team.endpoint().send_together(send_both);
+        else
+          send_both();
+        if (use % 4 != 3) expect_all(team, second, -use);
+        expect_all(team, first, use);
       }
     });
   }

@@ -260,6 +260,43 @@ TEST(Scatter, CutsOnlyALongMessageIntoStripesAndByItsBytesAlone) {
   EXPECT_EQ(messages_by_machine({16, 0, 4}, 4, 4000 * kKilobyte), (Counts{3, 3, 3, 3}));
 }
 
+// Whatever crosses the network passes through the first two workers of each machine, and those do
+// not finish their reduce until the other two workers have.
+TEST(Scatter, PassesOnMessagesWhileAWorkerWaitsForSomethingElse) {
+  const testing::Shared<std::atomic<int>> finished;
+  testing::run_workers(Crew{.workers = 6, .machines = 2, .seconds = 30}, [&](Team& team) {
+    const SharedPlan plan = plan_of(team, [&](int) {
+      std::vector<Root> roots;
+      for (TileId owner; owner < team.tiles(); ++owner) roots.push_back({owner, 0});
+      return roots;
+    });
+    Reduce reduce(plan, Combiner::sum(8, 8));
+    reduce.begin();
+    std::fill_n(reinterpret_cast<double*>(reduce.leaves(0)), team.tiles(), 1.0);
+    reduce.start();
+    if (team.endpoint().seat() < 2) team.endpoint().wait_until([&] { return finished[0] >= 2; });
+    reduce.finish();
+    ++finished[0];
+    double total = 0;
+    reduce.totals(0, 1, reinterpret_cast<char*>(&total));
+    EXPECT_EQ(total, team.tiles());
+  });
+}
+
+TEST(Scatter, MovesElementsWhoseIndicesSpanMoreThanAShortListHolds) {
+  for (const Index span : {65'536, 65'537}) {
+    const std::vector<Index> list{span - 1, 7, 0};
+    std::vector<double> from(100 + span), to(3);
+    std::iota(from.begin(), from.end(), 0);
+    Moves moves;
+    moves.begin_group(0);
+    moves.add(Moves::Action::copy, {0, 100, list}, {1}, list.size());
+    char* const rows[] = {reinterpret_cast<char*>(from.data()), reinterpret_cast<char*>(to.data())};
+    moves.run(0, {sizeof(double)}, rows, nullptr);
+    EXPECT_EQ(to, (std::vector<double>{99.0 + span, 107, 100}));
+  }
+}
+
 TEST(Scatter, SendsOneSumForEachNodeOfTheFixedTreeOnAMachine) {
   EXPECT_EQ(traffic_of({12, 12, 3}).elements[1], 120 * 2);
   EXPECT_EQ(traffic_of({4, 128, 2}).elements[1], 1280);

@@ -9,6 +9,7 @@
 #include "comm/collectives/setup.h"
 #include "comm/scatter/one_off.h"
 #include "comm/scatter/piece.h"
+#include "comm/transport/bundle.h"
 #include "data/reductions/carries.h"
 #include "data/sparse/entries.h"
 #include "data/sparse/queries/look_up.h"
@@ -38,6 +39,8 @@ TEST(Garbled, CutMessagesAreRefused) {
     std::vector<scatter::Piece> pieces;
     scatter::PieceFormat{{1, 1}, {8}}.read(message, pieces);
   });
+  expect_only_whole({5, 0x8'0000'0001, 42},
+                    [](Message bundle) { transport::unbundle(bundle, [](auto...) {}); });
   expect_only_whole({1, 5, 1, 7, 42}, [](Message image) { EntryList(8).append_image(image); });
 }
 

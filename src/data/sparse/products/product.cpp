@@ -124,9 +124,11 @@ void Product::multiply(const ForEachTile& for_each_tile, const Fusion& fusion) {
   }
   whole_rows_done_ = false;
   if (!reduce_) return;
-  reduce_->start();
-  // Its sums are complete and still in cache, and can travel while the workers meet in between.
-  if (fusion.back && !has_cut_rows()) fusion.back->reduce_->start();
+  result_side().plan->team().endpoint().send_together([&] {
+    reduce_->start();
+    // Its sums are complete and still in cache, and can travel while the workers meet in between.
+    if (fusion.back && !has_cut_rows()) fusion.back->reduce_->start();
+  });
   if (std::ranges::all_of(tiles_, [](const Tile& own) { return own.waiting.empty(); })) return;
   for_each_tile(int(tiles_.size()), [&](int tile) {
     for (const auto& [block, column] : std::exchange(tiles_[tile].waiting, {}))
