@@ -48,18 +48,17 @@ long involuntary_switches() {
 
 /// A yield is also long when a hypervisor takes the processor away. Sleeping would make that worse,
 /// so only those count in which this kernel ran another thread.
-void yield(WaitPolicy& policy, Pin& pin) {
-  if (!policy.minds_strangers()) {
+void yield(const WaitPolicy& policy, Wariness& wariness) {
+  const Clock::time_point before = Clock::now();
+  if (!policy.minds_strangers() || wariness.is_wary(before)) {
     sched_yield();
     return;
   }
   const long switches = involuntary_switches();
-  const Clock::time_point before = Clock::now();
   sched_yield();
   const Clock::time_point after = Clock::now();
-  if (!policy.is_long(after - before) || involuntary_switches() == switches) return;
-  policy.note_absence(before, after);
-  if (policy.is_wary(after)) policy.note_move(pin.move_on());
+  if (policy.is_long(after - before) && involuntary_switches() != switches)
+    wariness.note_absence(after - before, after);
 }
 
 std::unique_ptr<Network> open_network(Heap& heap, Rank rank, const Options& options) {
@@ -75,7 +74,7 @@ struct Endpoint::Parts {
         seat(seat),
         options(std::move(options)),
         heap(shared_header, memory.size(), seat),
-        policy(shared_header.threads_per_core),
+        policy(shared_header.threads_per_core, shared_header.wariness),
         pin(shared_header.cores) {}
 
   void file(Buffer message) {
@@ -300,7 +299,7 @@ void Endpoint::wake_machine() { wake_all(parts_->shared_header); }
 void Endpoint::wait(Condition done, Rank rank) {
   const Clock::time_point start = Clock::now();
   parts_->trim_if_due(start);
-  if (!parts_->policy.is_wary(start)) parts_->pin.go_home();
+  parts_->pin.set_loose(parts_->shared_header.wariness.is_wary(start));
   parts_->spent_on_errands = {};
   if (!wait_awake(done, start)) wait_asleep(done, rank, start);
   counters_.waited_s += seconds(Clock::now() - start - parts_->spent_on_errands);
@@ -320,7 +319,7 @@ bool Endpoint::wait_awake(Condition done, Clock::time_point start) {
         now = Clock::now();
         break;
       case WaitPolicy::Way::yield:
-        yield(parts_->policy, parts_->pin);
+        yield(parts_->policy, parts_->shared_header.wariness);
         if (done()) return true;
         now = resumed = Clock::now();
         break;
@@ -331,6 +330,7 @@ bool Endpoint::wait_awake(Condition done, Clock::time_point start) {
 }
 
 void Endpoint::wait_asleep(Condition done, Rank rank, Clock::time_point start) {
+  parts_->pin.set_loose(parts_->shared_header.wariness.is_wary(Clock::now()));
   Network* network = parts_->network.get();
   Sleeper sleeper(parts_->shared_header, parts_->seat);
   const bool is_far = rank >= 0 && !is_near(rank);

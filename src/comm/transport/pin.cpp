@@ -2,17 +2,12 @@
 
 namespace tessel::transport {
 
-bool Pin::move_on() {
-  constexpr int kMostMoves = 6;
-  if (moves_ == kMostMoves) return false;
-  if (moves_ == 0 && sched_getaffinity(0, sizeof home_, &home_) != 0) return false;
-  cpu_set_t others;
-  CPU_XOR(&others, &allowed_, &home_);
-  CPU_AND(&others, &others, &allowed_);
-  CPU_CLR(sched_getcpu(), &others);
-  if (CPU_COUNT(&others) == 0 || sched_setaffinity(0, sizeof others, &others) != 0) return false;
-  ++moves_;
-  return true;
+void Pin::set_loose(bool is_loose) {
+  if (is_loose == is_loose_) return;
+  if (is_loose && sched_getaffinity(0, sizeof home_, &home_) != 0) return;
+  is_loose_ = is_loose;
+  if (!CPU_EQUAL(&home_, &allowed_))
+    sched_setaffinity(0, sizeof home_, is_loose ? &allowed_ : &home_);
 }
 
 }  // namespace tessel::transport

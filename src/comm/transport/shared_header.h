@@ -8,6 +8,7 @@
 #include <cstdint>
 
 #include "comm/transport/buffer.h"
+#include "comm/transport/wariness.h"
 
 namespace tessel::transport {
 
@@ -56,6 +57,7 @@ struct SharedHeader {
   cpu_set_t cores;                // All that the job may use there.
   alignas(kApart) std::atomic<std::uint64_t> heap_end;
   alignas(kApart) std::atomic<std::int32_t> sleepers;
+  alignas(kApart) Wariness wariness;
 
   std::byte* base() { return reinterpret_cast<std::byte*>(this); }
   Mailbox& seat(int number) { return reinterpret_cast<Mailbox*>(this + 1)[number]; }

@@ -1,8 +1,7 @@
-#include "comm/transport/wait_policy.h"
-
 #include <gtest/gtest.h>
 
 #include "comm/transport/pin.h"
+#include "comm/transport/wait_policy.h"
 
 namespace tessel::transport {
 namespace {
@@ -13,63 +12,68 @@ using Way = WaitPolicy::Way;
 const Clock::time_point kStart = Clock::time_point() + 1h;
 
 TEST(WaitPolicy, SpinsOnlyOnACoreOfItsOwn) {
-  EXPECT_EQ(WaitPolicy(1).way(kStart, kStart, kStart), Way::spin);
-  EXPECT_EQ(WaitPolicy(1).way(kStart, kStart, kStart + 1ms), Way::yield);
-  EXPECT_EQ(WaitPolicy(1).way(kStart, kStart + 1ms, kStart + 1ms), Way::spin);
-  EXPECT_EQ(WaitPolicy(2).way(kStart, kStart, kStart), Way::yield);
-  EXPECT_EQ(WaitPolicy(2).way(kStart, kStart, kStart + 1s), Way::sleep);
+  const Wariness calm;
+  EXPECT_EQ(WaitPolicy(1, calm).way(kStart, kStart, kStart), Way::spin);
+  EXPECT_EQ(WaitPolicy(1, calm).way(kStart, kStart, kStart + 1ms), Way::yield);
+  EXPECT_EQ(WaitPolicy(1, calm).way(kStart, kStart + 1ms, kStart + 1ms), Way::spin);
+  EXPECT_EQ(WaitPolicy(2, calm).way(kStart, kStart, kStart), Way::yield);
+  EXPECT_EQ(WaitPolicy(2, calm).way(kStart, kStart, kStart + 1s), Way::sleep);
 }
 
 TEST(WaitPolicy, SeldomYieldsToAStrangerThatStaysButForgetsOneThatLeaves) {
-  WaitPolicy patience(1);
+  Wariness wariness;
+  const WaitPolicy patience(1, wariness);
   int slices_lost = 0;
   Clock::time_point now = kStart;
   for (; now < kStart + 10s; now += 200us) {
-    if (patience.way(now - 100us, now - 100us, now) != Way::yield) continue;
-    patience.note_absence(now, now + 4ms);
-    now += 4ms, ++slices_lost;
+    if (patience.way(now - 1ms, now - 100us, now) != Way::yield) continue;
+    wariness.note_absence(4ms, now += 4ms);
+    ++slices_lost;
   }
   EXPECT_LE(slices_lost, 20);
 
-  now += 3s;
-  patience.note_absence(now, now + 4ms);
-  EXPECT_EQ(patience.way(now + 4ms, now + 4ms, now + 5ms), Way::yield);
+  wariness.note_absence(4ms, now += 3s);
+  EXPECT_EQ(patience.way(now, now, now + 1ms), Way::yield);
 }
 
-TEST(WaitPolicy, StaysAwakeIfItCouldMoveAwayFromAStranger) {
-  WaitPolicy patience(1);
-  patience.note_absence(kStart, kStart + 60ms);
-  EXPECT_EQ(patience.way(kStart + 60ms, kStart + 60ms, kStart + 61ms), Way::sleep);
-  patience.note_move(true);
-  EXPECT_EQ(patience.way(kStart + 60ms, kStart + 60ms, kStart + 61ms), Way::yield);
+TEST(WaitPolicy, StaysAwakeForShortWaitsWhileWary) {
+  Wariness wariness;
+  wariness.note_absence(60ms, kStart);
+  const WaitPolicy patience(1, wariness);
+  EXPECT_EQ(patience.way(kStart, kStart, kStart + 30us), Way::yield);
+  EXPECT_EQ(patience.way(kStart, kStart, kStart + 1ms), Way::sleep);
 }
 
-TEST(Pin, LeavesItsCoreForAWhileAndComesBack) {
-  cpu_set_t allowed, home;
+TEST(Wariness, AddsUpWhatDifferentWorkersLoseAtOnce) {
+  Wariness wariness;
+  wariness.note_absence(3ms, kStart);
+  EXPECT_FALSE(wariness.is_wary(kStart));
+  wariness.note_absence(3ms, kStart);
+  EXPECT_TRUE(wariness.is_wary(kStart));
+  EXPECT_FALSE(wariness.is_wary(kStart + 100ms));
+}
+
+TEST(Pin, ComesLooseAndGoesBackToItsCore) {
+  cpu_set_t allowed, home, now;
   ASSERT_EQ(sched_getaffinity(0, sizeof allowed, &allowed), 0);
-  if (CPU_COUNT(&allowed) < 2) GTEST_SKIP() << "there is only one core";
-  Pin pin(allowed);
-  EXPECT_FALSE(pin.move_on()) << "it is not pinned";
-
-  const int core = sched_getcpu();
   CPU_ZERO(&home);
-  CPU_SET(core, &home);
+  CPU_SET(sched_getcpu(), &home);
   ASSERT_EQ(sched_setaffinity(0, sizeof home, &home), 0);
-  EXPECT_TRUE(pin.move_on());
-  EXPECT_NE(sched_getcpu(), core);
-  int moves = 1;
-  while (pin.move_on()) ASSERT_LT(++moves, 100);
-  pin.go_home();
-  EXPECT_EQ(sched_getcpu(), core);
-  sched_setaffinity(0, sizeof allowed, &allowed);
+  Pin pin(allowed);
+  for (const bool is_loose : {false, true, true, false, true}) {
+    pin.set_loose(is_loose);
+    ASSERT_EQ(sched_getaffinity(0, sizeof now, &now), 0);
+    EXPECT_TRUE(CPU_EQUAL(&now, is_loose ? &allowed : &home));
+  }
 }
 
 TEST(WaitPolicy, StaysAwakeBesideAThreadThatSavesCheckpoints) {
-  WaitPolicy patience(1);
+  Wariness wariness;
+  const WaitPolicy patience(1, wariness);
   for (Clock::time_point now = kStart; now < kStart + 10s; now += 12ms) {
-    patience.note_absence(now, now + 2ms);
-    patience.note_absence(now + 2ms, now + 4ms);
-    ASSERT_EQ(patience.way(now + 4ms, now + 4ms, now + 100ms), Way::yield);
+    wariness.note_absence(2ms, now + 2ms);
+    wariness.note_absence(2ms, now + 4ms);
+    ASSERT_EQ(patience.way(now + 4ms, now + 4ms, now + 5ms), Way::yield);
   }
 }
 
