@@ -97,5 +97,7 @@ Start with [where the main job stands](the-main-job.md).
 | [An input is what was read from it](inputs-by-what-was-read.md) | Datasets and members, not files; a recovery checks only what it reads again |
 | [The steps of a save](the-steps-of-a-save.md) | A trace, six variants and five predictors; none gained |
 | [Recovering only what was lost](recovery-in-proportion.md) | Copies are adopted where they lie; a recovery needs no more memory or scratch than the job |
+| [What crosses between machines](crossings.md) | Bundles, lanes, scatters that advance in any wait, and cheaper moves. One crossing a round was not reached |
+| [When other programs take the cores](giving-way.md) | A machine's workers come unpinned and sleep early, together: 0.2 of MPI's time |
 | [Calls from outside](outside-calls.md) | The checker binds them, and says which defaults cannot be copied |
 | [Format numbers and build ids](format-numbers-and-build-ids.md) | A build is its sources; one number for all that is stored |

@@ -1,5 +1,7 @@
 # Rounds: one fixed tree, and several ways up it
 
+A long round now crosses between machines [in lanes](crossings.md).
+
 **Problem.** The main job has two rounds an iteration, and on the `latency` shape they take as long as
 its arithmetic. Their bits may depend on the tile count alone, and no process may do work in
 proportion to the process count.

@@ -1,6 +1,6 @@
 # The transport: our own shared memory, and UCX between machines
 
-**Overturned in part:** UCX no longer carries TCP; see `strangers-at-the-port.md`.
+**Overturned in part:** UCX no longer carries TCP; see `strangers-at-the-port.md`. Workers now [give way to other programs](giving-way.md) together.
 
 **Problem.** Every recovery starts all workers again, so starting must be cheap, and a kill must leave
 nothing behind. The `latency` shape has about 50 us of arithmetic between its messages, so they must
