@@ -31,7 +31,7 @@ Start with [where the main job stands](the-main-job.md).
 | Entry | Outcome |
 |---|---|
 | [What is saved, and when](what-is-saved-and-when.md) | All live state whatever the call graph; every loop; also by the clock |
-| [Rewritten files](rewritten-files.md) | A job may replace its own inputs, and still recovers exactly |
+| [Rewritten files](rewritten-files.md) | A job may replace its own inputs, and still recovers exactly. Replaced by writing once |
 | [Failure domains](failure-domains.md) | The second copy lies far away, and late holders lose no checkpoint |
 | [The end of a job](the-end-of-a-job.md) | The machines agree that it is over before the user is told |
 | [Machines that come back](newcomers.md) | A new epoch begins for them, but only if that makes the job safer |
@@ -70,6 +70,8 @@ Start with [where the main job stands](the-main-job.md).
 | [What checkpoints cost](what-checkpoints-cost.md) | Mostly the second machine, not the saves. Scatters pack past the caches, and smooth fields shrink fourfold |
 | [When to save](pacing-saves.md) | By a save's measured length and work, and by the time between failures |
 | [A job that nobody watches](unattended-jobs.md) | Mended scratch, notice by SIGTERM, more signs of a bad machine, and a linear start |
+| [Write once, then publish](write-once.md) | No worker touches a user's file |
+| [File servers](file-servers.md) | What one machine may read of another's writes on NFS and Lustre |
 | [Outputs in pieces](outputs-in-pieces.md) | A result may stay on the machines |
 | [One allocator](one-allocator.md) | Dense arrays, sparse vectors and arriving checkpoints share one list of huge pages |
 

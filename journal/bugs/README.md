@@ -13,7 +13,7 @@ directory or the command line, and their checkers excused what the manual admitt
 | An epoch began from the wrong checkpoint | `cluster/protocol/choice` | [accept older ignores the archive](accept_older_ignores_the_archive.md), [archive is taken for the latest save](archive_is_taken_for_the_latest_save.md), [finished job disowns its last checkpoint](finished_job_disowns_its_last_checkpoint.md), [living keeper ignores noted saves](living_keeper_ignores_noted_saves.md), [lost witness restarts the job](lost_witness_restarts_the_job.md), [older archived checkpoint is passed over](older_archived_checkpoint_is_passed_over.md), [partition before first save makes two jobs](partition_before_first_save_makes_two_jobs.md), [proof of a stop is forgotten](proof_of_a_stop_is_forgotten.md), [repeated end without an input destroys the result](repeated_end_without_an_input_destroys_the_result.md), [rerun pauses for an absent spare](rerun_pauses_for_an_absent_spare.md), [rerun without an input destroys the result](rerun_without_an_input_destroys_the_result.md), [run from the start resumes instead](run_from_the_start_resumes_instead.md), [shared directory misses unheard saves](shared_directory_misses_unheard_saves.md), [straggler runs a finished job again](straggler_runs_a_finished_job_again.md), [unheard save is forgotten](unheard_save_is_forgotten.md) **(open)** |
 | Nothing said whose it was | `cluster/launch/identity`, `base/job/tenure.h` | [attaching ignores output and archive](attaching_ignores_output_and_archive.md), [attaching ignores periods and machines](attaching_ignores_periods_and_machines.md), [checkpoint of other parameters is resumed](checkpoint_of_other_parameters_is_resumed.md), [copy of keys dies without checkpoints](copy_of_keys_dies_without_checkpoints.md), [dead keeper undoes a nodes stop](dead_keeper_undoes_a_nodes_stop.md), [dead keeper undoes a stop](dead_keeper_undoes_a_stop.md), [dead keeper undoes an unshared nodes stop](dead_keeper_undoes_an_unshared_nodes_stop.md), [fence misses a machine that shares](fence_misses_a_machine_that_shares.md), [given up machines overwrite an output](given_up_machines_overwrite_an_output.md), [interrupted rerun unfinishes a job](interrupted_rerun_unfinishes_a_job.md), [job directory overwrites user files](job_directory_overwrites_user_files.md), [job without checkpoints is run twice](job_without_checkpoints_is_run_twice.md), [joined nodes ignore the jobs ports](joined_nodes_ignore_the_jobs_ports.md), [killed resize locks the job](killed_resize_locks_the_job.md), [last word of a stop ends the next run](last_word_of_a_stop_ends_the_next_run.md), [lingering stop ends the next run](lingering_stop_ends_the_next_run.md), [new build says an old job saved nothing](new_build_says_an_old_job_saved_nothing.md), [old coordinator ends a later run](old_coordinator_ends_a_later_run.md), [old coordinator overwrites the note](old_coordinator_overwrites_the_note.md), [old directory misses a restart](old_directory_misses_a_restart.md), [other hosts are silently ignored](other_hosts_are_silently_ignored.md), [read only keys cannot follow a restart](read_only_keys_cannot_follow_a_restart.md), [removed job goes on and spoils the new one](removed_job_goes_on_and_spoils_the_new_one.md), [rerun ignores pieces](rerun_ignores_pieces.md), [rerun leaves a sign](rerun_leaves_a_sign.md), [resized job keeps its old layout](resized_job_keeps_its_old_layout.md), [resume with another output directory splits the results](resume_with_another_output_directory_splits_the_results.md), [running job runs the newly installed build](running_job_runs_the_newly_installed_build.md) **(open)**, [sign outlasts the keys](sign_outlasts_the_keys.md), [sleeper delivers to a new run](sleeper_delivers_to_a_new_run.md), [slow viewer shows the next jobs answer](slow_viewer_shows_the_next_jobs_answer.md), [two commands after a crash end one](two_commands_after_a_crash_end_one.md), [waiting nodes run another builds job](waiting_nodes_run_another_builds_job.md), [woken machine leaves a draft of a piece](woken_machine_leaves_a_draft_of_a_piece.md), [woken machine sends an old output](woken_machine_sends_an_old_output.md) |
 | Silence was taken for death, or an error for absence | `cluster/launch/keeper`, `base/own_folder.h` | [attaching hides a pause](attaching_hides_a_pause.md), [closed terminal ends a local job](closed_terminal_ends_a_local_job.md), [command waits for ever on a frozen keeper](command_waits_for_ever_on_a_frozen_keeper.md), [cut off submitter ends a healthy job](cut_off_submitter_ends_a_healthy_job.md), [disk error is called a mistake](disk_error_is_called_a_mistake.md), [earlier save cancels the restart of hosts](earlier_save_cancels_the_restart_of_hosts.md), [erased machines confirm a stop](erased_machines_confirm_a_stop.md), [error cuts off an earlier output](error_cuts_off_an_earlier_output.md), [failed look at a link reads the input](failed_look_at_a_link_reads_the_input.md), [failed look removes a copys pieces](failed_look_removes_a_copys_pieces.md), [job that takes long to send never starts](job_that_takes_long_to_send_never_starts.md), [keeper misses a confirmed stop](keeper_misses_a_confirmed_stop.md), [leads ruled out](leads_ruled_out.md), [lines before an error are lost](lines_before_an_error_are_lost.md), [long exchange is taken for a dead network](long_exchange_is_taken_for_a_dead_network.md), [machines left behind confirm a stop](machines_left_behind_confirm_a_stop.md), [minority confirms a stop](minority_confirms_a_stop.md), [new machines confirm a stop](new_machines_confirm_a_stop.md), [one failed open forgets the job](one_failed_open_forgets_the_job.md), [power cut before any node called keeps loopback](power_cut_before_any_node_called_keeps_loopback.md) **(open)**, [power cut defeats the wait for the network](power_cut_defeats_the_wait_for_the_network.md), [rebooted ssh host is not restarted](rebooted_ssh_host_is_not_restarted.md), [root cannot verify its own job](root_cannot_verify_its_own_job.md), [second command kills a job it cannot reach](second_command_kills_a_job_it_cannot_reach.md), [silent node is called a mistake](silent_node_is_called_a_mistake.md), [stalling disk restarts a delivery](stalling_disk_restarts_a_delivery.md), [start before the network keeps loopback](start_before_the_network_keeps_loopback.md), [stop abandons a slow save](stop_abandons_a_slow_save.md), [stop is dropped by a command that awaits the network](stop_is_dropped_by_a_command_that_awaits_the_network.md) **(open)**, [stop is lost with the coordinator](stop_is_lost_with_the_coordinator.md), [stop waits for a stuck save](stop_waits_for_a_stuck_save.md), [stopped job runs on](stopped_job_runs_on.md), [unanswered stop succeeds](unanswered_stop_succeeds.md), [unnamed job is deleted over a missing file](unnamed_job_is_deleted_over_a_missing_file.md), [verify overlooks saved checkpoints](verify_overlooks_saved_checkpoints.md), [woken coordinator lists every machine](woken_coordinator_lists_every_machine.md) **(open)** |
-| Status 0 did not mean that the submitter had the outputs and the lines | `cluster/launch/reception`, `cluster/launch/job_files` | [copied directory is taken for shared](copied_directory_is_taken_for_shared.md), [crash cuts off earlier lines](crash_cuts_off_earlier_lines.md), [dataset added beside pieces fails the job](dataset_added_beside_pieces_fails_the_job.md), [dataset with two names is called overwritten](dataset_with_two_names_is_called_overwritten.md), [deleted datasets come back](deleted_datasets_come_back.md), [delivered file lacks the inputs datasets](delivered_file_lacks_the_inputs_datasets.md), [delivery misses a write of the same bytes](delivery_misses_a_write_of_the_same_bytes.md), [error hides an overwritten output](error_hides_an_overwritten_output.md), [events and printed lines overwrite each other](events_and_printed_lines_overwrite_each_other.md), [events are appended through a strangers link](events_are_appended_through_a_strangers_link.md), [events to stdout vanish](events_to_stdout_vanish.md), [finished job vouches for anothers output](finished_job_vouches_for_anothers_output.md), [folder made anew is taken for a backup](folder_made_anew_is_taken_for_a_backup.md) **(open)**, [killed check fails a finished job](killed_check_fails_a_finished_job.md), [long printed line crashes](long_printed_line_crashes.md), [lost piece is not written again](lost_piece_is_not_written_again.md), [moved log swallows the printed lines](moved_log_swallows_the_printed_lines.md), [moved output directory is read from the start](moved_output_directory_is_read_from_the_start.md), [moved output directory is taken for a backup](moved_output_directory_is_taken_for_a_backup.md), [moved output is taken for lost](moved_output_is_taken_for_lost.md), [new submitter inherits the proof of sharing](new_submitter_inherits_the_proof_of_sharing.md), [old submitter disk loses an output](old_submitter_disk_loses_an_output.md), [output left on a machine](output_left_on_a_machine.md), [output moved from a computed folder](output_moved_from_a_computed_folder.md) **(open)**, [outputs go to the submitters old address](outputs_go_to_the_submitters_old_address.md), [outputs restored during a stop are trusted](outputs_restored_during_a_stop_are_trusted.md), [outputs restored on a file server are trusted](outputs_restored_on_a_file_server_are_trusted.md) **(open)**, [overwritten output is not noticed](overwritten_output_is_not_noticed.md), [receipt vouches for a replaced folder](receipt_vouches_for_a_replaced_folder.md), [slow delivery never finishes](slow_delivery_never_finishes.md), [slow rank loses lines to a crash](slow_rank_loses_lines_to_a_crash.md), [touched file is never delivered](touched_file_is_never_delivered.md), [unsaved job takes an old file for its output](unsaved_job_takes_an_old_file_for_its_output.md) |
+| Status 0 did not mean that the submitter had the outputs and the lines | `cluster/launch/reception`, `cluster/launch/job_files` | [copied directory is taken for shared](copied_directory_is_taken_for_shared.md), [crash cuts off earlier lines](crash_cuts_off_earlier_lines.md), [dataset added beside pieces fails the job](dataset_added_beside_pieces_fails_the_job.md), [dataset with two names is called overwritten](dataset_with_two_names_is_called_overwritten.md), [deleted datasets come back](deleted_datasets_come_back.md), [delivered file lacks the inputs datasets](delivered_file_lacks_the_inputs_datasets.md), [delivery misses a write of the same bytes](delivery_misses_a_write_of_the_same_bytes.md), [error hides an overwritten output](error_hides_an_overwritten_output.md), [events and printed lines overwrite each other](events_and_printed_lines_overwrite_each_other.md), [events are appended through a strangers link](events_are_appended_through_a_strangers_link.md), [events to stdout vanish](events_to_stdout_vanish.md), [finished job vouches for anothers output](finished_job_vouches_for_anothers_output.md), [folder made anew is taken for a backup](folder_made_anew_is_taken_for_a_backup.md), [killed check fails a finished job](killed_check_fails_a_finished_job.md), [long printed line crashes](long_printed_line_crashes.md), [lost piece is not written again](lost_piece_is_not_written_again.md), [moved log swallows the printed lines](moved_log_swallows_the_printed_lines.md), [moved output directory is read from the start](moved_output_directory_is_read_from_the_start.md), [moved output directory is taken for a backup](moved_output_directory_is_taken_for_a_backup.md), [moved output is taken for lost](moved_output_is_taken_for_lost.md), [new submitter inherits the proof of sharing](new_submitter_inherits_the_proof_of_sharing.md), [old submitter disk loses an output](old_submitter_disk_loses_an_output.md), [output left on a machine](output_left_on_a_machine.md), [output moved from a computed folder](output_moved_from_a_computed_folder.md), [outputs go to the submitters old address](outputs_go_to_the_submitters_old_address.md), [outputs restored during a stop are trusted](outputs_restored_during_a_stop_are_trusted.md), [outputs restored on a file server are trusted](outputs_restored_on_a_file_server_are_trusted.md), [overwritten output is not noticed](overwritten_output_is_not_noticed.md), [receipt vouches for a replaced folder](receipt_vouches_for_a_replaced_folder.md), [slow delivery never finishes](slow_delivery_never_finishes.md), [slow rank loses lines to a crash](slow_rank_loses_lines_to_a_crash.md), [touched file is never delivered](touched_file_is_never_delivered.md), [unsaved job takes an old file for its output](unsaved_job_takes_an_old_file_for_its_output.md) |
 | An input was known by less than its contents | `base/files/fingerprint` | [attaching ignores a changed input](attaching_ignores_a_changed_input.md), [attaching to an unsaved job misjudges inputs](attaching_to_an_unsaved_job_misjudges_inputs.md), [changed input mixes two answers](changed_input_mixes_two_answers.md), [chmod makes the job forget its originals](chmod_makes_the_job_forget_its_originals.md), [differing copies of an input are mixed](differing_copies_of_an_input_are_mixed.md), [input changed through a mapping](input_changed_through_a_mapping.md), [libraries with one file name](libraries_with_one_file_name.md), [mapped write between small readings](mapped_write_between_small_readings.md), [new file over a replaced input is ignored](new_file_over_a_replaced_input_is_ignored.md), [new input in another format is ignored](new_input_in_another_format_is_ignored.md), [new job is not told of a replaced input](new_job_is_not_told_of_a_replaced_input.md), [resume is refused when a file comes or goes](resume_is_refused_when_a_file_comes_or_goes.md), [small readings from memory hash the whole file](small_readings_from_memory_hash_the_whole_file.md), [submitter without an input is refused](submitter_without_an_input_is_refused.md) |
 | A save was not two sound copies on two disks | `cluster/checkpoint/medium`, `cluster/checkpoint/store` | [archive on local disks is called complete](archive_on_local_disks_is_called_complete.md), [copied archive passes for shared](copied_archive_passes_for_shared.md), [copied scratch deletes the originals stripes](copied_scratch_deletes_the_originals_stripes.md), [leaving a disk out damages the checkpoint](leaving_a_disk_out_damages_the_checkpoint.md), [memory under an overlay passes for a disk](memory_under_an_overlay_passes_for_a_disk.md), [nan makes a checkpoint unreadable elsewhere](nan_makes_a_checkpoint_unreadable_elsewhere.md), [scratch on a file server counts twice](scratch_on_a_file_server_counts_twice.md), [shared scratch holds one copy](shared_scratch_holds_one_copy.md), [verify calls a ruined copy undamaged](verify_calls_a_ruined_copy_undamaged.md) |
 | One machine's trouble, or the archive's, cost the job | `cluster/protocol`, `examples/slurm` | [changing coordinators outlast the pause limit](changing_coordinators_outlast_the_pause_limit.md) **(open)**, [coordinator with a wrong mtu drops healthy machines](coordinator_with_a_wrong_mtu_drops_healthy_machines.md), [emptied archive is never used again](emptied_archive_is_never_used_again.md), [firewalled machine pauses the job](firewalled_machine_pauses_the_job.md), [hung archive holds a resume for ever](hung_archive_holds_a_resume_for_ever.md), [hung archive stops the job for good](hung_archive_stops_the_job_for_good.md), [hung disk under an output is never noticed](hung_disk_under_an_output_is_never_noticed.md), [later input missing on one machine ends the job](later_input_missing_on_one_machine_ends_the_job.md), [machine that drops incoming packets is never named](machine_that_drops_incoming_packets_is_never_named.md), [node dies of its last message](node_dies_of_its_last_message.md), [one bad disk prevents every resume](one_bad_disk_prevents_every_resume.md), [one machine that kills workers ends the job](one_machine_that_kills_workers_ends_the_job.md), [one machine without the input pauses the job](one_machine_without_the_input_pauses_the_job.md), [read only disk is called a mistake](read_only_disk_is_called_a_mistake.md), [recoveries put off the archive](recoveries_put_off_the_archive.md), [returning machines cost a retry](returning_machines_cost_a_retry.md), [sbatch overrides job and archive](sbatch_overrides_job_and_archive.md), [sbatch repeats consent](sbatch_repeats_consent.md), [sbatch requeues an unsaved job for ever](sbatch_requeues_an_unsaved_job_for_ever.md), [second warning ends sbatch in mid save](second_warning_ends_sbatch_in_mid_save.md), [small spare ends the job as a mistake](small_spare_ends_the_job_as_a_mistake.md), [status hangs nodes whose directory hangs](status_hangs_nodes_whose_directory_hangs.md) |
@@ -25,8 +25,8 @@ writer, and none of the formats' rarer features.
 
 | Cause | The rule's home | Bugs |
 |---|---|---|
-| A file was replaced carelessly | `base/files/temporary` | [acl in a container blocks the write](acl_in_a_container_blocks_the_write.md), [added dataset stops a job that reads](added_dataset_stops_a_job_that_reads.md), [base is fetched while h5py writes](base_is_fetched_while_h5py_writes.md), [full disk keeps a draft](full_disk_keeps_a_draft.md), [full disk under hdf5 ends the job](full_disk_under_hdf5_ends_the_job.md), [h5py addition is lost at the rename](h5py_addition_is_lost_at_the_rename.md) **(open)**, [hdf5 through a link differs after a recovery](hdf5_through_a_link_differs_after_a_recovery.md), [hdf5 writer without locks loses its work](hdf5_writer_without_locks_loses_its_work.md) **(open)**, [job removes a living jobs draft of a piece](job_removes_a_living_jobs_draft_of_a_piece.md), [output ignores old files mode](output_ignores_old_files_mode.md), [output named partial loses its pieces](output_named_partial_loses_its_pieces.md), [output replaces symbolic link](output_replaces_symbolic_link.md), [piece is rewritten just before its removal](piece_is_rewritten_just_before_its_removal.md), [protected output is refused at the end](protected_output_is_refused_at_the_end.md), [removed output folder ends the job](removed_output_folder_ends_the_job.md), [renamed output loses its pieces](renamed_output_loses_its_pieces.md), [report ignores the file it replaces](report_ignores_the_file_it_replaces.md), [run removes a living runs draft](run_removes_a_living_runs_draft.md), [run removes the pieces of the next](run_removes_the_pieces_of_the_next.md), [runs lose each others datasets](runs_lose_each_others_datasets.md), [saving job drops newer datasets](saving_job_drops_newer_datasets.md), [sign is left by a power cut](sign_is_left_by_a_power_cut.md), [stranger keeps the turn in a sticky folder](stranger_keeps_the_turn_in_a_sticky_folder.md) **(open)**, [unsynced output destroys the old file](unsynced_output_destroys_the_old_file.md) |
-| A write changed more, or less, than its dataset | `base/files/hdf5_write` | [copy without its folder of pieces is nan](copy_without_its_folder_of_pieces_is_nan.md) **(open)**, [dataset copied out of its pieces file is nan](dataset_copied_out_of_its_pieces_file_is_nan.md), [dataset takes the compilers name](dataset_takes_the_compilers_name.md), [h5py reads fill for a piece it cannot open](h5py_reads_fill_for_a_piece_it_cannot_open.md), [hdf5 output is dated](hdf5_output_is_dated.md), [hdf5 user block destroys file](hdf5_user_block_destroys_file.md), [hdf5 write through linked group](hdf5_write_through_linked_group.md), [linked dataset loses its attributes](linked_dataset_loses_its_attributes.md), [many pieces read as fill values](many_pieces_read_as_fill_values.md), [nested record ruins a netcdf file](nested_record_ruins_a_netcdf_file.md), [netcdf missing integers become data](netcdf_missing_integers_become_data.md), [netcdf output is scaled twice](netcdf_output_is_scaled_twice.md), [netcdf scalar gets a dimension](netcdf_scalar_gets_a_dimension.md), [netcdf variable named as a dimension](netcdf_variable_named_as_a_dimension.md), [pieces of a kept dataset are removed](pieces_of_a_kept_dataset_are_removed.md), [recovery drops appended netcdf records](recovery_drops_appended_netcdf_records.md), [recovery refuses a grown netcdf variable](recovery_refuses_a_grown_netcdf_variable.md), [repeated writes move values in a shared file](repeated_writes_move_values_in_a_shared_file.md) **(open)**, [replaced variable ruins netcdf file](replaced_variable_ruins_netcdf_file.md), [values share one dataset](values_share_one_dataset.md) |
+| A file was replaced carelessly | `base/files/temporary` | [acl in a container blocks the write](acl_in_a_container_blocks_the_write.md), [added dataset stops a job that reads](added_dataset_stops_a_job_that_reads.md), [base is fetched while h5py writes](base_is_fetched_while_h5py_writes.md), [full disk keeps a draft](full_disk_keeps_a_draft.md), [full disk under hdf5 ends the job](full_disk_under_hdf5_ends_the_job.md), [h5py addition is lost at the rename](h5py_addition_is_lost_at_the_rename.md), [hdf5 through a link differs after a recovery](hdf5_through_a_link_differs_after_a_recovery.md), [hdf5 writer without locks loses its work](hdf5_writer_without_locks_loses_its_work.md), [job removes a living jobs draft of a piece](job_removes_a_living_jobs_draft_of_a_piece.md), [output ignores old files mode](output_ignores_old_files_mode.md), [output named partial loses its pieces](output_named_partial_loses_its_pieces.md), [output replaces symbolic link](output_replaces_symbolic_link.md), [piece is rewritten just before its removal](piece_is_rewritten_just_before_its_removal.md), [protected output is refused at the end](protected_output_is_refused_at_the_end.md), [removed output folder ends the job](removed_output_folder_ends_the_job.md), [renamed output loses its pieces](renamed_output_loses_its_pieces.md), [report ignores the file it replaces](report_ignores_the_file_it_replaces.md), [run removes a living runs draft](run_removes_a_living_runs_draft.md), [run removes the pieces of the next](run_removes_the_pieces_of_the_next.md), [runs lose each others datasets](runs_lose_each_others_datasets.md), [saving job drops newer datasets](saving_job_drops_newer_datasets.md), [sign is left by a power cut](sign_is_left_by_a_power_cut.md), [stranger keeps the turn in a sticky folder](stranger_keeps_the_turn_in_a_sticky_folder.md), [unsynced output destroys the old file](unsynced_output_destroys_the_old_file.md) |
+| A write changed more, or less, than its dataset | `base/files/hdf5_write` | [copy without its folder of pieces is nan](copy_without_its_folder_of_pieces_is_nan.md), [dataset copied out of its pieces file is nan](dataset_copied_out_of_its_pieces_file_is_nan.md), [dataset takes the compilers name](dataset_takes_the_compilers_name.md), [h5py reads fill for a piece it cannot open](h5py_reads_fill_for_a_piece_it_cannot_open.md), [hdf5 output is dated](hdf5_output_is_dated.md), [hdf5 user block destroys file](hdf5_user_block_destroys_file.md), [hdf5 write through linked group](hdf5_write_through_linked_group.md), [linked dataset loses its attributes](linked_dataset_loses_its_attributes.md), [many pieces read as fill values](many_pieces_read_as_fill_values.md), [nested record ruins a netcdf file](nested_record_ruins_a_netcdf_file.md), [netcdf missing integers become data](netcdf_missing_integers_become_data.md), [netcdf output is scaled twice](netcdf_output_is_scaled_twice.md), [netcdf scalar gets a dimension](netcdf_scalar_gets_a_dimension.md), [netcdf variable named as a dimension](netcdf_variable_named_as_a_dimension.md), [pieces of a kept dataset are removed](pieces_of_a_kept_dataset_are_removed.md), [recovery drops appended netcdf records](recovery_drops_appended_netcdf_records.md), [recovery refuses a grown netcdf variable](recovery_refuses_a_grown_netcdf_variable.md), [repeated writes move values in a shared file](repeated_writes_move_values_in_a_shared_file.md), [replaced variable ruins netcdf file](replaced_variable_ruins_netcdf_file.md), [values share one dataset](values_share_one_dataset.md) |
 | A reader guessed, cropped or filled in | `base/files` | [appended npz member is ignored](appended_npz_member_is_ignored.md), [extern library with hdf5 zeroes a read](extern_library_with_hdf5_zeroes_a_read.md), [fortran markers are read as data](fortran_markers_are_read_as_data.md), [hdf5 array type and lzf are not read](hdf5_array_type_and_lzf_are_not_read.md), [hdf5 clips numbers of unusual types](hdf5_clips_numbers_of_unusual_types.md), [hdf5 source on a failing disk read as fill](hdf5_source_on_a_failing_disk_read_as_fill.md), [hdf5 source that gained rows is refused](hdf5_source_that_gained_rows_is_refused.md), [input bound to an own file is refused](input_bound_to_an_own_file_is_refused.md), [interpreter reads input for own file](interpreter_reads_input_for_own_file.md), [long fortran record misread](long_fortran_record_misread.md), [missing hdf5 parts read as fill](missing_hdf5_parts_read_as_fill.md), [netcdf coordinate with two unlimited dimensions](netcdf_coordinate_with_two_unlimited_dimensions.md), [netcdf does not see a complex output](netcdf_does_not_see_a_complex_output.md), [netcdf fill value rounds large integers](netcdf_fill_value_rounds_large_integers.md), [netcdf masks differ from library](netcdf_masks_differ_from_library.md), [netcdf short record variable](netcdf_short_record_variable.md), [netcdf small array of integers is unpacked](netcdf_small_array_of_integers_is_unpacked.md), [npy fields with titles lose their names](npy_fields_with_titles_lose_their_names.md), [raw fortran order skips small arrays](raw_fortran_order_skips_small_arrays.md), [record field is cropped](record_field_is_cropped.md), [repeated integers of a file wrap](repeated_integers_of_a_file_wrap.md), [segy irregular survey read as cube](segy_irregular_survey_read_as_cube.md), [segy layout fields ignored](segy_layout_fields_ignored.md), [segy refused for two regions](segy_refused_for_two_regions.md), [segy single line mixes its gathers](segy_single_line_mixes_its_gathers.md), [segy writes large samples as infinity](segy_writes_large_samples_as_infinity.md), [unfit format is refused after the work](unfit_format_is_refused_after_the_work.md) |
 | A caller got other than this call's results | `python/tessel`, `tools/resident` | [c caller gets a record as another](c_caller_gets_a_record_as_another.md), [c caller gets changed numbers](c_caller_gets_changed_numbers.md), [c gets another calls result](c_gets_another_calls_result.md), [c records are read without their padding](c_records_are_read_without_their_padding.md), [callers output goes into the jobs socket](callers_output_goes_into_the_jobs_socket.md), [copy of a job uses freed memory](copy_of_a_job_uses_freed_memory.md), [ctrl c in python leaves the job running](ctrl_c_in_python_leaves_the_job_running.md), [ctrl c leaves half a replace](ctrl_c_leaves_half_a_replace.md), [fortran associate passes other elements](fortran_associate_passes_other_elements.md), [fortran assumed size array is put as empty](fortran_assumed_size_array_is_put_as_empty.md), [fortran empty array is refused](fortran_empty_array_is_refused.md), [fortran empty expression is refused](fortran_empty_expression_is_refused.md), [generic region after a grid is refused](generic_region_after_a_grid_is_refused.md), [magic misses parameters](magic_misses_parameters.md), [misfit argument ends resident job](misfit_argument_ends_resident_job.md), [operator changes its vector](operator_changes_its_vector.md), [output named like an inout is dropped](output_named_like_an_inout_is_dropped.md), [python deletes what it cannot load](python_deletes_what_it_cannot_load.md), [python discards written files](python_discards_written_files.md), [python does not sync a jobs inputs](python_does_not_sync_a_jobs_inputs.md), [python fails on a nested record](python_fails_on_a_nested_record.md), [python inout checked too late](python_inout_checked_too_late.md), [python inout small array is not changed](python_inout_small_array_is_not_changed.md), [python inout twice loses an update](python_inout_twice_loses_an_update.md), [python job hides changed inputs](python_job_hides_changed_inputs.md), [python keeps two files under one name](python_keeps_two_files_under_one_name.md), [python lists lose names masks and digits](python_lists_lose_names_masks_and_digits.md), [python misses failure without sigchld](python_misses_failure_without_sigchld.md), [python overwrites input file](python_overwrites_input_file.md), [python reads another file past a link](python_reads_another_file_past_a_link.md), [python record parameter by position](python_record_parameter_by_position.md), [python record with lambda cannot come back](python_record_with_lambda_cannot_come_back.md), [python refuses named tuples as rows](python_refuses_named_tuples_as_rows.md), [python returns stale outputs](python_returns_stale_outputs.md), [python unmasks a list of rows](python_unmasks_a_list_of_rows.md), [python writes through links in the jobs directory](python_writes_through_links_in_the_jobs_directory.md), [refused replace changes an input](refused_replace_changes_an_input.md), [resident array default is a copy](resident_array_default_is_a_copy.md), [resident call gives some of many defaults](resident_call_gives_some_of_many_defaults.md), [resident converted default loses its marks](resident_converted_default_loses_its_marks.md), [resident default changed by a later one](resident_default_changed_by_a_later_one.md), [resident default hidden by parameter](resident_default_hidden_by_parameter.md), [resident default is converted late](resident_default_is_converted_late.md), [resident default is spelt twice](resident_default_is_spelt_twice.md), [resident default sees a later parameter](resident_default_sees_a_later_parameter.md), [resident ignores given input](resident_ignores_given_input.md), [resident index hides a default](resident_index_hides_a_default.md), [resident job refuses imported inputs](resident_job_refuses_imported_inputs.md) |
 | An `extern` library was not the one meant, or changed something else | `base/running_externs.h` | [cached plan calls another directorys library](cached_plan_calls_another_directorys_library.md), [changed library past a link is not noticed](changed_library_past_a_link_is_not_noticed.md), [extern fn is taken from the system](extern_fn_is_taken_from_the_system.md), [extern function leaves its mode behind](extern_function_leaves_its_mode_behind.md), [extern library gets the systems namesake](extern_library_gets_the_systems_namesake.md), [fast math library flushes subnormals](fast_math_library_flushes_subnormals.md), [interpreter exits with extern](interpreter_exits_with_extern.md), [relative library is found in each nodes directory](relative_library_is_found_in_each_nodes_directory.md) |
@@ -36,7 +36,7 @@ writer, and none of the formats' rarer features.
 
 | Cause | The rule's home | Bugs |
 |---|---|---|
-| A path was believed, whoever had made it | `base/own_folder.h` | [chmod of the project ends a job at its next recovery](chmod_of_the_project_ends_a_job_at_its_next_recovery.md), [events are appended through a strangers link](events_are_appended_through_a_strangers_link.md), [failed build leaves a public report](failed_build_leaves_a_public_report.md), [forged archive changes the answer](forged_archive_changes_the_answer.md), [input is a strangers link to a private file](input_is_a_strangers_link_to_a_private_file.md), [job directory of another user is trusted](job_directory_of_another_user_is_trusted.md), [kept files evade the test of links](kept_files_evade_the_test_of_links.md), [output copy left readable on machines](output_copy_left_readable_on_machines.md), [own file that a colleague can write is believed](own_file_that_a_colleague_can_write_is_believed.md), [pieces folder of another user removes files](pieces_folder_of_another_user_removes_files.md), [pieces on machines are more readable](pieces_on_machines_are_more_readable.md), [planted original replaces an input](planted_original_replaces_an_input.md), [python saves through a strangers link](python_saves_through_a_strangers_link.md), [store in shared scratch is trusted](store_in_shared_scratch_is_trusted.md), [stranger fills a free path on a machine](stranger_fills_a_free_path_on_a_machine.md), [stranger fills a path that a parameter names](stranger_fills_a_path_that_a_parameter_names.md), [stranger takes the name of a record](stranger_takes_the_name_of_a_record.md) **(open)**, [strangers link among the folders is followed](strangers_link_among_the_folders_is_followed.md) |
+| A path was believed, whoever had made it | `base/own_folder.h` | [chmod of the project ends a job at its next recovery](chmod_of_the_project_ends_a_job_at_its_next_recovery.md), [events are appended through a strangers link](events_are_appended_through_a_strangers_link.md), [failed build leaves a public report](failed_build_leaves_a_public_report.md), [forged archive changes the answer](forged_archive_changes_the_answer.md), [input is a strangers link to a private file](input_is_a_strangers_link_to_a_private_file.md), [job directory of another user is trusted](job_directory_of_another_user_is_trusted.md), [kept files evade the test of links](kept_files_evade_the_test_of_links.md), [output copy left readable on machines](output_copy_left_readable_on_machines.md), [own file that a colleague can write is believed](own_file_that_a_colleague_can_write_is_believed.md), [pieces folder of another user removes files](pieces_folder_of_another_user_removes_files.md), [pieces on machines are more readable](pieces_on_machines_are_more_readable.md), [planted original replaces an input](planted_original_replaces_an_input.md), [python saves through a strangers link](python_saves_through_a_strangers_link.md), [store in shared scratch is trusted](store_in_shared_scratch_is_trusted.md), [stranger fills a free path on a machine](stranger_fills_a_free_path_on_a_machine.md), [stranger fills a path that a parameter names](stranger_fills_a_path_that_a_parameter_names.md), [stranger takes the name of a record](stranger_takes_the_name_of_a_record.md), [strangers link among the folders is followed](strangers_link_among_the_folders_is_followed.md) |
 | Code or settings came from a guessed place | `comm/transport/ucx`, `python/tessel/command.py` | [c library runs a command from outside](c_library_runs_a_command_from_outside.md), [command loads libraries from its folder](command_loads_libraries_from_its_folder.md), [compiler is taken from a guessed place](compiler_is_taken_from_a_guessed_place.md), [empty search path entry runs code](empty_search_path_entry_runs_code.md), [python runs a command from outside its folder](python_runs_a_command_from_outside_its_folder.md), [ucx conf in working directory runs code](ucx_conf_in_working_directory_runs_code.md) |
 | A data file was trusted | `base/files/hdf5_gate` | [added dataset makes a colleagues file trusted](added_dataset_makes_a_colleagues_file_trusted.md), [hdf5 author by acl reaches private files](hdf5_author_by_acl_reaches_private_files.md), [hdf5 author hides in his folder](hdf5_author_hides_in_his_folder.md), [hdf5 input reads memory through proc](hdf5_input_reads_memory_through_proc.md), [hdf5 input reads the owners private files](hdf5_input_reads_the_owners_private_files.md), [hdf5 link to a pipe hangs](hdf5_link_to_a_pipe_hangs.md), [hdf5 short chunk behind a plugin](hdf5_short_chunk_behind_a_plugin.md), [hdf5 short chunk leaks memory](hdf5_short_chunk_leaks_memory.md), [hdf5 short chunk of packed bits](hdf5_short_chunk_of_packed_bits.md), [strangers file reaches the hdf5 library](strangers_file_reaches_the_hdf5_library.md) |
 | Damage or strangers got through | `comm/transport/frames`, `cluster/checkpoint/bulk` | [dock never proves itself](dock_never_proves_itself.md), [garbled header spoils a saved copy](garbled_header_spoils_a_saved_copy.md), [garbled message changes the answer](garbled_message_changes_the_answer.md), [idle connections kill a node](idle_connections_kill_a_node.md) |

@@ -1,4 +1,4 @@
-# Open: a dataset in pieces that is copied away from its folder reads as NaN
+# A limit of HDF5: a dataset in pieces that is copied away from its folder reads as NaN
 
 **Showed.** A dataset was copied out of its file into one that has no folder of pieces beside it. h5py read NaN, or -1, from the copy, without an error; Tessel refuses to read it. The same happens
 beside the folder if the copy is open for writing while the original dataset is open for reading, since the library then wants to write to the index too. It has been so since there were pieces.
@@ -11,6 +11,6 @@ Naming the index by its absolute path too would serve a copy on the same machine
 pieces that its first place lacks. The copying itself can be made to fail only by an attribute that cannot be read, on which every tool that lists attributes would fail too.
 [A copy beside the folder](dataset_copied_out_of_its_pieces_file_is_nan.md) has been mended.
 
-**Test.** `test_a_dataset_that_is_copied_away_from_its_pieces_gives_its_values_or_an_error` in `tests/files/test_pieces.py` is expected to fail.
+**Test.** `test_a_dataset_that_is_copied_away_from_its_pieces_reads_as_any_virtual_one_does` in `tests/files/test_pieces.py` shows the same with h5py alone. `docs/files.md` states the limit.
 
 **Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

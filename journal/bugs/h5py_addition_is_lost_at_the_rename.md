@@ -1,4 +1,4 @@
-# Partly open: what h5py added was lost if it opened the file just as a job replaced it
+# What h5py added was lost if it opened the file just as a job replaced it
 
 **Showed.** A job wrote `r.h5` in a loop. A script added datasets with h5py, and tried again whenever the file was locked. Of additions that succeeded, between 1 and 14 in 100 were missing at the end, without a word.
 
@@ -12,6 +12,8 @@ The library never looks at the name again, and the old file cannot be spoilt, si
 
 **Cost.** 2 ms for each write that replaces an HDF5 file, or 100 ms where no lease can tell.
 
-**Test.** `tests/files/test_replacing.py`: `test_nor_can_one_that_has_just_opened_it_lock_the_file_that_was_replaced`. Its case that waits for the end of the run is expected to fail.
+**Closed by** [writing once](../write-once.md). The old file has a second, visible name from before the rename until no writer can have it.
+
+**Test.** `test_if_it_stands_still_between_the_two_what_it_writes_has_a_visible_name` in `tests/files/test_replacing.py`.
 
 **Found by** a tester of clients and connectors.

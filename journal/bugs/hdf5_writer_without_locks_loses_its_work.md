@@ -1,4 +1,4 @@
-# Partly open: an HDF5 file was replaced under a writer whose locking is off
+# An HDF5 file was replaced under a writer whose locking is off
 
 **Showed.** h5py had `u.h5` open for writing with `locking=False`, as `HDF5_USE_FILE_LOCKING=FALSE` gives. A run wrote to that file and ended with 0. What h5py wrote afterwards was lost, without a word.
 
@@ -9,7 +9,8 @@ so that a frozen worker is not taken for such a program. A writer without locks 
 
 **Cost.** A few system calls for each write. Any program that keeps the file open for writing now has the write refused after ten seconds.
 
-**Test.** `tests/files/test_replacing.py`: `test_an_hdf5_file_is_not_replaced_under_a_program_that_writes_it` and `test_a_run_that_is_frozen_after_its_write_is_not_taken_for_such_a_program`.
-`test_nor_is_another_users_file_under_one_whose_locking_is_off` is expected to fail.
+**Closed by** [writing once](../write-once.md). Where a writer would not show, the old file is kept under a visible name. What remains is a writer without locks that opens the job's own last file on a file server, which would ruin it beside any other HDF5 writer too.
+
+**Test.** `test_another_users_file_is_kept_since_a_writer_whose_locking_is_off_would_not_show` in `tests/files/test_replacing.py`.
 
 **Found by** a tester of clients and connectors.

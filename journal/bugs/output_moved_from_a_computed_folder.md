@@ -1,4 +1,4 @@
-# Open: an output that is moved out of a folder with a computed name is taken for lost
+# An output that is moved out of a folder with a computed name is taken for lost
 
 **Showed.** The program wrote `"{k}/u.npy"`, the user moved that file and left its folder, and the keeper was killed. The job finished, and the command ended with 75 and named the output.
 
@@ -9,6 +9,8 @@ would cost the keeper an open file, and a write at each save, for each of perhap
 The receipt above could list each folder's inode and date of birth instead. That was not built: a backup that is restored into the same folder (`rsync --delete`) leaves both as they were,
 so a lost output would again pass with status 0.
 
-**Test.** `test_and_also_out_of_a_folder_whose_name_is_computed` in `tests/files/test_deliveries.py` is expected to fail.
+**Closed by** [writing once](../write-once.md). A published file is the user's, so nothing has to tell a move from a loss.
+
+**Test.** `test_a_published_file_is_the_users_and_is_named_if_it_is_gone` in `tests/files/test_deliveries.py`.
 
 **Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -1,4 +1,4 @@
-# Open: another user can hold up a write in a sticky folder of your own
+# Another user can hold up a write in a sticky folder of your own
 
 **Showed.** The folder had mode 1777, and it and `m.npy` were the user's. Another user locked a file `.m.npy.partial-x` there, and touched it each second. The user's run waited without a word until he stopped, and then wrote the right values.
 
@@ -6,6 +6,8 @@
 
 **Fix.** None yet. To pass over all other users there would remove the drafts of a colleague who has a right to write that name, as he has while the file is his or does not exist. So a cure can cover only a file that is already yours.
 
-**Test.** `tests/files/test_replacing.py`: `test_no_run_waits_for_a_user_who_could_not_replace_the_file`. Its case with the user's own folder is expected to fail.
+**Closed by** [writing once](../write-once.md). Only HDF5 files have turns, and nobody is waited for who could not replace the file.
+
+**Test.** `test_no_run_waits_for_a_user_who_could_not_replace_the_file` in `tests/files/test_replacing.py`.
 
 **Found by** a tester of the fix of [job_removes_a_living_jobs_draft_of_a_piece](job_removes_a_living_jobs_draft_of_a_piece.md).

@@ -1,4 +1,4 @@
-# Partly open: another user could end a job by taking the name of its record
+# Another user could end a job by taking the name of its record
 
 **Showed.** A job that saves wrote HDF5 files in a sticky folder. Another user made `.tessel-JOB-record-second.h5` there before the job first wrote `second.h5`.
 The job ended with status 1, saying that this file belongs to another user. Nothing of his is believed.
@@ -11,6 +11,8 @@ which would turn an error into a wrong original. He can also still take the name
 
 **Cost.** An HMAC at each look at a record. The job's terms hold the secret. Records that an earlier build made are not found.
 
-**Test.** `tests/files/test_other_users.py`: `test_he_cannot_end_a_job_by_taking_the_name_of_its_record`. Its case with two folders is expected to fail.
+**Closed by** [writing once](../write-once.md). There are no records. A stage's name is keyed by the job's secret and its directory.
+
+**Test.** `test_he_cannot_end_a_job_by_taking_the_name_of_its_stage` in `tests/files/test_other_users.py`.
 
 **Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

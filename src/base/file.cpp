@@ -89,6 +89,21 @@ std::string path_to(const FileDescriptor& file) {
   return fmt::format("/proc/self/fd/{}", file.get());
 }
 
+void copy_range(const FileDescriptor& from, std::int64_t from_offset, const FileDescriptor& to,
+                std::int64_t to_offset, std::int64_t bytes) {
+  // A file server may do this by itself, and some disks share the blocks.
+  off_t source = from_offset, destination = to_offset;
+  for (ssize_t done = 1; bytes > 0 && done > 0; bytes -= std::max<ssize_t>(done, 0))
+    done = copy_file_range(from.get(), &source, to.get(), &destination, bytes, 0);
+  for (std::vector<std::byte> part; bytes > 0; bytes -= part.size()) {
+    part.resize(std::min<std::int64_t>(bytes, 1 << 20));
+    from.read_at(source, part);
+    to.write_at(destination, part);
+    source += part.size();
+    destination += part.size();
+  }
+}
+
 std::string read_file(const std::string& path) {
   return FileDescriptor::open(path, O_RDONLY).read_to_end();
 }

@@ -58,6 +58,10 @@ class FileDescriptor {
 /// A path to what is open, which nobody can make lead elsewhere. Only this process can use it.
 std::string path_to(const FileDescriptor& file);
 
+/// A file that ends first is an error.
+void copy_range(const FileDescriptor& from, std::int64_t from_offset, const FileDescriptor& to,
+                std::int64_t to_offset, std::int64_t bytes);
+
 std::string read_file(const std::string& path);
 /// Nothing only if there is no such file. Any other failure is an error, not an absence.
 std::optional<std::string> read_if_present(const std::string& path);

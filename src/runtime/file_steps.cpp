@@ -12,7 +12,9 @@
 #include "base/files/audience.h"
 #include "base/files/fingerprint.h"
 #include "base/files/hdf5.h"
+#include "base/files/paths.h"
 #include "base/files/reader.h"
+#include "base/files/replacing.h"
 #include "base/files/signatures.h"
 #include "base/files/temporary.h"
 #include "comm/collectives/setup.h"
@@ -38,7 +40,8 @@ struct FileToRead {
   files::Location location;
   bool is_input = true;  // If not, the job wrote it.
   std::string called;    // As in job::Input.
-  TESSEL_FIELDS(location, is_input, called)
+  std::string asked;     // The path that the program gave, if the job wrote it.
+  TESSEL_FIELDS(location, is_input, called, asked)
 };
 
 /// Does a collective `step`. If the job is under way and can recover, a mistake is only trouble of
@@ -94,17 +97,14 @@ FileToRead choose_file(Worker& worker, const plan::File& file) {
     location = files::for_array(location, file.subject);
   } else {
     location = files::find_input(file.name, job.input_directory, job.bindings,
-                                 [&](auto& path) { return written.is_from_lost_iterations(path); });
+                                 [&](auto& path) { return written.has_written(path); });
   }
-  const bool is_own = written.has_written(location.path);
-  // Then it may be read by another path, which shows none of the links on this one.
-  if (is_own || worker.host.saves()) files::open_input(location.path, O_PATH);
-  if (is_own) {
-    const std::string own = written.begin_read(location);
-    written.note_links(location, own);
-    location.path = own;
-    return {location, false};
-  }
+  // It is read by another path, which shows none of the links on this one. Until it is published,
+  // nobody else could read it, so only those links will do that it could be written through.
+  if (written.has_written(location.path) && !files::open_input(location.path, O_PATH))
+    files::expect_allowed_output(location.path);
+  if (const std::optional<files::Location> own = written.begin_read(location))
+    return {*own, false, "", location.path};
   written.note_input(location);
   return {location, true, files::bound_input(job.bindings, file.name) ? "" : file.name};
 }
@@ -127,18 +127,14 @@ FileToRead file_to_read(Worker& worker, const plan::File& file) {
     throw UserError(fmt::format(
         "cannot read back {}, which the job wrote: it is not on {}. A program that reads its own "
         "files needs an output directory that all the machines share",
-        chosen.location.path, worker.host.machine()));
+        chosen.asked, worker.host.machine()));
   });
-  // Without versions, another machine may find its own old copy at that path.
-  if (!worker.host.saves()) worker.inputs.open(chosen.location);
   return chosen;
 }
 
 files::Declared describe(const plan::Array& array, files::Shape shape) {
   return {array.name, array.element, std::move(shape), array.factors, array.size_origins};
 }
-
-std::string name_of(const std::string& path) { return std::filesystem::path(path).filename(); }
 
 /// How the name of the file ends whatever the values in its path, or nothing if those decide that.
 std::string ending_of(const plan::File& file) {
@@ -150,13 +146,23 @@ std::string ending_of(const plan::File& file) {
   return is_known ? path.substr(path.rfind('.')) : "";
 }
 
-/// Whether `file`, which is read, might have the name of `other`, in whatever directory and
-/// whatever the values in its path.
+bool is_same_file(const std::string& a, const std::string& b) {
+  return files::entry_of(a) == files::entry_of(b);
+}
+
+/// Whether `file`, an input without a path, would be looked for at `other`.
+bool may_search_for(const Worker& worker, const plan::File& file, const files::Location& other) {
+  const std::filesystem::path name = files::file_name_of(other.path);
+  return !file.name.empty() && !files::bound_input(worker.job.bindings, file.name) &&
+         name.stem() == file.name && is_same_file(worker.job.input_directory / name, other.path);
+}
+
+/// Whether `file`, which is read, might be `other`, whatever the values in its path.
 bool may_name(const Worker& worker, const plan::File& file, const files::Location& other) {
-  const std::string name = name_of(other.path);
+  const std::string name = files::file_name_of(other.path);
   if (!file.name.empty()) {
     const std::optional<std::string> bound = files::bound_input(worker.job.bindings, file.name);
-    return bound ? name == name_of(files::locate(*bound).path) : name.starts_with(file.name + ".");
+    return bound && is_same_file(files::locate(*bound).path, other.path);
   }
   std::string known;  // How the path starts.
   for (const plan::TextPiece& piece : file.path) {
@@ -168,16 +174,21 @@ bool may_name(const Worker& worker, const plan::File& file, const files::Locatio
              (any.value && any.type.kind == Type::Kind::string);
     };
     return std::ranges::any_of(file.path, has_slash) ||
-           name.starts_with(name_of(files::locate(known).path));
+           name.starts_with(files::file_name_of(files::locate(known).path));
   }
-  return name == name_of(output_location(worker, file).path);
+  return is_same_file(output_location(worker, file).path, other.path) ||
+         is_same_file(files::locate(known, worker.job.input_directory).path, other.path);
 }
 
-bool may_be_read(const Worker& worker, const files::Location& location) {
-  return std::ranges::any_of(worker.plan.steps, [&](const plan::Step& step) {
+dense::WrittenFiles::Readers readers_of(const Worker& worker, const files::Location& location) {
+  dense::WrittenFiles::Readers readers;
+  for (const plan::Step& step : worker.plan.steps) {
     const auto* read = std::get_if<plan::Read>(&step.action);
-    return read && may_name(worker, read->file, location);
-  });
+    if (!read) continue;
+    readers.may_search = readers.may_search || may_search_for(worker, read->file, location);
+    readers.may_read = readers.may_read || may_name(worker, read->file, location);
+  }
+  return readers;
 }
 
 /// Whether a checkpoint might be taken after this step.
@@ -205,6 +216,28 @@ bool has_boolean(const Type& type) {
   return type == Type::boolean() || std::ranges::any_of(type.fields, has_boolean);
 }
 
+void on_rank_0(Worker& worker, const std::function<void()>& action) {
+  dense::together(worker.team, [&] {
+    if (worker.team.rank() == 0) action();
+  });
+}
+
+template <class Ask>
+auto ask_rank_0(Worker& worker, Ask ask) {
+  const std::string bytes =
+      dense::from_rank_0(worker.team, [&] { return encoding::encode(ask()); });
+  return encoding::decode<decltype(ask())>(bytes).value();
+}
+
+/// Whether all the workers see the submitter's stage, in which the current write is to be.
+bool all_share_the_stage(Worker& worker) {
+  std::optional<files::Temporary> probe;
+  const std::string path = dense::from_rank_0(worker.team, [&] {
+    return worker.written.is_shared() ? probe.emplace(worker.written.current_path()).path() : "";
+  });
+  return collectives::max_of_all(worker.team, access(path.c_str(), F_OK) != 0) == 0;
+}
+
 /// A piece is on one machine only, and a recovery must never need what is there. So a job that
 /// saves writes pieces only if every recovery would write them again, or if they outlast their
 /// machine.
@@ -215,23 +248,36 @@ bool goes_in_pieces(Worker& worker, const files::Location& location, const Insta
       files::is_netcdf(location) || instance.is_sparse() || has_boolean(declared.element) ||
       instance.region.size() <= kLeastBytes / std::max<std::int64_t>(1, size_of(declared.element)))
     return false;
-  // Rank 0 has put up the fence in the submitter's directory, so whoever sees it shares that.
-  const auto fence =
-      encoding::decode<std::optional<std::string>>(dense::from_rank_0(worker.team, [&] {
-        return encoding::encode(worker.written.fence());
-      })).value();
-  const bool is_shared = fence && (fence->empty() || access(fence->c_str(), F_OK) == 0);
-  // Reading back needs every piece on every machine, and after a recovery their old values too.
-  const bool is_unsafe = (may_be_read(worker, location) && (worker.host.saves() || !is_shared)) ||
-                         (worker.host.saves() && (worker.written.was_input(location.path) ||
-                                                  (!is_shared && may_iterate_again(worker))));
-  return collectives::max_of_all(worker.team, is_unsafe) == 0;
+  // A staged file could not be read back, since it names its pieces from its destination.
+  if (ask_rank_0(worker, [&] { return worker.written.current().is_kept; })) return false;
+  return !worker.host.saves() || !may_iterate_again(worker) || all_share_the_stage(worker);
 }
 
-void on_rank_0(Worker& worker, const std::function<void()>& action) {
-  dense::together(worker.team, [&] {
-    if (worker.team.rank() == 0) action();
+dense::PieceOptions options_for_pieces(Worker& worker) {
+  return ask_rank_0(worker, [&] {
+    const job::Output& write = worker.written.current();
+    dense::PieceOptions options{write.revision};
+    if (!worker.written.is_shared())
+      options.readers = worker.host.outlet()->readers_of(write.file.path);
+    return options;
   });
+}
+
+/// For rank 0, of the file that has just been written, if that is wanted. Workers that see the file
+/// share the work. Each opens it only now, after all have closed it.
+std::uint64_t hash_of_written(Worker& worker) {
+  if (!worker.host.saves() && worker.job.submitter.addresses.empty()) return 0;
+  const std::string path = dense::from_rank_0(worker.team, [&] {
+    return worker.written.wants_hash() ? worker.written.current_path() : "";
+  });
+  if (path.empty()) return 0;
+  const bool is_hidden = collectives::max_of_all(worker.team, access(path.c_str(), R_OK) != 0);
+  const files::Share share{worker.team.rank(), is_hidden ? 1 : worker.team.size()};
+  std::uint64_t hash = 0;
+  dense::together(worker.team, [&] {
+    if (share.index < share.count) hash = files::hash_share(path, share);
+  });
+  return collectives::combine_all(worker.team, hash, std::plus());
 }
 
 /// Other inputs are used as dense arrays anyway, so their zeros are not counted.
@@ -249,32 +295,22 @@ void write_file(Worker& worker, Instance& instance, const files::Location& locat
                 const files::Declared& declared) {
   files::DraftOptions options;
   on_rank_0(worker, [&] {
-    worker.inputs.report_write(location.path);
-    options = worker.written.begin_write(location.path, files::outline_of(location, declared),
-                                         may_be_read(worker, location), worker.inputs.all(),
+    options = worker.written.begin_write(location, declared, readers_of(worker, location),
                                          worker.progress.iterations);
   });
-  std::optional<dense::OldPieces> old_pieces;
   const bool is_in_pieces = goes_in_pieces(worker, location, instance, declared);
-  if (is_in_pieces) worker.host.drafts_pieces_in(dense::folder_of_pieces(location, declared));
+  if (is_in_pieces) worker.host.drafts_in(dense::folder_of_pieces(location, declared));
   if (is_in_pieces)
-    old_pieces = dense::write_in_pieces(worker.team, location, declared,
-                                        worker.instances.dense(instance), options);
+    dense::write_in_pieces(worker.team, location, declared, worker.instances.dense(instance),
+                           options_for_pieces(worker), options);
   else if (instance.is_sparse())
     sparse::write_entries(worker.files, location, declared, instance.sparse->sorted(worker.team),
                           options);
   else
     worker.files.write(location, declared, worker.instances.dense(instance), options);
+  const std::uint64_t hash = hash_of_written(worker);
   // All wait for the delivery, since an error that any of them met next would end it.
-  const std::string again = dense::from_rank_0(worker.team, [&] {
-    const bool is_hdf5 = files::format_of(location) == files::Format::hdf5;
-    const std::string dataset = is_hdf5 ? files::dataset_to_write(location, declared) : "";
-    return worker.written.end_write(dataset, old_pieces.has_value()) ? "" : "again";
-  });
-  if (!again.empty()) return write_file(worker, instance, location, declared);
-  if (!old_pieces) return;
-  old_pieces->remove();
-  collectives::barrier(worker.team);  // The next write would put a stop to that.
+  on_rank_0(worker, [&] { worker.written.end_write(is_in_pieces, hash); });
 }
 
 }  // namespace
@@ -301,11 +337,13 @@ void read_into(Worker& worker, Instance& instance, const files::Location& locati
   instance.origin.reset();
 }
 
-void start_files(Worker& worker, job::Inputs inputs, dense::WrittenFiles::State written) {
+void start_files(Worker& worker, job::Inputs inputs) {
   worker.inputs.start(std::move(inputs), worker.kernels.libraries());
-  if (worker.progress.iterations > 0)
-    on_rank_0(worker,
-              [&] { worker.written.restore(std::move(written), worker.progress.iterations); });
+}
+
+void restore_writes(Worker& worker, dense::WrittenFiles::Inputs inputs,
+                    const std::vector<std::string>& pages) {
+  on_rank_0(worker, [&] { worker.written.restore(std::move(inputs), pages); });
 }
 
 void run_step(Worker& worker, const plan::Measure& measure) {

@@ -7,7 +7,10 @@ namespace tessel::runtime {
 
 /// Comes before any of the others, with what the checkpoint holds if there is one. Refuses the job
 /// if an input, an `extern` library or a file of its own has changed.
-void start_files(Worker& worker, job::Inputs inputs, dense::WrittenFiles::State written);
+void start_files(Worker& worker, job::Inputs inputs);
+/// Follows that if the job resumes. Only rank 0 needs the pages.
+void restore_writes(Worker& worker, dense::WrittenFiles::Inputs inputs,
+                    const std::vector<std::string>& pages);
 
 void run_step(Worker& worker, const plan::Measure& measure);
 void run_step(Worker& worker, const plan::Read& read);

@@ -1,5 +1,6 @@
 #include "runtime/run.h"
 
+#include "base/files/fingerprint.h"
 #include "base/large_stack.h"
 #include "data/dense/array_files.h"
 #include "runtime/executor.h"
@@ -39,7 +40,7 @@ void run(const job::Job& job, transport::Endpoint& endpoint, job::Host& host) {
     if (resumes)
       blaming_the_machine(resumes, endpoint.rank(), [&] { restore(worker, *images); });
     else
-      start_files(worker, {}, {});
+      start_files(worker, {});
     images.reset();
     host.running(worker.progress.iterations);
 

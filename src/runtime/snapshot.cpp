@@ -4,6 +4,7 @@
 
 #include "base/encoding.h"
 #include "base/errors.h"
+#include "base/files/fingerprint.h"
 #include "comm/collectives/setup.h"
 #include "runtime/file_steps.h"
 #include "runtime/saved_tiles.h"
@@ -12,6 +13,8 @@ namespace tessel::runtime {
 namespace {
 
 enum Key : std::uint64_t { kHeaderKey, kControlKey, kFrameKey, kLayoutsKey, kTenuresKey };
+/// The pages of the list of writes, beyond any array's keys.
+constexpr std::uint64_t kFirstPageKey = std::uint64_t{1} << 62;
 
 std::uint64_t first_key_of(const Instance& instance) {
   return (instance.serial + 1) * kKeysOfAnArray;
@@ -76,9 +79,9 @@ struct Control {
   Names names;
   std::vector<SavedCall> stack;
   job::Inputs inputs;
-  dense::WrittenFiles::State written;
+  dense::WrittenFiles::Inputs read;
   std::uint64_t terms = 0;  // As in job::Job.
-  TESSEL_FIELDS(progress, instances, names, stack, inputs, written, terms)
+  TESSEL_FIELDS(progress, instances, names, stack, inputs, read, terms)
 };
 
 job::Snapshot::Piece piece_of(Key key, std::uint64_t version, std::string bytes) {
@@ -86,6 +89,26 @@ job::Snapshot::Piece piece_of(Key key, std::uint64_t version, std::string bytes)
   return {key, version, size, [bytes = std::move(bytes)](const ByteSink& sink) {
             sink(std::as_bytes(std::span(bytes)));
           }};
+}
+
+void add_writes(job::Snapshot::Image& image, dense::WrittenFiles& written) {
+  std::uint64_t key = kFirstPageKey;
+  for (const dense::WrittenFiles::Page& page : written.snapshot())
+    image.pieces.push_back({key++, page.version, page.bytes->size(), [page](const ByteSink& sink) {
+                              sink(std::as_bytes(std::span(*page.bytes)));
+                            }});
+}
+
+std::vector<std::string> pages_of_writes(const job::SavedImage& image) {
+  std::vector<std::string> pages;
+  for (const job::SavedImage::Piece& piece : image.pieces) {
+    if (piece.key < kFirstPageKey) continue;
+    pages.resize(std::max<std::size_t>(pages.size(), piece.key - kFirstPageKey + 1));
+    std::string& page = pages[piece.key - kFirstPageKey];
+    page.resize(piece.bytes);
+    piece.open()(std::as_writable_bytes(std::span(page)));
+  }
+  return pages;
 }
 
 Names serials_of(std::span<const SharedInstance> instances) {
@@ -126,7 +149,7 @@ std::string encode_control(Worker& worker, std::vector<SavedInstance> instances)
     control.stack.push_back({caller.call.value, caller.slots, serials_of(caller.arrays)});
   control.terms = worker.job.terms;
   control.inputs = worker.inputs.all();
-  control.written = worker.written.snapshot(worker.progress.iterations);
+  control.read = worker.written.inputs();
   return encoding::encode(control);
 }
 
@@ -253,6 +276,7 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
       add_tiles(snapshot, first_key_of(instance), *instance.dense);
     if (saved.values == SavedInstance::Values::in_entries) add_entries(snapshot, instance);
   }
+  if (worker.team.rank() == 0) add_writes(snapshot.images.front(), worker.written);
   return snapshot;
 }
 
@@ -270,7 +294,9 @@ void restore(Worker& worker, std::span<const job::SavedImage> images) {
         "directories. Start afresh with another --job");
   }
   worker.progress = control.progress.value;
-  start_files(worker, control.inputs, control.written);
+  start_files(worker, control.inputs);
+  restore_writes(worker, control.read,
+                 pages_of_writes(*std::ranges::min_element(images, {}, &job::SavedImage::tile)));
   const Bytes frame = from_tile_0(kFrameKey);
   TESSEL_CHECK(frame.size() == worker.frame.bytes().size(), "a checkpoint is of another program");
   std::ranges::copy(frame, worker.frame.bytes().begin());

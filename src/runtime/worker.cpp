@@ -24,7 +24,7 @@ Worker::Worker(const job::Job& job, transport::Endpoint& endpoint, job::Host& ho
       mode(plan.subnormals),
       team(endpoint, job.tiles),
       kernels(job, plan),
-      files(team, host),
+      files(team),
       traps(team, plan),
       threads(job.threads),
       workspaces(job.threads),

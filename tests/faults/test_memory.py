@@ -223,7 +223,7 @@ def test_a_client_that_dies_at_the_end_has_not_heard_it(job):
     get_to(job, 1000)
     signal_submitter(job, signal.SIGSTOP)
     job.hurry()
-    wait_until(lambda: (job.directory / "out/tallies.npy").exists() and job.status()["state"] != "running", "the end")
+    wait_until(lambda: list(job.directory.glob("out/.tessel-*/[0-9]*-tallies.npy")) and job.status()["state"] != "running", "the end")
     kill_submitter(job)
     assert job.status()["state"] in ("ending", "paused") and len(job.living()) == 2
     job.submit()

@@ -50,8 +50,9 @@ def test_a_draft_that_a_woken_machine_begins_after_the_end_is_removed(integer_jo
     job.set_trap("freeze-machine", "rename", "out/")
     job.hurry()
     job.wait_for_trap()
-    (draft,) = (job.directory / "out").glob(".*.partial-*")
+    (draft,) = (job.directory / "out").glob(".tessel-*/.*.partial-*")
     job.client.wait()
+    draft.parent.mkdir(0o700)
     draft.with_name(draft.name + "0").touch()  # As its worker might make another, between waking and being killed.
     job.thaw(first)
     job.wait_until_gone()

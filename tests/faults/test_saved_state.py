@@ -169,15 +169,16 @@ def test_workers_that_start_after_the_end_touch_no_output(tessel):
     program, hold = write_held(tessel, 'iterate k in 0..140 { step(); write u to "u.npy" }')
     job, out = tessel.start("run", program, *MACHINES, "--output", "out"), tessel.directory / "out"
     job.wait_for_event(tessel.directory / "events", "saved", lambda event: event["iteration"] >= 80)
-    wait_until(lambda: np.load(out / "u.npy")[0] == 129, "the job to be held")
-    machines, fences = tessel.status("job")["machines"], set(out.glob(".*fence*"))
+    writers = lambda: {path.name.split("-")[1] for path in out.glob(".tessel-*/[0-9]*-u.npy")}
+    wait_until(lambda: list(out.glob(".tessel-*/129-*-u.npy")) or np.load(out / "u.npy")[0] == 129, "the job to be held")
+    machines, earlier = tessel.status("job")["machines"], writers()
     tessel.write("a mark as the submitter leaves it", "job/ended")
     for machine in machines:
         for worker in machine["workers"][:1]:
             with suppress(ProcessLookupError):  # Its node may have seen the mark and left already.
                 os.kill(worker["pid"], signal.SIGKILL)
     wait_until(lambda: not {machine["pid"] for machine in machines} & set(tessel.processes()), "the nodes to leave")
-    assert set(out.glob(".*fence*")) <= fences and np.load(out / "u.npy")[0] == 129
+    assert writers() <= earlier and 80 <= np.load(out / "u.npy")[0] <= 129
 
 
 def test_a_checkpoint_with_nans_is_restored_by_other_kernels(tessel, tmp_path):

@@ -9,7 +9,7 @@
 
 #include "base/errors.h"
 #include "base/files/reader.h"
-#include "base/files/writer.h"
+#include "base/files/write_array.h"
 
 namespace tessel::files {
 namespace {
@@ -57,17 +57,17 @@ void copy_entries(const Location& from, const Location& to, const Declared& arra
     fmt::print("{}\n", count);
     options.entries += count;
   }
-  Draft draft(to, array, options);
-  std::int64_t first = 0;
-  for (int part = 0; part < parts; ++part) {
-    Writer writer(to, array, draft.address(), {part, parts});
-    Reader(from, array).read_entries({part, parts}, [&](const Entries& entries) {
-      writer.write_entries(first, entries);
-      first += entries.size();
-    });
-    writer.finish();
-  }
-  draft.publish();
+  write_and_publish(to, array, options, [&](const DraftAddress& draft) {
+    std::int64_t first = 0;
+    for (int part = 0; part < parts; ++part) {
+      Writer writer(to, array, draft, {part, parts});
+      Reader(from, array).read_entries({part, parts}, [&](const Entries& entries) {
+        writer.write_entries(first, entries);
+        first += entries.size();
+      });
+      writer.finish();
+    }
+  });
 }
 
 void copy(const Json& request) {

@@ -14,6 +14,7 @@ from support import copy_keys, wait_until
 # Iteration k does not end while the file `hold-k` exists in the folder $PACE. A worker that fails or finishes leaves `left-PID`.
 PACER = """
 #include <fcntl.h>
+#include <glob.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <unistd.h>
@@ -23,7 +24,7 @@ long held(long k) {
   while (close(creat(named("reached", k), 0600)), access(named("hold", k), F_OK) == 0) usleep(1000);
   return 0;
 }
-long has_arrived(long i) { return access("data/u.npy", F_OK) == 0; }
+long has_arrived(long i) { glob_t found; return glob("data/.tessel-*-stage-*/1-*-u.npy", 0, 0, &found) == 0; }
 __attribute__((destructor)) static void leave(void) { if (getenv("PACE")) close(creat(named("left", getpid()), 0600)); }
 """
 

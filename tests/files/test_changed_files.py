@@ -7,6 +7,7 @@ import shutil
 import signal
 import struct
 import subprocess
+import time
 from contextlib import suppress
 
 import h5py
@@ -190,16 +191,24 @@ def test_a_finished_job_is_not_applied_twice_and_runs_again_on_the_original(job)
     job.check(job.tessel(*job.command))
 
 
-def test_a_file_of_the_jobs_own_that_was_changed_is_not_read_back(job):
+@pytest.mark.parametrize("whose", ["the user's", "the job's"])
+def test_a_file_of_the_jobs_own_that_was_changed_is_not_read_back(job, whose):
     job.expect("""var a, b: [0..100] f64 = 1
         write a to "own.npy"
         iterate k in 0..120 { read a from "own.npy"; b += a + held(k, at) }
         print sum(b)""")
     job.start(110)
+    wait_until((job.data / "own.npy").exists, "the write")
     job.tessel.kill_all()
     job.release()
-    np.save(job.data / "own.npy", np.zeros(100))
-    assert "own.npy has changed since the job wrote it" in job.tessel(*job.command, status=75).stderr
+    if whose == "the user's":
+        np.save(job.data / "own.npy", np.zeros(100))
+        result = job.tessel(*job.command)
+        assert result.stdout == job.printed and "changed since the job wrote to it" in result.stderr
+        assert not np.load(job.data / "own.npy").any()
+        return
+    np.save(next(job.data.glob(".tessel-*/1-*-own.npy")), np.zeros(100))
+    assert "own.npy, in the hidden folder" in job.tessel(*job.command, status=75).stderr
     job.check(job.tessel(*job.command, "--accept-older"))
 
 
@@ -254,12 +263,12 @@ def test_machines_that_were_given_up_and_go_on_after_the_end_publish_nothing(job
     result = submit_to_copies(job, "cd", *options, "--accept-older")[0].wait()
     job.check(result)
 
-    is_harmed = lambda: np.load(job.data / "u.npy")[0] != 120
     for node in given_up:
         node.signal(signal.SIGCONT)
-    fence = wait_until(lambda: next(job.data.glob(".*fence*"), None), "their next epoch")
-    wait_until(lambda: not fence.exists() or is_harmed(), "that epoch to give up")
-    assert not is_harmed()
+    wait_until(lambda: list(job.data.glob(".*stage*")) or all(node.process.poll() is not None for node in given_up), "their next write")
+    for _ in range(300):
+        assert np.load(job.data / "u.npy")[0] == 120
+        time.sleep(0.01)
 
 
 def plain_file(data, value):
@@ -410,13 +419,25 @@ def test_a_spare_whose_copy_differs_is_named(job):
 
 
 @pytest.mark.parametrize("link", [external_link, virtual_dataset, external_storage])
-def test_a_file_that_was_read_through_a_link_is_not_replaced(job, link):
+def test_a_file_that_was_read_through_a_link_is_replaced_only_at_the_end(job, link):
     target = "part.bin:float64" if link is external_storage else "part.h5:x"
-    program = job.tessel.write(linked(link)(job.data, 1.0) + f'\nstart *= 2\nwrite start to "{target}"')
-    before = files_in(job.data)
-    assert "has read it through a link" in job.tessel("run", program, *CLUSTER, "--input", "data", "--output", "data", status=1).stderr
-    assert files_in(job.data) == before
-    job.tessel("run", program, *CLUSTER, "--job", "other", "--input", "data", "--output", "out")
+    job.expect(linked(link)(job.data, 1.0) + f"""
+        write 2 * start to "{target}"
+        var m: [0..100] f64
+        iterate k in 0..120 {{ m += start + held(k, at) }}
+        print sum(m)""")
+    job.start(79)
+    job.check(kill_worker(job))
+    assert job.printed == "12000\n"
+    job.check(job.tessel(*job.command))
+
+
+@pytest.mark.parametrize("way", [["-n", 2], CLUSTER], ids=["workers", "saving"])
+def test_a_file_that_the_job_has_written_is_not_read_through_a_link(job, way):
+    linked(external_link)(job.data, 1.0)
+    program = job.tessel.write('var x: [0..100] f64 = 2\nwrite x to "part.h5"\nread x from "start.h5:start"\nprint sum(x)')
+    result = job.tessel("run", program, *way, "--input", "data", "--output", "data", status=1)
+    assert "Read that by its own name" in result.stderr and not result.stdout
 
 
 def test_the_submitter_remembers_inputs_for_machines_that_have_only_the_keys(job):
@@ -521,17 +542,32 @@ def test_a_power_cut_cannot_make_the_client_forget_every_save(tessel):
     assert str(here / "job/witness") in (here / "synced").read_text().splitlines()
 
 
-def test_a_new_job_is_told_where_an_abandoned_one_left_the_originals(job):
-    job.expect(restart_file(job.data))
-    job.start(9)
-    job.tessel.kill_all()
-    said = job.tessel("run", job.tessel.write("print 1", "other.tsl"), "-q", "--input", "data").stderr
-    assert "has replaced 1 file" in said and not np.load(said.split()[-1]).any()
+@pytest.mark.parametrize("end", ["killed", "stopped", "failed"])
+@pytest.mark.parametrize("case", [shots_in_place, restart_file, other_names])
+def test_a_job_that_does_not_finish_leaves_its_inputs_untouched(job, case, end):
+    text = case(job.data)
+    before = files_in(job.data)
+    job.program = job.tessel.write(PACED.format(library=job.directory / "pacer.so") + text + "\nassert at < 0")
+    job.start(79)
+    if end == "killed":
+        job.tessel.kill_all()
+    elif end == "stopped":
+        job.tessel("stop", "job")
+        job.run.wait(75)
+    else:
+        job.release()
+        job.run.wait(1)
+    assert {name: contents for name, contents in files_in(job.data).items() if not name.startswith(".")} == before
 
-    (job.directory / "linked.npy").symlink_to("data/model.npy")
-    for reading, options in ("input model", ["--bind", "model=data/model.npy"]), ("input linked", []), ("input m", []):
-        source = f"{reading}: [0..100] f64" + ' from "data/model.npy"' * (reading == "input m")
-        assert "has replaced 1 file" in job.tessel("run", job.tessel.write(source, "other.tsl"), "-q", *options).stderr
+
+def test_a_file_that_the_user_has_put_in_place_of_an_input_is_left_alone(job):
+    job.expect(restart_file(job.data))
+    job.start(79)
+    np.save(job.data / "model.npy", np.full(100, 5.0))
+    job.release()
+    assert "model.npy has changed" in job.run.wait(75).stderr and np.load(job.data / "model.npy")[0] == 5
+    np.save(job.data / "model.npy", np.zeros(100))
+    job.check(job.tessel(*job.command))
 
 
 @pytest.mark.parametrize("checkpoint", ["on", "off"])

@@ -1,7 +1,8 @@
-"""Status 0 means that the submitter has this job's outputs, whatever its machines share and whichever of them wake up."""
+"""Status 0 means that the submitter was given all this job's outputs, whatever its machines share and whichever of them wake up."""
 
 import json
 import os
+import re
 import shutil
 import signal
 import stat
@@ -18,12 +19,22 @@ from test_changed_files import build_library
 from support import files_in, wait_until
 
 COUNTING = "var u: [0..100] f64\niterate k in 0..120 { u += 1 + held(k) }\noutput u"
+LOST = "u.npy was lost before it could be put there"
 SIMULATED = ["-n", 2, "--simulate-machines", 2, "--job", "job"]
 
 
 def datasets(path):
     with h5py.File(path) as file:
         return {name: file[name][0] for name in file}
+
+
+def is_named_as_gone(result, name="u.npy"):
+    return any("no longer there" in line and name in line for line in result.stderr.splitlines())
+
+
+def staged(folder, name):
+    """The job's own files for outputs of that name."""
+    return list(folder.glob(f".tessel-*-stage-*/[0-9]*-{name}"))
 
 
 def add_picks(path):
@@ -66,14 +77,15 @@ def test_without_its_submitter_a_job_writes_only_in_the_real_directory(machines,
     machines.pace.wait_for(69)
     machines.kill_submitter()
     machines.pace.release(69)
-    wait_until(lambda: machines.pace.has_reached(71) or any(list(own.glob("new70/.*fence*")) for own in folders), "the write")
+    wait_until(lambda: machines.pace.has_reached(71) or any(list(own.glob("new70/.*stage*")) for own in folders), "the write")
     machines.submit()
     machines.pace.release(71)
     machines.finish()
     assert list(files_in(machines.data)) == ["new70/u.npy"]
 
 
-def test_what_was_written_without_the_submitter_is_checked_at_the_end(machines):
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_what_was_written_without_the_submitter_is_published_by_the_next(machines, is_lost):
     """A snapshot of the directory would have kept the file from it, as removing the file does."""
     machines.write('var u: [0..100] f64\niterate k in 0..120 { u += 1 + held(k); if k == 70 { write u to "u.npy" } }')
     machines.pace.hold(69, 119)
@@ -82,11 +94,19 @@ def test_what_was_written_without_the_submitter_is_checked_at_the_end(machines):
     machines.pace.wait_for(69)
     machines.kill_submitter()
     machines.pace.release(69)
-    wait_until((machines.data / "u.npy").exists, "the write")
-    (machines.data / "u.npy").unlink()
+    machines.pace.wait_for(119)
+    [file] = staged(machines.data, "u.npy")
+    assert not (machines.data / "u.npy").exists()
+    if is_lost:
+        file.unlink()
     machines.submit()
     machines.pace.release(119)
-    assert "u.npy here is not what it wrote" in machines.finish(75).stderr
+    if is_lost:
+        assert LOST in machines.finish(75).stderr
+        machines.submit()
+        machines.join("ab")
+    machines.finish()
+    assert os.listdir(machines.data) == ["u.npy"] and np.load(machines.data / "u.npy")[0] == 71
 
 
 def put_back_the_submitters_disk(machines, ending="", meanwhile=lambda: None):
@@ -104,6 +124,7 @@ def put_back_the_submitters_disk(machines, ending="", meanwhile=lambda: None):
     machines.submit()
     machines.pace.release(69)
     machines.pace.wait_for(200)
+    wait_until((machines.data / "u.npy").exists, "the write")
     machines.kill_submitter()
     (machines.data / "u.npy").unlink()
     shutil.rmtree(job)
@@ -115,48 +136,52 @@ def put_back_the_submitters_disk(machines, ending="", meanwhile=lambda: None):
 
 
 @pytest.mark.parametrize("commands", [1, 2])
-def test_so_is_what_arrived_before_the_submitters_disk_was_put_back(machines, commands):
+def test_an_output_that_an_old_disk_knows_nothing_of_is_lost(machines, commands):
     put_back_the_submitters_disk(machines)
     if commands == 2:
         wait_until(lambda: json.loads((machines.directory / "job/state.json").read_text())["saved"] > 300, "a late save")
         machines.kill_submitter()
         machines.submit()
     machines.pace.release(399)
-    assert "u.npy here is not what it wrote" in machines.finish(75).stderr
+    assert LOST in machines.finish(75).stderr
 
 
 def wait_for_a_save_beyond(machines, iteration):
     wait_until(lambda: json.loads((machines.directory / "job/state.json").read_text())["saved"] > iteration, "a late save")
 
 
-@pytest.mark.parametrize("commands", [1, 2])
-@pytest.mark.parametrize("disk", ["old", "empty", "from a backup"])
-def test_so_is_what_was_on_the_submitters_own_disk_if_the_jobs_directory_lived_on(machines, disk, commands):
-    machines.write('var u: [0..100] f64\niterate k in 0..500 { u += 1 + held(k); if k == 110 { write u to "u.npy" } }')
-    machines.pace.hold(109, 250, 499)
+@pytest.mark.parametrize("path, deed, pause", [
+    ("u.npy", "moved", "keeper killed"), ("early/u.npy", "folder moved", "keeper killed"), ("{k}/u.npy", "moved", "keeper killed"),
+    ("{k}/u.npy", "folder emptied", "keeper killed"), ("u.npy", "folder emptied", "stopped"), ("u.npy", "from a backup", "stopped"),
+    ("early/u.npy", "folder moved", "stopped"), ("u.npy", "from a backup", "none"), ("u.npy", "moved", "none")])
+def test_a_published_file_is_the_users_and_is_named_if_it_is_gone(machines, path, deed, pause):
+    """Whether he has moved it or a disk has lost it, which nothing can tell."""
+    machines.write(f'var u: [0..100] f64\niterate k in 0..300 {{ u += 1 + held(k); if k == 10 {{ write u to "{path}" }} }}\noutput last = u')
+    machines.pace.hold(200)
     machines.submit()
     machines.join("ab")
-    machines.pace.wait_for(109)
-    wait_for_a_save_beyond(machines, 50)
-    earlier = {path: path.read_bytes() for path in machines.data.iterdir() if path.name.endswith("-receipt")}
-    machines.pace.release(109)
-    wait_for_a_save_beyond(machines, 150)
-    machines.kill_submitter()
-    (machines.data / "u.npy").unlink()
-    if disk == "old":
-        for path, contents in earlier.items():
-            path.write_bytes(contents)
-    else:  # A slow backup has listed the folder before the write, and read the files after it.
-        broken = machines.data.rename(machines.directory / "broken")
-        machines.data.mkdir() if disk == "empty" else shutil.copytree(broken, machines.data)
-    machines.submit()
-    machines.pace.release(250)
-    if commands == 2:
-        wait_for_a_save_beyond(machines, 400)
+    machines.pace.wait_for(200)
+    file = machines.data / path.format(k=10)
+    wait_until(file.exists, "the write")
+    if pause == "stopped":
+        machines.tessel("stop", "job")
+        machines.finish(75)
+    elif pause == "keeper killed":
         machines.kill_submitter()
+    if deed == "moved":
+        file.rename(machines.directory / "kept.npy")
+    else:
+        kept = file.parent.rename(machines.directory / "kept")
+        if deed == "from a backup":
+            shutil.copytree(kept, file.parent, ignore=shutil.ignore_patterns("u.npy"))
+        elif deed == "folder emptied":
+            file.parent.mkdir()
+    if pause != "none":
         machines.submit()
-    machines.pace.release(499)
-    assert "u.npy here is not what it wrote" in machines.finish(75).stderr
+    if pause == "stopped":
+        machines.join("ab")
+    machines.pace.release(200)
+    assert is_named_as_gone(machines.finish()) and list(files_in(machines.data)) == ["last.npy"]
 
 
 def test_a_submitter_whose_disk_is_from_before_a_run_from_the_start_catches_up(machines):
@@ -190,7 +215,7 @@ def test_a_submitter_whose_disk_is_from_before_a_run_from_the_start_catches_up(m
 def test_what_status_learns_meanwhile_does_not_vouch_for_it(machines):
     put_back_the_submitters_disk(machines, meanwhile=lambda: wait_until(lambda: machines.tessel.status("job")["saved"] > 100, "a save"))
     machines.pace.release(399)
-    assert "u.npy here is not what it wrote" in machines.finish(75).stderr
+    assert LOST in machines.finish(75).stderr
 
 
 def test_an_output_that_was_seen_to_arrive_may_be_moved_away_between_runs(machines):
@@ -206,105 +231,13 @@ def test_an_output_that_was_seen_to_arrive_may_be_moved_away_between_runs(machin
     machines.join("ab")
     machines.pace.wait_for(299)
     for name in "10.npy", "110.npy", "210.npy":
+        wait_until((machines.data / name).exists, "the write")
         (machines.data / name).unlink()
     machines.pace.release(299)
     machines.finish()
 
 
-@pytest.mark.parametrize("path", ["u.npy", "early/u.npy", "{k}/u.npy"])
-def test_also_if_the_keeper_is_then_killed(machines, path):
-    machines.write(f'var u: [0..100] f64\niterate k in 0..300 {{ u += 1 + held(k); if k == 10 {{ write u to "{path}" }} }}')
-    machines.pace.hold(200)
-    machines.submit()
-    machines.join("ab")
-    machines.pace.wait_for(200)
-    wait_for_a_save_beyond(machines, 100)
-    (machines.data / path.format(k=10).split("/")[0]).rename(machines.directory / "kept")
-    machines.kill_submitter()
-    machines.submit()
-    machines.pace.release(200)
-    machines.finish()
-    assert not os.listdir(machines.data)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/output_moved_from_a_computed_folder.md")
-def test_and_also_out_of_a_folder_whose_name_is_computed(machines):
-    machines.write('var u: [0..100] f64\niterate k in 0..300 { u += 1 + held(k); if k == 10 { write u to "{k}/u.npy" } }')
-    machines.pace.hold(200)
-    machines.submit()
-    machines.join("ab")
-    machines.pace.wait_for(200)
-    wait_for_a_save_beyond(machines, 100)
-    (machines.data / "10/u.npy").rename(machines.directory / "kept.npy")
-    machines.kill_submitter()
-    machines.submit()
-    machines.pace.release(200)
-    machines.finish()
-
-
-FILE_SERVER = """
-#include <sys/statfs.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-int statfs(const char* path, struct statfs* answer) {
-  const int result = syscall(SYS_statfs, path, answer);
-  answer->f_type = 0x6969;
-  return result;
-}
-"""
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/outputs_restored_on_a_file_server_are_trusted.md")
-def test_a_stopped_job_notices_that_a_file_server_was_restored(machines):
-    build_library(machines.directory / "server.so", FILE_SERVER)
-    preload = ["env", f"LD_PRELOAD={machines.directory}/server.so", "ASAN_OPTIONS=verify_asan_link_order=0"]
-    machines.write('var u: [0..100] f64\niterate k in 0..300 { u += 1 + held(k); if k == 10 { write u to "u.npy" } }')
-    machines.pace.hold(200)
-    machines.submit(prefix=preload)
-    machines.join("ab")
-    wait_for_a_save_beyond(machines, 100)
-    machines.tessel("stop", "job")
-    machines.finish(75)
-    machines.pace.release(200)
-    shutil.rmtree(machines.data)
-    machines.data.mkdir()
-    machines.submit(prefix=preload)
-    machines.join("ab")
-    assert "u.npy here is not what it wrote" in machines.finish(75).stderr
-
-
-@pytest.mark.parametrize("deed", ["restored", "restored without a receipt", "moved away"])
-def test_a_stopped_job_notices_that_its_outputs_are_from_a_backup(machines, deed):
-    is_restored = deed != "moved away"
-    machines.write('var u: [0..100] f64\niterate k in 0..400 { u += 1 + held(k); if k == 110 { write u to "u.npy" } }')
-    machines.pace.hold(109, 250)
-    machines.submit()
-    machines.join("ab")
-    machines.pace.wait_for(109)
-    wait_for_a_save_beyond(machines, 50)
-    wait_until(lambda: any(machines.data.glob(".tessel-*-receipt")), "a receipt")
-    backup = machines.directory / "backup"
-    backup.mkdir()
-    if deed == "restored":
-        shutil.copy2(next(machines.data.glob(".tessel-*-receipt")), backup)
-    machines.pace.release(109)
-    machines.pace.wait_for(250)
-    wait_for_a_save_beyond(machines, 150)
-    machines.tessel("stop", "job")
-    machines.finish(75)
-    machines.pace.release(250)
-    if is_restored:
-        shutil.rmtree(machines.data)
-        backup.rename(machines.data)
-    else:
-        (machines.data / "u.npy").rename(backup / "u.npy")
-    machines.submit()
-    machines.join("ab")
-    assert ("u.npy here is not what it wrote" in machines.finish(75 if is_restored else 0).stderr) == is_restored
-
-
-@pytest.mark.parametrize("when", [
-    "stopped", pytest.param("running", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/folder_made_anew_is_taken_for_a_backup.md"))])
+@pytest.mark.parametrize("when", ["stopped", "running"])
 def test_but_the_whole_output_directory_may_be_moved_away(machines, when):
     machines.write('var u: [0..100] f64\niterate k in 0..400 { u += 1 + held(k); if k % 200 == 10 { write u to "u{k}.npy" } }')
     results, options = machines.data / "results", ("--output", "view/data/results")
@@ -313,6 +246,7 @@ def test_but_the_whole_output_directory_may_be_moved_away(machines, when):
     machines.join("ab")
     machines.pace.wait_for(200)
     wait_for_a_save_beyond(machines, 100)
+    wait_until((results / "u10.npy").exists, "the write")
     if when == "running":
         results.rename(machines.directory / "kept")
     machines.pace.release(200)
@@ -328,86 +262,20 @@ def test_but_the_whole_output_directory_may_be_moved_away(machines, when):
     machines.finish()
 
 
-@pytest.mark.parametrize("backup_has_receipt", [False, True])
-def test_a_restore_while_the_job_runs_is_noticed_after_a_stop(machines, backup_has_receipt):
-    machines.write('var u: [0..100] f64\niterate k in 0..400 { u += 1 + held(k); if k == 110 { write u to "u.npy" } }')
-    backup = machines.directory / "backup"
-    shutil.copytree(machines.data, backup)
-    machines.pace.hold(100, 200, 300)
-    machines.submit()
-    machines.join("ab")
-    wait_for_a_save_beyond(machines, 10)
-    if backup_has_receipt:
-        wait_until(lambda: list(machines.data.glob(".tessel-*-receipt")), "the receipt")
-        shutil.copytree(machines.data, backup, dirs_exist_ok=True)
-    machines.pace.release(100)
-    machines.pace.wait_for(200)
-    wait_for_a_save_beyond(machines, 110)
-    shutil.rmtree(machines.data)
-    shutil.copytree(backup, machines.data)
-    machines.pace.release(200)
-    wait_for_a_save_beyond(machines, 210)
-    machines.tessel("stop", "job")
-    machines.finish(75)
-    machines.pace.release(300)
-    machines.submit()
-    machines.join("ab")
-    assert "u.npy here is not what it wrote" in machines.finish(75).stderr
-
-
-@pytest.mark.parametrize("path, disk", [("early/u.npy", "empty"), ("early/u.npy", "from a backup"), ("{k}/u.npy", "empty"), ("u.npy", "late")])
-def test_a_receipt_does_not_vouch_for_a_folder_that_was_replaced(machines, path, disk):
-    """An empty folder is also what a disk leaves that is not mounted. A late one comes after the next command."""
-    machines.write(f'var u: [0..100] f64\niterate k in 0..400 {{ u += 1 + held(k); if k == 10 {{ write u to "{path}" }} }}')
-    machines.pace.hold(200)
-    machines.submit()
-    machines.join("ab")
-    machines.pace.wait_for(200)
-    wait_for_a_save_beyond(machines, 100)
-    machines.kill_submitter()
-    if disk == "late":
-        machines.submit()
-    folder = (machines.data / path.format(k=10)).parent
-    broken = folder.rename(machines.directory / "broken")
-    shutil.copytree(broken, folder, ignore=shutil.ignore_patterns("u.npy")) if disk == "from a backup" else folder.mkdir()
-    if disk != "late":
-        machines.submit()
-    machines.pace.release(200)
-    assert "u.npy here is not what it wrote" in machines.finish(75).stderr
-
-
-def test_or_if_the_submitter_is_rebooted_while_the_job_is_stopped(machines):
-    machines.write('var u: [0..100] f64\niterate k in 0..300 { u += 1 + held(k); if k == 10 { write u to "u.npy" } }')
-    machines.pace.hold(200)
-    machines.submit()
-    machines.join("ab")
-    wait_for_a_save_beyond(machines, 100)
-    machines.tessel("stop", "job")
-    machines.finish(75)
-    (machines.data / "u.npy").unlink()
-    state = machines.directory / "job/state.json"
-    state.write_text(json.dumps(json.loads(state.read_text()) | {"boot": "an earlier one"}))
-    machines.pace.release(200)
-    machines.submit()
-    machines.join("ab")
-    machines.finish()
-    assert not os.listdir(machines.data)
-
-
 def test_a_job_that_ends_with_an_error_names_an_output_that_an_old_disk_lacks(machines):
     put_back_the_submitters_disk(machines, "assert sum(u) < 0")
     machines.pace.release(399)
-    assert "u.npy" in machines.finish(1).stderr or (machines.data / "u.npy").exists()
+    assert is_named_as_gone(machines.finish(1))
 
 
 def test_so_does_one_that_ends_so_after_a_recovery_and_each_time_it_is_run(machines):
     put_back_the_submitters_disk(machines, "assert sum(u) < 0")
     os.kill(machines.first()["workers"][0]["pid"], signal.SIGKILL)
     machines.pace.release(399)
-    assert "u.npy here is not what it wrote" in machines.finish(1).stderr
+    assert is_named_as_gone(machines.finish(1))
     machines.submit()
     machines.join("ab")
-    assert "u.npy here is not what it wrote" in machines.finish(1).stderr
+    assert is_named_as_gone(machines.finish(1))
 
 
 def test_an_error_blames_no_output_that_is_in_place(machines):
@@ -419,7 +287,9 @@ def test_an_error_blames_no_output_that_is_in_place(machines):
     machines.kill_submitter()
     machines.submit()
     machines.pace.release(100)
-    assert "is not what it wrote" not in machines.finish(1).stderr
+    said = machines.finish(1).stderr
+    assert "no longer there" not in said and "changed since" not in said
+    assert np.load(machines.data / "u.npy")[0] == 200 and datasets(machines.data / "all.h5") == {"u": 200}
 
 
 def test_no_worker_goes_on_before_an_output_has_arrived(machines):
@@ -654,7 +524,7 @@ int fsync(int file) {
   sprintf(link, "/proc/self/fd/%d", file);
   sprintf(hold, "%s/hold-1000", getenv("PACE"));
   sprintf(reached, "%s/reached-1000", getenv("PACE"));
-  if (readlink(link, name, sizeof name - 1) > 0 && strstr(name, "/.u.") && strstr(name, ".partial-"))
+  if (readlink(link, name, sizeof name - 1) > 0 && strstr(name, "-u.") && strstr(name, ".partial-"))
     while (close(creat(reached, 0600)), access(hold, F_OK) == 0) usleep(1000);
   return syscall(SYS_fsync, file);
 }
@@ -684,8 +554,8 @@ def test_a_dataset_that_is_added_during_a_delivery_is_kept(machines):
     for name in "ab":
         machines.own_folder(name)
     machines.write(COUNTING.replace("output u", 'write u to "u.h5"'))
-    machines.submit()
-    machines.join("ab", prefix=slow_disk(machines))
+    machines.submit(prefix=slow_disk(machines))
+    machines.join("ab")
     machines.pace.wait_for(1000)
     add_picks(machines.data / "u.h5")
     machines.pace.release(1000)
@@ -693,7 +563,7 @@ def test_a_dataset_that_is_added_during_a_delivery_is_kept(machines):
     assert datasets(machines.data / "u.h5") == {"picks": 7, "u": 120}
 
 
-def test_a_file_that_h5py_is_writing_is_fetched_when_it_has_finished(machines):
+def test_a_file_that_h5py_is_writing_is_added_to_when_it_has_finished(machines):
     for name in "ab":
         machines.own_folder(name)
     machines.write(COUNTING.replace("output u", 'write u to "u.h5"'))
@@ -704,7 +574,7 @@ def test_a_file_that_h5py_is_writing_is_fetched_when_it_has_finished(machines):
     with h5py.File(machines.data / "u.h5", "w", libver="latest") as file:
         file["picks"] = [7.0]
         machines.pace.release(119)
-        wait_until(lambda: list(machines.data.glob(".u.h5.partial-*")) or run.process.poll() is not None, "the write")
+        wait_until(lambda: (machines.data / ".u.h5.turn").exists() or run.process.poll() is not None, "the write")
     machines.finish()
     assert datasets(machines.data / "u.h5") == {"picks": 7, "u": 120}
 
@@ -718,6 +588,7 @@ def test_a_folder_of_outputs_may_be_taken_away_during_the_run(machines, is_share
     machines.submit("--checkpoint", "off")
     machines.join("ab")
     machines.pace.wait_for(15)
+    wait_until((machines.data / "steps/9.npy").exists, "the write")
     shutil.rmtree(machines.data / "steps")
     machines.pace.release(15)
     machines.finish()
@@ -803,11 +674,8 @@ def test_a_job_reads_its_dataset_back_whatever_is_added_beside_it(machines, is_s
         with h5py.File(machines.data / "u.h5", "a") as file:
             file["u"][0] = 5
     machines.pace.release(75)
-    if is_own_changed:
-        assert "u.h5 has changed since the job wrote it" in machines.run.wait(75).stderr
-    else:
-        machines.finish()
-        assert datasets(machines.data / "u.h5") == {"picks": 7, "u": 119}
+    machines.finish()
+    assert datasets(machines.data / "u.h5") == {"picks": 7, "u": 119}
 
 
 def test_a_job_that_reads_back_recovers_although_others_have_added_to_its_file(machines):
@@ -848,6 +716,7 @@ def test_it_then_reads_nothing_of_the_lost_iterations_and_leaves_an_undisturbed_
     machines.submit()
     machines.join("ab")
     machines.pace.wait_for(72)
+    wait_until((machines.data / "u.h5").exists, "the first save")
     add(machines)
     undisturbed = (machines.data / "u.h5").read_bytes()
     machines.pace.release(72)
@@ -869,7 +738,6 @@ RESHAPING = """iterate k in 0..20 {
     }"""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/repeated_writes_move_values_in_a_shared_file.md")
 def test_nor_does_a_recovery_change_the_bytes_if_it_repeats_writes_of_other_shapes(machines):
     machines.write(RESHAPING)
     machines.pace.hold(8)
@@ -877,12 +745,13 @@ def test_nor_does_a_recovery_change_the_bytes_if_it_repeats_writes_of_other_shap
     machines.join("ab")
     machines.pace.wait_for(8)
     add_picks(machines.data / "u.h5")
-    undisturbed = (machines.data / "u.h5").read_bytes()
+    shutil.copytree(machines.data, machines.directory / "undisturbed", ignore=shutil.ignore_patterns(".*"))
     os.kill(machines.first()["workers"][0]["pid"], signal.SIGKILL)
     machines.pace.release(8)
     machines.finish()
+    machines.tessel("run", "program.tsl", "--output", "undisturbed", env={"PACE": str(machines.pace.folder)})
     assert datasets(machines.data / "u.h5") == {"picks": 7, "u": 7}
-    assert (machines.data / "u.h5").read_bytes() == undisturbed
+    assert (machines.data / "u.h5").read_bytes() == (machines.directory / "undisturbed/u.h5").read_bytes()
 
 
 LENGTHENING = """iterate k in 0..9 {
@@ -914,7 +783,7 @@ def test_a_recovery_repeats_the_shorter_writes_of_a_variable_that_has_grown(mach
     machines.pace.release(6)
     assert "(9,), which other datasets may share, but this array has (8,)" in machines.finish(1).stderr  # That one is no repetition.
     with netCDF4.Dataset(machines.data / "s.nc") as file:
-        assert file["t"][:].tolist() == file["misfit"][:].tolist() == [8] * 9 and file["note"][...] == 7
+        assert file["t"][:].tolist() == file["misfit"][:].tolist() == [8] * 9 * (not reads) and file["note"][...] == 7  # An input gets all or nothing.
 
 
 def test_but_drops_no_records_that_another_has_appended_to_it(machines):
@@ -935,58 +804,59 @@ def test_but_drops_no_records_that_another_has_appended_to_it(machines):
     machines.pace.release(6)
     assert "(3,), which other datasets may share, but this array has (2,)" in machines.finish(1).stderr
     with netCDF4.Dataset(machines.data / "s.nc") as file:
-        assert file["picks"][:].tolist() == [1, 1, 7]
+        assert file["picks"][:].tolist() == [None, None, 7]  # No save had covered the job's write.
 
 
 @pytest.mark.parametrize("name", ["u.npy", "u.h5"])
 @pytest.mark.parametrize("is_overwritten", [True, False], ids=["overwritten", "moved away"])
-def test_a_job_does_not_succeed_with_anothers_values_in_its_output(machines, name, is_overwritten):
+def test_a_job_names_an_output_that_has_anothers_values_and_leaves_it(machines, name, is_overwritten):
     machines.write(f'var u: [0..100] f64\niterate k in 0..60 {{ u += 1 + held(k); if k == 3 {{ write u to "{name}" }} }}')
     machines.pace.hold(55)
     machines.submit()
     machines.join("ab")
     machines.pace.wait_for(55)
+    wait_until((machines.data / name).exists, "the write")
     (machines.data / name).rename(machines.directory / name)
     if is_overwritten:
         machines.tessel("run", machines.tessel.write(f'var u: [0..100] f64 = 9\nwrite u to "{name}"', "other.tsl"), "--output", "data")
+    others = {path: contents for path, contents in files_in(machines.data).items() if not path.startswith(".")}
     machines.pace.release(55)
-    assert ("has been overwritten" in machines.run.wait(75 if is_overwritten else 0).stderr) == is_overwritten
+    said = machines.run.wait().stderr
+    assert re.search(f"{'changed since the job wrote to it' if is_overwritten else 'no longer there'}: .*{name}", said)
+    assert files_in(machines.data) == others
 
 
-def test_a_job_that_has_lost_an_output_keeps_the_input_that_it_has_replaced(machines):
+def test_a_job_that_has_lost_an_output_replaces_no_input(machines):
     np.save(machines.data / "model.npy", np.arange(100.0))
     machines.write('input model: [0..100] f64\nvar u: [0..100] f64\nu = model\n'
-                   'iterate k in 0..60 { u += 1 + held(k); if k == 3 { write u to "u.npy" } }\nwrite u to "model.npy"')
-    machines.pace.hold(55)
+                   'iterate k in 0..60 { u += 1 }\nwrite u to "u.npy"\nwrite u to "model.npy"\nprint held(60)')
+    machines.pace.hold(60)
     machines.submit()
     machines.join("ab")
-    machines.pace.wait_for(55)
-    np.save(machines.data / "u.npy", np.zeros(100))
-    machines.pace.release(55)
-    said = machines.finish(75).stderr
-    [original] = machines.data.glob(".tessel-*-original-*-model.npy")
-    assert original.name in said
-    (machines.data / "u.npy").unlink()
-    assert "Put the old file back" in machines.start().wait(75).stderr
-    shutil.copyfile(original, machines.data / "model.npy")
+    machines.pace.wait_for(60)
+    wait_until(lambda: staged(machines.data, "u.npy"), "the write")[0].unlink()
+    machines.pace.release(60)
+    assert LOST in machines.finish(75).stderr and np.load(machines.data / "model.npy")[0] == 0
     machines.submit()
     machines.join("ab")
     machines.finish()
-    assert np.load(machines.data / "u.npy").tolist() == list(range(4, 104))
+    assert np.load(machines.data / "u.npy")[0] == np.load(machines.data / "model.npy")[0] == 60
     assert sorted(os.listdir(machines.data)) == ["model.npy", "u.npy"]
 
 
 @pytest.mark.parametrize("iteration", [3, 59])
 def test_a_job_that_ends_with_an_error_names_an_output_that_was_overwritten(machines, iteration):
+    """Unless no save covered the write. That is then published at the end."""
     machines.write(f'var u: [0..100] f64\niterate k in 0..60 {{ u += 1; if k == {iteration} {{ write u to "u.npy" }} }}\nassert held(60) > sum(u)')
     machines.pace.hold(60)
     machines.submit()
     machines.join("ab")
     machines.pace.wait_for(60)
-    wait_until((machines.data / "u.npy").exists, "the write")
+    wait_until(lambda: iteration == 59 or (machines.data / "u.npy").exists(), "the write")
     np.save(machines.data / "u.npy", np.zeros(100))
     machines.pace.release(60)
-    assert "u.npy has been overwritten" in machines.finish(1).stderr
+    is_named = "changed since the job wrote to it" in machines.finish(1).stderr
+    assert np.load(machines.data / "u.npy")[0] == (0 if is_named else 60)
 
 
 KILLS_THE_SANDBOX_ONCE = r"""
@@ -1015,6 +885,8 @@ def test_a_finished_job_outlives_the_process_that_checks_its_dataset(machines):
     machines.submit(prefix=["env", f"LD_PRELOAD={library}", f"ARMED={armed}"])
     machines.join("ab")
     machines.pace.wait_for(55)
+    wait_until((machines.data / "u.h5").exists, "the write")
+    add_picks(machines.data / "u.h5")  # Only then is it read again.
     armed.touch()
     machines.pace.release(55)
     machines.run.wait(0)
@@ -1072,6 +944,7 @@ def test_they_follow_one_that_does_not_share_the_directory_as_the_last_did(machi
     machines.submit("--checkpoint", checkpoint)
     machines.join("ab")
     machines.pace.wait_for(60)
+    wait_until((machines.data / "u.npy").exists, "the write")
     machines.kill_submitter()
     elsewhere = ["unshare", "-rm", "sh", "-c", 'mount --bind view-c view && exec "$@"', "sh"]
     machines.submit("--checkpoint", checkpoint, prefix=elsewhere)
@@ -1103,9 +976,10 @@ def test_without_checkpoints_it_says_which_of_them_stayed_with_the_last(machines
     machines.submit("--checkpoint", "off")
     machines.join("ab")
     machines.pace.wait_for(60)
+    wait_until((machines.data / early).exists, "the write")
     attach_from_elsewhere(machines, "--checkpoint", "off")
     machines.pace.release(60)
-    assert f"{early} here is not what it wrote" in machines.finish(75).stderr
+    assert re.search(f"(no longer there|changed since the job wrote to it): .*{early}", machines.finish().stderr)
 
 
 @pytest.mark.parametrize("name", ["u.npy", "u.h5"])
@@ -1205,11 +1079,12 @@ def test_a_job_answers_for_its_dataset_in_pieces_and_not_for_the_whole_file(mach
     machines.submit("--pieces")
     machines.join("ab")
     machines.pace.wait_for(55)
+    wait_until((machines.data / "u.h5").exists, "the write")
     assert (machines.data / "u.h5.pieces").exists()
     other = f'var u: [0..200000] f64 = 9\nwrite u to "u.h5:{"u" if is_overwritten else "picks"}"'
     machines.tessel("run", machines.tessel.write(other, "other.tsl"), "--output", "data", "--pieces")
     machines.pace.release(55)
-    assert ("has been overwritten" in machines.run.wait(75 if is_overwritten else 0).stderr) == is_overwritten
+    assert ("changed since the job wrote to it" in machines.run.wait().stderr) == is_overwritten
 
 
 STALLING_DISK = r"""
@@ -1227,14 +1102,11 @@ ssize_t write(int file, const void* bytes, size_t count) {
 
 @pytest.mark.parametrize("receiver", ["submitter", "machine"])
 def test_a_large_file_gets_past_a_disk_that_stalls_on_each_attempt(machines, receiver):
-    with h5py.File(machines.data / "u.h5", "w") as file:
-        file["picks"] = np.full(6_000_000, 7.0)  # More than the sockets hold.
-    for name in "ab":
-        machines.own_folder(name)
+    (machines.directory / "view-b" / "data").unlink()
+    (machines.directory / "view-b" / "data").symlink_to(machines.own_folder("a"))
     build_library(machines.directory / "stalling.so", STALLING_DISK)
     stalls = ["env", f"LD_PRELOAD={machines.directory}/stalling.so"]
-    machines.write(COUNTING.replace("output u", 'write u to "u.h5"'))
+    machines.write('var u, back: [0..6000000] f64 = 7\nwrite 2 * u to "u.npy"\nread back from "u.npy"\nprint min(back)')  # More than the sockets hold.
     machines.submit("--checkpoint", "off", prefix=stalls * (receiver == "submitter"))
     machines.join("ab", prefix=stalls * (receiver == "machine"))
-    machines.finish()
-    assert datasets(machines.data / "u.h5") == {"picks": 7, "u": 120}
+    assert machines.finish().stdout == "14\n" and (np.load(machines.data / "u.npy") == 14).all()

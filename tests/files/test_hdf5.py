@@ -256,7 +256,7 @@ def test_a_full_disk_is_no_mistake_of_the_users(tessel, tmp_path, old):
           char link[64], name[4096] = "";
           sprintf(link, "/proc/self/fd/%d", file);
           readlink(link, name, sizeof name - 1);
-          return strstr(name, ".a.h5.partial-") ? (errno = ENOSPC, -1) : syscall(SYS_pwrite64, file, bytes, count, at);
+          return strstr(name, "a.h5.partial-") ? (errno = ENOSPC, -1) : syscall(SYS_pwrite64, file, bytes, count, at);
         }""")
     assert "No space left" in tessel("run", program, env={"LD_PRELOAD": str(tmp_path / "full.so")}, status=75).stderr
     assert files_in(tmp_path / "out") == before

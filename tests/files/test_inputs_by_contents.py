@@ -1,9 +1,6 @@
 """An input is what the program's name for it leads to, and is known by its contents."""
 
-import hashlib
-import hmac
 import os
-import re
 import shutil
 import signal
 import subprocess
@@ -155,28 +152,24 @@ def test_the_submitter_hears_of_an_input_with_the_lines_however_late(machines):
     assert "w.npy has changed" in result.stderr and result.stdout == "1\n"
 
 
-def hmac_text(secret, message):
-    """As in src/base/hmac.h. The test plants a record as if its name had become known."""
-    return hmac.new(hashlib.sha256(secret.encode()).digest(), message.encode(), "sha256").hexdigest()[:32]
-
-
-@pytest.mark.parametrize("owner", [None, 4242])
-def test_a_planted_original_is_not_read(machines, owner):
-    if owner and os.geteuid() != 0:
-        pytest.skip("only the administrator can make another user's file")
-    np.save(machines.data / "w.npy", np.ones(100))
-    machines.write(ADDING)
-    machines.submit()
-    (job,) = {name for path in os.listdir(machines.data) for name in re.findall(r"\.tessel-[0-9a-f]+", path)}
-    secret = hmac_text((machines.directory / "job/keys/job.key").read_text(), "files of " + job.split("-")[1])
-    original, record = machines.data / f"{job}-original-w.npy", machines.data / f"{job}-record-{hmac_text(secret, 'w.npy')}-w.npy"
-    np.save(original, np.full(100, 7.0))
-    record.write_text(f'original 1 "{original.name}" ;\n')
-    record.chmod(0o644 if owner else 0o666)
-    for path in [original, record] * bool(owner):
-        os.chown(path, owner, owner)
+@pytest.mark.skipif(os.geteuid() != 0, reason="only the administrator can make another user's file")
+def test_a_planted_stage_is_not_used(machines):
+    machines.write('var w: [0..100] f64 = 1\nwrite w to "w.npy"\nprint held(0)\nread w from "w.npy"\nprint sum(w)')
+    machines.pace.hold(0)
+    machines.submit("--checkpoint", "off")
     machines.join("ab")
-    assert machines.finish().stdout == "120\n"
+    machines.pace.wait_for(0)
+    wait_until((machines.data / "w.npy").exists, "the write")
+    [own] = machines.data.glob(".tessel-*/1-*-w.npy")
+    contents = own.read_bytes()
+    own.parent.rename(machines.directory / "taken")
+    own.parent.mkdir()
+    own.write_bytes(contents)
+    for path in own, own.parent:
+        os.chown(path, 4242, 4242)
+    machines.pace.release(0)
+    result = machines.finish(1)
+    assert "belongs to another user" in result.stderr and result.stdout == "0\n"
 
 
 @pytest.mark.parametrize("is_removed", [False, True])
@@ -229,7 +222,7 @@ def test_a_job_without_checkpoints_is_not_blamed_for_its_own_writes(machines, wa
         (machines.data / "w.npy").symlink_to(target)
     run_to(machines, 110, REFINING.replace("w.npy", target), "--checkpoint", "off")
     wait_until((machines.directory / "job" / "inputs").exists, "the news of the input")
-    wait_until(lambda: (machines.directory / "job" / "inputs").read_text().count(";") >= 3, "that of the library and the write")
+    wait_until(lambda: (machines.directory / "job" / "inputs").read_text().count(";") >= 2 and list(machines.data.glob(".tessel-*/[0-9]*")), "that of the library, and the write")
     attach(machines, 110, "--checkpoint", "off")
 
 

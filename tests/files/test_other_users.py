@@ -204,37 +204,12 @@ def test_a_link_in_the_place_of_a_draft_is_not_followed(site):
     assert "another user's link" in run.stderr
 
 
-FLIP = r"""#define _GNU_SOURCE
-    #include <fcntl.h>
-    #include <stdio.h>
-    #include <unistd.h>
-    // A colleague who swaps the folder while the kernel looks up the first path, and back for the second.
-    int link(const char* from, const char* to) {
-      char self[64];
-      renameat2(AT_FDCWD, "PROJECT/results", AT_FDCWD, "PROJECT/bait", RENAME_EXCHANGE);
-      sprintf(self, "/proc/self/fd/%d", open(from, O_PATH));
-      renameat2(AT_FDCWD, "PROJECT/results", AT_FDCWD, "PROJECT/bait", RENAME_EXCHANGE);
-      return linkat(AT_FDCWD, self, AT_FDCWD, to, AT_SYMLINK_FOLLOW);
-    }"""
-
-
-def test_no_private_file_is_kept_as_an_original_in_a_folder_that_he_swaps(site):
-    secret = site.array(site.folder("home/private", USER, 0o700) / "x.h5", USER, 0o644)
-    site.array(site.folder("project/results", COLLEAGUE, 0o2775, GROUP) / "x.h5", USER, 0o664)
-    site.link(site.project / "bait", secret.parent)
-    build_library(site.root / "flip.so", FLIP.replace("PROJECT", str(site.project)))
-    before = secret.stat().st_ctime_ns  # A new link would change it.
-    site.run('var x: [0..4] f64 = 7\nwrite x to "x.h5"', *WAYS[2], "--output", site.project / "results",
-             env={"LD_PRELOAD": str(site.root / "flip.so"), "ASAN_OPTIONS": "verify_asan_link_order=0"})
-    assert secret.stat().st_ctime_ns == before
-
-
 @pytest.mark.parametrize("way", WAYS[1:], ids=["compiled", "saved"])
 def test_his_link_leads_to_no_private_file_that_the_job_has_written(site, way):
     private = site.folder("home/private", USER, 0o700)
     site.link(site.project / "x.npy", private / "x.npy")
     source = f'var x: [0..4] f64 = 7\nwrite x to "{private}/x.npy"\nread x from "{site.project}/x.npy"\nwrite x to "{site.project}/y.npy"'
-    assert "no right to read" in site.run(source, *way, status=1).stderr
+    assert "another user's link" in site.run(source, *way, status=1).stderr and not (site.project / "y.npy").exists()
 
 
 def test_a_copy_of_the_command_loads_nothing_from_beside_itself(site):
@@ -284,11 +259,7 @@ def test_a_path_that_is_free_on_a_machines_own_disk_is_not_his_to_fill(site, pla
     assert marker.exists() == (planted != "library")
 
 
-SEEN_ELSEWHERE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stranger_takes_the_name_of_a_record.md")
-
-
-@pytest.mark.parametrize("output", ["second.h5", pytest.param("inner/first.h5", marks=SEEN_ELSEWHERE)])
-def test_he_cannot_end_a_job_by_taking_the_name_of_its_record(site, output):
+def test_he_cannot_end_a_job_by_taking_the_name_of_its_stage(site):
     site.folder("tmp/inner", 0, 0o1777)
     build_library(site.home / "gate.so", f"""int access(const char*, int), usleep(unsigned);
         double gate(void) {{ while (access("{site.home}/open", 0)) usleep(1000); return 1; }}""")
@@ -297,11 +268,12 @@ def test_he_cannot_end_a_job_by_taking_the_name_of_its_record(site, output):
                          var x: [0..4] f64
                          write x to "first.h5:x"
                          x = gate()
-                         write x to "{output}:x" """, *WAYS[2], "--output", site.tmp)
-    first = wait_until(lambda: next(site.tmp.glob(".tessel-*-record-*first.h5"), None), "the first record")
-    second = (site.tmp / output).with_name(first.name.replace("first.h5", Path(output).name))
-    second.touch(exist_ok=False)
-    site.give(second, COLLEAGUE, 0o644)
+                         write x to "second.h5:x"
+                         write x to "inner/first.h5:x" """, *WAYS[2], "--output", site.tmp)
+    first = wait_until(lambda: next(site.tmp.glob(".tessel-*-stage-*"), None), "the first stage")
+    for name in f"inner/{first.name}", ".second.h5.turn", "inner/.first.h5.turn":
+        (site.tmp / name).touch(exist_ok=False)
+        site.give(site.tmp / name, COLLEAGUE, 0o644)
     (site.home / "open").touch()
     run.wait()
 

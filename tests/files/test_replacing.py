@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import signal
 import stat
 import struct
 import subprocess
@@ -20,13 +21,15 @@ EVERY_FORMAT = "param value = 1\nvar m: [0..4, 0..4] f64 = value\n" + "".join(f'
 NAMES = ["m." + ending.split(":")[0] for ending in ENDINGS]
 as_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
 
-# Notes each sync, and each name that is given, with the file's inode and its mode at the time.
+# Notes each sync, and each name that is given, with the file's inode and its mode at the time. For a write to m.npy, also its folder's.
 SPY = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <libgen.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/stat.h>
 #include <unistd.h>
 static void note(const char* what, struct stat* status) {
@@ -37,7 +40,15 @@ static void note(const char* what, struct stat* status) {
 #define NEXT(f) ((typeof(&f))dlsym(RTLD_NEXT, #f))
 int fsync(int file) { struct stat s; fstat(file, &s); note("sync", &s); return NEXT(fsync)(file); }
 int fdatasync(int file) { struct stat s; fstat(file, &s); note("sync", &s); return NEXT(fdatasync)(file); }
-ssize_t pwrite(int file, const void* bytes, size_t count, off_t at) { struct stat s; fstat(file, &s); note("write", &s); return NEXT(pwrite)(file, bytes, count, at); }
+ssize_t pwrite(int file, const void* bytes, size_t count, off_t at) {
+  struct stat s;
+  char link[64], path[4096] = "";
+  fstat(file, &s);
+  note("write", &s);
+  sprintf(link, "/proc/self/fd/%d", file);
+  if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "m.npy") && !stat(dirname(path), &s)) note("folder", &s);
+  return NEXT(pwrite)(file, bytes, count, at);
+}
 int rename(const char* from, const char* to) { struct stat s; if (!stat(from, &s)) note("name", &s); return NEXT(rename)(from, to); }
 """
 
@@ -71,8 +82,7 @@ def test_an_output_is_never_more_readable_than_the_old_file(tessel, tmp_path, wa
     calls = spied(tessel, "run", program, *way)
     for status in [(tmp_path / name).stat() for name in NAMES]:
         assert (stat.S_IMODE(status.st_mode), status.st_gid) == (0o640, group)
-    written = [mode for what, inode, mode in calls if what == "write" and inode == (tmp_path / "m.npy").stat().st_ino]
-    assert written[-1] == 0o600
+    assert {mode for what, inode, mode in calls if what == "folder"} == {0o700}
 
 
 def test_an_output_has_the_old_files_acl_and_not_the_directorys(tessel, tmp_path):
@@ -155,83 +165,87 @@ def test_runs_that_write_one_hdf5_file_at_once_keep_each_others_datasets(tessel,
     assert os.listdir(tmp_path / "out") == ["shots.h5"]
 
 
-# With HOLD, a run waits for the file `go` before it renames its output. With WAITING, it makes that file once it has
-# twice found another's hidden file in use. With HURRY, each such look takes it an hour.
+# With HOLD, a run waits for the file `go` before it renames its output. With HURRY, each pause takes it an hour.
 TWO_RUNS = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
-#include <stdarg.h>
 #include <stdlib.h>
 #include <string.h>
 #include <time.h>
 #include <unistd.h>
 #define NEXT(f) ((typeof(&f))dlsym(RTLD_NEXT, #f))
-static int looks;
+static int pauses;
 int rename(const char* from, const char* to) {
   if (getenv("HOLD") && strncmp(basename(to), "m.", 2) == 0)
     while (close(creat("HERE/held", 0600)), access("HERE/go", F_OK)) usleep(1000);
   return NEXT(rename)(from, to);
 }
-int fcntl(int file, int command, ...) {
-  va_list rest;
-  va_start(rest, command);
-  struct flock* lock = va_arg(rest, void*);
-  const int result = NEXT(fcntl)(file, command, lock);
-  if (command == F_OFD_GETLK && lock->l_type != F_UNLCK && ++looks >= 2 && getenv("WAITING")) close(creat("HERE/go", 0600));
-  return result;
-}
+int nanosleep(const struct timespec* time, struct timespec* left) { return ++pauses, NEXT(nanosleep)(time, left); }
 int clock_gettime(clockid_t clock, struct timespec* time) {
   const int result = NEXT(clock_gettime)(clock, time);
-  if (getenv("HURRY")) time->tv_sec += 3600 * looks;
+  if (getenv("HURRY")) time->tv_sec += 3600 * pauses;
   return result;
 }
 """
 
 
-def two_runs(tessel, name, way, manner):
-    """Returns the first, which is let go at the latest when the second has finished."""
-    program = tessel.write(f'param value = 1\nvar m: [0..4, 0..4] f64 = value\nwrite m to "{name}"')
-    spy = {"LD_PRELOAD": str(library(tessel, "spy.so", TWO_RUNS)), "ASAN_OPTIONS": "verify_asan_link_order=0"}
-    tessel("run", program, "--output", "out")
-    first = tessel.start("run", program, *way, "--output", "out", "--set", "value=2", env=spy | {"HOLD": "1"})
+def spying(tessel, manner):
+    return {"LD_PRELOAD": str(library(tessel, "spy.so", TWO_RUNS)), "ASAN_OPTIONS": "verify_asan_link_order=0", manner: "1"}
+
+
+def start_and_hold(tessel, name, way):
+    """Returns the run, and the command without its options."""
+    command = ["run", tessel.write(f'param value = 1\nvar m: [0..4, 0..4] f64 = value\nwrite m to "{name}"'), "--output", "out"]
+    tessel(*command)
+    first = tessel.start(*command, *way, "--set", "value=2", env=spying(tessel, "HOLD"))
     wait_until((tessel.directory / "held").exists, "the first run")
-    tessel("run", program, "--interpret", "--output", "out", "--set", "value=3", env=spy | {manner: "1"})
-    (tessel.directory / "go").touch()
-    return first
+    return first, command
 
 
 @pytest.mark.parametrize("name", ["m.npz", "m.mtx", "m.npy"])
 @pytest.mark.parametrize("way", [["-n", 2], ["-n", 2, "--simulate-machines", 2, "--checkpoint", "off"]], ids=["workers", "machines"])
 def test_runs_that_write_one_file_of_another_format_at_once_both_succeed(tessel, tmp_path, name, way):
-    two_runs(tessel, name, way, "WAITING").wait()
-    reader = tessel.write("input m: [0..4, 0..4] f64\nprint sum(m)", "reader.tsl")
-    assert tessel("run", reader, "--interpret", "--input", "out").stdout == "48\n" and os.listdir(tmp_path / "out") == [name]
+    """Neither waits, and the file is the whole of the one that came last."""
+    reader = ["run", tessel.write("input m: [0..4, 0..4] f64\nprint sum(m)", "reader.tsl"), "--interpret", "--input", "out"]
+    first, command = start_and_hold(tessel, name, way)
+    tessel(*command, "--interpret", "--set", "value=3")
+    assert tessel(*reader).stdout == "48\n"
+    (tmp_path / "go").touch()
+    first.wait()
+    assert tessel(*reader).stdout == "32\n" and os.listdir(tmp_path / "out") == [name]
 
 
-def test_but_one_that_is_frozen_cannot_undo_the_others_write(tessel, tmp_path):
-    two_runs(tessel, "m.npz", ["-n", 2], "HURRY").wait(75)
-    assert (np.load(tmp_path / "out/m.npz")["data"] == 3).all()
-
-
-STALLED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stranger_keeps_the_turn_in_a_sticky_folder.md")
+@pytest.mark.parametrize("fate", ["wakes", "is killed"])
+def test_one_that_is_frozen_in_its_turn_at_an_hdf5_file_loses_nobodys_dataset(tessel, tmp_path, fate):
+    first, _ = start_and_hold(tessel, "m.h5", ["-n", 2])
+    other = ["run", tessel.write('write 3 to "m.h5:other"', "other.tsl"), "--interpret", "--output", "out"]
+    assert "suspended" in tessel(*other, env=spying(tessel, "HURRY"), status=75).stderr
+    if fate == "wakes":
+        (tmp_path / "go").touch()
+        first.wait()
+    else:
+        first.signal(signal.SIGKILL)
+        first.wait(None)
+    tessel(*other)
+    with h5py.File(tmp_path / "out/m.h5") as file:
+        assert file["m"][0, 0] == (2 if fate == "wakes" else 1) and file["other"][0] == 3
+    assert not list(tmp_path.glob("out/.*"))
 
 
 @as_root
-@pytest.mark.parametrize("owner", [4322, pytest.param(0, marks=STALLED)], ids=["another's folder", "own folder"])
-def test_no_run_waits_for_a_user_who_could_not_replace_the_file(tessel, tmp_path, owner):
-    command = ["run", tessel.write("output m = [1.0]"), "--interpret", "--output", "out"]
+@pytest.mark.parametrize("owner", [4322, 0], ids=["another's folder", "own folder"])
+@pytest.mark.parametrize("name", ["m.npy", "m.h5"])
+def test_no_run_waits_for_a_user_who_could_not_replace_the_file(tessel, tmp_path, owner, name):
+    command = ["run", tessel.write(f'write 1 to "{name}"'), "--interpret", "--output", "out"]
     tessel(*command)
     os.chown(tmp_path / "out", owner, -1)
     os.chmod(tmp_path / "out", 0o1777)
-    spy = {"LD_PRELOAD": str(library(tessel, "spy.so", TWO_RUNS)), "ASAN_OPTIONS": "verify_asan_link_order=0"}
-    with open(tmp_path / "out/.m.npy.partial-his", "w+") as his:
-        os.fchown(his.fileno(), 4321, 4321)
-        fcntl.lockf(his, fcntl.LOCK_SH)
-        run = tessel.start(*command, env=spy | {"WAITING": "1"})
-        wait_until(lambda: (tmp_path / "go").exists() or run.process.poll() is not None, "the run to wait or end")
-    run.wait()
-    assert not (tmp_path / "go").exists()
+    with open(tmp_path / f"out/.{name}.partial-his", "w+") as draft, open(tmp_path / f"out/.{name}.turn", "w+") as turn:
+        for his in draft, turn:
+            os.fchown(his.fileno(), 4321, 4321)
+            fcntl.lockf(his, fcntl.LOCK_EX)
+        tessel(*command, env=spying(tessel, "HURRY"))
 
 
 @pytest.mark.parametrize("locking", [True, False])
@@ -246,19 +260,20 @@ def test_an_hdf5_file_is_not_replaced_under_a_program_that_writes_it(tessel, tmp
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can make another user's files")
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="journal/bugs/hdf5_writer_without_locks_loses_its_work.md")
-def test_nor_is_another_users_file_under_one_whose_locking_is_off(tessel, tmp_path):
+def test_another_users_file_is_kept_since_a_writer_whose_locking_is_off_would_not_show(tessel, tmp_path):
     with h5py.File(tmp_path / "m.h5", "w", locking=False) as file:
         file.flush()
         os.chown(tmp_path / "m.h5", 65534, 65534)
         as_a_colleague = ["setpriv", "--bounding-set=-lease", "--inh-caps=-lease"]
-        tessel.start("run", tessel.write('write 1 to "m.h5:other"'), "--interpret", prefix=as_a_colleague).process.wait()
+        said = tessel("run", tessel.write('write 1 to "m.h5:other"\nwrite 2 to "m.h5:more"'), prefix=as_a_colleague).stderr
         file["after"] = 2
-    with h5py.File(tmp_path / "m.h5") as file:
-        assert file["after"][()] == 2
+    [kept] = tmp_path.glob("m.replaced-*.h5")
+    assert kept.name in said
+    with h5py.File(kept) as old, h5py.File(tmp_path / "m.h5") as new:
+        assert old["after"][()] == 2 and list(new) == ["more", "other"]
 
 
-# A run makes the file `reached` before it renames its output, and waits for `go`. With AFTER, it does that after the rename.
+# A run makes the file `reached` before it renames its output, and waits for `go`.
 # Its tenth pause after that makes the file `paused`, and each pause takes STEP seconds by its clock.
 AROUND_PUBLISHING = r"""
 #define _GNU_SOURCE
@@ -273,9 +288,8 @@ static int has_published, pauses;
 static void hold(void) { while (close(creat("HERE/reached", 0600)), access("HERE/go", F_OK)) usleep(1000); }
 int rename(const char* from, const char* to) {
   if (strcmp(basename(to), "m.h5")) return NEXT(rename)(from, to);
-  if (!getenv("AFTER")) hold();
-  const int result = NEXT(rename)(from, to);
   hold();
+  const int result = NEXT(rename)(from, to);
   return has_published = 1, result;
 }
 int nanosleep(const struct timespec* time, struct timespec* left) {
@@ -287,7 +301,6 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
   return *time = (struct timespec){(1L << 30) + pauses * atoi(getenv("STEP"))}, 0;
 }
 """
-NO_CURE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/h5py_addition_is_lost_at_the_rename.md")
 
 
 def hold_at_the_rename(tessel, **manner):
@@ -298,21 +311,32 @@ def hold_at_the_rename(tessel, **manner):
     return run
 
 
-@pytest.mark.parametrize("waits_for_the_end", [False, pytest.param(True, marks=NO_CURE)])
-def test_nor_can_one_that_has_just_opened_it_lock_the_file_that_was_replaced(tessel, tmp_path, waits_for_the_end):
-    """These are the HDF5 library's two steps. Unless the run is to end, its clock stands still."""
-    run = hold_at_the_rename(tessel, STEP=str(int(waits_for_the_end)))
+def test_one_that_has_just_opened_it_cannot_lock_the_file_that_was_replaced(tessel, tmp_path):
+    """These are the HDF5 library's two steps. The run's clock stands still."""
+    run = hold_at_the_rename(tessel, STEP="0")
     with open(tmp_path / "m.h5", "r+") as old:
         (tmp_path / "go").touch()
-        wait_until(lambda: run.process.poll() is not None or (not waits_for_the_end and (tmp_path / "paused").exists()), "the write")
+        wait_until((tmp_path / "paused").exists, "the write")
         with pytest.raises(BlockingIOError):
             fcntl.flock(old, fcntl.LOCK_EX | fcntl.LOCK_NB)
     run.wait()
+    assert not list(tmp_path.glob("m.replaced*"))
 
 
-def test_a_run_that_is_frozen_after_its_write_is_not_taken_for_such_a_program(tessel, tmp_path):
-    hold_at_the_rename(tessel, STEP="0", AFTER="1")
-    tessel("run", tessel.write('write 1 to "m.h5:other"', "other.tsl"), "--interpret")
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_if_it_stands_still_between_the_two_what_it_writes_has_a_visible_name(tessel, tmp_path, is_killed):
+    run = hold_at_the_rename(tessel, STEP="0" if is_killed else "1")
+    with open(tmp_path / "m.h5", "r+b") as old:
+        (tmp_path / "go").touch()
+        if is_killed:
+            wait_until((tmp_path / "paused").exists, "the write")
+            run.signal(signal.SIGKILL)
+        run.wait(None if is_killed else 0)
+        with h5py.File(old, "r+") as file:
+            file["late"] = 2
+    [kept] = tmp_path.glob("m.replaced-*.h5")
+    with h5py.File(kept) as file:
+        assert file["late"][()] == 2
 
 
 @WAYS

@@ -122,7 +122,7 @@ def test_a_job_without_a_name_keeps_its_checkpoint_after_an_error(held):
     assert list(held.out.glob("*/keys"))
 
 
-def test_and_the_original_of_an_input_that_it_has_replaced(held, tessel):
+def test_one_that_fails_before_a_save_leaves_its_input_for_the_same_command(held, tessel):
     held.write("""input model: [0..100] int
 var m, band: [0..100] int
 m = model
@@ -135,13 +135,10 @@ iterate k in 0..3 {
     for name in "model", "band0", "band1":
         np.save(held.out / name, np.arange(100))
     command = ["run", *held.arguments(*SIMULATED, "--input", "out")]
-    message = tessel(*command, status=1).stderr
-    (original,) = held.out.glob(".tessel-*-original-*-model.npy")
-    assert (np.load(original) == np.arange(100)).all()
-    (job,) = held.out.glob("tessel-job-*")
-    assert f"To resume, add: --job {job}" in message
+    tessel(*command, status=1)
+    assert (np.load(held.out / "model.npy") == np.arange(100)).all() and not list(held.out.glob(".*"))
     np.save(held.out / "band2", np.arange(100))
-    tessel(*command, "--job", job)
+    tessel(*command)
     assert (np.load(held.out / "model.npy") == 15 * np.arange(100)).all()
 
 

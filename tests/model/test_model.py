@@ -53,8 +53,6 @@ PLANTED_IN_GENERATIONS = [
     "CLEARS_BEFORE_THE_SYNC", "PRUNES_FOR_AN_UNREAD_ORIGIN",
 ]
 PLANTED_IN = {
-    "fences.pml": ["NEVER_GIVES_WAY", "LOOKS_BEFORE_ITS_FENCE_IS_UP", "KEEPS_EARLIER_FENCES", "KEEPS_EARLIER_DRAFTS", "REMOVES_DRAFTS_FIRST",
-                   "CHECKS_ITS_FENCE_BEFORE_THE_DRAFT", "MISSES_THE_END", "CLEARS_BEFORE_THE_MARK"],
     "notes.pml": ["LINES_COME_BEFORE_THE_NEWS", "ATTACHING_REPEATS_NO_NEWS", "LOG_IS_SYNCED_BEFORE_THE_NEWS", "LAST_WORD_HAS_NO_NEWS",
                   "LAST_WORD_HAS_NO_LINES", "HEEDS_AN_OLD_LAST_WORD", "HEEDS_AN_OLD_DISMISSAL"],
     "unheard.pml": ["OLD_NOTE_REPLACES_A_LATER", "READS_THE_NOTE_ONLY_AT_ITS_START", "NOTES_BEFORE_THE_SAVE", "NOTE_HAS_NO_GENERATION"],
@@ -116,6 +114,6 @@ def test_nothing_old_undoes_an_output_a_log_or_a_run(tmp_path, model):
 
 
 @pytest.mark.parametrize("model, bug", [(model, bug) for model, bugs in PLANTED_IN.items() for bug in bugs])
-def test_a_bug_in_the_fences_or_the_notes_is_caught(tmp_path, model, bug):
+def test_a_bug_in_a_small_model_is_caught(tmp_path, model, bug):
     said = search(tmp_path, f"BUG={bug}", model)
     assert re.search("pan:1: assertion violated", said), said

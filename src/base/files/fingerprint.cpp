@@ -15,6 +15,7 @@
 #include "base/files/audience.h"
 #include "base/files/hdf5.h"
 #include "base/files/npz.h"
+#include "base/files/paths.h"
 #include "base/files/signatures.h"
 #include "base/files/writers_watch.h"
 #include "base/hash.h"
@@ -186,16 +187,13 @@ std::vector<std::string> linked_files(const Location& location) try {
   return {};  // Whoever reads it will say what is wrong.
 }
 
-void expect_same_file(const job::Input& input, const Originals& originals,
-                      const std::vector<std::string>& outputs) {
+void expect_same_file(const job::Input& input, const std::vector<std::string>& outputs) {
   if (input.kind == job::Input::Kind::library) return;
-  if (originals.is_displaced(input.path)) throw Changed(input);
   if (input.called.empty()) return;
   for (const std::string& other : files_named(input.called, directory_of(input.path))) {
     const std::string entry = entry_of(other);
     const auto is_it = [&](const std::string& path) { return entry_of(path) == entry; };
-    if (is_it(input.path) || originals.is_made_by_job(other) || std::ranges::any_of(outputs, is_it))
-      continue;
+    if (is_it(input.path) || std::ranges::any_of(outputs, is_it)) continue;
     throw Changed(fmt::format(
         "the job cannot go on, because the input `{}` has changed since the job read it: it was "
         "{}, and now there is {}. Take that away, or start afresh with another --job",
@@ -203,25 +201,21 @@ void expect_same_file(const job::Input& input, const Originals& originals,
   }
 }
 
-void expect_unchanged(const job::Input& input, const Originals& originals,
-                      const std::vector<std::string>& outputs) {
-  expect_same_file(input, originals, outputs);
-  const std::string path = originals.as_found(input.path);
+void expect_unchanged(const job::Input& input, const std::vector<std::string>& outputs) {
+  expect_same_file(input, outputs);
+  const std::string& path = input.path;
   if (stamp_of(path).value == 0 || hash_share(input, path, Acquaintance::itself) == input.hash)
     return;
-  if (originals.is_made_by_job(input.path)) return;
-  // A job that is running may have replaced it meanwhile.
-  if (originals.as_found(input.path) != path) return expect_unchanged(input, originals, outputs);
   throw Changed(input);
 }
 
-std::uint64_t hash_now(const job::Output& output) {
+std::uint64_t hash_now(const job::Output& write, const std::string& path) {
   // The command asks once the job is over, when no recovery would make good a passing failure.
   for (int tries_left = 2;; --tries_left) {
     try {
-      if (output.dataset.empty()) return hash_of(output.path);
-      if (!output.is_in_pieces) return hash_of_dataset(output.path, output.dataset).value_or(0);
-      return stamp_of(output.path).value == 0 ? 0 : hash_of_sources({output.path, output.dataset});
+      if (write.dataset.empty()) return hash_of(path);
+      if (!write.is_in_pieces) return hash_of_dataset(path, write.dataset).value_or(0);
+      return stamp_of(path).value == 0 ? 0 : hash_of_sources({path, write.dataset});
     } catch (const Malformed&) {
       return 0;
     } catch (const WorldError&) {
@@ -230,14 +224,23 @@ std::uint64_t hash_now(const job::Output& output) {
   }
 }
 
-bool is_overwritten(const job::Output& output) {
-  const std::uint64_t hash = hash_now(output);
-  return hash != 0 && hash != output.hash;
-}
-
-bool stands(const job::Output& output) {
-  return hash_now(output) == output.hash &&
-         (!output.is_in_pieces || hash_now({output.path, output.dataset}) != 0);
+std::vector<job::Output> no_longer_held(const std::vector<job::Output>& writes) {
+  const std::vector<job::Output> last = job::last_writes(writes);
+  const auto is_held = [&](const job::Output& write) {
+    const std::string& path = write.file.path;
+    const std::uint64_t hash = hash_now(write, path);
+    if (hash == write.hash)
+      return !write.is_in_pieces || hash_now({.dataset = write.dataset}, path) != 0;
+    // Through a link among the groups, a later write may have been to the same dataset.
+    std::vector<std::string> later;
+    for (const job::Output& other : last)
+      if (other.file.path == path && other.number > write.number && other.hash == hash)
+        later.push_back(other.dataset);
+    return !later.empty() && !aliases_among({path, write.dataset}, later).empty();
+  };
+  std::vector<job::Output> lost;
+  std::ranges::remove_copy_if(last, std::back_inserter(lost), is_held);
+  return lost;
 }
 
 }  // namespace tessel::files

@@ -6,13 +6,21 @@
 #include <string>
 #include <vector>
 
+#include "base/errors.h"
 #include "base/file.h"
 #include "base/files/location.h"
-#include "base/files/originals.h"
 #include "base/files/shapes.h"
 #include "base/job/job.h"
 
 namespace tessel::files {
+
+/// Something that the job depends on has changed. That is no mistake in the program: the job is
+/// refused until that is undone.
+struct Changed : UserError {
+  using UserError::UserError;
+  explicit Changed(const job::Input& input, const std::string& where = "")
+      : UserError(job::refusal_of(input, where)) {}
+};
 
 /// Whether its file system is of a kind that only this machine can have mounted.
 bool is_on_own_disk(const FileDescriptor& file);
@@ -69,20 +77,15 @@ std::vector<std::string> linked_files(const Location& location);
 
 /// Throws `Changed` if the program's name for the input now leads to a file that is neither the one
 /// that the job read nor one that it wrote. `outputs` are those of its runs that have finished.
-/// Whoever calls this also compares the hash of `originals.as_found(input.path)`.
-void expect_same_file(const job::Input& input, const Originals& originals,
-                      const std::vector<std::string>& outputs = {});
+void expect_same_file(const job::Input& input, const std::vector<std::string>& outputs = {});
 
-/// Does both, in one process. A file that is gone, or was never here, has not changed.
-void expect_unchanged(const job::Input& input, const Originals& originals,
-                      const std::vector<std::string>& outputs);
+/// The same, and also if its hash differs. A file that is gone, or was never here, has not changed.
+void expect_unchanged(const job::Input& input, const std::vector<std::string>& outputs = {});
 
-/// What `output.hash` would be of the file as it is, whether or not its pieces are here. It is 0 if
+/// What `write.hash` would be of the file at `path`, whether or not its pieces are here. It is 0 if
 /// there is no such file or dataset.
-std::uint64_t hash_now(const job::Output& output);
-/// Whether the file still holds what a job wrote to it, and has all its pieces.
-bool stands(const job::Output& output);
-/// Whether it holds other values instead. A file or dataset that has been taken away does not.
-bool is_overwritten(const job::Output& output);
+std::uint64_t hash_now(const job::Output& write, const std::string& path);
+/// Those of a finished job's last writes that their files no longer hold, with all their pieces.
+std::vector<job::Output> no_longer_held(const std::vector<job::Output>& writes);
 
 }  // namespace tessel::files

@@ -30,26 +30,34 @@ std::vector<std::string> pieces_named_in(const std::vector<std::string>& files);
 /// its values (hdf5_pieces.h), and needs no piece to be here.
 std::uint64_t hash_of_sources(const Location& location);
 
-/// Those of `names` that are this dataset's too, through links among the groups.
+/// Those of `names` by which a write would replace this dataset. Its own counts if it is there.
 std::vector<std::string> aliases_among(const Location& location, std::vector<std::string> names);
 
-/// A hash of a dataset's name and shape, or of those that a write gives it.
-std::uint64_t outline_of(const std::string& dataset, const Shape& shape);
-std::uint64_t outline_of(const Location& output, const Declared& array);
+/// Gives the empty file `draft` a dataset of zeros for the array. Returns the offset at which its
+/// packed elements lie, in row-major order. So the serial library is enough for any number of
+/// processes to write at once. With `pieces`, the dataset is a virtual one of those instead.
+/// `placement`, if given, gets a description of the dataset that does not depend on its values.
+std::int64_t start_hdf5(const std::string& draft, const Location& output, const Declared& array,
+                        const std::vector<Piece>& pieces, std::string* placement);
 
-/// Gives the file `draft`, which is empty or a copy of the output, a dataset of zeros for the
-/// array. Returns the offset at which its packed elements lie, in row-major order. So the serial
-/// library is enough for any number of processes to write at once. With `pieces`, the dataset is a
-/// virtual one of those instead.
-///
-/// A variable along an unlimited dimension lies in chunks, and has no offset. Its packed elements
-/// go into a file of their own, `values`, from which `finish_hdf5` copies them. It may only
-/// grow, unless it is as one of the job's later writes left it: see job::Base.
-std::optional<std::int64_t> start_hdf5(const std::string& draft, const Location& output,
-                                       const Declared& array, const std::vector<Piece>& pieces,
-                                       const std::vector<std::uint64_t>& lost_outlines);
-void finish_hdf5(const std::string& draft, const Location& output, const Declared& array,
-                 const std::string& values, const std::vector<std::uint64_t>& lost_outlines);
+/// As the program named it.
+std::string dataset_of(const std::string& placement);
+
+class Hdf5Process;
+
+/// Copies the datasets of such files into one that is empty, or has others (hdf5_placing.h).
+class Hdf5Merger {
+ public:
+  explicit Hdf5Merger(std::string file);
+  ~Hdf5Merger();
+
+  /// If `from` is empty, it only makes room. Throws Malformed if the dataset cannot be there.
+  void add(const std::string& placement, const std::string& from);
+
+ private:
+  std::string file_;
+  std::unique_ptr<Hdf5Process> library_;
+};
 
 /// The one dataset of a Piece's file.
 constexpr char kPieceDataset[] = "data";

@@ -20,7 +20,7 @@ Hdf5Library load() {
     if (found) return found;
     throw UserError(fmt::format("HDF5 files need the HDF5 library: {}", dlerror()));
   };
-  // Many cluster file systems have no locks, and Temporary does the locking. Only this way of
+  // Many cluster file systems have no locks, and hdf5_turn.h does the locking. Only this way of
   // saying so reaches a virtual dataset's sources, which would otherwise seem to be missing.
   setenv("HDF5_USE_FILE_LOCKING", "FALSE", /*overwrite=*/1);
   void* const handle = must(dlopen(TESSEL_HDF5_SONAME, RTLD_NOW | RTLD_LOCAL));

@@ -143,11 +143,10 @@ bool is_scalar(hid_t space) { return hdf5().H5Sget_simple_extent_type(space) == 
 /// One dataset on its way into an open draft.
 class Placing {
  public:
-  Placing(hid_t file, const PlaceDataset& request, std::string given_name)
+  Placing(hid_t file, const PlaceDataset& request)
       : file_(file),
         request_(request),
         name_(request.name.c_str()),
-        given_name_(std::move(given_name)),
         shape_(request.shape),
         type_(packed_type(request.item)),
         bytes_(volume(request.shape) * hdf5().H5Tget_size(type_)),
@@ -217,17 +216,9 @@ class Placing {
   void keep_dimensions(hid_t old, hid_t space) {
     const Shape shape = request_.is_netcdf ? netcdf_shape(old) : extents_of(space);
     const std::vector<hsize_t> limits = limits_of(space);
-    // A repeated write may drop what the job is going to write again, but nobody else's records.
-    const Shape stored = extents_of(space);
-    const bool is_jobs =
-        std::ranges::count(request_.lost_outlines, outline_of(given_name_, stored));
     bool fits = shape.size() == request_.shape.size();
-    for (std::size_t d = 0; fits && d < shape.size(); ++d) {
-      const bool may_shrink = !request_.lost_outlines.empty() && limits[d] == H5S_UNLIMITED &&
-                              (is_jobs || request_.shape[d] >= stored[d]);
-      fits =
-          (may_shrink || request_.shape[d] >= shape[d]) && hsize_t(request_.shape[d]) <= limits[d];
-    }
+    for (std::size_t d = 0; fits && d < shape.size(); ++d)
+      fits = request_.shape[d] >= shape[d] && hsize_t(request_.shape[d]) <= limits[d];
     if (!fits)
       throw Malformed(fmt::format(
           "{} has dimensions of the shape {}, which other datasets may share, but this array has "
@@ -325,7 +316,7 @@ class Placing {
     for (std::int64_t done = 0; done < count;) {
       for (const Box& box : boxes_of_run(request_.shape, done, std::min(step, count - done))) {
         buffer.resize(volume(box.count) * item);
-        values.read_at(done * item, buffer);
+        values.read_at(request_.values_offset + done * item, buffer);
         select(space, box);
         hdf5_check(
             h5.H5Dwrite(dataset, type_, make_space(box.count), space, H5P_DEFAULT, buffer.data()),
@@ -341,8 +332,7 @@ class Placing {
   hid_t file_;
   const PlaceDataset& request_;
   const char* name_;
-  std::string given_name_;  // The program's, which NetCDF may store as another.
-  Shape shape_;             // The request's, or none for a scalar variable.
+  Shape shape_;  // The request's, or none for a scalar variable.
   Hdf5Id type_;
   std::int64_t bytes_;
   Hdf5Id creation_;
@@ -354,10 +344,9 @@ class Placing {
 std::optional<std::int64_t> place_dataset(PlaceDataset request) {
   Hdf5Id file = open_for_adding(request.draft);
   expect_groups_within(file, request.name);
-  const std::string given_name = request.name;
   request.is_netcdf |= is_made_as_netcdf(file) || holds_netcdf_variable(file, request.name);
   if (request.is_netcdf) request.name = stored_name(file, request.name);
-  const std::optional<std::int64_t> offset = Placing(file, request, given_name).run();
+  const std::optional<std::int64_t> offset = Placing(file, request).run();
   remove_unshown_pieces(file);
   hdf5_check(hdf5().H5Fflush(file, H5F_SCOPE_LOCAL), "to write the file");
   hdf5_check(hdf5().H5Fclose(file.release()), "to write the file");

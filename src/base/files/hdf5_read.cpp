@@ -81,11 +81,6 @@ std::uint64_t hash_of_sources(const Location& location) {
 
 std::vector<std::string> aliases_among(const Location& location,
                                        std::vector<std::string> names) try {
-  // A write leaves a dataset with one link, so all its names end alike.
-  const std::string ending = location.dataset.substr(location.dataset.rfind('/') + 1);
-  std::erase_if(names, [&](const std::string& name) {
-    return name == location.dataset || !name.ends_with("/" + ending);
-  });
   if (names.empty()) return {};
   return Hdf5Process().ask_for<std::vector<std::string>>(ListAliases{location, names});
 } catch (const Malformed&) {

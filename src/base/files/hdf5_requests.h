@@ -57,7 +57,8 @@ struct ListAliases {
   TESSEL_FIELDS(location, names)
 };
 
-/// Gives the optional offset of `start_hdf5`, or with `values` does `finish_hdf5`.
+/// Gives the offset at which the packed elements belong. A dataset in chunks has none: it is filled
+/// from the file `values`, or left as it is if that is not given.
 struct PlaceDataset {
   std::string draft, name;
   bool is_netcdf = false;
@@ -65,8 +66,8 @@ struct PlaceDataset {
   Shape shape;
   std::vector<Piece> pieces;
   std::string values;
-  std::vector<std::uint64_t> lost_outlines;
-  TESSEL_FIELDS(draft, name, is_netcdf, item, shape, pieces, values, lost_outlines)
+  std::int64_t values_offset = 0;
+  TESSEL_FIELDS(draft, name, is_netcdf, item, shape, pieces, values, values_offset)
 };
 
 using Hdf5Request =

@@ -1,22 +1,12 @@
 // The writing half of hdf5.h: has the library make room, which workers then fill directly.
 #include <fcntl.h>
 
-#include <filesystem>
-
 #include "base/files/hdf5.h"
 #include "base/files/hdf5_requests.h"
 #include "base/files/temporary.h"
-#include "base/hash.h"
 
 namespace tessel::files {
 namespace {
-
-void fill_with_zeros(const FileDescriptor& file, std::int64_t offset, std::int64_t bytes) {
-  if (fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, bytes) == 0) return;
-  const Bytes zeros(1 << 20);
-  for (std::int64_t done = 0; done < bytes; done += zeros.size())
-    file.write_at(offset + done, std::span(zeros).first(std::min(bytes - done, std::ssize(zeros))));
-}
 
 PlaceDataset request_for(const std::string& draft, const Location& output, const Declared& array) {
   PlaceDataset request{draft, dataset_to_write(output, array), is_netcdf(output), {}, array.shape};
@@ -32,35 +22,34 @@ std::string dataset_to_write(const Location& output, const Declared& array) {
   return "data";
 }
 
-std::uint64_t outline_of(const std::string& dataset, const Shape& shape) {
-  const std::string name = (std::filesystem::path("/") / dataset).lexically_normal();
-  return hash_text(to_string(shape), hash_text(name));
-}
-
-std::uint64_t outline_of(const Location& output, const Declared& array) {
-  const PlaceDataset request = request_for("", output, array);
-  return outline_of(request.name, request.shape);
-}
-
-std::optional<std::int64_t> start_hdf5(const std::string& draft, const Location& output,
-                                       const Declared& array, const std::vector<Piece>& pieces,
-                                       const std::vector<std::uint64_t>& lost_outlines) {
+std::int64_t start_hdf5(const std::string& draft, const Location& output, const Declared& array,
+                        const std::vector<Piece>& pieces, std::string* placement) {
   PlaceDataset request = request_for(draft, output, array);
   request.pieces = pieces;
-  request.lost_outlines = lost_outlines;
-  const auto offset = Hdf5Process().ask_for<std::optional<std::int64_t>>(request);
-  const std::int64_t bytes = volume(array.shape) * packed_bytes(element_of(array.element));
-  if (offset && bytes > 0 && pieces.empty())
-    fill_with_zeros(open_draft(draft, O_WRONLY), *offset, bytes);
-  return offset;
+  request.values_offset = Hdf5Process().ask_for<std::optional<std::int64_t>>(request).value();
+  request.draft.clear();
+  if (placement) *placement = encoding::encode(request);
+  return request.values_offset;
 }
 
-void finish_hdf5(const std::string& draft, const Location& output, const Declared& array,
-                 const std::string& values, const std::vector<std::uint64_t>& lost_outlines) {
-  PlaceDataset request = request_for(draft, output, array);
-  request.values = values;
-  request.lost_outlines = lost_outlines;
-  Hdf5Process().ask(request);
+std::string dataset_of(const std::string& placement) {
+  return encoding::decode<PlaceDataset>(placement).value().name;
+}
+
+Hdf5Merger::Hdf5Merger(std::string file)
+    : file_(std::move(file)), library_(std::make_unique<Hdf5Process>()) {}
+
+Hdf5Merger::~Hdf5Merger() = default;
+
+/// A variable along an unlimited dimension lies in chunks, which only the library can fill.
+void Hdf5Merger::add(const std::string& placement, const std::string& from) {
+  PlaceDataset request = encoding::decode<PlaceDataset>(placement).value();
+  request.draft = file_;
+  request.values = from;
+  const auto offset = library_->ask_for<std::optional<std::int64_t>>(request);
+  if (!offset || from.empty() || !request.pieces.empty()) return;
+  copy_range(open_draft(from, O_RDONLY), request.values_offset, open_draft(file_, O_WRONLY),
+             *offset, volume(request.shape) * packed_bytes(element_of(request.item)));
 }
 
 }  // namespace tessel::files

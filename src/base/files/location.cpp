@@ -57,16 +57,16 @@ std::optional<std::string> first_bound(const Bindings& bound,
 }
 
 /// Tries each ending, because listing a large shared directory from every process is slow.
-std::vector<std::string> files_ending(
-    const std::string& name, const std::string& directory,
-    std::span<const std::pair<std::string_view, Format>> endings) {
+std::vector<std::string> files_ending(const std::string& name, const std::string& directory,
+                                      std::span<const std::pair<std::string_view, Format>> endings,
+                                      const IsWritten& is_written = {}) {
   const fs::path stem = fs::path(directory) / name;
   std::vector<std::string> found;
   for (const auto& [ending, format] : endings) {
     if (format == Format::raw) continue;  // It cannot be read without being told its type.
     for (const auto change : {::tolower, ::toupper}) {
       const std::string path = stem.string() + with_case(std::string(ending), change);
-      if (!status_if_present(path)) continue;
+      if (!status_if_present(path) && !(is_written && is_written(path))) continue;
       found.push_back(path);
       break;
     }
@@ -76,8 +76,9 @@ std::vector<std::string> files_ending(
 
 }  // namespace
 
-std::vector<std::string> files_named(const std::string& name, const std::string& directory) {
-  const std::vector<std::string> found = files_ending(name, directory, kEndings);
+std::vector<std::string> files_named(const std::string& name, const std::string& directory,
+                                     const IsWritten& is_written) {
+  const std::vector<std::string> found = files_ending(name, directory, kEndings, is_written);
   return found.empty() ? files_ending(name, directory, kInputEndings) : found;
 }
 
@@ -121,15 +122,14 @@ std::optional<std::string> bound_output(const Bindings& bound, const std::string
 }
 
 Location find_input(const std::string& name, const std::string& directory, const Bindings& bound,
-                    const std::function<bool(const std::string& path)>& ignored) {
+                    const IsWritten& is_written) {
   if (const auto path = bound_input(bound, name)) {
     Location location = for_array(locate(*path), name);
     location.is_own_file |= std::ranges::count(bound, *path, &Bindings::value_type::second) == 1;
     return location;
   }
   const fs::path stem = fs::path(directory) / name;
-  std::vector<std::string> found = files_named(name, directory);
-  if (ignored) std::erase_if(found, ignored);
+  std::vector<std::string> found = files_named(name, directory, is_written);
   if (found.empty()) found = files_ending(name, directory, kInputEndings);
   if (found.size() == 1) return {.path = found[0], .name = name};
   if (!found.empty())

@@ -54,13 +54,17 @@ inline Location in_memory(int descriptor, const std::string& name) {
 /// `location`, as where the program reads the array `name` from.
 Location for_array(Location location, const std::string& name);
 
+/// Says whether a file counts as there although it is not, because the job has written it.
+using IsWritten = std::function<bool(const std::string& path)>;
+
 /// The files `name.*` in `directory` that an input could be read from.
-std::vector<std::string> files_named(const std::string& name, const std::string& directory);
+std::vector<std::string> files_named(const std::string& name, const std::string& directory,
+                                     const IsWritten& is_written = {});
 
 /// The path bound to `name`, or else the one file `name.*` of a known format in `directory`.
-/// Throws a UserError if there is none, or several, not counting those that are `ignored`.
+/// Throws a UserError if there is none, or several.
 Location find_input(const std::string& name, const std::string& directory, const Bindings& bound,
-                    const std::function<bool(const std::string& path)>& ignored = {});
+                    const IsWritten& is_written = {});
 
 /// The path bound to `name`, or else `name.npy` in `directory`.
 Location place_output(const std::string& name, const std::string& directory, const Bindings& bound);

@@ -41,10 +41,13 @@ void expect_writable(const Location& location, const Declared& array) {
   if (lists_entries(format)) SparseDraft::expect_writable(array);
 }
 
-/// Returns where the elements start, or nothing if they need a file of their own.
-std::optional<std::int64_t> start_file(const Temporary& draft, const Location& location,
-                                       const Declared& array, const DraftOptions& options,
-                                       const std::vector<std::uint64_t>& lost_outlines) {
+TemporaryOptions temporary_options(const Location& location, const DraftOptions& options) {
+  return {location.path, options.permissions_of, options.durability};
+}
+
+/// Returns where the elements start.
+std::int64_t start_file(const Temporary& draft, const Location& location, const Declared& array,
+                        const DraftOptions& options) {
   const Format format = format_of(location);
   if (lists_entries(format)) {
     SparseDraft(array, options.entries).start(draft.file());
@@ -55,9 +58,8 @@ std::optional<std::int64_t> start_file(const Temporary& draft, const Location& l
   if (bytes >> 60)
     throw Malformed(fmt::format("the shape {} is too large for a dense file. Write .npz or .mtx",
                                 to_string(array.shape)));
-  if (format == Format::hdf5) {
-    return start_hdf5(draft.path(), location, array, options.pieces, lost_outlines);
-  }
+  if (format == Format::hdf5)
+    return start_hdf5(draft.path(), location, array, options.pieces, options.placement);
   if (format == Format::raw) {
     draft.file().resize(bytes);
     return 0;
@@ -80,64 +82,33 @@ void expect_format_to_hold(const Location& location, const Type& element, int ra
 }
 
 Draft::Draft(Location location, Declared array, DraftOptions options)
-    : location_(std::move(location)),
-      array_(std::move(array)),
-      path_(options.instead.empty() ? location_.path : options.instead),
-      before_publishing_(options.before_publishing),
-      keeps_target_(options.keeps_target) {
+    : location_(std::move(location)), array_(std::move(array)), options_(std::move(options)) {
+  if (options_.instead.empty()) options_.instead = location_.path;
   naming(location_, [&] {
     expect_writable(location_, array_);
-    const bool is_hdf5 = format_of(location_) == Format::hdf5;
-    // The HDF5 library opens only files that have names.
-    file_ =
-        std::make_unique<Temporary>(path_, options.one_machine && !is_hdf5, options.permissions_of);
-    if (options.removes_earlier && is_hdf5) file_->lock();
-    if (options.removes_earlier && !is_hdf5) file_->take_turn();
-    if (is_hdf5) {
-      const job::Base base =
-          options.earlier_contents ? options.earlier_contents() : job::Base{path_};
-      file_->copy(base.path);
-      lost_outlines_ = base.lost_outlines;
-    }
-    address_.kernel = kernel_id();
-    address_.entries = options.entries;
-    const std::optional<std::int64_t> offset =
-        start_file(*file_, location_, array_, options, lost_outlines_);
-    address_.data_offset = offset.value_or(0);
-    if (offset) return;
-    values_ = std::make_unique<Temporary>(path_, /*anonymous=*/false, file_->path());
-    values_->file().resize(volume(array_.shape) * packed_bytes(element_of(array_.element)));
+    file_ = std::make_unique<Temporary>(options_.instead, temporary_options(location_, options_));
+    address_.data_offset = start_file(*file_, location_, array_, options_);
   });
-  const Temporary& filled = values_ ? *values_ : *file_;
-  filled.path().copy(address_.path, sizeof address_.path - 1);
-  if (options.dense) fallocate(filled.file().get(), 0, 0, filled.file().size());  // Only a hint.
-  if (!options.one_machine) filled.forget_cached_pages();
+  address_.kernel = kernel_id();
+  address_.entries = options_.entries;
+  file_->path().copy(address_.path, sizeof address_.path - 1);
+  if (options_.dense) fallocate(file_->file().get(), 0, 0, file_->file().size());  // Only a hint.
+  file_->hand_over();
 }
 
 Draft::~Draft() = default;
 
 void Draft::publish() {
-  (values_ ? values_ : file_)->forget_cached_pages();
-  if (values_)
-    naming(location_,
-           [&] { finish_hdf5(file_->path(), location_, array_, values_->path(), lost_outlines_); });
-  const auto publish = [&](Temporary& whole) {
-    const std::string second_name = before_publishing_ ? before_publishing_(whole.path()) : "";
-    keeps_target_ ? whole.keep_as(second_name) : whole.publish(second_name);
-  };
   const Format format = format_of(location_);
-  if (!lists_entries(format)) return publish(*file_);
+  if (!lists_entries(format)) return file_->publish();
   const SparseDraft list(array_, address_.entries);
-  // It cannot be `finished` that keeps others waiting, since libzip puts another file in its place.
-  std::optional<Temporary> turn;
-  if (file_->is_anonymous()) turn.emplace(path_, /*anonymous=*/false).take_turn();
-  Temporary finished(path_, /*anonymous=*/false);
+  const FileDescriptor entries = open_draft(file_->path(), O_RDONLY);
+  Temporary finished(options_.instead, temporary_options(location_, options_));
   if (format == Format::npz)
-    list.copy_to_npz(path_to(file_->file()), finished.path());
+    list.copy_to_npz(path_to(entries), finished.path());
   else
-    list.copy_to_matrix_market(file_->file(), finished.file());
-  FileDescriptor::open(file_->path(), O_RDONLY);  // Fails if a later draft has removed this one.
-  publish(finished);
+    list.copy_to_matrix_market(entries, finished.file());
+  finished.publish();
 }
 
 Writer::Writer(const Location& location, Declared array, const DraftAddress& draft, Share share)
@@ -196,28 +167,6 @@ void Writer::finish() {
   if (!is_beside_maker_) file_.sync();
   // A network file system sends what it has cached, and reports errors, when a file is closed.
   if (::close(file_.release()) < 0) throw_errno("cannot write " + location_.path);
-}
-
-void write_array(const Location& location, const Declared& array, const std::byte* elements) {
-  const std::int64_t count = volume(array.shape);
-  const bool is_list = lists_entries(format_of(location));
-  DraftOptions options{.one_machine = true};
-  if (is_list)
-    visit_nonzeros(array, 0, count, elements,
-                   [&](const Entries& entries) { options.entries += entries.size(); });
-  Draft draft(location, array, options);
-  Writer writer(location, array, draft.address());
-  if (is_list) {
-    std::int64_t written = 0;
-    visit_nonzeros(array, 0, count, elements, [&](const Entries& entries) {
-      writer.write_entries(written, entries);
-      written += entries.size();
-    });
-  } else {
-    writer.write_run(0, count, elements);
-  }
-  writer.finish();
-  draft.publish();
 }
 
 }  // namespace tessel::files

@@ -1,12 +1,15 @@
-// Writes an array so that its file appears whole or not at all. One process makes a Draft, any
-// number fill their parts of it through Writers, and when all have finished the first publishes it.
+// Writes an array into a new file, which appears whole or not at all. One process makes a Draft,
+// any number fill their parts of it through Writers, and when all have finished the first publishes
+// it.
 //
-// The bytes depend only on the array (NaNs are made canonical, and nothing is dated), so writing
-// it again after a recovery changes nothing.
+// The bytes depend only on the array: NaNs are made canonical, and nothing is dated.
+//
+// On NFS no process reads or writes through a descriptor that was open while another machine wrote
+// (close-to-open). The draft's maker closes it before any Writer opens it. Writers open it only for
+// writing, so they cache no page that they have not filled, and they sync it before they close it.
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -15,7 +18,6 @@
 #include "base/files/elements.h"
 #include "base/files/location.h"
 #include "base/files/shapes.h"
-#include "base/job/outlet.h"
 
 namespace tessel::files {
 
@@ -31,37 +33,24 @@ struct DraftAddress {
 struct DraftOptions {
   /// How many entries will be written, if the format lists entries.
   std::int64_t entries = 0;
-  /// Every Writer is on this machine. The draft then needs no name, so no crash can leave it
-  /// behind.
-  bool one_machine = false;
   /// Every element will be written. Allocating the file's blocks all at once is then faster.
   bool dense = false;
-  /// If given, the finished file takes this path, and not the output's.
+  /// If given, the finished file takes this path, and not the location's.
   std::string instead;
-  /// If given, says which file's other contents an HDF5 output keeps, in place of those of the file
-  /// that it replaces. An empty path stands for no contents. No other job writes meanwhile.
-  std::function<job::Base()> earlier_contents;
-  /// If given, it gets the path of the finished draft, and may throw. It returns a path that the
-  /// file is to have too, and first, or an empty one.
-  std::function<std::string(const std::string&)> before_publishing;
-  /// Whether to look through the directory for earlier drafts of this output, and remove them.
-  bool removes_earlier = true;
+  Durability durability = Durability::synced;
+  /// If given, it gets what `Hdf5Merger` needs to copy the dataset into another file.
+  std::string* placement = nullptr;
   /// If there are any, an HDF5 output is a virtual dataset made of them, and needs no Writer.
   std::vector<Piece> pieces;
   /// See Temporary.
   std::string permissions_of;
-  bool keeps_target = false;  // The file gets only the name that `before_publishing` returns.
 };
 
 /// Throws a UserError if the output's format can hold no such array, whatever its extents.
 void expect_format_to_hold(const Location& location, const Type& element, int rank);
 
-/// A hidden file beside the output, at first all zeros. Unless it is published, it is removed.
-///
-/// No two drafts share a name, and each removes the earlier drafts of its output. So a worker that
-/// wakes after it was replaced can neither write into its successor's draft nor publish its own.
-/// It first waits for other jobs' drafts, unless they are frozen. So an HDF5 file keeps their
-/// datasets.
+/// A hidden file beside the finished one, at first all zeros. Unless it is published, it is
+/// removed. An HDF5 file has only the one dataset.
 class Draft {
  public:
   /// Makes the output's directory if need be. Throws a UserError if the output cannot be there, or
@@ -72,18 +61,14 @@ class Draft {
 
   const DraftAddress& address() const { return address_; }
 
-  /// Gives the file its real name. Every Writer has finished. See Temporary::publish.
+  /// Gives the file its name. Every Writer has finished.
   void publish();
 
  private:
   Location location_;
   Declared array_;
-  std::string path_;
-  std::function<std::string(const std::string&)> before_publishing_;
-  bool keeps_target_;
-  std::vector<std::uint64_t> lost_outlines_;  // As in job::Base.
+  DraftOptions options_;
   std::unique_ptr<Temporary> file_;
-  std::unique_ptr<Temporary> values_;  // What Writers fill, if that cannot be `file_`.
   DraftAddress address_;
 };
 
@@ -116,7 +101,8 @@ class Writer {
   Bytes buffer_, reversed_buffer_;
 };
 
-/// Does all of that for an array that one process holds, packed in row-major order.
+/// Does all of that for an array that one process holds, packed in row-major order, and replaces
+/// the user's file at once (publisher.h).
 void write_array(const Location& location, const Declared& array, const std::byte* elements);
 
 }  // namespace tessel::files

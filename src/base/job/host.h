@@ -82,17 +82,15 @@ class Host {
   virtual void lacks(const std::string& /*path*/) {}
   virtual bool may_go_back() const { return false; }
 
-  /// If the job saves, rank 0 reports each output once it is whole, and on resuming all that the
-  /// checkpoint knows. So they can be checked even if the job never comes to its summary.
-  virtual void wrote(const Output& /*output*/) {}
+  /// Rank 0 reports each write once its file is whole, and on resuming all that the checkpoint
+  /// lists. On one machine it is published before this returns, if it is due.
+  virtual void wrote(const std::vector<Output>& writes) = 0;
 
-  /// Every worker calls this before it may write pieces. If it is killed, its drafts are there.
-  virtual void drafts_pieces_in(const std::string& /*folder*/) {}
+  /// A worker calls this before it makes hidden files there, so that they go if it is killed.
+  virtual void drafts_in(const std::string& /*folder*/) {}
 
-  /// For rank 0. A local run has none, and writes its outputs without asking anybody.
+  /// For rank 0. A local run has none, since its directories are the submitter's.
   virtual Outlet* outlet() { return nullptr; }
-  /// What it does instead before each write. Throws a WorldError if the job has been given up.
-  virtual void expect_wanted() const {}
 
   /// Only a resident job has one.
   virtual Caller* caller() { return nullptr; }
@@ -120,7 +118,7 @@ class Host {
   /// behind, and the job must not end before that line is out.
   virtual void passed_line(std::int64_t /*number*/) {}
 
-  /// Rank 0 calls this once every worker has finished and every output is whole.
+  /// Rank 0 calls this once every worker has finished and every write is reported.
   virtual void finished(const Summary& summary) = 0;
 };
 

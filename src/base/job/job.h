@@ -35,7 +35,6 @@ struct Input {
     linked_dataset,  // The same, with values in other files.
     members,         // Of an .npz archive: one array, or those of a sparse matrix.
     library,         // Of an `extern fn`, or one that such a library needs.
-    overwritten,     // By a job that keeps no originals, so this path tells nothing any more.
   };
   Kind kind = Kind::file;
   std::string path;
@@ -83,16 +82,47 @@ inline std::string refusal_of(const Input& changed, const std::string& where = "
          " since the job read it. Put the old file back, or start afresh with another --job";
 }
 
-/// What a job has left in a file, or in one dataset of it.
-struct Output {
-  std::string path, dataset;
-  std::uint64_t hash = 0;      // See `files::hash_now`.
-  std::int64_t iteration = 0;  // How many were complete when it was written.
-  bool is_in_pieces = false;
-  bool is_unconfirmed = false;  // The submitter was away, and did not say that it sees the file.
-  bool is_rewritten = false;    // The job had written it before.
-  TESSEL_FIELDS(path, dataset, hash, iteration, is_in_pieces, is_unconfirmed, is_rewritten)
+/// A file in the job's own folder beside an output's destination (files/stage.h).
+struct StagedFile {
+  std::string path;         // The destination, as the program first spelt it.
+  std::string stage, name;  // Of that folder, and of the file in it.
+  std::int64_t bytes = 0;
+  TESSEL_FIELDS(path, stage, name, bytes)
 };
+
+/// One write: of a whole file, or of one dataset in it. A replay repeats all but its file's name.
+struct Output {
+  StagedFile file;
+  std::string dataset;    // From the root. Empty unless the file is HDF5.
+  std::string shown;      // What messages call it.
+  std::string placement;  // As from `files::start_hdf5`.
+  /// A staged copy of the HDF5 file, to add to. Only for an input that the submitter does not have.
+  std::string base;
+  std::uint64_t hash = 0;      // See `files::hash_now`. It is 0 if nobody will need it.
+  std::int64_t iteration = 0;  // How many were complete when it was written.
+  std::int64_t number = 0;     // Among all the job's writes, from 1.
+  /// The number of the first in its series. That is a run of writes to one file, or to one dataset
+  /// with one shape and type, of which each makes the ones before it needless.
+  std::int64_t series = 0;
+  std::int64_t revision = 0;  // How often the job had written this file or dataset before.
+  bool is_in_pieces = false;
+  bool is_kept = false;  // The job may read it back, so the user gets a copy.
+  bool waits = false;    // For the job to finish, since that reads what it replaces.
+  TESSEL_FIELDS(file, dataset, shown, placement, base, hash, iteration, number, series, revision,
+                is_in_pieces, is_kept, waits)
+};
+
+/// The last write of each file and dataset, in the order of their paths.
+inline std::vector<Output> last_writes(const std::vector<Output>& writes) {
+  std::map<std::pair<std::string, std::string>, const Output*> latest;
+  for (const Output& write : writes) {
+    const Output*& known = latest[{write.file.path, write.dataset}];
+    if (!known || known->number < write.number) known = &write;
+  }
+  std::vector<Output> last;
+  for (const auto& [place, write] : latest) last.push_back(*write);
+  return last;
+}
 
 struct Job {
   Executable executable;
@@ -106,7 +136,7 @@ struct Job {
   /// arrays are stored.
   bool survey = false;
   Submitter submitter;
-  std::string name;         // No other job has it. Empty for a run on one machine.
+  std::string name;         // No other job has it.
   std::string secret;       // For the names of files that no other user may foresee.
   Inputs inputs;            // What the submitter knows that earlier runs of the job have read.
   std::uint64_t terms = 0;  // A hash of all that makes it this job, which its checkpoints hold.
@@ -143,16 +173,12 @@ struct Summary {
   std::vector<StepProfile> steps;                           // If a profile was asked for.
   std::vector<double> busy_s;                               // By rank, if a profile was asked for.
   std::vector<std::string> outputs;                         // The paths written.
-  /// Of those, if the job saves or has a submitter to take its outputs.
-  std::vector<Output> contents;
-  bool reads_own_files = false, has_pieces = false;  // Only if it saves.
-  /// How the names start of the files beside the outputs that only a recovery needs, if there are
-  /// any. The launcher removes them once the end is recorded.
-  std::string leftovers;
+  std::vector<Output> contents;                             // The last write of each series.
+  bool reads_own_files = false, has_pieces = false;         // Only if it saves.
   TESSEL_FIELDS(iterations, rounds, resumed_from, setup_s, solve_s, sent_bytes, max_received_bytes,
                 peak_memory_bytes, network_bytes, nonzero_imbalance, work_imbalance,
                 median_iteration_s, slowest_iterations_s, steps, busy_s, outputs, contents,
-                reads_own_files, has_pieces, leftovers)
+                reads_own_files, has_pieces)
 };
 
 }  // namespace tessel::job

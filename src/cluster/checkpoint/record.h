@@ -91,7 +91,9 @@ struct Record {
   /// Whoever follows this record needs a majority of each. As in Raft's joint consensus, the last
   /// is the new one, and those before it are dropped once a majority of each has the record.
   std::vector<Configuration> configurations;
-  std::uint32_t generation = 0;  // See base/job/tenure.h.
+  /// Counts the times that the job has begun without its record's voters: from nothing, from the
+  /// archive, or by consent. Machines that were given up may go on with ever later epochs.
+  std::uint32_t generation = 0;
   /// A client must accept this epoch, and may not have. Until then no successor can do without one.
   bool awaits_client = false;
   /// The first epoch that began from the same checkpoint as this one. Only reading a checkpoint

@@ -80,7 +80,7 @@ protocol::Watcher::Handlers Client::with_bookkeeping(protocol::Watcher::Handlers
                    "the job is running, but this machine cannot reach those that run it. It goes "
                    "on; the same command attaches to it from a machine that can"});
     }
-    shut_out(reception, outcome.summary);
+    shut_out(reception);
     // Machines that each have a copy of the archive take it for shared.
     protocol::Outcome told = outcome;
     if (told.stopped && !told.message.ends_with(protocol::kKeepMachines) &&
@@ -91,10 +91,9 @@ protocol::Watcher::Handlers Client::with_bookkeeping(protocol::Watcher::Handlers
   return handlers;
 }
 
-void Client::shut_out(Reception& reception, const job::Summary& summary) {
-  // The fences go last: a worker makes its own first, and then looks for the mark or the reception.
+void Client::shut_out(Reception& reception) {
   directory_.mark_end();
-  reception.close(summary);
+  reception.close();
 }
 
 /// Nodes that have only a copy of the directory cannot leave their addresses in it, so some are

@@ -23,8 +23,8 @@ class Client {
 
   protocol::Watcher& watcher() { return watcher_; }
   const node::JobDirectory& directory() const { return directory_; }
-  /// Sees to it that machines which have missed the job's end can do no harm, and leave.
-  void shut_out(Reception& reception, const job::Summary& summary = {});
+  /// Sees to it that machines which have missed the job's end leave, and find no sign to write by.
+  void shut_out(Reception& reception);
 
  private:
   protocol::Watcher::Handlers with_bookkeeping(protocol::Watcher::Handlers handlers,

@@ -10,7 +10,6 @@
 #include "base/hash.h"
 #include "cluster/checkpoint/archive.h"
 #include "cluster/launch/ledger.h"
-#include "cluster/launch/reception.h"
 
 namespace tessel::launch {
 namespace {
@@ -64,16 +63,12 @@ Found read_witness(const node::JobDirectory& directory) {
 }
 
 /// Adds what the rest of the directory proves, since the witness may be old, damaged or gone.
-protocol::Memory completed(const Found& found, const node::JobDirectory& directory,
-                           const job::Tenure& writer) {
+protocol::Memory completed(const Found& found, const node::JobDirectory& directory) {
   protocol::Memory memory = found.memory;
   // A coordinator may have ended the job while no client listened.
   if (const auto outcome = directory.earlier_dismissal()) memory.note_end(*outcome);
   memory.shown = {};
   memory.include(directory.unheard());
-  // A new generation must outrank whoever has written outputs.
-  memory.witnessed.include({.generation = writer.generation});
-  if (writer.generation == memory.witnessed.generation) memory.note_running(writer.epoch);
   if (found.is_whole) return memory;
   const std::int64_t announced = Ledger(directory.folder()).state().value_or(RunState{}).saved;
   if (announced > memory.witnessed.iteration) {
@@ -91,11 +86,7 @@ void make_jobs_folder(const std::string& archive) {
 }  // namespace
 
 protocol::Memory recall_memory(const node::JobDirectory& directory) {
-  return completed(read_witness(directory), directory, {});
-}
-
-std::int64_t last_witnessed_save(const node::JobDirectory& directory) {
-  return read_witness(directory).memory.witnessed.iteration;
+  return completed(read_witness(directory), directory);
 }
 
 Desk::Desk(net::Loop& loop, const node::JobDirectory& directory, const protocol::JobTerms& job)
@@ -113,7 +104,7 @@ Desk::Desk(net::Loop& loop, const node::JobDirectory& directory, const protocol:
   }
   const Found found = read_witness(directory);
   serial_ = found.serial;
-  memory_ = completed(found, directory, latest_writer(directory.folder(), directory.job_name()));
+  memory_ = completed(found, directory);
   if (memory_ != found.memory) write(memory_);
   if (!archive_.empty()) timer_ = loop.every(std::chrono::seconds(2), [this] { tend_archive(); });
 }

@@ -14,9 +14,6 @@ namespace tessel::launch {
 /// What the job's directory knows of the saves and the votes. Throws if it cannot be read.
 protocol::Memory recall_memory(const node::JobDirectory& directory);
 
-/// The last save that a client with this very copy of the directory has heard of.
-std::int64_t last_witnessed_save(const node::JobDirectory& directory);
-
 /// The submitter's real disks, kept off the keeper's loop.
 class Desk final : public protocol::Desk {
  public:

@@ -28,19 +28,6 @@ enum class LostOutputs {
 };
 LostOutputs lost_outputs(const job::Summary& summary);
 
-/// Throws a Refusal unless this machine has the outputs that the job wrote while it was away, or
-/// if somebody has overwritten one while the job ran on.
-void require_arrived_outputs(const job::Summary& summary);
-
-/// The hidden files that a finished job still has of what it replaced.
-std::set<std::string> originals_left_by(const job::Summary& summary);
-/// Those, if an output has not arrived. It may take them to compute that again.
-std::set<std::string> originals_needed_by(const job::Summary& summary);
-
-/// Like `require_arrived_outputs`, for a job that ends with an error: a sentence for its message,
-/// or nothing.
-std::string word_of_lost_outputs(const job::Summary& summary, ExitStatus status);
-
 /// Lists the inputs of which the keeper hears.
 class HeardInputs {
  public:

@@ -8,13 +8,13 @@
 #include <csignal>
 
 #include "cluster/launch/absentees.h"
-#include "cluster/launch/blind_spots.h"
 #include "cluster/launch/client.h"
 #include "cluster/launch/desk.h"
 #include "cluster/launch/fleet.h"
 #include "cluster/launch/inquiry.h"
 #include "cluster/launch/job_files.h"
 #include "cluster/launch/ledger_writer.h"
+#include "cluster/launch/publishing.h"
 #include "cluster/launch/reception.h"
 #include "cluster/launch/renaming.h"
 #include "cluster/launch/status.h"
@@ -56,12 +56,6 @@ class Keeper {
     const Machines& machines = request_.machines;
     const auto live = live_status(ledger_);
     attached_ = live.has_value();
-    if (earlier_) {
-      known_save_ = last_witnessed_save(node::JobDirectory(ledger_.folder()));
-      if (writer_.follows_a_break() || receipts_.lag_behind(known_save_))
-        blind_spots_.doubt_own_disks_before(known_save_);
-      blind_spots_.begin_at(known_save_);
-    }
     // A sign among the outputs bears the keys' name, and must not outlast them.
     const bool leaves_signs = machines.launcher != Launcher::simulated;
     if (request_.saves() && leaves_signs) ledger_.sync();
@@ -187,9 +181,9 @@ class Keeper {
                   if (event.kind == protocol::Event::Kind::saved && last_heard_ > revival_asked_)
                     wants_revival_ = false;
                   if (event.kind == protocol::Event::Kind::paused) revive();
-                  end_blind_spot(event);
                   writer_.note_stake(event);
                   writer_.event(to_event(event, request_.job.tiles));
+                  publishing_.note_saved(writer_.state().saved);
                 },
             .on_lines = [this](const std::vector<std::string>& lines) { writer_.lines(lines); },
             .on_progress = std::bind_front(&Keeper::progress, this),
@@ -197,41 +191,26 @@ class Keeper {
             .on_lost_lines = [this](std::int64_t count) { writer_.lost_lines(count); },
             .record_end =
                 [this](const Outcome& outcome) {
-                  return !ended_ && inputs_.list_all() && writer_.record_end(marked(outcome));
+                  return !ended_ && inputs_.list_all() && publishing_.record(outcome) &&
+                         writer_.record_end(outcome);
                 },
             .on_other_terms = [this] { refuse(); },
-            .on_inputs = std::bind_front(&HeardInputs::hear, &inputs_)};
-  }
-
-  void end_blind_spot(const protocol::Event& event) {
-    using enum protocol::Event::Kind;
-    if (event.kind == started || event.kind == resumed) blind_spots_.end_at(event.iteration);
-    // Only a coordinator that is at work knows the last save.
-    if (event.kind == saved && last_heard_ && event.iteration > known_save_)
-      blind_spots_.end_at(event.iteration + protocol::kMaxUnsavedIterations + 1);
-    if (event.kind == saved) blind_spots_.note_save(event.iteration);
-  }
-
-  Outcome marked(Outcome outcome) const {
-    blind_spots_.mark(outcome.summary);
-    return outcome;
-  }
-
-  /// The outputs of a job that has finished are checked by each command, from its summary.
-  static Outcome checked(Outcome outcome) {
-    if (outcome.status == ExitStatus::done) return outcome;
-    const std::string word = word_of_lost_outputs(outcome.summary, outcome.status);
-    if (!word.empty()) outcome.message += (outcome.message.ends_with('\n') ? "" : "\n") + word;
-    return outcome;
+            .on_inputs = std::bind_front(&HeardInputs::hear, &inputs_),
+            .on_outputs = std::bind_front(&Publishing::hear, &publishing_)};
   }
 
   void progress(std::int64_t iteration, std::int64_t saved) {
     last_heard_ = net::Clock::now();
-    blind_spots_.note_save(saved);
     writer_.progress(iteration, saved);
+    publishing_.note_saved(writer_.state().saved);
   }
 
   void notice(const std::string& text) { writer_.event(notice_event(text)); }
+
+  void stop_job() {
+    stopping_ = true;
+    client_->watcher().stop();
+  }
 
   void obey() {
     const auto order = ledger_.take_order();
@@ -244,8 +223,7 @@ class Keeper {
       if (client_->watcher().has_coordinator() || has_nodes || !finds_no_node()) return;
       step_aside("none of the job's machines answers; another command resumes it");
     } else if (order) {
-      stopping_ = true;
-      client_->watcher().stop();
+      stop_job();
     }
   }
 
@@ -358,13 +336,18 @@ class Keeper {
     fleet_.signal(request_.machines.launcher == Launcher::simulated ? SIGINT : SIGTERM);
   }
 
+  Outcome conclude(const Outcome& outcome) {
+    if (!writer_.has_lost_directory())
+      return publishing_.conclude(outcome, reception_ && reception_->is_closed());
+    publishing_.abandon();
+    return outcome;
+  }
+
   /// The nodes leave by themselves, unless they are frozen or cut off.
   void end(const Outcome& outcome) {
     if (std::exchange(ended_, true)) return;
     if (reception_) reception_->leave();
-    const Outcome told = checked(marked(outcome));  // While the receipts are there.
-    receipts_.end(outcome.status == ExitStatus::try_later && !writer_.has_lost_directory());
-    writer_.end(told);
+    writer_.end(conclude(outcome));
     // Nodes that never got the job cannot hear that it has been stopped.
     if (outcome.stopped && !last_heard_) send_nodes_away();
     const auto give_up = [this] {
@@ -381,9 +364,6 @@ class Keeper {
   const std::optional<Json>& earlier_;
   Ledger ledger_;
   HeardInputs inputs_{ledger_};
-  Receipts receipts_{request_};
-  BlindSpots blind_spots_{ledger_.folder(), receipts_};
-  std::int64_t known_save_ = 0;  // To the directory, as this keeper found it.
   LedgerWriter& writer_;
   std::int64_t synced_lines_;
   std::optional<net::Clock::time_point> last_heard_;
@@ -397,6 +377,8 @@ class Keeper {
 
   net::Loop loop_;
   Fleet fleet_;
+  Publishing publishing_{
+      loop_, request_, {std::bind_front(&Keeper::notice, this), [this](auto&) { stop_job(); }}};
   std::optional<Reception> reception_;
   std::optional<Client> client_;
   std::vector<net::Wait> timers_;

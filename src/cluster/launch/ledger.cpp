@@ -7,7 +7,6 @@
 
 #include <sstream>
 
-#include "base/files/originals.h"
 #include "base/stored_format.h"
 #include "cluster/net/keys.h"
 
@@ -24,10 +23,10 @@ constexpr char kSources[] = "program.sources";
 
 // What a job writes in its directory. An empty `lock` is never written to.
 constexpr const char* kJobsFiles[] = {
-    "program.tsl", "log",     "log.length",  "events.jsonl", "state.json",        "summary.json",
-    "inputs",      "keys",    "addresses",   "nodes",        "witness",           "dismissal",
-    "last_word",   "ended",   "client.port", "output.port",  "printed",           "pulse",
-    "last_stop",   "unheard", "places",      "writer",       Ledger::kBlindSpots, "shown"};
+    "program.tsl", "log",     "log.length",  "events.jsonl", "state.json", "summary.json",
+    "inputs",      "keys",    "addresses",   "nodes",        "witness",    "dismissal",
+    "last_word",   "ended",   "client.port", "output.port",  "printed",    "pulse",
+    "last_stop",   "unheard", "places",      "published",    "to_publish", "shown"};
 
 /// By its path, since opening a folder for a job already changes who may write to it.
 bool is_present(const fs::path& path) {
@@ -220,16 +219,6 @@ void Ledger::sync_end() const {
   folder_->sync();
 }
 
-void Ledger::remove_leftovers(const job::Summary& summary,
-                              const std::set<std::string>& spared) const {
-  if (summary.leftovers.empty()) return;
-  sync_end();
-  for (const std::string& place : files::directories_of(summary.outputs)) {
-    files::remove_prefixed(fs::path(place) / summary.leftovers, spared);
-    files::sync_removals(place);
-  }
-}
-
 bool Ledger::has_whole_log() const {
   const std::string length = folder_->read(kLogLength).value_or("");
   if (record_of_end(*folder_).value("log_length", "") != length) return false;
@@ -243,8 +232,7 @@ bool Ledger::has_whole_log() const {
 
 void Ledger::clear() const {
   inputs().clear();
-  for (const char* name :
-       {"state.json", "summary.json", kLogLength, kPrinted, kLog, kEvents, kBlindSpots})
+  for (const char* name : {"state.json", "summary.json", kLogLength, kPrinted, kLog, kEvents})
     folder_->remove(name);
 }
 

@@ -11,7 +11,7 @@
 //   summary.json   a finished job's figures and description, until a later run starts its workers
 //   *.port         see reception.h
 //   shown/         see desk.h
-//   blind_spots    see blind_spots.h
+//   published, to_publish   see publishing.h
 //   nodes/         what the nodes and their launchers wrote to standard error
 //   lock           see below
 //   order.*        an order for the keeper, from any machine that shares the directory
@@ -31,14 +31,15 @@ namespace tessel::job {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepProfile, kind, file, lines, source, elsewhere, calls, mean_s,
                                    max_s, waiting_s, messages, sent_bytes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Output, path, dataset, hash, iteration,
-                                                is_in_pieces, is_unconfirmed, is_rewritten)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StagedFile, path)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Output, file, dataset, hash, iteration, number,
+                                                revision, is_in_pieces)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Summary, iterations, rounds, resumed_from, setup_s,
                                                 solve_s, sent_bytes, max_received_bytes,
                                                 peak_memory_bytes, network_bytes, nonzero_imbalance,
                                                 work_imbalance, median_iteration_s,
                                                 slowest_iterations_s, steps, busy_s, outputs,
-                                                contents, reads_own_files, has_pieces, leftovers)
+                                                contents, reads_own_files, has_pieces)
 
 }  // namespace tessel::job
 
@@ -73,7 +74,8 @@ bool is_named(const OwnFolder& folder, const char* name, const FileDescriptor& f
 class Ledger {
  public:
   static constexpr char kPrinted[] = "printed", kLog[] = "log", kLogLength[] = "log.length",
-                        kEvents[] = "events.jsonl", kBlindSpots[] = "blind_spots";
+                        kEvents[] = "events.jsonl", kPublished[] = "published",
+                        kToPublish[] = "to_publish";
 
   explicit Ledger(node::JobFolder folder) : folder_(std::move(folder)) {}
   /// Makes the directory if need be. One that is not a job's, but has a file with the name of one
@@ -111,9 +113,6 @@ class Ledger {
   std::int64_t last_told_save() const;
   /// Makes the state, and the summary if there is one, survive a power cut.
   void sync_end() const;
-  /// Removes the files that only a recovery needs, once no power cut can undo the job's end.
-  void remove_leftovers(const job::Summary& summary,
-                        const std::set<std::string>& spared = {}) const;
 
   /// Whether all of a finished job's lines are still there.
   bool has_whole_log() const;

@@ -7,7 +7,6 @@
 #include <sstream>
 
 #include "base/address.h"
-#include "cluster/launch/job_files.h"
 
 namespace tessel::launch {
 namespace {
@@ -49,7 +48,6 @@ void LedgerWriter::open_ledger() {
 
   const RunState earlier = ledger_->state().value_or(RunState{});
   const std::string boot = read_file("/proc/sys/kernel/random/boot_id");
-  follows_a_break_ = !earlier.ended || earlier.boot != boot;
   state_ = {.iteration = earlier.saved,
             .saved = earlier.saved,
             .at_stake = earlier.at_stake,
@@ -164,8 +162,7 @@ std::vector<Json> LedgerWriter::end(const Outcome& outcome) {
   events.push_back(ended_event(outcome));
   events.back()["log_bytes"] = received_.bytes;
   state_ = last_state(outcome);
-  if (write_state() && ledger_)
-    ledger_->remove_leftovers(outcome.summary, originals_needed_by(outcome.summary));
+  write_state();
   for (const Json& last : events) event(last);
   return events;
 }

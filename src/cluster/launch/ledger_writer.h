@@ -38,8 +38,6 @@ class LedgerWriter {
   /// since they may be another job's by now. False if it cannot be told.
   bool has_lost_directory() const;
 
-  /// Whether the last keeper was killed, or was on another machine or before a reboot.
-  bool follows_a_break() const { return follows_a_break_; }
   const RunState& state() const { return state_; }
 
  private:
@@ -57,7 +55,7 @@ class LedgerWriter {
   Length received_, written_;
   std::mutex syncing_;
   std::int64_t synced_lines_ = 0;
-  bool is_end_recorded_ = false, follows_a_break_ = false;
+  bool is_end_recorded_ = false;
   RunState state_;
   std::chrono::steady_clock::time_point state_written_;
 };

@@ -7,9 +7,11 @@
 #include <csignal>
 #include <thread>
 
+#include "base/files/stage.h"
 #include "base/overloaded.h"
 #include "cluster/launch/display.h"
 #include "cluster/launch/ledger_writer.h"
+#include "cluster/launch/local_outputs.h"
 #include "cluster/node/spawning/cores.h"
 #include "cluster/node/spawning/supervisor.h"
 #include "cluster/node/workers/board.h"
@@ -35,14 +37,12 @@ void give_rank_0_time(transport::Endpoint& endpoint) {
 /// One machine cannot save anything, so its workers' host only passes reports on.
 class LocalHost final : public job::Host {
  public:
-  LocalHost(const node::WorkerStart& start, job::Caller* caller, std::filesystem::path directory,
-            std::function<bool()> is_removed)
+  LocalHost(const node::WorkerStart& start, job::Caller* caller, std::filesystem::path directory)
       : rank_(start.index),
         channel_(start.channel.get()),
         last_line_(*start.last_line),
         caller_(caller),
-        directory_(std::move(directory)),
-        is_removed_(std::move(is_removed)) {}
+        directory_(std::move(directory)) {}
 
   std::optional<std::vector<job::SavedImage>> restore() override { return std::nullopt; }
   bool saves() const override { return false; }
@@ -57,8 +57,16 @@ class LocalHost final : public job::Host {
     // The command attends to trouble with its directory.
   }
 
-  void expect_wanted() const override {
-    if (is_removed_()) throw WorldError(kRemoved);
+  void drafts_in(const std::string& folder) override {
+    if (std::exchange(last_folder_, folder) != folder) node::tell(channel_, says::Drafting{folder});
+  }
+
+  void wrote(const std::vector<job::Output>& writes) override {
+    node::tell(channel_, says::Wrote{writes});
+    const auto answer = encoding::decode<node::Published>(net::read_frame(channel_).value_or(""));
+    if (!answer) throw WorldError("the command has gone");
+    if (answer->is_mistake) throw UserError(answer->error);
+    if (!answer->error.empty()) throw WorldError(answer->error);
   }
 
   void print(std::int64_t number, const std::string& line) override {
@@ -93,7 +101,7 @@ class LocalHost final : public job::Host {
   volatile std::int64_t& last_line_;
   job::Caller* caller_;
   std::filesystem::path directory_;  // The job's, if it has one.
-  std::function<bool()> is_removed_;
+  std::string last_folder_;
   std::chrono::steady_clock::time_point next_report_;
 };
 
@@ -123,14 +131,21 @@ class Activities {
   std::span<Vitals> all_;
 };
 
+job::Job named(job::Job job) {
+  job.name = files::name_for_own_run();
+  job.secret = unique_suffix();
+  return job;
+}
+
 class LocalRun {
  public:
   LocalRun(const Request& request, LedgerWriter& writer, Display& display)
-      : job_(request.job),
+      : job_(named(request.job)),
         caller_(request.caller),
         directory_(request.job_directory),
         writer_(writer),
         display_(display),
+        outputs_(job_.name, caller_.pid != 0, display),
         memory_(transport::SharedMemory::create(job_.processes, job_.processes * job_.threads)),
         activities_(job_.processes),
         zygote_([this](node::WorkerStart start) { run_worker(std::move(start)); }) {
@@ -143,6 +158,7 @@ class LocalRun {
         if (::getppid() != caller_.pid) stop();
       }));
     }
+    waits_.push_back(loop_.every(10s, [this] { outputs_.tick(); }));
     if (!request.job_folder) return;
     waits_.push_back(loop_.every(200ms, [this, ledger = Ledger(request.job_folder)] {
       if (ledger.take_order() == KeeperOrder::stop) stop();
@@ -166,7 +182,10 @@ class LocalRun {
     TESSEL_CHECK(outcome_, "the workers ended without finishing the job");
     if (outcome_->status != ExitStatus::done && !failure_.empty())
       tell({protocol::Event::Kind::failed, writer_.state().iteration, failure_});
-    return *outcome_;
+    zygote_.wait_until_gone();
+    if (!writer_.has_lost_directory()) return outputs_.conclude(*outcome_);
+    outputs_.discard();
+    return {ExitStatus::try_later, kRemoved};
   }
 
  private:
@@ -176,7 +195,7 @@ class LocalRun {
     const auto note_wait = [&](double, int) { activities_.note_waiting(start.index); };
     transport::Endpoint endpoint(memory_, transport::Placement::even(job_.processes),
                                  Rank(start.index), {.while_waiting = note_wait});
-    LocalHost host(start, caller.get(), directory_, [this] { return is_removed(); });
+    LocalHost host(start, caller.get(), directory_);
     try {
       runtime::run(job_, endpoint, host);
       activities_.note_end(start.index);
@@ -187,17 +206,6 @@ class LocalRun {
       if (start.index != 0) give_rank_0_time(endpoint);
       throw;
     }
-  }
-
-  /// For a worker, which has none of the command's descriptors. False if it cannot be told.
-  bool is_removed() const try {
-    if (directory_.empty()) return false;
-    const auto state = Ledger::is_in(directory_) ? Ledger::find(directory_).state() : RunState{};
-    return !state || state->life != writer_.state().life;
-  } catch (const WorldError&) {
-    return false;
-  } catch (const UserError&) {
-    return true;
   }
 
   void tell(const protocol::Event& what) {
@@ -217,6 +225,11 @@ class LocalRun {
           last_line_ = line.number;
           idle_seconds_ = 0;
           if (coming_failure_) fail(*std::exchange(coming_failure_, {}));
+        },
+        [&](const says::Drafting& drafting) { outputs_.note_folder(drafting.folder); },
+        [&](const says::Wrote& wrote) {
+          if (writer_.has_lost_directory()) return end({ExitStatus::try_later, kRemoved});
+          workers_->answer(index, encoding::encode(outputs_.publish(wrote.writes.at(0))));
         },
         [&](const says::Reached& reached) {
           writer_.progress(reached.iteration, 0);
@@ -273,11 +286,12 @@ class LocalRun {
     workers_->kill();
   }
 
-  const job::Job& job_;
+  const job::Job job_;
   const CallerAddress& caller_;
   const std::filesystem::path& directory_;
   LedgerWriter& writer_;
   Display& display_;
+  LocalOutputs outputs_;
   transport::SharedMemory memory_;
   Activities activities_;
   node::CoreClaim cores_;

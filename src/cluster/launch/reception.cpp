@@ -4,12 +4,11 @@
 #include <sstream>
 
 #include "base/files/audience.h"
+#include "base/files/stage.h"
 #include "base/files/temporary.h"
 #include "cluster/node/job_directory.h"
 
 namespace tessel::launch {
-
-namespace fs = std::filesystem;
 
 namespace {
 
@@ -59,7 +58,7 @@ Reception::Reception(const Request& request)
     : request_(request),
       places_(request.job_folder),
       name_(node::JobDirectory(request.job_folder).job_name()),
-      fences_(name_) {
+      signs_(name_) {
   if (request.machines.launcher == Launcher::simulated) return;
   const std::string host = net::own_host(request.machines.interface);
   const std::vector<std::uint16_t> ports = lasting_ports(request, "output");
@@ -67,22 +66,10 @@ Reception::Reception(const Request& request)
 
   // A program that writes nothing needs no directory to write in, so this may fail.
   files::make_output_folder(request.job.output_directory);
-  std::error_code ignored;
   for (const std::string& place : request.output_places) places_.add(place);
   places_.add(request.job.output_directory);
-  // The last end removed the fences, and a sign must not let in workers that those had shut out.
-  const job::Tenure latest = places_.latest_writer();
-  for (const std::string& place : places_.all({})) {
-    if (!fs::is_directory(place, ignored)) continue;
-    try {
-      if (fences_.latest_in(place) < latest) fences_.put_up(place, latest);
-      fences_.sign(place);
-    } catch (const WorldError&) {
-      // Workers then need the submitter's own word.
-    }
-  }
-  files::Temporary::mark_all(name_,
-                             name_);  // Whoever takes over must be able to remove its drafts.
+  for (const std::string& place : places_.all({})) signs_.sign(place);
+  files::Temporary::mark_all(name_);  // Whoever takes over must be able to remove its drafts.
   receiver_.emplace(node::JobDirectory(request.job_folder), host,
                     net::PortRange{ports.front(), ports.front()});
 }
@@ -90,45 +77,23 @@ Reception::Reception(const Request& request)
 void Reception::leave() {
   receiver_.reset();
   if (std::exchange(leaves_signs_, true)) return;
-  for (const std::string& place : places_.all({})) fences_.unsign(place);
+  for (const std::string& place : places_.all({})) signs_.unsign(place);
 }
 
-void Reception::close(const job::Summary& summary) {
+void Reception::close() {
   leave();
-  std::set<std::string> places = places_.all(request_.job);
-  places.merge(files::directories_of(summary.outputs));
-  shut_out_writers(request_.job_folder, name_, std::move(places));
+  is_closed_ = true;
+  remove_signs_and_drafts(request_.job_folder, name_, places_.all(request_.job));
 }
 
-job::Tenure latest_writer(const node::JobFolder& folder, const std::string& job,
-                          std::set<std::string> places) {
-  const node::OutputPlaces list(folder);
-  job::Tenure latest = list.latest_writer();
-  places.merge(list.all({}));
+void remove_signs_and_drafts(const node::JobFolder& folder, const std::string& job,
+                             std::set<std::string> places) {
+  places.merge(node::OutputPlaces(folder).all({}));
   for (const std::string& place : places) {
-    try {
-      latest = std::max(latest, files::Fences(job).latest_in(place));
-    } catch (const WorldError&) {
-      // The other places know as much, or nearly.
-    }
+    files::Signs(job).unsign(place);
+    files::Temporary::remove_marked(place, job);
+    files::remove_staged_drafts(place, job, job);
   }
-  return latest;
-}
-
-void shut_out_writers(const node::JobFolder& folder, const std::string& job,
-                      std::set<std::string> places) {
-  const node::OutputPlaces list(folder);
-  const files::Fences fences(job);
-  places.merge(list.all({}));
-  for (const std::string& place : places) fences.unsign(place);
-  try {
-    if (const job::Tenure writer = latest_writer(folder, job, places);
-        writer > list.latest_writer())
-      list.set_latest_writer(writer);
-  } catch (const WorldError&) {
-    // The job's end must still shut out whoever has a fence.
-  }
-  for (const std::string& place : places) fences.clear(place);
 }
 
 }  // namespace tessel::launch

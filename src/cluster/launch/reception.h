@@ -24,8 +24,9 @@ class Reception {
   void leave();
   /// For a job that may go on without this keeper.
   void leave_sign() { leaves_signs_ = true; }
-  /// For when the job has ended. It leaves, and then calls `shut_out_writers`.
-  void close(const job::Summary& summary);
+  /// For when the job has ended. It leaves, and then calls `remove_signs_and_drafts`.
+  void close();
+  bool is_closed() const { return is_closed_; }
 
   const job::Submitter& submitter() const { return submitter_; }
 
@@ -33,19 +34,14 @@ class Reception {
   const Request& request_;
   node::OutputPlaces places_;
   std::string name_;
-  files::Fences fences_;
-  bool leaves_signs_ = false;
+  files::Signs signs_;
+  bool leaves_signs_ = false, is_closed_ = false;
   job::Submitter submitter_;
   std::optional<node::Receiver> receiver_;
 };
 
-/// The highest rank with which the job of that name is known to have written an output.
-job::Tenure latest_writer(const node::JobFolder& folder, const std::string& job,
-                          std::set<std::string> places = {});
-
-/// Removes the signs, fences and drafts of the job with that name, in `places` and wherever else it
-/// is known to have written, so that none of its workers can publish an output any more.
-void shut_out_writers(const node::JobFolder& folder, const std::string& job,
-                      std::set<std::string> places = {});
+/// Those of the job with that name, in `places` and wherever else it is known to have written.
+void remove_signs_and_drafts(const node::JobFolder& folder, const std::string& job,
+                             std::set<std::string> places = {});
 
 }  // namespace tessel::launch

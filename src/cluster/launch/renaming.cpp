@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "cluster/launch/ledger.h"
-#include "cluster/launch/receipts.h"
+#include "cluster/launch/publishing.h"
 #include "cluster/launch/reception.h"
 #include "cluster/node/job_directory.h"
 
@@ -18,13 +18,13 @@ void forget_machines(const Request& request) {
   if (const auto keys = folder.find_folder("keys");
       keys && (folder.has("places") || keys->has("restarts"))) {
     const std::string name = node::JobDirectory(request.job_folder).job_name();
-    shut_out_writers(request.job_folder, name, places);
-    Receipts::remove(request.job_folder, name, places);
+    remove_signs_and_drafts(request.job_folder, name, places);
+    forget_outputs(request.job_folder, name, places);
   }
   // The witness first, since it would hold a new job to the old one's saves.
   for (const char* name :
-       {"witness", "dismissal", "last_word", "ended", "pulse", "unheard", "places", "writer",
-        Ledger::kBlindSpots, node::JobDirectory::kNotedSaves})
+       {"witness", "dismissal", "last_word", "ended", "pulse", "unheard", "places",
+        Ledger::kToPublish, Ledger::kPublished, node::JobDirectory::kNotedSaves})
     folder.remove(name);
   folder.sync();
 }

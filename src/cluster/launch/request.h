@@ -60,7 +60,6 @@ struct Request {
   std::set<std::uint32_t> read_whole;
   /// And those whose storage their sizes chose, as in lower::SizeChoices.
   std::set<std::uint32_t> start_sparse, have_vast_side;
-  std::set<std::string> input_places;   // The directories that it is known to read in.
   std::set<std::string> output_places;  // The directories that it is known to write in.
   Machines machines;
   int default_processes = 0;  // If it is not one for each machine.

@@ -7,15 +7,14 @@
 #include <sstream>
 #include <thread>
 
-#include "base/files/originals.h"
+#include "base/files/paths.h"
 #include "base/version.h"
-#include "base/wording.h"
 #include "cluster/launch/identity.h"
 #include "cluster/launch/job_files.h"
 #include "cluster/launch/keeper.h"
 #include "cluster/launch/local_run.h"
 #include "cluster/launch/log_file.h"
-#include "cluster/launch/receipts.h"
+#include "cluster/launch/publishing.h"
 #include "cluster/launch/reception.h"
 #include "cluster/launch/renaming.h"
 #include "cluster/launch/status.h"
@@ -49,16 +48,17 @@ bool has_default_scratch(const Machines& machines) {
 }
 
 /// Whether a finished job has left no checkpoint to repeat its end from, or needs none. The default
-/// scratch is cleared, and so are the versions of its own files that a checkpoint would read.
+/// scratch is cleared, and so are the copies of its own files that a checkpoint would read.
 bool is_spent(const Request& request, const job::Summary& summary, LostOutputs lost) {
   const Machines& machines = request.machines;
   // But not if there are pieces, and a user's nodes may have another. So it is worth asking them.
   const bool may_be_kept =
       summary.has_pieces || machines.launcher == Launcher::user || !request.archive.empty();
   const bool cleared = has_default_scratch(machines) && !(may_be_kept && lost == LostOutputs::last);
-  // Without its versions, an HDF5 file would get the same values, but might get other bytes.
-  return cleared || summary.reads_own_files ||
-         (lost == LostOutputs::none && !summary.leftovers.empty());
+  // Merging its datasets again would give an HDF5 file the same values, but perhaps other bytes.
+  const bool has_datasets = std::ranges::any_of(
+      summary.contents, [](const job::Output& write) { return !write.dataset.empty(); });
+  return cleared || summary.reads_own_files || (lost == LostOutputs::none && has_datasets);
 }
 
 /// What the command of a finished job does.
@@ -66,13 +66,15 @@ enum class Rerun { show_log, repeat_end, from_the_start };
 
 Rerun judge_rerun(const Request& request, const Ledger& ledger, const Json& finished) {
   const job::Summary summary = ledger.summary().value_or(job::Summary{});
+  // The keeper may have died before it could.
+  const bool has_just_ended =
+      publish_the_rest(request, [&](auto& text) { Display(request).say(text); });
   const bool is_in_place = ledger.summary() && ledger.has_whole_log() &&
                            finished.value("output", "") == request.job.output_directory;
-  const LostOutputs lost = is_in_place ? lost_outputs(summary) : LostOutputs::earlier;
-  // The keeper may have died before it could.
-  ledger.remove_leftovers(
-      summary, lost == LostOutputs::none ? std::set<std::string>() : originals_left_by(summary));
-  const bool spent = is_spent(request, summary, lost);
+  const LostOutputs lost = !is_in_place     ? LostOutputs::earlier
+                           : has_just_ended ? LostOutputs::none
+                                            : lost_outputs(summary);
+  const bool spent = has_just_ended || is_spent(request, summary, lost);
   // A run that failed for want of an input would leave earlier results in place of the last.
   const std::optional<job::Input> missing = missing_input(ledger);
   const Rerun rerun = (spent || missing) && lost == LostOutputs::none ? Rerun::show_log
@@ -93,7 +95,7 @@ Rerun judge_rerun(const Request& request, const Ledger& ledger, const Json& fini
           "the job finished earlier, and would have to repeat its end, but {} is not here. If the "
           "end needs that, {} would be left with earlier values. Put it back, or copy your "
           "results elsewhere and add --accept-older",
-          missing->description(), output->path));
+          missing->description(), output->file.path));
     }
   }
   if (rerun == Rerun::show_log && finished.value("pieces", false) != request.job.pieces) {
@@ -102,6 +104,8 @@ Rerun judge_rerun(const Request& request, const Ledger& ledger, const Json& fini
         "change to see its log, or remove {} to run it afresh",
         request.job.pieces ? "without" : "with", ledger.directory().string()));
   }
+  forget_outputs(ledger.folder(), node::JobDirectory(ledger.folder()).job_name(),
+                 files::directories_of(summary.outputs));
   return rerun;
 }
 
@@ -193,19 +197,6 @@ void await_network(const Request& request, const Ledger& ledger) {
                       node::JobDirectory(ledger.folder()).addresses(SIZE_MAX), 45s);
 }
 
-/// Whoever starts afresh after such a job may not know that the inputs are no longer what they
-/// were.
-void warn_of_replaced_inputs(const Request& request) {
-  std::vector<std::string> originals;
-  for (const std::string& place : request.input_places)
-    std::ranges::copy(files::originals_left_in(place), std::back_inserter(originals));
-  if (originals.empty()) return;
-  Display(request).say(
-      fmt::format("a job that has not finished has replaced {} where the inputs are, and this "
-                  "one takes them as they are now. The originals are hidden files, such as {}",
-                  counted(originals.size(), "file"), originals.front()));
-}
-
 /// One command's visit to a job's directory. Nothing is changed until it is sure not to be refused.
 class Visit {
  public:
@@ -213,7 +204,6 @@ class Visit {
 
   Outcome run() {
     constexpr int kMostKeepers = 10;
-    if (!ledger_.description()) warn_of_replaced_inputs(request_);
     for (int keepers = 0; keepers < kMostKeepers; ++keepers) {
       if (const auto outcome = follow_one_keeper()) return *outcome;
       request_.consent = {};  // It was for the job as the user found it, not for a later pause.
@@ -255,7 +245,6 @@ class Visit {
     door_.close();
     const std::optional<Outcome> outcome = viewer_->follow(keeper.get());
     if (!outcome || outcome->status != ExitStatus::done || !viewer_->is_same_job()) return outcome;
-    require_arrived_outputs(ledger_.summary().value_or(job::Summary{}));
     // Machines that did not answer at first may have been running all along.
     if (!has_attached_ && !viewer_->has_seen_start())
       require_unchanged_inputs(ledger_, /*has_results=*/true);
@@ -267,8 +256,6 @@ class Visit {
     if (const std::string word = word_of_ignored_options(request_, running);
         !word.empty() && !viewer_)
       Display(request_).say(word);
-    // Neither originals nor any news tell which inputs such a job has overwritten, until it ends.
-    if (lock_ && !request_.saves() && !ledger_.folder()->has("pulse")) return;
     if (!viewer_) require_unchanged_inputs(ledger_, /*has_results=*/false);
     has_attached_ |= !viewer_;
   }
@@ -292,7 +279,6 @@ class Visit {
       viewer_->read_log();
       if (finished) {
         const job::Summary summary = ledger_.summary().value_or(job::Summary{});
-        require_arrived_outputs(summary);
         return Outcome{.summary = summary};
       }
       return Outcome{ExitStatus::try_later,
@@ -342,8 +328,7 @@ class Visit {
     const node::JobDirectory directory(ledger_.folder());
     const std::string& name = directory.job_name();
     if (has_stragglers) directory.mark_end();
-    shut_out_writers(ledger_.folder(), name, files::directories_of(summary.outputs));
-    Receipts::remove(ledger_.folder(), name, request_.output_places);
+    remove_signs_and_drafts(ledger_.folder(), name, files::directories_of(summary.outputs));
     const std::string log = finished_log(ledger_);
     lock_.close();
     door_.close();
@@ -363,8 +348,6 @@ class Visit {
   void start_again() {
     Display(request_).say(
         "the job finished earlier, but its files have changed, so it runs from the start");
-    // Every input has been found in its place, so no original is needed.
-    ledger_.remove_leftovers(ledger_.summary().value_or(job::Summary{}));
     forget_earlier_run(request_);
     was_resumed_ = false;
   }
@@ -386,18 +369,6 @@ Outcome run_in_directory(Request& request) {
 bool is_output_out() {
   return std::fflush(stdout) == 0 && !std::ferror(stdout) &&
          (::fdatasync(STDOUT_FILENO) == 0 || errno == EINVAL || errno == EROFS);
-}
-
-/// For a job that can never be resumed.
-/// False, and nothing is removed, if one may be the only copy of a file that the job has replaced.
-bool remove_hidden_files(const Request& request) {
-  const std::string name = node::JobDirectory(request.job_folder).job_name();
-  const std::set<std::string> places = node::OutputPlaces(request.job_folder).all(request.job);
-  for (const std::string& place : places)
-    for (const std::string& original : files::originals_left_in(place))
-      if (original.starts_with(files::hidden_prefix(name, place))) return false;
-  for (const std::string& place : places) files::remove_prefixed(files::hidden_prefix(name, place));
-  return true;
 }
 
 /// The directory is where other machines are likely to see it, and is kept only if it is of use.
@@ -425,8 +396,12 @@ Outcome run_in_new_directory(Request& request) {
   }
   const bool has_failed_unsaved =
       outcome.status == ExitStatus::mistake && is_output_out() &&
-      Ledger(request.job_folder).state().value_or(RunState{.saved = 1}).saved == 0;
-  if (outcome.status == ExitStatus::done || (has_failed_unsaved && remove_hidden_files(request))) {
+      Ledger(request.job_folder).state().value_or(RunState{.saved = 1}).saved == 0 &&
+      !request.job_folder->has(Ledger::kToPublish);
+  if (outcome.status == ExitStatus::done || has_failed_unsaved) {
+    if (has_failed_unsaved && request.job_folder->has("keys"))
+      forget_outputs(request.job_folder, node::JobDirectory(request.job_folder).job_name(),
+                     request.output_places);
     std::error_code ignored;
     fs::remove_all(directory, ignored);
   } else if (!is_done || request.saves()) {
@@ -442,7 +417,6 @@ Outcome run(Request request) {
   if (!request.job_directory.empty()) return run_in_directory(request);
   settle(request);
   if (request.machines.launcher != Launcher::none) return run_in_new_directory(request);
-  warn_of_replaced_inputs(request);
   return run_locally(request);
 }
 

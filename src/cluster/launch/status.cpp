@@ -120,7 +120,7 @@ std::string stop_unconfirmed(const Ledger& ledger, StopAnswer answer) {
   if (may_run) {
     const node::JobDirectory directory(ledger.folder());
     directory.mark_end();
-    shut_out_writers(ledger.folder(), directory.job_name());
+    remove_signs_and_drafts(ledger.folder(), directory.job_name());
   }
   if (answer == StopAnswer::forgetful) return forgetful_stop();
   throw WorldError(fmt::format(
@@ -158,6 +158,11 @@ Json status_of(const fs::path& job_directory) {
   if (!live && has_had_nodes(ledger) && !is_finished(ledger)) name_other_build(status, ledger);
   const bool is_noted =
       !has_had_nodes(ledger) || add_what_is_witnessed(status, ledger, live.has_value());
+  if (status.state == JobState::finished && ledger.folder()->has(Ledger::kToPublish)) {
+    status.state = ledger.has_keeper() ? JobState::ending : JobState::paused;
+    status.reason =
+        "it has computed everything, and the same `tessel run` puts the last outputs in place";
+  }
   Json machines = Json::array();
   for (const auto& machine : status.machines) machines.push_back(machine_json(machine));
   Json said{{"state", status.state}, {"reason", status.reason}, {"iteration", status.iteration},

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/encoding.h"
+#include "base/files/stage.h"
 #include "base/files/temporary.h"
 #include "base/overloaded.h"
 #include "cluster/node/output_places.h"
@@ -84,7 +85,6 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
       // The token is new with each node, so a job that starts afresh has new secrets too.
       .secret = fmt::format("{} {} {} {}", setting_.job_key, roster.seats.at(0).dock.token,
                             roster.epoch.number, roster.epoch.tag),
-      .tenure = {begin.generation, roster.epoch.number, roster.epoch.tag},
       .saves = epoch_->job.saves,
       .accept_older = begin.accept_older,
       .from = from,
@@ -138,7 +138,10 @@ void Crew::hear(int index, WorkerMessage message) {
       },
       [&](says::Read& read) { epoch_->lines.inputs.push_back(std::move(read.input)); },
       [&](says::Drafting& drafting) { piece_folders_[epoch_->roster.epoch] = drafting.folder; },
-      [&](says::Wrote& wrote) { epoch_->lines.outputs.push_back(std::move(wrote.output)); },
+      [&](says::Wrote& wrote) {
+        std::ranges::move(wrote.writes, std::back_inserter(epoch_->lines.outputs));
+        flush_lines();  // So that the news is ahead of the save that covers it.
+      },
       [&](says::Line& line) { take_line(std::move(line)); },
       [&](says::Finished& finished) {
         flush_lines();
@@ -209,8 +212,10 @@ void Crew::disband(const protocol::JobTerms& job) {
   try {
     const OutputPlaces places(open_job_folder(setting_.options.job_directory));
     for (const std::string& place :
-         places.all(encoding::decode<job::Job>(job.payload).value_or(job::Job{})))
+         places.all(encoding::decode<job::Job>(job.payload).value_or(job::Job{}))) {
       files::Temporary::remove_marked(place, draft_mark_);
+      files::remove_staged_drafts(place, setting_.job_name, draft_mark_);
+    }
   } catch (const std::runtime_error&) {
     // Its directory is gone, and the submitter tidies up what it can see.
   }

@@ -7,15 +7,15 @@
 #include "base/encoding.h"
 #include "base/errors.h"
 #include "base/files/audience.h"
-#include "base/files/fingerprint.h"
+#include "base/files/paths.h"
+#include "base/files/replacing.h"
+#include "base/files/stage.h"
 #include "base/files/temporary.h"
-#include "base/hash.h"
 
 namespace tessel::node {
 
 namespace {
 
-namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 using Kind = Answer::Kind;
 using Verb = Heading::Verb;
@@ -41,34 +41,18 @@ struct NoAnswer : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-/// The user may have removed the directory. A job that is saved gets a new fence with its next
-/// epoch, but any other has no later workers, and must put it up again as it did the first.
-bool needs_mending(const std::string& fence, const job::Tenure& tenure) {
-  return tenure == job::Tenure{} && files::has_fallen(fence);
-}
-
-/// What must stay as it was between the fetch and the delivery. A write of the same bytes counts
-/// only if it may have removed the sender's pieces. It makes a new file, so where the date of birth
-/// is known, a program that merely touches the old one cannot have the write repeated for ever.
-std::uint64_t edition_of(const Heading& heading, std::uint64_t hash) {
-  if (!heading.has_pieces) return hash;
-  const std::string& path = heading.write.path;
-  struct statx status;
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_MTIME | STATX_BTIME, &status) < 0) {
-    if (is_absence(errno)) return hash;
-    throw_errno("cannot examine " + path);
-  }
-  const bool is_birth_known = (status.stx_mask & STATX_BTIME) && status.stx_btime.tv_sec != 0;
-  const statx_timestamp date = is_birth_known ? status.stx_btime : status.stx_mtime;
-  const std::int64_t facts[] = {std::int64_t(status.stx_ino), date.tv_sec, date.tv_nsec};
-  return hash_bytes(std::as_bytes(std::span(facts)), hash);
-}
-
 Answer answer_to(const std::runtime_error& error) {
-  return {dynamic_cast<const files::Changed*>(&error) ? Kind::changed
-          : dynamic_cast<const UserError*>(&error)    ? Kind::mistake
-                                                      : Kind::trouble,
-          error.what()};
+  return {dynamic_cast<const UserError*>(&error) ? Kind::mistake : Kind::trouble, error.what()};
+}
+
+bool is_one_step(const std::string& name) { return name.find('/') == name.npos; }
+
+/// A file with an ACL counts as private.
+Answer readers_at(const std::string& path) {
+  const std::optional<struct stat> old = status_if_present(path);
+  if (!old) return {Kind::no};
+  if (!files::acl_of(files::target_of(path)).empty()) return {};
+  return {.readers = {old->st_mode & (S_IRGRP | S_IROTH), old->st_gid}};
 }
 
 }  // namespace
@@ -109,7 +93,6 @@ class Sender::Call {
   Answer answer() {
     const auto answer = encoding::decode<Answer>(receive());
     if (!answer) throw NoAnswer("its answer is malformed");
-    if (answer->kind == Kind::changed) throw files::Changed(answer->text);
     if (answer->kind == Kind::mistake) throw UserError(answer->text);
     if (answer->kind == Kind::trouble)
       throw WorldError("the submitter cannot take an output: " + answer->text);
@@ -141,26 +124,22 @@ class Sender::Call {
   bool reached_ = false;
 };
 
-Sender::Sender(const job::Job& job, const job::Tenure& tenure, const JobDirectory& directory,
-               std::function<bool()> has_ended, std::function<protocol::Recipient()> reception)
+Sender::Sender(const job::Job& job, const JobDirectory& directory, std::function<bool()> has_ended,
+               std::function<protocol::Recipient()> reception)
     : job_(job),
-      // A job that is never saved has only one set of workers.
-      tenure_(tenure.generation == 0 ? job::Tenure{} : tenure),
       directory_(directory),
       has_ended_(std::move(has_ended)),
       reception_(std::move(reception)),
-      fences_(job.name) {}
+      places_(directory.folder()) {}
 
 std::vector<std::string> Sender::addresses() const {
   std::vector<std::string> latest = reception_().addresses;
   return latest.empty() ? job_.submitter.addresses : latest;
 }
 
-std::optional<Answer> Sender::try_once(Heading heading, const Exchange& exchange,
+std::optional<Answer> Sender::try_once(const Heading& heading, const Exchange& exchange,
                                        std::optional<net::Clock::duration> patience) {
   const auto give_up = net::Clock::now() + patience.value_or(kPatience);
-  heading.job = job_.name;
-  heading.has_pieces = job_.pieces;
   trouble_.clear();
   for (const std::string& address : addresses()) {
     Call call(directory_.security(), address, heading, patience);
@@ -188,66 +167,45 @@ Answer Sender::keep_trying(const Heading& heading, const Exchange& exchange) {
   }
   throw WorldError(fmt::format(
       "cannot send {} to the submitter at {}, whose directory this machine does not share: {}",
-      heading.write.path, addresses().front(), trouble_));
+      heading.file.path, addresses().front(), trouble_));
 }
 
-bool Sender::is_shared(const std::string& path, const std::string& fence) {
-  if (job_.submitter.addresses.empty()) return true;  // The machines are all on its host.
-  if (fence.empty()) return false;
-  const Heading heading{.verb = Verb::claim,
-                        .tenure = tenure_,
-                        .write = {path},
-                        .fence = fs::path(fence).filename(),
-                        .file_name = fs::path(files::entry_of(path)).filename()};
+bool Sender::is_seen(const job::StagedFile& probe, const std::string& directory) {
+  const Heading heading{Verb::look, probe};
   const auto ask = [](Call& call) { return call.answer(); };
-  if (!fences_.is_signed(directory_of(fence))) return keep_trying(heading, ask).kind == Kind::yes;
+  if (!files::Signs(job_.name).is_signed(directory))
+    return keep_trying(heading, ask).kind == Kind::yes;
   const auto answer = is_unanswered_ ? std::nullopt : try_once(heading, ask, 1s);
-  has_trusted_a_sign_ |= !answer;
   return !answer || answer->kind == Kind::yes;
 }
 
-std::optional<std::string> Sender::claim(const std::string& path) {
-  const auto expect_wanted = [&] {
-    if (has_ended_()) throw WorldError("the job has ended already");
-  };
-  expect_wanted();
-  const std::string directory = directory_of(files::entry_of(path));
-  std::error_code ignored;
-  const std::string way = (fs::is_symlink(path, ignored) ? path : directory_of(path) + "/") + '\0';
-  const std::string recipient = reception_().life;
-  const auto known = claims_.find(way + directory);
-  if (known != claims_.end() && !needs_mending(known->second.fence.value_or(""), tenure_)) {
-    Claim& claim = known->second;
-    if (claim.fence && claim.recipient != recipient) {
-      is_unanswered_ = false;
-      // The fence stays, since a write may be under way.
-      claim = {is_shared(path, *claim.fence) ? claim.fence : std::nullopt, recipient};
-    }
-    return claim.fence;
-  }
+bool Sender::shares_stage(const job::StagedFile& file) {
+  if (has_ended_()) throw WorldError("the job has ended already");
+  const std::string directory = directory_of(files::entry_of(file.path));
+  const std::string key = directory + "/" + file.stage, recipient = reception_().life;
+  const auto known = verdicts_.find(key);
+  if (known != verdicts_.end() &&
+      (known->second.recipient == recipient || !known->second.is_shared))
+    return known->second.is_shared;
+  if (known != verdicts_.end()) is_unanswered_ = false;
 
-  files::expect_no_bait(path);
-  OutputPlaces(directory_.folder()).add(directory);
-  std::optional<std::string> fence = fences_.put_up(directory, tenure_);
-  try {
-    if (is_shared(path, *fence)) {
-      fences_.take_over(directory, tenure_);
-    } else {
-      unlink(std::exchange(fence, std::nullopt)->c_str());
-      files::Temporary::remove_marked(directory, job_.name);
+  files::expect_no_bait(file.path);
+  places_.add(directory);
+  bool is_shared = job_.submitter.addresses.empty();  // Then the machines are all on its host.
+  if (!is_shared) {
+    const files::Stage stage = files::Stage::make(file);
+    {
+      const files::Temporary probe(stage.path("probe"), {.shown = file.path});
+      is_shared = is_seen({file.path, file.stage, files::file_name_of(probe.path())}, directory);
     }
-    // The submitter marks the end and then removes fences, so one side or the other removes this.
-    expect_wanted();
-  } catch (const std::runtime_error&) {
-    if (fence) unlink(fence->c_str());
-    throw;
+    if (!is_shared) stage.remove_if_empty();
   }
-  claims_[way + directory] = {fence, recipient};
-  return fence;
+  verdicts_[key] = {is_shared, recipient};
+  return is_shared;
 }
 
-Answer Sender::download(const Heading& heading, const std::string& into) {
-  return keep_trying(heading, [&](Call& call) {
+void Sender::fetch(const job::StagedFile& file, const std::string& into) {
+  keep_trying({Verb::fetch, file}, [&](Call& call) {
     const Answer answer = call.answer();
     unlink(into.c_str());
     if (answer.kind == Kind::no) return answer;
@@ -261,38 +219,26 @@ Answer Sender::download(const Heading& heading, const std::string& into) {
   });
 }
 
-void Sender::fetch(const std::string& path, const job::Version& version, const std::string& into) {
-  download({Verb::fetch, tenure_, {.path = path, .previous = version}}, into);
-}
-
-job::Base Sender::fetch_base(const job::Write& write, const std::string& into) {
-  const Answer answer = download({Verb::fetch_base, tenure_, write}, into);
-  base_seen_ = answer.seen;
-  // The copy is in a private folder, but tells who may read the pieces that stay on the machines.
-  const bool has_group = chown(into.c_str(), -1, answer.group) == 0;
-  chmod(into.c_str(), 0600 | (has_group || (answer.readers & S_IROTH) ? answer.readers : 0));
-  return {into, answer.is_ahead, answer.lost_outlines};
-}
-
-bool Sender::deliver(const job::Write& write, const std::string& from) {
-  const FileDescriptor file = FileDescriptor::open(from, O_RDONLY);
-  const Heading heading{.tenure = tenure_,
-                        .write = write,
-                        .bytes = file.size(),
-                        .delivery = ++deliveries_,
-                        .base_seen = base_seen_};
-  const auto send = [&](Call& call) {
-    call.send(file);
+void Sender::deliver(const job::StagedFile& file, const std::string& from,
+                     const std::string& obsolete) {
+  const FileDescriptor contents = FileDescriptor::open(from, O_RDONLY);
+  keep_trying({Verb::put, file, obsolete}, [&](Call& call) {
+    call.send(contents);
     return call.answer();
-  };
-  return keep_trying(heading, send).kind == Kind::yes;
+  });
+}
+
+std::optional<job::Readers> Sender::readers_of(const std::string& path) {
+  const Answer answer =
+      keep_trying({Verb::readers, {path}}, [](Call& call) { return call.answer(); });
+  return answer.kind == Kind::yes ? std::optional(answer.readers) : std::nullopt;
 }
 
 struct Receiver::Transfer {
   std::unique_ptr<net::Connection> connection;
   std::optional<Heading> heading;
+  std::optional<files::Stage> stage;
   std::optional<files::Temporary> incoming;
-  std::optional<files::Temporary> turn;  // Keeps other writers from a base while it is sent.
   FileDescriptor outgoing;
   std::int64_t bytes = 0;
   bool is_answered = false;
@@ -307,9 +253,6 @@ struct Receiver::Transfer {
 Receiver::Receiver(const JobDirectory& directory, const std::string& host, net::PortRange ports)
     : job_(directory.job_name()),
       places_(directory.folder()),
-      fences_(job_),
-      originals_(job_, directory.job_secret()),
-      latest_(places_.latest_writer()),
       listener_(loop_, directory.security(), host, ports,
                 [this](auto connection) { accept(std::move(connection)); }),
       thread_([this] { loop_.run(); }) {}
@@ -345,106 +288,36 @@ void Receiver::take(Transfer& transfer, const std::string& frame) {
     begin(transfer);
   }
   if (!transfer.incoming) return;
-  if (transfer.bytes < transfer.heading->bytes) return transfer.connection->send(kMore);
-  transfer.answer({publish(transfer) ? Kind::yes : Kind::no});
+  if (transfer.bytes < transfer.heading->file.bytes) return transfer.connection->send(kMore);
+  transfer.incoming->publish();
+  if (!transfer.heading->obsolete.empty()) transfer.stage->remove(transfer.heading->obsolete);
+  transfer.answer({});
 }
 
-/// Refuses an earlier sender, also after a restart, and an attempt that its sender has given up.
-void Receiver::admit(const Heading& heading) {
-  if (heading.job != job_) throw files::Superseded();
-  files::expect_not_before(heading.tenure, latest_);
-  if (heading.tenure != latest_) {
-    places_.set_latest_writer(heading.tenure);
-    latest_ = heading.tenure;
-    latest_delivery_ = 0;
-  }
-  if (heading.verb != Verb::put) return;
-  if (heading.delivery < latest_delivery_) throw files::Superseded();
-  latest_delivery_ = heading.delivery;
-}
-
-/// Other machines may share the directory, so the submitter puts up the sender's fence for it.
-const std::string& Receiver::fence_for(const Heading& heading) {
-  const std::string directory = directory_of(files::entry_of(heading.write.path));
-  Fence& own = own_fences_[directory];
-  if (own.path.empty() || own.tenure != heading.tenure || needs_mending(own.path, own.tenure)) {
-    places_.add(directory);
-    const std::string path = fences_.put_up(directory, heading.tenure);
-    fences_.take_over(directory, heading.tenure);
-    own = {heading.tenure, path};
-  }
-  files::expect_unfenced(own.path);
-  return own.path;
-}
-
-bool Receiver::sees_fence(const Heading& heading) {
-  const fs::path entry = files::entry_of(heading.write.path);
-  const fs::path directory = entry.parent_path();
-  if (entry.filename() != heading.file_name ||
-      !FileDescriptor(open((directory / heading.fence).c_str(),
-                           O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC))) {
-    fence_for(heading);
-    return false;
-  }
-  places_.add(directory);
-  fences_.sign(directory);
-  return true;
-}
-
+/// Workers that were replaced need no refusing, since nobody is told of their files. But a job that
+/// runs again from the start has the same keys, and another name.
 void Receiver::begin(Transfer& transfer) {
-  const Heading& heading = *transfer.heading;
-  const job::Write& write = heading.write;
-  admit(heading);
-  files::expect_no_bait(write.path);
-  if (heading.verb == Verb::claim)
-    return transfer.answer({sees_fence(heading) ? Kind::yes : Kind::no});
-  fence_for(heading);
-  if (heading.verb == Verb::put) {
-    transfer.incoming.emplace(write.path, /*anonymous=*/false);
-    if (write.merges) transfer.incoming->lock();
+  const auto& [verb, file, obsolete] = *transfer.heading;
+  files::expect_no_bait(file.path);
+  if (verb == Verb::readers) return transfer.answer(readers_at(file.path));
+  if (!files::is_stage_of(job_, file.stage) || !is_one_step(file.name) || !is_one_step(obsolete))
+    throw WorldError("it is of another run of the job");
+  const std::string directory = directory_of(files::entry_of(file.path));
+  places_.add(directory);
+  // Trying to make it also makes NFS forget that it was not there.
+  const files::Stage& stage = transfer.stage.emplace(files::Stage::make(file));
+  if (verb == Verb::put) {
+    files::expect_allowed_output(file.path);
+    transfer.incoming.emplace(stage.path(file.name), files::TemporaryOptions{.shown = file.path});
     return;
   }
-  Answer answer;
-  std::string path = write.path;
-  if (heading.verb == Verb::fetch_base) {
-    transfer.turn.emplace(path, /*anonymous=*/false).lock();
-    answer.seen = edition_of(heading, files::hash_of(path));
-    if (struct stat old;
-        stat(path.c_str(), &old) == 0 && files::acl_of(files::target_of(path)).empty())
-      answer.readers = old.st_mode & (S_IRGRP | S_IROTH), answer.group = old.st_gid;
-    const job::Base base = originals_.prepare(write);
-    path = base.path;
-    answer.is_ahead = base.is_ahead;
-    answer.lost_outlines = base.lost_outlines;
-  } else if (!write.previous.name.empty()) {
-    path = files::Originals::find_version(path, write.previous.name);
-  }
-  transfer.outgoing = files::open_input(path, O_RDONLY | O_NONBLOCK);
-  if (!transfer.outgoing && errno != ENOENT) throw_errno("cannot read " + path);
-  if (transfer.outgoing)
-    answer.bytes = transfer.outgoing.size();
+  const std::optional<std::int64_t> bytes = stage.size_of(file.name);
+  if (!bytes) return transfer.answer({Kind::no});
+  if (verb == Verb::look)
+    files::Signs(job_).sign(directory);
   else
-    answer.kind = Kind::no;
-  transfer.answer(answer);
-}
-
-bool Receiver::publish(Transfer& transfer) {
-  const Heading& heading = *transfer.heading;
-  const job::Write& write = heading.write;
-  admit(heading);
-  if (write.merges) {
-    // It may be this very write, if the answer to an earlier attempt was lost.
-    const std::uint64_t now = files::hash_of(write.path);
-    if (edition_of(heading, now) != heading.base_seen && now != write.next.hash) return false;
-  } else {
-    originals_.prepare(write);
-  }
-  fence_for(heading);
-  const std::string version = originals_.announce(write);
-  write.is_only_a_version ? transfer.incoming->keep_as(version)
-                          : transfer.incoming->publish(version);
-  files::Originals::remove_obsolete(write);
-  return true;
+    transfer.outgoing = files::open_draft(stage.path(file.name), O_RDONLY);
+  transfer.answer({.bytes = *bytes});
 }
 
 }  // namespace tessel::node

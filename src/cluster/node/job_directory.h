@@ -5,7 +5,7 @@
 //   addresses/NAME   where each node, the coordinator and the client listen, and a later client may
 //   witness          the client's memory; see launch/desk.h
 //   inputs           see input_list.h
-//   places, writer   see output_places.h
+//   places           see output_places.h
 //   pulse            changes each second while an epoch is at work
 //   unheard          the last save and machines of a coordinator to which no client listened
 //   shown/           the last save that such a one, `status` or `stop` knew of, as an empty file

@@ -1,15 +1,16 @@
 #include "cluster/node/output_places.h"
 
 #include <fcntl.h>
-#include <fmt/core.h>
 
 #include <sstream>
 
 namespace tessel::node {
 
-void OutputPlaces::add(const std::string& directory) const try {
-  if (all({}).contains(directory)) return;
+void OutputPlaces::add(const std::string& directory) try {
+  if (!listed_) listed_ = all({});
+  if (listed_->contains(directory)) return;
   folder_->open("places", O_WRONLY | O_CREAT | O_APPEND).write('\0' + directory + '\0');
+  listed_->insert(directory);
 } catch (const WorldError&) {
 }
 
@@ -23,18 +24,6 @@ std::set<std::string> OutputPlaces::all(const job::Job& job) const {
   }
   places.erase("");
   return places;
-}
-
-job::Tenure OutputPlaces::latest_writer() const {
-  job::Tenure tenure;
-  std::istringstream(folder_->read("writer").value_or("")) >> tenure.generation >> tenure.epoch >>
-      tenure.tag;
-  return tenure;
-}
-
-void OutputPlaces::set_latest_writer(const job::Tenure& tenure) const {
-  folder_->replace("writer",
-                   fmt::format("{} {} {}\n", tenure.generation, tenure.epoch, tenure.tag));
 }
 
 }  // namespace tessel::node

@@ -18,7 +18,8 @@ void Clients::attach(const Peer& client, const Attach& attach) {
   }
   messenger_.send(client, Event{.kind = Event::Kind::saved, .iteration = saved(), .saved = saved_});
   forget_lines(attach.logged_lines);
-  if (!inputs_.empty()) messenger_.send(client, PrintedLines{.inputs = inputs_});
+  if (!inputs_.empty() || !outputs_.empty())
+    messenger_.send(client, PrintedLines{.inputs = inputs_, .outputs = outputs()});
   if (first_line_ > attach.logged_lines)
     messenger_.send(client, PrintedLines{first_line_});  // Shows the gap.
   send_lines(client, attach.logged_lines);
@@ -50,12 +51,13 @@ void Clients::tell_saved(const Witness& saved) {
 }
 
 void Clients::print(PrintedLines lines) {
-  for (const job::Output& output : lines.outputs) outputs_[{output.path, output.dataset}] = output;
+  for (const job::Output& output : lines.outputs) outputs_[output.series] = output;
   std::erase_if(lines.inputs, [&](const job::Input& input) {
     return !input_hashes_.emplace(input.name(), input.hash).second;
   });
   inputs_.insert(inputs_.end(), lines.inputs.begin(), lines.inputs.end());
-  if (!lines.inputs.empty()) broadcast(PrintedLines{.inputs = lines.inputs});
+  if (!lines.inputs.empty() || !lines.outputs.empty())
+    broadcast(PrintedLines{.inputs = lines.inputs, .outputs = lines.outputs});
 
   std::int64_t next = first_line_ + std::ssize(lines_);
   // Rank 0 leaves out only lines that it has heard are in the log.
@@ -73,14 +75,12 @@ void Clients::print(PrintedLines lines) {
 
 PrintedLines Clients::unlogged_lines() const {
   const std::int64_t skipped = std::clamp<std::int64_t>(logged_ - first_line_, 0, lines_.size());
-  return {first_line_ + skipped, {lines_.begin() + skipped, lines_.end()}, inputs_};
+  return {first_line_ + skipped, {lines_.begin() + skipped, lines_.end()}, inputs_, outputs()};
 }
 
 std::vector<job::Output> Clients::outputs() const {
   std::vector<job::Output> known;
-  for (const auto& [name, output] : outputs_) {
-    if (output.hash != 0) known.push_back(output);
-  }
+  for (const auto& [series, output] : outputs_) known.push_back(output);
   return known;
 }
 

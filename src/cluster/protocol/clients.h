@@ -40,10 +40,9 @@ class Clients {
   std::int64_t logged_lines() const { return logged_; }
   std::int64_t printed_lines() const { return first_line_ + std::ssize(lines_); }
   PrintedLines unlogged_lines() const;
-  /// What the job has left in its files, as far as rank 0 has said.
-  std::vector<job::Output> outputs() const;
 
  private:
+  std::vector<job::Output> outputs() const;
   void forget_lines(std::int64_t logged);
   void send_lines(const Peer& client, std::int64_t first);
 
@@ -53,7 +52,7 @@ class Clients {
   std::deque<std::string> lines_;
   std::vector<job::Input> inputs_;  // Each client hears of all these before any line.
   std::set<std::pair<std::string, std::uint64_t>> input_hashes_;
-  std::map<std::pair<std::string, std::string>, job::Output> outputs_;  // By path and dataset.
+  std::map<std::int64_t, job::Output> outputs_;  // The last write of each series.
   std::int64_t first_line_ = 0, logged_ = 0;
   std::size_t bytes_ = 0;  // Of `lines_`.
   Witness saved_;

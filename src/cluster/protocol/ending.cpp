@@ -128,8 +128,6 @@ bool Coordinator::needs_these_disks(const Outcome& outcome) const {
 
 void Coordinator::announce(Outcome outcome) {
   if (outcome.stopped && needs_these_disks(outcome)) outcome.message += kKeepMachines;
-  if (outcome.status == ExitStatus::mistake || outcome.status == ExitStatus::bug)
-    outcome.summary.contents = clients_.outputs();
   clients_.broadcast(End{outcome});
   phase_ = Ending{std::move(outcome)};
   if (ending()->outcome.stopped && clients_.empty()) dismiss();

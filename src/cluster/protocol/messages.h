@@ -280,7 +280,7 @@ struct PrintedLines {
   std::int64_t first = 0;
   std::vector<std::string> lines;
   std::vector<job::Input> inputs;    // Newly read. These lines, and later ones, may rest on them.
-  std::vector<job::Output> outputs;  // Newly written. They go no further than the coordinator.
+  std::vector<job::Output> outputs;  // Newly written. They are for the client to publish.
   TESSEL_FIELDS(first, lines, inputs, outputs)
 };
 /// The log lies on one disk, which may come back old. So the machines keep this much of its end.

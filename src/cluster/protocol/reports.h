@@ -79,7 +79,7 @@ struct Outcome {
   ExitStatus status = ExitStatus::done;
   std::string message;   // A whole explanation, unless it is done.
   bool stopped = false;  // On request. The status is then `try_later`.
-  job::Summary summary;  // If it is done. After an error it has only `contents`.
+  job::Summary summary;  // If it is done.
   bool heard = false;    // For nodes: a client has recorded it.
   Witness saved;
   checkpoint::Epoch epoch;  // The last that its coordinator knew to be adopted.

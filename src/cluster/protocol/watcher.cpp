@@ -288,6 +288,7 @@ void Watcher::tell_failures() {
 void Watcher::pass_on(PrintedLines lines) {
   if (!refusal_ && !lines.inputs.empty()) refusal_ = handlers_.on_inputs(lines.inputs);
   if (refusal_) return stop();
+  if (!lines.outputs.empty()) handlers_.on_outputs(lines.outputs);
   std::int64_t end = lines.first + std::ssize(lines.lines);
   if (end <= next_line_) return;
   if (const std::int64_t missing = lines.first - next_line_; missing > 0) {

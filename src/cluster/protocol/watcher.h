@@ -32,6 +32,8 @@ class Watcher {
     /// Inputs that the job has read, ahead of the lines that rest on them. If it gives a reason to
     /// refuse the job, no more lines are passed on, and the job is stopped and ends with that.
     std::function<std::optional<std::string>(const std::vector<job::Input>&)> on_inputs;
+    /// Writes that the job has made. They may be repeated, and are not saved yet.
+    std::function<void(const std::vector<job::Output>&)> on_outputs;
   };
 
   /// What earlier clients have passed on. One may have died between syncing a save and telling it.

@@ -45,7 +45,6 @@ void FakeCrew::start(const CheckpointId& from, const protocol::Begin& begin) {
   workshop_.referee.workers_started(epoch_->roster.epoch, from);
   epoch_->started = true;
   epoch_->gate = begin.gate;
-  epoch_->tenure = {begin.generation, epoch_->roster.epoch.number, epoch_->roster.epoch.tag};
   epoch_->image.checkpoint = {epoch_->roster.epoch, from.iteration};
   meet_neighbours();
   soon(workshop_.clock.about(30ms), [this] { member_->workers_listening({}); });
@@ -276,7 +275,6 @@ void FakeCrew::drive() {
   epoch_->blocked_since.reset();
   workshop_.referee.computed(epoch_->roster.epoch, done);
   if (Program::prints(done)) {
-    if (!write_output()) return member_->failed(Kind::trouble, "others have taken over");
     if (epoch_->image.input) total += "@" + std::to_string(epoch_->image.input);
     print(Program::line_number(done), total);
   }
@@ -295,15 +293,6 @@ void FakeCrew::drive() {
                               workshop_.network.delay_of(host));
   }
   soon(slowest, [this] { drive(); });
-}
-
-/// tests/model/fences.pml shows that the steps of a write come to this.
-bool FakeCrew::write_output() {
-  if (!workshop_.fence) return true;
-  if (epoch_->tenure < *workshop_.fence) return false;
-  workshop_.fence = epoch_->tenure;
-  workshop_.referee.wrote(epoch_->roster.epoch);
-  return true;
 }
 
 void FakeCrew::print(std::int64_t number, const std::string& line) {

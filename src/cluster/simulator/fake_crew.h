@@ -1,7 +1,6 @@
 // Workers that only pretend to compute, in place of node/crew.h.
 #pragma once
 
-#include "base/job/tenure.h"
 #include "cluster/protocol/member.h"
 #include "cluster/simulator/fake_disk.h"
 
@@ -30,8 +29,6 @@ struct Workshop {
   std::set<int> crowded;       // Hosts on which other programs take half of the processors.
   /// The hash of the job's input as it is now, or 0 if it has none. Its lines then end in "@HASH".
   std::uint64_t input = 0;
-  /// If the job writes an output beside each line: the latest fence in that directory.
-  std::optional<job::Tenure> fence;
 };
 
 /// A machine's workers as one. Every iteration has a reduction, so the crews of an epoch move in
@@ -69,7 +66,6 @@ class FakeCrew final : public protocol::Crew {
     int seat = 0;
     TileRun tiles;
     protocol::Gate gate;
-    job::Tenure tenure;
     Image image;
     std::int64_t at_last_heartbeat = -1;
     std::deque<std::pair<bool, bool>>
@@ -94,8 +90,6 @@ class FakeCrew final : public protocol::Crew {
   void ship(const Image& image);
   void store(TileRun tiles, const Image& image);
   void print(std::int64_t number, const std::string& line);
-  /// False if later workers have taken over.
-  bool write_output();
   /// The crew of tile 0 drives the iterations of all.
   void drive();
   std::vector<FakeCrew*> ready_crews() const;

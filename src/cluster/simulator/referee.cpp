@@ -153,13 +153,6 @@ void Referee::computed(Epoch epoch, std::int64_t iteration) const {
   require(iteration <= saved + kMostLost, "iteration {} ran with only {} saved", iteration, saved);
 }
 
-void Referee::wrote(Epoch epoch) {
-  const Epoch before = std::exchange(writer_, epoch).value_or(epoch);
-  const auto rank = [&](Epoch one) { return std::pair(!epochs_.at(one).is_forsaken, one); };
-  require(rank(epoch) >= rank(before), "epoch {} overwrote the output of its successor {}",
-          epoch.number, before.number);
-}
-
 void Referee::sent_away(std::optional<Epoch> last, const protocol::Outcome& note) const {
   require(last && *last <= note.epoch, "the end of epoch {} sent a node of a later run away",
           note.epoch.number);

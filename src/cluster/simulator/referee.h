@@ -56,8 +56,6 @@ class Referee {
   void workers_started(Epoch epoch, const CheckpointId& from);
   void computed(Epoch epoch, std::int64_t iteration) const;
 
-  /// Rank 0 of this epoch has replaced the job's output.
-  void wrote(Epoch epoch);
   /// A node whose last epoch was that has left, because the job's directory says so.
   void sent_away(std::optional<Epoch> last, const protocol::Outcome& note) const;
 
@@ -118,7 +116,6 @@ class Referee {
   std::map<CheckpointId, std::set<checkpoint::StoreId>> recorders_;
   std::set<std::string> slowed_;
   std::set<checkpoint::StoreId> seated_, forsaken_;
-  std::optional<Epoch> writer_;  // Of the output as it is.
   Epoch saving_epoch_, begun_epoch_;
   std::int64_t latest_saved_ = 0, told_saved_ = 0, noted_ = 0;
   bool may_go_back_ = false, told_finished_ = false;

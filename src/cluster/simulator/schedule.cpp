@@ -463,7 +463,6 @@ class Schedule {
 
   /// False if the user stops the job instead of going on with them.
   bool play_new_machines() {
-    cluster_.workshop.fence.emplace();
     await_a_save();
     if (finished()) return true;
     cluster_.workshop.iteration_time = 1s;

@@ -4,7 +4,7 @@
 
 #include "base/errors.h"
 #include "base/files/entry_batch.h"
-#include "base/files/originals.h"
+#include "base/files/fingerprint.h"
 #include "base/files/reader.h"
 #include "comm/collectives/setup.h"
 #include "comm/transport/message_reader.h"
@@ -133,11 +133,6 @@ void ArrayFiles::test_checksums(const files::Location& location) {
   files::expect_intact(location, collectives::combine_all(team_, damage, std::bit_xor()));
 }
 
-/// A job that saves needs drafts with names, by which a later epoch can remove them.
-bool ArrayFiles::drafts_need_no_name() const {
-  return !host_.saves() && team_.endpoint().placement().machines() == 1;
-}
-
 void ArrayFiles::write(const files::Location& location, const files::Declared& declared,
                        const Array& array, files::DraftOptions options) {
   if (files::lists_entries(files::format_of(location)))
@@ -145,7 +140,6 @@ void ArrayFiles::write(const files::Location& location, const files::Declared& d
         location, declared,
         [&](const files::EntryVisitor& visit) { visit_nonzeros(declared, array, visit); }, options);
   options.dense = true;
-  options.one_machine = drafts_need_no_name();
   Output output(team_, location, declared, options);
   output.write(array);
   output.publish();
@@ -158,11 +152,10 @@ void ArrayFiles::write_entries(const files::Location& location, const files::Dec
   own_entries([&](const files::Entries& entries) { own += entries.size(); });
   const std::int64_t first = collectives::exclusive_sums(team_, {&own, 1})[0];
   options.entries = collectives::sum_of_all(team_, own);
-  options.one_machine = drafts_need_no_name();
   Output output(team_, location, declared, options);
   output.write_entries(first, own_entries);
   output.publish();
-  tested_.insert(location.path);
+  tested_.insert(options.instead);
 }
 
 }  // namespace tessel::dense

@@ -8,7 +8,6 @@
 #include "base/errors.h"
 #include "base/files/location.h"
 #include "base/files/writer.h"
-#include "base/job/host.h"
 #include "comm/collectives/team.h"
 #include "data/dense/array.h"
 
@@ -48,7 +47,7 @@ files::Shape shape_of(const Region& region);
 /// A worker has one for the whole run. Every call is collective, and fails alike on all workers.
 class ArrayFiles {
  public:
-  ArrayFiles(collectives::Team& team, job::Host& host) : team_(team), host_(host) {}
+  explicit ArrayFiles(collectives::Team& team) : team_(team) {}
 
   /// As files::measure. Only the length of the declared shape is used.
   std::int64_t measure(const files::Location& location, const files::Declared& declared,
@@ -61,7 +60,7 @@ class ArrayFiles {
   /// file. It is free for a file that was seen before.
   void test_checksums(const files::Location& location);
 
-  /// When this returns the file is whole and synced.
+  /// When this returns the file is whole.
   void write(const files::Location& location, const files::Declared& declared, const Array& array,
              files::DraftOptions options = {});
 
@@ -72,10 +71,7 @@ class ArrayFiles {
                      files::DraftOptions options = {});
 
  private:
-  bool drafts_need_no_name() const;
-
   collectives::Team& team_;
-  job::Host& host_;
   std::set<std::string> tested_;
 };
 

@@ -84,21 +84,19 @@ files::Location InputFiles::open(const files::Location& location, const std::str
       if (team_.endpoint().seat() == 0) files::expect_known_guests(guests_, location.path);
     });
   if (!host_.lists_inputs() && team_.endpoint().placement().machines() == 1) return location;
-  files::Location original = location;
-  together(team_, [&] { original.path = path_here({.path = location.path}); });
-  job::Input input = identify(location, original.path);
+  files::Location chosen = location;
+  job::Input input = identify(location, chosen.path);
   if (!called.empty()) input.called = called;
   if (host_.saves()) {
     together(team_, [&] {
-      if (team_.rank() == 0 && opened_.insert(location.path).second)
-        files::expect_same_file(input, originals_);
+      if (team_.rank() == 0 && opened_.insert(location.path).second) files::expect_same_file(input);
     });
-    if (input.is_part_of_file()) original.dataset = input.chosen;
+    if (input.is_part_of_file()) chosen.dataset = input.chosen;
   }
   check(input, bytes);
   open_ = input;
-  open_path_ = original.path;
-  return original;
+  open_path_ = chosen.path;
+  return chosen;
 }
 
 void InputFiles::report() {
@@ -109,26 +107,8 @@ void InputFiles::report() {
       stamps.common ? hash_as_one(*open_, open_path_) : hash_each_copy(*open_, open_path_);
   inputs_.emplace(open_->name(), *open_);
   together(team_, [&] {
-    if (team_.rank() != 0) return;
-    host_.read_input(*open_);
-    names_reported_.insert(open_->called);
-    reported_.emplace(files::entry_of(open_path_), open_path_);
-    if (open_->kind != Kind::linked_dataset) return;
-    for (const std::string& file : files::linked_files({open_path_, open_->chosen}))
-      reported_.emplace(files::entry_of(file), open_path_);
+    if (team_.rank() == 0) host_.read_input(*open_);
   });
-}
-
-void InputFiles::report_write(const std::string& path) {
-  if (reported_.empty()) return;
-  const auto report = [&](const std::string& changing) {
-    const job::Input news{.kind = Kind::overwritten, .path = changing};
-    if (inputs_.emplace(news.name(), news).second) host_.read_input(news);
-  };
-  const std::string entry = files::entry_of(path);
-  for (auto [each, end] = reported_.equal_range(entry); each != end; ++each) report(each->second);
-  for (const std::filesystem::path name : {path, entry})
-    if (names_reported_.contains(name.stem())) report(path);
 }
 
 bool InputFiles::was_disturbed() {
@@ -155,8 +135,7 @@ void InputFiles::close() {
 }
 
 std::string InputFiles::path_here(const job::Input& input) const {
-  if (input.kind != Kind::library)
-    return host_.saves() ? originals_.as_found(input.path) : input.path;
+  if (input.kind != Kind::library) return input.path;
   const auto found = libraries_.find(input.name());
   return found == libraries_.end() ? "" : found->second;
 }

@@ -8,7 +8,6 @@
 
 #include "base/files/fingerprint.h"
 #include "base/files/location.h"
-#include "base/files/originals.h"
 #include "base/files/writers_watch.h"
 #include "base/job/host.h"
 #include "comm/collectives/team.h"
@@ -28,21 +27,19 @@ class InputFiles {
   using Libraries = std::map<std::string, std::string>;
 
   InputFiles(collectives::Team& team, const job::Job& job, job::Host& host)
-      : team_(team), host_(host), guests_(job.guests), originals_(job.name, job.secret) {}
+      : team_(team), host_(host), guests_(job.guests) {}
 
   /// Comes first. Learns what the job has read: before the checkpoint that lists `saved`, or after
   /// it. Throws `files::Changed` if those disagree, or if a library has changed.
   void start(job::Inputs saved, Libraries libraries);
 
   /// To be called before each reading, which takes about `bytes`. `called` is as in job::Input.
-  /// Returns where the input's original is on this machine.
+  /// Returns what to read.
   files::Location open(const files::Location& location, const std::string& called = "",
                        double bytes = 0);
   /// A job that is never saved needs no hashes itself, but a command that attaches to it does. This
   /// reports one for the input that was opened last, unless that has been done.
   void report();
-  /// For rank 0 of such a job, before each write, lest that command blame it on somebody else.
-  void report_write(const std::string& path);
   /// Whether a reading may have failed only because somebody was writing to another part of the
   /// file. Then it is to be done again, from `open`.
   bool was_disturbed();
@@ -71,14 +68,11 @@ class InputFiles {
   collectives::Team& team_;
   job::Host& host_;
   job::Guests guests_;
-  files::Originals originals_;
   files::WritersWatch writers_;
   Libraries libraries_;
   job::Inputs inputs_;
   std::map<std::string, Check> checks_;  // By name.
   std::set<std::string> opened_;  // The paths that rank 0 has found to lead where they should.
-  std::multimap<std::string, std::string> reported_;  // Inputs' paths, by the files that hold them.
-  std::set<std::string> names_reported_;              // As in job::Input::called.
   std::optional<job::Input> open_;
   std::string open_path_;
 };

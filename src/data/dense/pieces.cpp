@@ -6,14 +6,14 @@
 
 #include <filesystem>
 #include <map>
-#include <regex>
-#include <set>
 
-#include "base/encoding.h"
 #include "base/files/audience.h"
 #include "base/files/hdf5.h"
-#include "base/files/temporary.h"
+#include "base/files/hdf5_turn.h"
+#include "base/files/old_pieces.h"
+#include "base/files/paths.h"
 #include "base/hash.h"
+#include "base/own_folder.h"
 #include "comm/collectives/setup.h"
 #include "comm/transport/message_reader.h"
 #include "data/dense/array_files.h"
@@ -58,12 +58,13 @@ HashedTile hash_tile(const Tile& tile, const Box& box, const Type& type) {
 /// One file. Its tiles lie below one another, and one that is narrower than the rest is padded.
 struct Piece {
   std::span<const HashedTile> tiles;
+  std::int64_t revision = 0;
 
   std::string name() const {
     std::uint64_t hash = tiles[0].hash;
     for (const HashedTile& tile : tiles.subspan(1))
       hash = hash_bytes(std::as_bytes(std::span(&tile.hash, 1)), hash);
-    return fmt::format("{}-{:016x}.h5", tiles[0].number, hash);
+    return files::name_of_piece(tiles[0].number, hash, revision);
   }
   std::int64_t first_row(std::size_t tile) const {
     std::int64_t row = 0;
@@ -80,28 +81,23 @@ struct Piece {
   }
 };
 
-std::vector<Piece> pieces_of(std::span<const HashedTile> tiles) {
+std::vector<Piece> pieces_of(std::span<const HashedTile> tiles, std::int64_t revision) {
   const std::size_t each = divide_up(std::ssize(tiles), kMostPieces);
   std::vector<Piece> pieces;
   for (std::size_t first = 0; first < tiles.size(); first += each)
-    pieces.push_back({tiles.subspan(first, std::min(each, tiles.size() - first))});
+    pieces.push_back({tiles.subspan(first, std::min(each, tiles.size() - first)), revision});
   return pieces;
 }
 
 /// A piece on its way to its name, with the permissions of the output if that is there already.
 class PieceWriter {
  public:
-  // Old drafts go with the old pieces, which spares each a look through the whole folder.
   PieceWriter(const Piece& piece, const OwnFolder& folder, const Type& type,
               const std::string& output)
       : piece_(piece),
         location_{folder.path(piece.name())},
         declared_{files::kPieceDataset, type, place_of(piece.whole()).count},
-        draft_(location_, declared_,
-               {.dense = true,
-                .earlier_contents = [] { return job::Base{}; },
-                .removes_earlier = false,
-                .permissions_of = output}),
+        draft_(location_, declared_, {.dense = true, .permissions_of = output}),
         writer_(location_, declared_, draft_.address()) {}
 
   void write(std::size_t tile, const Patch& values) {
@@ -140,43 +136,27 @@ class PieceWriter {
   files::Writer writer_;
 };
 
-/// Who can read the file that an output replaces, if that is only with the submitter.
-struct Readers {
-  std::uint32_t mode = 0, group = 0;
-  TESSEL_FIELDS(mode, group)
-
-  static std::optional<Readers> of(const std::string& fetched_copy) {
-    const std::optional<struct stat> status = status_if_present(fetched_copy);
-    if (!status) return std::nullopt;
-    return Readers{status->st_mode, status->st_gid};
-  }
-
-  void keep_others_out_of(const OwnFolder& folder) const {
-    const int number = folder.descriptor().get();
-    mode_t allowed = mode & S_IROTH ? kFolderMode : S_IRWXU;
-    if ((mode & S_IRGRP) && fchown(number, -1, group) == 0) allowed |= S_IRGRP | S_IXGRP;
-    if (fchmod(number, allowed) < 0 && errno != EPERM && errno != ENOTSUP)
-      throw_errno("cannot protect " + folder.path());
-  }
-};
+void keep_others_out_of(const OwnFolder& folder, job::Readers readers) {
+  const int number = folder.descriptor().get();
+  mode_t allowed = readers.mode & S_IROTH ? kFolderMode : S_IRWXU;
+  if ((readers.mode & S_IRGRP) && fchown(number, -1, readers.group) == 0)
+    allowed |= S_IRGRP | S_IXGRP;
+  if (fchmod(number, allowed) < 0 && errno != EPERM && errno != ENOTSUP)
+    throw_errno("cannot protect " + folder.path());
+}
 
 /// Where a dataset's pieces are.
 struct Place {
   Place(const files::Location& location, const files::Declared& declared)
-      : output(files::target_of(location.path)), all(output + ".pieces") {
-    // A dataset's slashes must not make one folder hold another's.
-    for (const char letter : files::dataset_to_write(location, declared))
-      dataset += std::isalnum(static_cast<unsigned char>(letter)) || letter == '_'
-                     ? std::string(1, letter)
-                     : fmt::format("-{:02x}", std::uint8_t(letter));
-  }
+      : output(files::target_of(location.path)),
+        all(output + ".pieces"),
+        dataset(files::folder_of_pieces(output, files::dataset_to_write(location, declared))
+                    .filename()) {}
 
-  /// From now on no earlier write removes anything from it.
   OwnFolder make() const {
     const OwnFolder above = OwnFolder::make(direct_path(), kFolderMode);
     OwnFolder folder = above.make_folder(dataset, kFolderMode);
-    if (readers) readers->keep_others_out_of(folder);
-    files::Trash::revoke_all(folder);
+    if (readers) keep_others_out_of(folder, *readers);
     above.sync();
     sync_directory(directory_of(output));
     return folder;
@@ -195,7 +175,7 @@ struct Place {
   fs::path from_output() const { return fs::path(all).filename() / dataset; }
 
   std::string output, all, dataset;
-  std::optional<Readers> readers;
+  std::optional<job::Readers> readers;
 };
 
 /// In each round, one tile of every piece goes to that piece's writer.
@@ -263,10 +243,7 @@ void write_index(collectives::Team& team, const std::vector<Piece>& pieces, cons
   };
   const auto write = [&](const OwnFolder& folder) {
     files::Draft({folder.path(name)}, {files::kPieceDataset, declared.element, declared.shape},
-                 {.earlier_contents = [] { return job::Base{}; },
-                  .removes_earlier = false,
-                  .pieces = mappings_of(pieces, ""),
-                  .permissions_of = place.output})
+                 {.pieces = mappings_of(pieces, ""), .permissions_of = place.output})
         .publish();
   };
   together(team, [&] {
@@ -279,96 +256,6 @@ void write_index(collectives::Team& team, const std::vector<Piece>& pieces, cons
   });
 }
 
-/// The other pieces, indexes and drafts in the folder. Whatever else is there is the user's.
-std::vector<std::string> others_in(const OwnFolder& folder, const std::vector<Piece>& pieces,
-                                   const std::string& index) {
-  static const std::regex kName(
-      R"((\d+|index)-[0-9a-f]{16}\.h5|\.(\d+|index)-[0-9a-f]{16}\.h5\.partial-.*)");
-  std::set<std::string> wanted{index};
-  for (const Piece& piece : pieces) wanted.insert(piece.name());
-  std::vector<std::string> others;
-  for (const std::string& name : folder.names())
-    if (!wanted.contains(name) && std::regex_match(name, kName)) others.push_back(name);
-  return others;
-}
-
-/// A stranger's file may be made to attack the library, and the user has not asked to read it. So
-/// it is only searched, and no further than a copy of an output in pieces would reach.
-void add_names_in_bytes(const std::string& path, const Place& place, std::set<std::string>& names) {
-  constexpr std::int64_t kMostBytes = 16 << 20, kLongestName = 64;
-  const FileDescriptor file = FileDescriptor::open(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
-  std::string bytes(std::min(file.size(), kMostBytes), '\0');
-  file.read_at(0, std::as_writable_bytes(std::span(bytes)));
-  const std::string folder = ".pieces/" + place.dataset + "/";
-  for (std::size_t at = 0; (at = bytes.find(folder, at)) != bytes.npos;)
-    names.insert(bytes.substr(at += folder.size(), kLongestName).c_str());
-}
-
-/// The signature may follow a user block, whose size is a power of two.
-bool starts_as_hdf5(const std::string& path) {
-  constexpr std::string_view kSignature = "\x89HDF\r\n\x1a\n";
-  constexpr std::int64_t kLargestBlock = 64 << 10;
-  const FileDescriptor file = FileDescriptor::open(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
-  std::string bytes(kSignature.size(), '\0');
-  const std::int64_t last = std::min(kLargestBlock, file.size() - std::ssize(bytes));
-  for (std::int64_t at = 0; at <= last; at = at == 0 ? 512 : 2 * at) {
-    file.read_at(at, std::as_writable_bytes(std::span(bytes)));
-    if (bytes == kSignature) return true;
-  }
-  return false;
-}
-
-/// The pieces that are still named: in the draft, by a dataset that the user renamed to keep it, or
-/// in a copy or an original of the output beside it. Nothing if that cannot be told.
-std::optional<std::set<std::string>> pieces_in_use(const Place& place,
-                                                   const std::string& draft) try {
-  const std::string own_name = fs::path(place.output).filename();
-  std::vector<std::string> files{draft};
-  std::set<std::string> names;
-  for (const fs::path& path : all_paths_in(directory_of(place.output))) {
-    const std::string name = path.filename();
-    const bool is_tessels = (name.starts_with(".") && name.find(".partial-") != name.npos) ||
-                            (name.starts_with(".tessel-") && name.find("-original-") == name.npos);
-    // An ending such as `.dat` tells no more than an unknown one.
-    const files::Format format =
-        files::has_known_ending(name) ? files::format_of({name}) : files::Format::raw;
-    const bool is_named_as_copy = name.find(own_name) != name.npos || format == files::Format::hdf5;
-    if ((!is_named_as_copy && format != files::Format::raw) || is_tessels || name == own_name)
-      continue;
-    const std::optional<struct stat> status = status_if_present(path, LastLink::kept);
-    if (!status || !S_ISREG(status->st_mode) ||
-        (access(path.c_str(), R_OK) < 0 && is_absence(errno)))
-      continue;
-    if (!is_named_as_copy && !starts_as_hdf5(path)) continue;
-    if (files::is_strangers(path, *status))
-      add_names_in_bytes(path, place, names);
-    else
-      files.push_back(path);
-  }
-  for (const std::string& source : files::pieces_named_in(files))
-    if (fs::path(source).parent_path().string().ends_with(place.from_output().string()))
-      names.insert(fs::path(source).filename());
-  return names;
-} catch (const std::runtime_error&) {
-  return std::nullopt;
-}
-
-/// Spares those that are `in_use`, and those that an index in use names. Or all, if in doubt.
-OldPieces unused_among(std::vector<std::string> names, OwnFolder folder,
-                       std::set<std::string> in_use) try {
-  std::vector<std::string> indexes;
-  for (const std::string& name : names)
-    if (name.starts_with(files::kIndexPrefix) && in_use.contains(name))
-      indexes.push_back(folder.path(name));
-  if (!indexes.empty())
-    for (const std::string& name : files::pieces_named_in(indexes)) in_use.insert(name);
-  std::erase_if(names, [&](const std::string& name) { return in_use.contains(name); });
-  if (names.empty()) return {};
-  return {std::move(names), std::make_unique<files::Trash>(std::move(folder))};
-} catch (const std::runtime_error&) {
-  return {};
-}
-
 }  // namespace
 
 std::string folder_of_pieces(const files::Location& location, const files::Declared& declared) {
@@ -376,50 +263,31 @@ std::string folder_of_pieces(const files::Location& location, const files::Decla
   return fs::path(place.all) / place.dataset;
 }
 
-OldPieces write_in_pieces(collectives::Team& team, const files::Location& location,
-                          const files::Declared& declared, const Array& array,
-                          files::DraftOptions options) {
+void write_in_pieces(collectives::Team& team, const files::Location& location,
+                     const files::Declared& declared, const Array& array, const PieceOptions& how,
+                     files::DraftOptions options) {
   Place place(location, declared);
-  place.readers = encoding::decode<std::optional<Readers>>(from_rank_0(team, [&] {
-                    return encoding::encode(Readers::of(options.instead));
-                  })).value();
+  place.readers = how.readers;
   std::vector<HashedTile> own;
   for (const Tile& tile : array.tiles())
     if (const Box box = array.layout().box(tile.number); !box.empty())
       own.push_back(hash_tile(tile, box, declared.element));
   const std::vector<HashedTile> tiles = collectives::concatenate(team, own);
-  const std::vector<Piece> pieces = pieces_of(tiles);
+  const std::vector<Piece> pieces = pieces_of(tiles, how.revision);
 
-  std::optional<files::Draft> draft;  // From now on no other job writes this output.
+  std::optional<files::Draft> draft;
   const std::string index = from_rank_0(team, [&] {
+    // Another job's publisher may be removing pieces of these names. From now on none begins to.
+    const files::Turn turn(place.output);
     options.pieces = mappings_of(pieces, place.from_output());
     draft.emplace(location, declared, options);
     return fs::path(files::index_of(options.pieces)).filename().string();
   });
   write_pieces(team, pieces, place, array, declared.element);
   write_index(team, pieces, place, index, declared);
-
-  // Listed now, so that a worker which freezes and wakes much later removes nothing newer.
-  std::optional<OwnFolder> folder;
-  std::vector<std::string> others;
-  together(team, [&] {
-    if (team.endpoint().seat() == 0) folder = place.find();
-    if (folder) others = others_in(*folder, pieces, index);
-  });
-  OldPieces old;
-  if (collectives::max_of_all(team, std::ssize(others)) > 0) {
-    const std::string bytes = from_rank_0(
-        team, [&] { return encoding::encode(pieces_in_use(place, draft->address().path)); });
-    const auto in_use = encoding::decode<std::optional<std::set<std::string>>>(bytes).value();
-    // Every trash is there before the next write can begin, so that one finds them all.
-    together(team, [&] {
-      if (folder && in_use) old = unused_among(std::move(others), std::move(*folder), *in_use);
-    });
-  }
   together(team, [&] {
     if (draft) draft->publish();
   });
-  return old;
 }
 
 }  // namespace tessel::dense

@@ -1,29 +1,22 @@
 // An output that never passes through one machine.
 #pragma once
 
-#include <memory>
-
-#include "base/files/trash.h"
 #include "base/files/writer.h"
+#include "base/job/outlet.h"
 #include "comm/collectives/team.h"
 #include "data/dense/array.h"
 
 namespace tessel::dense {
 
-/// The pieces on this worker's machine that no dataset names any more.
-struct OldPieces {
-  std::vector<std::string> names;
-  std::unique_ptr<files::Trash> trash;  // Made before the new output is published.
-
-  /// As far as it can. Not before the submitter has the new output. By then the next write may have
-  /// begun, and may need one of these names again. It has then revoked the trash, and they stay.
-  void remove() const {
-    if (trash) trash->remove(names);
-  }
-};
-
 /// Where `write_in_pieces` puts them, and their drafts.
 std::string folder_of_pieces(const files::Location& location, const files::Declared& declared);
+
+struct PieceOptions {
+  std::int64_t revision = 0;  // As in job::Output.
+  /// Of the file that the output replaces, if that is only with the submitter.
+  std::optional<job::Readers> readers;
+  TESSEL_FIELDS(revision, readers)
+};
 
 /// The workers write their tiles to files of their own, on whatever disk they find at the output's
 /// path. The output itself becomes an HDF5 virtual dataset, which only says where they belong.
@@ -39,8 +32,9 @@ std::string folder_of_pieces(const files::Location& location, const files::Decla
 ///
 /// A piece is named by its contents. So the new ones never replace those that the old output names,
 /// which stays whole until the new one takes its place; and no gathering can mix two runs' pieces.
-[[nodiscard]] OldPieces write_in_pieces(collectives::Team& team, const files::Location& location,
-                                        const files::Declared& declared, const Array& array,
-                                        files::DraftOptions options);
+/// The publisher removes the old ones (files/old_pieces.h).
+void write_in_pieces(collectives::Team& team, const files::Location& location,
+                     const files::Declared& declared, const Array& array,
+                     const PieceOptions& pieces, files::DraftOptions options);
 
 }  // namespace tessel::dense

@@ -1,22 +1,26 @@
 #include "data/dense/written_files.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <filesystem>
 #include <ranges>
 
+#include "base/encoding.h"
 #include "base/errors.h"
-#include "base/files/fences.h"
 #include "base/files/fingerprint.h"
 #include "base/files/hdf5.h"
+#include "base/files/paths.h"
+#include "base/files/replacing.h"
+#include "base/files/stage.h"
+#include "base/job/outlet.h"
 
 namespace tessel::dense {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::int64_t kBeyondAnyRecovery = 100;  // Iterations: twice what a job may lose.
+constexpr std::size_t kPageWrites = 256;
 
 std::string full_name(const std::string& dataset) {
   return (fs::path("/") / dataset).lexically_normal();
@@ -24,267 +28,269 @@ std::string full_name(const std::string& dataset) {
 
 }  // namespace
 
-const WrittenFiles::State& WrittenFiles::snapshot(std::int64_t iteration) {
-  last_snapshot_ = iteration;
-  return state_;
+const std::vector<WrittenFiles::Page>& WrittenFiles::snapshot() {
+  writes_in_snapshot_ = writes_;
+  pages_.resize((list_.size() + kPageWrites - 1) / kPageWrites);
+  for (const std::size_t page : std::exchange(changed_pages_, {})) {
+    const auto rest = std::span(list_).subspan(page * kPageWrites);
+    const std::vector<job::Output> writes(rest.begin(),
+                                          rest.begin() + std::min(kPageWrites, rest.size()));
+    pages_[page] = {std::uint64_t(writes_),
+                    std::make_shared<std::string>(encoding::encode(writes))};
+  }
+  return pages_;
 }
 
-void WrittenFiles::restore(State state, std::int64_t iteration) {
-  state_ = std::move(state);
-  last_snapshot_ = iteration;
-  for (const std::string& path : state_.read) read_.emplace(files::entry_of(path), path);
-  for (const auto& [path, named_by] : state_.linked)
-    linked_.emplace(files::entry_of(path), named_by);
-  for (std::size_t number = 0; number < state_.files.size(); ++number) {
-    const File& file = state_.files[number];
-    numbers_[files::entry_of(file.path)] = number;
-    for (const auto& [dataset, part] : file.contents) host_.wrote(part);
-    if (!file.may_be_read) continue;
-    // A missing one may be with the submitter, or never be read.
-    if (!host_.may_go_back() &&
-        files::Originals::find_version(file.path, file.version.name).empty())
-      continue;
-    std::vector<std::string> datasets;
-    for (const auto& [dataset, part] : file.contents)
-      if (!dataset.empty()) datasets.push_back(dataset);
-    try {
-      find_intact(file, datasets);
-      end_read();
-    } catch (const files::Changed&) {
-      host_.lacks(file.path);
-      throw;
+void WrittenFiles::restore(Inputs inputs, const std::vector<std::string>& pages) {
+  inputs_ = std::move(inputs);
+  for (const std::string& path : inputs_.paths) read_.insert(files::entry_of(path));
+  for (const std::string& page : pages)
+    std::ranges::move(encoding::decode<std::vector<job::Output>>(page).value(),
+                      std::back_inserter(list_));
+  for (std::size_t place = 0; place < list_.size(); ++place) index(place);
+  writes_in_snapshot_ = writes_;
+  if (!list_.empty()) host_.wrote(list_);
+  // Otherwise a file that is missing may never be read.
+  if (!host_.may_go_back()) return;
+  for (const auto& [entry, file] : files_) {
+    for (const auto& [dataset, place] : file.latest) {
+      if (!list_[place].is_kept) continue;
+      try {
+        find_intact(list_[place]);
+        end_read();
+      } catch (const files::Changed&) {
+        host_.lacks(file.path);
+        throw;
+      }
     }
   }
 }
 
-/// It is hashed once by these workers, and again if its stamp changes. A version is a link, so it
-/// also gets what others add to an HDF5 file in place. Then the `datasets` that are wanted decide.
-bool WrittenFiles::is_intact(const File& file, const std::string& kept,
-                             const std::vector<std::string>& datasets) {
-  const std::uint64_t stamp = files::stamp_of(kept).value;
-  if (stamp == 0) return false;
-  if (stamps_[file.path] == stamp || files::hash_of(kept) == file.version.hash) {
-    stamps_[file.path] = stamp;
-    return true;
-  }
-  return !datasets.empty() && std::ranges::all_of(datasets, [&](const std::string& dataset) {
-    const auto own = file.contents.find(dataset);
-    return own != file.contents.end() && files::hash_of_dataset(kept, dataset) == own->second.hash;
-  });
-}
-
-std::optional<std::string> WrittenFiles::claim(const std::string& path) {
-  if (host_.outlet()) return host_.outlet()->claim(path);
-  host_.expect_wanted();
-  return "";
+void WrittenFiles::index(std::size_t place) {
+  const job::Output& write = list_[place];
+  File& file = files_[files::entry_of(write.file.path)];
+  file.path = write.file.path;
+  file.latest[write.dataset] = place;
+  file.waits |= write.waits;
+  if (!write.base.empty()) file.base = write.base;
+  writes_ = std::max(writes_, write.number);
+  changed_pages_.insert(place / kPageWrites);
 }
 
 /// A job that never saves may still be attached to from a machine that has other files.
 bool WrittenFiles::hashes() const { return host_.saves() || !job_.submitter.addresses.empty(); }
 
-std::string WrittenFiles::private_path(const std::string& path) {
-  if (!folder_) folder_.emplace(path);
-  return folder_->path() / fs::path(path).filename();
+bool WrittenFiles::has_written(const std::string& path) const {
+  return !files_.empty() && files_.contains(files::entry_of(path));
 }
 
-std::string WrittenFiles::begin_read(const files::Location& location) {
-  const File& file = state_.files[numbers_.at(files::entry_of(location.path))];
-  if (host_.saves() && file.version.name.empty())
+std::string WrittenFiles::private_path(const job::StagedFile& file) {
+  if (!folder_) folder_.emplace(file.path);
+  return folder_->path() / file.name;
+}
+
+std::optional<files::Location> WrittenFiles::begin_read(const files::Location& location) {
+  if (!has_written(location.path)) return std::nullopt;
+  if (is_resident_) return location;
+  const File& file = files_.at(files::entry_of(location.path));
+  const job::Output* write =
+      file.latest.contains("") ? &list_[file.latest.at("")] : choose_dataset(file, location);
+  if (!write) return std::nullopt;
+  files::Location own = location;
+  if (!write->dataset.empty()) own.dataset = write->dataset;
+  if (write->is_kept) {
+    own.path = find_intact(*write);
+  } else if (host_.outlet()) {
     throw UserError(fmt::format(
         "cannot read {}: it is a link to {}, which the job wrote. Use one name for both, so that "
-        "the file is kept for a recovery",
+        "the file is kept for reading back",
         location.path, file.path));
-  return find_intact(file,
-                     {full_name(location.dataset.empty() ? location.name : location.dataset)});
-}
-
-std::string WrittenFiles::find_intact(const File& file, const std::vector<std::string>& datasets) {
-  const std::string kept = files::Originals::find_version(file.path, file.version.name);
-  if (is_intact(file, kept, datasets)) return kept;
-  const bool is_shared = claim(file.path).has_value();
-  // It may have been written here for an earlier submitter.
-  if (!host_.saves() && (is_shared || is_intact(file, file.path, datasets))) return file.path;
-  if (!is_shared) {
-    const std::string path = private_path(file.path);
-    host_.outlet()->fetch(file.path, file.version, path);
-    if (is_intact(file, path, datasets)) return path;
+  } else if (const auto stage = files::Stage::find(write->file);
+             stage && stage->size_of(write->file.name)) {
+    own.path = stage->path(write->file.name);  // On one machine it is there or published.
   }
-  if (!host_.saves())
-    throw UserError(fmt::format(
-        "cannot read {}: the submitter's file is no longer what the job wrote", file.path));
-  throw files::Changed::since_written(file.path);
+  return own;
 }
 
-bool WrittenFiles::is_from_lost_iterations(const std::string& path) const {
-  return host_.saves() && originals_.is_made_by_job(path) && !has_written(path);
-}
+/// The write that the reading would find if all were merged into the file. Null if the dataset is
+/// one that the file had already.
+const job::Output* WrittenFiles::choose_dataset(const File& file,
+                                                const files::Location& location) const {
+  const std::string name = full_name(location.dataset.empty() ? location.name : location.dataset);
+  const auto own = file.latest.find(name);
+  const job::Output* chosen = own == file.latest.end() ? nullptr : &list_[own->second];
+  if (chosen && (!file.waits || file.latest.size() == 1)) return chosen;
 
-void WrittenFiles::note_input(const files::Location& location) {
-  read_.emplace(files::entry_of(location.path), location.path);
-  if (!host_.saves()) return;
-  state_.read.insert(location.path);
-  note_links(location, originals_.as_found(location.path));
-}
-
-void WrittenFiles::note_links(files::Location location, const std::string& file) {
-  if (!host_.saves() || !links_followed_.insert(to_string(location) + ":" + location.name).second)
-    return;
-  const std::string named_by = std::exchange(location.path, file);
-  if (!files::has_known_ending(file)) return;
-  for (const std::string& path : files::linked_files(location)) {
-    state_.linked.emplace(path, named_by);
-    linked_.emplace(files::entry_of(path), named_by);
+  std::vector<std::string> names{name};
+  for (const auto& [dataset, place] : file.latest) names.push_back(dataset);
+  if (!status_if_present(file.path)) names.clear();
+  names = files::aliases_among({file.path, name}, names);  // Links in it may give it other names.
+  for (const std::string& alias : names) {
+    if (!file.latest.contains(alias)) continue;
+    const job::Output& write = list_[file.latest.at(alias)];
+    if (!chosen || chosen->number < write.number) chosen = &write;
   }
+  if (chosen || !names.empty()) return chosen;
+  if (location.dataset.empty() && location.is_own_file && file.latest.size() == 1)
+    return &list_[file.latest.begin()->second];
+  throw UserError(
+      fmt::format("cannot read {}: it has no dataset {}. The job has written {}", location.path,
+                  name, fmt::join(file.latest | std::views::keys | std::views::take(20), ", ")));
 }
 
-files::DraftOptions WrittenFiles::begin_write(const std::string& path, std::uint64_t outline,
-                                              bool may_be_read, const job::Inputs& inputs,
-                                              std::int64_t iteration) {
-  fence_ = claim(path);
-  const std::string entry = files::entry_of(path);
-  // The HDF5 library follows such a link by itself, and cannot be sent to the original.
-  if (linked_.contains(entry))
-    throw UserError(fmt::format(
-        "cannot write {}: the job has read it through a link in {}, and could not do that again "
-        "after a recovery. Read it by its own name, or write to another file",
-        path, linked_.at(entry)));
-
-  iteration_ = iteration;
-  write_ = {.path = path,
-            .merges = files::format_of({path}) == files::Format::hdf5,
-            .may_be_read = may_be_read || read_.contains(entry),
-            .is_input = read_.contains(entry),
-            .number = 1,
-            .outline = outline,
-            .is_only_a_version = !ahead_.empty()};
-  is_ahead_ = false;
-  if (!ahead_.empty()) write_.obsolete.push_back({path, ahead_});
-  if (write_.is_input && inputs.contains(read_.at(entry)))
-    write_.input_hash = inputs.at(read_.at(entry)).hash;
-  // The name is new in each replay, so a worker that was replaced never removes its successor's.
-  if (host_.saves() && (write_.merges || write_.may_be_read))
-    write_.next.name = originals_.new_name(path);
-  if (numbers_.contains(entry)) {
-    const File& file = state_.files[numbers_.at(entry)];
-    write_.previous = file.version;
-    write_.number = file.writes + 1;
-    if (!file.version.name.empty() && file.iteration >= last_snapshot_)
-      write_.obsolete.push_back({path, file.version.name});  // No snapshot has seen it.
-  }
-  const auto end = state_.superseded.lower_bound(iteration - kBeyondAnyRecovery);
-  for (auto old = state_.superseded.begin(); old != end; ++old)
-    write_.obsolete.push_back(old->second);
-
-  if (!fence_) {
-    job::Base fetched{private_path(path)};
-    if (write_.merges) fetched = host_.outlet()->fetch_base(write_, fetched.path);
-    is_ahead_ = fetched.is_ahead;
-    // The submitter need not have a copy of an input, but its other datasets must be kept.
-    if (write_.merges && read_.contains(entry) && !numbers_.contains(entry) &&
-        !status_if_present(private_path(path)) && status_if_present(path)) {
-      files::Temporary base(private_path(path), /*anonymous=*/false);
-      base.copy(path);
-      base.publish();
-    }
-    return {.instead = fetched.path, .earlier_contents = [fetched] { return fetched; }};
-  }
-  files::expect_unfenced(*fence_);
-  const auto earlier_contents = [this] {
-    const job::Base base = originals_.prepare(write_);
-    is_ahead_ = base.is_ahead;
-    return base;
-  };
-  return {.earlier_contents = earlier_contents,
-          .before_publishing = std::bind_front(&WrittenFiles::before_publishing, this),
-          .keeps_target = write_.is_only_a_version};
-}
-
-std::string WrittenFiles::before_publishing(const std::string& draft) {
-  if (hashes()) write_.next.hash = files::hash_share(draft);
-  files::expect_unfenced(*fence_);  // Whoever takes over after this will remove the draft.
-  claim(write_.path);               // The job may have ended meanwhile.
-  if (!write_.merges) originals_.prepare(write_);
-  return originals_.announce(write_);
-}
-
-bool WrittenFiles::end_write(const std::string& dataset, bool is_in_pieces) {
-  if (is_ahead_) write_.obsolete.clear();  // The previous version is still to be built on.
-  if (fence_) {
-    files::Originals::remove_obsolete(write_);
-  } else {
-    write_.next.hash = files::hash_share(private_path(write_.path));
-    if (!host_.outlet()->deliver(write_, private_path(write_.path))) return false;
-  }
-  ahead_ = is_ahead_ ? write_.next.name : "";
-  if (is_ahead_) return false;
-  const auto [place, is_first] =
-      numbers_.emplace(files::entry_of(write_.path), state_.files.size());
-  File& file =
-      is_first ? state_.files.emplace_back(File{write_.path}) : state_.files[place->second];
-  state_.superseded.erase(state_.superseded.begin(),
-                          state_.superseded.lower_bound(iteration_ - kBeyondAnyRecovery));
-  if (!file.version.name.empty() && file.iteration < last_snapshot_)
-    state_.superseded.emplace(iteration_, job::OldVersion{file.path, file.version.name});
-  file.version = write_.next;
-  file.iteration = iteration_;
-  file.writes = write_.number;
-  file.may_be_read = write_.may_be_read;
-  stamps_.erase(file.path);
-  if (hashes()) note_contents(file, dataset, is_in_pieces);
-  folder_.reset();
+/// It is hashed once by these workers, and again if its stamp changes.
+bool WrittenFiles::is_intact(const job::Output& write, const std::string& path) {
+  const std::uint64_t stamp = files::stamp_of(path).value;
+  if (stamp == 0 ||
+      (hashes() && stamps_[write.series] != stamp && files::hash_now(write, path) != write.hash))
+    return false;
+  stamps_[write.series] = stamp;
   return true;
 }
 
-/// Others may add to an HDF5 file, so the job answers only for its own datasets, where it can.
-void WrittenFiles::note_contents(File& file, const std::string& dataset, bool is_in_pieces) {
-  const bool is_unconfirmed = fence_ && host_.outlet() && host_.outlet()->has_trusted_a_sign();
-  job::Output part{.path = file.path,
-                   .iteration = iteration_,
-                   .is_in_pieces = is_in_pieces,
-                   .is_unconfirmed = is_unconfirmed};
-  if (!dataset.empty()) {
-    part.dataset = full_name(dataset);
-    const std::string whole = !fence_ ? private_path(write_.path)
-                              : host_.saves()
-                                  ? files::Originals::find_version(file.path, file.version.name)
-                                  : file.path;
-    part.hash = files::hash_now({.path = whole, .dataset = dataset, .is_in_pieces = is_in_pieces});
-    const auto earlier = file.contents | std::views::keys;
-    std::vector<std::string> names =
-        files::aliases_among({whole, part.dataset}, {earlier.begin(), earlier.end()});
-    names.push_back(part.dataset);
-    for (const std::string& name : names) {
-      part.dataset = name;
-      part.is_rewritten = file.contents.contains(name);
-      if (part.hash != 0)
-        file.contents[name] = part;
-      else
-        file.contents.erase(name);
-      host_.wrote(part);
-    }
+std::string WrittenFiles::find_intact(const job::Output& write) {
+  const job::StagedFile& file = write.file;
+  if (const auto stage = files::Stage::find(file);
+      stage && is_intact(write, stage->path(file.name)))
+    return stage->path(file.name);
+  if (host_.outlet() && !host_.outlet()->shares_stage(file)) {
+    const std::string path = private_path(file);
+    host_.outlet()->fetch(file, path);
+    if (is_intact(write, path)) return path;
   }
-  if (part.hash == 0 || write_.is_input || file.contents.contains("")) {
-    // The rest of an HDF5 file may be from its first write.
-    const bool is_rewritten = file.contents.contains(""), is_older = write_.merges && is_rewritten;
-    file.contents[""] = {.path = file.path,
-                         .hash = file.version.hash,
-                         .iteration = is_older ? file.contents[""].iteration : iteration_,
-                         .is_unconfirmed = is_unconfirmed,
-                         .is_rewritten = is_rewritten};
-    host_.wrote(file.contents[""]);
+  const std::string trouble = fmt::format(
+      "its own copy of {}, in the hidden folder {} beside that, has been changed or removed",
+      file.path, file.stage);
+  if (!host_.saves()) throw UserError("the job cannot read back what it wrote: " + trouble);
+  throw files::Changed("the job cannot go on, because " + trouble +
+                       ". Put that back, or add --accept-older to compute it again");
+}
+
+void WrittenFiles::note_input(const files::Location& location) {
+  if (is_resident_) return;
+  read_.insert(files::entry_of(location.path));
+  inputs_.paths.insert(location.path);
+  if (!files::has_known_ending(location.path)) return;
+  const std::string text = to_string(location) + ":" + location.name;
+  if (hdf5_inputs_.emplace(text, location).second) unfollowed_.push_back(text);
+  // That starts a process, which a job that only reads can do without.
+  if (host_.saves() || !files_.empty()) follow_links();
+  // The HDF5 library follows a link by itself, and cannot be sent to the stage.
+  for (auto [link, end] = linked_.equal_range(text); link != end; ++link)
+    if (files_.contains(link->second))
+      throw UserError(fmt::format(
+          "cannot read {}: it links to {}, which the job has written. Read that by its own name",
+          location.path, files_.at(link->second).path));
+}
+
+void WrittenFiles::follow_links() {
+  for (const std::string& text : std::exchange(unfollowed_, {})) {
+    const files::Location& location = hdf5_inputs_.at(text);
+    for (const std::string& path : files::linked_files(location)) {
+      const std::string entry = files::entry_of(path);
+      inputs_.paths.insert(path);
+      read_.insert(entry);
+      linked_.emplace(text, entry);
+    }
   }
 }
 
-void WrittenFiles::summarise(job::Summary& summary) const {
-  for (const File& file : state_.files) {
-    summary.outputs.push_back(file.path);
-    for (const auto& [dataset, part] : file.contents) {
-      summary.contents.push_back(part);
-      summary.has_pieces |= part.is_in_pieces && host_.saves();
+files::DraftOptions WrittenFiles::begin_write(const files::Location& location,
+                                              const files::Declared& declared, Readers readers,
+                                              std::int64_t iteration) {
+  files::expect_format_to_hold(location, declared.element, declared.shape.size());
+  follow_links();
+  const std::string entry = files::entry_of(location.path);
+  const auto known = files_.find(entry);
+  const File* file = known == files_.end() ? nullptr : &known->second;
+  const std::string path = file ? file->path : location.path;
+  write_ = {
+      .file = {path, files::stage_name(job_.name, job_.secret, path),
+               files::staged_name(fmt::format("{}-{}-", writes_ + 1, writer_), location.path)},
+      .shown = to_string(location),
+      .iteration = iteration,
+      .number = writes_ + 1};
+  if (files::format_of(location) == files::Format::hdf5)
+    write_.dataset = full_name(files::dataset_to_write(location, declared));
+  if (file && file->latest.contains("") != write_.dataset.empty())
+    throw UserError(
+        fmt::format("cannot write {}: it is {}, which the job has written in another format",
+                    location.path, path));
+  if (file && file->latest.contains(write_.dataset))
+    write_.revision = list_[file->latest.at(write_.dataset)].revision + 1;
+  if (!is_resident_) {
+    // A read could otherwise find the other datasets of an HDF5 file before a merge, or after it.
+    const bool may_read_the_rest =
+        !file && readers.may_read && !write_.dataset.empty() && status_if_present(path);
+    write_.waits =
+        (file && file->waits) || read_.contains(entry) || readers.may_search || may_read_the_rest;
+    write_.is_kept = write_.waits || readers.may_read;
+  }
+
+  folder_.reset();
+  if (!host_.outlet() || host_.outlet()->shares_stage(write_.file)) {
+    files::expect_allowed_output(location.path);
+    if (!host_.outlet()) host_.drafts_in(directory_of(entry));
+    path_ = files::Stage::make(write_.file).path(write_.file.name);
+  } else {
+    path_ = private_path(write_.file);
+    if (!file && !write_.dataset.empty() && read_.contains(entry)) write_.base = deliver_base();
+  }
+  if (file) write_.base = file->base;
+  // On one machine only the publisher's sync matters.
+  return {.instead = path_,
+          .durability = host_.outlet() && is_shared() ? Durability::synced : Durability::cached,
+          .placement = &write_.placement};
+}
+
+/// The submitter need not have a copy of an input, but its other datasets must be kept.
+std::string WrittenFiles::deliver_base() {
+  job::StagedFile base = write_.file;
+  base.name = "base-" + base.name;
+  base.bytes = files::stamp_of(base.path).bytes;
+  if (base.bytes == 0 || host_.outlet()->readers_of(base.path)) return "";
+  host_.outlet()->deliver(base, base.path, "");
+  return base.name;
+}
+
+void WrittenFiles::end_write(bool is_in_pieces, std::uint64_t hash) {
+  write_.is_in_pieces = is_in_pieces;
+  write_.hash = hashes() && !wants_hash() ? files::hash_now(write_, path_) : hash;
+  write_.file.bytes = files::stamp_of(path_).bytes;
+  write_.series = write_.number;
+  std::size_t place = list_.size();
+  std::string obsolete;
+  if (write_.revision > 0) {
+    const std::size_t before =
+        files_.at(files::entry_of(write_.file.path)).latest.at(write_.dataset);
+    // A file that waits gets all its datasets at once, so its bytes never depend on timing.
+    if (const job::Output& earlier = list_[before];
+        write_.waits || earlier.placement == write_.placement) {
+      place = before;
+      write_.series = earlier.series;
+      // No checkpoint has it. The publisher removes the others, and needs an HDF5 series' first.
+      if (earlier.number > writes_in_snapshot_ &&
+          (earlier.dataset.empty() || earlier.number != earlier.series))
+        obsolete = earlier.file.name;
     }
-    if (file.version.name.empty()) continue;
-    summary.reads_own_files |= file.may_be_read;
-    summary.leftovers = files::hidden_prefix(job_.name, "");
+  }
+  if (!is_shared()) host_.outlet()->deliver(write_.file, path_, obsolete);
+  list_.resize(std::max(list_.size(), place + 1));
+  list_[place] = write_;
+  index(place);
+  stamps_.erase(write_.series);
+  host_.wrote({write_});
+  if (!obsolete.empty() && is_shared()) unlink(fs::path(path_).replace_filename(obsolete).c_str());
+  folder_.reset();
+}
+
+void WrittenFiles::summarise(job::Summary& summary) const {
+  summary.contents = list_;
+  std::set<std::string> listed;
+  for (const job::Output& write : list_) {
+    if (listed.insert(write.file.path).second) summary.outputs.push_back(write.file.path);
+    summary.has_pieces |= write.is_in_pieces && host_.saves();
+    summary.reads_own_files |= write.is_kept && host_.saves();
   }
 }
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "base/files/originals.h"
+#include "base/files/paths.h"
 #include "base/files/reader.h"
 #include "base/files/writer.h"
 #include "base/kernel/ranges.h"

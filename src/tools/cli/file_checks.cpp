@@ -11,10 +11,10 @@
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/files/audience.h"
-#include "base/files/originals.h"
+#include "base/files/paths.h"
 #include "base/files/reader.h"
+#include "base/files/replacing.h"
 #include "base/files/signatures.h"
-#include "base/files/temporary.h"
 #include "base/files/writer.h"
 #include "base/types/values.h"
 #include "front/tree/walk.h"
@@ -131,7 +131,7 @@ void require_replaceable_outputs(const tree::Program& program, const job::Job& j
                  : files::locate(file.path[0].literal, job.output_directory);
     const tree::Array& array = program.arrays[write->array];
     files::expect_format_to_hold(output, array.element, array.rank);
-    if (!is_named || !job.pieces) files::Temporary::expect_allowed(output.path);
+    if (!is_named || !job.pieces) files::expect_allowed_output(output.path);
   }
 }
 
@@ -147,21 +147,6 @@ std::set<std::string> known_output_places(const tree::Program& program,
     places.insert(directory_of(files::entry_of(path)));
   });
   return places;
-}
-
-std::set<std::string> known_input_places(const tree::Program& program, const job::Job& job) {
-  std::vector<std::string> paths{std::filesystem::path(job.input_directory) / ".tessel"};
-  tree::for_each_node<tree::Read>(program, [&](const tree::Read& read, Span) {
-    const tree::File& file = read.file;
-    if (file.name.empty())
-      paths.push_back(files::locate(file.path[0].literal, job.input_directory).path);
-    else if (const auto bound = files::bound_input(job.bindings, file.name))
-      paths.push_back(files::locate(*bound).path);
-    else
-      std::ranges::copy(files::files_named(file.name, job.input_directory),
-                        std::back_inserter(paths));
-  });
-  return files::directories_of(paths);
 }
 
 job::Guests guests_of_files(const tree::Program& program, const job::Job& job) {

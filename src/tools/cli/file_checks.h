@@ -23,8 +23,6 @@ void require_writable_outputs(const tree::Program& program, const std::string& d
 /// write, and may not replace, or whose format cannot hold the array.
 void require_replaceable_outputs(const tree::Program& program, const job::Job& job);
 
-/// The input directory, and the others that the program reads in, as far as its text tells.
-std::set<std::string> known_input_places(const tree::Program& program, const job::Job& job);
 /// The directories that the program writes in, as far as its text tells.
 std::set<std::string> known_output_places(const tree::Program& program,
                                           const std::string& directory,

@@ -108,7 +108,7 @@ ExitStatus write_report(const ReportOptions& options) {
   const std::string path =
       full_path(options.page.empty() ? options.directory + "/report.html" : options.page);
   const std::string page = report::page_of(options.directory);
-  files::Temporary file(path, /*anonymous=*/true);
+  files::Temporary file(path);
   file.file().write(page);
   file.publish();
   fmt::print("{}\n", path);

@@ -125,7 +125,6 @@ launch::Outcome compile_and_run(RunOptions& options, const LoadedProgram& progra
   launch::recall_formats(request);
   how.sizes = {request.start_sparse, request.have_vast_side};
   how.formats.read_whole = request.read_whole;
-  request.input_places = known_input_places(program.tree, request.job);
   request.output_places =
       known_output_places(program.tree, request.job.output_directory, program.bindings);
   if (!here) request.job.guests = guests_of_files(program.tree, request.job);

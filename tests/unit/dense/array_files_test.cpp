@@ -49,8 +49,7 @@ INSTANTIATE_TEST_SUITE_P(Crews, ArrayFilesTest,
 
 TEST_P(ArrayFilesTest, WhatOneLayoutWritesAnotherReads) {
   testing::run_workers(GetParam(), [&](Team& team) {
-    QuietHost host(false);
-    ArrayFiles files(team, host);
+    ArrayFiles files(team);
     for (int seed = 0; seed < 100 && !HasFailure(); ++seed) {
       Dice dice(seed);
       const Region region = seed < 5 ? Region::of({61, 70, 90}) : dice.region(dice(1, 4), 12);
@@ -75,13 +74,12 @@ TEST_P(ArrayFilesTest, WithNoSharedDirectoryRank0GetsTheWholeFile) {
     const auto own = directory.path / std::to_string(team.rank());
     std::filesystem::create_directory(own);
     std::filesystem::current_path(own);
-    QuietHost host(true);
     Dice dice(1);
     const Region region = Region::of({130, 100, 90});
     for (const std::string name : {"x.npy", "x.npz"}) {
       Array array = random_array(team, dice, region);
       number(array, 0);
-      ArrayFiles(team, host).write({"/proc/self/cwd/" + name}, declared(region), array);
+      ArrayFiles(team).write({"/proc/self/cwd/" + name}, declared(region), array);
       if (team.rank() == 0) expect_numbered({name}, region, 0);
     }
     EXPECT_EQ(std::filesystem::is_empty(own), team.rank() != 0);
@@ -94,11 +92,10 @@ TEST_P(ArrayFilesTest, DamageInOnePartIsEveryWorkersError) {
   files::write_array(file("x.npy"), {"x", Type::real(), {100}},
                      reinterpret_cast<const std::byte*>(values.data()));
   testing::run_workers(GetParam(), [&](Team& team) {
-    QuietHost host(false);
     const Region region = Region::of({100});
     Array array(std::make_shared<Layout>(Layout::balanced(region, team.tiles())), {8},
                 team.own_tiles());
-    EXPECT_THAT([&] { ArrayFiles(team, host).read(file("x.npy"), declared(region), array); },
+    EXPECT_THAT([&] { ArrayFiles(team).read(file("x.npy"), declared(region), array); },
                 ThrowsMessage<UserError>(HasSubstr("value 0.5")));
   });
 }
@@ -111,8 +108,7 @@ TEST_P(ArrayFilesTest, IfOneWorkerCannotWriteThereIsNoFile) {
     std::signal(SIGXFSZ, SIG_IGN);
     const rlimit small{1 << 20, 1 << 20};
     if (team.rank() == team.size() - 1) setrlimit(RLIMIT_FSIZE, &small);
-    QuietHost host(true);
-    EXPECT_THROW(ArrayFiles(team, host).write(file("x.npy"), declared(region), array), WorldError);
+    EXPECT_THROW(ArrayFiles(team).write(file("x.npy"), declared(region), array), WorldError);
   });
   EXPECT_TRUE(std::filesystem::is_empty(directory.path));
 }

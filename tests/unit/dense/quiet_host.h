@@ -12,6 +12,7 @@ struct QuietHost : job::Host {
 
   std::optional<std::vector<job::SavedImage>> restore() override { return std::nullopt; }
   void read_input(const job::Input& input) override { hashes[input.path] = input.hash; }
+  void wrote(const std::vector<job::Output>&) override {}
   bool saves() const override { return does_save; }
   void running(std::int64_t) override {}
   void end_iteration(std::int64_t, const std::function<job::Snapshot()>&,

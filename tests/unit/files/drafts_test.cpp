@@ -1,4 +1,4 @@
-// What is in an output's directory when writers fail, die or wake up late. Formats are tested
+// What is in an output's directory when writers fail or die. Formats are tested
 // against other libraries in tests/files/.
 #include <gmock/gmock.h>
 #include <sys/wait.h>
@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "base/files/reader.h"
+#include "base/files/temporary.h"
 #include "base/files/writer.h"
 #include "temporary_directory.h"
 
@@ -27,8 +28,8 @@ class Drafts : public testing::TestWithParam<const char*> {
   }
   Writer writer_of(const Draft& draft) const { return {output, array, draft.address()}; }
 
-  void write_whole(double value, bool one_machine = false) const {
-    Draft draft(output, array, {2, one_machine});
+  void write_whole(double value) const {
+    Draft draft(output, array, {2});
     fill(writer_of(draft), value);
     draft.publish();
   }
@@ -46,9 +47,9 @@ class Drafts : public testing::TestWithParam<const char*> {
     return found;
   }
 
-  void die_while_writing(bool one_machine) const {
+  void die_while_writing() const {
     if (const pid_t child = fork()) return void(waitpid(child, nullptr, 0));
-    const Draft draft(output, array, {2, one_machine});
+    const Draft draft(output, array, {2});
     fill(writer_of(draft), 9);
     raise(SIGKILL);
   }
@@ -63,28 +64,13 @@ TEST_P(Drafts, AnAbandonedOneLeavesNothing) {
   EXPECT_THAT(names(), IsEmpty());
 }
 
-TEST_P(Drafts, ACrashKeepsTheOldOutputAndTheNextDraftTidiesUp) {
+TEST_P(Drafts, ACrashKeepsTheOldFileAndLeavesOnlyWhatIsMarked) {
   write_whole(1);
-  die_while_writing(false);
+  Temporary::mark_all("job");
+  die_while_writing();
   EXPECT_THAT(values(), ElementsAre(0, 1, 1, 0));
-  write_whole(2, true);
-  EXPECT_THAT(values(), ElementsAre(0, 2, 2, 0));
+  Temporary::remove_marked(directory.path, "job");
   EXPECT_THAT(names(), ElementsAre(GetParam()));
-}
-
-TEST_P(Drafts, OnOneMachineACrashLeavesNothing) {
-  if (format_of(output) == Format::hdf5) GTEST_SKIP() << "HDF5's drafts have names";
-  die_while_writing(true);
-  EXPECT_THAT(names(), IsEmpty());
-}
-
-TEST_P(Drafts, AReplacedWorkerCanNeitherWriteNorPublish) {
-  Draft stale(output, array, {2});
-  Writer late = writer_of(stale);
-  write_whole(2);
-  fill(std::move(late), 1);
-  EXPECT_THROW(stale.publish(), WorldError);
-  EXPECT_THAT(values(), ElementsAre(0, 2, 2, 0));
 }
 
 TEST_P(Drafts, AReplayGivesTheSameBytes) {

@@ -15,7 +15,7 @@ using testing::ThrowsMessage;
 TEST(Inputs, AreFoundByNameOrBinding) {
   const TemporaryDirectory directory;
   const auto find = [&] { return find_input("A", directory.path, {}); };
-  write_file_atomically(directory.path / "A.txt", "");
+  write_file_atomically(directory.path / "A.log", "");
   EXPECT_THAT(find, ThrowsMessage<UserError>(HasSubstr("`A` is missing")));
   write_file_atomically(directory.path / "A.SGY", "");
   EXPECT_EQ(find().path, directory.path / "A.SGY");

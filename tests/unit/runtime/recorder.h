@@ -70,6 +70,8 @@ class Recorder : public job::Host {
   void read_input(const job::Input& input) override {
     if (input.path.ends_with("scratch.npy")) log("took scratch for an input");
   }
+  /// The files stay in their stages, where each later run finds those of its snapshot.
+  void wrote(const std::vector<job::Output>&) override {}
   bool saves() const override { return true; }
   void running(std::int64_t) override { restored_.clear(); }
 

@@ -73,6 +73,10 @@ void Supervisor::watch_for_frozen() {
   }
 }
 
+void Supervisor::answer(int index, const std::string& frame) {
+  if (channels_[index]) channels_[index]->send(frame);
+}
+
 void Supervisor::kill() {
   zygote_.kill_workers();
   watch_.reset();

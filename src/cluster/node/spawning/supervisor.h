@@ -25,6 +25,8 @@ class Supervisor {
   ~Supervisor() { zygote_.kill_workers(); }
 
   const std::vector<int>& pids() const { return pids_; }
+  /// Does nothing if that worker has gone.
+  void answer(int index, const std::string& frame);
   /// No end is reported after this.
   void kill();
 

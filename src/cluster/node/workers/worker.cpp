@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/encoding.h"
+#include "base/files/fingerprint.h"
 #include "base/files/temporary.h"
 #include "cluster/node/workers/worker_host.h"
 #include "data/dense/array_files.h"
@@ -40,7 +41,7 @@ void linger(transport::Endpoint& endpoint, Board::Vitals& vitals,
 void run_worker(WorkerStart start) {
   WorkerOrder order = encoding::decode<WorkerOrder>(std::exchange(start.order, {})).value();
   const auto job = encoding::decode<job::Job>(std::exchange(order.job, {})).value();
-  files::Temporary::mark_all(order.job_name, order.draft_mark);
+  files::Temporary::mark_all(order.draft_mark);
   const int rank = order.first_rank + start.index;
   Board board(std::move(start.shared[0]), order.workers, job.processes);
   Board::Vitals& vitals = board.vitals(start.index);

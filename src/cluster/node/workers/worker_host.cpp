@@ -56,8 +56,7 @@ const JobDirectory& WorkerHost::directory() const {
 job::Outlet* WorkerHost::outlet() {
   if (!sender_)
     sender_.emplace(
-        job_, order_.tenure, directory(),
-        [this] { return directory().has_ended(order_.earlier_end_mark); },
+        job_, directory(), [this] { return directory().has_ended(order_.earlier_end_mark); },
         [this] { return board_.reception(); });
   return &*sender_;
 }

@@ -27,8 +27,8 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   void read_input(const job::Input& input) override;
   job::Inputs known_inputs() override;
   bool lists_inputs() const override { return true; }
-  void wrote(const job::Output& output) override { tell(says::Wrote{output}); }
-  void drafts_pieces_in(const std::string& folder) override { tell(says::Drafting{folder}); }
+  void wrote(const std::vector<job::Output>& writes) override { tell(says::Wrote{writes}); }
+  void drafts_in(const std::string& folder) override { tell(says::Drafting{folder}); }
   void lacks(const std::string& path) override;
   bool may_go_back() const override { return order_.accept_older; }
   job::Outlet* outlet() override;

@@ -6,7 +6,6 @@
 
 #include "base/address.h"
 #include "base/encoding.h"
-#include "base/job/tenure.h"
 #include "cluster/net/frames.h"
 #include "cluster/protocol/messages.h"
 
@@ -21,7 +20,6 @@ struct WorkerOrder {
   std::string host, rdma;
   net::PortRange ports;
   std::string secret;
-  job::Tenure tenure;
 
   std::string job_directory;
   int restarts = 0;              // As in NodeOptions.
@@ -33,8 +31,8 @@ struct WorkerOrder {
   std::string copy;         // The file of this machine's tiles.
   int workers_on_host = 0;  // That share its memory. Simulated machines have one host.
   TESSEL_FIELDS(job, job_name, machine, draft_mark, rows, first_rank, workers, host, rdma, ports,
-                secret, tenure, job_directory, restarts, earlier_end_mark, saves, accept_older,
-                from, epoch, copy, workers_on_host)
+                secret, job_directory, restarts, earlier_end_mark, saves, accept_older, from, epoch,
+                copy, workers_on_host)
 };
 
 namespace says {
@@ -60,14 +58,14 @@ struct Read {
   job::Input input;
   TESSEL_FIELDS(input)
 };
-/// It may be about to make drafts of pieces there.
+/// It may be about to make hidden files there.
 struct Drafting {
   std::string folder;
   TESSEL_FIELDS(folder)
 };
 struct Wrote {
-  job::Output output;
-  TESSEL_FIELDS(output)
+  std::vector<job::Output> writes;
+  TESSEL_FIELDS(writes)
 };
 struct Line {
   std::int64_t number = 0;
@@ -90,6 +88,13 @@ struct Failed {
 using WorkerMessage =
     std::variant<says::Listening, says::Seeking, says::Running, says::Reached, says::Read,
                  says::Drafting, says::Wrote, says::Line, says::Finished, says::Failed>;
+
+/// The answer to `Wrote` in a run on one machine.
+struct Published {
+  std::string error;  // Empty if there was none.
+  bool is_mistake = false;
+  TESSEL_FIELDS(error, is_mistake)
+};
 
 /// For a worker, to its supervisor.
 inline void tell(int channel, const WorkerMessage& message) {

@@ -1,0 +1,66 @@
+// Adding to an HDF5 file means copying it and renaming the copy, so whatever another program adds
+// to the old file meanwhile would be lost. Three things prevent that:
+//
+// - Publishers take turns, by a lock on the hidden file `.NAME.turn`.
+// - The HDF5 library's writers are kept out by its own kind of lock, and one that can be seen is
+//   waited for. If the file changes all the same, it is left alone.
+// - The old file gets a second, visible name before the rename: it is **set aside**. It loses that
+//   name again only if nobody can be writing to it.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "base/file.h"
+
+namespace tessel::files {
+
+/// Stays the same when a file is renamed or linked, and changes when it is written or replaced.
+std::uint64_t lasting_stamp(const struct stat& status);
+
+/// A publisher's turn at one file. It ends with the object, or with its process.
+class Turn {
+ public:
+  /// Throws a WorldError if another has kept its turn for longer than copying the file could take.
+  /// Somebody who could not replace the file is not waited for, and nobody is if there are no
+  /// locks.
+  explicit Turn(const std::string& target);
+  Turn(const Turn&) = delete;
+  ~Turn();
+
+  /// Removes the hidden file, if a publisher that was killed has left it.
+  static void remove_abandoned(const std::string& target);
+
+ private:
+  std::string path_;
+  FileDescriptor lock_;
+};
+
+/// The HDF5 file that is about to be replaced. The library's writers cannot lock it meanwhile.
+class OldHdf5File {
+ public:
+  /// Nothing if there is none. Throws a WorldError if another program keeps it open for writing.
+  static std::optional<OldHdf5File> lock(const std::string& path);
+  /// The same for one that was set aside, whoever has it open.
+  static std::optional<OldHdf5File> find(const std::string& path);
+
+  const FileDescriptor& file() const { return file_; }
+  struct stat status() const;
+  /// Whether a program that has it open for writing would show, even with its locking off.
+  bool shows_writers() const;
+  /// Throws a WorldError unless it is still at its path, with that stamp, and has no writer.
+  void expect_untouched(std::uint64_t stamp) const;
+  /// Once it has been replaced: whether a program has written to it, or is seen to be able to.
+  bool has_late_writer(std::uint64_t stamp) const;
+
+ private:
+  explicit OldHdf5File(FileDescriptor file) : file_(std::move(file)) {}
+  void keep_library_out() const;
+
+  FileDescriptor file_;
+};
+
+}  // namespace tessel::files

@@ -1,0 +1,68 @@
+#include "base/files/paths.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <climits>
+
+#include "base/errors.h"
+#include "base/own_folder.h"
+
+namespace tessel::files {
+
+namespace fs = std::filesystem;
+
+std::string target_of(const std::string& path) {
+  constexpr int kMostLinks = 40;  // As in Linux.
+  fs::path target = path;
+  for (int links = 0; links < kMostLinks; ++links) {
+    // Through one descriptor, so that the link which is read is the one which was tested.
+    const FileDescriptor link(open(target.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    if (!link && is_absence(errno)) break;
+    struct stat status;
+    if (!link || fstat(link.get(), &status) < 0) throw_errno("cannot examine " + target.string());
+    if (!S_ISLNK(status.st_mode) || !has_trusted_owner(status)) break;
+    char text[PATH_MAX];
+    const ssize_t length = readlinkat(link.get(), "", text, sizeof text);
+    if (length < 0) throw_errno("cannot read the link " + target.string());
+    target = target.parent_path() / std::string(text, length);
+  }
+  return target;
+}
+
+std::string entry_of(const std::string& path) {
+  constexpr int kMostLinks = 40;  // As in Linux, which then reports the loop.
+  fs::path whole = fs::absolute(path);
+  for (int links = 0; links < kMostLinks; ++links) {
+    const std::optional<std::string> link = link_if_present(whole);
+    if (!link) break;
+    whole = whole.parent_path() / *link;
+  }
+  std::error_code error;
+  const fs::path directory = fs::weakly_canonical(whole.parent_path(), error);
+  if (error && !is_absence(error.value()))
+    throw WorldError(fmt::format("cannot examine {}: {}", path, error.message()));
+  return error ? whole.lexically_normal() : directory / whole.filename();
+}
+
+std::set<std::string> directories_of(const std::vector<std::string>& paths) {
+  std::set<std::string> directories;
+  for (const std::string& path : paths) {
+    try {
+      directories.insert(directory_of(entry_of(path)));
+    } catch (const WorldError&) {
+      directories.insert(directory_of(path));
+    }
+  }
+  return directories;
+}
+
+std::string file_name_of(const std::string& path) { return fs::path(path).filename(); }
+
+void sync_removals(const std::string& directory) {
+  if (const FileDescriptor opened(open(directory.c_str(), O_RDONLY | O_CLOEXEC)); opened)
+    fsync(opened.get());
+}
+
+}  // namespace tessel::files

@@ -1,0 +1,369 @@
+#include "base/files/publisher.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/encoding.h"
+#include "base/files/location.h"
+
+namespace tessel::files {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A merge is made at once if it copies so little. Otherwise it waits for the clock, and for long
+// enough that merging takes a small share of the time. See journal/write-once.md.
+constexpr std::int64_t kLittleBytes = 1 << 20;
+constexpr auto kLongestWait = 10min;
+constexpr int kWaitsPerMerge = 20;
+
+std::string name_several(const std::vector<std::string>& names) {
+  constexpr std::size_t kMostNamed = 20;
+  std::string text;
+  for (std::size_t i = 0; i < std::min(names.size(), kMostNamed); ++i)
+    text += (i == 0 ? "" : ", ") + names[i];
+  if (names.size() > kMostNamed) text += fmt::format(" and {} more", names.size() - kMostNamed);
+  return text;
+}
+
+}  // namespace
+
+void Publisher::hear(std::vector<job::Output> writes) {
+  std::ranges::sort(writes, {}, &job::Output::number);
+  bool has_gap = false;
+  for (job::Output& write : writes) {
+    has_gap |= write.number > highest_heard_ + 1;
+    highest_heard_ = std::max(highest_heard_, write.number);
+    if (has_gap) whole_after_ = std::max(whole_after_, write.iteration);
+    unsaved_.emplace(write.iteration, std::move(write));
+  }
+}
+
+void Publisher::recover() {
+  if (!has_recovered_) {
+    std::vector<Entry> entries;
+    for (const std::string& bytes : log_.read())
+      entries.push_back(encoding::decode<Entry>(bytes).value());
+    for (Entry& entry : entries) {
+      if (in_doubt_) believe(*in_doubt_);
+      in_doubt_ = std::move(entry);
+    }
+    has_recovered_ = true;
+  }
+  if (in_doubt_) resolve_doubt();
+}
+
+void Publisher::resolve_doubt() {
+  const Candidate& candidate = in_doubt_->candidate;
+  destinations_.settle(candidate);
+  if (destinations_.has(candidate.file)) {
+    log_.keep_first(entries_);
+    if (in_doubt_->is_copy) destinations_.remove(candidate.file);
+  } else {
+    believe(*in_doubt_);
+  }
+  in_doubt_.reset();
+}
+
+void Publisher::believe(const Entry& entry) {
+  File& file = files_[entry.candidate.file.path];
+  for (const auto& [dataset, mark] : entry.marks) file.published[dataset] = mark;
+  if (file.stamp != 0 && !entry.marks.contains("")) {
+    file.was_touched |= entry.candidate.old_stamp != file.stamp;
+    file.was_removed |= entry.candidate.old_stamp == 0;
+  }
+  file.stamp = entry.candidate.stamp;
+  ++entries_;
+}
+
+void Publisher::publish(std::int64_t saved, Merging merging) {
+  recover();
+  // Not with the save that superseded them: its news may be overtaken by that of going back.
+  const bool is_news = std::exchange(saved_, saved) < saved || saved == kAll;
+  if (saved > whole_after_) admit_before(saved);
+  work(merging);
+  if (!is_news) return;
+  for (const job::Output& write : std::exchange(superseded_, {}))
+    if (!is_needed(files_[write.file.path], write)) destinations_.remove(write.file);
+}
+
+void Publisher::publish_unsaved() {
+  recover();
+  admit_before(kAll);
+  work(Merging::now);
+}
+
+void Publisher::admit_before(std::int64_t iteration) {
+  for (; !unsaved_.empty() && unsaved_.begin()->first < iteration; unsaved_.erase(unsaved_.begin()))
+    admit(unsaved_.begin()->second);
+}
+
+void Publisher::admit(const job::Output& write) {
+  File& file = files_[write.file.path];
+  if (is_wanted(file, write)) enqueue(file, write);
+  // One that is behind what is published may yet be the last, if the user has mended an input.
+  const auto last = file.published.find(write.dataset);
+  const bool is_held =
+      write.is_kept || (last != file.published.end() && last->second.number > write.number);
+  const auto earlier = file.kept.extract(write.dataset);
+  if (is_held) file.kept[write.dataset] = write;
+  release(file, write);
+  if (earlier) release(file, earlier.mapped());
+}
+
+/// A repeated write is not published again, unless it has left nothing there, or other values: the
+/// user may have mended an input since the job failed.
+bool Publisher::is_wanted(const File& file, const job::Output& write) {
+  const auto last = file.published.find(write.dataset);
+  if (last == file.published.end() || write.number > last->second.number) return true;
+  if (write.number < last->second.number) return false;
+  return write.hash != last->second.hash ||
+         (write.file.name != last->second.name && !destinations_.look_at(write.file.path) &&
+          destinations_.has(write.file));
+}
+
+void Publisher::enqueue(File& file, const job::Output& write) {
+  Series& series = file.pending[write.series];
+  const job::Output earlier = std::exchange(series.latest, write);
+  const bool is_first = earlier.number == write.series && !write.dataset.empty();
+  if (is_first && earlier.number < write.number)
+    series.first = earlier;
+  else if (earlier.number > 0)
+    release(file, earlier);
+  if (write.revision > 0) file.replaced_bytes[write.dataset] = write.file.bytes;
+  file.waits = write.waits;
+  if (file.waits && saved_ == kAll && write.dataset.empty() && !file.awaited_stamp)
+    file.awaited_stamp =
+        destinations_.look_at(write.file.path).value_or(Destinations::Look{}).stamp;
+  queue_.erase({file.turn, write.file.path});
+  file.turn = std::max(file.turn, write.number);
+  if (file.waits)
+    put_off_.erase(write.file.path);
+  else
+    queue_.emplace(file.turn, write.file.path);
+}
+
+bool Publisher::is_needed(const File& file, const job::Output& write) {
+  const auto is_it = [&](const job::Output& other) { return other.file.name == write.file.name; };
+  const auto kept = file.kept.find(write.dataset);
+  const auto series = file.pending.find(write.series);
+  return (kept != file.kept.end() && is_it(kept->second)) ||
+         (series != file.pending.end() &&
+          (is_it(series->second.latest) || (series->second.first && is_it(*series->second.first))));
+}
+
+void Publisher::release(File& file, const job::Output& write) {
+  if (is_needed(file, write)) return;
+  if (write.is_kept)
+    superseded_.push_back(write);
+  else
+    destinations_.remove(write.file);
+}
+
+void Publisher::work(Merging merging) {
+  const Clock::time_point now = Clock::now();
+  for (const auto& [path, since] : put_off_)
+    if (merging == Merging::now || now - since >= kLongestWait)
+      queue_.emplace(files_[path].turn, path);
+  for (; !queue_.empty(); queue_.erase(queue_.begin())) {
+    const std::string& path = queue_.begin()->second;
+    File& file = files_[path];
+    if (merging == Merging::now || is_due(path, file)) {
+      publish_file(file);
+      put_off_.erase(path);
+    } else {
+      put_off_.emplace(path, now);
+    }
+  }
+}
+
+/// The job's first write to a file is never put off, so that a refusal comes early.
+bool Publisher::is_due(const std::string& path, const File& file) {
+  if (file.published.empty() || file.published.contains("")) return true;
+  const auto since = put_off_.find(path);
+  if (since != put_off_.end() &&
+      Clock::now() - since->second >=
+          std::max<Clock::duration>(kLongestWait, kWaitsPerMerge * file.last_merge))
+    return true;
+  std::int64_t copied = destinations_.look_at(path).value_or(Destinations::Look{}).bytes;
+  for (const auto& [dataset, bytes] : file.replaced_bytes)
+    if (file.published.contains(dataset)) copied -= bytes;
+  return copied <= kLittleBytes;
+}
+
+/// A write whose file has gone is passed over. Either a later one follows, or `finish` names it.
+std::vector<Placing> Publisher::steps_for(const File& file, std::int64_t before) {
+  std::map<std::int64_t, Placing> in_order;
+  for (const auto& [first, series] : file.pending) {
+    const job::Output* write = &series.latest;
+    if (!destinations_.has(write->file)) write = series.first ? &*series.first : nullptr;
+    if (!write || (write != &series.latest && !destinations_.has(write->file))) continue;
+    const auto last = file.published.find(write->dataset);
+    const bool is_done = last != file.published.end() && (last->second.number > write->number ||
+                                                          last->second.name == write->file.name);
+    if (is_done || write->number >= before) continue;
+    if (!write->dataset.empty() && (last == file.published.end() || last->second.number < first))
+      in_order[first] = {write, /*has_values=*/false};
+    in_order[write->number] = {write};
+  }
+  std::vector<Placing> steps;
+  for (const auto& [number, step] : in_order) {
+    if (!steps.empty() && steps.back().write == step.write) steps.pop_back();
+    steps.push_back(step);
+  }
+  return steps;
+}
+
+void Publisher::publish_file(File& file) {
+  const Clock::time_point began = Clock::now();
+  for (std::vector<Placing> steps; !(steps = steps_for(file)).empty();) {
+    try {
+      replace(file, steps);
+      break;
+    } catch (const RefusedWrite& refusal) {
+      steps = steps_for(file, refusal.number);
+      // An input gets all of the job's writes, or none.
+      if (!steps.empty() && !steps.back().write->waits) replace(file, steps);
+      throw;
+    } catch (const std::runtime_error&) {
+      recover();
+      // A worker may have removed one meanwhile.
+      const auto is_there = [&](Placing step) { return destinations_.has(step.write->file); };
+      if (std::ranges::all_of(steps, is_there)) throw;
+    }
+  }
+  file.last_merge = Clock::now() - began;
+  file.replaced_bytes.clear();
+  for (const auto& [first, series] : std::exchange(file.pending, {})) {
+    release(file, series.latest);
+    if (series.first) release(file, *series.first);
+    if (series.latest.is_in_pieces && has_published(series.latest))
+      destinations_.remove_old_pieces(series.latest, /*is_last=*/false);
+  }
+}
+
+void Publisher::replace(File& file, const std::vector<Placing>& steps) {
+  const job::Output& last = *steps.back().write;
+  const auto now = file.awaited_stamp ? destinations_.look_at(last.file.path) : std::nullopt;
+  Entry entry{destinations_.prepare({.steps = steps,
+                                     .own_stamp = file.stamp,
+                                     .keeps_old = now && now->stamp != file.awaited_stamp,
+                                     .may_use_up = is_finishing_ || !last.is_kept})};
+  entry.is_copy = entry.candidate.file.name != last.file.name;
+  for (const auto [write, has_values] : steps)
+    if (has_values) entry.marks[write->dataset] = {write->number, write->hash, write->file.name};
+  in_doubt_ = entry;
+  log_.append(encoding::encode(entry));
+  destinations_.rename(entry.candidate);
+  destinations_.settle(entry.candidate);
+  believe(entry);
+  in_doubt_.reset();
+}
+
+void Publisher::give_up_from(std::int64_t number) {
+  for (auto& [path, file] : files_)
+    std::erase_if(file.pending,
+                  [&](const auto& series) { return series.second.latest.number >= number; });
+}
+
+bool Publisher::has_published(const job::Output& write) {
+  recover();
+  const File& file = files_[write.file.path];
+  const auto last = file.published.find(write.dataset);
+  return last != file.published.end() && last->second.number == write.number &&
+         last->second.hash == write.hash;
+}
+
+void Publisher::finish(const std::vector<job::Output>& writes) {
+  recover();
+  // What was heard may be of iterations that were lost. The list is of those that count.
+  unsaved_.clear();
+  queue_.clear();
+  put_off_.clear();
+  for (auto& [path, file] : files_) {
+    file.pending.clear();
+    file.kept.clear();
+  }
+  std::vector<std::string> lost;
+  const std::vector<job::Output> last_writes = job::last_writes(writes);
+  for (const job::Output& write : last_writes) {
+    if (has_published(write)) continue;
+    std::map<std::string, Mark>& published = files_[write.file.path].published;
+    if (destinations_.has(write.file)) {
+      if (published.contains(write.dataset) && published[write.dataset].number > write.number)
+        published.erase(write.dataset);
+    } else if (destinations_.holds(write)) {  // The log is an old one.
+      published[write.dataset] = {write.number, write.hash, write.file.name};
+    } else {
+      lost.push_back(to_string(Location{write.file.path, write.dataset}));
+    }
+  }
+  is_finishing_ = true;
+  hear(writes);
+  publish_unsaved();
+  if (!lost.empty())
+    throw LostOutput(fmt::format("what it wrote to {} was lost before it could be put there",
+                                 name_several(lost)));
+  replace_inputs();
+  for (const job::Output& write : last_writes) {
+    if (!has_published(write))
+      throw LostOutput("what it wrote to " + write.file.path + " has just been removed");
+    if (write.is_in_pieces) destinations_.remove_old_pieces(write, /*is_last=*/true);
+  }
+}
+
+/// A job that replaced only some would be run again on a mixture. So each is tried before the first
+/// is replaced, and merges, which can still fail for want of room, go first.
+void Publisher::replace_inputs() {
+  std::vector<File*> waiting;
+  for (auto& [path, file] : files_)
+    if (!file.pending.empty()) waiting.push_back(&file);
+  std::ranges::sort(waiting, {}, [](const File* file) {
+    return std::pair(file->pending.begin()->second.latest.dataset.empty(), file->turn);
+  });
+  for (std::size_t i = 1; i < waiting.size(); ++i) {
+    const std::vector<Placing> steps = steps_for(*waiting[i]);
+    if (steps.empty()) continue;
+    const Candidate trial = destinations_.prepare({.steps = steps, .may_use_up = true});
+    destinations_.settle(trial);
+    if (trial.file.name != steps.back().write->file.name) destinations_.remove(trial.file);
+  }
+  std::vector<std::string> replaced;
+  for (File* file : waiting) {
+    const std::string path = file->pending.begin()->second.latest.file.path;
+    try {
+      publish_file(*file);
+    } catch (const std::runtime_error& error) {
+      if (replaced.empty()) throw;
+      throw WorldError(fmt::format("{}, and it has already replaced its input {}", error.what(),
+                                   name_several(replaced)));
+    }
+    replaced.push_back(path);
+  }
+}
+
+std::string Publisher::word_of_departed(const std::vector<job::Output>& writes) {
+  std::vector<std::string> gone, changed;
+  std::set<std::string> named;
+  for (const job::Output& write : job::last_writes(writes)) {
+    const std::string& path = write.file.path;
+    const std::optional<Destinations::Look> look = destinations_.look_at(path);
+    const File& file = files_[path];
+    if (named.contains(path) || (look && look->stamp == file.stamp && !file.was_touched)) continue;
+    // Others may add to an HDF5 file.
+    if (look && (write.hash == 0 ? !write.dataset.empty() && !file.was_removed
+                                 : destinations_.holds(write)))
+      continue;
+    named.insert(path);
+    (look ? changed : gone).push_back(path);
+  }
+  std::string word;
+  if (!gone.empty()) word = "written by the job, but no longer there: " + name_several(gone);
+  if (!changed.empty())
+    word += (word.empty() ? "" : "; ") +
+            ("changed since the job wrote to it: " + name_several(changed));
+  return word;
+}
+
+}  // namespace tessel::files

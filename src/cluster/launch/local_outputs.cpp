@@ -1,0 +1,72 @@
+#include "cluster/launch/local_outputs.h"
+
+#include "base/files/temporary.h"
+
+namespace tessel::launch {
+
+using files::Publisher;
+
+LocalOutputs::LocalOutputs(std::string job, bool is_resident, Display& display)
+    : job_(std::move(job)),
+      is_resident_(is_resident),
+      display_(display),
+      files_([this](const std::string& text) { display_.say(text); }) {
+  files::Temporary::mark_all(job_);
+}
+
+node::Published LocalOutputs::publish(const job::Output& write) try {
+  publisher_.hear({write});
+  publisher_.publish(Publisher::kAll,
+                     is_resident_ ? Publisher::Merging::now : Publisher::Merging::when_due);
+  if (const auto stage = is_resident_ ? files::Stage::find(write.file) : std::nullopt)
+    stage->remove_if_empty();
+  return {};
+} catch (const std::runtime_error& error) {
+  const auto* refusal = dynamic_cast<const files::RefusedWrite*>(&error);
+  publisher_.give_up_from(refusal ? refusal->number : write.number);
+  return {error.what(), dynamic_cast<const UserError*>(&error) != nullptr};
+}
+
+void LocalOutputs::tick() try {
+  publisher_.publish(Publisher::kAll);
+} catch (const std::runtime_error&) {
+}
+
+Outcome LocalOutputs::conclude(Outcome outcome) {
+  const bool is_done = outcome.status == ExitStatus::done;
+  try {
+    if (is_done && !is_resident_) {
+      publisher_.finish(outcome.summary.contents);
+      if (const std::string word = publisher_.word_of_departed(outcome.summary.contents);
+          !word.empty())
+        display_.say(word);
+    } else {
+      publisher_.publish_unsaved();
+    }
+  } catch (const std::runtime_error& error) {
+    if (!is_done) {
+      if (!outcome.message.ends_with('\n')) outcome.message += "\n";
+      outcome.message += std::string("Not all that the job wrote is in place: ") + error.what();
+    } else if (dynamic_cast<const UserError*>(&error)) {
+      outcome = {ExitStatus::mistake, error.what()};
+    } else {
+      const bool is_lost = dynamic_cast<const files::LostOutput*>(&error);
+      outcome = {ExitStatus::try_later,
+                 std::string(is_lost ? "the job has finished, but " : "") + error.what() +
+                     "\nNothing was saved, so the same command starts from the beginning."};
+    }
+    for (const std::string& folder : folders_)
+      outcome.message += files::reveal_stages(folder, job_);
+  }
+  discard();
+  return outcome;
+}
+
+void LocalOutputs::discard() const {
+  for (const std::string& folder : folders_) {
+    files::remove_stages(folder, job_);
+    files::Temporary::remove_marked(folder, job_);
+  }
+}
+
+}  // namespace tessel::launch

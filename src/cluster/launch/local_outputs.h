@@ -1,0 +1,41 @@
+#pragma once
+
+#include <set>
+
+#include "base/files/user_files.h"
+#include "cluster/launch/display.h"
+#include "cluster/node/workers/worker_messages.h"
+
+namespace tessel::launch {
+
+/// The publisher (files/publisher.h) of a run on one machine. Nothing there goes back, so rank 0
+/// waits while each write is published, and meets any error itself.
+class LocalOutputs {
+ public:
+  /// A `resident` job's caller may look at a file after any call, so no merge is put off.
+  LocalOutputs(std::string job, bool is_resident, Display& display);
+
+  /// Where the workers may leave hidden files.
+  void note_folder(const std::string& folder) { folders_.insert(folder); }
+
+  /// Returns the answer for rank 0.
+  node::Published publish(const job::Output& write);
+  /// Makes the merges that the clock calls for. Trouble is left for the next write, or the end.
+  void tick();
+
+  /// Once the workers are gone. Returns the end as the user is to hear it.
+  Outcome conclude(Outcome outcome);
+  /// The same for a run that must change nothing more.
+  void discard() const;
+
+ private:
+  std::string job_;
+  bool is_resident_;
+  Display& display_;
+  std::set<std::string> folders_;
+  files::UserFiles files_;
+  files::PublishingLog no_log_;
+  files::Publisher publisher_{files_, no_log_};
+};
+
+}  // namespace tessel::launch

@@ -1,0 +1,293 @@
+#include "cluster/launch/publishing.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "base/encoding.h"
+#include "base/files/fingerprint.h"
+#include "base/files/paths.h"
+#include "base/hash.h"
+#include "cluster/launch/appended_file.h"
+#include "cluster/node/job_directory.h"
+#include "cluster/node/output_places.h"
+
+namespace tessel::launch {
+namespace {
+
+using namespace std::chrono_literals;
+using Merging = files::Publisher::Merging;
+
+struct Frame {
+  std::uint64_t bytes = 0, hash = 0;
+};
+
+std::set<std::string> places_of(const Request& request, const std::vector<job::Output>& writes) {
+  std::set<std::string> places = node::OutputPlaces(request.job_folder).all(request.job);
+  std::vector<std::string> paths;
+  for (const job::Output& write : writes) paths.push_back(write.file.path);
+  places.merge(files::directories_of(paths));
+  return places;
+}
+
+/// An input that somebody else has changed since the job read it is theirs, and is left alone.
+void expect_inputs_unchanged(const Request& request, files::Publisher& publisher,
+                             const std::vector<job::Output>& writes) {
+  std::set<std::pair<std::string, std::string>> entries;  // With their datasets.
+  std::vector<std::string> paths;
+  for (const job::Output& write : job::last_writes(writes)) {
+    paths.push_back(write.file.path);
+    if (write.waits && !publisher.has_published(write))
+      entries.emplace(files::entry_of(write.file.path), write.dataset);
+  }
+  if (entries.empty() || !request.saves()) return;
+  for (const auto& [name, input] : Ledger(request.job_folder).inputs().read()) {
+    const std::string entry = files::entry_of(input.path);
+    const std::string dataset = (std::filesystem::path("/") / input.chosen).lexically_normal();
+    if (entries.contains({entry, ""}) || entries.contains({entry, dataset}))
+      files::expect_unchanged(input, paths);
+  }
+}
+
+void finish(const Request& request, const std::string& job, files::Publisher& publisher,
+            const std::vector<job::Output>& writes, const Tell& tell) {
+  expect_inputs_unchanged(request, publisher, writes);
+  publisher.finish(writes);
+  if (const std::string word = publisher.word_of_departed(writes); !word.empty()) tell(word);
+  forget_outputs(request.job_folder, job, places_of(request, writes));
+}
+
+/// For an error of `finish`.
+Outcome unpublished(const std::runtime_error& error, bool saves) {
+  if (dynamic_cast<const files::Changed*>(&error)) return {ExitStatus::try_later, error.what()};
+  if (dynamic_cast<const UserError*>(&error)) return {ExitStatus::mistake, error.what()};
+  const bool is_lost = dynamic_cast<const files::LostOutput*>(&error);
+  return {ExitStatus::try_later, fmt::format("the job has finished, but {}{}. The same command {}",
+                                             is_lost ? "" : "it ", error.what(),
+                                             !saves    ? "runs it again"
+                                             : is_lost ? "computes that again"
+                                                       : "tries that again, and computes nothing")};
+}
+
+}  // namespace
+
+std::vector<std::string> PublishedLog::read() {
+  const auto file = folder_->open_if_present(Ledger::kPublished, O_RDONLY);
+  if (file) file->sync();  // Its writer may have been killed before it could.
+  const std::string all = file ? file->read_to_end() : "";
+  std::vector<std::string> entries;
+  ends_ = {0};
+  for (std::string_view rest = all; rest.size() >= sizeof(Frame);) {
+    Frame frame;
+    std::memcpy(&frame, rest.data(), sizeof frame);
+    const std::string_view entry = rest.substr(sizeof frame, frame.bytes);
+    if (entry.size() != frame.bytes || hash_text(entry) != frame.hash) break;
+    entries.emplace_back(entry);
+    rest.remove_prefix(sizeof frame + entry.size());
+    ends_.push_back(all.size() - rest.size());
+  }
+  return entries;
+}
+
+void PublishedLog::append(const std::string& entry) {
+  const Frame frame{entry.size(), hash_text(entry)};
+  const std::string bytes =
+      std::string(reinterpret_cast<const char*>(&frame), sizeof frame) + entry;
+  const FileDescriptor file = folder_->open(Ledger::kPublished, O_WRONLY | O_CREAT);
+  if (file.size() != ends_.back()) file.resize(ends_.back());
+  file.write_at(ends_.back(), std::as_bytes(std::span(bytes)));
+  file.sync();
+  if (!is_name_synced_) folder_->sync();
+  is_name_synced_ = true;
+  ends_.push_back(ends_.back() + bytes.size());
+}
+
+void PublishedLog::keep_first(std::size_t count) {
+  if (const auto file = folder_->open_if_present(Ledger::kPublished, O_WRONLY)) {
+    file->resize(ends_.at(count));
+    file->sync();
+  }
+  ends_.resize(count + 1);
+}
+
+Publishing::Publishing(net::Loop& loop, const Request& request, Handlers handlers)
+    : request_(request),
+      handlers_(std::move(handlers)),
+      job_(node::JobDirectory(request.job_folder).job_name()),
+      places_(request.output_places),
+      files_([this](const std::string& text) {
+        const std::scoped_lock lock(mutex_);
+        notices_.push_back(text);
+      }),
+      log_(request.job_folder),
+      publisher_(files_, log_),
+      thread_(std::in_place, loop) {}
+
+void Publishing::hear(const std::vector<job::Output>& writes) {
+  for (const job::Output& write : writes) heard_[write.series] = write;
+  for (const job::Output& write : writes)
+    if (stages_heard_.insert(write.file.stage).second)
+      places_.merge(files::directories_of({write.file.path}));
+  {
+    const std::scoped_lock lock(mutex_);
+    inbox_.insert(inbox_.end(), writes.begin(), writes.end());
+  }
+  start_task();
+}
+
+void Publishing::note_saved(std::int64_t iteration) {
+  saved_ = iteration;
+  start_task();
+}
+
+void Publishing::take_in() {
+  std::unique_lock lock(mutex_);
+  std::vector<job::Output> writes = std::exchange(inbox_, {});
+  lock.unlock();
+  publisher_.hear(std::move(writes));
+}
+
+void Publishing::pass_on_notices() {
+  const std::scoped_lock lock(mutex_);
+  for (const std::string& text : std::exchange(notices_, {})) handlers_.on_notice(text);
+}
+
+void Publishing::start_task() {
+  if (!thread_ || !mistake_.empty() || net::Clock::now() < retry_at_) return;
+  has_news_ = is_busy_;
+  if (std::exchange(is_busy_, true)) return;
+  thread_->run(
+      [this, saved = request_.saves() ? saved_ : files::Publisher::kAll]() -> net::Callback {
+        std::string trouble, mistake;
+        try {
+          take_in();
+          publisher_.publish(saved);
+        } catch (const UserError& error) {
+          mistake = error.what();
+        } catch (const std::runtime_error& error) {
+          trouble = error.what();
+        }
+        return [=, this] {
+          is_busy_ = false;
+          pass_on_notices();
+          if (!trouble.empty()) retry_at_ = net::Clock::now() + 1s;
+          if (std::exchange(trouble_, trouble) != trouble && !trouble.empty())
+            handlers_.on_notice(trouble +
+                                ". The job goes on, and its outputs wait until that is mended");
+          mistake_ = mistake;
+          if (!mistake.empty()) handlers_.on_mistake(mistake);
+          if (has_news_) start_task();
+        };
+      });
+}
+
+bool Publishing::record(const Outcome& outcome) const try {
+  if (outcome.status == ExitStatus::done && request_.saves() && !outcome.summary.contents.empty())
+    request_.job_folder->replace(Ledger::kToPublish, encoding::encode(outcome.summary.contents));
+  return true;
+} catch (const WorldError&) {
+  return false;
+}
+
+void Publishing::publish_at_end(const Outcome& outcome) {
+  if (outcome.status == ExitStatus::done)
+    return finish(request_, job_, publisher_, outcome.summary.contents, handlers_.on_notice);
+  if (outcome.status == ExitStatus::try_later && request_.saves())
+    return publisher_.publish(std::max(saved_, outcome.saved.iteration), Merging::now);
+  publisher_.publish_unsaved();
+  if (outcome.status == ExitStatus::mistake) name_departed();
+}
+
+void Publishing::name_departed() {
+  std::set<std::string> waiting;
+  std::vector<job::Output> writes;
+  for (const auto& [series, write] : heard_)
+    if (write.waits) waiting.insert(write.file.path);
+  for (const auto& [series, write] : heard_)
+    if (!waiting.contains(write.file.path)) writes.push_back(write);
+  if (const std::string word = publisher_.word_of_departed(writes); !word.empty())
+    handlers_.on_notice(word);
+}
+
+Outcome Publishing::conclude(Outcome outcome, bool is_over) {
+  thread_.reset();
+  take_in();
+  const bool is_done = outcome.status == ExitStatus::done;
+  places_.merge(places_of(request_, {}));
+  // After an error all that was heard of is published, so the rest is of workers that were killed.
+  bool is_spent = !is_done && outcome.status != ExitStatus::try_later && !heard_.empty() &&
+                  std::ranges::none_of(heard_, [](const auto& one) { return one.second.is_kept; });
+  try {
+    publish_at_end(outcome);
+  } catch (const std::runtime_error& error) {
+    is_spent = false;
+    if (is_done) {
+      outcome = unpublished(error, request_.saves());
+    } else if (!mistake_.empty()) {
+      outcome = {ExitStatus::mistake, mistake_};
+    } else {
+      if (!outcome.message.ends_with('\n')) outcome.message += "\n";
+      outcome.message += fmt::format("Not all that the job wrote is in place: {}", error.what());
+    }
+    if (is_over && !request_.saves())
+      for (const std::string& place : places_) outcome.message += files::reveal_stages(place, job_);
+  }
+  pass_on_notices();
+  if (!is_over || outcome.status == ExitStatus::done) return outcome;
+  try {
+    if (!request_.saves()) forget_outputs(request_.job_folder, job_, places_);
+    if (is_done || outcome.is_final())
+      for (const std::string& place : places_)
+        (is_spent ? files::remove_stages : files::remove_empty_stages)(place, job_);
+  } catch (const std::runtime_error&) {
+    // The next command tidies up.
+  }
+  return outcome;
+}
+
+void Publishing::abandon() {
+  thread_.reset();
+  for (const std::string& place : places_) files::remove_stages(place, job_);
+}
+
+bool publish_the_rest(const Request& request, const Tell& tell) {
+  const std::optional<std::string> list = request.job_folder->read(Ledger::kToPublish);
+  const auto writes = encoding::decode<std::vector<job::Output>>(list.value_or(""));
+  if (!writes) return false;
+  files::UserFiles files(tell);
+  PublishedLog log(request.job_folder);
+  files::Publisher publisher(files, log);
+  try {
+    finish(request, node::JobDirectory(request.job_folder).job_name(), publisher, *writes, tell);
+    // The keeper would have told of this next.
+    const Ledger ledger(request.job_folder);
+    const std::string line =
+        to_line(finished_event(ledger.summary().value_or(job::Summary{}),
+                               std::chrono::steady_clock::now() - request.start));
+    AppendedFile(request.events).append(line);
+    AppendedFile(request.job_folder->open(Ledger::kEvents, O_WRONLY | O_CREAT | O_APPEND))
+        .append("\n" + line);
+    return true;
+  } catch (const files::LostOutput&) {
+    return false;
+  } catch (const std::runtime_error& error) {
+    const Outcome outcome = unpublished(error, /*saves=*/true);
+    if (outcome.status == ExitStatus::mistake) throw;
+    throw Refusal(outcome.message);
+  }
+}
+
+void forget_outputs(const node::JobFolder& folder, const std::string& job,
+                    std::set<std::string> places) {
+  places.merge(node::OutputPlaces(folder).all({}));
+  for (const std::string& place : places) files::remove_stages(place, job);
+  // The list first: without the log, what it names would be taken for lost.
+  for (const char* name : {Ledger::kToPublish, Ledger::kPublished}) {
+    if (!folder->has(name)) continue;
+    folder->remove(name);
+    folder->sync();
+  }
+}
+
+}  // namespace tessel::launch

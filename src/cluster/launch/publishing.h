@@ -1,0 +1,93 @@
+// The publisher (files/publisher.h) of a job on several machines, and its two files in the job's
+// directory:
+//
+//   published    its log. An entry is its length, its hash and its bytes; a torn one is no entry
+//   to_publish   a finished job's list of writes, until they have all been published
+//
+// Inputs are replaced only after the job's end is recorded, so no recovery finds one replaced. If
+// the keeper dies before it has published all, the next command does the rest.
+#pragma once
+
+#include <mutex>
+
+#include "base/files/user_files.h"
+#include "cluster/launch/ledger.h"
+#include "cluster/net/background.h"
+
+namespace tessel::launch {
+
+class PublishedLog final : public files::PublishingLog {
+ public:
+  explicit PublishedLog(node::JobFolder folder) : folder_(std::move(folder)) {}
+
+  std::vector<std::string> read() override;
+  void append(const std::string& entry) override;
+  void keep_first(std::size_t count) override;
+
+ private:
+  node::JobFolder folder_;
+  std::vector<std::int64_t> ends_{0};  // Of the file, by how many entries it has.
+  bool is_name_synced_ = false;
+};
+
+using Tell = std::function<void(const std::string&)>;
+
+/// A keeper's. It publishes on a thread of its own, since a merge may take minutes.
+class Publishing {
+ public:
+  struct Handlers {
+    Tell on_notice;
+    Tell on_mistake;  // An output is refused, so the job should be stopped.
+  };
+
+  Publishing(net::Loop& loop, const Request& request, Handlers handlers);
+
+  void hear(const std::vector<job::Output>& writes);
+  /// Also now and then without news, since that is when trouble and merges are looked at again.
+  void note_saved(std::int64_t iteration);
+
+  /// Comes before a job's end is recorded. False if the directory cannot be written.
+  bool record(const Outcome& outcome) const;
+  /// Publishes what that end calls for, and returns the end as the user is to hear it. If the job
+  /// `is_over`, and not just left by this keeper, it tidies up too.
+  Outcome conclude(Outcome outcome, bool is_over);
+  /// In place of that, for a job whose directory has been removed.
+  void abandon();
+
+ private:
+  void start_task();
+  void take_in();
+  void pass_on_notices();
+  void publish_at_end(const Outcome& outcome);
+  void name_departed();
+
+  const Request& request_;
+  Handlers handlers_;
+  std::string job_;
+  std::set<std::string> stages_heard_, places_;  // The latter: the directories of those.
+  std::map<std::int64_t, job::Output> heard_;    // The last write of each series.
+  std::int64_t saved_ = 0;
+  bool is_busy_ = false, has_news_ = false;
+  std::string trouble_, mistake_;
+  net::Clock::time_point retry_at_;
+
+  std::mutex mutex_;  // For these two.
+  std::vector<job::Output> inbox_;
+  std::vector<std::string> notices_;
+
+  // The thread's, while there is one.
+  files::UserFiles files_;
+  PublishedLog log_;
+  files::Publisher publisher_;
+  std::optional<net::BackgroundThread> thread_;
+};
+
+/// For a command that finds the job finished. True if outputs were left to publish, and now are.
+bool publish_the_rest(const Request& request, const Tell& tell);
+
+/// Removes the hidden files of the job with that name, and the publisher's two. `places` are in
+/// addition to those that the job's directory lists.
+void forget_outputs(const node::JobFolder& folder, const std::string& job,
+                    std::set<std::string> places);
+
+}  // namespace tessel::launch

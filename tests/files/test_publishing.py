@@ -1,0 +1,190 @@
+"""A write makes a file of the job's own, and one party gives it to the user."""
+
+import os
+import signal
+
+import h5py
+import numpy as np
+import pytest
+from test_changed_files import job, restart_file  # noqa: F401
+
+from faults.jobs import library
+from support import files_in, wait_until
+
+WAYS = pytest.mark.parametrize("way", [["-n", 2], ["-n", 2, "--simulate-machines", 2]], ids=["workers", "saving"])
+SNAPSHOTS = 'var u: [0..200000] f64\niterate k in 0..COUNT { u += 1; write u to "all.h5:u{k}" }\n'
+
+# Notes the size of each file that becomes all.h5.
+SIZES = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/stat.h>
+int rename(const char* from, const char* to) {
+  struct stat status;
+  if (strcmp(basename(to), "all.h5") == 0 && stat(from, &status) == 0) {
+    FILE* log = fopen("HERE/sizes", "ae");
+    fprintf(log, "%ld\n", status.st_size);
+    fclose(log);
+  }
+  return ((typeof(&rename))dlsym(RTLD_NEXT, "rename"))(from, to);
+}
+"""
+
+
+def snapshots_in(path):
+    with h5py.File(path) as file:
+        return {name: file[name][-1] for name in file}
+
+
+@WAYS
+def test_snapshots_in_one_file_are_not_copied_at_each_write(tessel, tmp_path, way):
+    spy = {"LD_PRELOAD": str(library(tessel, "spy.so", SIZES)), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+    tessel("run", tessel.write(SNAPSHOTS.replace("COUNT", "30")), *way, "--output", "out", env=spy)
+    sizes = (tmp_path / "sizes").read_text().split() if (tmp_path / "sizes").exists() else []
+    assert sum(map(int, sizes)) <= (tmp_path / "out/all.h5").stat().st_size
+    assert snapshots_in(tmp_path / "out/all.h5") == {f"u{k}": k + 1 for k in range(30)} and os.listdir(tmp_path / "out") == ["all.h5"]
+
+
+@WAYS
+def test_the_bytes_do_not_depend_on_which_writes_were_merged_together(tessel, tmp_path, way):
+    program = tessel.write("""var a, b, c: [0..200000] f64
+        iterate k in 0..7 {
+          a += 1; b += 2; c += 3
+          var part: [0..1000 * (1 + k div 3)] f64 = k
+          write a to "all.h5"; write b to "all.h5"; write part to "all.h5"; write a to "all.h5"
+          if k == 4 { write c to "all.h5" }
+        }""")
+    tessel("run", program, *way, "--output", "batched")
+    tessel("run", program, "--interpret", "--output", "one by one")
+    assert files_in(tmp_path / "batched") == files_in(tmp_path / "one by one")
+
+
+@WAYS
+def test_an_error_leaves_all_that_was_written_before_it(tessel, tmp_path, way):
+    tessel("run", tessel.write(SNAPSHOTS.replace("COUNT", "5") + "assert sum(u) < 0"), *way, "--output", "out", "--job", "job", status=1)
+    assert len(snapshots_in(tmp_path / "out/all.h5")) == 5 and os.listdir(tmp_path / "out") == ["all.h5"]
+
+
+@WAYS
+def test_so_does_a_dataset_that_is_refused(tessel, tmp_path, way):
+    with h5py.File(tmp_path / "all.h5", "w") as file:
+        file.create_group("u3")
+    assert "found a group" in tessel("run", tessel.write(SNAPSHOTS.replace("COUNT", "5")), *way, status=1).stderr
+    with h5py.File(tmp_path / "all.h5") as file:
+        assert [file[f"u{k}"][0] for k in range(3)] == [1, 2, 3] and "u4" not in file
+
+
+@pytest.mark.parametrize("how", [signal.SIGINT, signal.SIGKILL], ids=["stopped", "killed"])
+def test_a_run_on_one_machine_that_ends_early(tessel, tmp_path, how):
+    """A stop merges what has been put off. What a kill leaves, the next run there removes."""
+    np.save(tmp_path / "model.npy", np.zeros(4))
+    source = 'input model: [0..4] f64\nwrite model + 1 to "model.npy"\n' + SNAPSHOTS.replace("COUNT", "5")
+    run = tessel.start("run", tessel.write(source + 'print "ready"\niterate k in 0..1000000000 { u = sin(u) }\nprint sum(u)'), "-n", 2)
+    wait_until(lambda: "ready" in run.stdout, "the writes")
+    run.signal(how)
+    run.wait(None)
+    assert len(snapshots_in(tmp_path / "all.h5")) == (5 if how == signal.SIGINT else 1) and not np.load(tmp_path / "model.npy").any()
+    assert bool(list(tmp_path.glob(".tessel-*"))) == (how == signal.SIGKILL)
+    tessel("run", tessel.write("output x = [1.0]"))
+    assert not list(tmp_path.glob(".tessel-*"))
+
+
+@WAYS
+def test_a_dataset_is_read_back_by_any_of_its_names_and_the_others_as_they_were(tessel, tmp_path, way):
+    with h5py.File(tmp_path / "s.h5", "w") as file:
+        file["line/speed"], file["picks"], file["latest"] = np.zeros(4), np.full(4, 7.0), h5py.SoftLink("/line")
+        file["best"], file["first picks"] = h5py.SoftLink("/line/speed"), file["picks"]
+    program = tessel.write("""var x: [0..4] f64 = 1
+        write x to "s.h5:line/speed"
+        read x from "s.h5:latest/speed"; print sum(x)
+        write 2 * x to "s.h5:latest/speed"
+        read x from "s.h5:line/speed"; print sum(x)
+        read x from "s.h5:best"; print sum(x)
+        write x to "s.h5:first picks"
+        read x from "s.h5:picks"; print sum(x)""")
+    assert tessel("run", program, *way).stdout == "4\n8\n8\n28\n"
+    with h5py.File(tmp_path / "s.h5") as file:
+        assert file["line/speed"][0] == 2 and file["picks"][0] == 7
+
+
+# The keeper dies once, just before or after it replaces model.npy.
+DIES_AT_THE_INPUT = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+int rename(const char* from, const char* to) {
+  const int dies = strcmp(basename(to), "model.npy") == 0 && mkdir("HERE/died", 0700) == 0;
+  if (dies && getenv("BEFORE")) raise(SIGKILL);
+  const int result = ((typeof(&rename))dlsym(RTLD_NEXT, "rename"))(from, to);
+  if (dies) raise(SIGKILL);
+  return result;
+}
+"""
+
+
+@pytest.mark.parametrize("moment", ["BEFORE", "AFTER"])
+def test_an_input_is_replaced_once_although_the_keeper_dies_at_it(job, moment):  # noqa: F811
+    job.expect(restart_file(job.data) + "\noutput last = model")
+    spy = {"LD_PRELOAD": str(library(job.tessel, "spy.so", DIES_AT_THE_INPUT)), "ASAN_OPTIONS": "verify_asan_link_order=0", moment: "1"}
+    job.check(job.tessel("run", job.program, "-n", 2, "--simulate-machines", 2, "--job", "job", "--input", "data", "--output", "data", env=spy))
+    assert (job.directory / "died").exists()
+
+
+@pytest.mark.parametrize("trouble, status", [("is open", 75), ("has a group of that name", 1)])
+def test_no_input_is_replaced_unless_all_can_be(tessel, tmp_path, trouble, status):
+    np.save(tmp_path / "m.npy", np.zeros(4))
+    for name in "ab":
+        with h5py.File(tmp_path / f"{name}.h5", "w") as file:
+            file["q"] = np.ones(4)
+    program = tessel.write('''input m: [0..4] f64
+        input q: [0..4] f64 from "a.h5:q"
+        m += q; read q from "b.h5:q"; m += q
+        output m; write m to "a.h5:q"; write m to "b.h5:sum"
+        ''')
+    with h5py.File(tmp_path / "b.h5", "a") as file:
+        if trouble != "is open":
+            file.create_group("sum")
+            file.close()
+        tessel("run", program, status=status)
+    assert not np.load(tmp_path / "m.npy").any() and snapshots_in(tmp_path / "a.h5") == {"q": 1}
+
+
+def test_without_checkpoints_a_new_file_in_place_of_an_input_is_kept(job):  # noqa: F811
+    job.expect(restart_file(job.data))
+    (job.directory / "hold").touch()
+    run = job.tessel.start("run", job.program, "--input", "data", "--output", "data", "--set", "at=79")
+    wait_until((job.directory / "reached").exists, "the iteration")
+    np.save(job.data / "model.npy", np.full(100, 5.0))
+    job.release()
+    said = run.wait().stderr
+    [kept] = job.data.glob("model.replaced-*.npy")
+    assert kept.name in said and np.load(kept)[0] == 5 and np.load(job.data / "model.npy")[0] == 120
+
+
+def test_snapshots_that_cannot_be_merged_at_the_end_are_left_in_sight(job):  # noqa: F811
+    job.expect(SNAPSHOTS.replace("COUNT", "5") + "print held(0, at)")
+    (job.directory / "hold").touch()
+    run = job.tessel.start("run", job.program, "--output", "data", "--set", "at=0")
+    wait_until((job.directory / "reached").exists, "the end")
+    (job.data / "all.h5").chmod(0o444)
+    job.release()
+    said = run.wait(1).stderr
+    [folder] = job.data.glob("unpublished-*")
+    assert folder.name in said and [snapshots_in(path) for path in sorted(folder.iterdir())] == [{f"u{k}": k + 1} for k in range(1, 5)]
+
+
+def test_a_dataset_that_the_job_has_done_with_may_change_in_a_file_that_it_adds_to(job):  # noqa: F811
+    with h5py.File(job.data / "s.h5", "w") as file:
+        file["m"] = np.ones(4)
+    job.expect('input m: [0..4] f64 from "s.h5:m"\niterate k in 0..120 { m += 1 + held(k, at) }\nwrite m to "s.h5:result"')
+    job.start(79)
+    with h5py.File(job.data / "s.h5", "a") as file:
+        file["m"][:] = 5
+    job.release()
+    job.run.wait()
+    assert snapshots_in(job.data / "s.h5") == {"m": 5, "result": 121}
