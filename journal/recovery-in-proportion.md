@@ -53,8 +53,13 @@ A survivor may become the owner of the share that it guarded, and guard the one 
 
 Counted on the loopback device and in the nodes' writes, by `tests/faults/test_cost_of_recovery.py`, a recovery of 2, 4 and 9 machines moved 1.0, 2.6 and 1.0 times the bytes lost, and stored the same.
 
-Time gained nothing on one host, where the network is as fast as the disk. With `grid` on 4 processes and two machines, on three cores of a busy machine, a killed machine cost 0.60 to 1.15 s before
-and 0.62 to 1.03 after, in four runs each. A newcomer now writes its share and then reads it, where it used to load and save at once. The gain should show where the network is slow, and that has not been measured.
+On one host, where the network is faster than the disk, **a lost machine now costs a fifth more time.** A newcomer writes its share and then reads it, where it used to load and save at once.
+The gain should show where the network is slow, and that has not been measured. Seconds for 32 processes on two simulated machines of a quiet EPYC, ca885226 against 75e7ce03, three runs of each in turn; the outputs were the same bytes:
+
+| | `grid`, 600 iterations | `latency`, 6,000 | `grid`: a killed worker | A killed machine |
+|---|---|---|---|---|
+| Before | 7.75 (7.69-8.30) | 1.86 (1.71-2.01) | 0.39 (0.39-0.44) | 0.40 (0.38-0.42) |
+| After | 7.56 (7.31-7.69) | 1.83 (1.83-2.08) | 0.41 (0.41-0.46) | 0.48 (0.43-0.50) |
 
 ## Claim the room at the first save
 With all that, our own test of nearly full disks failed now and then. A share has a part C that never changes and a part V that does, so a healthy machine used 2C + 4V.

@@ -19,8 +19,15 @@ Saving is half of the floor on `latency`, and a third on `grid`. Each millisecon
 | Reported, and the workers released | 6.41 | 0.35 | |
 
 So the disk needs 3.7 ms of the 6.4. The data, the manifest and the superblock already share one sync, and both syncs take what the disk needs.
-Messages and wake-ups are 0.75 in all. **The largest gap is that the writes take 1.3 to 2 ms longer than the same bytes do in a small C program, and we do not know why.**
-`disk2.c` adds a save's traits to that program one at a time (busy cores, sixteen buffers, small pages, fresh data, the superblock first). It has run only on a busy machine, where noise hid everything.
+Messages and wake-ups are 0.75 in all. **The largest gap is that the writes take 1.3 to 2 ms longer than the same bytes do in a small C program.**
+`disk2.c` adds a save's traits to that program, and together they account for it. Milliseconds to write and sync 11.8 MB, the median of three runs:
+
+| Plain | All cores spinning | 16 buffers a call | Fresh data | The superblock first | Odd offsets | A small write first | All of those | Small pages, alone |
+|---|---|---|---|---|---|---|---|---|
+| 2.9 | 4.0 | 3.7 | 3.8 | 3.7 | 3.2 | 3.9 | 4.6 | 6.1 |
+
+Each costs nearly as much alone as all do together, and a save cannot avoid fresh data. So the floor is nearer 3.8 ms than 2.9, and removing one trait gains nothing, as we found below.
+Removing all the others at once might gain 0.8 ms, and was not tried.
 
 ## What was tried
 From the snapshot to the release, in ms, in two quiet rounds:
