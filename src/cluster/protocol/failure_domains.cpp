@@ -196,13 +196,13 @@ std::vector<int> choose_partners(const Machines& holders, Machines all,
   return pairs.exposure(partners) <= pairs.exposure(safest) ? partners : safest;
 }
 
-bool is_safer_with(const Machines& newcomers, const Machines& holders, const Machines& spares,
-                   int most_holders) {
+bool is_safer_with(const Machines& newcomers, const Machines& holders,
+                   const std::vector<int>& partners, const Machines& spares, int most_holders) {
   const Machines voters = joined(holders, spares), all = joined(voters, newcomers);
   Machines line = all;
   put_in_line(line);
   const int count = std::min<int>(all.size(), most_holders);
-  return exposure(choose_holders(all, count, {}), line) < exposure(holders, line) ||
+  return exposure(choose_holders(all, count, {}), line) < Pairs(holders, line).exposure(partners) ||
          domains_that_can_outvote(all) < domains_that_can_outvote(voters) ||
          one_third_can_outvote(voters, line);
 }

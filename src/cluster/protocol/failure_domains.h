@@ -39,8 +39,9 @@ std::vector<int> choose_partners(const Machines& holders, Machines all,
 /// Whether a new epoch with `newcomers` could survive the loss of a domain, or of a contiguous
 /// third of the line, that would take both copies of a tile or the majority from the present one.
 /// The new one would have up to `most_holders`, which a job that is short of machines has not now.
-bool is_safer_with(const Machines& newcomers, const Machines& holders, const Machines& spares,
-                   int most_holders);
+/// `partners` are those that the holders have now, by their indices.
+bool is_safer_with(const Machines& newcomers, const Machines& holders,
+                   const std::vector<int>& partners, const Machines& spares, int most_holders);
 
 /// A domain that has both copies of some tile, or else the empty string.
 std::string crowded_domain(const Machines& holders);

@@ -16,13 +16,19 @@
 namespace tessel::protocol {
 
 void Coordinator::review_newcomers(Leading& phase) {
+  const Roster& roster = phase.leader.roster();
   Machines holders, spares, newcomers;
+  std::vector<int> partners;
+  for (int seat = 0; seat < roster.holders; ++seat) {
+    holders.push_back(&followers_.at(roster.seats.at(seat).peer).profile);
+    partners.push_back(roster.partner_of(seat));
+  }
   std::set<std::string_view> kernels;
   for (auto& [peer, follower] : followers_) {
     follower.joining = false;
     if (!phase.leader.has_seat(peer)) continue;
     kernels.insert(follower.profile.kernel);
-    (phase.leader.is_holder(peer) ? holders : spares).push_back(&follower.profile);
+    if (!phase.leader.is_holder(peer)) spares.push_back(&follower.profile);
   }
   for (const auto& [peer, follower] : followers_) {
     // A straggler or a suspect may have been too slow to promise, and would be so again.
@@ -32,7 +38,7 @@ void Coordinator::review_newcomers(Leading& phase) {
       newcomers.push_back(&follower.profile);
   }
   if (!job_.saves || newcomers.empty() ||
-      !is_safer_with(newcomers, holders, spares, machines_needed(job_)))
+      !is_safer_with(newcomers, holders, partners, spares, machines_needed(job_)))
     return phase.reseating.reset();
   for (const NodeProfile* newcomer : newcomers) followers_.at(newcomer->peer).joining = true;
   if (!phase.reseating) phase.reseating = {.due = now_ + delay_of_reseating(phase)};
