@@ -267,6 +267,10 @@ def test_a_job_ends_if_all_its_machines_lose_large_packets():
     assert "it never ends" not in subprocess.run([BUILD / "tests" / "simulator_test", *words], capture_output=True, text=True).stdout
 
 
+def test_a_straggler_is_replaced_also_if_every_iteration_is_saved():
+    assert simulate(SIMULATOR, 12774, 1).returncode == 0
+
+
 def test_a_seed_replays_exactly():
     first, second = (subprocess.run([SIMULATOR, "42"], capture_output=True, check=True) for _ in range(2))
     assert b"FAULT" in first.stdout and first.stdout == second.stdout

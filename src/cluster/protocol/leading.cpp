@@ -87,6 +87,7 @@ void Coordinator::note_progress(Leading& phase) {
     pause_.reset();
   }
   std::int64_t saved = phase.leader.saved().value_or(0);
+  note_iteration(phase, saved);  // The news of a save may outrun that of its iteration.
   iteration_ = std::max(iteration_, saved);
   if (saved > furthest_saved_) {
     furthest_saved_ = saved;
