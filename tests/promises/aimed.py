@@ -12,6 +12,7 @@ sys.path[0] = str(Path(__file__).resolve().parents[1])
 
 from promises.campaign import add_options, run_all
 from promises.machines import CLIENT
+from promises.publishing import NUMBERED
 from promises.routine import WEATHERS
 from promises.trial import run_trial
 from promises.unnamed import run_unnamed
@@ -75,9 +76,11 @@ def splits(random):
 
 def routine(random):
     weather, machines, spares = random.choice(WEATHERS), random.randint(2, 4), random.randint(1, 2)
-    program = "sharing" if weather == "meddled" else random.choice(["writing", "bulky", "patching", "crowding", "deferring"])
+    usual = ["writing", "bulky", "patching", "crowding", "deferring"]
+    program = random.choice({"meddled": ["sharing"], "published": NUMBERED}.get(weather, usual))
     return dict(weather=weather, program=program, machines=machines, spares=spares, processes=random.randint(machines, 6),
-                lags=[random.choice([0, 5000, 20000]) for _ in range(machines + spares)])
+                lags=[random.choice([0, 5000, 20000]) for _ in range(machines + spares)],
+                **{"streamed": False} if program in ("rereading", "replacing") else {})
 
 
 AIMS = {aim.__name__: aim for aim in (layers, relays, splits, routine)}
@@ -85,7 +88,7 @@ AIMS = {aim.__name__: aim for aim in (layers, relays, splits, routine)}
 
 def aimed_trial(aim, seed, directory):
     random = Random(f"aim {seed}")
-    return run_trial(seed, directory, racks="", streamed=random.random() < 0.3, **aim(random))
+    return run_trial(seed, directory, racks="", **{"streamed": random.random() < 0.3} | aim(random))
 
 
 def main():

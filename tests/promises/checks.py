@@ -100,7 +100,7 @@ def _places(world, moment):
     return [machine.name if rack in crowded else rack for machine, rack in zip(world.machines, racks)]
 
 
-def _held_twice(world, moment, new_since=0):
+def held_twice(world, moment, new_since=0):
     """The (epoch, iteration) of each checkpoint that had been synced whole on two machines (or racks), in
     files made after `new_since`. A disk that the harness spoiled is credited with what it held until then."""
     holders = defaultdict(set)
@@ -119,8 +119,8 @@ def _saved_anew(world, event, last_save):
     may be heard when the disks are in a later epoch already."""
     histories = [history for machine in world.machines for history in machine.disk.histories]
     for moment in sorted(moment for history in histories for moment in history.moments()):
-        if any(held == last_save for _, held in _held_twice(world, moment)):
-            return any(held >= event["iteration"] for _, held in _held_twice(world, event["time"], moment))
+        if any(held == last_save for _, held in held_twice(world, moment)):
+            return any(held >= event["iteration"] for _, held in held_twice(world, event["time"], moment))
     return False
 
 
@@ -132,7 +132,7 @@ def two_copies(world):
         needed = event["iteration"] if kind in ("saved", "resumed") else saved
         if needed == 0 or kind == "finished":
             continue
-        held = _held_twice(world, event["time"])
+        held = held_twice(world, event["time"])
         epochs = [key[0] for key in held if key[1] >= needed]
         world.verified += 1
         if not epochs:

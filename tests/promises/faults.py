@@ -142,6 +142,15 @@ class Faults:
             self._strike(f"ambush_adoption {victim.name}")
             return self._cut_power([victim]) if self.random.random() < 0.5 else lambda: victim.signal_group(signal.SIGCONT)
 
+    def ambush_publisher(self, seconds=2):
+        """Kills the submitter, or cuts its power, just before or after it gives an output its name."""
+        world = self.world
+        faults = len(world.notes)
+        self.ambush_at(self.random.choice(["rename", "renamed"]), [world.client], seconds, signal.SIGSTOP)
+        if any(note["text"].startswith(f"ambush {CLIENT}") for note in world.notes[faults:]):
+            return self.random.choice([self.kill_submitter, self.submitter_power_cut])()
+        return None
+
     def ambush_at(self, call, machines, seconds=2, number=None):
         number = number or self.random.choice([signal.SIGKILL, signal.SIGSTOP])
         traps = {machine: machine.dials / f"ambush-{call}" for machine in machines}

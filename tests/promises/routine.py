@@ -5,6 +5,7 @@ preempted  Every node gets SIGTERM, and SIGKILL 30 s later. The job must resume 
 cleaned    Files vanish from any number of disks. When the copies are back, one machine fails, or all do.
 meddled    Others add to an input's file, and replace an input that the job has done with. A changed value is refused.
 sick       One machine's workers always crash.
+published  The submitter dies again and again as it gives outputs their names, up to the last.
 harried    No worker lives for 50 iterations.
 """
 
@@ -14,10 +15,12 @@ from contextlib import suppress
 
 from promises import stopping
 from promises.programs import GROWN_PROGRAMS
+from promises.publishing import NUMBERED
 from promises.weather import Weather
+from support import files_in
 
 FIRST_GROWN_SEED = 710_000
-WEATHERS = ["drained", "preempted", "preempted", "cleaned", "cleaned", "meddled", "sick", "harried"]
+WEATHERS = ["drained", "preempted", "preempted", "cleaned", "cleaned", "meddled", "sick", "harried", "published", "published"]
 OF_ONE_MACHINE = ["kill_worker", "kill_machine", "freeze_machine", "power_cut", "cut_machine", "drain"]
 KILL_WAIT = 30  # Slurm's default, in seconds.
 
@@ -33,6 +36,9 @@ def grow(setup, random):
         setup.lags = [random.choice(setup.lags) for _ in range(setup.machines + setup.spares)]
         if setup.weather == "meddled" or setup.program == "main":  # The probe has no hold on `main`.
             setup.program = "sharing"
+        if setup.weather == "published":
+            setup.program = random.choice(NUMBERED)
+            setup.streamed &= setup.program == "writing"
 
 
 class Routine(Weather):
@@ -163,6 +169,26 @@ class Routine(Weather):
         self._change_a_weight(-1)
         stopping.resume(world)
         self._await_fresh_save("the job to resume with its old input")
+
+    def published(self):
+        for _ in range(self.random.randint(1, 6)):
+            self._await_iteration(self.world.saved() + self.random.choice([1, 100, 300]))
+            if not self._is_over():
+                self._strike_the_publisher(10)
+
+    def _strike_the_publisher(self, seconds):
+        world = self.world
+        for machine in world.machines:  # A new node would answer for the directory.
+            machine.held_down += 1
+        cure = self.faults.ambush_publisher(seconds)
+        if world.status()["state"] == "finished":
+            found = files_in(world.directory / "out")
+            if late := [name for name, digest in world.program.files.items() if found.get(name) != digest]:
+                world.find("status", f"it said finished, but {late[:8]} were not published")
+        for machine in world.machines:
+            machine.held_down -= 1
+        self._with_cure(cure)
+        world.wait(lambda: not world.cures, 10)
 
     def sick(self):
         world = self.world

@@ -10,6 +10,7 @@ from faults.namespaces import Namespaces
 from promises.checks import stays_finished
 from promises.programs import prepare
 from promises.records import submitters_clock
+from promises.routine import Routine
 from promises.trial import run_trial
 from promises.weather import Weather
 
@@ -148,6 +149,19 @@ class OneRackIsLeft(Weather):
 
 def test_a_job_that_is_left_with_one_rack_says_so(trial):
     assert "resumed" in trial(18, script=OneRackIsLeft, weather="hasty", program="ordered", racks="aab")["events"]
+
+
+class KilledLastPublisher(Routine):
+    def published(self):
+        world = self.world
+        self._await((world.directory / "out" / "step530.npy").exists, "the last file before the end")
+        self._linger(1)
+        world.later(1, world.leash.unlink)
+        self._strike_the_publisher(60)
+
+
+def test_a_job_has_finished_only_when_its_outputs_are_published(trial):
+    assert trial(23, script=KilledLastPublisher, weather="published", program="replacing", leashed=True)["faults"]
 
 
 # Doctored records, which show that the checks can fail.

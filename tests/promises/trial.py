@@ -5,7 +5,7 @@ import shutil
 from dataclasses import asdict
 from random import Random
 
-from promises.checks import CHECKS
+from promises import checks, publishing
 from promises.programs import prepare
 from promises.routine import FIRST_GROWN_SEED, Routine, grow
 from promises.weather import (FIRST_GRAPH_SEED, FIRST_NEWEST_SEED, FIRST_WIDER_SEED, choose_setup, draw_a_graph, widen,
@@ -57,7 +57,7 @@ def run_trial(seed, directory, large=False, script=Routine, **changes):
     try:
         script(world, random).pass_through()
         _await_departure(world)
-        for check in CHECKS:
+        for check in checks.CHECKS + publishing.CHECKS:
             for text in list(check(world))[:3]:
                 world.find(check.__name__.replace("_", " "), text)
     finally:

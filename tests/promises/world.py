@@ -4,14 +4,24 @@ all that can be seen from outside."""
 import hashlib
 import json
 import os
+import signal
 import time
 from contextlib import suppress
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from promises.census import Census
 from promises.machines import CLIENT, Host, Machine, Network
 from promises.programs import lay_out_inputs
 from support import Tessel, events_in
+
+
+class Sighting(NamedTuple):
+    """A version of an output, when it was first seen."""
+
+    time: float
+    name: str
+    digest: str
 
 
 @dataclass
@@ -35,7 +45,7 @@ class World:
     def __init__(self, directory, setup, program):
         self.directory, self.setup, self.program = directory, setup, program
         self.notes, self.findings, self.commands, self.statuses = [], [], [], []
-        self.cures, self.seen_files, self._file_stamps = [], set(), set()
+        self.cures, self.seen_files, self.sightings, self._file_stamps = [], set(), [], set()
         self.processes, self.extra_options, self.went_back = setup.processes, [], None
         self._next_restart, self.ignored_files = {}, set()
         self.excused = []  # Spans of time in which a job that may not pause was given a reason to.
@@ -140,7 +150,9 @@ class World:
                 if watched and stamp not in self._file_stamps:
                     self._file_stamps.add(stamp)
                     with open(entry.path, "rb") as file:
-                        self.seen_files.add((entry.name, hashlib.sha256(file.read()).hexdigest()))
+                        digest = hashlib.sha256(file.read()).hexdigest()
+                    self.seen_files.add((entry.name, digest))
+                    self.sightings.append(Sighting(time.time(), entry.name, digest))
 
     def _look_at_commands(self):
         for command in self.commands:
@@ -204,6 +216,7 @@ class World:
         if node := machine.node:
             status = node.process.poll()
             self.note("node", f"{machine.name} had status {status}: {node.stderr[-2000:]}")
-            if status not in (None, 0, 75, -9, self.program.status):
+            was_leaving = status == -signal.SIGTERM and "the job was stopped" in node.stderr
+            if status not in (None, 0, 75, -9, self.program.status) and not was_leaving:
                 self.find("exit status", f"the node {machine.name} ended with {status}: {node.stderr[-300:]}")
             machine.kill()
