@@ -34,7 +34,8 @@ def trial(shared_directory):
     "seed, weather, program",
     [(1, "calm", "main-traced"), (2, "storm", "scattered"), (3, "hail", "stateful"), (4, "dusk", "rereading"),
      (5, "ruin", "nested"), (6, "dawn", "ordered"), (7, "storm", "graph-7"),
-     (8, "hail", "layering"), (9, "preempted", "deferring"), (10, "meddled", "sharing"), (22, "drained", "crowding")],
+     (8, "hail", "layering"), (9, "preempted", "deferring"), (10, "meddled", "sharing"), (22, "drained", "crowding"),
+     (24, "cleaned", "stateful"), (25, "sick", "ordered"), (26, "harried", "deferring")],
 )
 def test_a_sample(trial, seed, weather, program):
     assert trial(seed, weather=weather, program=program, leashed=True)["faults"]
