@@ -55,7 +55,7 @@ PLANTED = {
         "return let_go(leavers);",
         "told to leave caused a failure",
     ),
-    "a crash blames no machine": ("leading.cpp", "follower.suspicion += is_first;", "", "did not finish"),
+    "a crash blames no machine": ("leading.cpp", "if (is_first) suspect_most(follower);", "", "did not finish"),
     "no early save after a failure": (
         "leading.cpp",
         "pacer_.note_failure(double(now_) / ticks::second);",

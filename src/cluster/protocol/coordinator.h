@@ -227,6 +227,7 @@ class Coordinator {
   void watch_for_stall(Leading& phase);
   void note_wait(Waits& waits, const Peer& waiter, const std::vector<int>& ranks) const;
   void suspect(const Waits& waits);
+  void suspect_most(Follower& suspect);
   void handle(Leading& phase, Follower& follower, const Fault& fault);
   void fail_if_crashed(Leading& phase);
   void fail_if_copies_are_kept(Leading& phase);

@@ -185,6 +185,15 @@ void Coordinator::suspect(const Waits& waits) {
   }
 }
 
+/// A spare keeps the suspicion that made it one, however long ago that was.
+void Coordinator::suspect_most(Follower& suspect) {
+  for (const auto& [peer, other] : followers_) {
+    if (&other != &suspect)
+      suspect.suspicion = std::max(suspect.suspicion, other.suspicion + other.troubles);
+  }
+  ++suspect.suspicion;
+}
+
 void Coordinator::handle(Leading& phase, Follower& follower, const Fault& fault) {
   const Leader& leader = phase.leader;
   const Peer& peer = follower.profile.peer;
@@ -202,7 +211,7 @@ void Coordinator::handle(Leading& phase, Follower& follower, const Fault& fault)
     if (is_first || fault.after_line < phase.crash->after_line)
       phase.crash = {what, fault.after_line};
     // Bad memory crashes workers too. Only a crash that follows the ranks to a spare is the job's.
-    follower.suspicion += is_first;
+    if (is_first) suspect_most(follower);
     if (is_first) heartbeat();  // Before any machine takes the echo for trouble of its own.
     return fail_if_crashed(phase);
   }

@@ -38,6 +38,19 @@ TEST(Blame, AMachineWhoseWorkersKeepBeingKilledGivesWayToASpare) {
   }
 }
 
+TEST(Blame, ASickMachineGivesWayEvenToASpareThatWasOnceSick) {
+  Rehearsal job(2, 1);
+  job.cluster.workshop.iteration_time = 100ms;
+  for (int round = 0; round < 6; ++round) {
+    ASSERT_TRUE(job.await(Kind::saved) && job.await(Kind::saved));
+    const int host = job.cluster.holders()[round % 2];
+    job.cluster.workshop.sick = {host};
+    job.cluster.hosts[host].node->crew.crash_a_worker();
+    ASSERT_TRUE(job.await(Kind::resumed));
+    ASSERT_FALSE(works(job, host)) << round;
+  }
+}
+
 TEST(Blame, ACrashThatFollowsTheRanksToASpareEndsTheJob) {
   Rehearsal job(3, 4);
   ASSERT_TRUE(job.await(Kind::saved));
