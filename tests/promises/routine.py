@@ -94,7 +94,7 @@ class Routine(Weather):
                 world.find("notice", f"processes were left {KILL_WAIT} s after SIGTERM")
             release = self.faults.hold_down(*everyone)
             for machine in world.machines:
-                if random.random() < 0.8:
+                if random.random() < 0.8 and not world.ended_unattended():  # A finished job that is run again may go back.
                     machine.disk.erase()
             release()
             stopping.resume(world)
