@@ -146,6 +146,20 @@ def test_all_that_a_cleaner_took_is_back_before_the_next_save(integer_job, files
     job.finish()
 
 
+@pytest.mark.parametrize("files", ["*", "*/*.copy"])
+def test_a_cleaner_that_strikes_during_a_sync_is_no_failing_disk(integer_job, files):
+    job = integer_job.start()
+    job.set_trap("freeze-machine", "sync", ".copy")
+    job.wait_for_trap()
+    with job.standing_still():
+        for path in job.directory.glob(f"scratch/*/{files}"):
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+    get_further(job)
+    job.assert_two_copies()
+    assert not job.events("failed")
+    job.finish()
+
+
 def test_workers_that_hold_the_only_state_wait_for_a_disk(job):
     first, second = job.start().working()
     with job.standing_still():

@@ -203,10 +203,13 @@ bool CopyWriter::write(std::span<const Write> run) {
     written_ = expected_ = 0;
   }
   in_use.unlock();
-  mend();
-  in_use.lock();
-  sync();
-  return true;
+  // A cleaner may strike during the sync too, which is no fault of the disk.
+  constexpr int kMostAttempts = 3;
+  for (int attempt = 0; attempt < kMostAttempts; ++attempt) {
+    mend();
+    if (sync()) return true;
+  }
+  throw WorldError(files_[0].path.string() + " was removed while it was in use");
 }
 
 void CopyWriter::take_over(const std::filesystem::path& earlier_name) {
@@ -282,15 +285,15 @@ void CopyWriter::make_room(File& file, std::uint64_t end) {
   if (end > file.size) file.size = allocate(file.descriptor, file.size, end, 8);
 }
 
-void CopyWriter::sync() {
-  for (const File& file : files_) {
-    file.descriptor.sync();
-    struct stat status;
-    if (::fstat(file.descriptor.get(), &status) != 0 || status.st_nlink == 0)
-      throw WorldError(file.path.string() + " was removed while it was in use");
-    if (!names_are_synced_) sync_directory(file.path.parent_path());
+bool CopyWriter::sync() {
+  std::shared_lock in_use(descriptors_);
+  for (std::size_t disk = 0; disk < files_.size(); ++disk) {
+    files_[disk].descriptor.sync();
+    if (is_removed(disk)) return false;
+    if (!names_are_synced_) sync_directory(files_[disk].path.parent_path());
   }
   names_are_synced_ = true;
+  return true;
 }
 
 }  // namespace tessel::checkpoint

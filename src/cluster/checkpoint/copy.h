@@ -115,7 +115,8 @@ class CopyWriter {
   FileDescriptor open_on(std::size_t disk) const;
   bool is_removed(std::size_t disk) const;
   void make_room(File& file, std::uint64_t end);
-  void sync();
+  /// False if a file has been removed.
+  bool sync();
 
   std::function<void(std::int64_t)> reclaim_;
   std::shared_mutex descriptors_;  // Held alone to replace them. It comes before `mutex_`.
