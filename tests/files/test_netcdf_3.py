@@ -68,3 +68,12 @@ def test_a_file_that_is_cut_short_is_refused(tmp_path, records):
     for length in [*range(4, 200, 7), len(whole) - 1]:
         path.write_bytes(whole[:length])
         assert "truncated" in refusal(path, [4, 3, 5])
+
+
+@pytest.mark.parametrize("rest", ['print 1\nwrite v to "a.nc:w"', 'for k in 0..2 { write v to "a.nc:w{k}" }\nprint 1'])
+def test_a_write_to_it_is_refused_before_the_work(tessel, tmp_path, rest):
+    with netCDF4.Dataset(tmp_path / "a.nc", "w", format=FORMATS[0]) as file:
+        file.createDimension("n", 4)
+        file.createVariable("v", "f8", ["n"])[:] = 1
+    result = tessel("run", tessel.write('input v: [0..4] f64 from "a.nc"\n' + rest), status=1)
+    assert "nccopy" in result.stderr and result.stdout == ""

@@ -166,6 +166,29 @@ def test_without_checkpoints_a_new_file_in_place_of_an_input_is_kept(job):  # no
     assert kept.name in said and np.load(kept)[0] == 5 and np.load(job.data / "model.npy")[0] == 120
 
 
+@pytest.mark.parametrize("way", [[], ["-n", 2, "--simulate-machines", 2, "--checkpoint", "off"]], ids=["one", "several"])
+def test_it_is_kept_also_if_it_came_before_the_first_write(job, way):  # noqa: F811
+    np.save(job.data / "m.npy", np.zeros(4))
+    job.expect("input m: [0..4] f64\niterate k in 0..120 { m += 1 + held(k, at) }\noutput m")
+    (job.directory / "hold").touch()
+    command = ["run", job.program, "--input", "data", "--output", "data", "--set", "at=79", *way]
+    run = job.tessel.start(*command)
+    wait_until((job.directory / "reached").exists, "the iteration")
+    np.save(job.data / "m.npy", np.full(4, 5.0))
+    job.release()
+    said = run.wait().stderr
+    [kept] = job.data.glob("m.replaced-*.npy")
+    assert kept.name in said and np.load(kept)[0] == 5
+    job.tessel(*command)
+    assert list(job.data.glob("m.replaced-*.npy")) == [kept] and np.load(job.data / "m.npy")[0] == 240
+
+
+def test_an_hdf5_file_with_the_longest_name_can_be_added_to(tessel, tmp_path):
+    name = "\u00e9" * 126 + ".h5"
+    tessel("run", tessel.write(f'var u: [0..4] f64\nwrite u to "{name}:a"\nwrite u + 1 to "{name}:b"'))
+    assert snapshots_in(tmp_path / name) == {"a": 0, "b": 1}
+
+
 def test_snapshots_that_cannot_be_merged_at_the_end_are_left_in_sight(job):  # noqa: F811
     job.expect(SNAPSHOTS.replace("COUNT", "5") + "print held(0, at)")
     (job.directory / "hold").touch()

@@ -25,7 +25,7 @@ using Clock = std::chrono::steady_clock;
 constexpr int kCareful = O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC;
 
 std::string turn_path(const std::string& target) {
-  return fmt::format("{}/.{}.turn", directory_of(target), file_name_of(target));
+  return fmt::format("{}/.{}.turn", directory_of(target), shortened(file_name_of(target)));
 }
 
 /// In a sticky directory only its owner and the file's can.

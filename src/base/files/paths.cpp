@@ -65,4 +65,11 @@ void sync_removals(const std::string& directory) {
     fsync(opened.get());
 }
 
+std::string shortened(std::string name) {
+  std::size_t kept = 200;
+  if (name.size() <= kept) return name;
+  while (kept > 0 && (name[kept] & 0xc0) == 0x80) --kept;
+  return name.substr(0, kept);
+}
+
 }  // namespace tessel::files

@@ -24,4 +24,7 @@ std::string file_name_of(const std::string& path);
 /// Makes sure that a power cut brings back no file that was removed. The directory need not exist.
 void sync_removals(const std::string& directory);
 
+/// So much of a file's name that a prefix and a suffix still fit. No letter is cut in two.
+std::string shortened(std::string name);
+
 }  // namespace tessel::files

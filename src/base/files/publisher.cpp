@@ -135,7 +135,9 @@ void Publisher::enqueue(File& file, const job::Output& write) {
   file.waits = write.waits;
   if (file.waits && saved_ == kAll && write.dataset.empty() && !file.awaited_stamp)
     file.awaited_stamp =
-        destinations_.look_at(write.file.path).value_or(Destinations::Look{}).stamp;
+        write.input_stamp != 0
+            ? write.input_stamp
+            : destinations_.look_at(write.file.path).value_or(Destinations::Look{}).stamp;
   queue_.erase({file.turn, write.file.path});
   file.turn = std::max(file.turn, write.number);
   if (file.waits)

@@ -26,7 +26,7 @@ std::optional<Stage> stage_of(const job::StagedFile& file) {
 
 /// `survey.replaced-1a2b3c4d.h5`, so that it opens as `survey.h5` did.
 std::string aside_name(const fs::path& target) {
-  return fmt::format("{}.replaced-{}{}", target.stem().string(), unique_suffix().substr(0, 8),
+  return fmt::format("{}.replaced-{}{}", shortened(target.stem()), unique_suffix().substr(0, 8),
                      target.extension().string());
 }
 

@@ -105,11 +105,14 @@ struct Output {
   /// with one shape and type, of which each makes the ones before it needless.
   std::int64_t series = 0;
   std::int64_t revision = 0;  // How often the job had written this file or dataset before.
+  /// `files::lasting_stamp` of the input that it replaces, when a job without checkpoints read
+  /// that. It is 0 if that is not known.
+  std::uint64_t input_stamp = 0;
   bool is_in_pieces = false;
   bool is_kept = false;  // The job may read it back, so the user gets a copy.
   bool waits = false;    // For the job to finish, since that reads what it replaces.
   TESSEL_FIELDS(file, dataset, shown, placement, base, hash, iteration, number, series, revision,
-                is_in_pieces, is_kept, waits)
+                input_stamp, is_in_pieces, is_kept, waits)
 };
 
 /// The last write of each file and dataset, in the order of their paths.

@@ -10,8 +10,10 @@
 #include "base/errors.h"
 #include "base/files/fingerprint.h"
 #include "base/files/hdf5.h"
+#include "base/files/hdf5_turn.h"
 #include "base/files/paths.h"
 #include "base/files/replacing.h"
+#include "base/files/signatures.h"
 #include "base/files/stage.h"
 #include "base/job/outlet.h"
 
@@ -168,7 +170,10 @@ std::string WrittenFiles::find_intact(const job::Output& write) {
 
 void WrittenFiles::note_input(const files::Location& location) {
   if (is_resident_) return;
-  read_.insert(files::entry_of(location.path));
+  const std::string entry = files::entry_of(location.path);
+  read_.insert(entry);
+  if (const auto status = host_.saves() ? std::nullopt : status_if_present(location.path))
+    input_stamps_[entry] = files::lasting_stamp(*status);
   inputs_.paths.insert(location.path);
   if (!files::has_known_ending(location.path)) return;
   const std::string text = to_string(location) + ":" + location.name;
@@ -230,6 +235,8 @@ files::DraftOptions WrittenFiles::begin_write(const files::Location& location,
   folder_.reset();
   if (!host_.outlet() || host_.outlet()->shares_stage(write_.file)) {
     files::expect_allowed_output(location.path);
+    if (!file) files::expect_no_netcdf_3(location);
+    if (input_stamps_.contains(entry)) write_.input_stamp = input_stamps_.at(entry);
     if (!host_.outlet()) host_.drafts_in(directory_of(entry));
     path_ = files::Stage::make(write_.file).path(write_.file.name);
   } else {

@@ -132,6 +132,7 @@ void require_replaceable_outputs(const tree::Program& program, const job::Job& j
     const tree::Array& array = program.arrays[write->array];
     files::expect_format_to_hold(output, array.element, array.rank);
     if (!is_named || !job.pieces) files::expect_allowed_output(output.path);
+    files::expect_no_netcdf_3(output);
   }
 }
 
