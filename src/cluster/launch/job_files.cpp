@@ -38,7 +38,9 @@ void require_unchanged_inputs(const Ledger& ledger, bool has_results) {
       files::expect_unchanged(input, outputs);
     }
   } catch (const UserError& change) {
-    throw Refusal(change.what());
+    throw Refusal(
+        fmt::format("{}. If the job has done with that input, moving the file away lets it go on",
+                    change.what()));
   }
 }
 
