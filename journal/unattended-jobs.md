@@ -52,4 +52,4 @@ The connections include the workers' and the copies'. What limits a rehearsal no
 ## Lost nodes, and old stores
 The keeper starts nodes again only while a coordinator answers. Nodes that have all gone may have been stopped by a command that the keeper did not hear.
 
-`tessel clean` believes a job gone only if the folder around its directory is the very one that the node saw, and has no directory of that job anywhere below it. A directory that was moved further away cannot be told from a removed one. An unmounted file system must not look like a removed job.
+`tessel clean` believes a job gone only if the folder around its directory is the very one that the node saw, and has no directory of that job anywhere below it, nor among the nearest 2,000 folders under either of the two above. A directory that was moved further away cannot be told from a removed one. An unmounted file system must not look like a removed job.

@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 
+import pytest
 from held import SIMULATED, printed
 
 from support import wait_until
@@ -46,6 +47,21 @@ def test_clean_removes_only_the_stores_of_jobs_that_are_gone(held, tessel):
     assert tessel("clean", "disk", "--dry-run").stdout.count("would remove") == 2 == len(stores(held))
     assert tessel("clean", "disk").stdout.count("removed") == 2
     assert not stores(held) and (held.directory / "disk" / "job-of-my-own").exists()
+
+
+FAR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/clean_takes_a_moved_job_for_gone.md")
+
+
+@pytest.mark.parametrize("place", ["a/b/c/done", "a/b/done", pytest.param("done", marks=FAR)])
+def test_clean_keeps_the_store_of_a_job_that_was_moved(held, tessel, place):
+    runs = held.directory / "a/b/c/runs"
+    runs.mkdir(parents=True)
+    tessel("run", tessel.write("var m: [0..4] f64\niterate k in 0..60 { m += 1 }\nassert sum(m) < 0", "failing.tsl"),
+           *SIMULATED, "--scratch", "disk", "--job", runs / "job", status=1)
+    wait_until(lambda: tessel("clean", "disk").stdout.count("can be resumed") == 2, "the nodes to end")
+    (runs / "job").rename(held.directory / place)
+    tessel("clean", "disk")
+    assert len(stores(held)) == 2
 
 
 def test_clean_keeps_a_store_whose_job_it_cannot_see_unless_told(held, tessel):

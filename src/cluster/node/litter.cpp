@@ -34,11 +34,10 @@ std::string identity_of(const fs::path& folder) {
 }
 
 /// Looks for the store's job in this user's folders below `top`, the nearest first.
-Job search(const fs::path& top, const fs::path& store) {
-  constexpr std::size_t kMostFolders = 100'000;
+Job search(const fs::path& top, const fs::path& store, std::size_t most_folders) {
   std::vector<fs::path> folders{top};
   for (std::size_t next = 0; next < folders.size(); ++next) {
-    if (next == kMostFolders) return Job::unknown;
+    if (next == most_folders) return Job::unknown;
     for (const fs::path& path : all_paths_in(folders[next])) {
       const auto status = status_if_present(path, LastLink::kept);
       if (!status || !S_ISDIR(status->st_mode) || status->st_uid != ::geteuid()) continue;
@@ -49,11 +48,25 @@ Job search(const fs::path& top, const fs::path& store) {
   return Job::gone;
 }
 
+/// Looks from further up, as far as the folders are this user's alone. Those may be vast, and every
+/// machine does this, so it gives up soon.
+bool is_nearby(fs::path folder, const fs::path& store) try {
+  for (int steps = 0; steps < 2 && (folder = folder.parent_path()).has_relative_path(); ++steps) {
+    const auto status = status_if_present(folder);
+    if (!status || status->st_uid != ::geteuid() || (status->st_mode & S_IWOTH)) break;
+    if (const Job job = search(folder, store, 2'000); job != Job::gone) return job == Job::exists;
+  }
+  return false;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
 Job judge(const fs::path& directory, const std::string& identity, const fs::path& store) try {
   if (directory.empty()) return Job::unknown;
   if (is_directory_of(directory, store)) return Job::exists;
   if (identity.empty() || identity != identity_of(directory.parent_path())) return Job::unknown;
-  return search(directory.parent_path(), store);
+  const Job job = search(directory.parent_path(), store, 100'000);
+  return job == Job::gone && is_nearby(directory.parent_path(), store) ? Job::exists : job;
 } catch (const std::runtime_error&) {
   return Job::unknown;
 }
