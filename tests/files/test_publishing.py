@@ -183,6 +183,22 @@ def test_it_is_kept_also_if_it_came_before_the_first_write(job, way):  # noqa: F
     assert list(job.data.glob("m.replaced-*.npy")) == [kept] and np.load(job.data / "m.npy")[0] == 240
 
 
+@pytest.mark.parametrize("written", ["m", "result"])
+def test_so_is_a_changed_file_of_which_the_run_replaces_a_dataset_that_it_read(job, written):  # noqa: F811
+    with h5py.File(job.data / "s.h5", "w") as file:
+        file["m"] = np.zeros(4)
+    job.expect(f'input m: [0..4] f64 from "s.h5"\niterate k in 0..120 {{ m += 1 + held(k, at) }}\nwrite m to "s.h5:{written}"')
+    (job.directory / "hold").touch()
+    run = job.tessel.start("run", job.program, "--input", "data", "--output", "data", "--set", "at=79")
+    wait_until((job.directory / "reached").exists, "the iteration")
+    with h5py.File(job.data / "s.h5", "a") as file:
+        file["m"][:] = 5
+    job.release()
+    assert ("somebody changed" in run.wait().stderr) == (written == "m")
+    assert [snapshots_in(path) for path in job.data.glob("s.replaced-*.h5")] == [{"m": 5}] * (written == "m")
+    assert snapshots_in(job.data / "s.h5") == {"m": 5, written: 120}
+
+
 def test_an_hdf5_file_with_the_longest_name_can_be_added_to(tessel, tmp_path):
     name = "\u00e9" * 126 + ".h5"
     tessel("run", tessel.write(f'var u: [0..4] f64\nwrite u to "{name}:a"\nwrite u + 1 to "{name}:b"'))

@@ -133,7 +133,8 @@ void Publisher::enqueue(File& file, const job::Output& write) {
     release(file, earlier);
   if (write.revision > 0) file.replaced_bytes[write.dataset] = write.file.bytes;
   file.waits = write.waits;
-  if (file.waits && saved_ == kAll && write.dataset.empty() && !file.awaited_stamp)
+  if (file.waits && saved_ == kAll && (write.dataset.empty() || write.input_stamp != 0) &&
+      !file.awaited_stamp)
     file.awaited_stamp =
         write.input_stamp != 0
             ? write.input_stamp

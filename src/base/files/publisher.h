@@ -46,7 +46,8 @@ struct Candidate {
   std::string aside;
   std::uint64_t old_stamp = 0;
   bool keeps_aside = false;
-  TESSEL_FIELDS(file, stamp, aside, old_stamp, keeps_aside)
+  bool was_changed = false;  // It is an input, and not as the job read it. So it stays aside.
+  TESSEL_FIELDS(file, stamp, aside, old_stamp, keeps_aside, was_changed)
 };
 
 /// The disks of a job's outputs. Whatever fails throws a UserError or a WorldError.

@@ -110,7 +110,7 @@ void UserFiles::make_candidate(const Request& request, Candidate& candidate) {
   candidate.stamp = lasting_stamp(status);
   if (request.keeps_old) {
     candidate.aside = aside_name(target);
-    candidate.keeps_aside = true;
+    candidate.was_changed = true;
   }
   if (!old_) return;
 
@@ -203,7 +203,7 @@ void UserFiles::settle_aside(const Candidate& candidate, const std::string& targ
   if (!aside) return;
   const std::optional<struct stat> now = fresh_status(target);
   const bool is_replaced = !now || now->st_ino != aside->status().st_ino;
-  if (is_replaced && candidate.old_stamp == 0)
+  if (is_replaced && candidate.was_changed)
     return tell_(
         fmt::format("somebody changed {} while the job ran, so that is kept as {}", target, path));
   if (is_replaced && (aside->has_late_writer(candidate.old_stamp) || candidate.keeps_aside)) {

@@ -28,6 +28,10 @@ std::string full_name(const std::string& dataset) {
   return (fs::path("/") / dataset).lexically_normal();
 }
 
+std::string dataset_meant_by(const files::Location& location) {
+  return full_name(location.dataset.empty() ? location.name : location.dataset);
+}
+
 }  // namespace
 
 const std::vector<WrittenFiles::Page>& WrittenFiles::snapshot() {
@@ -118,7 +122,7 @@ std::optional<files::Location> WrittenFiles::begin_read(const files::Location& l
 /// one that the file had already.
 const job::Output* WrittenFiles::choose_dataset(const File& file,
                                                 const files::Location& location) const {
-  const std::string name = full_name(location.dataset.empty() ? location.name : location.dataset);
+  const std::string name = dataset_meant_by(location);
   const auto own = file.latest.find(name);
   const job::Output* chosen = own == file.latest.end() ? nullptr : &list_[own->second];
   if (chosen && (!file.waits || file.latest.size() == 1)) return chosen;
@@ -173,7 +177,8 @@ void WrittenFiles::note_input(const files::Location& location) {
   const std::string entry = files::entry_of(location.path);
   read_.insert(entry);
   if (const auto status = host_.saves() ? std::nullopt : status_if_present(location.path))
-    input_stamps_[entry] = files::lasting_stamp(*status);
+    input_stamps_[{entry, ""}] = input_stamps_[{entry, dataset_meant_by(location)}] =
+        files::lasting_stamp(*status);
   inputs_.paths.insert(location.path);
   if (!files::has_known_ending(location.path)) return;
   const std::string text = to_string(location) + ":" + location.name;
@@ -236,7 +241,8 @@ files::DraftOptions WrittenFiles::begin_write(const files::Location& location,
   if (!host_.outlet() || host_.outlet()->shares_stage(write_.file)) {
     files::expect_allowed_output(location.path);
     if (!file) files::expect_no_netcdf_3(location);
-    if (input_stamps_.contains(entry)) write_.input_stamp = input_stamps_.at(entry);
+    if (const auto read = input_stamps_.find({entry, write_.dataset}); read != input_stamps_.end())
+      write_.input_stamp = read->second;
     if (!host_.outlet()) host_.drafts_in(directory_of(entry));
     path_ = files::Stage::make(write_.file).path(write_.file.name);
   } else {

@@ -104,7 +104,8 @@ class WrittenFiles {
   // By `files::entry_of`.
   std::map<std::string, File> files_;
   std::set<std::string> read_;
-  std::map<std::string, std::uint64_t> input_stamps_;  // As in job::Output.
+  /// As in job::Output, and also by dataset: others may change the rest of an HDF5 file.
+  std::map<std::pair<std::string, std::string>, std::uint64_t> input_stamps_;
 
   std::map<std::string, files::Location> hdf5_inputs_;  // By their text.
   std::vector<std::string> unfollowed_;                 // Those whose links are not known.
