@@ -207,7 +207,7 @@ void restore_layouts(dense::Registry& registry, const std::vector<SavedLayout>& 
   std::vector<dense::Registry::Entry> entries;
   for (const SavedLayout& saved : layouts) {
     entries.push_back({saved.region.value, saved.in_order, saved.model});
-    if (!tenures.empty()) entries.back().tenure = tenures.at(entries.size() - 1).value;
+    entries.back().tenure = tenures.at(entries.size() - 1).value;
     if (!saved.offered) continue;
     const auto& [model, rule, chosen, replicated] = *saved.offered;
     dense::Layout::Recipe recipe{model.value, rule.value, {}, replicated};
@@ -309,10 +309,9 @@ void restore(Worker& worker, std::span<const job::SavedImage> images) {
   }
   worker.traps.check_now();
 
-  const Bytes tenures = from_tile_0(kTenuresKey);  // Release 0.1.0 saved none.
   restore_layouts(worker.instances.registry(),
                   decode<std::vector<SavedLayout>>(from_tile_0(kLayoutsKey)),
-                  tenures.empty() ? SavedTenures() : decode<SavedTenures>(tenures));
+                  decode<SavedTenures>(from_tile_0(kTenuresKey)));
   restore_names(worker, control);
   for (const SavedInstance& saved : control.instances) {
     Instance& instance = *worker.instances.all().at(saved.serial);

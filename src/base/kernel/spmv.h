@@ -100,6 +100,13 @@ class PanelLoops {
  public:
   PanelLoops(const Steps& steps, const Panel& panel) : steps_(steps), panel_(panel), at_(panel) {}
 
+  /// The lines' heads and the first minors, which no prefetch of `advance` has reached.
+  void prefetch_heads() const {
+    const char* const end = reinterpret_cast<const char*>(at_.minors) + kBytesAhead / 2;
+    for (const char* head = panel_.structure; head && head < end; head += 64)
+      __builtin_prefetch(head);
+  }
+
   /// Each line's state takes its nonzeros, with the vector's elements at their minors.
   void along(const Vector* __restrict vector, State* __restrict states) {
     vector = offset(vector, panel_.first_minor);
@@ -139,6 +146,8 @@ class PanelLoops {
  private:
   template <class, class>
   friend class PanelLoops;
+
+  static constexpr size_t kBytesAhead = 2048;
 
   void along_rest(const Vector* __restrict vector, State* __restrict states) {
     const size_t first = panel_.first_major;
@@ -189,7 +198,6 @@ class PanelLoops {
   /// The hardware's own prefetching falls behind among so many gathers.
   template <bool kPrefetches = true>
   void advance(size_t indices, size_t nonzeros) {
-    constexpr size_t kBytesAhead = 2048;
     at_.minors += indices;
     at_.values += nonzeros;
     if (!kPrefetches) return;
@@ -333,11 +341,15 @@ class PanelLoops {
 /// Calls `run` with the loops over each of the call's panels.
 template <class Steps>
 inline void for_each_panel(const Steps& steps, const ProductCall& call, auto run) {
+  const auto fetch_and_run = [&](auto loops) {
+    loops.prefetch_heads();
+    run(loops);
+  };
   for (const Panel *panel = call.panels, *end = panel + call.count; panel != end; ++panel) {
     if (panel->wide)
-      run(PanelLoops<Steps, uint32_t>(steps, *panel));
+      fetch_and_run(PanelLoops<Steps, uint32_t>(steps, *panel));
     else
-      run(PanelLoops<Steps, uint16_t>(steps, *panel));
+      fetch_and_run(PanelLoops<Steps, uint16_t>(steps, *panel));
   }
 }
 
