@@ -35,3 +35,7 @@ The tests of failing conditions were changed in the same way. Those of the searc
 
 Random seed 283 divides by zero in the key of a sum whose array has no nonzero, and now runs on. So `tests/random/compare.py` excuses a missed error if `explain` says
 that its line visits only nonzeros. What was printed before it must still be right, and the two compiled runs must still agree in every bit.
+That alone would excuse an error at a nonzero too, so a planted mistake that stores nonzeros is never excused. With an empty axis the excuse is still wider than the manual:
+nothing tells at which elements the statement fails, nor what the values after it should be.
+
+A second reading added what the changed tests had let go: a `dense` array must still fail at its zeros when compiled, and a statement that skips an error must give the value of its nonzeros.

@@ -9,7 +9,7 @@ condition of a key, as in `max[i in R, j in R per if 10 div (i - 3) > 0 and A !=
 
 **Cost.** That search, if such a factor has a subscript that might stray.
 
-**Test.** `tests/compiler/test_sparse_guards.py`: `test_an_error_at_a_zero_is_reported`.
+**Test.** `tests/compiler/test_sparse_guards.py`: `test_an_error_is_reported_at_a_nonzero_and_at_a_dense_zero`.
 
 **Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.
 

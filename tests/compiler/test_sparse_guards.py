@@ -43,8 +43,9 @@ def test_nor_does_an_inner_reduction_where_it_is_not_wanted(means_the_same, stat
     ("[K] h = sum[i in R, j in R per j % 5](A * t[(i - j) div 23 + 4])", "outside"),
     ("[K] h = max[i in R, j in R per if 10 div (i - 3) > 0 and A != 0 then 1 else 2](A)", "division")],
     ids=["a whole factor", "a converted factor", "by key", "a key's condition"])
-def test_an_error_at_a_nonzero_is_reported(means_the_same, statement, error):
+def test_an_error_is_reported_at_a_nonzero_and_at_a_dense_zero(means_the_same, statement, error):
     means_the_same(PRELUDE + "A[3, 5] = 1; A[23, 0] = 1\n" + statement + TOTAL, error)
+    means_the_same(PRELUDE.replace(": [R, R]", ": dense [R, R]") + statement + TOTAL, error)
 
 
 def test_a_condition_may_have_a_check_whose_bounds_follow_the_indices(means_the_same):

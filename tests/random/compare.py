@@ -160,15 +160,18 @@ def find_difference(tessel, program, trial, directory):
     difference = differs_from_meaning(meant, got) or differs_in_bits(got, other)
     if difference and has_two_errors(tessel, program, trial, directory, [meant, got, other]):
         return None
-    if difference and may_skip_the_error(tessel, trial, directory, meant, got):
+    if difference and may_skip_the_error(tessel, program, trial, directory, meant, got):
         return differs_in_bits(got, other)
     return difference
 
 
-def may_skip_the_error(tessel, trial, directory, meant, got):
+def may_skip_the_error(tessel, program, trial, directory, meant, got):
     """An error at a zero that its statement skips need not be reported. The run must be right until then."""
     place = re.search(r"error\[run\].*\n.*program.tsl:(\d+)", meant.message)
     if not place or not got.printed.startswith(meant.printed) or not (got.status == 0 or "error[run]" in got.message):
+        return False
+    # Unless an axis is empty, the error was planted. Only one that is added can lie at a zero; the others store nonzeros.
+    if all(trial.sizes.values()) and " += " not in program.text.splitlines()[int(place[1]) - 1]:
         return False
     plan = subprocess.run([tessel, "explain", "program.tsl", *trial.settings()], cwd=directory, capture_output=True, text=True)
     return re.search(rf"line {place[1]} .*visiting where", plan.stdout) is not None

@@ -1,6 +1,5 @@
 """A sparse array gives the dense answer and the dense errors, and totals are 64 bits wide on every path."""
 
-import re
 import subprocess
 
 import numpy as np
@@ -303,6 +302,25 @@ def test_a_key_or_store_outside_is_an_error_at_a_nonzero_and_at_any_index_if_int
     assert "outside" in tessel("run", tessel.write(only_at_zeros), "--interpret", status=1).stderr
 
 
+@pytest.mark.parametrize("statement, total", [
+    ("[0..5] h = sum[i in R, j in R per j div 50](A)", 300),
+    ("[0..5] h = sum[i in R, j in R per label[j]](A)", 300),
+    ("[0..5] h = max[i in R, j in R per label[j]](A)", None),
+    ("[0..5] h = sum[i in R, j in R where i < j per j - i - 1](A)", 0),
+    ("[0..301, R] B = 2 * A", 600),
+    ("[i in 0..301, j in R where j > 200] B = 2 * A", 0),
+])
+def test_one_that_is_outside_only_at_zeros_is_an_error_unless_they_are_skipped(tessel, statement, total):
+    """A maximum counts its zeros, and a dense array has none to skip."""
+    for storage in "", "sparse", "dense":
+        program = STRAYS.replace("STATEMENT", statement).replace("STORAGE", storage).replace("ENTRY", "")
+        done = tessel("run", tessel.write(program), "-n", 2, status=None)
+        if done.returncode == 0:
+            assert storage != "dense" and done.stdout == f"{total}\n"
+        else:
+            assert done.returncode == 1 and "outside" in done.stderr
+
+
 VAST = """
 region R = [0..1000000]
 var A, B: [R, R] f64
@@ -376,16 +394,19 @@ print sum(B), sum(y)
     ("[i in R, j in R] B = if 1 div K > 0 then A else 0", "divi"),
     ("[R] y = sum[i in R, j in R per 5 div (j - i - 7) % 3](A)", "divi"),
     ("[i in R, j in R] B = if sum[k in 0..3](x[abs(i - j) + k] * (i + j + k)) > 0 then A else 0", "outside"),
+    ("[i in R, j in R] B = if sum[k in 0..200](x[abs(i - j) + k div 99] * (i + j + k)) > 0 then A else 0", "outside"),
     ("[i in R, j in R where max[k in 0..3 where k > 0](sum[m in 0..2](5 div (j - i - k - m))) < 9] B = A", "divi"),
     ("print max[i in R, j in R where i != j](if 5 div (j - i - 7) > 0 then A else 0)", "divi")],
     ids=["a mask", "and", "a gather", "a small array", "a call", "a call with both indices", "by a zero", "a key",
-         "a sum", "two reductions", "counted zeros"])
+         "a sum", "a long sum", "two reductions", "counted zeros"])
 def test_a_condition_that_fails_is_an_error_at_a_nonzero_and_at_any_index_if_interpreted(tessel, statement, error):
     stored = tessel.write(CONDITIONS.replace("STATEMENT", "[j in R] A[0, j] = 1\n" + statement))
     for n in 100, 10**6:
         assert error in tessel("run", stored, "--set", f"n={n}", "-n", 2, status=1).stderr
     only_at_zeros = tessel.write(CONDITIONS.replace("STATEMENT", statement))
     assert error in tessel("run", only_at_zeros, "--interpret", status=1).stderr
+    dense = tessel.write(CONDITIONS.replace("STATEMENT", statement).replace(": [R, R]", ": dense [R, R]"))
+    assert error in tessel("run", dense, "-n", 2, status=1).stderr
 
 
 @pytest.mark.parametrize("statement", [
