@@ -84,3 +84,14 @@ The review's reproducers that can no longer be set up, since each waits for a wo
 | `known/given_up_machines_overwrite_an_output` | D `machines_that_were_given_up_put_no_old_version_over_an_output`, C `machines_that_were_given_up_and_go_on_after_the_end…` |
 | `promises/fence_misses_a_machine_that_shares`, `promises/woken_machine_sends_an_old_output` | D `a_machine_that_wakes_puts_no_old_version_over_an_output`, with a sleeper that shares and one that does not |
 | `recovery/job_without_checkpoints_is_run_twice` | `tests/launch/test_silence.py`: `a_job_without_checkpoints_is_never_started_twice`, and `test_publishing.py`: `a_run_on_one_machine_that_ends_early` for the untouched input |
+
+## What an attack found
+About 100 random programs under random kills, stops and notices, on shared and unshared folders, and a kill at each of the keeper's last 58 file operations, gave no wrong byte. Plain use did find these.
+
+| Found | Now |
+|---|---|
+| An input was replaced before another output failed, so a rerun on one machine gave 240 for 120 | Inputs go last, and each is tried first |
+| On one machine, a failed last merge deleted the snapshots that had been put off | They are left in sight |
+| Without checkpoints, a new file in place of an input was overwritten. The first cure looked only from the first write on | Its stamp is taken at the reading, and it is kept aside |
+| A staged file that was damaged in place replaced an input | With a hash at hand, it is read again first. Other outputs are not, since that would read every byte again, and they can be computed again |
+| `mv out/* old/` took the pieces of a write that was not yet published, without a word | The file is named at the end |

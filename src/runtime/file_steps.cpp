@@ -309,8 +309,9 @@ void write_file(Worker& worker, Instance& instance, const files::Location& locat
   else
     worker.files.write(location, declared, worker.instances.dense(instance), options);
   const std::uint64_t hash = hash_of_written(worker);
+  const bool shares_pieces = is_in_pieces && all_share_the_stage(worker);
   // All wait for the delivery, since an error that any of them met next would end it.
-  on_rank_0(worker, [&] { worker.written.end_write(is_in_pieces, hash); });
+  on_rank_0(worker, [&] { worker.written.end_write(is_in_pieces, shares_pieces, hash); });
 }
 
 }  // namespace

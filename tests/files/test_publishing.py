@@ -199,6 +199,28 @@ def test_so_is_a_changed_file_of_which_the_run_replaces_a_dataset_that_it_read(j
     assert snapshots_in(job.data / "s.h5") == {"m": 5, written: 120}
 
 
+def test_a_damaged_write_does_not_replace_an_input(job):  # noqa: F811
+    np.save(job.data / "m.npy", np.ones(1000))
+    job.expect('input m: [0..1000] f64\niterate k in 0..120 { m += 1 + held(k, at); if k == 30 { write m to "m.npy" } }')
+    job.start(79)
+    [staged] = job.data.glob(".tessel-*-stage-*/*-m.npy")
+    staged.write_bytes(staged.read_bytes()[:-512] + bytes(512))
+    job.release()
+    assert "was lost" in job.run.wait(75).stderr and (np.load(job.data / "m.npy") == 1).all()
+
+
+@WAYS
+def test_pieces_that_are_taken_away_are_missed(job, way):  # noqa: F811
+    job.expect('var u: [0..200000] f64\nwrite u to "a%.h5:x"\nwrite u to "b%.h5:x"\nprint held(0, at)')
+    (job.directory / "hold").touch()
+    run = job.tessel.start("run", job.program, "--output", "data", "--set", "at=0", "--pieces", *way)
+    wait_until((job.directory / "reached").exists, "the end")
+    (job.data / "a%.h5.pieces").rename(job.directory / "moved")
+    job.release()
+    said = run.wait().stderr
+    assert "pieces are missing" in said and "a%.h5" in said and "b%.h5" not in said
+
+
 def test_an_hdf5_file_with_the_longest_name_can_be_added_to(tessel, tmp_path):
     name = "\u00e9" * 126 + ".h5"
     tessel("run", tessel.write(f'var u: [0..4] f64\nwrite u to "{name}:a"\nwrite u + 1 to "{name}:b"'))

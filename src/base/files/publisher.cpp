@@ -293,7 +293,8 @@ void Publisher::finish(const std::vector<job::Output>& writes) {
   for (const job::Output& write : last_writes) {
     if (has_published(write)) continue;
     std::map<std::string, Mark>& published = files_[write.file.path].published;
-    if (destinations_.has(write.file)) {
+    // An input may be its user's only copy, so what replaces it is checked first.
+    if (destinations_.has(write.file) && !(write.waits && destinations_.is_damaged(write))) {
       if (published.contains(write.dataset) && published[write.dataset].number > write.number)
         published.erase(write.dataset);
     } else if (destinations_.holds(write)) {  // The log is an old one.
@@ -347,12 +348,13 @@ void Publisher::replace_inputs() {
 }
 
 std::string Publisher::word_of_departed(const std::vector<job::Output>& writes) {
-  std::vector<std::string> gone, changed;
-  std::set<std::string> named;
+  std::set<std::string> named, in_pieces, left_on_machines;
+  std::vector<std::string> gone, changed, lacking;
   for (const job::Output& write : job::last_writes(writes)) {
     const std::string& path = write.file.path;
     const std::optional<Destinations::Look> look = destinations_.look_at(path);
     const File& file = files_[path];
+    if (write.is_in_pieces) (write.shares_pieces ? in_pieces : left_on_machines).insert(path);
     if (named.contains(path) || (look && look->stamp == file.stamp && !file.was_touched)) continue;
     // Others may add to an HDF5 file.
     if (look && (write.hash == 0 ? !write.dataset.empty() && !file.was_removed
@@ -361,11 +363,17 @@ std::string Publisher::word_of_departed(const std::vector<job::Output>& writes) 
     named.insert(path);
     (look ? changed : gone).push_back(path);
   }
+  for (const std::string& path : in_pieces)
+    if (!named.contains(path) && !left_on_machines.contains(path) &&
+        destinations_.lacks_pieces(path))
+      lacking.push_back(path);
   std::string word;
-  if (!gone.empty()) word = "written by the job, but no longer there: " + name_several(gone);
-  if (!changed.empty())
-    word += (word.empty() ? "" : "; ") +
-            ("changed since the job wrote to it: " + name_several(changed));
+  const auto add = [&](const char* what, const std::vector<std::string>& paths) {
+    if (!paths.empty()) word += (word.empty() ? "" : "; ") + (what + name_several(paths));
+  };
+  add("written by the job, but no longer there: ", gone);
+  add("changed since the job wrote to it: ", changed);
+  add("written by the job, but its pieces are missing: ", lacking);
   return word;
 }
 

@@ -70,6 +70,10 @@ class Destinations {
   virtual std::optional<Look> look_at(const std::string& path) = 0;
   /// Whether the destination holds what that write wrote. It reads it.
   virtual bool holds(const job::Output& write) = 0;
+  /// Whether the staged file has other values than were written. It reads it.
+  virtual bool is_damaged(const job::Output& /*write*/) { return false; }
+  /// Whether that HDF5 file names a piece of its own that is not beside it.
+  virtual bool lacks_pieces(const std::string& /*path*/) { return false; }
 
   /// The candidate and its name are synced. `settle` always follows.
   virtual Candidate prepare(const Request& request) = 0;

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdio>
 
 #include "base/files/audience.h"
@@ -64,6 +65,19 @@ std::optional<Destinations::Look> UserFiles::look_at(const std::string& path) {
 
 bool UserFiles::holds(const job::Output& write) {
   return write.hash != 0 && hash_now(write, write.file.path) == write.hash;
+}
+
+bool UserFiles::is_damaged(const job::Output& write) {
+  const std::optional<Stage> stage = stage_of(write.file);
+  return stage && write.hash != 0 && hash_now(write, stage->path(write.file.name)) != write.hash;
+}
+
+bool UserFiles::lacks_pieces(const std::string& path) {
+  const fs::path target = target_of(path);
+  return std::ranges::any_of(pieces_named_in({target}), [&](const std::string& piece) {
+    return piece.starts_with(file_name_of(target) + ".pieces/") &&
+           !status_if_present(fs::path(directory_of(target)) / piece);
+  });
 }
 
 Candidate UserFiles::prepare(const Request& request) {

@@ -19,6 +19,8 @@ class UserFiles final : public Destinations {
   bool has(const job::StagedFile& file) override;
   std::optional<Look> look_at(const std::string& path) override;
   bool holds(const job::Output& write) override;
+  bool is_damaged(const job::Output& write) override;
+  bool lacks_pieces(const std::string& path) override;
   Candidate prepare(const Request& request) override;
   void rename(const Candidate& candidate) override;
   void settle(const Candidate& candidate) override;

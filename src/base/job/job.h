@@ -109,10 +109,11 @@ struct Output {
   /// that. It is 0 if that is not known.
   std::uint64_t input_stamp = 0;
   bool is_in_pieces = false;
-  bool is_kept = false;  // The job may read it back, so the user gets a copy.
-  bool waits = false;    // For the job to finish, since that reads what it replaces.
+  bool shares_pieces = false;  // All of them were written in the submitter's directory.
+  bool is_kept = false;        // The job may read it back, so the user gets a copy.
+  bool waits = false;          // For the job to finish, since that reads what it replaces.
   TESSEL_FIELDS(file, dataset, shown, placement, base, hash, iteration, number, series, revision,
-                input_stamp, is_in_pieces, is_kept, waits)
+                input_stamp, is_in_pieces, shares_pieces, is_kept, waits)
 };
 
 /// The last write of each file and dataset, in the order of their paths.

@@ -266,8 +266,9 @@ std::string WrittenFiles::deliver_base() {
   return base.name;
 }
 
-void WrittenFiles::end_write(bool is_in_pieces, std::uint64_t hash) {
+void WrittenFiles::end_write(bool is_in_pieces, bool shares_pieces, std::uint64_t hash) {
   write_.is_in_pieces = is_in_pieces;
+  write_.shares_pieces = shares_pieces;
   write_.hash = hashes() && !wants_hash() ? files::hash_now(write_, path_) : hash;
   write_.file.bytes = files::stamp_of(path_).bytes;
   write_.series = write_.number;

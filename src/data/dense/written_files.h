@@ -68,7 +68,7 @@ class WrittenFiles {
   const std::string& current_path() const { return path_; }
   /// Whether `end_write` needs the hash of that file's bytes.
   bool wants_hash() const { return hashes() && write_.dataset.empty(); }
-  void end_write(bool is_in_pieces, std::uint64_t hash);
+  void end_write(bool is_in_pieces, bool shares_pieces, std::uint64_t hash);
 
   /// Fills in what concerns the outputs.
   void summarise(job::Summary& summary) const;
