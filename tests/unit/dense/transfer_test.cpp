@@ -145,7 +145,8 @@ TEST(Relaying, AFewNeighboursSpeakDirectly) {
   const Traffic traffic = fetch_boxes({64, 64, 4}, 8, [](int tile) {
     return Box{2, {tile - 2, 0}, {tile + 3, 8}};
   });
-  EXPECT_EQ(traffic.messages, 4 * 2 * (1 + 2));
+  // Two workers at each end of a machine have something for the next, and each sends one bundle.
+  EXPECT_EQ(traffic.messages, 4 * 2 * 2);
 }
 
 TEST(Relaying, ServesManyMachinesAndUnevenOnes) {
