@@ -17,7 +17,6 @@ Start with [where the main job stands](the-main-job.md).
 | [Ordered](ordered-reductions.md) and [keyed](keyed-reductions.md) reductions | Index order on a grid; no flooded owner. *Partly overturned* |
 | Sparse [formats](sparse-formats.md), [placement](sparse-placement.md), [planning](sparse-planning.md), [exchange](sparse-exchange.md) and [queries](sparse-queries.md) | Counts choose the storage, never timings. *The kernels, the exchange and the rules for what is sparse are overturned* |
 | [Array files](array-files.md) | No process holds a whole array |
-| [Input formats](input-formats.md) | Contents tell the format. NetCDF-3 and tables are read by our own code |
 | [The transport](transport.md) | Our own shared memory. *UCX no longer carries TCP* |
 | [Starting jobs](starting-jobs.md), [wire-up](wire-up.md) | The submitter may die, and no machine hears about every other |
 | [The recovery protocol](recovery-protocol.md) | Safety rests on the machines' own records. *etcd has since gone* |
@@ -44,9 +43,6 @@ Start with [where the main job stands](the-main-job.md).
 ## Then: general mechanisms
 | Entry | Outcome |
 |---|---|
-| [Users' reductions in four forms](four-forms.md) | Strips, sifting across columns, runs of keys and shared passes, against MPI twins |
-| [A quick edit](quick-edit.md) | Kernels are built once each, and cached in units |
-| [A verifier that sees guards](guards.md) | Marks on what can fail; errors only at the indices that are visited |
 | [A loop IR](loop-ir.md) | Passes over instructions, in place of strings |
 | [Pipelines](pipelines.md) | Any number of stages in a sweep, so `grid` takes one pass and one round |
 | [Tables](tables.md) | Code that runs for each element may loop and read arrays |
@@ -68,10 +64,6 @@ Start with [where the main job stands](the-main-job.md).
 | [Without etcd](without-etcd.md), [spares and saves](spares-and-saves.md) | A fixed order of succession; no save waits for a spare |
 | [Stragglers](stragglers.md) | Gauges against the median machine, and a swap when it has paid |
 | [What checkpoints cost](what-checkpoints-cost.md) | Mostly the second machine, not the saves. Scatters pack past the caches, and smooth fields shrink fourfold |
-| [When to save](pacing-saves.md) | By a save's measured length and work, and by the time between failures |
-| [A job that nobody watches](unattended-jobs.md) | Mended scratch, notice by SIGTERM, more signs of a bad machine, and a linear start |
-| [Write once, then publish](write-once.md) | No worker touches a user's file |
-| [File servers](file-servers.md) | What one machine may read of another's writes on NFS and Lustre |
 | [Outputs in pieces](outputs-in-pieces.md) | A result may stay on the machines |
 | [One allocator](one-allocator.md) | Dense arrays, sparse vectors and arriving checkpoints share one list of huge pages |
 
@@ -84,22 +76,42 @@ Start with [where the main job stands](the-main-job.md).
 | [Libraries](libraries.md) | `asio::ssl`, Highway, FFTW and pocketfft were built with; only the first is used |
 | [The size of the source](the-size-of-the-source.md) | It was not to grow, and grew by over a quarter. The design's counts, and a newcomer's trial |
 
-## Growth: the main job
-| Entry | Outcome |
-|---|---|
-| [The kernels against the hardware](main-job-roofline.md) | They run at the speed of memory. Where `skew`'s regression was, and why the example keeps two loops |
-| [Putting an update off](deferred-updates.md) | `m` is touched in every second sweep, and its log comes a trip late: 0.90 on `grid` |
-
 ## The last round: fix what is broken
 | Entry | Outcome |
 |---|---|
 | [The bugs, by cause](bugs/README.md) | One file for each, and why the old tests missed each kind |
 | [What the fixes cost](what-the-fixes-cost.md) | The main job takes 0.76 of MPI's time, up from 0.71, and somewhat more since |
 | [Trying it as another user](trying-it-as-another-user.md) | Each security fix, tried again with other cases: four holes, now closed |
-| [An input is what was read from it](inputs-by-what-was-read.md) | Datasets and members, not files; a recovery checks only what it reads again |
-| [The steps of a save](the-steps-of-a-save.md) | A trace, six variants and five predictors; none gained |
-| [Recovering only what was lost](recovery-in-proportion.md) | Copies are adopted where they lie; a recovery needs no more memory or scratch than the job |
+
+## Growth: the main job
+| Entry | Outcome |
+|---|---|
+| [The kernels against the hardware](main-job-roofline.md) | They run at the speed of memory. Where `skew`'s regression was, and why the example keeps two loops |
+| [Putting an update off](deferred-updates.md) | `m` is touched in every second sweep, and its log comes a trip late: 0.90 on `grid` |
 | [What crosses between machines](crossings.md) | Bundles, lanes, scatters that advance in any wait, and cheaper moves. One crossing a round was not reached |
 | [When other programs take the cores](giving-way.md) | A machine's workers come unpinned and sleep early, together: 0.2 of MPI's time |
-| [Calls from outside](outside-calls.md) | The checker binds them, and says which defaults cannot be copied |
+| [When to save](pacing-saves.md) | By a save's measured length and work, and by the time between failures |
+| [The steps of a save](the-steps-of-a-save.md) | A trace, six variants and five predictors; none gained |
+| [Laying out again](laying-out-again.md) | A matrix that the program builds may move the grid, if counts say that it pays |
+| [Balance at real size](balance-at-real-size.md) | Cuts are fitted wherever the work is uneven; the busiest tile's bytes still miss |
+| [Moving nonzeros once](moving-nonzeros-once.md) | Placing a matrix peaks at 2.1 times its file, for 3.5 |
+| [Scaling at 0.1.0](scaling-at-0.1.0.md) | The runs behind the earlier page on scaling |
+| [Recovering only what was lost](recovery-in-proportion.md) | Copies are adopted where they lie; a recovery needs no more memory or scratch than the job |
+| [A job that nobody watches](unattended-jobs.md) | Mended scratch, notice by SIGTERM, more signs of a bad machine, and a linear start |
+
+## Growth: files and stored jobs
+| Entry | Outcome |
+|---|---|
+| [Write once, then publish](write-once.md) | No worker touches a user's file |
+| [File servers](file-servers.md) | What one machine may read of another's writes on NFS and Lustre |
+| [Input formats](input-formats.md) | Contents tell the format. NetCDF-3 and tables are read by our own code |
+| [An input is what was read from it](inputs-by-what-was-read.md) | Datasets and members, not files; a recovery checks only what it reads again |
 | [Format numbers and build ids](format-numbers-and-build-ids.md) | A build is its sources; one number for all that is stored |
+
+## Growth: the compiler
+| Entry | Outcome |
+|---|---|
+| [A verifier that sees guards](guards.md) | Marks on what can fail; errors only at the indices that are visited |
+| [Users' reductions in four forms](four-forms.md) | Strips, sifting across columns, runs of keys and shared passes, against MPI twins |
+| [A quick edit](quick-edit.md) | Kernels are built once each, and cached in units |
+| [Calls from outside](outside-calls.md) | The checker binds them, and says which defaults cannot be copied |

@@ -25,3 +25,7 @@ They hold the linker's hash, which cannot be reproduced. `scripts/resume-0.1.0` 
 compiler's options. It now has the command itself.
 
 Tried on the main program as 0.1.0 had stopped it at iteration 353: every command of the new build refused it, and no file's size, mode or change time moved. The script then resumed it from 353, and all four outputs had an undisturbed run's hashes.
+
+## Not yet used
+Commit 92fc0c3d adds a table of the live variables to each checkpoint, as the ground for exporting one. Nothing reads it yet and its cost was not measured, so it is in the history but not in the tree.
+An array whose update [has been put off](deferred-updates.md) or rotated lags at a save, and an export must first bring it up to date.

@@ -51,7 +51,16 @@ The second kernel waits for no memory, but takes 2 ns a nonzero all the same, as
 The tile under the busiest station has a slot for each of its 73,000 rays, four times the mean, and was the slowest in five runs of six.
 On `rays` that loop takes 11.3-12.0 ms, against 5.2-6.2. **So the example keeps both loops.**
 
+The prototype in plain C++, run in turn with that loop on one machine, spent 1.7-1.9 ms in its sweep of `skew` where we spend about 2.2: 560 us for our 790 in the first product, and 600 for 690 in the second.
+On `grid` both sweeps took 6.0 ms.
+
+## What gained
+A panel's line heads and first indices lie before the point at which its loops begin to prefetch. Asking for them first took the first product from 630, 563 and 566 us to 525, 500 and 495 on `grid`.
+On `skew` the two took 0.90, 0.97 and 0.87 of their time, and the iteration 0.91, 0.92 and 1.00. On `grid` the iteration took 0.93, 0.99 and 1.03, which is noise.
+
 ## What gained nothing
+The trials are commits a5b1ffb8 (the first two rows), a36c9b46 (`rays`) and 2a293b5e (slots as weights).
+
 | Tried | With over without |
 |---|---|
 | `skew`: number a tile's slots so that rays with like ends are neighbours, and sort each line by slot | Kernels 1.00-1.01 on Zen 5. On Zen 3 the second took 0.95, in a disturbed run |
@@ -59,8 +68,13 @@ On `rays` that loop takes 11.3-12.0 ms, against 5.2-6.2. **So the example keeps 
 | `skew`: the second kernel prefetches the next block's nonzeros, 24 or 96 KB ahead | 1.08 (0.94-1.14); 1.11 (0.98-1.17) |
 | `grid`: the same, 24 KB ahead | 1.00 (0.99-1.04) |
 | `rays`: a slot's element and its sum in one cache line, with a pass before and after to lay them so | The kernel 1.16 (1.06-1.16). Prefetching on the way back too: 1.12 (1.11-1.17) |
+| `skew`: lines of up to 63 or 255 nonzeros in SELL, for 23 | 1.00 (0.93-1.06); 1.00 (0.89-1.10) |
+| A long line's four sums kept in registers | `skew` 0.99 (0.92-1.03); the kernel of `rays` 1.03 (1.02-1.04) |
+| `skew`: a slot weighs 4 nonzeros in the layout, and a cell 1.7. By those prices the fullest tile fell from 1.38 times the mean to 1.09 | One sweep 0.99 (0.91-1.12); two rounds 1.01 (0.95-1.13) |
+| `grid`: a cell weighs 1 nonzero, as the kernels' times suggest, and not 4 | 1.01 (0.98-1.03) |
 
-We had expected most from the first, since the hottest cells have lines of thousands of nonzeros.
+We had expected most from the first, since the hottest cells have lines of thousands of nonzeros, and then from the weights. With them another tile was the slowest in each run, and as far from the mean.
+[Lending cores](lending-cores.md) found the same: a worker that waits leaves its memory and its half of a core to the others. So taking blocks from a late worker is unlikely to pay on a quiet machine, and was not built.
 
 ## The textbook form
 It moves 72 bytes a cell on `grid`, where the rival moves 48: 24 to make `p`, 8 for `p . q`, and 40 for the updates. `q` is already recomputed and never stored. Three passes are forced, because `q` needs all of `A p`, and `alpha` all of `q`.

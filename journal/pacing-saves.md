@@ -19,7 +19,18 @@ Saves in 1,000 iterations of the main job, on 2 processes of a busy host, one ru
 | `latency` | 29 | 26 | Every 40, since its saves mostly wait for the disk |
 
 The job that failed every 15 iterations saved 0 of about 150, and now saves nearly all.
-**The gain in time was not measured,** for want of a quiet machine, and so the factor of 2 is untested. To test it, time `grid` on 32 cores with the interval forced to 50, 40, 34 and 25, and see whether the pacer picks the best.
+
+**On 32 processes it saves more often than 3fed95f2 did, and gains no time:** 32 saves in 800 iterations of `grid`, for 27, and 318 in 8,000 of `latency`, for 273. Milliseconds an iteration on two simulated
+machines of a Zen 3 EPYC, with the interval forced, in turn. The first run of each was on a disturbed host.
+
+| | As the pacer chooses | Every 40 | Every 50 |
+|---|---|---|---|
+| `grid` | 14.1, 12.0, 12.1 | 14.4, 11.7, 12.6 | 15.0, **11.5, 11.7** |
+| `skew` | 6.7, **3.8, 4.1** | | 6.6, 4.4, 5.0 |
+| `latency` | 0.64, 0.27, 0.32 | | 0.54, 0.30, 0.33 |
+
+So stopping every 50 is right on `grid`, by 4% and with half the writes, and wrong on `skew`, by 15%. The pacer misses the first for two reasons. A hidden save of `grid` costs 82 ms, where it reckons 37, since the disk's own
+traffic to memory is not counted. And a save takes 157 ms while the workers stand but 300 beside them, so one that is begun earlier seems to need a longer lead still. Neither is mended yet.
 
 ## Wrong guesses
 - **The median length.** In the simulator, one save in seven met a disk's stall of up to 300 ms, and a job that planned for the median ran at 445 iterations in 10 s in place of 496. The cost is now averaged over the last 15 saves, which a swap forgets.
