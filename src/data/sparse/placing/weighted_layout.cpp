@@ -124,6 +124,7 @@ std::array<Weights, 2> other_prices(Weights weights, double points, double eleme
 }  // namespace
 
 double element_cost(std::int64_t elements, int tiles) {
+  if (getenv("CELL")) return atof(getenv("CELL"));
   return elements / tiles > 200'000 ? 4 : elements / tiles > 30'000 ? 2 : 0.7;
 }
 
@@ -151,13 +152,36 @@ TileWork work_under(collectives::Team& team, const Sorted& matrix, Side side,
 }
 
 Layout weighted_layout(collectives::Team& team, const Sorted& matrix, Side side) {
-  return weighted_layout(
-      team, region_of(matrix.shape, side), matrix.count, [&](std::int64_t wanted) {
+  Layout layout =
+      weighted_layout(team, region_of(matrix.shape, side), matrix.count, [&](std::int64_t wanted) {
         return sample_entries<std::int64_t>(
             matrix, wanted, [&](const EntryList& list, const EntryList::Run& run, std::size_t i) {
               return side == Side::rows ? run.row : list.columns()[i];
             });
       });
+  const double cost = getenv("SLOT") ? atof(getenv("SLOT")) : 0;
+  if (cost == 0 || side == Side::rows) return layout;
+  Locator locator(layout);
+  std::vector<std::int64_t> points;
+  std::int64_t plain = 0;
+  for (const auto& [position, copies] : sample_entries<std::pair<std::int64_t, int>>(
+           matrix, 131072, [&](const EntryList&list, const EntryList::Run&run, std::size_t i) {
+             const std::int64_t position = list.columns()[i];
+             const TileId tile = locator.owner(position);
+             int piece = 0;
+             for (std::size_t j = run.begin; j < run.end; ++j)
+               piece += locator.owner(list.columns()[j]) == tile;
+             return std::pair(position,
+                              int(1 + cost / piece +
+                                  double(scramble(scramble(position) + run.row) % 1024) / 1024));
+           })) {
+    ++plain;
+    points.insert(points.end(), copies, position);
+  }
+  const double more = double(collectives::sum_of_all(team, std::ssize(points))) /
+                      double(collectives::sum_of_all(team, plain));
+  return weighted_layout(team, layout.region(), std::int64_t(more * matrix.count),
+                         [&](std::int64_t) { return points; });
 }
 
 Layout weighted_layout(collectives::Team& team, const dense::Region& region, std::int64_t nonzeros,
