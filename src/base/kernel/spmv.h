@@ -21,6 +21,9 @@
 
 #include "base/kernel/abi.h"
 
+#ifndef TV
+#define TV 0
+#endif
 namespace tessel::kernel {
 
 struct DiaBand {
@@ -55,6 +58,8 @@ struct ProductCall {
   const char* const* operands;  // Indexed as the states are.
   /// In a fused normal product, room for the transposed product's vector, and its states.
   char *back_vector = nullptr, *back_states = nullptr;
+  char* slots = nullptr;
+  size_t slot_count = 0;
 };
 using ProductKernel = void (*)(const Context*, const ProductCall*);
 
@@ -125,7 +130,7 @@ class PanelLoops {
     PanelLoops<Back, Index> back(back_steps, panel_);
     for (uint32_t l = 0; l < panel_.lines; ++l) {
       along_line(at_.lines[l], vector, states);
-      back.template across_line<false>(
+      back.template across_line<(TV & 2) != 0>(
           at_.lines[l], between(size_t(panel_.first_major) + at_.lines[l].major), back_states);
     }
     if (panel_.bands + panel_.slices + panel_.runs + panel_.points == 0) return;
@@ -189,7 +194,7 @@ class PanelLoops {
   /// The hardware's own prefetching falls behind among so many gathers.
   template <bool kPrefetches = true>
   void advance(size_t indices, size_t nonzeros) {
-    constexpr size_t kBytesAhead = 2048;
+    constexpr size_t kBytesAhead = TV & 4 ? 4096 : 2048;
     at_.minors += indices;
     at_.values += nonzeros;
     if (!kPrefetches) return;
@@ -355,10 +360,51 @@ inline void multiply_panels(const Steps& steps, const ProductCall& call) {
   });
 }
 
+template <class V, class S>
+struct SharedSlot {
+  V element;
+  S state;
+};
+template <class Steps, class Slot>
+struct FromSlots {
+  using Value = typename Steps::Value;
+  using Vector = Slot;
+  using State = typename Steps::State;
+  Steps steps;
+  void identity(State& s) const { steps.identity(s); }
+  void combine(State& s, const State& r) const { steps.combine(s, r); }
+  void add(State& s, Value a, const Slot& x, size_t at) const { steps.add(s, a, x.element, at); }
+};
+template <class Steps, class Slot>
+struct IntoSlots {
+  using Value = typename Steps::Value;
+  using Vector = typename Steps::Vector;
+  using State = Slot;
+  Steps steps;
+  void add(Slot& s, Value a, const Vector& x, size_t at) const { steps.add(s.state, a, x, at); }
+};
 /// A fused normal product, such as A'(b - A x), in one reading of panels whose lines are whole
 /// rows.
-inline void multiply_there_and_back(const auto& steps, auto between, const auto& back_steps,
+template <class Steps, class Back>
+inline void multiply_there_and_back(const Steps& steps, auto between, const Back& back_steps,
                                     const ProductCall& call) {
+  if constexpr (TV & 1) {
+    using Slot = SharedSlot<typename Steps::Vector, typename Back::State>;
+    Slot* __restrict const slots = (Slot*)call.slots;
+    const auto* __restrict x = (const typename Steps::Vector*)call.vector;
+    auto* __restrict y = (typename Back::State*)call.back_states;
+    for (size_t i = 0, n = call.slot_count; i < n; ++i) {
+      slots[i].element = x[i];
+      back_steps.identity(slots[i].state);
+    }
+    ProductCall inner = call;
+    inner.vector = inner.back_states = call.slots;
+    for_each_panel(FromSlots<Steps, Slot>{steps}, inner, [&](auto loops) {
+      loops.there_and_back(IntoSlots<Back, Slot>{back_steps}, between, inner);
+    });
+    for (size_t i = 0, n = call.slot_count; i < n; ++i) y[i] = slots[i].state;
+    return;
+  }
   for_each_panel(steps, call, [&](auto loops) { loops.there_and_back(back_steps, between, call); });
 }
 

@@ -146,7 +146,10 @@ void Product::multiply_displaced(int tile, bool with_whole_rows) {
 void Product::multiply_fused(int tile, const Fusion& fusion) {
   Tile& own = tiles_[tile];
   Product& back = *fusion.back;
-  back.clear_slots(tile);
+  static const bool inter = getenv("V") && atoi(getenv("V")) & 1;
+  if (!inter) back.clear_slots(tile);
+  thread_local Buffer shared;
+  shared.reserve(fed_side().slots(tile) * 16 + 64);
   own.scratch.reserve(result_side().slots(tile) * back.arithmetic_.vector_bytes);
   std::vector<const char*> operands{scales_in_slots(tile)};
   for (const SideOperand& operand : fused_operands_) operands.push_back(operand.slots(tile));
@@ -157,7 +160,9 @@ void Product::multiply_fused(int tile, const Fusion& fusion) {
                                  .states = reduce_->leaves(tile),
                                  .operands = operands.data(),
                                  .back_vector = own.scratch.data(),
-                                 .back_states = back.reduce_->leaves(tile)};
+                                 .back_states = back.reduce_->leaves(tile),
+                                 .slots = shared.data(),
+                                 .slot_count = fed_side().slots(tile)};
   fusion.kernel(arithmetic_.context, &call);
 }
 
