@@ -56,6 +56,7 @@ Words levels_for([[maybe_unused]] Processors processors) {
 
 Words flags_for(const emit::KernelSource& source, const std::string& level) {
   Words flags = kFlags;
+  flags.push_back(std::string("-DTV=") + (getenv("V") ? getenv("V") : "0"));
   // Otherwise the compiler would work out 1e-300 * 1e-10 itself, and keep the subnormal result.
   if (source.subnormals == Subnormals::flushed)
     flags.insert(flags.end(), {"-frounding-math", "-DTESSEL_FLUSH_SUBNORMALS"});

@@ -21,6 +21,9 @@
 
 #include "base/kernel/abi.h"
 
+#ifndef TV
+#define TV 0
+#endif
 namespace tessel::kernel {
 
 struct DiaBand {
@@ -319,8 +322,16 @@ class PanelLoops {
   template <int kCount, class Place>
   void scatter(const Place* places, size_t first, State* states, auto element) {
     size_t at[kCount];
-    TESSEL_EACH_LANE(k, kCount) at[k] = places[k];
     State* const from_first = offset(states, first);
+    if constexpr ((TV & 1) && sizeof(Place) == 2 && kCount >= 4) {
+      uint64_t words[kCount / 4];
+      __builtin_memcpy(words, places, sizeof words);
+      TESSEL_EACH_LANE(k, kCount / 4) __asm__("" : "+r"(words[k]));
+      TESSEL_EACH_LANE(k, kCount) at[k] = words[k / 4] >> (k % 4 * 16) & 65535;
+    } else {
+      TESSEL_EACH_LANE(k, kCount) at[k] = places[k];
+    }
+    if constexpr (TV & 2) TESSEL_EACH_LANE(k, kCount) __builtin_prefetch(from_first + places[k + 32]);
     TESSEL_EACH_LANE(k, kCount)
     steps_.add(from_first[at[k]], at_.values[k], element(k), first + at[k]);
   }

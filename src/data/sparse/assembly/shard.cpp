@@ -184,17 +184,21 @@ Shard build_shard(const NonzeroPlacement& placement, TileId tile, EntryList home
   Numbering columns = numbering_for(Side::columns, {&displaced, by_rows ? &home : nullptr});
 
   const bool square = placement.rows->region() == placement.columns->region();
-  const SlotOrder order = square || is_made_of_runs(by_rows ? home : displaced)
+  const SlotOrder order = square || (getenv("X") && atoi(getenv("X")) & 4) || is_made_of_runs(by_rows ? home : displaced)
                               ? SlotOrder::travel
                               : SlotOrder::first_use;
 
   Nonzeros at_home;
   PanelDraft home_lines, whole_rows, cut_rows;
+  const int X = getenv("X") ? atoi(getenv("X")) : 0;
   if (!home.empty()) {
+    if (!by_rows && (X & 1))
+      for (const Run& run : in_local_order(home, placement.columns->region())) rows(run.row);
     at_home = nonzeros_of(home, by_rows ? Side::columns : Side::rows, by_rows ? columns : rows);
     home_lines = draft_home(std::move(home), at_home, *side,
                             by_rows ? *placement.rows : *placement.columns, tile);
   }
+  const std::uint32_t nrows = rows.positions().size();
   const std::vector<Run> runs = side ? std::vector(displaced.runs().begin(), displaced.runs().end())
                                      : in_local_order(displaced, placement.columns->region());
   for (const Run& run : runs)
@@ -205,6 +209,7 @@ Shard build_shard(const NonzeroPlacement& placement, TileId tile, EntryList home
 
   slots.rows = assign_slots(std::move(rows), *placement.rows, side ? order : SlotOrder::first_use,
                             [&](Renumbering& numbers) {
+                              if (X & 1 && side == Side::columns && order == SlotOrder::first_use) for (std::uint32_t i = 0; i < nrows; ++i) { std::uint32_t j = i; numbers.apply(j); }
                               for (PanelDraft* draft : {&whole_rows, &cut_rows})
                                 for (Line& line : draft->lines) numbers.apply(line.major);
                               if (!by_rows) numbers.apply_to_minors(home_lines, at_home);
@@ -216,6 +221,16 @@ Shard build_shard(const NonzeroPlacement& placement, TileId tile, EntryList home
         if (by_rows) numbers.apply_to_minors(home_lines, at_home);
       });
 
+  if (X & 2)
+    for (const Line& line : home_lines.lines) {
+      std::vector<std::pair<std::uint32_t, double>> v;
+      double* values = (double*)at_home.values.data();
+      for (std::size_t i = line.begin; i < line.begin + line.size; ++i) v.push_back({at_home.minors[i], values[i]});
+      std::sort(v.begin(), v.end());
+      for (std::size_t i = 0; i < line.size; ++i) std::tie(at_home.minors[line.begin + i], values[line.begin + i]) = v[i];
+    }
+  if (X & 64) { std::size_t most=0; for (std::size_t b=0;b<home_lines.panels();++b){std::size_t n=0; for (auto&l:home_lines[b]) n+=l.size; most=std::max(most,n);} 
+   auto bx=placement.columns->box(tile); fprintf(stderr,"T %d %ldx%ldx%ld nnz %zu slots %u lines %zu fullest block %zu\n", int(tile), bx.extent(0),bx.extent(1),bx.extent(2), at_home.minors.size(), nrows, home_lines.lines.size(), most);}
   std::vector<std::int64_t> interior =
       interior_blocks(home_lines, at_home, by_rows ? slots.columns : slots.rows, tile);
   cut_into_strips(home_lines, at_home);
