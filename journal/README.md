@@ -87,3 +87,4 @@ Start with [where the main job stands](the-main-job.md).
 | [An input is what was read from it](inputs-by-what-was-read.md) | Datasets and members, not files; a recovery checks only what it reads again |
 | [Calls from outside](outside-calls.md) | The checker binds them, and says which defaults cannot be copied |
 | [Format numbers and build ids](format-numbers-and-build-ids.md) | A build is its sources; one number for all that is stored |
+| [The table of variables](the-table-of-variables.md) | A checkpoint names its scalars and arrays, and says which lag |

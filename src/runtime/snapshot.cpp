@@ -4,14 +4,23 @@
 
 #include "base/encoding.h"
 #include "base/errors.h"
+#include "base/hash.h"
 #include "comm/collectives/setup.h"
 #include "runtime/file_steps.h"
 #include "runtime/saved_tiles.h"
+#include "runtime/variable_table.h"
 
 namespace tessel::runtime {
 namespace {
 
-enum Key : std::uint64_t { kHeaderKey, kControlKey, kFrameKey, kLayoutsKey, kTenuresKey };
+enum Key : std::uint64_t {
+  kHeaderKey,
+  kControlKey,
+  kFrameKey,
+  kLayoutsKey,
+  kTenuresKey,
+  kVariablesKey
+};
 
 std::uint64_t first_key_of(const Instance& instance) {
   return (instance.serial + 1) * kKeysOfAnArray;
@@ -246,6 +255,8 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
     const std::uint64_t version = registry.entries().size() + registry.replacements() + 1;
     pieces.push_back(piece_of(kLayoutsKey, version, encode_layouts(registry)));
     pieces.push_back(piece_of(kTenuresKey, version, encode_tenures(registry)));
+    const std::string table = variable_table(worker, iteration, first_key_of);
+    pieces.push_back(piece_of(kVariablesKey, hash_text(table), table));
   }
   for (const SavedInstance& saved : instances) {
     Instance& instance = *worker.instances.all().at(saved.serial);

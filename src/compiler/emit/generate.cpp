@@ -139,6 +139,11 @@ class PlanWriter {
   void write(const Iteration& iteration) {
     plan::Iteration step{iteration.marks, iteration.live};
     if (iteration.is_last) step.is_last = writer_.slot(*iteration.is_last);
+    step.lagging = iteration.lagging;
+    for (const VariableId id : iteration.scalars) {
+      const tree::Variable& variable = program_.source.variables[id];
+      step.scalars.push_back({variable.name, variable.type, writer_.slot(id)});
+    }
     add(step);
   }
 

@@ -310,6 +310,8 @@ struct Iteration {
   Marks marks = Marks::counted_trip;
   std::optional<VariableId> is_last;
   std::vector<ArrayId> live;
+  std::vector<ArrayId> lagging;  // Any pass that moves an update past this must list its array.
+  std::vector<VariableId> scalars;
 };
 
 using plan::Alias;

@@ -39,6 +39,7 @@ void optimise(ir::Program& program, bool fuse, const Observer& observer) {
   if (fuse) run(start_halos_early, "start_halos_early");
   run(mark_lifetimes, "mark_lifetimes");
   run(plan_saves, "plan_saves");
+  run(name_scalars, "name_scalars");
 }
 
 }  // namespace tessel::passes

@@ -87,4 +87,7 @@ void mark_lifetimes(ir::Program& program);
 /// loop's last. Expects lifetimes to be marked.
 void plan_saves(ir::Program& program);
 
+/// Says which scalars a checkpoint can name.
+void name_scalars(ir::Program& program);
+
 }  // namespace tessel::passes

@@ -164,6 +164,12 @@ struct Return {
   std::optional<ArrayId> array;
 };
 
+struct NamedScalar {
+  std::string name;
+  Type type;
+  Slot slot;
+};
+
 /// Ends a trip of a loop, and perhaps an iteration. If so the job may be saved here, and resumed at
 /// the next step. No reduction or product is under way.
 struct Iteration {
@@ -183,6 +189,10 @@ struct Iteration {
   /// If this is true, the loop is over, and the trip's iteration is left for the next `outer_trip`
   /// to end. Less is live there.
   std::optional<Slot> is_last;
+  /// Those of `live` whose last update has been left for a later step, so that their values here
+  /// are not the program's.
+  std::vector<ArrayId> lagging;
+  std::vector<NamedScalar> scalars;  // The program's own, in the order of their declarations.
 };
 
 /// Binds the name to a new array of zeros.

@@ -1,10 +1,12 @@
 #include <gmock/gmock.h>
 
+#include <nlohmann/json.hpp>
 #include <numeric>
 #include <set>
 
 #include "base/files/writer.h"
 #include "compiler/compiler.h"
+#include "data/dense/box.h"
 #include "front/check/check.h"
 #include "recorder.h"
 #include "runtime/run.h"
@@ -97,6 +99,50 @@ TEST_F(Resume, StencilsSwapsAndScatters) {
     })");
   EXPECT_THAT(whole_log_, HasSubstr("8 iterations"));
   expect_same_end_from_every_snapshot(8);
+}
+
+TEST_F(Resume, ACheckpointNamesItsVariables) {
+  compile(R"(
+    region Line = [3..73 by 2]
+    var x, dead: [Line] f64 = 1
+    var p: [Line] f64 border 0 = 1
+    var pair = (count = 0, last = 0.0)
+    iterate k in 0..5 {
+      let q = sum[Line](p * (p@(2) + 1))
+      [Line] x += p / q
+      let total = sum(x)
+      pair = (count = pair.count + 10, last = total)
+      [Line] p = x + p / total
+    }
+    let later = sum(x) + sum(p)
+    print "{later} {pair.count}")");
+  const auto piece = [&](int tile, std::uint64_t key) {
+    return read_file(snapshot(3) / std::to_string(tile) / std::to_string(key));
+  };
+  const auto table = nlohmann::json::parse(piece(0, 5));
+  std::map<std::string, nlohmann::json> named;
+  for (const char* list : {"scalars", "arrays"})
+    for (const auto& entry : table[list]) named[entry["name"]] = entry;
+  const auto number_at = [](const std::string& bytes, std::size_t offset, auto number) {
+    std::memcpy(&number, &bytes.at(offset), sizeof number);
+    return number;
+  };
+  const std::string frame = piece(0, 2);
+  EXPECT_FALSE(named.contains("dead") || named.contains("later"));
+  EXPECT_EQ(number_at(frame, named.at("k")["offset"], std::int64_t()), 2);
+  EXPECT_EQ(number_at(frame, named.at("pair")["offset"], std::int64_t()), 30);
+  EXPECT_EQ(named.at("pair")["fields"].dump(), R"([[".count","int",0],[".last","f64",8]])");
+  EXPECT_EQ(named.at("x")["region"].dump(), "[[3,35,2]]");
+  EXPECT_EQ(named.at("x")["lags"], false);
+  EXPECT_EQ(named.at("p")["lags"], true);
+
+  double total = 0;
+  for (int tile = 0; tile < kTiles; ++tile) {
+    const std::string box = piece(tile, named.at("x")["key"]);
+    for (std::size_t at = 0; at + sizeof(dense::Box) < box.size(); at += sizeof total)
+      total += number_at(box, at, 0.0);
+  }
+  EXPECT_NEAR(total, number_at(frame, named.at("total")["offset"], 0.0), 1e-12);
 }
 
 TEST_F(Resume, InsideARecursion) {
