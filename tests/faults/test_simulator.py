@@ -261,6 +261,11 @@ def test_a_job_ends_if_all_its_machines_lose_large_packets():
     assert "it never ends" not in subprocess.run([BUILD / "tests" / "simulator_test", *words], capture_output=True, text=True).stdout
 
 
+@pytest.mark.parametrize("seed", [60003426, 63022458])
+def test_a_straggler_is_replaced_also_if_unsaved_work_grows_as_fast_as_the_loss(seed):
+    assert simulate(SIMULATOR, seed, 1).returncode == 0
+
+
 def test_a_straggler_is_replaced_also_if_every_iteration_is_saved():
     assert simulate(SIMULATOR, 12774, 1).returncode == 0
 

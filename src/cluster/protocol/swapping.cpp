@@ -135,7 +135,13 @@ bool Coordinator::swap_if_it_pays(Leading& phase, const Follower& follower, Stra
                    .machine = follower.profile.name,
                    .resource = slowness.resource});
   }
-  if (obstacle || !stragglers_.has_cost_enough(slow, swap_s)) return false;
+  if (obstacle) return false;
+  if (!stragglers_.has_cost_enough(slow, swap_s)) {
+    // Unsaved work can grow as fast as the loss does. A save takes it out of the price.
+    if (slowness.resource != Resource::disk && stragglers_.has_cost_enough(slow, 2 * start_s))
+      phase.leader.hasten();
+    return false;
+  }
 
   clients_.tell({Event::Kind::notice, iteration_,
                  fmt::format("replacing machine {} at iteration {}; it stays as a spare",
