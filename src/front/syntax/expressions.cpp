@@ -234,8 +234,12 @@ Expr parse_bracket(Cursor& in) {
     kind = Kind::fill;
     items.push_back(parse_expr(in));
   }
-  while (kind == Kind::bracket && (in.at("where") || in.at("per")))
+  while (kind == Kind::bracket && (in.at("where") || in.at("per"))) {
     items.push_back(parse_clause(in));
+    if (in.at(","))
+      in.unexpected("`]`",
+                    "`where` and `per` come after all the regions, and several keys go in a tuple");
+  }
   if (!in.accept("]")) in.unexpected("`,` or `]`");
   return make_expr(kind, in.since(start), "", std::move(items));
 }
