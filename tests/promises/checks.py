@@ -105,7 +105,7 @@ def held_twice(world, moment, new_since=0):
     files made after `new_since`. A disk that the harness spoiled is credited with what it held until then."""
     holders = defaultdict(set)
     for place, machine in zip(_places(world, moment), world.machines):
-        old = {name for history in machine.disk.histories for name in history.at_best(new_since)}
+        old = {name for history in machine.disk.histories for name in history.at_best(new_since)} if new_since else ()
         for history in machine.disk.histories:
             for held in history.verify(moment, without=old)["checkpoints"]:
                 for tile in held["tiles"]:
@@ -114,11 +114,11 @@ def held_twice(world, moment, new_since=0):
     return {key for key, count in counts.items() if count == world.setup.tiles}
 
 
-def _saved_anew(world, event, last_save):
+def _saved_anew(world, event, last_save, since=0):
     """Exact but slow. Epochs' numbers cannot always tell: two epochs may share one, and a `saved`
     may be heard when the disks are in a later epoch already."""
     histories = [history for machine in world.machines for history in machine.disk.histories]
-    for moment in sorted(moment for history in histories for moment in history.moments()):
+    for moment in sorted(moment for history in histories for moment in history.moments() if moment > since):
         if any(held == last_save for _, held in held_twice(world, moment)):
             return any(held >= event["iteration"] for _, held in held_twice(world, event["time"], moment))
     return False
@@ -126,7 +126,7 @@ def _saved_anew(world, event, last_save):
 
 def two_copies(world):
     """When a save is announced, and still at every later event. A resumed job needs new copies."""
-    epoch, last_save = 0, 0
+    epoch, last_save, saves = 0, 0, [0, 0]
     for event, saved in _with_last_save(world):
         kind = event["event"]
         needed = event["iteration"] if kind in ("saved", "resumed") else saved
@@ -139,8 +139,11 @@ def two_copies(world):
             yield f"at {event}, two machines had synced only the (epoch, iteration) {sorted(held)}"
         elif kind == "saved":
             epoch, last_save = min(epochs), needed
-        elif kind == "resumed" and max(epochs) <= epoch and not _saved_anew(world, event, last_save):
-            yield f"at {event}, the state had not been saved again"
+            saves.append(event["time"])
+        elif kind == "resumed" and max(epochs) <= epoch:
+            # Looking only since the save before is quicker, and can only count more files as old.
+            if not any(_saved_anew(world, event, last_save, since) for since in (saves[-2], 0)):
+                yield f"at {event}, the state had not been saved again"
 
 
 def _trace(world):

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import tempfile
 import time
+from functools import lru_cache
 from pathlib import Path
 from random import Random
 
@@ -21,6 +22,12 @@ def _link_stripes(scratch, names):
         link = scratch / stripe.parent.name / f"{stripe.name.split('.copy')[0]}.copy.1"
         if str(link.relative_to(scratch)) in names and link.parent.exists() and not link.is_symlink():
             link.symlink_to(stripe)
+
+
+@lru_cache(maxsize=100_000)
+def _parse(version):
+    _, ended, name, *change = version.replace("~", "/").split(" ")
+    return version, int(ended), name, change
 
 
 def _folder_of(name):
@@ -52,9 +59,8 @@ class History:
         """The file that each name led to, as programs saw it and as its directory was last synced.
         A file is the list of its synced versions."""
         seen, folders = {}, {}
-        for version in sorted(name for name in os.listdir(self.directory) if name[0] != "."):
-            _, ended, name, *change = version.replace("~", "/").split(" ")
-            if int(ended) > moment * 1e9:
+        for version, ended, name, change in map(_parse, sorted(name for name in os.listdir(self.directory) if name[0] != ".")):
+            if ended > moment * 1e9:
                 continue
             if not change:
                 seen.setdefault(name, []).append(version)
