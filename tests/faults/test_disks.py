@@ -165,6 +165,20 @@ def test_a_cleaner_that_strikes_during_a_sync_is_no_failing_disk(integer_job, fi
     job.finish()
 
 
+def test_nor_is_one_that_strikes_while_a_record_is_synced(integer_job):
+    job = integer_job
+    job.set_trap("freeze-machine", "sync", "commit.")
+    job.start(spares=0, until="started")
+    job.wait_for_trap()
+    with job.standing_still():
+        for store in job.directory.glob("scratch/*/*"):
+            shutil.rmtree(store)
+    get_further(job)
+    job.assert_two_copies()
+    assert not job.events("failed")
+    job.finish()
+
+
 def test_workers_that_hold_the_only_state_wait_for_a_disk(job):
     first, second = job.start().working()
     with job.standing_still():

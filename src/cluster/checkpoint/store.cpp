@@ -63,27 +63,40 @@ std::vector<Holding> Store::holdings() const {
   return holdings;
 }
 
+/// A cleaner may remove the folder before the write or during it, which is no fault of the disk.
+void Store::put(SlotPair& pair, const std::string& value) {
+  constexpr int kMostAttempts = 3;
+  for (int attempt = 1;; ++attempt) {
+    std::optional<OwnFolder> folder = find_folder(directory_);
+    if (!folder) folder = make_folder(directory_);
+    try {
+      return pair.write(value);
+    } catch (const WorldError&) {
+      const auto status = status_if_present(path_to(folder->descriptor()));
+      if (attempt == kMostAttempts || !status || status->st_nlink > 0) throw;
+    }
+  }
+}
+
 void Store::write(const HardState& hard_state) {
-  make_folder(directory_);  // It may have been erased under a running node.
+  make_folder(directory_);  // Its name must be synced, whoever has made it.
   // A lock may not reach other machines. But a node writes this at least twice before it holds a
   // copy, and of two that share the store only one can find its own value there the second time.
   if (hard_states_.has_another_writer()) {
     throw WorldError(fmt::format("another machine writes to {} too; give each its own --scratch",
                                  directory_.string()));
   }
-  hard_states_.write(encoding::encode(hard_state));
+  put(hard_states_, encoding::encode(hard_state));
 }
 
 void Store::commit(const CheckpointId& checkpoint) {
+  put(commits_, encoding::encode(checkpoint));
   mend();  // A commit means nothing without the hard state.
-  commits_.write(encoding::encode(checkpoint));
 }
 
 void Store::mend() {
   for (SlotPair* pair : {&hard_states_, &commits_}) {
-    if (!pair->is_removed()) continue;
-    make_folder(directory_);
-    pair->write(*pair->value());
+    if (pair->is_removed()) put(*pair, std::string(*pair->value()));
   }
 }
 

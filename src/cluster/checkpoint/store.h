@@ -42,6 +42,8 @@ class Store {
   bool needs_mending() const { return hard_states_.is_removed() || commits_.is_removed(); }
 
  private:
+  void put(SlotPair& pair, const std::string& value);
+
   std::filesystem::path directory_;
   SlotPair hard_states_, commits_;
   HardState hard_state_;
