@@ -6,6 +6,67 @@ commands. Its checks came from the documents. The code was read later, only to a
 
 ## The latest result
 
+A checker who wrote none of the work since release 0.1.0 ran beside it, on fresh seeds (from 700000) and at a load of 100 to 260. `pc` is the reviewers' harness, and `tp` is ours.
+`tp` first learnt [a cluster's daily routine](../tests/promises/routine.py) and [when outputs may appear](../tests/promises/publishing.py). *Aimed* is `aimed.py routine` and `unnamed`.
+
+| Build | `pc` | `tp` | Aimed | 1,000 processes | Findings |
+|---|--:|--:|--:|--:|---|
+| `29b0d126`, `14502dcb` | 50 | 110 | 48 | | 42 |
+| Three branches, before they landed | 70 | 120 | 15 | | 43, 44 |
+| `f03291f1` | 40 | 50 | | 1 | |
+| `b6df160b` | 40 | 50 | | | 45 |
+| `22532918` | 40 | 49 | | | 46 |
+| `bc8f9135` | 80 | 81 | 40 | 2 | |
+| `526ad45c` | 50 | 30 | | | 47, by a test that failed once in 60 times |
+| **`f24af8f5`** | PCZ | TPZ | | BIGZ | RESZ |
+
+No job gave a wrong byte or line. Of the 252 reproducers that must pass, 245 do; the other seven are below. The 29 programs of the released manual hold.
+
+| | Finding | Seeds | Now |
+|---|---|---|---|
+| 42 | After a cleaner the copies came back at once, but the pledges and commits only with the next save. A restart of all nodes in between **paused for ever**, and asked for `--accept-older` | 720002 | Fixed in `70addef9` |
+| 43 | If the submitter died among its last renames, **`status` said `finished` beside the old outputs**, and no `finished` event ever came | 721001 | Fixed before it landed |
+| 44 | A job that ended with an error, after a power cut, left its hidden folder | `pc` 701023 | The same |
+| 45 | A spare kept its suspicion, and a crash added only one. So the fifth machine to crash was not replaced, and **the job ended with 70** | 25, 716038 | Fixed in `1a813c3a` |
+| 46 | A cleaner that struck during a copy's sync was taken for a failing disk, on three machines at once, and the job paused for 13 s | 717008 | Fixed in `683357cc` |
+| 47 | The same during a record's sync, which ended the epoch or cost a spare its vote. It had been taken for a flaky test | | Fixed in `f24af8f5` |
+| 48 | By reading: `tessel clean` removed the saves of a job whose file system was not mounted, or whose directory had been moved | | The first is fixed, and [the second in part](bugs/clean_takes_a_moved_job_for_gone.md) |
+
+All came from the newest code, and none from the older faults: the first 120 runs, with only those, found nothing.
+Two of the new programs at first missed the paths that they were written for, so a test now asks `explain`.
+
+**No alarm was a starved timeout.** A wait is renewed by each save, and ends only after 90 s without one. In each such story the job had answered `status` with a reason to pause, and the harness's own steps kept their pace.
+
+| Other alarms | Why they broke no promise |
+|---|---|
+| `pc` sees `all.replaced-*.h5` for a moment (7 runs) | It is the old file's second name. From `22532918` on a copy of `pc` was used, which holds that file to the versions of `all.h5` and still allows none at the end |
+| `pc` 700009 reaches its pause limit under ssh | It had four commands attached, and so gave none to restart the host |
+| A disk is cleaned, and its partner killed 0.1 s later (720016) | Both holders were lost within the second that the manual allows (X31). `cleaned` now waits for the copies |
+| SIGTERM ends a command, or a node that has already reported the stop, by that signal | Neither is promised otherwise. Both are now accepted |
+| A job finishes just as it gets notice or is cleaned, and is then run again on empty disks (716041, 725030) | A finished job may go back (X15). The harness no longer does that |
+| `sick` and `harried` runs before those features had landed | |
+
+One `hail` run was not judged, since the new pacer gave it 300 recoveries and the check of copies took over 12 minutes. That check is now quicker, and the seed was clean on the next build.
+
+| Changed by its author | As strict? |
+|---|---|
+| The simulator's six new schedules, three new models, six planted bugs, and new fault tests; `versus.py --strangers` | They only add. Planted bugs whose code moved are the same bugs |
+| `test_a_scratch_directory_erased_under_a_running_node` | Stricter: it then loses the partner too |
+| `test_all_that_a_cleaner_took_is_back…` accepts a later record too | Nearly: a lost or older one still fails, and so would finding 47. A save in flight may now stand in for the mending |
+| `test_a_full_disk` | Not alone: it now verifies the partner's copy, not the full disk's. A new test and `tp` failing_disk do that |
+| `misleading.c` damages a parcel's list; it replaces `garbled_header_spoils_a_saved_copy` | Yes. The test fails unless the damage is noticed, and a unit test damages every byte |
+| The woken coordinator's expected failure is a scripted case, not a seed | Yes |
+| Three tests of changed inputs now use an input that is read again, or change it later | Yes, for the new contract |
+| `test_memory.py`, `test_moments.py`, `test_saved_state.py` and `test_directory.py` watch the stage | Yes |
+| `fences.pml`, the referee's rule for writers, and its planted bug are gone | The fences are too. But no simulated schedule now has outputs, so only a unit test and real processes check the publisher |
+| [Five reproducers](write-once.md#tests-that-were-replaced) that wait for a worker to replace a file | Yes: their tests keep the fault, and the final value |
+| The tests of lost outputs expect a notice and 0, not 75 | **No**, by the new contract (X28) |
+| `stray_key_or_store_at_a_zero_goes_unreported` shows its bug | **No**, by the new contract (X29) |
+
+**Not covered:** separate machines, a hung disk, `aimed.py layers`, `relays` and `splits`, the times of P29, sanitizers, and N11, N15 and N16 from outside.
+
+## The result at release 0.1.0
+
 Three more checkers, who wrote none of Tessel, repeated the check against [the frozen list](../tests/promises/PROMISES.md), on fresh seeds (from 10000000) and at a load of up to 470. `pc` is the reviewers' harness, and `tp` is ours.
 *Own* is `pc` with a checker of the first one's own, and with lossy, narrow, resetting and firewalled links, a wrong MTU, limits on files, and rotten stores. In some of its runs a fault stays until the job has got past it.
 

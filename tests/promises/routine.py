@@ -113,6 +113,9 @@ class Routine(Weather):
             holders = [machine for machine in victims if machine.name in working and holds(machine)]
             self.faults.clean(victims)
             self._await(lambda: all(map(holds, holders)) or world.ended_unattended(), "the copies to be written anew")
+            if self._is_over() or world.ended_unattended():
+                world.setup.again = False  # Its checkpoint is gone, so it would rightly run from the start.
+                return self._dial_all("stand", 0)
             if random.random() < 0.5:
                 cure = self._lose_one()
                 self._dial_all("stand", 0)
