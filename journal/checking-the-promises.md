@@ -18,9 +18,9 @@ A checker who wrote none of the work since release 0.1.0 ran beside it, on fresh
 | `22532918` | 40 | 49 | | | 46 |
 | `bc8f9135` | 80 | 81 | 40 | 2 | |
 | `526ad45c` | 50 | 30 | | | 47, by a test that failed once in 60 times |
-| **`f24af8f5`** | PCZ | TPZ | | BIGZ | RESZ |
+| **`f24af8f5`** | 31 | 130 | | 2 | none |
 
-No job gave a wrong byte or line. Of the 252 reproducers that must pass, 245 do; the other seven are below. The 29 programs of the released manual hold.
+No job gave a wrong byte or line, or lost over 50 iterations unless it had finished or was told to. On the last build, of the 252 reproducers that must pass, 245 do; the other seven are below. The 29 programs of the released manual hold.
 
 | | Finding | Seeds | Now |
 |---|---|---|---|
