@@ -59,3 +59,8 @@ Bits a value if each is predicted from its neighbours, with one width for every 
 | Lorenzo's, in three dimensions | 54.7 | 59.1 | 56.8 |
 
 The best for each would spare 2% of a save, and a width for each value at no cost only 7%. The vectors are rough at the scale of a cell, since rays cross single cells. Nothing was built.
+
+## What is left: two saves under way
+On `latency` 25 iterations take 4.3 ms and a save 6, and a snapshot must wait for the save before it. So the saves set the pace: 0.25 ms an iteration, where the solver alone takes 0.17.
+Promise 3 asks only that a save end within 50 iterations of the one before. If the next could begin while the last one's record is being synced, the disk's 3.7 ms would be the bound, and the workers need never stand.
+That is arithmetic, and was not tried. It needs a third generation in each copy.
