@@ -138,12 +138,7 @@ def test_all_that_a_cleaner_took_is_back_before_the_next_save(integer_job, files
     with job.standing_still():
         for path in job.directory.glob(f"scratch/*/{files}"):
             shutil.rmtree(path) if path.is_dir() else path.unlink()
-
-    def is_back(old, new):
-        """A save or an epoch that was under way may have made a later one."""
-        return new == old or (len(new) == len(old) == 1 and all(new[0][key] >= old[0][key] for key in ("epoch", "iteration", "voters")))
-
-    wait_until(lambda: all(map(is_back, before, records())), f"the records {before} to be written anew", 15)
+    wait_until(lambda: records() == before, "the records to be written anew", 15)
     job.assert_two_copies()
     job.kill_everything()
     job.restart()
