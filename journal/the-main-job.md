@@ -4,6 +4,34 @@ Every figure is Tessel's wall time over the rival's, from runs made in turn on a
 median first and the range after. Their load comes and goes, so only such ratios mean anything.
 
 ## Now
+`versus.py --checkpoints` on 32 processes of a Zen 3 EPYC, with 3fed95f2 and ea91ba6a in turn, on seeds 270108 to 270110. Runs had 2,400 iterations (`latency` 8,000), and their answers were checked.
+The processors waited for their host 2 to 5 s in each run of ea91ba6a, and 3 to 11 s in those of 3fed95f2, out of about 6,000.
+
+| | `grid` | `rays` | `latency` | `skew` |
+|---|---|---|---|---|
+| 3fed95f2, over MPI | 0.83, 0.85, see below | 0.80, 0.72, 0.80 | 0.73, 0.80, lost | 0.92, 1.06, lost |
+| **ea91ba6a** | 0.76, 0.78, 0.75 | 0.71, 0.68, 0.72 | 0.67, 0.70, 0.69 | **0.82, 0.88, 0.84** |
+| Its seconds over those of 3fed95f2 | 0.92, 0.87 | 0.92, 0.94, 0.82 | 0.98, 0.94 | 1.01, 0.80 |
+
+The worst shape is at 0.84 and the geometric mean at 0.75. **The targets of 0.68 and 0.60 are missed.** The two lost figures had been cut off the end of the output.
+
+On another host MPI's `latency` took only 2.2 to 2.5 s. There, in two quiet runs of 600 to 8,000 iterations whose answers were not checked, the same code took 0.80-0.81 of MPI's time on `grid`, 0.72 on `rays`,
+**0.96-1.00 on `latency` and 0.92-0.95 on `skew`**; 3fed95f2 took 0.90-0.92, 0.77, 1.04 and 0.99-1.06. So the host moves the ratio by more than this work did.
+
+**3fed95f2 failed the checker on `grid` with seed 270110.** The variance of `m` in the first row was off by 1.3e-10, against a limit of 6.4e-11. The example's `moments` takes its sums about a lane's first value, and
+in the first iteration `m` is nearly all zeros, so a first value on a ray would cancel; we did not trace that. ea91ba6a is within 6e-13 there, but only because its lanes begin elsewhere, so another seed may fail it too.
+
+| What gained | By itself |
+|---|---|
+| [Putting `m` off](deferred-updates.md) | `grid` 0.90 |
+| [`A * (w * u)`](main-job-roofline.md#the-regression) in the example | `skew` 0.88 |
+| [Cheaper scatter moves; bundles and lanes](crossings.md) | `rays` 0.92; `latency` 0.94 and 0.98 |
+| [Prefetching a panel's heads](main-job-roofline.md#what-gained) | `skew` 0.92, near the noise |
+
+What stands in the way: on `latency`, [saves that must follow one another](the-steps-of-a-save.md#what-is-left-two-saves-under-way); on `grid`, [a save's 3 ms an iteration](pacing-saves.md) and the 40 bytes a cell;
+on `skew` and `rays`, [memory, and an exchange during which it stands idle](main-job-roofline.md#the-floors).
+
+## At the end of round 2
 With checkpoints on both sides and all 8,000 iterations, no shape's median is above 0.9. The geometric mean was 0.78 at 784ac3c, which **misses the target of 0.72**. At d93bed6 it was 0.66, but on a disturbed host that
 slowed MPI most, so we do not count that; there the worst pairs were 1.10 on `grid` and 1.02 on `skew`. [Both runs](what-checkpoints-cost.md#all-8000-iterations) are in the entry on checkpoints. What follows is older.
 
