@@ -13,7 +13,7 @@ The processors waited for their host 2 to 5 s in each run of ea91ba6a, and 3 to 
 | **ea91ba6a** | 0.76, 0.78, 0.75 | 0.71, 0.68, 0.72 | 0.67, 0.70, 0.69 | **0.82, 0.88, 0.84** |
 | Its seconds over those of 3fed95f2 | 0.92, 0.87 | 0.92, 0.94, 0.82 | 0.98, 0.94 | 1.01, 0.80 |
 
-The worst shape is at 0.84 and the geometric mean at 0.75. **The targets of 0.68 and 0.60 are missed.** The two lost figures had been cut off the end of the output.
+The worst shape is at 0.84 and the geometric mean at 0.74. **The targets of 0.68 and 0.60 are missed.** The two lost figures had been cut off the end of the output.
 
 On another host MPI's `latency` took only 2.2 to 2.5 s. There, in two quiet runs of 600 to 8,000 iterations whose answers were not checked, the same code took 0.80-0.81 of MPI's time on `grid`, 0.72 on `rays`,
 **0.96-1.00 on `latency` and 0.92-0.95 on `skew`**; 3fed95f2 took 0.90-0.92, 0.77, 1.04 and 0.99-1.06. So the host moves the ratio by more than this work did.
