@@ -377,3 +377,8 @@ wrong, and at most 50 iterations were lost. Two runs had findings. Both are mend
   woken worker that begins a draft after the last good write, and is then killed. Its node now removes such drafts when the job is over, and so does the client (`tests/faults/test_moments.py`).
 - Seed 5053: a second command died of SIGINT without a word, where Ctrl-C should end it with a message and a status. It was still asking
   whether the job ran, across a cut, and had no handler yet. It now has one from its first line (`tests/launch/test_jobs.py`).
+
+## A test of a cleaned record that raced
+`test_all_that_a_cleaner_took_is_back_before_the_next_save` failed now and then for two reasons. One was a real fault, finding 47. The other was its own: it took the disks to be at rest when two looks agreed,
+although a machine might not yet have the last save's record. In all five failures that were examined, every machine's record was back; in the three with a first look on record, that look had one machine a save behind.
+It now waits, before and after, until every machine has the record of the last announced save, with the same epoch and voters. That passed 108 times of 108 under load, where the old form failed 3 of 42.

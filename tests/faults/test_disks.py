@@ -134,11 +134,18 @@ def test_all_that_a_cleaner_took_is_back_before_the_next_save(integer_job, files
     def records():
         return [job.verify(name)["records"] for name in job.living()]
 
-    before = wait_until(lambda: (now := records()) == records() and now, "the disks to be at rest")
+    def record_at_rest():
+        """The one that every machine has, if it is of the last save. A spare gets it a little later than the holders."""
+        first, *others = records()
+        is_last = [record["iteration"] for record in first] == [job.events("saved")[-1]["iteration"]]
+        return is_last and all(other == first for other in others) and first[0]
+
+    before = wait_until(record_at_rest, "the disks to be at rest")
     with job.standing_still():
         for path in job.directory.glob(f"scratch/*/{files}"):
             shutil.rmtree(path) if path.is_dir() else path.unlink()
-    wait_until(lambda: records() == before, "the records to be written anew", 15)
+    after = wait_until(record_at_rest, "the records to be written anew", 15)
+    assert after == before | {"iteration": after["iteration"]}  # A save may have been under way.
     job.assert_two_copies()
     job.kill_everything()
     job.restart()
