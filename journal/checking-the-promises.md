@@ -382,3 +382,4 @@ wrong, and at most 50 iterations were lost. Two runs had findings. Both are mend
 `test_all_that_a_cleaner_took_is_back_before_the_next_save` failed now and then for two reasons. One was a real fault, finding 47. The other was its own: it took the disks to be at rest when two looks agreed,
 although a machine might not yet have the last save's record. In all five failures that were examined, every machine's record was back; in the three with a first look on record, that look had one machine a save behind.
 It now waits, before and after, until every machine has the record of the last announced save, with the same epoch and voters. That passed 108 times of 108 under load, where the old form failed 3 of 42.
+A second reader found that a save under way could then do the mending in the node's place. So the first look must now last a second, and no save beyond the trap is accepted. A save that takes longer than that can still hide a missing repair.

@@ -3,6 +3,7 @@
 import errno
 import os
 import shutil
+import time
 
 import pytest
 
@@ -140,12 +141,17 @@ def test_all_that_a_cleaner_took_is_back_before_the_next_save(integer_job, files
         is_last = [record["iteration"] for record in first] == [job.events("saved")[-1]["iteration"]]
         return is_last and all(other == first for other in others) and first[0]
 
-    before = wait_until(record_at_rest, "the disks to be at rest")
+    def lasting_record():
+        record = record_at_rest()
+        time.sleep(1)  # A save that is under way would itself write the records anew.
+        return record == record_at_rest() and record
+
+    before = wait_until(lasting_record, "the disks to be at rest")
     with job.standing_still():
         for path in job.directory.glob(f"scratch/*/{files}"):
             shutil.rmtree(path) if path.is_dir() else path.unlink()
     after = wait_until(record_at_rest, "the records to be written anew", 15)
-    assert after == before | {"iteration": after["iteration"]}  # A save may have been under way.
+    assert after == before | {"iteration": after["iteration"]} and after["iteration"] <= 120
     job.assert_two_copies()
     job.kill_everything()
     job.restart()
