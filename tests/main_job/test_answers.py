@@ -1,9 +1,11 @@
 """The main job is right at any process count, and its bits depend only on the tiles."""
 
 import json
+import shutil
 
 import numpy as np
 import pytest
+import scipy.sparse
 
 from support import events_in, files_in, yardstick
 
@@ -62,3 +64,14 @@ def test_an_iteration_takes_the_rounds_that_explain_reports(tessel, tiny, inputs
 def test_a_pass_that_converges_exactly_leaves_a_finite_model(tessel, inputs):
     tessel(*yardstick.command(inputs, "out", outer=2, inner=200), "--set", "damping=1e6", "-n", 2)
     assert np.isfinite(np.load(tessel.directory / "out" / "model.npy")).all()
+
+
+def test_the_variance_keeps_its_digits_when_only_the_first_cell_has_moved(tessel, yardstick_input, tmp_path):
+    inputs = tmp_path / "in"
+    inputs.mkdir()
+    shutil.copy(yardstick_input("latency") / "params.json", inputs)
+    scipy.sparse.save_npz(inputs / "A.npz", scipy.sparse.csr_matrix(([0.7] * 32, (range(32), [0] * 32)), (32, 64**3)))
+    np.save(inputs / "t.npy", np.linspace(1, 2, 32))
+    tessel(*yardstick.command(inputs, "out", outer=1, inner=1), "-n", 1)
+    variance = np.load(tmp_path / "out" / "model.npy").var()
+    assert np.load(tmp_path / "out" / "history.npy")[0, 41] == pytest.approx(variance, rel=1e-14, abs=0)

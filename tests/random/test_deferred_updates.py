@@ -54,7 +54,8 @@ class Loop:
                 lines += [f"let {result} = sum[Grid](1 / (3000 + abs({name}) + {source}))"]
                 uses += [f"rough[done % 64] += {result}"]
                 continue
-            lines += [f"let {result} = {self.pick('sum', 'max')}[Grid]({name} {self.pick('', '+ beta', '* ' + source)})"]
+            reduction = self.pick("sum", "max", f"sum_above({self.pick('level', 'level + 1', 'beta', 'k')})")
+            lines += [f"let {result} = {reduction}[Grid]({name} {self.pick('', '+ beta', '* ' + source)})"]
             uses += [
                 self.pick(
                     *3 * [f"log[done % 64, {self.names % 4}] = {result} + alpha + k"],
@@ -98,6 +99,13 @@ class Loop:
             "var x, y, fixed: [Grid] int",
             "var log: [0..64, 0..8] int",
             "var rough: [0..64] f64",
+            "var level = 3",
+            "reduction sum_above(least: int)(value: int) commutative {",
+            "  state { total: int }",
+            "  accumulate { total += max(value, least) }",
+            "  combine(right) { total += right.total }",
+            "  finalize { return total - least }",
+            "}",
             "[c in Grid] { p = flatten(c, Grid) * 3 % 1009; r = flatten(c, Grid) * 7 % 997; fixed = p % 3; x = r; y = p }",
             "var (alpha, beta, best, seen, done) = (2, 3, 0, 0, 0)",
             "fn solve(trips: int) {",

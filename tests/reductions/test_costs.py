@@ -109,6 +109,7 @@ region Grid = [0..64, 0..64, 0..64]
 region Rays = [0..50000]
 var r, m: [Grid] f64
 var e: [Rays] f64
+var centre = 0.0
 var total = 0.0
 for trip in 0..trips {{
   [i in Rays] e = sin(i + total)

@@ -275,11 +275,35 @@ bool calls_or_returns(const Block& body) {
   return found;
 }
 
+/// Takes out of a loop's body the declarations of reductions' arguments that no trip changes.
+Block take_steady_arguments(const Program& program, EffectAnalysis& analysis, Block& body) {
+  std::multiset<VariableId> written;
+  for (const Statement& statement : body) written.merge(analysis.of(statement).variables.written);
+  const auto is_unsteady = [&](const Statement& statement) {
+    const auto* scalar = statement.as<Scalar>();
+    const auto* declare = scalar ? std::get_if<tree::Declare>(&scalar->code.node) : nullptr;
+    if (!declare || written.count(declare->variable) > 1) return true;
+    const Effects effects = analysis.of(statement);
+    return effects.needs_guard() || !effects.arrays.read.empty() ||
+           std::ranges::any_of(effects.variables.read,
+                               [&](VariableId read) { return written.contains(read); }) ||
+           std::ranges::none_of(program.reductions, [&](const Reduction& use) {
+             return std::ranges::count(use.parameters, declare->variable) > 0;
+           });
+  };
+  const auto steady = std::ranges::stable_partition(body, is_unsteady);
+  Block taken(steady.begin(), steady.end());
+  body.erase(steady.begin(), steady.end());
+  return taken;
+}
+
 /// Returns what must precede the loop, if it found an update to put off.
-std::optional<Block> defer_one(Program& program, Block& body) {
-  if (calls_or_returns(body)) return std::nullopt;
+std::optional<Block> defer_one(Program& program, Block& loop_body) {
+  if (calls_or_returns(loop_body)) return std::nullopt;
   EffectAnalysis analysis(program);
   analysis.trust_library_reductions();
+  Block body = loop_body;
+  const Block arguments = take_steady_arguments(program, analysis, body);
   std::vector<Effects> effects;
   for (const Statement& statement : body) effects.push_back(analysis.of(statement));
   for (std::size_t i = 0; i < body.size(); ++i) {
@@ -290,7 +314,8 @@ std::optional<Block> defer_one(Program& program, Block& body) {
       Deferral deferral(program, body, effects, i, std::move(*update));
       if (!deferral.is_possible()) continue;
       Block start;
-      body = deferral.apply(start);
+      loop_body = deferral.apply(start);
+      append(start, arguments);
       return start;
     }
   }
