@@ -55,6 +55,14 @@ def test_a_command_that_attaches_is_refused_if_an_input_has_changed(machines, ch
     assert "w.npy has changed" in run.wait(75).stderr
 
 
+def test_rank_0_and_the_keeper_list_inputs_in_files_of_their_own(tessel, tmp_path):
+    """On NFS, appends from two machines can overwrite each other."""
+    np.save(tmp_path / "w.npy", np.ones(100))
+    tessel("run", tessel.write("input w: [0..100] f64\nprint sum(w)"), "--simulate-machines", 2, "--allow-memory-scratch", "--job", "job")
+    lists = [tmp_path / "job/inputs", *tmp_path.glob("job/inputs.workers/*")]
+    assert [file.read_text().count(";") for file in lists] == [1, 1]
+
+
 def test_a_change_through_a_mapping_is_noticed(machines):
     w = np.lib.format.open_memmap(machines.data / "w.npy", "w+", "f8", (100,))
     w[:] = 1

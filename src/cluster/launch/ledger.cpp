@@ -23,10 +23,11 @@ constexpr char kSources[] = "program.sources";
 
 // What a job writes in its directory. An empty `lock` is never written to.
 constexpr const char* kJobsFiles[] = {
-    "program.tsl", "log",     "log.length",  "events.jsonl", "state.json", "summary.json",
-    "inputs",      "keys",    "addresses",   "nodes",        "witness",    "dismissal",
-    "last_word",   "ended",   "client.port", "output.port",  "printed",    "pulse",
-    "last_stop",   "unheard", "places",      "published",    "to_publish", "shown"};
+    "program.tsl",    "log",           "log.length",  "events.jsonl", "state.json", "summary.json",
+    "inputs",         "keys",          "addresses",   "nodes",        "witness",    "dismissal",
+    "last_word",      "ended",         "client.port", "output.port",  "printed",    "pulse",
+    "last_stop",      "unheard",       "places",      "published",    "to_publish", "shown",
+    "inputs.workers", "places.workers"};
 
 /// By its path, since opening a folder for a job already changes who may write to it.
 bool is_present(const fs::path& path) {

@@ -6,26 +6,28 @@
 #include "cluster/launch/publishing.h"
 #include "cluster/launch/reception.h"
 #include "cluster/node/job_directory.h"
+#include "cluster/node/output_places.h"
 
 namespace tessel::launch {
 namespace {
 
 void forget_machines(const Request& request) {
   const OwnFolder& folder = *request.job_folder;
+  const node::OutputPlaces listed(request.job_folder);
   // A power cut may have taken the list of places, and left the signs in them.
   std::set<std::string> places = request.output_places;
   places.insert(request.job.output_directory);
   if (const auto keys = folder.find_folder("keys");
-      keys && (folder.has("places") || keys->has("restarts"))) {
+      keys && (listed.exists() || keys->has("restarts"))) {
     const std::string name = node::JobDirectory(request.job_folder).job_name();
     remove_signs_and_drafts(request.job_folder, name, places);
     forget_outputs(request.job_folder, name, places);
   }
   // The witness first, since it would hold a new job to the old one's saves.
-  for (const char* name :
-       {"witness", "dismissal", "last_word", "ended", "pulse", "unheard", "places",
-        Ledger::kToPublish, Ledger::kPublished, node::JobDirectory::kNotedSaves})
+  for (const char* name : {"witness", "dismissal", "last_word", "ended", "pulse", "unheard",
+                           Ledger::kToPublish, Ledger::kPublished, node::JobDirectory::kNotedSaves})
     folder.remove(name);
+  listed.clear();
   folder.sync();
 }
 

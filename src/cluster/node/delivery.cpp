@@ -130,7 +130,7 @@ Sender::Sender(const job::Job& job, const JobDirectory& directory, std::function
       directory_(directory),
       has_ended_(std::move(has_ended)),
       reception_(std::move(reception)),
-      places_(directory.folder()) {}
+      places_(directory.folder(), SharedList::Writer::worker) {}
 
 std::vector<std::string> Sender::addresses() const {
   std::vector<std::string> latest = reception_().addresses;

@@ -1,17 +1,13 @@
 #include "cluster/node/input_list.h"
 
-#include <fcntl.h>
-
 #include <iomanip>
 #include <sstream>
-
-#include "base/file.h"
 
 namespace tessel::node {
 
 job::Inputs InputList::read() const {
   job::Inputs inputs;
-  std::istringstream file(folder_->read("inputs").value_or(""));
+  std::istringstream file(list_.read());
   for (std::string line; std::getline(file, line);) {
     std::istringstream words(line);
     job::Input input;
@@ -34,17 +30,11 @@ bool InputList::add(const job::Input& input) const {
        << ' ' << std::quoted(input.array) << ' ' << std::quoted(input.called) << ' ' << input.hash
        << ' ' << std::quoted(input.chosen) << " ;";
   try {
-    folder_->open("inputs", O_WRONLY | O_CREAT | O_APPEND).write(line.str());
+    list_.append(line.str());
     return true;
   } catch (const WorldError&) {
     return false;
   }
 }
-
-void InputList::sync() const {
-  if (const auto file = folder_->open_if_present("inputs", O_RDONLY)) file->sync();
-}
-
-void InputList::clear() const { folder_->remove("inputs"); }
 
 }  // namespace tessel::node

@@ -4,8 +4,8 @@
 //   keys/restarts    how often the finished job has been run from the start again
 //   addresses/NAME   where each node, the coordinator and the client listen, and a later client may
 //   witness          the client's memory; see launch/desk.h
-//   inputs           see input_list.h
-//   places           see output_places.h
+//   inputs           see input_list.h; and shared_list.h for inputs.workers/
+//   places           see output_places.h; and likewise places.workers/
 //   pulse            changes each second while an epoch is at work
 //   unheard          the last save and machines of a coordinator to which no client listened
 //   shown/           the last save that such a one, `status` or `stop` knew of, as an empty file

@@ -1,7 +1,5 @@
 #include "cluster/node/output_places.h"
 
-#include <fcntl.h>
-
 #include <sstream>
 
 namespace tessel::node {
@@ -9,7 +7,7 @@ namespace tessel::node {
 void OutputPlaces::add(const std::string& directory) try {
   if (!listed_) listed_ = all({});
   if (listed_->contains(directory)) return;
-  folder_->open("places", O_WRONLY | O_CREAT | O_APPEND).write('\0' + directory + '\0');
+  list_.append('\0' + directory + '\0');
   listed_->insert(directory);
 } catch (const WorldError&) {
 }
@@ -18,7 +16,7 @@ std::set<std::string> OutputPlaces::all(const job::Job& job) const {
   std::set<std::string> places{job.output_directory};
   for (const auto& [name, path] : job.bindings) places.insert(directory_of(path));
   try {
-    std::istringstream list(folder_->read("places").value_or(""));
+    std::istringstream list(list_.read());
     for (std::string place; std::getline(list, place, '\0');) places.insert(place);
   } catch (const WorldError&) {
   }

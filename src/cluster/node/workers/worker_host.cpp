@@ -61,7 +61,9 @@ job::Outlet* WorkerHost::outlet() {
   return &*sender_;
 }
 
-InputList WorkerHost::input_list() const { return InputList(directory().folder()); }
+InputList WorkerHost::input_list() const {
+  return InputList(directory().folder(), SharedList::Writer::worker);
+}
 
 void WorkerHost::read_input(const job::Input& input) {
   if (!listed_.contains(input.name())) input_list().add(input);
