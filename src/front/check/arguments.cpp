@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "front/check/binding.h"
+#include "front/check/captures.h"
 #include "front/check/expressions.h"
 #include "front/check/names.h"
 #include "front/check/places.h"
@@ -23,16 +24,45 @@ void add_pointers(Signature& signature, Parameters parameters) {
   for (const syntax::Parameter& parameter : parameters) signature.parameters.push_back(&parameter);
 }
 
+ArrayExpr check_one_value(Context& context, const syntax::Parameter& parameter,
+                          const Syntax& written) {
+  Expr value = check_value(context, written);
+  if (parameter.inout) value = as_target(context, std::move(value));
+  return {std::move(value), {}, written.span, name_of_place(context, written) != nullptr};
+}
+
+/// For a parameter without a type. A formula of arrays is an array, unless it also uses an index
+/// of the statement around it.
+ArrayExpr check_anything(Context& context, const syntax::Parameter& parameter,
+                         const Syntax& written) {
+  const Savepoint before(context);
+  ArrayExpr whole;
+  tree::Block needed = collect(context, [&] { whole = check_whole(context, written); });
+  const Expr* value = std::get_if<Expr>(&whole.entity);
+  if (value && (whole.domain.region || parameter.inout) &&
+      find_free_index(context, *value, whole.domain.indices)) {
+    before.roll_back(context);
+    return check_one_value(context, parameter, written);
+  }
+  append(context, std::move(needed));
+  whole.is_place = name_of_place(context, written) != nullptr;
+  return whole;
+}
+
 }  // namespace
 
-Signature signature_of(FunctionName function) {
-  Signature signature{function.syntax->name, function.syntax->generics, {}, function.module};
+Signature signature_of(const FunctionName& function) {
+  Signature signature{function.syntax->name,
+                      function.syntax->generics,
+                      {},
+                      names_around(function),
+                      function.captures};
   add_pointers(signature, function.syntax->parameters);
   return signature;
 }
 
 Signature signature_of(ReductionName reduction) {
-  Signature signature{reduction.syntax->name, reduction.syntax->generics, {}, reduction.module};
+  Signature signature{reduction.syntax->name, reduction.syntax->generics, {}, {reduction.module}};
   add_pointers(signature, reduction.syntax->parameters);
   add_pointers(signature, reduction.syntax->inputs);
   return signature;
@@ -40,6 +70,7 @@ Signature signature_of(ReductionName reduction) {
 
 ArrayExpr check_argument(Context& context, const syntax::Parameter& parameter,
                          const Syntax& written, const std::optional<Region>& over) {
+  if (parameter.type.kind == Kind::inferred) return check_anything(context, parameter, written);
   if (parameter.type.kind == Kind::array) {
     ArrayExpr whole = check_whole(context, written, over);
     whole.is_place = name_of_place(context, written);
@@ -47,15 +78,11 @@ ArrayExpr check_argument(Context& context, const syntax::Parameter& parameter,
   }
   if (parameter.type.kind == Kind::region)
     return {check_region(context, written), {}, written.span};
-  if (parameter.type.kind != Kind::function) {
-    Expr value = check_value(context, written);
-    if (parameter.inout) value = as_target(context, std::move(value));
-    return {std::move(value), {}, written.span, name_of_place(context, written) != nullptr};
-  }
+  if (parameter.type.kind != Kind::function) return check_one_value(context, parameter, written);
+  if (written.function) return {enclose(context, *written.function), {}, written.span};
   if (written.kind != Syntax::Kind::name)
-    throw Mistake("wrong-kind", written.span, "`{}` must be the name of a function",
-                  parameter.name.text)
-        .help("declare one with `fn`, and pass its name without arguments");
+    throw Mistake("wrong-kind", written.span, "`{}` must be a function", parameter.name.text)
+        .help("pass its name without arguments, or write one here: `fn(x) = 2 * x`");
   return {look_up(context, name_of(written), NameKind::callable).entity, {}, written.span};
 }
 

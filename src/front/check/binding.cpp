@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "front/check/captures.h"
 #include "front/check/conversions.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
@@ -155,7 +156,7 @@ class Binder {
             .help("pass a `var` array for it, or copy the other into a `var` in the function");
       scope[name.text] = {binding_.arguments[j], name.span};
     }
-    Temporarily names(context_.names, {signature_.module, {std::move(scope)}});
+    Temporarily names(context_.names, signature_.around.with(std::move(scope)));
     const auto as_written = [&]() -> Entity {
       if (is_array(i)) return bind_array(context_, signature_, parameter, arguments_[i]);
       return bind_value(context_, parameter, arguments_[i], trial_);
@@ -206,6 +207,41 @@ void copy_if_also_changed(Context& context, const Signature& signature, CallBind
   }
 }
 
+std::vector<std::string> passed_regions(const CallBinding& binding,
+                                        const syntax::Function& function) {
+  std::vector<std::string> names;
+  for (const CallBinding::RegionSource& source : binding.regions) names.push_back(source.name);
+  for (const syntax::Parameter& parameter : function.parameters)
+    if (parameter.type.kind == Kind::region) names.push_back(parameter.name.text);
+  return names;
+}
+
+void replace_reads(Expr& expr, VariableId variable, const Expr& value) {
+  if (expr.op == Op::variable && expr.id == variable.value) expr = with_span(value, expr.span);
+  for_each_child(expr, [&](Expr& child) { replace_reads(child, variable, value); });
+}
+
+CallBinding bind_written(Context& context, const Signature& signature, Arguments arguments,
+                         Span use, std::int64_t trial) {
+  CallBinding binding{std::vector<Entity>(arguments.size())};
+  deduce_generics(context, signature, arguments, binding, use, trial != 0);
+  Temporarily names(context.names, signature.around.with(binding.generics));
+  Temporarily domains(context.domains, {});
+  Binder binder(context, signature, std::move(arguments), binding, trial);
+  for (std::size_t i = 0; i < binding.arguments.size(); ++i) {
+    binder.bind(i);
+    declare(context, signature.parameters[i]->name, binding.arguments[i]);
+  }
+  copy_if_also_changed(context, signature, binding, use);
+  for (const Entity& argument : binding.arguments) binding.key += key_of(context, argument) + ";";
+  for (const auto& [name, generic] : binding.generics)
+    binding.key += key_of(context, generic.entity) + ";";
+  binding.names = context.names;
+  return binding;
+}
+
+}  // namespace
+
 std::string key_of(Context& context, const Entity& entity) {
   return match(
       entity,
@@ -230,38 +266,15 @@ std::string key_of(Context& context, const Entity& entity) {
       [](const auto& declared) { return fmt::format("{}", fmt::ptr(declared.syntax)); });
 }
 
-std::vector<std::string> passed_regions(const CallBinding& binding,
-                                        const syntax::Function& function) {
-  std::vector<std::string> names;
-  for (const CallBinding::RegionSource& source : binding.regions) names.push_back(source.name);
-  for (const syntax::Parameter& parameter : function.parameters)
-    if (parameter.type.kind == Kind::region) names.push_back(parameter.name.text);
-  return names;
-}
-
-void replace_reads(Expr& expr, VariableId variable, const Expr& value) {
-  if (expr.op == Op::variable && expr.id == variable.value) expr = with_span(value, expr.span);
-  for_each_child(expr, [&](Expr& child) { replace_reads(child, variable, value); });
-}
-
-}  // namespace
-
 CallBinding bind_arguments(Context& context, const Signature& signature, Arguments arguments,
                            Span use, std::int64_t trial) {
-  CallBinding binding{std::vector<Entity>(arguments.size())};
-  deduce_generics(context, signature, arguments, binding, use, trial != 0);
-  Temporarily names(context.names, {signature.module, {binding.generics}});
-  Temporarily domains(context.domains, {});
-  Binder binder(context, signature, std::move(arguments), binding, trial);
-  for (std::size_t i = 0; i < binding.arguments.size(); ++i) {
-    binder.bind(i);
-    declare(context, signature.parameters[i]->name, binding.arguments[i]);
-  }
-  copy_if_also_changed(context, signature, binding, use);
-  for (const Entity& argument : binding.arguments) binding.key += key_of(context, argument) + ";";
-  for (const auto& [name, generic] : binding.generics)
-    binding.key += key_of(context, generic.entity) + ";";
-  binding.names = context.names;
+  CallBinding binding = bind_written(context, signature, std::move(arguments), use, trial);
+  // A parameter without a type keeps the names of its argument's dimensions.
+  for (const CallBinding::RegionSource& source : binding.regions)
+    if (signature.parameters[source.parameter]->is_inferred)
+      binding.key += fmt::format(
+          "{};", fmt::join(std::get<Region>(binding.generics.at(source.name).entity).names, ","));
+  bind_captures(context, signature.captures, binding, use);
   return binding;
 }
 
@@ -281,6 +294,8 @@ bool type_uses_parameters(const Signature& signature, std::size_t parameter) {
 
 std::vector<Expr> values_of(const CallBinding& binding) {
   std::vector<Expr> values;
+  for (const Capture& capture : binding.captured)
+    if (const Expr* value = std::get_if<Expr>(&capture.symbol.entity)) values.push_back(*value);
   for (const Entity& argument : binding.arguments) {
     if (const Expr* value = std::get_if<Expr>(&argument); value && is_passed_at_run_time(*value))
       values.push_back(*value);
@@ -293,10 +308,17 @@ std::vector<DimensionName> passed_names(const CallBinding& binding,
                                         const syntax::Function& function, const Scope& scope) {
   std::vector<DimensionName> all;
   for (const std::string& name : passed_regions(binding, function))
-    if (const auto symbol = scope.find(name); symbol != scope.end())
+    if (const auto symbol = scope.find(name);
+        symbol != scope.end() && !keeps_names(binding, function, name))
       for (DimensionName one : names_of(std::get<Region>(symbol->second.entity)))
         all.push_back(one);
   return all;
+}
+
+bool keeps_names(const CallBinding& binding, const syntax::Function& function,
+                 const std::string& region) {
+  const auto source = std::ranges::find(binding.regions, region, &CallBinding::RegionSource::name);
+  return source != binding.regions.end() && function.parameters[source->parameter].is_inferred;
 }
 
 Names names_as_declared(Context& context, const syntax::Function& function,
@@ -307,7 +329,8 @@ Names names_as_declared(Context& context, const syntax::Function& function,
   for (const std::string& name : passed_regions(binding, function))
     if (const auto symbol = scope.find(name); symbol != scope.end()) {
       Region& region = std::get<Region>(symbol->second.entity);
-      region.names = new_names(context, name, region.rank());
+      if (!keeps_names(binding, function, name))
+        region.names = new_names(context, name, region.rank());
     }
   for (const syntax::Parameter& parameter : function.parameters)
     if (const auto symbol = scope.find(parameter.name.text);

@@ -12,9 +12,10 @@ struct Signature {
   const syntax::Name& name;
   const std::vector<syntax::Name>& generics;
   std::vector<syntax::Parameter const*> parameters;
-  Module* module;
+  Names around;
+  Captures captures;
 };
-Signature signature_of(FunctionName function);
+Signature signature_of(const FunctionName& function);
 /// Its parameters, and then its inputs.
 Signature signature_of(ReductionName reduction);
 
@@ -44,6 +45,9 @@ struct CallBinding {
   std::vector<RegionSource> regions;
   Names names;      // The signature's names, standing for the caller's things.
   std::string key;  // Equal for uses that can share an instance, apart from pinned values.
+  /// The hidden arguments (captures.h), and which of them each use by a function stands for.
+  std::vector<Capture> captured;
+  std::vector<std::size_t> capture_slots;
 };
 
 /// Works out the generics and makes each argument fit, emitting checks of regions where needed.
@@ -61,6 +65,9 @@ std::vector<Entity> bind_in_order(Context& context, const Signature& signature, 
                                   Scope generics, const Supply& supply);
 bool type_uses_parameters(const Signature& signature, std::size_t parameter);
 
+/// Equal for arguments that can share an instance.
+std::string key_of(Context& context, const Entity& entity);
+
 /// The values among the arguments, in order, as an instance receives them.
 std::vector<Expr> values_of(const CallBinding& binding);
 
@@ -68,6 +75,10 @@ std::vector<Expr> values_of(const CallBinding& binding);
 /// in `scope`: the caller's in `binding.names`, and the function's own inside an instance.
 std::vector<DimensionName> passed_names(const CallBinding& binding,
                                         const syntax::Function& function, const Scope& scope);
+
+/// Whether a generic region keeps the caller's names, as that of a parameter without a type does.
+bool keeps_names(const CallBinding& binding, const syntax::Function& function,
+                 const std::string& region);
 
 /// `binding.names`, but with the names of dimensions that the function's signature gives them. So
 /// its body means the same when it is written out in its caller.

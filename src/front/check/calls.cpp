@@ -14,6 +14,7 @@
 #include "front/check/per_element.h"
 #include "front/check/reduction_uses.h"
 #include "front/check/regions.h"
+#include "front/check/specialise.h"
 #include "front/check/types.h"
 #include "front/syntax/parse.h"
 
@@ -85,6 +86,9 @@ ArrayId receive_result(Context& context, FunctionName function, const CallBindin
 
 std::vector<ArrayId> arrays_of(const CallBinding& binding) {
   std::vector<ArrayId> arrays;
+  for (const Capture& capture : binding.captured)
+    if (const auto* view = std::get_if<ArrayView>(&capture.symbol.entity))
+      arrays.push_back(view->id);
   for (const Entity& argument : binding.arguments) {
     if (const ArrayView* view = std::get_if<ArrayView>(&argument)) arrays.push_back(view->id);
     if (const Region* region = std::get_if<Region>(&argument))
@@ -152,14 +156,18 @@ std::optional<Entity> call_bound(Context& context, FunctionName function, CallBi
                                  Span span, Stands stands) {
   const syntax::Function& written = *function.syntax;
   std::optional<Temporarily<std::deque<Domain>>> outside_domains;
-  if (std::ranges::any_of(written.parameters, is_inout_value) && stands == Stands::in_expression) {
+  const auto is_stored_value = [](const Capture& capture) {
+    return capture.is_stored && std::holds_alternative<Expr>(capture.symbol.entity);
+  };
+  if (stands == Stands::in_expression && (std::ranges::any_of(written.parameters, is_inout_value) ||
+                                          std::ranges::any_of(binding.captured, is_stored_value))) {
     if (differs_by_element(context, binding))
       throw Mistake("bad-inout", span,
                     "for each element, a call that changes values must be a statement of its own")
           .help("have it give its result through another `inout` value");
     outside_domains.emplace(context.domains, std::deque<Domain>());
   }
-  const std::vector<Expr> inouts = inout_targets(context, written, binding);
+  const std::vector<Expr> inouts = inout_targets(context, written, binding, span);
   const std::size_t emitted = context.out->size();
   Outcome outcome = written.library ? Outcome{call_extern(context, written, binding, span)}
                                     : call_declared(context, function, binding, inouts, span);
@@ -178,6 +186,14 @@ std::optional<Entity> call_bound(Context& context, FunctionName function, CallBi
   return as_result_of(context, binding, std::move(*outcome.value));
 }
 
+std::optional<Entity> call_with(Context& context, const FunctionName& declared, Arguments arguments,
+                                Span span, Stands stands) {
+  const FunctionName function = specialise(context, declared, arguments);
+  return call_bound(context, function,
+                    bind_arguments(context, signature_of(function), std::move(arguments), span),
+                    span, stands);
+}
+
 std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands stands) {
   const auto depth = deeper(context, call.span, kLevelsPerCall);
   if (is_reduction_use(context, call)) return check_fold(context, call);
@@ -186,12 +202,17 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
     throw Mistake("wrong-kind", callee.span, "{} is not the name of a function",
                   quote(context, callee.span))
         .help(callee.kind == Syntax::Kind::field
-                  ? "there are no methods or module prefixes: write `sum(a)`, not `a.sum()`"
+                  ? "there are no methods: write `sum(a)`, not `a.sum()`; a file gets a prefix "
+                    "from `import ... as`"
                   : "a product needs `*`");
   const Entity named = look_up(context, name_of(callee), NameKind::callable).entity;
   if (const auto* function = std::get_if<FunctionName>(&named)) {
     if (gives_row(*function->syntax)) misplace_row(function->syntax->name.text, call.span);
-    return call_bound(context, *function, bind_call(context, *function, call), call.span, stands);
+    const syntax::Function& written = *function->syntax;
+    return call_with(
+        context, *function,
+        check_arguments(context, written.name, written.parameters, arguments_of(call), call.span),
+        call.span, stands);
   }
   if (const auto* record = std::get_if<RecordName>(&named))
     return construct(context, *record, call);
@@ -224,9 +245,7 @@ CallBinding bind_call(Context& context, FunctionName function, const Syntax& cal
 std::optional<Entity> call_function(Context& context, FunctionName function, Arguments arguments,
                                     Span span) {
   if (gives_row(*function.syntax)) misplace_row(function.syntax->name.text, span);
-  return call_bound(context, function,
-                    bind_arguments(context, signature_of(function), std::move(arguments), span),
-                    span, Stands::in_expression);
+  return call_with(context, function, std::move(arguments), span, Stands::in_expression);
 }
 
 Entity check_call(Context& context, const Syntax& call) {
@@ -256,17 +275,25 @@ void check_call_statement(Context& context, const Syntax& call) {
 void check_unused(Context& context, FunctionName function) {
   const syntax::Function& written = *function.syntax;
   auto is_open = [](const syntax::Parameter& parameter) {
-    return parameter.type.kind == Kind::function || parameter.type.kind == Kind::region;
+    return parameter.type.kind == Kind::function || parameter.type.kind == Kind::region ||
+           parameter.type.kind == Kind::inferred;
   };
+  if (is_used(context.functions, &written) || is_used(context.specialised, &written)) return;
   if (written.library) require_c_signature(written);
   if (!written.generics.empty() || std::ranges::any_of(written.parameters, is_open)) return;
   const Span span = written.name.span;
-  const CallBinding binding = bind_arguments(
-      context, signature_of(function), Arguments(written.parameters.size()), span, kTrialInteger);
-  if (written.library)
-    call_extern(context, written, binding, span);
-  else
-    instantiate(context, function, binding, span);
+  const Savepoint before(context);
+  collect(context, [&] {
+    Arguments none(written.parameters.size());
+    function = specialise(context, function, none);
+    const CallBinding binding =
+        bind_arguments(context, signature_of(function), std::move(none), span, kTrialInteger);
+    if (written.library)
+      call_extern(context, written, binding, span);
+    else
+      instantiate(context, function, binding, span);
+  });
+  before.roll_back(context);
 }
 
 }  // namespace tessel::check

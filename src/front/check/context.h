@@ -93,6 +93,7 @@ struct ArrayFacts {
   BorderRule border;
   Access access = Access::writable;
   bool is_argument = false;  // Then only the call knows whether it was declared `sparse`.
+  bool is_captured = false;  // It is a hidden parameter.
   std::optional<tree::Domain> masked_block;  // If it holds such a block's value: who has one.
 };
 
@@ -195,6 +196,11 @@ struct Names {
   std::deque<Scope> scopes;  // Inside the module's own.
 
   Scope& innermost() { return scopes.empty() ? module->scope : scopes.back(); }
+  Names with(Scope scope) const {
+    Names inner = *this;
+    inner.scopes.push_back(std::move(scope));
+    return inner;
+  }
 };
 
 /// A function or reduction, checked for one combination of types.
@@ -212,6 +218,11 @@ struct Instantiation {
 };
 using InstanceKey = std::pair<const void*, std::string>;  // The declaration, and the types.
 
+inline bool is_used(const auto& instances, const void* declaration) {
+  const auto first = instances.lower_bound({declaration, ""});
+  return first != instances.end() && first->first.first == declaration;
+}
+
 struct Context {
   tree::Program program;
   IdVector<VariableId, VariableFacts> variables;
@@ -223,6 +234,8 @@ struct Context {
   std::vector<DimensionFacts> dimensions{1};  // By DimensionName.
   std::multimap<InstanceKey, Instantiation> functions, reductions;
   std::set<InstanceKey> known_impure;
+  std::map<InstanceKey, syntax::Function> specialised;
+  std::set<VariableId> top_variables;  // Those that main declares outside any braces.
   /// For each `?`, the input that gives its size, once one does.
   std::map<VariableId, std::optional<tree::Measure>> unknown_sizes;
   /// Each dimension of an input that a `?` is the size of.

@@ -160,6 +160,8 @@ void declare_inferred(Context& context, const syntax::Declare& written, Placemen
   const Syntax& source = *written.value;
   const ArrayId first_new(context.arrays.size());
   Entity entity = check_entity(context, source);
+  if (source.function && written.kind == Kind::let)
+    return declare(context, only_name(written.pattern), std::move(entity));
   if (Region* region = std::get_if<Region>(&entity)) {
     if (written.kind == Kind::var)
       throw Mistake("not-a-value", written.pattern.span, "a region cannot change")

@@ -14,14 +14,9 @@ namespace {
 
 using Kind = Syntax::Kind;
 
-bool is_pattern(const Syntax& written) {
-  return written.kind == Kind::name ||
-         (written.kind == Kind::tuple && std::ranges::all_of(written.operands, is_pattern));
-}
-
 /// `i in R` declares an index, unless `i` is a direction.
 bool declares_index(const Context& context, const Syntax& item) {
-  if (item.op != Operator::in || !is_pattern(item.operands[0])) return false;
+  if (item.op != Operator::in || !item.operands[0].is_pattern()) return false;
   const Syntax& pattern = item.operands[0];
   const Symbol* symbol = find_symbol(context, pattern.text, NameKind::anything);
   if (!symbol) return true;

@@ -95,14 +95,19 @@ void check_call(const Context& context, const tree::Call& call, const Footprint&
     const ArrayId array = call.arrays[i];
     const bool by_own_name = callee.used.contains(array) && !std::ranges::count(parameters, array);
     bool clash = by_own_name && (writes(array) || writes(parameters[i]));
-    for (std::size_t j = 0; j < parameters.size(); ++j)
+    bool is_captured = false;
+    for (std::size_t j = 0; j < parameters.size(); ++j) {
       clash |= j != i && call.arrays[j] == array && writes(parameters[j]);
+      is_captured |= call.arrays[j] == array && context.arrays[parameters[j]].is_captured;
+    }
     if (clash)
       throw Mistake("aliased-array", span,
                     "`{}` changes `{}` while it also knows it by another name", function.name,
                     context.program.arrays[array].name)
-          .note(by_own_name ? "it is an argument, and the function also uses it directly"
-                            : "it is passed twice")
+          .note(by_own_name   ? "it is an argument, and the function also uses it directly"
+                : is_captured ? "it is an argument, and a function that runs during the call takes "
+                                "it from its surroundings"
+                              : "it is passed twice")
           .help("pass a copy, made with `let`");
   }
 }

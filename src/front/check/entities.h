@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <set>
 #include <string>
 #include <variant>
@@ -56,9 +57,17 @@ struct DeclarationName {
   const Declaration* syntax;
   Module* module;
 };
-using FunctionName = DeclarationName<syntax::Function>;
 using ReductionName = DeclarationName<syntax::Reduction>;
 using RecordName = DeclarationName<syntax::Record>;
+
+struct Capture;
+using Captures = std::shared_ptr<const std::vector<Capture>>;
+
+struct FunctionName {
+  const syntax::Function* syntax;
+  Module* module;
+  Captures captures;  // Null if it is declared at the top level.
+};
 
 struct BuiltinName {
   std::string name;
@@ -84,6 +93,13 @@ struct Symbol {
 };
 using Scope = std::map<std::string, Symbol, std::less<>>;
 
+/// A name that a function takes from the braces around it.
+struct Capture {
+  std::string name;
+  Symbol symbol;
+  bool is_stored = false;
+};
+
 struct Module {
   syntax::Block syntax;
   Scope scope;
@@ -91,6 +107,7 @@ struct Module {
   /// each before those that it imports.
   std::vector<Module*> imports;
   std::set<const Module*> direct_imports;
+  std::map<std::string, Module*, std::less<>> aliases;  // From `import ... as`.
   /// What each name that is not local was first found to mean, by its text and its offset.
   std::map<std::pair<std::string, std::uint32_t>, const Symbol*> first_meanings;
   bool is_library = false;

@@ -7,6 +7,7 @@
 #include "base/types/values.h"
 #include "front/check/arrays.h"
 #include "front/check/calls.h"
+#include "front/check/captures.h"
 #include "front/check/conversions.h"
 #include "front/check/domains.h"
 #include "front/check/excerpts.h"
@@ -217,6 +218,8 @@ Entity dispatch(Context& context, const Syntax& written) {
       return check_bracket(context, written);
     case Kind::fill:
       return check_fill(context, written);
+    case Kind::function:
+      return enclose(context, *written.function);
     case Kind::unknown_size:
     case Kind::named:
     case Kind::mask:

@@ -101,6 +101,13 @@ bool is_stable(const Context& context, const Expr& expr) {
   return !find_expr(expr, [&](const Expr& part) { return reads_state(context, part); });
 }
 
+bool is_fixed_at_top(const Context& context, const Expr& expr) {
+  return is_stable(context, expr) && !find_expr(expr, [&](const Expr& part) {
+           return part.op == Op::region_of ||
+                  (part.op == Op::variable && !context.top_variables.contains(VariableId(part.id)));
+         });
+}
+
 const Expr* find_free_index(const Context& context, const Expr& expr,
                             std::vector<VariableId> allowed) {
   if (expr.op == Op::variable) {

@@ -22,6 +22,9 @@ Expr define(Context& context, const syntax::Name& name, Expr value,
 /// Whether `expr` gives the same value wherever it is in scope (at one index, if it uses any).
 bool is_stable(const Context& context, const Expr& expr);
 
+/// Whether it is stable, and names only what any function can see.
+bool is_fixed_at_top(const Context& context, const Expr& expr);
+
 /// The first read of an index that no reduction inside `expr` binds, other than those `allowed`.
 const Expr* find_free_index(const Context& context, const Expr& expr,
                             std::vector<VariableId> allowed = {});

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "front/check/captures.h"
 #include "front/check/conversions.h"
 #include "front/check/effects.h"
 #include "front/check/expressions.h"
@@ -70,6 +71,24 @@ Entity receive(Context& context, tree::Function& function, const syntax::Paramet
              : argument;
 }
 
+/// A parameter for each of the hidden arguments.
+std::vector<Entity> receive_hidden(Context& context, tree::Function& function,
+                                   const CallBinding& binding) {
+  std::vector<Entity> received;
+  for (const auto& [name, symbol, is_stored] : binding.captured) {
+    received.push_back(receive(context, function, {.name = {name, symbol.span}, .inout = is_stored},
+                               symbol.entity));
+    const auto* view = std::get_if<ArrayView>(&received.back());
+    if (!view) continue;
+    const ArrayId outer = std::get<ArrayView>(symbol.entity).id;
+    keep_region(context, view->id, outer);
+    context.arrays[view->id].is_captured = true;
+    if (context.arrays[outer].access == ArrayFacts::Access::constant)
+      context.arrays[view->id].access = ArrayFacts::Access::constant;
+  }
+  return received;
+}
+
 /// The caller has made sure that each array is over the region that its parameter names.
 void declare_parameters(Context& context, tree::Function& function, const syntax::Function& written,
                         const CallBinding& binding) {
@@ -86,6 +105,9 @@ void declare_parameters(Context& context, tree::Function& function, const syntax
         context, source.name,
         define(context, {source.name, written.name.span}, axes(whole, source.first, rank)),
         source.factors);
+    if (keeps_names(binding, written, source.name))
+      std::get<Region>(scope[source.name].entity).names =
+          std::get<Region>(binding.generics.at(source.name).entity).names;
   }
   for (std::size_t i = 0; i < received.size(); ++i) {
     const ArrayView* view = std::get_if<ArrayView>(&received[i]);
@@ -137,24 +159,29 @@ void make_per_element(const Context& context, tree::Function& function, Variable
   add_tables(function);
 }
 
-void check_instance(Context& context, FunctionName function, const CallBinding& binding,
+void check_instance(Context& context, FunctionName function, CallBinding binding,
                     Instantiation& instance, bool may_be_pure, Called called) {
   const syntax::Function& written = *function.syntax;
   const tree::FunctionId id(instance.id);
   const VariableId first_own(context.variables.size());
-  Temporarily names(context.names, {function.module});
   Temporarily routine(context.routine, {called == Called::once ? Routine::Kind::function
                                                                : Routine::Kind::per_element,
                                         written.name.text});
   Temporarily domains(context.domains, {});
   Temporarily sizes(context.sizes_may_be_unknown, false);
   tree::Function checked{written.name.text, written.name.span};
+  const std::vector<Entity> hidden = receive_hidden(context, checked, binding);
+  receive_captures(context, function.captures, binding, hidden);
+  Temporarily names(context.names, names_around(function));
   checked.body = collect(context, [&] {
     declare_parameters(context, checked, written, binding);
     instance.own_names = passed_names(binding, written, context.names.scopes.back());
     if (written.result) declare_result(context, *written.result);
   });
   std::vector<Expr> inouts;
+  for (std::size_t i = 0; i < hidden.size(); ++i)
+    if (const Expr* value = std::get_if<Expr>(&hidden[i]); value && binding.captured[i].is_stored)
+      inouts.push_back(*value);
   for (const syntax::Parameter& parameter : written.parameters)
     if (is_inout_value(parameter))
       inouts.push_back(std::get<Expr>(context.names.scopes.back().at(parameter.name.text).entity));

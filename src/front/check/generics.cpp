@@ -131,7 +131,7 @@ class Deduction {
   /// bound.
   int rank_of_item(const Syntax& item) {
     if (item.op == Operator::range) return 1;
-    Temporarily names(context_.names, {signature_.module, {binding_.generics}});
+    Temporarily names(context_.names, signature_.around.with(binding_.generics));
     int rank = 0;
     collect(context_, [&] { rank = check_region(context_, item).rank(); });
     return rank;

@@ -4,9 +4,11 @@
 #include <map>
 
 #include "front/check/calls.h"
+#include "front/check/captures.h"
 #include "front/check/conversions.h"
 #include "front/check/effects.h"
 #include "front/check/facts.h"
+#include "front/check/names.h"
 #include "front/check/places.h"
 #include "front/check/reduction_uses.h"
 #include "front/check/statements.h"
@@ -70,17 +72,23 @@ void stop_if_lost(Context& context, Expr is_lost, Span target) {
 
 bool changes_values(const Context& context, const Syntax& call) {
   const FunctionName* function = function_called(context, call);
-  return function && std::ranges::any_of(function->syntax->parameters, is_inout_value);
+  const auto stores = [&](const Syntax& operand) {
+    const Syntax& written = operand.kind == Syntax::Kind::named ? operand.operands[0] : operand;
+    if (written.function) return stores_to_captured_value(enclose(context, *written.function));
+    const Symbol* symbol = written.kind == Syntax::Kind::name
+                               ? find_symbol(context, written.text, NameKind::callable)
+                               : nullptr;
+    const auto* named = symbol ? std::get_if<FunctionName>(&symbol->entity) : nullptr;
+    return named && stores_to_captured_value(*named);
+  };
+  return function && (std::ranges::any_of(function->syntax->parameters, is_inout_value) ||
+                      std::ranges::any_of(call.operands, stores));
 }
 
 void require_changeable(const Context& context, const syntax::Parameter& parameter,
                         const Type& type, const ArrayExpr& argument) {
   const Expr& value = std::get<Expr>(argument.entity);
-  const Expr& root = root_of(value);
-  const bool is_variable =
-      root.op == Op::variable && context.variables[VariableId(root.id)].origin == Origin::variable;
-  const bool is_element = root.op == Op::element && is_writable(context, ArrayId(root.id));
-  if (argument.is_place && (is_variable || is_element) && value.type == type) return;
+  if (argument.is_place && is_changeable(context, value) && value.type == type) return;
   throw Mistake("bad-inout", argument.span,
                 "`{}` is `inout`, so it needs a `var` of exactly its type, or a part of one",
                 parameter.name.text)
@@ -109,11 +117,28 @@ void return_inouts(tree::Function& function, const std::vector<Expr>& inouts) {
 }
 
 std::vector<Expr> inout_targets(Context& context, const syntax::Function& function,
-                                CallBinding& binding) {
+                                CallBinding& binding, Span call) {
   std::vector<Expr> as_written, targets;
+  for (const Capture& capture : binding.captured) {
+    const Expr* value = std::get_if<Expr>(&capture.symbol.entity);
+    if (!value || !capture.is_stored) continue;
+    if (!context.domains.empty() && root_of(*value).op == Op::variable)
+      throw Mistake("scalar-in-parallel", call,
+                    "this call changes `{}`, which is one value, but it runs for each element",
+                    capture.name)
+          .help("to gather elements into one value, use a reduction: `total = sum[Grid](a)`");
+    targets.push_back(with_span(*value, capture.symbol.span));
+  }
   for (std::size_t i = 0; i < function.parameters.size(); ++i) {
     if (!is_inout_value(function.parameters[i])) continue;
     Expr& target = std::get<Expr>(binding.arguments[i]);
+    for (const Capture& capture : binding.captured)
+      if (const Expr* value = std::get_if<Expr>(&capture.symbol.entity);
+          value && may_overlap(*value, target))
+        throw Mistake("bad-inout", target.span,
+                      "`{}` changes `{}`, which is also used by its own name during the call",
+                      function.name.text, capture.name)
+            .help("pass a copy");
     if (std::ranges::any_of(as_written,
                             [&](const Expr& earlier) { return overlap(context, earlier, target); }))
       throw Mistake("bad-inout", target.span, "`{}` would change {} twice", function.name.text,

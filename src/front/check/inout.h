@@ -10,7 +10,7 @@ inline bool is_inout_value(const syntax::Parameter& parameter) {
   return parameter.inout && parameter.type.kind != syntax::TypeExpr::Kind::array;
 }
 
-/// Whether `call` is of a function that has such a parameter.
+/// Whether `call` is of a function that has such a parameter, written or hidden.
 bool changes_values(const Context& context, const Syntax& call);
 
 void require_changeable(const Context& context, const syntax::Parameter& parameter,
@@ -24,7 +24,7 @@ void return_inouts(tree::Function& function, const std::vector<Expr>& inouts);
 
 /// The arguments for those parameters, with their subscripts evaluated now.
 std::vector<Expr> inout_targets(Context& context, const syntax::Function& function,
-                                CallBinding& binding);
+                                CallBinding& binding, Span call);
 
 /// Throws if the function would also know a target by its own name, and so miss its changes.
 /// For an unfinished instance, this notes them to be checked at its end.

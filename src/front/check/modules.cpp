@@ -125,6 +125,11 @@ class Loader {
       Module& other = load(
           import.is_path ? imported_source(context_, import.name) : library_source(import.name),
           import.name.span);
+      if (import.alias) {
+        if (module.aliases.emplace(import.alias->text, &other).second) return;
+        throw Mistake("duplicate-name", import.alias->span, "two imports are called `{}`",
+                      import.alias->text);
+      }
       module.direct_imports.insert(&other);
       if (!std::ranges::count(module.imports, &other)) module.imports.push_back(&other);
       for (Module* indirect : other.imports)
@@ -168,11 +173,6 @@ void for_each_definition(Context& context, Module& module, Visit visit) {
   }
 }
 
-bool is_used(const std::multimap<InstanceKey, Instantiation>& instances, const void* declaration) {
-  const auto first = instances.lower_bound({declaration, ""});
-  return first != instances.end() && first->first.first == declaration;
-}
-
 }  // namespace
 
 std::vector<Module*> parse_modules(Context& context, SourceFile main) {
@@ -185,23 +185,24 @@ void check_module(Context& context, Module& module) {
   for_each_definition(context, module, [&](const syntax::Name& name, Entity entity) {
     declare(context, name, std::move(entity));
   });
-  for (const syntax::Stmt& statement : module.syntax) check_statement(context, statement);
+  for (const syntax::Stmt& statement : module.syntax) {
+    const std::size_t before = context.program.main.size();
+    check_statement(context, statement);
+    for (const tree::Stmt& made : std::span(context.program.main).subspan(before))
+      match(made.node, [&](const auto& node) {
+        if constexpr (requires { node.variable; }) context.top_variables.insert(node.variable);
+      });
+  }
 }
 
 void check_unused(Context& context, Module& module) {
   if (module.syntax.empty() || context.program.sources[module.syntax[0].span.file].library) return;
-  auto check =
-      Overloaded{[&](const syntax::Name&, RecordName record) { check_record(context, record); },
-                 [&](const syntax::Name&, ReductionName reduction) {
-                   if (!is_used(context.reductions, reduction.syntax))
-                     check_unused(context, reduction);
-                 },
-                 [&](const syntax::Name&, FunctionName function) {
-                   if (is_used(context.functions, function.syntax)) return;
-                   const Savepoint before(context);
-                   check_unused(context, function);
-                   before.roll_back(context);
-                 }};
+  auto check = Overloaded{
+      [&](const syntax::Name&, RecordName record) { check_record(context, record); },
+      [&](const syntax::Name&, ReductionName reduction) {
+        if (!is_used(context.reductions, reduction.syntax)) check_unused(context, reduction);
+      },
+      [&](const syntax::Name&, const FunctionName& function) { check_unused(context, function); }};
   collect(context, [&] { for_each_definition(context, module, check); });
 }
 

@@ -25,12 +25,12 @@ const Scope& builtin_scope() {
   return scope;
 }
 
-std::vector<const Scope*> visible_scopes(const Context& context) {
+std::vector<const Scope*> visible_scopes(const Names& names) {
   std::vector<const Scope*> scopes;
-  for (auto scope = context.names.scopes.rbegin(); scope != context.names.scopes.rend(); ++scope)
+  for (auto scope = names.scopes.rbegin(); scope != names.scopes.rend(); ++scope)
     scopes.push_back(&*scope);
-  scopes.push_back(&context.names.module->scope);
-  for (const Module* module : context.names.module->imports) scopes.push_back(&module->scope);
+  scopes.push_back(&names.module->scope);
+  for (const Module* module : names.module->imports) scopes.push_back(&module->scope);
   scopes.push_back(&builtin_scope());
   return scopes;
 }
@@ -50,6 +50,21 @@ const Symbol* find_in(const Scope& scope, std::string_view name, NameKind wanted
   return found != scope.end() && suits(found->second.entity, wanted) ? &found->second : nullptr;
 }
 
+/// For `alias.name`: the file that is imported under that alias, and the name.
+std::pair<Module*, std::string_view> split_qualified(const Names& names, std::string_view name) {
+  const std::size_t dot = name.find('.');
+  const auto alias = names.module->aliases.find(name.substr(0, dot));
+  if (dot == name.npos || alias == names.module->aliases.end()) return {nullptr, name};
+  return {alias->second, name.substr(dot + 1)};
+}
+
+const Symbol* find_among(const Names& names, std::string_view name, NameKind wanted) {
+  for (const Scope* scope : visible_scopes(names))
+    if (const Symbol* found = find_in(*scope, name, wanted)) return found;
+  const auto [module, rest] = split_qualified(names, name);
+  return module ? find_among({module}, rest, wanted) : nullptr;
+}
+
 /// Throws if `found` comes from an imported file of the user's, and might as well from another.
 /// A file hides the names of those that are imported only through it.
 void require_one_import(const Context& context, const syntax::Name& name, NameKind wanted,
@@ -65,7 +80,8 @@ void require_one_import(const Context& context, const syntax::Name& name, NameKi
     throw Mistake("ambiguous-name", name.span, "two imported files declare `{}`", name.text)
         .see(found.span, "one declaration")
         .see(symbol->span, "the other")
-        .help("rename one of them");
+        .help("rename one of them, or write `import \"file.tsl\" as other` and `other." +
+              name.text + "`");
   }
 }
 
@@ -122,6 +138,12 @@ std::string cure_for_unknown(const Context& context, const std::string& name, Na
       {"nanpercentile", "nanquantile(x, p / 100)"},
       {"convolve", "sum[k in Taps](w[k] * x[i - k])"},
       {"bincount", "sum[R per key](x)"}};
+  for (const auto& [alias, module] : context.names.module->aliases) {
+    if (alias == name)
+      return fmt::format("that is an import; write `{}.` before a name of it", name);
+    if (std::isdigit(alias[0]) == 0 && find_among({module}, name, wanted))
+      return fmt::format("did you mean `{}.{}`?", alias, name);
+  }
   if (name == "zeros" || name == "ones" || name == "full" || name == "empty" ||
       name.ends_with("_like"))
     return "declare an array, as in `var a: [0..n] f64` for zeros, and add `= 1` for ones";
@@ -138,17 +160,23 @@ std::string cure_for_unknown(const Context& context, const std::string& name, Na
   if (wanted == NameKind::anything && !context.domains.empty() && (name == "i" || name == "j"))
     return "an index is named in brackets, as in `[i in Rows] y = sum[j in Columns](A[i, j])`";
   std::vector<std::string> candidates;
-  for (const Scope* scope : visible_scopes(context))
+  const auto [module, rest] = split_qualified(context.names, name);
+  const Names names = module ? Names{module} : context.names;
+  for (const Scope* scope : visible_scopes(names))
     for (const auto& [candidate, symbol] : *scope)
       if (suits(symbol.entity, wanted)) candidates.push_back(candidate);
-  return suggest(name, candidates,
-                 wanted == NameKind::anything ? "declare it first, with `let` or `var`" : "");
+  return suggest(
+      rest, candidates,
+      wanted == NameKind::anything && !module ? "declare it first, with `let` or `var`" : "");
 }
 
 }  // namespace
 
 void declare(Context& context, const syntax::Name& name, Entity entity, Symbol::Role role) {
   if (name.text == "_") return;
+  if (context.names.module->aliases.contains(name.text))
+    throw Mistake("duplicate-name", name.span, "`{}` is the name of an import", name.text)
+        .help("rename one of them");
   const auto [place, added] =
       context.names.innermost().try_emplace(name.text, Symbol{std::move(entity), name.span, role});
   if (!added)
@@ -165,9 +193,7 @@ void declare_broken(Context& context, const Syntax& pattern) {
 }
 
 const Symbol* find_symbol(const Context& context, std::string_view name, NameKind wanted) {
-  for (const Scope* scope : visible_scopes(context))
-    if (const Symbol* found = find_in(*scope, name, wanted)) return found;
-  return nullptr;
+  return find_among(context.names, name, wanted);
 }
 
 bool is_builtin(const Context& context, std::string_view name, NameKind wanted) {

@@ -196,7 +196,7 @@ class OutsideCaller {
           Region::whole(range(integer(0), length), new_names(context_, generic.text, 1)),
           generic.span};
     }
-    Temporarily names(context_.names, {signature.module, {generics}});
+    Temporarily names(context_.names, signature.around.with(generics));
     // As many as can be are read before any default is computed.
     for (std::size_t i = 0; i < parameters_.size(); ++i)
       if (takes_argument(i) && !type_uses_parameters(signature, i))

@@ -74,6 +74,13 @@ bool is_writable(const Context& context, ArrayId array) {
   return context.arrays[array].access == ArrayFacts::Access::writable;
 }
 
+bool is_changeable(const Context& context, const Expr& value) {
+  const Expr& root = root_of(value);
+  if (root.op == Op::element) return is_writable(context, ArrayId(root.id));
+  return root.op == Op::variable &&
+         context.variables[VariableId(root.id)].origin == Origin::variable;
+}
+
 void require_writable(const Context& context, ArrayId array, Span span) {
   if (is_writable(context, array)) return;
   if (context.program.arrays[array].name.empty())

@@ -14,6 +14,8 @@ const Syntax* name_of_place(const Context& context, const Syntax& written);
 
 /// Arrays that the checker makes to hold a computed value are constant, so no store to one is lost.
 bool is_writable(const Context& context, ArrayId array);
+/// Whether a value is a `var`, an element of one, or a part of either.
+bool is_changeable(const Context& context, const Expr& value);
 void require_writable(const Context& context, ArrayId array, Span span);
 
 /// The whole array that `written` names, which is about to be stored to.

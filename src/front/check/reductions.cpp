@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "front/check/captures.h"
 #include "front/check/effects.h"
 #include "front/check/facts.h"
 #include "front/check/functions.h"
@@ -59,7 +60,26 @@ class Steps {
         written_.inputs, [&](const syntax::Parameter& input) { return input.name.text == name; });
   }
 
-  void receive(const CallBinding& binding) {
+  void receive_hidden(CallBinding& binding) {
+    std::vector<Entity> received;
+    for (const auto& [name, symbol, is_stored] : binding.captured) {
+      const Expr* value = std::get_if<Expr>(&symbol.entity);
+      if (!value || is_stored || value->type.kind == Type::Kind::region)
+        throw Mistake("impure-step", context_.uses.back().span,
+                      "the function that `{}` is given {} `{}`", written_.name.text,
+                      is_stored ? "changes" : "uses", name)
+            .see(symbol.span, "declared here")
+            .note("a reduction's steps may only read values from outside");
+      checked_.parameters.push_back(
+          new_variable(context_, {name, symbol.span}, value->type, Origin::argument, value));
+      received.emplace_back(read_variable(context_, checked_.parameters.back()));
+    }
+    Captures none;
+    receive_captures(context_, none, binding, received);
+  }
+
+  void receive(CallBinding binding) {
+    receive_hidden(binding);
     for (std::size_t i = 0; i < binding.arguments.size(); ++i) {
       const bool is_input = i >= written_.parameters.size();
       const syntax::Parameter& parameter =
@@ -191,8 +211,10 @@ tree::ReductionId instantiate(Context& context, ReductionName reduction, const C
                               Span use) {
   const syntax::Reduction& written = *reduction.syntax;
   const InstanceKey key{&written, binding.key};
-  std::vector<Expr> parameters = values_of(
-      {{binding.arguments.begin(), binding.arguments.begin() + written.parameters.size()}});
+  std::vector<Expr> parameters =
+      values_of({.arguments = {binding.arguments.begin(),
+                               binding.arguments.begin() + written.parameters.size()},
+                 .captured = binding.captured});
   if (const Instantiation* known = find_instance(context, context.reductions, key, parameters))
     return tree::ReductionId(known->id);
 

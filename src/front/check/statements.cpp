@@ -4,6 +4,7 @@
 
 #include "base/overloaded.h"
 #include "front/check/calls.h"
+#include "front/check/captures.h"
 #include "front/check/conversions.h"
 #include "front/check/effects.h"
 #include "front/check/expressions.h"
@@ -87,11 +88,10 @@ Obeys how_it_obeys(const Context& context, const syntax::Stmt& statement) {
       },
       [](const Prefixed&) { return once; }, [](const Return&) { return once; },
       [](const Print&) { return if_anywhere; }, [](const Output&) { return once; },
-      [](const Transfer&) { return once; },
+      [](const Transfer&) { return once; }, [](const Function&) { return at_each_index; },
       // These are refused anywhere but at the top level.
-      [](const Function&) { return once; }, [](const Reduction&) { return once; },
-      [](const Record&) { return once; }, [](const Import&) { return once; },
-      [](const FlushSubnormals&) { return once; });
+      [](const Reduction&) { return once; }, [](const Record&) { return once; },
+      [](const Import&) { return once; }, [](const FlushSubnormals&) { return once; });
 }
 
 [[noreturn]] void refuse_under_mask(Span span) {
@@ -145,8 +145,12 @@ void dispatch(Context& context, const syntax::Stmt& statement) {
                         "subnormals are flushed in a whole program, or not at all")
               .help("move this out of the braces");
       },
-      [&](const auto& definition) {  // At the top level, these were seen before any statement.
+      [&]<class Definition>(const Definition& definition) {  // At the top level, these were seen
+                                                             // before any statement.
         if (at_top_level(context)) return;
+        if constexpr (std::is_same_v<Definition, syntax::Function>)
+          if (!definition.library)
+            return declare(context, definition.name, enclose(context, definition));
         declare_broken(context, {Syntax::Kind::name, span, definition.name.text});
         throw Mistake("misplaced", definition.name.span,
                       "this can only be declared at the top level of a file")
@@ -202,6 +206,11 @@ tree::Block check_block(Context& context, const syntax::Block& block) {
   Pushed scope(context.names.scopes);
   return collect(context, [&] {
     for (const syntax::Stmt& statement : block) check_statement(context, statement);
+    for (const syntax::Stmt& statement : block)
+      if (const auto* nested = std::get_if<syntax::Function>(&statement.node))
+        if (const auto symbol = scope->find(nested->name.text); symbol != scope->end())
+          if (const auto* function = std::get_if<FunctionName>(&symbol->second.entity))
+            attempt(context, statement.span, [&] { check_unused(context, *function); });
   });
 }
 

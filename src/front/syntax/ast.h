@@ -2,7 +2,9 @@
 // `bracket` whether it turns out to be a region, a small array or the indices of a statement.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <variant>
@@ -32,6 +34,8 @@ enum class Operator {
 /// Of a binary operator.
 std::string_view spelling_of(Operator op);
 
+struct Function;
+
 struct Expr {
   enum class Kind {
     integer,       // `integer`
@@ -57,8 +61,14 @@ struct Expr {
     fill,          // [value; length]
     scan,          // The use of a reduction.
     exclusive_scan,
+    function,  // `function`, which has no name.
   };
   bool is_name(std::string_view name) const { return kind == Kind::name && text == name; }
+  /// A name, or a tuple of patterns.
+  bool is_pattern() const {
+    return kind == Kind::name ||
+           (kind == Kind::tuple && std::ranges::all_of(operands, &Expr::is_pattern));
+  }
   bool is_clause() const { return kind == Kind::mask || kind == Kind::key; }
 
   Kind kind = Kind::name;
@@ -69,6 +79,7 @@ struct Expr {
   std::int64_t integer = 0;
   double real = 0;
   int height = 1;  // Of this tree. The parser bounds it, so later stages may recurse.
+  std::shared_ptr<const Function> function;
 };
 
 struct TypeExpr {
@@ -80,6 +91,7 @@ struct TypeExpr {
     array,     // [extent] parts[0]
     function,  // fn
     region,    // region
+    inferred,  // Left out, so that each call decides it.
   };
   bool is_string() const { return name == "string"; }
 
@@ -176,6 +188,7 @@ struct Parameter {
   TypeExpr type;
   bool inout = false;
   std::optional<Expr> default_value;
+  bool is_inferred = false;  // The checker has made up its type, for one kind of argument.
 };
 
 /// Whether another process can pass it: it is a value or an array.
@@ -217,6 +230,7 @@ struct Record {
 struct Import {
   Name name;
   bool is_path = false;
+  std::optional<Name> alias;
 };
 
 struct FlushSubnormals {};

@@ -46,6 +46,20 @@ void fail(std::string code, std::string message, Span span, std::string help) {
   throw SyntaxError{{std::move(code), std::move(message), {{span, ""}}, {}, std::move(help)}};
 }
 
+Cursor::Cursor(std::string_view text, Span within, Comments comments, int depth,
+               const Words& imported)
+    : text_(text), tokens_(tokenize(text, within, comments, imported)), depth_(depth) {
+  for (std::size_t i = 0; i + 3 < tokens_.size(); ++i)
+    if (tokens_[i].text == "import" && tokens_[i + 2].text == "as")
+      aliases_.insert(tokens_[i + 3].text);
+}
+
+Cursor Cursor::part(Span within) const {
+  Cursor inner(text_, within, Comments::none, depth_);
+  inner.aliases_ = aliases_;
+  return inner;
+}
+
 const Token& Cursor::peek(std::size_t ahead) const {
   return tokens_[std::min(position_ + ahead, tokens_.size() - 1)];
 }
@@ -72,6 +86,13 @@ Name Cursor::expect_name(std::string_view what) {
   if (peek().kind != Token::Kind::name) unexpected(what);
   const Token& token = next();
   return {std::string(token.text), token.span};
+}
+
+Name Cursor::expect_qualified_name(std::string_view what) {
+  Name name = expect_name(what);
+  if (!aliases_.contains(name.text) || !accept_on_line(".")) return name;
+  name.text += "." + expect_name("a name").text;
+  return {name.text, since(name.span)};
 }
 
 void Cursor::unexpected(std::string_view wanted, std::string help) const {
@@ -121,17 +142,18 @@ void Cursor::skip_statement(std::size_t start) {
 }
 
 Cursor::Nesting::Nesting(Cursor& cursor, Newlines newlines)
-    : cursor_(cursor), bracket_(newlines == Newlines::are_spaces) {
+    : cursor_(cursor), outside_(cursor.newlines_are_spaces_) {
   if (cursor.depth_ >= kMaxNesting)
     fail("too-deep", "this is nested too deeply", cursor.peek().span,
          "name some of the inner parts with `let` or `fn`");
   ++cursor.depth_;
-  cursor.open_brackets_ += bracket_;
+  if (newlines != Newlines::as_outside)
+    cursor.newlines_are_spaces_ = newlines == Newlines::are_spaces;
 }
 
 Cursor::Nesting::~Nesting() {
   --cursor_.depth_;
-  cursor_.open_brackets_ -= bracket_;
+  cursor_.newlines_are_spaces_ = outside_;
 }
 
 }  // namespace tessel::syntax

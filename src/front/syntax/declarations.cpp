@@ -1,6 +1,7 @@
 // Parses declarations: variables, functions, reductions, records and imports.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
+#include <span>
 #include <utility>
 
 #include "front/syntax/grammar.h"
@@ -49,6 +50,7 @@ std::vector<Name> parse_generics(Cursor& in) {
 
 std::vector<Parameter> parse_parameters(Cursor& in) {
   std::vector<Parameter> parameters;
+  const bool needs_types = in.at_top_level();
   in.expect("(");
   in.list_until(")", [&] {
     const std::size_t first = parameters.size();
@@ -56,6 +58,11 @@ std::vector<Parameter> parse_parameters(Cursor& in) {
       const bool inout = in.peek(1).kind == Token::Kind::name && in.accept("inout");
       parameters.push_back({.name = in.expect_name("the name of a parameter"), .inout = inout});
     } while (in.accept(","));
+    if (in.at(")") && !needs_types) {
+      for (Parameter& parameter : std::span(parameters).subspan(first))
+        parameter.type = {TypeExpr::Kind::inferred, parameter.name.span};
+      return;
+    }
     in.expect(":", "a parameter needs a type, as in `x: f64`");
     const bool inout = in.accept("inout");
     const TypeExpr type = parse_type(in);
@@ -131,8 +138,12 @@ Reduction parse_reduction(Cursor& in, std::vector<Diagnostic>& diagnostics) {
 }
 
 Import parse_import(Cursor& in) {
-  if (in.peek().kind == Token::Kind::string) return {parse_plain_string(in), true};
-  return {in.expect_name("a library's name, or a path in quotes")};
+  const bool is_path = in.peek().kind == Token::Kind::string;
+  Import node{
+      is_path ? parse_plain_string(in) : in.expect_name("a library's name, or a path in quotes"),
+      is_path};
+  if (in.accept_on_line("as")) node.alias = in.expect_name("a name for what is imported");
+  return node;
 }
 
 /// Takes `word` if it begins a declaration, rather than being a variable of that name.
@@ -152,6 +163,23 @@ std::optional<Kind> accept_variable_opener(Cursor& in) {
 }
 
 }  // namespace
+
+Expr parse_unnamed_function(Cursor& in) {
+  const Span start = in.next().span;
+  Function function{{"", start}, parse_generics(in), parse_parameters(in)};
+  std::vector<std::string> names;
+  for (const Parameter& parameter : function.parameters) names.push_back(parameter.name.text);
+  function.name.text = fmt::format("fn({})", fmt::join(names, ", "));  // As messages call it.
+  if (in.accept("->")) function.result = parse_type(in);
+  using enum Cursor::Nesting::Newlines;
+  const Cursor::Nesting nesting(in, in.at("{") ? end_statements : as_outside);
+  std::vector<Diagnostic> diagnostics;
+  function.body = parse_body(in, diagnostics);
+  if (!diagnostics.empty()) throw SyntaxError{std::move(diagnostics[0])};
+  return {.kind = Expr::Kind::function,
+          .span = in.since(start),
+          .function = std::make_shared<const Function>(std::move(function))};
+}
 
 bool parse_declaration(Cursor& in, Block& block, std::vector<Diagnostic>& diagnostics) {
   const Span start = in.peek().span;

@@ -105,14 +105,17 @@ Expr parse_primary(Cursor& in) {
       return parse_number(in);
     case Token::Kind::string:
       return parse_string(in);
-    case Token::Kind::name:
-      return parse_name(in, "a name");
+    case Token::Kind::name: {
+      const Name name = in.expect_qualified_name("a name");
+      return node(Kind::name, name.span, name.text);
+    }
     default:
       break;
   }
   if (in.at("(")) return parse_parentheses(in);
   if (in.at("[")) return parse_bracket(in);
   if (in.at("if")) return parse_conditional(in);
+  if (in.at("fn") && in.peek(1).kind == Token::Kind::symbol) return parse_unnamed_function(in);
   if (in.accept("?")) return node(Kind::unknown_size, token.span, "");
   if (in.accept("true") || in.accept("false"))
     return {.kind = Kind::boolean, .span = token.span, .integer = token.text == "true"};

@@ -28,6 +28,7 @@ TypeExpr parse_fields(Cursor& in);
 Block parse_block(Cursor& in, std::vector<Diagnostic>& diagnostics);
 
 // declarations.cpp
+Expr parse_unnamed_function(Cursor& in);
 /// If a declaration is next, adds it (one statement for each name) to `block` and returns true.
 bool parse_declaration(Cursor& in, Block& block, std::vector<Diagnostic>& diagnostics);
 

@@ -159,7 +159,8 @@ bool returns_value(const Block& block) {
           if constexpr (std::is_same_v<Node, Return>) return node.value.has_value();
           if constexpr (std::is_same_v<Node, If>)
             return returns_value(node.then) || returns_value(node.otherwise);
-          if constexpr (requires { node.body; }) return returns_value(node.body);
+          if constexpr (!std::is_same_v<Node, Function> && requires { node.body; })
+            return returns_value(node.body);
           return false;
         },
         statement.node);

@@ -73,7 +73,7 @@ TypeExpr parse_type(Cursor& in) {
     return {.kind = Kind::wide, .span = in.since(start), .parts = {std::move(narrow)}};
   }
   TypeExpr type =
-      in.accept("(") ? parse_tuple(in) : TypeExpr{.name = in.expect_name("a type").text};
+      in.accept("(") ? parse_tuple(in) : TypeExpr{.name = in.expect_qualified_name("a type").text};
   type.span = in.since(start);
   return parse_lengths(in, std::move(type));
 }
