@@ -32,6 +32,7 @@ class Crew final : public protocol::Crew {
   void report_to(protocol::Member& member) { member_ = &member; }
   /// To be called every `protocol::kTickLength`.
   void tick();
+  int round_trips_due() const { return epoch_ ? epoch_->gauges.round_trips_due() : 0; }
   /// Another machine to time a round trip to: each of a few in turn, or nobody outside an epoch.
   protocol::Peer next_to_time();
   void note_round_trip(const protocol::Peer& other, std::chrono::nanoseconds time);

@@ -18,6 +18,8 @@
 namespace tessel::node {
 namespace {
 
+constexpr std::size_t kSeconds = 3;  // That a reading covers.
+
 double seconds_on(clockid_t clock) {
   timespec now{};
   ::clock_gettime(clock, &now);
@@ -79,8 +81,24 @@ void Gauges::note_round_trip(const std::string& other, std::chrono::duration<dou
   constexpr double kLateS = 0.05;
   Sample::Trips& trips = running_.trips[other];
   ++trips.all;
-  trips.late += time.count() > kLateS;
   keep_best(running_.round_trip_s, time.count());
+  if (time.count() <= kLateS) return;
+  ++trips.late;
+  close_look_until_ = running_.ticks + kSeconds * protocol::ticks::second;
+}
+
+int Gauges::round_trips_due() const {
+  constexpr int kInACloseLook = 4;
+  // Then the lateness is not the network's, and more messages would only add to the crowd.
+  const bool is_crowded =
+      !samples_.empty() && wake_between(samples_.size() > 1 ? samples_.front() : Sample{},
+                                        samples_.back()) > protocol::kLongestWakeS;
+  return running_.ticks < close_look_until_ && !is_crowded ? kInACloseLook : running_.ticks % 2;
+}
+
+double Gauges::wake_between(const Sample& first, const Sample& last) {
+  return (last.node_queued_s - first.node_queued_s) /
+         std::max(1.0, last.node_turns - first.node_turns);
 }
 
 void Gauges::tick(bool held) {
@@ -90,7 +108,6 @@ void Gauges::tick(bool held) {
 }
 
 void Gauges::take_sample() {
-  constexpr std::size_t kSeconds = 3;
   Sample& sample = samples_.emplace_back(running_);
   running_.round_trip_s = 0;
   running_.trips.clear();
@@ -173,15 +190,14 @@ protocol::Health Gauges::health_between(const Sample& first, const Sample& last)
   const auto gain = [&](auto total) { return double(last.*total - first.*total); };
   const double seconds = gain(&Sample::time_s);
   const double lost = std::max(0.0, gain(&Sample::lost));
-  protocol::Health health{
-      .processors = name_processors(),
-      .starved = float(starvation_between(first, last)),
-      .disk_busy = float(gain(&Sample::busy_ticks) / gain(&Sample::ticks)),
-      .held = float(gain(&Sample::held_ticks) / gain(&Sample::ticks)),
-      .written_bytes = float(disk_.bytes - bytes_before_),
-      .wake_s = float(gain(&Sample::node_queued_s) / std::max(1.0, gain(&Sample::node_turns))),
-      .lost_per_s = float(lost / seconds),
-      .lost_share = float(lost / std::max(1.0, gain(&Sample::sent)))};
+  protocol::Health health{.processors = name_processors(),
+                          .starved = float(starvation_between(first, last)),
+                          .disk_busy = float(gain(&Sample::busy_ticks) / gain(&Sample::ticks)),
+                          .held = float(gain(&Sample::held_ticks) / gain(&Sample::ticks)),
+                          .written_bytes = float(disk_.bytes - bytes_before_),
+                          .wake_s = float(wake_between(first, last)),
+                          .lost_per_s = float(lost / seconds),
+                          .lost_share = float(lost / std::max(1.0, gain(&Sample::sent)))};
   health.late = share_of_late_trips();
   // A node that is stopped misses its ticks. So does one that waits for a processor.
   const double awake_s =

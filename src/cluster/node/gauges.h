@@ -24,6 +24,9 @@ class Gauges {
   /// To be called every `protocol::kTickLength`. `held` says that the workers wait for a save.
   void tick(bool held);
   void note_round_trip(const std::string& other, std::chrono::duration<double> time);
+  /// How many round trips to time at this tick. A few a second show that all is well, but cannot
+  /// tell 5% of late ones from 20%. So each late one is followed by some seconds of many.
+  int round_trips_due() const;
   const std::optional<protocol::Health>& health() const { return health_; }
 
  private:
@@ -46,6 +49,7 @@ class Gauges {
   void take_sample();
   void sample_processors(Sample& sample) const;
   double starvation_between(const Sample& first, const Sample& last) const;
+  static double wake_between(const Sample& first, const Sample& last);
   float share_of_late_trips() const;
   protocol::Health health_between(const Sample& first, const Sample& last) const;
 
@@ -53,6 +57,7 @@ class Gauges {
   std::uint64_t bytes_before_;
   int threads_;
   std::vector<pid_t> workers_;
+  int close_look_until_ = 0;  // In ticks.
   Sample running_;
   std::deque<Sample> samples_;
   std::optional<protocol::Health> health_;

@@ -237,7 +237,7 @@ class Node {
   void tick() {
     if (status_) return;
     crew_.tick();
-    if (ticks_ % 2 == 0) time_a_round_trip();
+    for (int due = crew_.round_trips_due(); due > 0; --due) time_a_round_trip();
     machine_.tick();
     leave_if_ended();
     note_unheard();

@@ -82,9 +82,9 @@ std::optional<Slowness> Baseline::judge_stillness(const Health& machine) const {
 /// Whatever delays these small messages, such as packets lost on the way in or a stutter too quick
 /// to be seen otherwise, keeps the workers waiting too. A busy link seldom does.
 std::optional<Slowness> Baseline::judge_lateness(const Health& machine) const {
-  constexpr double kLeastLate = 0.1, kLongestWake = 0.005;
+  constexpr double kLeastLate = 0.1;
   if (machine.late < std::max(kLeastLate, kOutlier * median_.late) ||
-      machine.wake_s > kLongestWake || judge_stillness(machine))
+      machine.wake_s > kLongestWakeS || judge_stillness(machine))
     return std::nullopt;
   return Slowness{Resource::network, machine.late - median_.late,
                   fmt::format("{:.0f}% of its round trips are late, and {:.0f}% of the others'",

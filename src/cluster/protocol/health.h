@@ -47,6 +47,9 @@ struct Slowness {
 /// Anything that costs less is not worth a word.
 inline constexpr double kLeastCost = 0.1;
 
+/// A node that waits longer for a processor makes its own round trips late.
+inline constexpr double kLongestWakeS = 0.005;
+
 /// All wait for the slowest machine, so replacing it gains only its lead over those that must stay.
 /// This is the cost of the worst of those, given the `costs` of all that are slow.
 double unavoidable_cost(std::vector<double> costs, std::size_t spares);

@@ -67,6 +67,8 @@ void Coordinator::watch_for_stragglers(Leading& phase) {
   }
   const double unavoidable = unavoidable_cost(costs, std::ssize(followers_) - std::ssize(working));
   for (const auto& [peer, follower] : followers_) {
+    // A machine whose heartbeats are lost has shown neither that it is slow nor that it is well.
+    if (follower.silence >= ticks::recent) continue;
     std::optional<Slowness>& found = findings[peer];
     if (found && (found->cost -= unavoidable) < kLeastCost) found.reset();
     Stragglers::Case* slow = stragglers_.observe(peer, std::move(found), now_);

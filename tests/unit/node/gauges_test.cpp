@@ -47,5 +47,24 @@ TEST(Gauges, SeeACrowdedProcessorABusyDiskAndTheBestRoundTrip) {
   EXPECT_FLOAT_EQ(health.round_trip_s, 0.001);
 }
 
+TEST(Gauges, TimeManyRoundTripsOnlyAfterALateOne) {
+  const Activity disk;
+  Gauges gauges(disk, 1);
+  const auto timed_in = [&](int ticks) {
+    int trips = 0;
+    for (; ticks > 0; --ticks) {
+      gauges.tick(/*held=*/false);
+      trips += gauges.round_trips_due();
+    }
+    return trips;
+  };
+  gauges.note_round_trip("other", 1ms);
+  EXPECT_EQ(timed_in(4), 2);
+  gauges.note_round_trip("other", 200ms);
+  EXPECT_EQ(timed_in(4), 16);
+  timed_in(3 * protocol::ticks::second);
+  EXPECT_EQ(timed_in(4), 2);
+}
+
 }  // namespace
 }  // namespace tessel::node
