@@ -30,7 +30,7 @@ No job gave a wrong byte or line, or lost over 50 iterations unless it had finis
 | 45 | A spare kept its suspicion, and a crash added only one. So the fifth machine to crash was not replaced, and **the job ended with 70** | 25, 716038 | Fixed in `1a813c3a` |
 | 46 | A cleaner that struck during a copy's sync was taken for a failing disk, on three machines at once, and the job paused for 13 s | 717008 | Fixed in `683357cc` |
 | 47 | The same during a record's sync, which ended the epoch or cost a spare its vote. It had been taken for a flaky test | | Fixed in `f24af8f5` |
-| 48 | By reading: `tessel clean` removed the saves of a job whose file system was not mounted, or whose directory had been moved | | The first is fixed, and [the second in part](bugs/clean_takes_a_moved_job_for_gone.md) |
+| 48 | By reading: `tessel clean` removed the saves of a job whose file system was not mounted, or whose directory had been moved | | Both are fixed, [the second later](bugs/clean_takes_a_moved_job_for_gone.md) |
 
 All came from the newest code, and none from the older faults: the first 120 runs, with only those, found nothing.
 Two of the new programs at first missed the paths that they were written for, so a test now asks `explain`.

@@ -52,7 +52,7 @@ The connections include the workers' and the copies'. What limits a rehearsal no
 ## Lost nodes, and old stores
 The keeper starts nodes again only while a coordinator answers. Nodes that have all gone may have been stopped by a command that the keeper did not hear.
 
-`tessel clean` believes a job gone only if the folder around its directory is the very one that the node saw, and has no directory of that job anywhere below it, nor among the nearest 2,000 folders under either of the two above. A directory that was moved further away cannot be told from a removed one. An unmounted file system must not look like a removed job.
+`tessel clean` at first searched near the old path for a job that had been moved, and took it for gone otherwise. [That lost saves](bugs/clean_takes_a_moved_job_for_gone.md), so it now needs the job's end or the user's word.
 
 ## A swap whose price outran the loss
 Two of 150,000 fresh schedules (60003426 and 63022458) named a stuttering machine and never replaced it. A swap's price includes the iterations since the last save, and those grew as fast as the time lost.

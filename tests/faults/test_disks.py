@@ -3,6 +3,7 @@
 import errno
 import os
 import shutil
+import signal
 import time
 
 import pytest
@@ -25,6 +26,18 @@ def get_further(job):
     job.seen = len(job.events())
     for _ in range(3):
         job.wait_for("saved")
+
+
+def clean(job, files):
+    """As a cleaner of old files does, on every machine."""
+    for path in job.directory.glob(f"scratch/*/{files}"):
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+
+def assert_unharmed(job):
+    get_further(job)
+    job.assert_two_copies()
+    assert not job.events("failed")
 
 
 def flip_bytes(job, name):
@@ -113,11 +126,8 @@ def test_a_scratch_directory_erased_under_a_running_node(integer_job):
 def test_a_cleaner_that_empties_every_scratch_costs_nothing(job, files):
     job.start()
     with job.standing_still():
-        for path in job.directory.glob(f"scratch/*/{files}"):
-            shutil.rmtree(path) if path.is_dir() else path.unlink()
-    get_further(job)
-    job.assert_two_copies()
-    assert not job.events("failed")
+        clean(job, files)
+    assert_unharmed(job)
     job.kill_everything()
     job.restart()
     job.wait_for("resumed")
@@ -148,8 +158,7 @@ def test_all_that_a_cleaner_took_is_back_before_the_next_save(integer_job, files
 
     before = wait_until(lasting_record, "the disks to be at rest")
     with job.standing_still():
-        for path in job.directory.glob(f"scratch/*/{files}"):
-            shutil.rmtree(path) if path.is_dir() else path.unlink()
+        clean(job, files)
     after = wait_until(record_at_rest, "the records to be written anew", 15)
     assert after == before | {"iteration": after["iteration"]} and after["iteration"] <= 120
     job.assert_two_copies()
@@ -165,11 +174,8 @@ def test_a_cleaner_that_strikes_during_a_sync_is_no_failing_disk(integer_job, fi
     job.set_trap("freeze-machine", "sync", ".copy")
     job.wait_for_trap()
     with job.standing_still():
-        for path in job.directory.glob(f"scratch/*/{files}"):
-            shutil.rmtree(path) if path.is_dir() else path.unlink()
-    get_further(job)
-    job.assert_two_copies()
-    assert not job.events("failed")
+        clean(job, files)
+    assert_unharmed(job)
     job.finish()
 
 
@@ -179,12 +185,50 @@ def test_nor_is_one_that_strikes_while_a_record_is_synced(integer_job):
     job.start(spares=0, until="started")
     job.wait_for_trap()
     with job.standing_still():
-        for store in job.directory.glob("scratch/*/*"):
-            shutil.rmtree(store)
-    get_further(job)
-    job.assert_two_copies()
-    assert not job.events("failed")
+        clean(job, "*")
+    assert_unharmed(job)
     job.finish()
+
+
+@pytest.mark.parametrize("files", ["*", "*/*.copy"])
+def test_a_cleaner_that_strikes_as_a_worker_dies(integer_job, files):
+    job = integer_job.start()
+    worker = job.worker(3)
+    with job.standing_still():
+        clean(job, files)
+        job.kill_process(worker)
+    job.wait_for("resumed")
+    job.assert_two_copies()
+    job.finish()
+
+
+def test_a_cleaner_that_strikes_while_the_job_is_paused(integer_job):
+    job = integer_job.start(spares=0)
+    (lost,) = job.followers()
+    job.kill(lost, erase=True)
+    job.wait_for("paused")
+    with job.standing_still():
+        clean(job, "*")
+    job.start_node(lost)
+    job.wait_for("resumed")
+    job.assert_two_copies()
+    job.finish(may_pause=True)
+
+
+def test_a_cleaner_that_strikes_as_the_nodes_leave(integer_job):
+    job = integer_job.start(spares=0)
+    with job.standing_still():
+        clean(job, "*")
+        for node in job.nodes.values():
+            node.signal(signal.SIGINT)
+    for node in job.nodes.values():
+        node.wait(75)
+    job.tessel.kill_all()
+    job.seen = len(job.events())
+    (job.directory / "job/addresses/client").unlink(missing_ok=True)
+    job.restart()
+    job.wait_for("resumed")
+    job.finish(may_pause=True)
 
 
 def test_workers_that_hold_the_only_state_wait_for_a_disk(job):

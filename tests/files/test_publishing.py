@@ -1,7 +1,10 @@
 """A write makes a file of the job's own, and one party gives it to the user."""
 
 import os
+import re
 import signal
+from contextlib import suppress
+from pathlib import Path
 
 import h5py
 import numpy as np
@@ -76,19 +79,83 @@ def test_so_does_a_dataset_that_is_refused(tessel, tmp_path, way):
         assert [file[f"u{k}"][0] for k in range(3)] == [1, 2, 3] and "u4" not in file
 
 
-@pytest.mark.parametrize("how", [signal.SIGINT, signal.SIGKILL], ids=["stopped", "killed"])
-def test_a_run_on_one_machine_that_ends_early(tessel, tmp_path, how):
-    """A stop merges what has been put off. What a kill leaves, the next run there removes."""
-    np.save(tmp_path / "model.npy", np.zeros(4))
-    source = 'input model: [0..4] f64\nwrite model + 1 to "model.npy"\n' + SNAPSHOTS.replace("COUNT", "5")
+def endless_run(tessel, source=SNAPSHOTS.replace("COUNT", "5")):
+    """Returns once it has made its writes, of which all but the first are put off."""
     run = tessel.start("run", tessel.write(source + 'print "ready"\niterate k in 0..1000000000 { u = sin(u) }\nprint sum(u)'), "-n", 2)
     wait_until(lambda: "ready" in run.stdout, "the writes")
+    return run
+
+
+def end(tessel, run, how=signal.SIGKILL):
     run.signal(how)
     run.wait(None)
-    assert len(snapshots_in(tmp_path / "all.h5")) == (5 if how == signal.SIGINT else 1) and not np.load(tmp_path / "model.npy").any()
-    assert bool(list(tmp_path.glob(".tessel-*"))) == (how == signal.SIGKILL)
-    tessel("run", tessel.write("output x = [1.0]"))
+    wait_until(lambda: not tessel.processes(), "its processes to leave")
+
+
+def first_values(*paths):
+    values = {}
+    for path in paths:
+        with h5py.File(path) as file:
+            values |= {name: file[name][0] for name in file}
+    return values
+
+
+@pytest.mark.parametrize("how", [signal.SIGINT, signal.SIGKILL], ids=["stopped", "killed"])
+def test_a_run_on_one_machine_that_ends_early(tessel, tmp_path, how):
+    """What has been put off is merged, and no input is replaced."""
+    np.save(tmp_path / "model.npy", np.zeros(4))
+    source = 'input model: [0..4] f64\nwrite model + 1 to "model.npy"\n' + SNAPSHOTS.replace("COUNT", "5")
+    end(tessel, endless_run(tessel, source), how)
+    assert len(snapshots_in(tmp_path / "all.h5")) == 5 and not np.load(tmp_path / "model.npy").any()
     assert not list(tmp_path.glob(".tessel-*"))
+
+
+def test_a_killed_run_leaves_the_last_values_in_each_of_its_files(tessel, tmp_path):
+    (tmp_path / "sub").mkdir()
+    end(tessel, endless_run(tessel, """var u: [0..200000] f64
+        iterate k in 0..4 { u += 1; write u to "a.h5:u{k % 2}"; write u to "sub/b.h5:u{k}"; write u to "a.h5:last" }\n"""))
+    assert first_values(tmp_path / "a.h5") == {"u0": 3, "u1": 4, "last": 4}
+    assert first_values(tmp_path / "sub/b.h5") == {f"u{k}": k + 1 for k in range(4)}
+    assert not list(tmp_path.rglob(".tessel-*"))
+
+
+def test_a_killed_runs_datasets_do_not_replace_those_of_the_next(tessel, tmp_path):
+    run = endless_run(tessel)
+    (heir,) = wait_until(lambda: [pid for pid, name in tessel.processes().items() if name == "tessel-heir"], "the heir")
+    (log,) = tmp_path.glob(".tessel-*/why.txt")
+    waiter = re.compile(rf"-> FLOCK .*:{log.stat().st_ino} ")
+    os.kill(heir, signal.SIGSTOP)
+    run.signal(signal.SIGKILL)
+    run.wait(None)
+    run = tessel.start("run", tessel.write('let x = [9.0]\nwrite x to "all.h5:u3"'))
+    wait_until(lambda: run.process.poll() is not None or waiter.search(Path("/proc/locks").read_text()), "the next run's write")
+    os.kill(heir, signal.SIGCONT)
+    run.wait()
+    wait_until(lambda: not tessel.processes(), "the heir to leave")
+    assert first_values(tmp_path / "all.h5") == {"u0": 1, "u1": 2, "u2": 3, "u3": 9, "u4": 5}
+
+
+def test_if_every_process_is_killed_the_next_run_shows_what_was_put_off(tessel, tmp_path):
+    run = endless_run(tessel)
+    for pid in tessel.processes():
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGSTOP)
+    tessel.kill_all()
+    run.wait(None)
+    said = tessel("run", tessel.write("output x = [1.0]")).stderr
+    (shown,) = tmp_path.glob("unpublished-*")
+    assert shown.name in said and not list(tmp_path.glob(".tessel-*"))
+    assert first_values(tmp_path / "all.h5", *shown.iterdir()) == {f"u{k}": k + 1 for k in range(5)}
+
+
+def test_what_cannot_be_merged_after_a_kill_is_shown_with_the_reason(tessel, tmp_path):
+    run = endless_run(tessel)
+    with h5py.File(tmp_path / "all.h5", "a") as file:
+        file.create_group("u1")
+    end(tessel, run)
+    (shown,) = tmp_path.glob("unpublished-*")
+    assert "found a group" in (shown / "why.txt").read_text()
+    assert first_values(*shown.glob("*.h5")) == {f"u{k}": k + 1 for k in range(1, 5)}
 
 
 @WAYS

@@ -1,11 +1,12 @@
 """What nobody should have to come and do: start lost machines, and clear up after old jobs."""
 
 import os
+import shlex
 import shutil
 import signal
 
 import pytest
-from held import SIMULATED, printed
+from held import PROGRAM, SIMULATED, printed
 
 from support import wait_until
 
@@ -28,48 +29,93 @@ def stores(held):
     return list(held.directory.glob("disk/*/job-*"))
 
 
+def clean(tessel, *words, **how):
+    return tessel("clean", "--scratch", "disk", *words, **how).stdout
+
+
 def stopped_job(held):
     run = held.submit(*SIMULATED, "--scratch", "disk")
     held.run_to(120)
-    assert held.tessel("clean", "disk", "--unknown").stdout.count("its job is running") == 2
+    assert clean(held.tessel, "job", stores(held)[0].name).count("its job is running") == 2
     held.kill_everything()
     run.wait(None)
+    wait_until(lambda: "running" not in clean(held.tessel), "the killed nodes to close their files")
 
 
-def test_clean_removes_only_the_stores_of_jobs_that_are_gone(held, tessel):
+def failed_job(held, directory):
+    program = held.tessel.write("var m: [0..4] f64\niterate k in 0..60 { m += 1 }\nassert sum(m) < 0", "failing.tsl")
+    held.tessel("run", program, *SIMULATED, "--scratch", "disk", "--job", directory, status=1)
+    wait_until(lambda: "running" not in clean(held.tessel), "the nodes to end")
+
+
+@pytest.mark.parametrize("how", ["renamed", "packed"])
+def test_a_job_that_was_moved_resumes_after_a_clean(held, tessel, how, tmp_path_factory):
     stopped_job(held)
+    far = tmp_path_factory.mktemp("far")
+    if how == "packed":
+        shutil.make_archive(far / "job", "tar", held.job)
+        shutil.rmtree(held.job)
+    else:
+        held.job.rename(far / "job")
+    assert clean(tessel).count("kept") == 2 == len(stores(held))
+    if how == "packed":
+        shutil.unpack_archive(far / "job.tar", far / "job")
+    held.allow()
+    tessel("run", *held.arguments("--job", far / "job", *SIMULATED, "--scratch", "disk"))
+    assert held.events("resumed")[-1]["iteration"] >= 70 and (far / "job/log").read_text() == printed()
+
+
+def test_clean_gives_the_command_that_removes_a_missing_jobs_stores(held, tessel):
+    failed_job(held, "job")
     (held.directory / "disk" / "job-of-my-own").mkdir()
-    assert tessel("clean", "disk", "--unknown").stdout.count("can be resumed") == 2
-    (held.directory / "renamed").mkdir()
-    held.job.rename(held.directory / "renamed" / "old")
-    assert tessel("clean", "disk").stdout.count("can be resumed") == 2
-    shutil.rmtree(held.directory / "renamed")
-    assert tessel("clean", "disk", "--dry-run").stdout.count("would remove") == 2 == len(stores(held))
-    assert tessel("clean", "disk").stdout.count("removed") == 2
+    assert clean(tessel, "job", stores(held)[0].name).count("can be resumed") == 2
+    shutil.rmtree(held.job)
+    _, *command = shlex.split(clean(tessel).splitlines()[-1])
+    assert tessel(*command, "--dry-run").stdout.count("would remove") == 2 == len(stores(held))
+    assert tessel(*command).stdout.count("removed") == 2
     assert not stores(held) and (held.directory / "disk" / "job-of-my-own").exists()
+    assert "no folder" in tessel("clean", "--scratch", "nowhere", status=1).stderr
 
 
-FAR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/clean_takes_a_moved_job_for_gone.md")
+def test_a_path_names_only_the_one_job_that_has_left_it(held, tessel):
+    failed_job(held, "job")
+    moved = set(stores(held))
+    held.job.rename(held.directory / "moved")
+    failed_job(held, "job")
+    shutil.rmtree(held.job)
+    assert "several jobs" in tessel("clean", "job", "--scratch", "disk", status=1).stderr and len(stores(held)) == 4
+    (held.directory / "moved").rename(held.job)
+    clean(tessel, "./job/")
+    assert set(stores(held)) == moved
 
 
-@pytest.mark.parametrize("place", ["a/b/c/done", "a/b/done", pytest.param("done", marks=FAR)])
-def test_clean_keeps_the_store_of_a_job_that_was_moved(held, tessel, place):
-    runs = held.directory / "a/b/c/runs"
-    runs.mkdir(parents=True)
-    tessel("run", tessel.write("var m: [0..4] f64\niterate k in 0..60 { m += 1 }\nassert sum(m) < 0", "failing.tsl"),
-           *SIMULATED, "--scratch", "disk", "--job", runs / "job", status=1)
-    wait_until(lambda: tessel("clean", "disk").stdout.count("can be resumed") == 2, "the nodes to end")
-    (runs / "job").rename(held.directory / place)
-    tessel("clean", "disk")
+@pytest.mark.parametrize("answer, left", [("y", 0), ("", 2)])
+def test_on_a_terminal_clean_asks(held, tessel, answer, left):
+    failed_job(held, "job")
+    shutil.rmtree(held.job)
+    ours, theirs = os.openpty()
+    with open(ours, "r+b", buffering=0) as terminal, open(theirs):
+        terminal.write(f"{answer}\n".encode())
+        clean(tessel, prefix=["sh", "-c", 'exec "$@" <"$0" >"$0"', os.ttyname(theirs)])
+    assert len(stores(held)) == left
+
+
+def test_clean_removes_a_finished_jobs_stores_unless_it_has_been_run_again(held, tessel):
+    held.write(PROGRAM.replace("print sum(u)", "print sum(u) + held(300)"))
+    held.allow()
+    held.submit(*SIMULATED, "--scratch", "disk").wait()
+    wait_until(lambda: clean(tessel, "--dry-run").count("would remove") == 2, "the nodes to end")
+    (held.out / "u.npy").unlink()
+    (held.directory / "trace").write_text("")
+    held.allow(300)
+    run = held.submit(*SIMULATED, "--scratch", "disk")
+    held.run_to(300, saves=False)
+    held.kill_everything()
+    run.wait(None)
+    wait_until(lambda: "running" not in clean(tessel), "the killed nodes to close their files")
     assert len(stores(held)) == 2
-
-
-def test_clean_keeps_a_store_whose_job_it_cannot_see_unless_told(held, tessel):
-    stopped_job(held)
-    (held.directory / "unmounted").mkdir()
-    for store in stores(held):
-        (store / "job").write_text((store / "job").read_text().removesuffix("job") + "unmounted/job")
-    assert tessel("clean", "disk").stdout.count("kept") == 2 == len(stores(held))
-    tessel("clean", "disk", "--unknown")
+    held.allow()
+    held.submit(*SIMULATED, "--scratch", "disk").wait()
+    shutil.rmtree(held.job)
+    wait_until(lambda: "running" not in clean(tessel), "the nodes to end")
     assert not stores(held)
-    assert "no folder" in tessel("clean", "nowhere", status=1).stderr

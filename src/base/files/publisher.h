@@ -136,6 +136,7 @@ class Publisher {
   /// After an error that ends the job at that write: neither it nor a later one is tried again.
   void give_up_from(std::int64_t number);
 
+  bool has_put_off(const std::string& path) const { return put_off_.contains(path); }
   bool has_published(const job::Output& write);
   /// After `finish`: a sentence about the outputs that are gone or overwritten, or nothing.
   std::string word_of_departed(const std::vector<job::Output>& writes);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -47,13 +48,23 @@ std::vector<fs::path> own_folders_in(const std::string& directory, std::string_v
   return paths;
 }
 
-void remove_folder(const fs::path& path) try {
-  const std::optional<OwnFolder> folder =
-      OwnFolder::find(fs::canonical(path.parent_path()) / path.filename());
-  if (!folder) return;
-  for (const std::string& name : folder->names())
-    unlinkat(folder->descriptor().get(), name.c_str(), 0);
-  rmdir(path.c_str());
+std::optional<OwnFolder> open_stage(const fs::path& path) {
+  return OwnFolder::find(fs::canonical(path.parent_path()) / path.filename());
+}
+
+void clear_up_after_run(const fs::path& path) try {
+  const std::optional<OwnFolder> stage = open_stage(path);
+  if (!stage) return;
+  // The heir's datasets are older than this run's, so they must go in first.
+  if (const auto log = stage->open_if_present(kHeirLog, O_WRONLY))
+    TEMP_FAILURE_RETRY(flock(log->get(), LOCK_EX));
+  if (std::ranges::none_of(stage->names(), is_note)) return remove_stage(path);
+  stage->remove(kHeirLog);
+  if (const auto shown = reveal_stage(path))
+    fmt::print(stderr,
+               "tessel: an earlier run was killed before it had added all its datasets to an HDF5 "
+               "file. They are in {}, a file for each write\n",
+               *shown);
 } catch (const std::runtime_error&) {
 }
 
@@ -67,7 +78,7 @@ void remove_abandoned(const FileDescriptor& opened, const std::string& directory
     const bool is_gone = boot == own_boot() ? space == own_namespace() && pid > 0 &&
                                                   kill(pid, 0) < 0 && errno == ESRCH
                                             : is_on_own_disk(opened);
-    if (is_gone) remove_folder(path);
+    if (is_gone) clear_up_after_run(path);
   }
 }
 
@@ -137,9 +148,31 @@ void Stage::remove_if_empty() const {
   unlinkat(directory_.get(), file_name_of(folder_.path()).c_str(), AT_REMOVEDIR);
 }
 
+/// Every staged write has a dash in its name.
+bool is_note(const std::string& name) {
+  return name.ends_with(kNoteEnding) && name.find('-') == name.npos;
+}
+
+void remove_stage(const fs::path& path) try {
+  const std::optional<OwnFolder> folder = open_stage(path);
+  if (!folder) return;
+  for (const std::string& name : folder->names())
+    unlinkat(folder->descriptor().get(), name.c_str(), 0);
+  rmdir(path.c_str());
+} catch (const std::runtime_error&) {
+}
+
+std::optional<std::string> reveal_stage(const fs::path& path) {
+  const fs::path shown = path.parent_path() / ("unpublished-" + unique_suffix().substr(0, 8));
+  if (std::rename(path.c_str(), shown.c_str()) != 0) return std::nullopt;
+  for (const fs::path& file : paths_in(shown))
+    if (is_note(file.filename())) unlink(file.c_str());
+  return shown;
+}
+
 void remove_stages(const std::string& directory, const std::string& job) {
   const std::vector<fs::path> stages = own_folders_in(directory, prefix_of(job));
-  for (const fs::path& path : stages) remove_folder(path);
+  for (const fs::path& path : stages) remove_stage(path);
   if (!stages.empty()) sync_removals(directory);
 }
 
@@ -159,9 +192,8 @@ std::string reveal_stages(const std::string& directory, const std::string& job) 
   remove_empty_stages(directory, job);
   std::string lines;
   for (const fs::path& path : own_folders_in(directory, prefix_of(job))) {
-    const fs::path shown = path.parent_path() / ("unpublished-" + unique_suffix().substr(0, 8));
-    if (std::rename(path.c_str(), shown.c_str()) == 0)
-      lines += fmt::format("\nWhat it wrote is in {}, a file for each write.", shown.string());
+    if (const auto shown = reveal_stage(path))
+      lines += fmt::format("\nWhat it wrote is in {}, a file for each write.", *shown);
   }
   return lines;
 }

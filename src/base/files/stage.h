@@ -26,8 +26,9 @@ std::string staged_name(const std::string& start, const std::string& path);
 
 class Stage {
  public:
-  /// Makes the output's directory too, if need be. The first time in a directory, it removes what
-  /// runs on this machine have left there when they were killed.
+  /// Makes the output's directory too, if need be. The first time in a directory, it clears up
+  /// after runs on this machine that were killed. It waits for their heirs (heir.h), and reveals
+  /// any stage that still has notes.
   static Stage make(const job::StagedFile& file);
   static std::optional<Stage> find(const job::StagedFile& file);
 
@@ -51,7 +52,15 @@ class Stage {
   OwnFolder folder_;
 };
 
+/// What a stage holds for its heir (heir.h), which keeps the log locked.
+constexpr char kNoteEnding[] = ".note", kHeirLog[] = "why.txt";
+bool is_note(const std::string& name);
+
 // These do what they can, and report nothing.
+
+void remove_stage(const std::filesystem::path& path);
+/// Gives it a visible name, and returns that.
+std::optional<std::string> reveal_stage(const std::filesystem::path& path);
 
 /// Removes the job's stages in a directory, with all that they hold.
 void remove_stages(const std::string& directory, const std::string& job);

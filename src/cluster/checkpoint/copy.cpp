@@ -242,7 +242,7 @@ bool CopyWriter::is_removed(std::size_t disk) const {
   const std::filesystem::path name = disk == 0 ? first : link_to_disk(first, disk);
   struct stat named, held;
   if (::stat(name.c_str(), &named) != 0) return is_absence(errno);
-  return ::fstat(files_[disk].descriptor.get(), &held) == 0 &&
+  return !is_finished_ && ::fstat(files_[disk].descriptor.get(), &held) == 0 &&
          (named.st_ino != held.st_ino || named.st_dev != held.st_dev);
 }
 

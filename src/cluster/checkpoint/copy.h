@@ -98,6 +98,8 @@ class CopyWriter {
   /// A cleaner of old files takes only the name of a file that is open. This writes all its bytes
   /// to a new file of that name, and syncs them. Throws a WorldError if it cannot.
   void mend();
+  /// Its epoch has ended. From now on a file that is put in its place, as from a backup, stays.
+  void finish() { is_finished_ = true; }
   /// From now on nothing is mended, since the files may be removed on purpose.
   void retire() { is_retired_ = true; }
 
@@ -120,7 +122,7 @@ class CopyWriter {
 
   std::function<void(std::int64_t)> reclaim_;
   std::shared_mutex descriptors_;  // Held alone to replace them. It comes before `mutex_`.
-  std::atomic<bool> is_retired_ = false;
+  std::atomic<bool> is_finished_ = false, is_retired_ = false;
   std::mutex mutex_;
   std::vector<File> files_;                   // By disk.
   std::uint64_t written_ = 0, expected_ = 0;  // Of this checkpoint's writes; 0 until one tells.

@@ -22,11 +22,6 @@ std::string for_shell(const std::string& word) {
   return text + "'";
 }
 
-std::string shell_line(Words words) {
-  for (std::string& word : words) word = for_shell(word);
-  return fmt::format("{}", fmt::join(words, " "));
-}
-
 /// All of a node's options but `--join`.
 Words node_options(const Request& request, const std::string& name,
                    const std::string& domain = "") {
@@ -109,6 +104,11 @@ NodeCommand srun_command(const Request& request, const std::string& name = "") {
 }
 
 }  // namespace
+
+std::string shell_line(Words words) {
+  for (std::string& word : words) word = for_shell(word);
+  return fmt::format("{}", fmt::join(words, " "));
+}
 
 std::vector<NodeCommand> node_commands(const Request& request) {
   const Machines& machines = request.machines;

@@ -30,4 +30,7 @@ std::optional<Allocation> slurm_allocation();
 /// The switches above this machine, such as "core.leaf7", if Slurm started it and knows them.
 std::string slurm_switches();
 
+/// As a user would type them.
+std::string shell_line(std::vector<std::string> words);
+
 }  // namespace tessel::launch

@@ -14,10 +14,22 @@ LocalOutputs::LocalOutputs(std::string job, bool is_resident, Display& display)
   files::Temporary::mark_all(job_);
 }
 
+bool LocalOutputs::tell_heir(const job::Output& write) try {
+  heirs_.note(write);
+  return true;
+} catch (const WorldError&) {
+  return false;
+}
+
 node::Published LocalOutputs::publish(const job::Output& write) try {
   publisher_.hear({write});
+  // Publishing removes a write that this one supersedes, so that one's note is replaced first.
+  const bool is_noted = !write.waits && heirs_.has_notes_for(write.file.path) && tell_heir(write);
   publisher_.publish(Publisher::kAll,
                      is_resident_ ? Publisher::Merging::now : Publisher::Merging::when_due);
+  if (publisher_.has_put_off(write.file.path) && !is_noted && !tell_heir(write))
+    publisher_.publish(Publisher::kAll, Publisher::Merging::now);
+  heirs_.forget_published(publisher_);
   if (const auto stage = is_resident_ ? files::Stage::find(write.file) : std::nullopt)
     stage->remove_if_empty();
   return {};
@@ -29,6 +41,7 @@ node::Published LocalOutputs::publish(const job::Output& write) try {
 
 void LocalOutputs::tick() try {
   publisher_.publish(Publisher::kAll);
+  heirs_.forget_published(publisher_);
 } catch (const std::runtime_error&) {
 }
 
@@ -55,6 +68,7 @@ Outcome LocalOutputs::conclude(Outcome outcome) {
                  std::string(is_lost ? "the job has finished, but " : "") + error.what() +
                      "\nNothing was saved, so the same command starts from the beginning."};
     }
+    heirs_.dismiss();
     for (const std::string& folder : folders_)
       outcome.message += files::reveal_stages(folder, job_);
   }
@@ -62,7 +76,8 @@ Outcome LocalOutputs::conclude(Outcome outcome) {
   return outcome;
 }
 
-void LocalOutputs::discard() const {
+void LocalOutputs::discard() {
+  heirs_.dismiss();
   for (const std::string& folder : folders_) {
     files::remove_stages(folder, job_);
     files::Temporary::remove_marked(folder, job_);

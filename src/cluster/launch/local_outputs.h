@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/files/heir.h"
 #include "base/files/user_files.h"
 #include "cluster/launch/display.h"
 #include "cluster/node/workers/worker_messages.h"
@@ -26,9 +27,12 @@ class LocalOutputs {
   /// Once the workers are gone. Returns the end as the user is to hear it.
   Outcome conclude(Outcome outcome);
   /// The same for a run that must change nothing more.
-  void discard() const;
+  void discard();
 
  private:
+  /// False if a kill would lose the write.
+  bool tell_heir(const job::Output& write);
+
   std::string job_;
   bool is_resident_;
   Display& display_;
@@ -36,6 +40,7 @@ class LocalOutputs {
   files::UserFiles files_;
   files::PublishingLog no_log_;
   files::Publisher publisher_{files_, no_log_};
+  files::Heirs heirs_{job_};
 };
 
 }  // namespace tessel::launch

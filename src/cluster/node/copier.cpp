@@ -77,17 +77,13 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
     });
   }
 
-  void mend() {
-    own_.writer().mend();
-    guarded_.writer().mend();
-  }
-
   void look_at_copies() {
     if (is_looking_.exchange(true)) return;
     start_thread([this] {
       try {
         lacks_copies = own_.writer().is_removed() || guarded_.writer().is_removed();
-        mend();
+        own_.writer().mend();
+        guarded_.writer().mend();
         lacks_copies = false;
       } catch (const WorldError&) {
         // The next look tries again, and the next save reports it.
@@ -247,10 +243,6 @@ std::uint64_t Copier::scratch_bytes() const { return shared_->scratch_bytes(); }
 std::uint64_t Copier::archive_reads() const { return shared_->archive_reads; }
 
 void Copier::look_at_copies() { shared_->look_at_copies(); }
-
-std::function<void()> Copier::mender() const {
-  return [shared = shared_] { shared->mend(); };
-}
 
 bool Copier::lacks_copies() const { return shared_->lacks_copies; }
 

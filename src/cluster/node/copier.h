@@ -56,8 +56,6 @@ class Copier {
   void receive(const checkpoint::CopyName& copy, FileDescriptor socket);
   /// Has a thread write anew any file of the two copies that was removed. See CopyWriter::mend.
   void look_at_copies();
-  /// Does that at once, on any thread that may wait for the disk.
-  std::function<void()> mender() const;
   /// Whether one was, and is not mended yet.
   bool lacks_copies() const;
 

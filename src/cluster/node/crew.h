@@ -26,8 +26,11 @@ class Crew final : public protocol::Crew {
     std::string job_key;
   };
 
-  Crew(net::Loop& loop, Zygote& zygote, Setting setting)
-      : loop_(loop), zygote_(zygote), setting_(std::move(setting)) {}
+  Crew(net::Loop& loop, Zygote& zygote, Setting setting, std::shared_ptr<CopyStore> copies)
+      : loop_(loop),
+        zygote_(zygote),
+        setting_(std::move(setting)),
+        copy_store_(std::move(copies)) {}
 
   void report_to(protocol::Member& member) { member_ = &member; }
   /// To be called every `protocol::kTickLength`.
@@ -36,11 +39,6 @@ class Crew final : public protocol::Crew {
   /// Another machine to time a round trip to: each of a few in turn, or nobody outside an epoch.
   protocol::Peer next_to_time();
   void note_round_trip(const protocol::Peer& other, std::chrono::nanoseconds time);
-  /// As Copier::mender.
-  std::function<void()> copy_mender() const {
-    if (epoch_ && epoch_->copier) return epoch_->copier->mender();
-    return [] {};
-  }
   void take_delivery(const checkpoint::CopyName& copy, FileDescriptor socket);
   /// For when the job is over. Workers that were frozen may have woken and begun an output since
   /// the client cleared such files away, so this kills them and does it again.
@@ -105,8 +103,7 @@ class Crew final : public protocol::Crew {
   net::Loop& loop_;
   Zygote& zygote_;
   Setting setting_;
-  std::shared_ptr<CopyStore> copy_store_{new CopyStore{
-      setting_.store, other_stores(setting_.options, setting_.job_name), setting_.activity}};
+  std::shared_ptr<CopyStore> copy_store_;
   std::string draft_mark_ = setting_.job_name + unique_suffix();
   protocol::Member* member_ = nullptr;
   std::optional<EpochState> epoch_;

@@ -1,5 +1,7 @@
 #include "cluster/node/disk.h"
 
+#include <future>
+
 #include "base/errors.h"
 #include "base/own_folder.h"
 
@@ -7,7 +9,7 @@ namespace tessel::node {
 
 void Disk::run(std::function<void(Written&)> write, OnWritten then) {
   writer_.run([this, write = std::move(write), then = std::move(then)]() -> net::Callback {
-    Activity::Scope busy(*activity_);
+    Activity::Scope busy(*copies_->activity);
     Written written;
     try {
       write(written);
@@ -21,6 +23,7 @@ void Disk::run(std::function<void(Written&)> write, OnWritten then) {
 void Disk::write_hard_state(const checkpoint::HardState& hard_state, OnWritten then) {
   run(
       [this, hard_state](Written& written) {
+        copies_->open.mend();  // The next epoch is chosen by these holdings.
         store_.write(hard_state);
         written.holdings = store_.holdings();
       },
@@ -31,18 +34,30 @@ void Disk::write_commit(const checkpoint::CheckpointId& checkpoint, OnWritten th
   run([this, checkpoint](Written&) { store_.commit(checkpoint); }, std::move(then));
 }
 
-void Disk::mend(std::function<void()> mend_copies) {
+/// The copies come first, so that no record names what is not there.
+void Disk::mend_now() try {
+  const bool lacks_records = store_.needs_mending();
+  copies_->open.mend();
+  if (lacks_records) store_.mend();
+} catch (const WorldError&) {
+}
+
+void Disk::mend() {
   if (std::exchange(is_mending_, true)) return;
-  writer_.run([this, mend_copies]() -> net::Callback {
-    try {
-      if (store_.needs_mending()) {
-        mend_copies();
-        store_.mend();
-      }
-    } catch (const WorldError&) {
-    }
+  writer_.run([this]() -> net::Callback {
+    mend_now();
     return [this] { is_mending_ = false; };
   });
+}
+
+void Disk::mend_before_leaving() {
+  const auto task = std::make_shared<std::packaged_task<void()>>([this] { mend_now(); });
+  const std::future<void> done = task->get_future();
+  writer_.run([task]() -> net::Callback {
+    (*task)();
+    return nullptr;
+  });
+  done.wait();
 }
 
 void Disk::archive(const protocol::JobTerms& job, const checkpoint::CheckpointId& checkpoint,
@@ -69,7 +84,8 @@ void Disk::archive(const protocol::JobTerms& job, const checkpoint::CheckpointId
 
 void Disk::prune(checkpoint::Epoch first, checkpoint::Epoch end) {
   sweeper_.run([=, this]() -> net::Callback {
-    checkpoint::prune(store_.directory(), other_disks_, first, end);
+    copies_->open.let_go([&](checkpoint::Epoch epoch) { return first <= epoch && epoch < end; });
+    checkpoint::prune(store_.directory(), copies_->other_disks, first, end);
     return nullptr;
   });
 }

@@ -4,7 +4,7 @@
 #include "cluster/checkpoint/store.h"
 #include "cluster/net/background.h"
 #include "cluster/net/errands.h"
-#include "cluster/node/activity.h"
+#include "cluster/node/held_copy.h"
 #include "cluster/protocol/world.h"
 
 namespace tessel::node {
@@ -12,11 +12,9 @@ namespace tessel::node {
 /// A node's real store, kept off its loop.
 class Disk final : public protocol::Disk {
  public:
-  Disk(net::Loop& loop, checkpoint::Store& store, std::vector<std::filesystem::path> other_disks,
-       std::shared_ptr<Activity> activity)
+  Disk(net::Loop& loop, checkpoint::Store& store, std::shared_ptr<CopyStore> copies)
       : store_(store),
-        other_disks_(std::move(other_disks)),
-        activity_(std::move(activity)),
+        copies_(std::move(copies)),
         writer_(loop),
         sweeper_(loop),
         archivers_(loop) {}
@@ -27,17 +25,18 @@ class Disk final : public protocol::Disk {
                checkpoint::TileRun tiles, const checkpoint::CheckpointId& kept,
                std::function<void()> on_progress, OnWritten then) override;
   void prune(checkpoint::Epoch first, checkpoint::Epoch end) override;
-  /// As Store::mend, in its turn. A failure shows at the next write.
-  /// The copies come first, so that no record names what is not there.
-  void mend(std::function<void()> mend_copies);
+  /// Writes anew, in its turn, what a cleaner has removed. A failure shows at the next write.
+  void mend();
+  /// The same, and waits for it. The node's open files go with the node.
+  void mend_before_leaving();
 
  private:
   bool is_mending_ = false;
+  void mend_now();
   void run(std::function<void(Written&)> write, OnWritten then);
 
   checkpoint::Store& store_;
-  std::vector<std::filesystem::path> other_disks_;
-  std::shared_ptr<Activity> activity_;
+  std::shared_ptr<CopyStore> copies_;
   net::BackgroundThread writer_;
   net::BackgroundThread sweeper_;  // Removing a large file is slow, and no save should wait for it.
   net::Errands archivers_;

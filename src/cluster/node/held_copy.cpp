@@ -13,12 +13,19 @@ using checkpoint::Write;
 HeldCopy::HeldCopy(std::shared_ptr<CopyStore> store, checkpoint::CopyName name)
     : store_(std::move(store)),
       name_(name),
-      writer_(store_->directory / name.file_name(), store_->other_disks,
-              std::bind_front(&HeldCopy::reclaim, this)) {}
+      writer_(std::make_shared<checkpoint::CopyWriter>(store_->directory / name.file_name(),
+                                                       store_->other_disks,
+                                                       std::bind_front(&HeldCopy::reclaim, this))) {
+}
 
 void HeldCopy::begin(const checkpoint::CheckpointId& from, checkpoint::Origins origins,
                      const std::function<void()>& after_each_part) {
   from_ = from;
+  // The others are of attempts that failed, or of checkpoints that can no longer be chosen.
+  store_->open.let_go(
+      [&](checkpoint::Epoch epoch) { return epoch < name_.epoch && epoch != from.epoch; });
+  store_->open.mend();
+  store_->open.keep(name_.epoch, writer_);
   std::optional<Planner> planner = from.iteration == 0 ? Planner(name_.tiles) : adopt();
   if (!planner) {
     const auto own = checkpoint::origins_in(store_->directory, from.epoch);
@@ -51,7 +58,7 @@ std::optional<Planner> HeldCopy::adopt() try {
   std::lock_guard alone(store_->reclaiming);
   expect_open();
   if (!checkpoint::link_copy(file, name_.file_name(), store_->other_disks)) return std::nullopt;
-  writer_.take_over(file);
+  writer_->take_over(file);
   return Planner(*found);
 } catch (const WorldError& error) {
   throw DiskTrouble(error.what());
@@ -83,7 +90,7 @@ bool HeldCopy::write(std::span<const Write> run) try {
     store_->activity->bytes += write.bytes.size();
     if (write.checkpoint_bytes > 0 && write.iteration > from_.iteration) reserve_for(write);
   }
-  return writer_.write(run);
+  return writer_->write(run);
 } catch (const WorldError& error) {
   throw DiskTrouble(error.what());
 }
@@ -92,7 +99,7 @@ bool HeldCopy::write(std::span<const Write> run) try {
 /// a recovery may have to hold a share that it is handing on beside the one that it takes, and even
 /// those pieces are renewed in the end. So no save is announced without room for two whole ones.
 void HeldCopy::reserve_for(const Write& last) try {
-  writer_.reserve(claimed_bytes_ = 2 * last.checkpoint_bytes, last.iteration);
+  writer_->reserve(claimed_bytes_ = 2 * last.checkpoint_bytes, last.iteration);
 } catch (const WorldError& error) {
   throw WorldError(fmt::format("{}. Each machine needs about {} of scratch for this job",
                                error.what(), show_bytes(4 * last.checkpoint_bytes)));
@@ -101,6 +108,9 @@ void HeldCopy::reserve_for(const Write& last) try {
 /// No worker passes the iteration that it began from until that has been saved again.
 void HeldCopy::reclaim(std::int64_t writing) {
   std::lock_guard alone(store_->reclaiming);
+  // A copy that a cleaner has removed takes room for as long as it is open.
+
+  store_->open.let_go([&](checkpoint::Epoch epoch) { return epoch < name_.epoch; });
   checkpoint::reclaim(store_->directory, store_->other_disks, name_.epoch,
                       writing > from_.iteration ? checkpoint::CheckpointId() : from_);
 }
@@ -111,7 +121,7 @@ void HeldCopy::expect_open() const {
 
 void HeldCopy::close() {
   is_closed_ = true;
-  writer_.retire();
+  writer_->finish();
   queue_.close();
   std::lock_guard lock(planning_);
   begun_.notify_all();

@@ -4,6 +4,7 @@
 #include <shared_mutex>
 
 #include "cluster/checkpoint/gathering.h"
+#include "cluster/checkpoint/open_copies.h"
 #include "cluster/checkpoint/write_queue.h"
 #include "cluster/node/activity.h"
 
@@ -23,6 +24,7 @@ struct CopyStore {
   /// a later epoch takes this once before it adopts a file.
   std::shared_mutex writing;
   std::mutex reclaiming;  // No file is adopted while it is being trimmed.
+  checkpoint::OpenCopies open;
 };
 
 /// One of a holder's two copies, during one epoch. Any thread may call it. Most calls block.
@@ -31,7 +33,7 @@ class HeldCopy {
   HeldCopy(std::shared_ptr<CopyStore> store, checkpoint::CopyName name);
 
   const checkpoint::CopyName& name() const { return name_; }
-  checkpoint::CopyWriter& writer() { return writer_; }
+  checkpoint::CopyWriter& writer() { return *writer_; }
 
   /// What it has claimed of the disks at the last save.
   std::uint64_t claimed_bytes() const { return claimed_bytes_; }
@@ -60,7 +62,7 @@ class HeldCopy {
   const checkpoint::CopyName name_;
   checkpoint::CheckpointId from_;
   checkpoint::WriteQueue queue_;
-  checkpoint::CopyWriter writer_;
+  const std::shared_ptr<checkpoint::CopyWriter> writer_;  // Only this writes with it.
   std::atomic<bool> is_closed_ = false;
   std::atomic<std::uint64_t> claimed_bytes_ = 0;
 

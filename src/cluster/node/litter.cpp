@@ -1,11 +1,8 @@
 #include "cluster/node/litter.h"
 
 #include <sys/file.h>
-#include <sys/vfs.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <cerrno>
 
 #include "cluster/checkpoint/store.h"
 #include "cluster/node/job_directory.h"
@@ -16,79 +13,38 @@ namespace {
 namespace fs = std::filesystem;
 using Job = FoundStore::Job;
 
-constexpr char kNote[] = "job";  // The identity of the folder around the directory, and its path.
+constexpr char kDirectoryNote[] = "job", kFinishedNote[] = "finished";
 
-/// Throws if that cannot be told.
-bool is_directory_of(const fs::path& directory, const fs::path& store) {
-  if (!status_if_present(directory / "keys" / net::kCertificateFile)) return false;
+bool is_directory_of(const fs::path& directory, const fs::path& store) try {
+  if (directory.empty() || !status_if_present(directory / "keys" / net::kCertificateFile))
+    return false;
   const JobDirectory job(open_job_folder(directory));
   return checkpoint::Store::directory_of(store.parent_path(), job.job_name()) == store;
-}
-
-/// Tells a folder from the empty mount point that stands in its place while it is not mounted.
-std::string identity_of(const fs::path& folder) {
-  const auto status = status_if_present(folder);
-  struct statfs system;
-  if (!status || ::statfs(folder.c_str(), &system) != 0) return "";
-  return std::to_string(system.f_type) + ":" + std::to_string(status->st_ino);
-}
-
-/// Looks for the store's job in this user's folders below `top`, the nearest first.
-Job search(const fs::path& top, const fs::path& store, std::size_t most_folders) {
-  std::vector<fs::path> folders{top};
-  for (std::size_t next = 0; next < folders.size(); ++next) {
-    if (next == most_folders) return Job::unknown;
-    for (const fs::path& path : all_paths_in(folders[next])) {
-      const auto status = status_if_present(path, LastLink::kept);
-      if (!status || !S_ISDIR(status->st_mode) || status->st_uid != ::geteuid()) continue;
-      if (is_directory_of(path, store)) return Job::exists;
-      folders.push_back(path);
-    }
-  }
-  return Job::gone;
-}
-
-/// Looks from further up, as far as the folders are this user's alone. Those may be vast, and every
-/// machine does this, so it gives up soon.
-bool is_nearby(fs::path folder, const fs::path& store) try {
-  for (int steps = 0; steps < 2 && (folder = folder.parent_path()).has_relative_path(); ++steps) {
-    const auto status = status_if_present(folder);
-    if (!status || status->st_uid != ::geteuid() || (status->st_mode & S_IWOTH)) break;
-    if (const Job job = search(folder, store, 2'000); job != Job::gone) return job == Job::exists;
-  }
-  return false;
 } catch (const std::runtime_error&) {
   return false;
 }
 
-Job judge(const fs::path& directory, const std::string& identity, const fs::path& store) try {
-  if (directory.empty()) return Job::unknown;
-  if (is_directory_of(directory, store)) return Job::exists;
-  if (identity.empty() || identity != identity_of(directory.parent_path())) return Job::unknown;
-  const Job job = search(directory.parent_path(), store, 100'000);
-  return job == Job::gone && is_nearby(directory.parent_path(), store) ? Job::exists : job;
-} catch (const std::runtime_error&) {
-  return Job::unknown;
-}
-
-std::optional<FoundStore> visit(const fs::path& path, Cleaning cleaning) try {
-  const std::optional<OwnFolder> store = OwnFolder::find(path);
-  if (!store || !(store->has(kNote) || store->has("pledge.0") || store->has("pledge.1")))
-    return std::nullopt;
-  const std::string note = store->read(kNote).value_or("");
-  const std::size_t space = std::min(note.find(' '), note.size());
-  FoundStore found{path, note.substr(std::min(space + 1, note.size()))};
-  // The lock also keeps a node from starting there meanwhile.
-  const bool is_free = ::flock(store->descriptor().get(), LOCK_EX | LOCK_NB) == 0;
-  found.job = is_free ? judge(found.job_directory, note.substr(0, space), path) : Job::running;
-  for (const std::string& name : store->names()) {
-    if (const auto status = status_if_present(store->path(name), LastLink::kept))
+/// Locks the store if it can, which keeps a node from starting there until it is closed.
+FoundStore examine(const OwnFolder& store) {
+  FoundStore found{store.path(), store.read(kDirectoryNote).value_or("")};
+  if (::flock(store.descriptor().get(), LOCK_EX | LOCK_NB) != 0)
+    found.job = Job::running;
+  else if (store.has(kFinishedNote))
+    found.job = Job::finished;
+  else if (is_directory_of(found.job_directory, found.path))
+    found.job = Job::exists;
+  for (const std::string& name : store.names()) {
+    if (const auto status = status_if_present(store.path(name), LastLink::kept))
       found.bytes += status->st_size;
   }
-  std::error_code error;
-  if (removes(cleaning, found.job)) fs::remove_all(path, error);
-  if (error) throw WorldError("cannot remove " + path.string() + ": " + error.message());
   return found;
+}
+
+std::optional<FoundStore> visit(const fs::path& path) try {
+  const std::optional<OwnFolder> store = OwnFolder::find(path);
+  if (!store || !(store->has(kDirectoryNote) || store->has("pledge.0") || store->has("pledge.1")))
+    return std::nullopt;
+  return examine(*store);
 } catch (const Untrusted&) {
   return std::nullopt;  // It is another user's.
 }
@@ -103,17 +59,32 @@ bool is_removed(const OwnFolder& folder) {
 }
 
 void note_job_directory(const OwnFolder& store, const fs::path& directory) try {
-  const std::string note = identity_of(directory.parent_path()) + " " + directory.string();
-  if (store.read(kNote) != note) store.replace(kNote, note, Durability::cached);
+  if (store.read(kDirectoryNote) != directory.string())
+    store.replace(kDirectoryNote, directory.string(), Durability::cached);
 } catch (const std::runtime_error&) {
 }
 
-bool removes(Cleaning cleaning, Job job) {
-  return job == Job::gone ? cleaning != Cleaning::none
-                          : job == Job::unknown && cleaning == Cleaning::also_of_unknown_jobs;
+void note_finished(const OwnFolder& store) try {
+  store.open(kFinishedNote, O_WRONLY | O_CREAT);
+} catch (const std::runtime_error&) {
 }
 
-std::vector<FoundStore> clean(const fs::path& scratch, Cleaning cleaning) {
+void note_unfinished(const OwnFolder& store) {
+  if (!store.has(kFinishedNote)) return;
+  store.remove(kFinishedNote);
+  store.sync();
+}
+
+bool remove_store(const FoundStore& store) {
+  const std::optional<OwnFolder> folder = OwnFolder::find(store.path);
+  if (folder && examine(*folder).job != store.job) return false;
+  std::error_code error;
+  fs::remove_all(store.path, error);
+  if (error) throw WorldError("cannot remove " + store.path.string() + ": " + error.message());
+  return true;
+}
+
+std::vector<FoundStore> find_stores(const fs::path& scratch) {
   const auto is_store = [](const fs::path& path) {
     const auto status = path.filename().string().starts_with("job-")
                             ? status_if_present(path, LastLink::kept)
@@ -127,8 +98,7 @@ std::vector<FoundStore> clean(const fs::path& scratch, Cleaning cleaning) {
   std::ranges::sort(paths);
   std::vector<FoundStore> stores;
   for (const fs::path& path : paths) {
-    if (auto found = is_store(path) ? visit(path, cleaning) : std::nullopt)
-      stores.push_back(*found);
+    if (auto found = is_store(path) ? visit(path) : std::nullopt) stores.push_back(*found);
   }
   return stores;
 }

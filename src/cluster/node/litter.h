@@ -1,4 +1,8 @@
 // The stores that jobs leave in scratch, and which of them nothing can resume.
+//
+// A directory that is not at its path proves nothing. It may have been moved, copied to another
+// file system or packed into a tar file, and resumes from any of those. So a store is dead only if
+// its node saw the job finish, or if the user says so.
 #pragma once
 
 #include <filesystem>
@@ -13,29 +17,28 @@ namespace tessel::node {
 bool is_job_directory(const OwnFolder& folder);
 /// Whether it has been removed, and not just renamed.
 bool is_removed(const OwnFolder& folder);
-/// Tells a later `clean` where to look for the store's job. It does nothing if the disk fails.
+
+/// These two leave notes in a store for a later `clean`. They do nothing if the disk fails.
 void note_job_directory(const OwnFolder& store, const std::filesystem::path& directory);
+void note_finished(const OwnFolder& store);
+/// Comes before a node uses a store, since a finished job may be run again. Throws a WorldError.
+void note_unfinished(const OwnFolder& store);
 
 struct FoundStore {
   enum class Job {
     running,  // A node has the store.
-    exists,
-    unknown,  // This machine has never seen its directory, or cannot just now.
-    gone,
+    finished,
+    exists,   // Its directory is where the node last saw it.
+    missing,  // It is not, or this machine has never seen it.
   };
   std::filesystem::path path, job_directory;
-  Job job = Job::unknown;
+  Job job = Job::missing;
   std::uintmax_t bytes = 0;
 };
 
-enum class Cleaning {
-  none,
-  of_gone_jobs,
-  also_of_unknown_jobs,
-};
-bool removes(Cleaning cleaning, FoundStore::Job job);
-
-/// Lists this user's stores in `scratch` and in the folders right below it, and removes some.
-std::vector<FoundStore> clean(const std::filesystem::path& scratch, Cleaning cleaning);
+/// This user's stores in `scratch` and in the folders right below it.
+std::vector<FoundStore> find_stores(const std::filesystem::path& scratch);
+/// False, and removes nothing, if its job is no longer as it was found.
+bool remove_store(const FoundStore& store);
 
 }  // namespace tessel::node

@@ -124,10 +124,11 @@ class Node {
                      leave_if_ended();
                    },
                .on_restart = [this](int restarts) { follow_restart(restarts); }}),
-        disk_(loop_, store_, other_stores(options, directory_.job_name()), activity_),
+        disk_(loop_, store_, copies_),
         crew_(loop_, zygote,
               {options, directory_.job_name(), options.name, host_, store_.directory(), activity_,
-               directory_.end_mark(), directory_.credentials().key}),
+               directory_.end_mark(), directory_.credentials().key},
+              copies_),
         dock_(loop_, host_, options.ports, store_.directory(),
               [this](auto& copy, auto socket) { crew_.take_delivery(copy, std::move(socket)); }),
         machine_({mesh_, disk_, crew_}, profile(), store_.hard_state(), stop_in(locks_.front()),
@@ -137,6 +138,7 @@ class Node {
     checkpoint::turn_links_to(other_stores(options, directory_.job_name()), store_.directory());
     crew_.report_to(machine_.member());
     for (const OwnFolder& store : locks_) {
+      note_unfinished(store);
       if (sees_job_) note_job_directory(store, options.job_directory);
     }
   }
@@ -159,7 +161,10 @@ class Node {
     // A piece is on one machine only. If it is lost, the last checkpoint can make it again.
     const bool is_spent = outcome && outcome->status == ExitStatus::done && outcome->heard &&
                           !outcome->summary.has_pieces;
-    if (options_.tidy && (is_spent || (sees_job_ && is_removed(*directory_.folder())))) {
+    if (is_spent) std::ranges::for_each(locks_, note_finished);
+    const bool is_over = is_spent || (sees_job_ && is_removed(*directory_.folder()));
+    if (is_over) copies_->open.let_go([](checkpoint::Epoch) { return true; });
+    if (options_.tidy && is_over) {
       std::error_code ignored;
       std::filesystem::remove_all(store_.directory(), ignored);
     }
@@ -168,6 +173,7 @@ class Node {
       throw KeysReplaced(unwritten_restarts_);
     exit_soon(*status_);
     if (const auto stop = machine_.unheard_stop()) keep_stop(locks_.front(), *stop);
+    if (!is_over) disk_.mend_before_leaving();
     return *status_;
   }
 
@@ -251,7 +257,7 @@ class Node {
     });
     heed_directory([this] {
       reading_mark_ = false;
-      if (!status_) disk_.mend(crew_.copy_mender());
+      if (!status_) disk_.mend();
     });
   }
 
@@ -322,6 +328,8 @@ class Node {
   checkpoint::Store store_;
   std::string host_;
   std::shared_ptr<Activity> activity_ = std::make_shared<Activity>();
+  std::shared_ptr<CopyStore> copies_{
+      new CopyStore{store_.directory(), other_stores(options_, directory_.job_name()), activity_}};
 
   net::Loop loop_;
   Mesh mesh_;

@@ -8,6 +8,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 
+#include "base/files/heir.h"
 #include "base/process.h"
 #include "base/version.h"
 #include "cluster/node/node.h"
@@ -248,10 +249,12 @@ void add_options(CLI::App& command, DirectoryOptions& options) {
 }
 
 void add_options(CLI::App& command, CleanOptions& options) {
-  option(command, "SCRATCH", " ", options.scratch, "By default /var/tmp/tessel-UID");
+  option(command, "JOB", " ", options.jobs,
+         "Also remove those of this job, whose directory is gone: its old path, or its name");
+  option(command, "--scratch", "DIR", options.scratch,
+         "By default /var/tmp/tessel-UID. Repeat it for more")
+      ->allow_extra_args(false);
   command.add_flag("--dry-run", options.dry_run, "Only list them");
-  command.add_flag("--unknown", options.unknown,
-                   "Also those of jobs whose directories this machine cannot see");
 }
 
 void add_options(CLI::App& command, ReportOptions& options) {
@@ -322,7 +325,7 @@ ExitStatus parse_and_run(int count, char** words) {
   add_command(app, status, "verify", "Check the checkpoints in a scratch directory",
               verify_scratch);
   add_command(app, status, "clean",
-              "Remove this machine's checkpoints of jobs that no longer exist", clean_scratch);
+              "List this machine's checkpoints, and remove those of finished jobs", clean_scratch);
   try {
     app.parse(count, usual_spelling(count, words).data());
   } catch (const CLI::Success& request) {
@@ -353,6 +356,10 @@ void complain(ExitStatus status, std::string message) {
 
 ExitStatus run(int count, char** words) {
   if (count == 3 && std::string_view(words[1]) == node::kZygoteWord) node::run_as_zygote(words[2]);
+  if (count == 4 && std::string_view(words[1]) == files::kHeirWord) {
+    files::run_as_heir(words[2], words[3]);
+    return ExitStatus::done;
+  }
   if (count > 1 && std::string_view(words[1]) == "run") exit_when_interrupted();
   anchor_search_paths();
   // A bundle is started through the loader, whose name `ps` would show.

@@ -61,9 +61,13 @@ ExitStatus show_status(const DirectoryOptions& options);
 ExitStatus stop_job(const DirectoryOptions& options);
 ExitStatus verify_scratch(const DirectoryOptions& options);
 
+/// A directory of this user's own on a disk that is local on most machines. Slurm's $TMPDIR would
+/// vanish with the allocation, and /tmp at a reboot.
+std::string default_scratch();
+
 struct CleanOptions {
-  std::vector<std::string> scratch;
-  bool dry_run = false, unknown = false;
+  std::vector<std::string> jobs, scratch;
+  bool dry_run = false;
 };
 ExitStatus clean_scratch(const CleanOptions& options);
 

@@ -14,26 +14,12 @@
 #include "cluster/launch/ledger.h"
 #include "cluster/launch/reception.h"
 #include "cluster/launch/status.h"
-#include "cluster/node/litter.h"
 #include "cluster/node/node.h"
 #include "tools/cli/program.h"
 #include "tools/report/page.h"
 
 namespace tessel::cli {
 namespace {
-
-/// A directory of this user's own on a disk that is local on most machines. Slurm's $TMPDIR would
-/// vanish with the allocation, and /tmp at a reboot.
-std::string default_scratch() {
-  const std::string path = fmt::format("/var/tmp/tessel-{}", ::getuid());
-  ::mkdir(path.c_str(), 0700);
-  struct stat status;
-  if (::lstat(path.c_str(), &status) != 0 || !S_ISDIR(status.st_mode) ||
-      status.st_uid != ::getuid()) {
-    throw UserError(path + " cannot be made, or is someone else's; name a disk with --scratch");
-  }
-  return path;
-}
 
 std::string node_name(const NodeOptions& options) {
   if (!options.name.empty()) return options.name;
@@ -63,6 +49,17 @@ void become_owner_if_root(const std::string& directory) {
 }
 
 }  // namespace
+
+std::string default_scratch() {
+  const std::string path = fmt::format("/var/tmp/tessel-{}", ::getuid());
+  ::mkdir(path.c_str(), 0700);
+  struct stat status;
+  if (::lstat(path.c_str(), &status) != 0 || !S_ISDIR(status.st_mode) ||
+      status.st_uid != ::getuid()) {
+    throw UserError(path + " cannot be made, or is someone else's; name a disk with --scratch");
+  }
+  return path;
+}
 
 ExitStatus run_node(const NodeOptions& options) {
   const std::string name = node_name(options);
@@ -112,28 +109,6 @@ ExitStatus write_report(const ReportOptions& options) {
   file.file().write(page);
   file.publish();
   fmt::print("{}\n", path);
-  return ExitStatus::done;
-}
-
-ExitStatus clean_scratch(const CleanOptions& options) {
-  using node::Cleaning;
-  const Cleaning asked = options.unknown ? Cleaning::also_of_unknown_jobs : Cleaning::of_gone_jobs;
-  const char* const reasons[] = {"its job is running", "its job can be resumed",
-                                 "this machine cannot see its job's directory", "its job is gone"};
-  for (const std::string& scratch :
-       options.scratch.empty() ? std::vector{default_scratch()} : options.scratch) {
-    if (!std::filesystem::is_directory(scratch)) throw UserError("there is no folder " + scratch);
-    const auto stores = node::clean(full_path(scratch), options.dry_run ? Cleaning::none : asked);
-    for (const node::FoundStore& store : stores) {
-      const char* deed = !removes(asked, store.job) ? "kept"
-                         : options.dry_run          ? "would remove"
-                                                    : "removed";
-      fmt::print("{} {}, {:.1f} MB: {}{}\n", deed, store.path.string(), store.bytes / 1e6,
-                 reasons[int(store.job)],
-                 store.job_directory.empty() ? "" : " (" + store.job_directory.string() + ")");
-    }
-    if (stores.empty()) fmt::print("no checkpoints of yours are in {}\n", scratch);
-  }
   return ExitStatus::done;
 }
 

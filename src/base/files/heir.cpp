@@ -1,0 +1,103 @@
+#include "base/files/heir.h"
+
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/encoding.h"
+#include "base/files/temporary.h"
+#include "base/files/user_files.h"
+#include "base/hash.h"
+
+namespace tessel::files {
+namespace {
+
+std::vector<job::Output> noted_writes(const OwnFolder& stage) {
+  std::vector<job::Output> writes;
+  for (const std::string& name : stage.names()) {
+    if (!is_note(name)) continue;
+    auto write = encoding::decode<job::Output>(stage.read(name).value_or(""));
+    if (!write) throw WorldError(stage.path(name) + " cannot be read");
+    writes.push_back(std::move(*write));
+  }
+  return writes;
+}
+
+}  // namespace
+
+Heirs::Heir::Heir(const job::StagedFile& file, const std::string& job) : stage(Stage::make(file)) {
+  int ends[2];
+  if (::pipe2(ends, O_CLOEXEC) != 0) throw_errno("cannot make a pipe");
+  const FileDescriptor its_end(ends[0]);
+  lifeline = FileDescriptor(ends[1]);
+  const FileDescriptor log = stage.folder().open(kHeirLog, O_WRONLY | O_CREAT);
+  ::flock(log.get(), LOCK_EX | LOCK_NB);  // The heir keeps it for as long as it lives.
+  const char* launcher = std::getenv(kLauncherVariable);
+  process.emplace(Command{.words = {launcher ? launcher : "/proc/self/exe", kHeirWord, job,
+                                    stage.folder().path()},
+                          .life = Command::Life::detached,
+                          .input_descriptor = its_end.get()},
+                  log.get());
+}
+
+void Heirs::note(const job::Output& write) {
+  const Heir& heir = heirs_.try_emplace(write.file.stage, write.file, job_).first->second;
+  const std::string name =
+      fmt::format("{:x}{}", hash_text(write.file.path + '\0' + write.dataset), kNoteEnding);
+  heir.stage.folder().replace(name, encoding::encode(write), Durability::cached);
+  File& file = files_[write.file.path];
+  file.last = write;
+  file.notes.insert(name);
+}
+
+void Heirs::remove_notes(const File& file) const {
+  for (const std::string& name : file.notes) heirs_.at(file.last.file.stage).stage.remove(name);
+}
+
+void Heirs::forget_published(Publisher& publisher) {
+  std::erase_if(files_, [&](const auto& entry) {
+    const bool is_published = publisher.has_published(entry.second.last);
+    if (is_published) remove_notes(entry.second);
+    return is_published;
+  });
+}
+
+void Heirs::dismiss() {
+  for (auto& [name, heir] : heirs_) {
+    heir.process->signal(SIGKILL);
+    heir.process->wait();
+    heir.stage.remove(kHeirLog);
+  }
+  for (const auto& [path, file] : std::exchange(files_, {})) remove_notes(file);
+  heirs_.clear();
+}
+
+void run_as_heir(const std::string& job, const std::string& stage) {
+  // A scheduler signals every process. This one ends by itself, soon after the run.
+  for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGUSR1, SIGPIPE, SIGXFSZ})
+    std::signal(number, SIG_IGN);
+  ::prctl(PR_SET_NAME, "tessel-heir");
+  char byte = 0;
+  if (TEMP_FAILURE_RETRY(::read(STDIN_FILENO, &byte, 1)) != 0) return;
+
+  const std::optional<OwnFolder> folder = OwnFolder::find(stage);
+  if (!folder || !is_stage_of(job, std::filesystem::path(stage).filename())) return;
+  Temporary::mark_all(job);
+  try {
+    UserFiles files([](const std::string&) {});
+    PublishingLog no_log;
+    Publisher publisher(files, no_log);
+    publisher.hear(noted_writes(*folder));
+    publisher.publish_unsaved();
+    remove_stage(stage);
+  } catch (const std::runtime_error& error) {
+    reveal_stage(stage);
+    std::fprintf(stderr, "The run was killed, and these writes could not be published: %s\n",
+                 error.what());
+  }
+}
+
+}  // namespace tessel::files
