@@ -66,6 +66,9 @@ void tune(const FileDescriptor& socket) {
 void tune_for_control(const FileDescriptor& socket) {
   tune(socket);
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 10'000);
+  set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+  constexpr int kLongestRetryMs = 44;  // TCP_RTO_MAX_MS, which Linux has had since 6.15.
+  set_option(socket, IPPROTO_TCP, kLongestRetryMs, 1'000);
 }
 
 }  // namespace tessel::net

@@ -23,6 +23,8 @@ void tune(const FileDescriptor& socket);
 
 /// Also breaks the connection if what was sent goes unacknowledged for ten seconds. Otherwise TCP
 /// waits ever longer between attempts, and a link would stay dead for minutes after it was mended.
+/// Until then it retries at an even pace. If the waits doubled, five lost packets in a row would
+/// silence a machine for long enough to be given up.
 void tune_for_control(const FileDescriptor& socket);
 
 }  // namespace tessel::net

@@ -238,11 +238,16 @@ void Crew::tick() {
   if (epoch_) watch_archive();
 }
 
-protocol::Peer Crew::next_to_time() {
+/// None comes twice, since a second message would make TCP mend the loss of the first at once.
+std::set<protocol::Peer> Crew::next_to_time() {
   if (!epoch_) return {};
   const std::vector<int> seats = epoch_->roster.acquaintances_of(epoch_->seat);
-  const int seat = seats[round_trips_++ % seats.size()];
-  return seat == epoch_->seat ? protocol::Peer() : epoch_->roster.seats.at(seat).peer;
+  std::set<protocol::Peer> peers;
+  for (int due = epoch_->gauges.round_trips_due(); due > 0; --due) {
+    const int seat = seats[round_trips_++ % seats.size()];
+    if (seat != epoch_->seat) peers.insert(epoch_->roster.seats.at(seat).peer);
+  }
+  return peers;
 }
 
 void Crew::note_round_trip(const protocol::Peer& other, std::chrono::nanoseconds time) {

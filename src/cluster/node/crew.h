@@ -35,9 +35,8 @@ class Crew final : public protocol::Crew {
   void report_to(protocol::Member& member) { member_ = &member; }
   /// To be called every `protocol::kTickLength`.
   void tick();
-  int round_trips_due() const { return epoch_ ? epoch_->gauges.round_trips_due() : 0; }
-  /// Another machine to time a round trip to: each of a few in turn, or nobody outside an epoch.
-  protocol::Peer next_to_time();
+  /// The machines to time a round trip to at this tick: each of a few in turn.
+  std::set<protocol::Peer> next_to_time();
   void note_round_trip(const protocol::Peer& other, std::chrono::nanoseconds time);
   void take_delivery(const checkpoint::CopyName& copy, FileDescriptor socket);
   /// For when the job is over. Workers that were frozen may have woken and begun an output since

@@ -235,15 +235,15 @@ class Node {
     leave(ExitStatus::done);
   }
 
-  void time_a_round_trip() {
-    if (const protocol::Peer peer = crew_.next_to_time(); !peer.empty())
+  void time_round_trips() {
+    for (const protocol::Peer& peer : crew_.next_to_time())
       mesh_.send(peer, protocol::Ping{.sent_ns = now_ns()});
   }
 
   void tick() {
     if (status_) return;
     crew_.tick();
-    for (int due = crew_.round_trips_due(); due > 0; --due) time_a_round_trip();
+    time_round_trips();
     machine_.tick();
     leave_if_ended();
     note_unheard();
