@@ -88,3 +88,24 @@ There was no twin, and the job was not run to its end, so its bytes were not com
 
 In the first case of the disk, a healthy holder took over 5 s to sync its promise, for a reason that we did not find, and was left out. It had been paired with the slow machine, so we take it
 that their tiles were then read from the slow disk. Waiting longer for the holder of a straggler's other copy might have saved that time, and was not tried.
+
+## A machine that loses incoming packets, and was not always named
+`test_a_machine_that_loses_incoming_packets_is_named` failed now and then. We ran 12 to 14 copies of it side by side on four cores of a busy host, and printed the coordinator's readings. There were three causes.
+
+1. **Too few samples.** A reading had about 20 round trips. Its share of late ones averaged 0.16, against a threshold of 0.1, and fell below that in 26% of the seconds. Each of those took a second of evidence away.
+2. **Silence counted as health.** So did each second in which the machine's heartbeats were held up.
+3. **TCP's doubling waits.** Five losses in a row silence a connection for over five seconds. The machine was then dropped as dead, and came back as a spare, which is never named. We saw this only once the first two were mended.
+
+| | Runs | Not named | Seconds until named or given up: median, 9 in 10, worst |
+|---|--:|--:|---|
+| Before | 24 | 4 | 19, 26, 31 |
+| After a late round trip, up to 40 a second for 3 s in place of 5; silence counts for nothing | 96 | 2, both of cause 3 | 11, 14, 18 |
+| Also even retries on control connections, and no link timed twice in a tick | 112 | 0 | 11, 12, 16 |
+| The same, beside 14 other fault tests | 40 | 0 | 11, 12, 13 |
+
+The reading now averages 0.23, and is below the threshold in 3% of the seconds. The rule itself takes about 11 s in a new epoch. The two changes in each row were not measured apart.
+
+A lower threshold was not tried, since it would have brought healthy machines nearer to a false name. Nor was timing many round trips all the time, which 1,000 healthy nodes would pay for.
+A node that waits long for a processor takes no close look, or a crowded host would crowd itself further.
+
+The even retries are `TCP_THIN_LINEAR_TIMEOUTS`, which acts while fewer than four packets are in flight, and `TCP_RTO_MAX_MS`, which Linux before 6.15 ignores. These runs had both.

@@ -7,6 +7,7 @@ import signal
 import subprocess
 from collections import Counter
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 from faults.traces import MOST_LOST, losses, steps_in
 from support import events_in, files_in, wait_until
@@ -17,6 +18,15 @@ def library(tessel, name, source):
     path, source = tessel.directory / name, source.replace("HERE", str(tessel.directory))
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", path], input=source, text=True, check=True)
     return str(path)
+
+
+def stands_still(pid):
+    """Whether each of its threads has stopped or ended. A thread finishes its system call after SIGSTOP is sent."""
+    for thread in Path(f"/proc/{pid}/task").glob("*"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            if (thread / "stat").read_text().rpartition(") ")[2][0] not in "TtZX":
+                return False
+    return True
 
 
 class Job:
@@ -147,6 +157,7 @@ class Job:
         """Keep this short, or the machines are given up."""
         for name in self.living():
             self.freeze(name)
+        wait_until(lambda: all(stands_still(self.nodes[name].pid) for name in self.living()), "the nodes to stop")
         yield
         for name in self.living():
             self.thaw(name)
@@ -172,6 +183,11 @@ class Job:
 
     def wait_for_trap(self):
         wait_until(lambda: not (self.control / "trap").exists(), "the trap to spring")
+
+    def wait_for_freeze(self):
+        """A trap is gone a moment before its machine stops. A thaw in that moment would come too soon."""
+        self.wait_for_trap()
+        wait_until(lambda: any(stands_still(self.nodes[name].pid) for name in self.living()), "the machine to freeze")
 
     def hurry(self):
         (self.control / "slow").unlink(missing_ok=True)

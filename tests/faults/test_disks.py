@@ -172,7 +172,7 @@ def test_all_that_a_cleaner_took_is_back_before_the_next_save(integer_job, files
 def test_a_cleaner_that_strikes_during_a_sync_is_no_failing_disk(integer_job, files):
     job = integer_job.start()
     job.set_trap("freeze-machine", "sync", ".copy")
-    job.wait_for_trap()
+    job.wait_for_freeze()
     with job.standing_still():
         clean(job, files)
     assert_unharmed(job)
@@ -183,7 +183,7 @@ def test_nor_is_one_that_strikes_while_a_record_is_synced(integer_job):
     job = integer_job
     job.set_trap("freeze-machine", "sync", "commit.")
     job.start(spares=0, until="started")
-    job.wait_for_trap()
+    job.wait_for_freeze()
     with job.standing_still():
         clean(job, "*")
     assert_unharmed(job)

@@ -6,8 +6,9 @@ import shutil
 import signal
 
 import pytest
-from held import PROGRAM, SIMULATED, printed
+from held import PROGRAM, SIMULATED, printed, send
 
+from faults.jobs import stands_still
 from support import wait_until
 
 
@@ -23,6 +24,21 @@ def test_lost_machines_are_started_again(held, tessel):
     wait_until(lambda: len((now := tessel.status("job"))["machines"] + now.get("joining", [])) == 3, "the spare")
     held.allow()
     assert run.wait().stdout == printed()
+
+
+def test_a_removed_job_does_not_make_its_scratch_again(held, tessel):
+    run = held.submit(*SIMULATED)
+    held.run_to(120)
+    held.kill_submitter(run)  # It might end the nodes before they next write.
+    processes = tessel.processes()
+    send(processes, signal.SIGSTOP)
+    wait_until(lambda: all(map(stands_still, processes)), "the job to stand still")
+    shutil.rmtree(held.job)
+    held.allow(200)
+    send(processes, signal.SIGCONT)
+    run.wait(None)
+    held.wait_until_gone()
+    assert not held.job.exists()
 
 
 def stores(held):

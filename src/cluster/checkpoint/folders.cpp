@@ -5,6 +5,8 @@
 namespace tessel::checkpoint {
 namespace {
 
+std::filesystem::path needed_file;
+
 auto as_trouble(auto work) {
   try {
     return work();
@@ -19,7 +21,11 @@ std::optional<OwnFolder> find_folder(const std::filesystem::path& directory) {
   return as_trouble([&] { return OwnFolder::find(directory); });
 }
 
+void make_folders_only_with(const std::filesystem::path& file) { needed_file = file; }
+
 OwnFolder make_folder(const std::filesystem::path& directory) {
+  if (!needed_file.empty() && !status_if_present(needed_file))
+    throw WorldError(needed_file.string() + " has been removed");
   OwnFolder folder = as_trouble([&] { return OwnFolder::make(directory); });
   sync_ancestors(directory);
   return folder;

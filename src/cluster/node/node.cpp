@@ -14,6 +14,7 @@
 #include "base/hash.h"
 #include "base/process.h"
 #include "base/version.h"
+#include "cluster/checkpoint/folders.h"
 #include "cluster/checkpoint/medium.h"
 #include "cluster/checkpoint/stripes.h"
 #include "cluster/node/crew.h"
@@ -370,6 +371,9 @@ ExitStatus run(const NodeOptions& given) {
   NodeOptions options = given;
   options.scratch = std::filesystem::absolute(options.scratch);
   if (options.name.empty()) options.name = net::host_name();
+  const std::filesystem::path job = std::filesystem::absolute(options.job_directory) / "";
+  if (options.scratch.string().starts_with(job.string()) && status_if_present(job / "job.json"))
+    checkpoint::make_folders_only_with(job / "job.json");
   allow_many_descriptors();
   for (int ignored : {SIGPIPE, SIGHUP, SIGXFSZ}) std::signal(ignored, SIG_IGN);
   Zygote zygote(run_worker, kZygoteWord);
