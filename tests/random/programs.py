@@ -3,6 +3,7 @@
 import random as randomness
 
 import hazards
+import twins
 from expressions import PRELUDE
 from functions import Functions
 from scope import Axis, Program, Scalar, Scope
@@ -14,7 +15,7 @@ FEATURES = """along blocks calls control elements folds gathers inputs keyed mas
     rounding scans scatters shifts sparse strides structures""".split()
 
 
-class Maker(Statements, SparseStatements, Functions, hazards.Hazards):
+class Maker(Statements, SparseStatements, Functions, hazards.Hazards, twins.Twins):
     pass
 
 
@@ -53,10 +54,11 @@ HAZARDS = [
     (None, 1, Maker.loop_after_a_check),
     (None, 2, Maker.short_table),
 ]
+TWINS = [(None, 12, Maker.closures), (None, 8, Maker.tuple_of_arrays)]
 
 
-def generate(seed, without=(), looped=False, hazardous=False):
-    """If `looped`, the statements run `trips` times, for tests that interrupt them."""
+def generate(seed, without=(), looped=False, hazardous=False, twinned=False):
+    """If `looped`, the statements run `trips` times, for tests that interrupt them. For `twinned`, see twins.py."""
     random = randomness.Random(seed)
     share = random.choice([0.3, 0.6, 0.9])
     features = {f for f in FEATURES if random.random() < share} - set(without)
@@ -65,7 +67,7 @@ def generate(seed, without=(), looped=False, hazardous=False):
         for name in "XYZ"
         for stride in [random.choice([1, 1, 2, 3]) if "strides" in features else 1]
     ]
-    maker = Maker(random, axes, features, MAKERS + HAZARDS * hazardous)
+    maker = Maker(random, axes, features, MAKERS + HAZARDS * hazardous + TWINS * twinned)
     for _ in range(random.randint(0, 2) * ("calls" in features)):
         maker.declare_pure_function()
     lines, scope = [], Scope()
@@ -80,6 +82,9 @@ def generate(seed, without=(), looped=False, hazardous=False):
     else:
         made, scope = maker.block(scope, random.randint(3, 8), 0)
     head = ["param nx, ny, nz: int"] + [axis.declaration() for axis in axes]
-    body = maker.declarations + lines + made + maker.results(scope)
-    text = PRELUDE + hazards.PRELUDE * hazardous + "\n".join(head + body) + "\n"
+    lines += made + maker.results(scope)
+    if twinned:  # Only what is inside braces is captured.
+        lines = ["if true {", *indented(lines), "}"]
+    body = maker.declarations + lines
+    text = PRELUDE + hazards.PRELUDE * hazardous + twins.PRELUDE * twinned + "\n".join(head + body) + "\n"
     return Program(text, axes, maker.inputs, may_fail=maker.may_fail)

@@ -4,6 +4,7 @@
 #include "front/check/binding.h"
 #include "front/check/captures.h"
 #include "front/check/expressions.h"
+#include "front/check/groups.h"
 #include "front/check/names.h"
 #include "front/check/places.h"
 #include "front/check/regions.h"
@@ -31,13 +32,21 @@ ArrayExpr check_one_value(Context& context, const syntax::Parameter& parameter,
   return {std::move(value), {}, written.span, name_of_place(context, written) != nullptr};
 }
 
+/// An array, or a group of them. Arrays that are `inout` stay apart, whatever their regions.
+ArrayExpr check_array(Context& context, const syntax::Parameter& parameter, const Syntax& written,
+                      const std::optional<Region>& over = std::nullopt) {
+  return parameter.inout && written.kind == Syntax::Kind::tuple
+             ? check_group(context, written)
+             : check_fields(context, written, over);
+}
+
 /// For a parameter without a type. A formula of arrays is an array, unless it also uses an index
 /// of the statement around it.
 ArrayExpr check_anything(Context& context, const syntax::Parameter& parameter,
                          const Syntax& written) {
   const Savepoint before(context);
   ArrayExpr whole;
-  tree::Block needed = collect(context, [&] { whole = check_whole(context, written); });
+  tree::Block needed = collect(context, [&] { whole = check_array(context, parameter, written); });
   const Expr* value = std::get_if<Expr>(&whole.entity);
   if (value && (whole.domain.region || parameter.inout) &&
       find_free_index(context, *value, whole.domain.indices)) {
@@ -70,9 +79,14 @@ Signature signature_of(ReductionName reduction) {
 
 ArrayExpr check_argument(Context& context, const syntax::Parameter& parameter,
                          const Syntax& written, const std::optional<Region>& over) {
+  if (parameter.type.kind == Kind::group) {
+    ArrayExpr whole = check_group(context, written);
+    whole.is_place = name_of_place(context, written) != nullptr;
+    return whole;
+  }
   if (parameter.type.kind == Kind::inferred) return check_anything(context, parameter, written);
   if (parameter.type.kind == Kind::array) {
-    ArrayExpr whole = check_whole(context, written, over);
+    ArrayExpr whole = check_array(context, parameter, written, over);
     whole.is_place = name_of_place(context, written);
     return whole;
   }

@@ -6,6 +6,7 @@
 #include "front/check/domains.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
+#include "front/check/groups.h"
 #include "front/check/implicit_index.h"
 #include "front/check/names.h"
 #include "front/check/reduction_uses.h"
@@ -119,6 +120,13 @@ void refuse_matrix_product(const Context& context, const Entity& left, const Syn
         .help("write the product as a sum: `[i in Rows] y = sum[j in Columns](A[i, j] * x[j])`");
 }
 
+ArrayView require_array(const Context& context, const Entity& entity, Span span) {
+  if (const ArrayView* array = std::get_if<ArrayView>(&entity)) return *array;
+  throw Mistake("not-an-array", span, "{} is {}, but a distributed array is needed here",
+                quote(context, span), describe(entity))
+      .help("declare one, as in `var a: [Grid] f64 = ...`, and use its name");
+}
+
 }  // namespace
 
 ArrayId new_array(Context& context, const syntax::Name& name, Type element, const Region& region,
@@ -129,6 +137,8 @@ ArrayId new_array(Context& context, const syntax::Name& name, Type element, cons
       {name.text, std::move(element), region.rank(), factors_of(region), storage, name.span});
   context.arrays.add({lasting_region(context, region, array), value_numbers(context, region.box),
                       std::move(border)});
+  context.arrays[array].has_written_region = true;
+  if (is_stable(context, region.box)) context.arrays[array].formula = region.box;
   return array;
 }
 
@@ -274,11 +284,8 @@ Expr as_target(Context& context, Expr place) {
   return *element;
 }
 
-ArrayView as_array(const Context& context, const Entity& entity, Span span) {
-  if (const ArrayView* array = std::get_if<ArrayView>(&entity)) return *array;
-  throw Mistake("not-an-array", span, "{} is {}, but a distributed array is needed here",
-                quote(context, span), describe(entity))
-      .help("declare one, as in `var a: [Grid] f64 = ...`, and use its name");
+ArrayView as_array(Context& context, Entity entity, Span span) {
+  return require_array(context, in_turn(context, std::move(entity), span), span);
 }
 
 ArrayExpr check_whole(Context& context, const Syntax& written, const std::optional<Region>& over) {
@@ -288,6 +295,8 @@ ArrayExpr check_whole(Context& context, const Syntax& written, const std::option
     domain->has_adopted = true;
   }
   Entity entity = check_entity(context, written);
+  if (const FieldPass* pass = context.names.pass; !pass || pass->formula != &written || pass->shape)
+    entity = in_turn(context, std::move(entity), written.span);
   return {std::move(entity), *domain, written.span};
 }
 
@@ -299,7 +308,7 @@ std::optional<Region> region_of(const Context& context, const ArrayExpr& whole) 
 
 Type element_type(const Context& context, const ArrayExpr& whole) {
   if (const Expr* value = std::get_if<Expr>(&whole.entity)) return value->type;
-  return element_type(context, as_array(context, whole.entity, whole.span));
+  return element_type(context, require_array(context, whole.entity, whole.span));
 }
 
 void require_over(Context& context, const ArrayExpr& whole, const Region& region,

@@ -40,7 +40,7 @@ Expr check_shift(Context& context, const Syntax& written);
 /// index, the test that it has one becomes a statement.
 Expr as_target(Context& context, Expr place);
 
-ArrayView as_array(const Context& context, const Entity& entity, Span span);
+ArrayView as_array(Context& context, Entity entity, Span span);
 
 /// An expression that may stand for a whole array, such as `a + b`, checked but not yet computed.
 struct ArrayExpr {

@@ -7,6 +7,7 @@
 #include "front/check/expressions.h"
 #include "front/check/externs.h"
 #include "front/check/facts.h"
+#include "front/check/group_statements.h"
 #include "front/check/places.h"
 #include "front/check/statements.h"
 #include "front/check/stores.h"
@@ -67,6 +68,30 @@ void assign_parts(Context& context, const Syntax& written, std::span<Expr>& targ
     assign_parts(context, written.operands[i], targets, op, std::move(fields[i]), span);
 }
 
+/// The statement, or its part for one field.
+void check_one_assignment(Context& context, const syntax::Assign& statement, Span span) {
+  // Without a prefix, the statement runs over the target's region if the target is a whole array.
+  std::optional<Pushed<Domain>> domain;
+  if (context.domains.empty()) domain.emplace(context.domains);
+  std::vector<Expr> targets;
+  const std::size_t before = turns_taken(context);
+  collect_targets(context, statement.target, targets);
+  if (domain && !(*domain)->region) domain.reset();
+  const std::size_t between = turns_taken(context);
+  Expr value = check_value(context, statement.value);
+  if (context.names.pass->shape && (between == before || statement.target.kind == Kind::tuple))
+    throw Mistake("several-fields", statement.target.span,
+                  "this statement has several fields, but its target does not")
+        .help("pick one field, or store to a tuple or a record that has the same ones");
+  if (between > before && turns_taken(context) == between)
+    value = part_in_turn(context, std::move(value));
+  if (statement.target.kind == Kind::tuple)
+    value = hold_where_needed(context, statement.target, targets, std::move(value));
+  hold_subscripts_where_needed(context, targets);
+  std::span<Expr> rest = targets;
+  assign_parts(context, statement.target, rest, statement.op, std::move(value), span);
+}
+
 }  // namespace
 
 void assign(Context& context, Span written, Expr target, std::optional<Operator> op, Expr value,
@@ -91,18 +116,24 @@ void assign(Context& context, Span written, Expr target, std::optional<Operator>
 
 void check_assign(Context& context, const syntax::Assign& statement, Span span) {
   if (assigns_rows(context, statement)) return check_rows(context, statement, span);
-  // Without a prefix, the statement runs over the target's region if the target is a whole array.
-  std::optional<Pushed<Domain>> domain;
-  if (context.domains.empty()) domain.emplace(context.domains);
-  std::vector<Expr> targets;
-  collect_targets(context, statement.target, targets);
-  if (domain && !(*domain)->region) domain.reset();
-  Expr value = check_value(context, statement.value);
-  if (statement.target.kind == Kind::tuple)
-    value = hold_where_needed(context, statement.target, targets, std::move(value));
-  hold_subscripts_where_needed(context, targets);
-  std::span<Expr> rest = targets;
-  assign_parts(context, statement.target, rest, statement.op, std::move(value), span);
+  const auto check = [&] { check_one_assignment(context, statement, span); };
+  if (context.names.pass) return check();  // Its prefix has several regions.
+  const std::size_t failures = context.failures;
+  const Savepoint before(context);
+  try {
+    store_field_by_field(context, check);
+  } catch (const Mistake& mistake) {
+    // These say that the targets cannot share one index.
+    const std::string& code = mistake.diagnostic.code;
+    const bool are_unlike = code == "several-fields" || code == "different-fields" ||
+                            code == "rank-mismatch" || code == "region-order" ||
+                            code == "scalar-in-parallel";
+    if (!are_unlike || statement.target.kind != Kind::tuple || !context.domains.empty() ||
+        context.failures != failures)
+      throw;
+    before.roll_back(context);
+    if (!assign_from_group(context, statement, span)) throw;
+  }
 }
 
 }  // namespace tessel::check

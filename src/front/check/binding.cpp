@@ -8,6 +8,7 @@
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/generics.h"
+#include "front/check/groups.h"
 #include "front/check/implicit_index.h"
 #include "front/check/inout.h"
 #include "front/check/names.h"
@@ -258,6 +259,11 @@ std::string key_of(Context& context, const Entity& entity) {
         std::string key = fmt::format("region {}", fmt::join(factors_of(region), ","));
         for (const Region::Mask& mask : region.masks)
           key += fmt::format(" where {} {}", mask.first, key_of(context, ArrayView{mask.array}));
+        return key;
+      },
+      [&](const Group& group) {
+        std::string key = shape_key(group.shape);
+        for (const ArrayExpr& field : *group.fields) key += key_of(context, field.entity) + ";";
         return key;
       },
       [](const Type& type) { return type_key(type); },

@@ -7,6 +7,7 @@
 #include "front/check/domains.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
+#include "front/check/groups.h"
 #include "front/check/operators.h"
 #include "front/tree/walk.h"
 
@@ -27,6 +28,8 @@ Branch check_branch(Context& context, const Syntax& written, const Expr& guard) 
   }
   Branch branch;
   branch.statements = collect(context, [&] { branch.value = check_value(context, written); });
+  if (!branch.statements.empty() && !find_free_index(context, guard))
+    forget_results(context, written, branch.statements);
   return branch;
 }
 

@@ -8,6 +8,7 @@
 #include "front/check/externs.h"
 #include "front/check/facts.h"
 #include "front/check/functions.h"
+#include "front/check/group_results.h"
 #include "front/check/inlining.h"
 #include "front/check/inout.h"
 #include "front/check/names.h"
@@ -40,7 +41,28 @@ Expr convert_explicitly(Context& context, const Type& type, const Syntax& call) 
   return convert(context, std::move(value), type);
 }
 
-Expr construct(Context& context, RecordName record, const Syntax& call) {
+/// A record with arrays takes its fields as a function would.
+Group construct_group(Context& context, RecordName record, Shape shape, const Syntax& call) {
+  const auto& [name, fields] = *record.syntax;
+  syntax::Function made{name};
+  for (std::size_t i = 0; i < fields.parts.size(); ++i)
+    made.parameters.push_back({fields.field_names[i], fields.parts[i]});
+  FunctionName function{&context.specialised.try_emplace({record.syntax, ""}, made).first->second,
+                        record.module};
+  Arguments arguments = check_arguments(context, name, parameters_of(context, function),
+                                        arguments_of(call), call.span, "field");
+  function = specialise(context, function, arguments);
+  std::vector<ArrayExpr> bound;
+  for (Entity& field :
+       bind_arguments(context, signature_of(function), std::move(arguments), call.span).arguments)
+    bound.push_back({std::move(field), {}, call.span});
+  return make_group(std::move(shape), std::move(bound));
+}
+
+Entity construct(Context& context, RecordName record, const Syntax& call) {
+  const Syntax& callee = call.operands[0];
+  if (const auto fields = written_fields(context, {Kind::name, callee.span, callee.text}))
+    return construct_group(context, record, fields->shape, call);
   const Type type = check_record(context, record);
   std::vector<syntax::Parameter> parameters;
   for (const syntax::Name& name : record.syntax->fields.field_names) parameters.push_back({name});
@@ -56,10 +78,10 @@ Expr construct(Context& context, RecordName record, const Syntax& call) {
 /// What the caller calls the dimensions of a result: those that it passed keep their names.
 std::vector<DimensionName> names_of_result(const Context& context, FunctionName function,
                                            const CallBinding& binding,
-                                           const Instantiation& instance) {
+                                           const Instantiation& instance,
+                                           std::vector<DimensionName> names) {
   const std::vector<DimensionName>& own = instance.own_names;
   const auto passed = passed_names(binding, *function.syntax, binding.names.scopes.back());
-  std::vector<DimensionName> names = instance.result.value_or(Result{}).names;
   for (DimensionName& name : names)
     if (const auto found = std::ranges::find(own, context.dimensions[name].origin);
         found != own.end())
@@ -102,6 +124,7 @@ struct Outcome {
   std::optional<Expr> value;
   std::optional<ArrayId> array;
   std::vector<DimensionName> names;  // Of the array's dimensions, or a region's.
+  std::optional<Group> group;
 };
 
 Outcome emit_call(Context& context, FunctionName function, const CallBinding& binding,
@@ -111,10 +134,20 @@ Outcome emit_call(Context& context, FunctionName function, const CallBinding& bi
     call.result_array = receive_result(context, function, binding, *instance.result, span);
     context.arrays[*call.result_array].access = ArrayFacts::Access::constant;
   }
+  const auto rename = [&](std::vector<DimensionName> names) {
+    return names_of_result(context, function, binding, instance, std::move(names));
+  };
+  const Result result = instance.result.value_or(Result{});
+  std::optional<Group> group;
+  if (result.group) group = receive_group(context, *result.group, call, rename, span);
+  if (result.region && instance.finished)
+    if (Expr box = in_terms_of_arguments(context, *result.region, call).box;
+        is_stable(context, box))
+      context.arrays[*call.result_array].formula = std::move(box);
   if (type) call.result = new_variable(context, {"", span}, *type, Origin::constant);
   emit(context, call, span);
   return {type ? std::optional(read_variable(context, *call.result)) : std::nullopt,
-          call.result_array, names_of_result(context, function, binding, instance)};
+          call.result_array, rename(result.names), std::move(group)};
 }
 
 bool differs_by_element(const Context& context, const CallBinding& binding) {
@@ -146,7 +179,9 @@ Outcome call_declared(Context& context, FunctionName function, const CallBinding
   if (!type) throw Mistake();  // It is unfinished, and will be refused for calling itself.
   return {call_pure(context, tree::FunctionId(instance->id), *type, values_of(binding),
                     arrays_of(binding), span),
-          std::nullopt, names_of_result(context, function, binding, *instance)};
+          std::nullopt,
+          names_of_result(context, function, binding, *instance,
+                          instance->result.value_or(Result{}).names)};
 }
 
 /// Where a call stands. Only as a statement can it change values that differ by element.
@@ -176,6 +211,7 @@ std::optional<Entity> call_bound(Context& context, FunctionName function, CallBi
     const bool has_result = outcome.value->type != outcome_type(inouts, {});
     outcome.value = assign_inouts(context, inouts, *outcome.value, has_result, span);
   }
+  if (outcome.group) return with_values(*outcome.group, outcome.value);
   if (outcome.array) {
     context.arrays[*outcome.array].region.names = outcome.names;
     return ArrayView{*outcome.array};
@@ -189,9 +225,9 @@ std::optional<Entity> call_bound(Context& context, FunctionName function, CallBi
 std::optional<Entity> call_with(Context& context, const FunctionName& declared, Arguments arguments,
                                 Span span, Stands stands) {
   const FunctionName function = specialise(context, declared, arguments);
-  return call_bound(context, function,
-                    bind_arguments(context, signature_of(function), std::move(arguments), span),
-                    span, stands);
+  CallBinding binding = bind_arguments(context, signature_of(function), std::move(arguments), span);
+  join_split_names(context, *function.syntax, binding.names.scopes.back());
+  return call_bound(context, function, std::move(binding), span, stands);
 }
 
 std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands stands) {
@@ -208,10 +244,10 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
   const Entity named = look_up(context, name_of(callee), NameKind::callable).entity;
   if (const auto* function = std::get_if<FunctionName>(&named)) {
     if (gives_row(*function->syntax)) misplace_row(function->syntax->name.text, call.span);
-    const syntax::Function& written = *function->syntax;
     return call_with(
         context, *function,
-        check_arguments(context, written.name, written.parameters, arguments_of(call), call.span),
+        check_arguments(context, function->syntax->name, parameters_of(context, *function),
+                        arguments_of(call), call.span),
         call.span, stands);
   }
   if (const auto* record = std::get_if<RecordName>(&named))

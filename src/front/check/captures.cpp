@@ -4,6 +4,7 @@
 
 #include "front/check/effects.h"
 #include "front/check/free_names.h"
+#include "front/check/groups.h"
 #include "front/check/implicit_index.h"
 #include "front/check/names.h"
 #include "front/check/places.h"
@@ -20,6 +21,8 @@ bool is_local(const Context& context, const std::string& name, const Symbol* sym
 }
 
 bool can_change(const Context& context, const Entity& entity) {
+  if (const auto* group = std::get_if<Group>(&entity))
+    return can_change(context, group->fields->front().entity);
   if (const auto* view = std::get_if<ArrayView>(&entity)) return is_writable(context, view->id);
   const Expr* value = std::get_if<Expr>(&entity);
   return value && is_changeable(context, *value);
@@ -64,6 +67,13 @@ class Lifter {
   }
 
   void lift(const Capture& capture, Entity& entity) {
+    if (auto* group = std::get_if<Group>(&entity)) {
+      std::vector<ArrayExpr> fields = *group->fields;
+      auto field = fields.begin();
+      for (const std::string& suffix : suffixes_of(group->shape))
+        lift({capture.name + suffix, capture.symbol, capture.is_stored}, (field++)->entity);
+      *group = make_group(group->shape, std::move(fields));
+    }
     if (auto* function = std::get_if<FunctionName>(&entity)) lift(function->captures);
     if (auto* value = std::get_if<Expr>(&entity)) *value = lift(capture, *value);
     if (auto* view = std::get_if<ArrayView>(&entity)) {
@@ -104,6 +114,12 @@ class Lifter {
   std::string key_;
 };
 
+bool has_value(const Entity& entity) {
+  const auto* group = std::get_if<Group>(&entity);
+  return group ? std::ranges::any_of(*group->fields, has_value, &ArrayExpr::entity)
+               : std::holds_alternative<Expr>(entity);
+}
+
 bool is_same(const Entity& one, const Entity& other) {
   if (one.index() != other.index()) return false;
   if (const auto* view = std::get_if<ArrayView>(&one))
@@ -135,7 +151,10 @@ Names names_around(const FunctionName& function) {
     if (capture.symbol.role == Symbol::Role::per_element) capture.symbol.role = Symbol::Role::plain;
     (outer.contains(capture.name) ? inner : outer)[capture.name] = std::move(capture.symbol);
   }
-  inner[function.syntax->name.text] = {function, function.syntax->name.span};
+  inner[function.syntax->name.text] = {
+      FunctionName{function.declared ? function.declared : function.syntax, function.module,
+                   function.captures},
+      function.syntax->name.span};
   return {function.module, {std::move(outer), std::move(inner)}};
 }
 
@@ -143,7 +162,7 @@ bool stores_to_captured_value(const FunctionName& function) {
   return function.captures && std::ranges::any_of(*function.captures, [](const Capture& capture) {
            const auto* other = std::get_if<FunctionName>(&capture.symbol.entity);
            return other ? stores_to_captured_value(*other)
-                        : capture.is_stored && std::holds_alternative<Expr>(capture.symbol.entity);
+                        : capture.is_stored && has_value(capture.symbol.entity);
          });
 }
 

@@ -92,8 +92,10 @@ struct ArrayFacts {
   ValueNumbers numbers;
   BorderRule border;
   Access access = Access::writable;
-  bool is_argument = false;  // Then only the call knows whether it was declared `sparse`.
-  bool is_captured = false;  // It is a hidden parameter.
+  bool is_argument = false;         // Then only the call knows whether it was declared `sparse`.
+  bool has_written_region = false;  // Otherwise it is a parameter's or a result's.
+  std::optional<Expr> formula;      // That which made its region, if it is stable.
+  bool is_captured = false;         // It is a hidden parameter.
   std::optional<tree::Domain> masked_block;  // If it holds such a block's value: who has one.
 };
 
@@ -151,14 +153,18 @@ struct Domain {
   std::vector<Domain> unjudged;
 };
 
-/// What a function gives back: nothing, a value, or an array.
+/// What a function gives back: nothing, a value, an array or a group.
 struct Result {
+  bool exists() const { return type || group; }
+
   std::optional<Type> type;  // Of the value or the elements.
   int rank = 0;              // Of the array.
   std::vector<int> factors;
   BorderRule border;
   Storage storage = Storage::automatic;
   std::vector<DimensionName> names;  // Of the array's or the region's dimensions.
+  std::optional<Region> region;      // The array's, in terms of the parameters, if that is known.
+  std::optional<Group> group;  // See group_results.h. Then `type` is that of its values, if any.
 };
 
 /// A loop that is being checked.
@@ -191,9 +197,25 @@ struct Routine {
   bool is_inlined = false;  // A function that has passed the checks is being written out in it.
 };
 
+/// A formula that is being checked for each field of the groups in it. See groups.h.
+struct FieldPass {
+  std::size_t field = 0;
+  std::optional<Shape> shape;  // Unknown until a group is met.
+  std::size_t turns_taken = 0;
+  const Syntax* formula = nullptr;            // All of it, if it may be a group.
+  std::map<const Syntax*, Entity> made_once;  // Results of calls, from the first field's turn.
+};
+
+/// A parameter or a generic that `specialise` has split into one for each field.
+struct SplitName {
+  syntax::Name name;
+  Shape shape;
+};
+
 struct Names {
   Module* module = nullptr;
-  std::deque<Scope> scopes;  // Inside the module's own.
+  std::deque<Scope> scopes;   // Inside the module's own.
+  FieldPass* pass = nullptr;  // Says which field the name of a group stands for.
 
   Scope& innermost() { return scopes.empty() ? module->scope : scopes.back(); }
   Names with(Scope scope) const {
@@ -235,6 +257,7 @@ struct Context {
   std::multimap<InstanceKey, Instantiation> functions, reductions;
   std::set<InstanceKey> known_impure;
   std::map<InstanceKey, syntax::Function> specialised;
+  std::map<const syntax::Function*, std::vector<SplitName>> split_names;  // Of those.
   std::set<VariableId> top_variables;  // Those that main declares outside any braces.
   /// For each `?`, the input that gives its size, once one does.
   std::map<VariableId, std::optional<tree::Measure>> unknown_sizes;
@@ -247,6 +270,8 @@ struct Context {
   std::size_t failures = 0;  // Statements that were abandoned, with or without a diagnostic.
   std::map<std::string, Module> modules;
   Module* prelude = nullptr;
+  std::map<std::string, Module*, std::less<>>
+      file_aliases;  // Numbers, for names that the checker writes.
 
   Names names;
   Routine routine;

@@ -7,6 +7,7 @@
 #include "front/check/effects.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
+#include "front/check/group_statements.h"
 #include "front/check/names.h"
 #include "front/check/regions.h"
 #include "front/check/statements.h"
@@ -155,11 +156,16 @@ void declare_typed_values(Context& context, const syntax::Declare& written, Plac
 }
 
 void declare_inferred(Context& context, const syntax::Declare& written, Placement placement) {
-  std::optional<Pushed<Domain>> domain;
-  if (placement == Placement::anywhere) domain.emplace(context.domains);
   const Syntax& source = *written.value;
   const ArrayId first_new(context.arrays.size());
-  Entity entity = check_entity(context, source);
+  const bool is_whole = placement == Placement::anywhere;
+  ArrayExpr whole =
+      is_whole ? check_fields(context, source) : ArrayExpr{check_entity(context, source)};
+  if (is_whole && group_in(whole))
+    return declare_group(context, written, *group_in(whole), first_new);
+  std::optional<Pushed<Domain>> domain;
+  if (is_whole) domain.emplace(context.domains, std::move(whole.domain));
+  Entity& entity = whole.entity;
   if (source.function && written.kind == Kind::let)
     return declare(context, only_name(written.pattern), std::move(entity));
   if (Region* region = std::get_if<Region>(&entity)) {
@@ -273,6 +279,8 @@ void check_declare(Context& context, const syntax::Declare& declare, Span span) 
   if (kind == Kind::region)
     return declare_region(context, name_of(declare.pattern), check_extent(context, *declare.value));
   if (!declare.type) return declare_inferred(context, declare, placement);
+  if (const auto group = check_group_type(context, *declare.type))
+    return declare_typed_groups(context, declare, *group);
   if (declare.type->kind == syntax::TypeExpr::Kind::array)
     return declare_typed_arrays(context, declare);
   declare_typed_values(context, declare, placement);

@@ -66,18 +66,34 @@ using Captures = std::shared_ptr<const std::vector<Capture>>;
 struct FunctionName {
   const syntax::Function* syntax;
   Module* module;
-  Captures captures;  // Null if it is declared at the top level.
+  Captures captures;                           // Null if it is declared at the top level.
+  const syntax::Function* declared = nullptr;  // If `specialise` has made `syntax` from it.
 };
 
 struct BuiltinName {
   std::string name;
 };
 
+/// How the fields of a group are nested and named. One field is a shape without parts.
+struct Shape {
+  std::string record;              // Its name, if it has one.
+  std::vector<std::string> names;  // One for each part, or none.
+  std::vector<Shape> parts;
+};
+
+struct ArrayExpr;
+
+/// A tuple or a record with arrays in it, or the regions of one. See groups.h.
+struct Group {
+  Shape shape;
+  std::shared_ptr<const std::vector<ArrayExpr>> fields;
+};
+
 /// A name whose declaration had a mistake. Statements that use it are dropped in silence.
 struct Broken {};
 
 using Entity = std::variant<Broken, Expr, ArrayView, Region, Type, FunctionName, ReductionName,
-                            RecordName, BuiltinName>;
+                            RecordName, BuiltinName, Group>;
 
 struct Symbol {
   enum class Role {

@@ -12,6 +12,7 @@
 #include "front/check/domains.h"
 #include "front/check/excerpts.h"
 #include "front/check/facts.h"
+#include "front/check/groups.h"
 #include "front/check/implicit_index.h"
 #include "front/check/names.h"
 #include "front/check/operators.h"
@@ -58,24 +59,19 @@ Entity check_name(Context& context, const Syntax& name) {
 
 Expr check_tuple(Context& context, const Syntax& written) {
   std::vector<Expr> fields;
-  std::vector<std::string> names;
-  for (const Syntax& field : written.operands) {
-    const bool named = field.kind == Kind::named;
-    if (named != (written.operands[0].kind == Kind::named) ||
-        (named && std::ranges::count(names, field.text)))
-      throw Mistake("field-names", field.span,
-                    "a tuple's fields need different names, or none at all");
-    if (named) names.push_back(field.text);
-    fields.push_back(check_value(context, named ? field.operands[0] : field));
-  }
+  std::vector<std::string> names = field_names_of(written);
+  for (const Syntax& field : written.operands)
+    fields.push_back(check_value(context, names.empty() ? field : field.operands[0]));
   Expr tuple = tuple_of(std::move(fields));
   tuple.type.field_names = std::move(names);
   require_storable(context, tuple.type, written.span);
   return tuple;
 }
 
-Expr check_field(Context& context, const Syntax& written) {
-  Expr tuple = check_value(context, written.operands[0]);
+Entity check_field(Context& context, const Syntax& written) {
+  Entity whole = check_entity(context, written.operands[0]);
+  if (const Group* group = std::get_if<Group>(&whole)) return member_of(context, *group, written);
+  Expr tuple = value_of(context, std::move(whole), written.operands[0].span);
   const auto& names = tuple.type.field_names;
   const std::size_t count = tuple.type.kind == Type::Kind::tuple ? tuple.type.fields.size() : 0;
   std::size_t field =
@@ -112,7 +108,8 @@ Expr subscript_value(Context& context, Expr value, Expr subscript) {
 
 Expr check_subscript(Context& context, const Syntax& written) {
   const Syntax& bracket = written.operands[1];
-  Entity base = check_entity(context, written.operands[0]);
+  Entity base =
+      in_turn(context, check_entity(context, written.operands[0]), written.operands[0].span);
   if (std::holds_alternative<ReductionName>(base))
     throw Mistake("argument-count", written.span, "this reduction has no input")
         .help("as in `sum[Grid](x)`");
@@ -179,8 +176,14 @@ Entity check_binary(Context& context, const Syntax& written) {
     return check_logical(context, written);
   if (op == Operator::shift) return check_shift(context, written);
   if (op >= Operator::range) return check_region_operator(context, written);
+  const std::size_t before = turns_taken(context);
   Expr left = check_value(context, written.operands[0]);
+  const std::size_t between = turns_taken(context);
   Expr right = check_value(context, written.operands[1]);
+  if (const bool has_group = between > before; has_group != (turns_taken(context) > between)) {
+    Expr& other = has_group ? right : left;
+    other = part_in_turn(context, std::move(other));
+  }
   return apply_binary(context, op, std::move(left), std::move(right), written.span);
 }
 
@@ -204,7 +207,7 @@ Entity dispatch(Context& context, const Syntax& written) {
     case Kind::conditional:
       return check_conditional(context, written);
     case Kind::call:
-      return check_call(context, written);
+      return once_for_all_fields(context, written, [&] { return check_call(context, written); });
     case Kind::scan:
     case Kind::exclusive_scan:
       return check_scan(context, written);
@@ -213,7 +216,10 @@ Entity dispatch(Context& context, const Syntax& written) {
     case Kind::field:
       return check_field(context, written);
     case Kind::tuple:
-      return check_tuple(context, written);
+      return once_for_all_fields(context, written, [&] {
+        return check_tuple_or_group(context, written,
+                                    [&] { return check_tuple(context, written); });
+      });
     case Kind::bracket:
       return check_bracket(context, written);
     case Kind::fill:
@@ -257,6 +263,7 @@ Entity check_entity(Context& context, const Syntax& written) {
 }
 
 Expr value_of(Context& context, Entity entity, Span span) {
+  entity = in_turn(context, std::move(entity), span);
   if (Expr* value = std::get_if<Expr>(&entity)) return std::move(*value);
   if (const ArrayView* array = std::get_if<ArrayView>(&entity))
     return read_view(context, *array, implicit_subscripts(context, *array, span), span);
@@ -270,6 +277,19 @@ Expr value_of(Context& context, Entity entity, Span span) {
 
 Expr check_value(Context& context, const Syntax& written) {
   return value_of(context, check_entity(context, written), written.span);
+}
+
+std::vector<std::string> field_names_of(const Syntax& tuple) {
+  std::vector<std::string> names;
+  for (const Syntax& field : tuple.operands) {
+    const bool named = field.kind == Kind::named;
+    if (named != (tuple.operands[0].kind == Kind::named) ||
+        (named && std::ranges::count(names, field.text)))
+      throw Mistake("field-names", field.span,
+                    "a tuple's fields need different names, or none at all");
+    if (named) names.push_back(field.text);
+  }
+  return names;
 }
 
 Expr check_integer(Context& context, const Syntax& written) {
@@ -330,12 +350,26 @@ Expr subscript_small(Context& context, Expr small, Expr subscript) {
 
 namespace {
 
-Expr value_to_show(Context& context, const Syntax& written, ArraysInText arrays) {
-  const Span span = written.span;
-  const bool shows_wholes = arrays == ArraysInText::shown && context.domains.empty();
-  ArrayExpr whole =
-      shows_wholes ? check_whole(context, written) : ArrayExpr{check_entity(context, written)};
-  if (shows_wholes && region_of(context, whole))
+bool shows_wholes(const Context& context, ArraysInText arrays) {
+  return arrays == ArraysInText::shown && context.domains.empty();
+}
+
+/// Puts the parentheses and the names of a group around the text of its `fields`.
+void add_group(tree::Text& text, const Shape& shape, tree::Text::iterator& fields) {
+  if (shape.parts.empty()) return text.push_back(std::move(*fields++));
+  for (std::size_t i = 0; i < shape.parts.size(); ++i) {
+    text.push_back({(i > 0                 ? ", "
+                     : shape.names.empty() ? "("
+                                           : "{") +
+                    (shape.names.empty() ? "" : shape.names[i] + " = ")});
+    add_group(text, shape.parts[i], fields);
+  }
+  text.push_back({shape.names.empty() ? ")" : "}"});
+}
+
+Expr value_to_show(Context& context, ArrayExpr whole, ArraysInText arrays) {
+  const Span span = whole.span;
+  if (shows_wholes(context, arrays) && region_of(context, whole))
     return excerpt_of(context, to_array(context, std::move(whole)), span);
   if (const Region* region = std::get_if<Region>(&whole.entity)) return box_of(*region, span);
   Expr value = value_of(context, std::move(whole.entity), span);
@@ -351,19 +385,34 @@ Expr value_to_show(Context& context, const Syntax& written, ArraysInText arrays)
 }  // namespace
 
 tree::Text check_text(Context& context, const Syntax& written, ArraysInText arrays) {
-  auto show = [&](const Syntax& shown, const std::string& format, Span span) {
-    Expr value = value_to_show(context, shown, arrays);
-    require_uniform(context, value, "what is put into text");
-    if (const auto problem = check_format(value.type, format))
-      throw Mistake("bad-format", span, "{}", *problem)
-          .help("formats are like `.3f`, `10.2e` and `>6`");
-    return tree::TextPiece{"", std::move(value), format};
-  };
-  if (written.kind != Kind::string) return {show(written, "", written.span)};
   tree::Text text;
-  for (const Syntax& piece : written.operands)
-    text.push_back(piece.kind == Kind::hole ? show(piece.operands[0], piece.text, piece.span)
-                                            : tree::TextPiece{piece.text});
+  auto show = [&](const Syntax& shown, const std::string& format, Span span) {
+    ArrayExpr whole = shows_wholes(context, arrays)
+                          ? check_fields(context, shown)
+                          : ArrayExpr{check_entity(context, shown), {}, shown.span};
+    const Shape shape = group_in(whole) ? group_in(whole)->shape : Shape{};
+    tree::Text fields;
+    for (ArrayExpr& field : split(context, std::move(whole), shape)) {
+      Expr value = value_to_show(context, std::move(field), arrays);
+      require_uniform(context, value, "what is put into text");
+      if (const auto problem = check_format(value.type, format))
+        throw Mistake("bad-format", span, "{}", *problem)
+            .help("formats are like `.3f`, `10.2e` and `>6`");
+      fields.push_back({"", std::move(value), format});
+    }
+    auto next = fields.begin();
+    add_group(text, shape, next);
+  };
+  if (written.kind != Kind::string) {
+    show(written, "", written.span);
+    return text;
+  }
+  for (const Syntax& piece : written.operands) {
+    if (piece.kind == Kind::hole)
+      show(piece.operands[0], piece.text, piece.span);
+    else
+      text.push_back({piece.text});
+  }
   return text;
 }
 

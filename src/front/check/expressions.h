@@ -13,6 +13,9 @@ Expr value_of(Context& context, Entity entity, Span span);
 Expr check_value(Context& context, const Syntax& written);
 Expr check_integer(Context& context, const Syntax& written);
 
+/// Those of a tuple as it is written, if it has any.
+std::vector<std::string> field_names_of(const Syntax& tuple);
+
 /// An int, or a tuple of them at any depth, as a flat list.
 std::vector<Expr> to_integers(Context& context, Expr value, std::string_view what);
 

@@ -8,10 +8,12 @@
 #include "front/check/effects.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
+#include "front/check/group_results.h"
 #include "front/check/inout.h"
 #include "front/check/names.h"
 #include "front/check/per_element.h"
 #include "front/check/regions.h"
+#include "front/check/specialise.h"
 #include "front/check/statements.h"
 #include "front/check/types.h"
 
@@ -123,11 +125,14 @@ void declare_parameters(Context& context, tree::Function& function, const syntax
     function.known.push_back({context.arrays[array].border.kind,
                               std::size_t(first - function.array_parameters.begin())});
   }
+  join_split_names(context, written, scope);
   context.routine.first_array = ArrayId(context.arrays.size());
 }
 
 void declare_result(Context& context, const syntax::TypeExpr& type) {
   if (type.kind == Kind::region) return;  // Its rank comes from the first `return`.
+  if (const auto group = check_group_type(context, type))
+    return declare_group_result(context, *group, type.span);
   Result result{check_type(context, type.kind == Kind::array ? type.parts[0] : type)};
   if (type.kind == Kind::array) {
     const Region region = settle(context, check_extent(context, *type.extent), type.span);
@@ -135,6 +140,7 @@ void declare_result(Context& context, const syntax::TypeExpr& type) {
     result = {result.type,        region.rank(),
               factors_of(region), check_border(context, type, *result.type),
               type.storage,       region.names};
+    result.region = in_terms_of_parameters(context, region);
     context.routine.result_region = region;
   }
   context.routine.result = std::move(result);
@@ -191,6 +197,7 @@ void check_instance(Context& context, FunctionName function, CallBinding binding
   };
   instance.parameters = checked.parameters;
   instance.result = context.routine.result;
+  add_result_parameters(context, instance.result.value_or(Result{}), checked);
   checked.pure = may_be_pure && checked.array_parameters.empty() && gives_value();
   context.program.functions[id] = checked;  // For recursive calls.
 
@@ -198,6 +205,7 @@ void check_instance(Context& context, FunctionName function, CallBinding binding
   for (tree::Stmt& statement : check_body(context, written.body, written.name.span))
     checked.body.push_back(std::move(statement));
   instance.result = context.routine.result;
+  add_result_parameters(context, *instance.result, checked);
   return_inouts(checked, inouts);
   checked.result = outcome_type(inouts, *instance.result).value_or(Type{});
   checked.pure = may_be_pure && checked.array_parameters.empty() && gives_value() &&
@@ -225,7 +233,13 @@ void return_array(Context& context, ArrayExpr whole, Span span) {
     routine.result = {.type = element_type(context, whole),
                       .rank = region.rank(),
                       .factors = factors_of(region),
-                      .names = region.names};
+                      .names = region.names,
+                      .region = in_terms_of_parameters(context, region)};
+  if (auto& known = routine.result->region;
+      known &&
+      value_numbers(context, known->box) !=
+          value_numbers(context, in_terms_of_parameters(context, region).value_or(region).box))
+    known.reset();
   infer_result(routine, {Op::variable, element_type(context, whole)});
   const Result& result = *routine.result;
   if (region.rank() != result.rank)
@@ -318,15 +332,21 @@ void check_return(Context& context, const syntax::Return& statement, Span span) 
   if (routine.kind == Routine::Kind::main)
     throw Mistake("misplaced", span, "`return` is outside any function");
   if (!routine.result && !statement.value) routine.result = Result{};
-  if (routine.result && routine.result->type.has_value() != statement.value.has_value())
+  if (routine.result && routine.result->exists() != statement.value.has_value())
     throw Mistake("bad-return", span, "`{}` {}", routine.name,
                   statement.value ? "has no result" : "must return a result");
   if (!statement.value) return emit(context, tree::Return{}, span);
 
   Temporarily domains(context.domains, {});
+  if (routine.result && routine.result->group)
+    return return_group(context, check_group(context, *statement.value), span);
   if (routine.result && routine.result->rank == 0)
     return return_value(context, check_entity(context, *statement.value), statement.value->span);
-  ArrayExpr whole = check_whole(context, *statement.value, routine.result_region);
+  ArrayExpr whole = check_fields(context, *statement.value, routine.result_region);
+  if (group_in(whole) && !routine.result && routine.kind != Routine::Kind::step) {
+    declare_group_result(context, type_of(context, *group_in(whole)), whole.span);
+    return return_group(context, std::move(whole), span);
+  }
   if (region_of(context, whole)) return return_array(context, std::move(whole), span);
   if (routine.result) as_array(context, whole.entity, whole.span);
   return_value(context, std::move(whole.entity), whole.span);
@@ -349,7 +369,7 @@ tree::Block check_body(Context& context, const syntax::Block& body, Span name) {
   const bool sound = context.failures == failures;
   if (!context.routine.result && !sound) throw Mistake();
   if (!context.routine.result) context.routine.result = Result{};
-  if (sound && context.routine.result->type && !always_returns(block))
+  if (sound && context.routine.result->exists() && !always_returns(block))
     report(context,
            Mistake("missing-return", name, "`{}` can end without returning a result",
                    context.routine.name)

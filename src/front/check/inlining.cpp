@@ -7,6 +7,7 @@
 #include "front/check/evaluations.h"
 #include "front/check/expressions.h"
 #include "front/check/names.h"
+#include "front/check/specialise.h"
 #include "front/check/statements.h"
 #include "front/check/types.h"
 #include "front/tree/sparseness.h"
@@ -64,7 +65,7 @@ void name_parts(Context& context, const Syntax& pattern, Expr value, Evaluations
 
 std::optional<Expr> substitute(Context& context, const syntax::Function& function,
                                const CallBinding& binding, const Result& result) {
-  if (!result.type || result.rank > 0 || result.type->kind == Type::Kind::region ||
+  if (!result.type || result.rank > 0 || result.group || result.type->kind == Type::Kind::region ||
       function.body.empty())
     return std::nullopt;
   const std::span lets = std::span(function.body).first(function.body.size() - 1);
@@ -82,6 +83,7 @@ std::optional<Expr> substitute(Context& context, const syntax::Function& functio
       if (Expr* value = std::get_if<Expr>(&symbol->second.entity))
         *value =
             as_variable(context, with_source(bounded(std::move(*value)), Expr::Source::passed));
+  join_split_names(context, function, context.names.scopes.back());
   Pushed scope(context.names.scopes);
   for (const syntax::Stmt& statement : lets) {
     const auto& let = std::get<syntax::Declare>(statement.node);
@@ -105,7 +107,7 @@ std::optional<Expr> inline_call(Context& context, const syntax::Function& functi
   } catch (const Mistake& mistake) {
     // These come from writing it out, so the function can still be called for each element.
     for (const char* code : {"region-uses-index", "out-of-range", "bad-step", "too-complex",
-                             "not-a-value", "array-as-value", "conditional-call"})
+                             "not-a-value", "array-as-value", "conditional-call", "several-fields"})
       if (mistake.diagnostic.code == code) return std::nullopt;
     throw;
   }

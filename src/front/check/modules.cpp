@@ -7,6 +7,7 @@
 #include "base/overloaded.h"
 #include "base/text.h"
 #include "front/check/calls.h"
+#include "front/check/group_types.h"
 #include "front/check/names.h"
 #include "front/check/reductions.h"
 #include "front/check/statements.h"
@@ -198,7 +199,10 @@ void check_module(Context& context, Module& module) {
 void check_unused(Context& context, Module& module) {
   if (module.syntax.empty() || context.program.sources[module.syntax[0].span.file].library) return;
   auto check = Overloaded{
-      [&](const syntax::Name&, RecordName record) { check_record(context, record); },
+      [&](const syntax::Name& name, RecordName record) {
+        if (!check_group_type(context, {.span = name.span, .name = name.text}))
+          check_record(context, record);
+      },
       [&](const syntax::Name&, ReductionName reduction) {
         if (!is_used(context.reductions, reduction.syntax)) check_unused(context, reduction);
       },

@@ -41,6 +41,7 @@ bool suits(const Entity& entity, NameKind wanted) {
       [&](const RecordName&) { return true; },
       [&](const Expr&) { return wanted == NameKind::anything; },
       [&](const ArrayView&) { return wanted == NameKind::anything; },
+      [&](const Group&) { return wanted == NameKind::anything; },
       [&](const Region&) { return wanted == NameKind::anything; },
       [&](const auto&) { return wanted != NameKind::type; });
 }
@@ -51,18 +52,22 @@ const Symbol* find_in(const Scope& scope, std::string_view name, NameKind wanted
 }
 
 /// For `alias.name`: the file that is imported under that alias, and the name.
-std::pair<Module*, std::string_view> split_qualified(const Names& names, std::string_view name) {
+std::pair<Module*, std::string_view> split_qualified(const Context& context, const Names& names,
+                                                     std::string_view name) {
   const std::size_t dot = name.find('.');
-  const auto alias = names.module->aliases.find(name.substr(0, dot));
-  if (dot == name.npos || alias == names.module->aliases.end()) return {nullptr, name};
-  return {alias->second, name.substr(dot + 1)};
+  for (const auto* aliases : {&std::as_const(names.module->aliases), &context.file_aliases})
+    if (const auto alias = aliases->find(name.substr(0, dot));
+        dot != name.npos && alias != aliases->end())
+      return {alias->second, name.substr(dot + 1)};
+  return {nullptr, name};
 }
 
-const Symbol* find_among(const Names& names, std::string_view name, NameKind wanted) {
+const Symbol* find_among(const Context& context, const Names& names, std::string_view name,
+                         NameKind wanted) {
   for (const Scope* scope : visible_scopes(names))
     if (const Symbol* found = find_in(*scope, name, wanted)) return found;
-  const auto [module, rest] = split_qualified(names, name);
-  return module ? find_among({module}, rest, wanted) : nullptr;
+  const auto [module, rest] = split_qualified(context, names, name);
+  return module ? find_among(context, {module}, rest, wanted) : nullptr;
 }
 
 /// Throws if `found` comes from an imported file of the user's, and might as well from another.
@@ -141,7 +146,7 @@ std::string cure_for_unknown(const Context& context, const std::string& name, Na
   for (const auto& [alias, module] : context.names.module->aliases) {
     if (alias == name)
       return fmt::format("that is an import; write `{}.` before a name of it", name);
-    if (std::isdigit(alias[0]) == 0 && find_among({module}, name, wanted))
+    if (find_among(context, {module}, name, wanted))
       return fmt::format("did you mean `{}.{}`?", alias, name);
   }
   if (name == "zeros" || name == "ones" || name == "full" || name == "empty" ||
@@ -160,7 +165,7 @@ std::string cure_for_unknown(const Context& context, const std::string& name, Na
   if (wanted == NameKind::anything && !context.domains.empty() && (name == "i" || name == "j"))
     return "an index is named in brackets, as in `[i in Rows] y = sum[j in Columns](A[i, j])`";
   std::vector<std::string> candidates;
-  const auto [module, rest] = split_qualified(context.names, name);
+  const auto [module, rest] = split_qualified(context, context.names, name);
   const Names names = module ? Names{module} : context.names;
   for (const Scope* scope : visible_scopes(names))
     for (const auto& [candidate, symbol] : *scope)
@@ -193,7 +198,7 @@ void declare_broken(Context& context, const Syntax& pattern) {
 }
 
 const Symbol* find_symbol(const Context& context, std::string_view name, NameKind wanted) {
-  return find_among(context.names, name, wanted);
+  return find_among(context, context.names, name, wanted);
 }
 
 bool is_builtin(const Context& context, std::string_view name, NameKind wanted) {
@@ -208,6 +213,11 @@ const Symbol& look_up(const Context& context, const syntax::Name& name, NameKind
     require_one_import(context, name, wanted, *symbol);
     return *symbol;
   }
+  if (const std::size_t dot = name.text.find('.');
+      context.file_aliases.contains(name.text.substr(0, dot)))
+    throw Mistake("used-too-early", name.span,
+                  "`{}` is not declared before the record is first used",
+                  name.text.substr(name.text.rfind('.') + 1));
   const char* const noun = wanted == NameKind::type ? "type" : "function";
   const Symbol* other = find_symbol(context, name.text, NameKind::anything);
   if (other && !std::holds_alternative<BuiltinName>(other->entity))
@@ -234,6 +244,7 @@ std::string describe(const Entity& entity) {
       [](const ArrayView&) { return Text("an array"); },
       [](const Region&) { return Text("a region"); }, [](const Type&) { return Text("a type"); },
       [](const RecordName&) { return Text("a type"); },
+      [](const Group&) { return Text("a tuple with arrays"); },
       [](const ReductionName&) { return Text("a reduction"); },
       [](const auto&) { return Text("a function"); });
 }

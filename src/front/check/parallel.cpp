@@ -6,6 +6,7 @@
 #include "front/check/domains.h"
 #include "front/check/effects.h"
 #include "front/check/facts.h"
+#include "front/check/group_statements.h"
 #include "front/check/implicit_index.h"
 #include "front/check/regions.h"
 #include "front/check/statements.h"
@@ -49,9 +50,7 @@ void check_under(Context& context, const Expr& condition, const syntax::Block& b
   append(context, check_block(context, block));
 }
 
-}  // namespace
-
-void check_prefixed(Context& context, const syntax::Prefixed& prefixed) {
+void check_over_one_region(Context& context, const syntax::Prefixed& prefixed) {
   const Span span = prefixed.domain.span;
   Pushed scope(context.names.scopes);
   Pushed domain(context.domains);
@@ -80,6 +79,25 @@ void check_prefixed(Context& context, const syntax::Prefixed& prefixed) {
   };
   check_hopefully(context, check, is_unsafe, fix);
   require_one_reading_in_block(context, span);
+}
+
+}  // namespace
+
+void check_prefixed(Context& context, const syntax::Prefixed& prefixed) {
+  if (!names_several_regions(context, prefixed.domain))
+    return check_over_one_region(context, prefixed);
+  // Each statement ends for all fields before the next begins.
+  for (const syntax::Stmt& statement : prefixed.body) {
+    if (!std::holds_alternative<syntax::Assign>(statement.node) ||
+        (prefixed.body.size() > 1 && prefixed.domain.operands.back().is_clause()))
+      throw Mistake(
+          "several-fields", statement.span,
+          "only assignments can run over the regions of several fields, and under a mask only one")
+          .see(prefixed.domain.span, "this has a region for each field")
+          .help("put the work for one element in a function");
+    const syntax::Prefixed one{prefixed.domain, {statement}};
+    store_field_by_field(context, [&] { check_over_one_region(context, one); });
+  }
 }
 
 void check_masked_if(Context& context, const syntax::If& branch, Expr condition) {

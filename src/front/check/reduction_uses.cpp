@@ -6,6 +6,7 @@
 #include "front/check/domains.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
+#include "front/check/groups.h"
 #include "front/check/implicit_index.h"
 #include "front/check/names.h"
 #include "front/check/reductions.h"
@@ -92,6 +93,7 @@ struct CheckedUse {
   Expr fold;
   Domain domain;
   std::optional<std::vector<Expr>> keys;
+  std::optional<CallBinding> binding;  // If it is of one field of a group.
 };
 
 CheckedUse check_use(Context& context, const Syntax& call, Form form) {
@@ -127,6 +129,7 @@ CheckedUse check_use(Context& context, const Syntax& call, Form form) {
   CheckedUse checked{fold(context, *reduction, *domain, binding, call.span)};
   if (key) checked.keys = to_integers(context, check_value(context, *key), "a key");
   checked.domain = *domain;
+  if (turns_taken(context) > 0) checked.binding = binding;
   return checked;
 }
 
@@ -191,6 +194,38 @@ Domain with_outer_indices(Context& context, Domain domain, const Expr& scan, Spa
   return domain;
 }
 
+/// One reduction of the elements of all fields: `index` counts on from one field to the next.
+Expr fold_fields(Context& context, const Syntax& call, std::vector<CheckedUse> fields) {
+  const auto reduction = std::get<ReductionName>(
+      look_up(context, name_of(*take_apart(call).name), NameKind::callable).entity);
+  const auto widest = std::ranges::max_element(
+      fields, {}, [](const CheckedUse& field) { return size_of(field.fold.type); });
+  std::vector<Expr> states;
+  Expr earlier = integer(0);
+  for (CheckedUse& field : fields) {
+    if (!field.binding || field.keys)
+      throw Mistake("several-fields", call.span,
+                    "`{}` takes several fields only if all are whole arrays, without a key",
+                    reduction.syntax->name.text)
+          .help("reduce each field by itself");
+    tree::Reduce& use = field.fold.reduce[0];
+    use.reduction = instantiate(context, reduction, *field.binding, call.span, Gives::state);
+    field.fold.type = context.program.reductions[use.reduction].result;
+    if (!states.empty() && field.fold.type != states[0].type)
+      throw Mistake("different-fields", call.span,
+                    "`{}` cannot combine fields whose elements have these types",
+                    reduction.syntax->name.text)
+          .help("convert them to one, as with `f64(x)`");
+    const Expr& box = field.domain.region->box;
+    if (context.program.reductions[use.reduction].sees_index)
+      use.inputs.back() = on_integers(
+          Op::add, earlier, flatten(context, box, read_variables(context, field.domain.indices)));
+    earlier = on_integers(Op::add, std::move(earlier), volume(box));
+    states.push_back(std::move(field.fold));
+  }
+  return combine_states(context, reduction, *widest->binding, std::move(states), call.span);
+}
+
 }  // namespace
 
 bool is_reduction_use(const Context& context, const Syntax& call) {
@@ -205,8 +240,21 @@ bool is_reduction_use(const Context& context, const Syntax& call) {
 }
 
 Expr check_fold(Context& context, const Syntax& call) {
-  CheckedUse checked = check_use(context, call, Form::fold);
-  if (checked.domain.region) require_one_reading(context, checked.domain);
+  std::vector<CheckedUse> fields;
+  const auto check = [&] {
+    fields.push_back(check_use(context, call, Form::fold));
+    if (fields.back().domain.region) require_one_reading(context, fields.back().domain);
+  };
+  if (const Syntax* bracket = take_apart(call).bracket;
+      bracket && !names_several_regions(context, *bracket)) {
+    check();
+  } else if (for_each_field(context, check)) {
+    Expr result = fold_fields(context, call, std::move(fields));
+    // A formula around it may be checked for each field, and should not reduce again for each.
+    const bool is_named = context.names.pass && !find_free_index(context, result);
+    return is_named ? define(context, {"", call.span}, std::move(result)) : result;
+  }
+  CheckedUse& checked = fields[0];
   return checked.keys ? check_keyed(context, std::move(checked), call.span)
                       : std::move(checked.fold);
 }

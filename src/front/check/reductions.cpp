@@ -6,7 +6,9 @@
 #include "front/check/effects.h"
 #include "front/check/facts.h"
 #include "front/check/functions.h"
+#include "front/check/inout.h"
 #include "front/check/names.h"
+#include "front/check/per_element.h"
 #include "front/check/types.h"
 #include "front/tree/walk.h"
 
@@ -208,9 +210,9 @@ tree::Reduction check_steps(Context& context, ReductionName reduction, const Cal
 }
 
 tree::ReductionId instantiate(Context& context, ReductionName reduction, const CallBinding& binding,
-                              Span use) {
+                              Span use, Gives gives) {
   const syntax::Reduction& written = *reduction.syntax;
-  const InstanceKey key{&written, binding.key};
+  const InstanceKey key{&written, binding.key + (gives == Gives::state ? "state" : "")};
   std::vector<Expr> parameters =
       values_of({.arguments = {binding.arguments.begin(),
                                binding.arguments.begin() + written.parameters.size()},
@@ -219,9 +221,39 @@ tree::ReductionId instantiate(Context& context, ReductionName reduction, const C
     return tree::ReductionId(known->id);
 
   tree::Reduction checked = check_steps(context, reduction, binding, use);
+  if (gives == Gives::state) {
+    const Expr state = read_variable(context, checked.state);
+    checked.result = state.type;
+    checked.finalize = {{tree::Return{state}, use}};
+  }
   Instantiation instance{0, checked.parameters};
   instance.id = context.program.reductions.add(std::move(checked)).value;
   return tree::ReductionId(context.reductions.emplace(key, std::move(instance))->second.id);
+}
+
+Expr combine_states(Context& context, ReductionName reduction, const CallBinding& binding,
+                    std::vector<Expr> states, Span use) {
+  const std::vector<Expr> parameters = states[0].reduce[0].parameters;
+  // Each step becomes a function, so it needs variables of its own.
+  const auto begin_step = [&](Closure& closure, Expr state) {
+    tree::Reduction steps = check_steps(context, reduction, binding, use);
+    for (std::size_t i = 0; i < parameters.size(); ++i)
+      closure.pass(steps.parameters[i], parameters[i]);
+    closure.pass(steps.state, std::move(state));
+    return steps;
+  };
+  Expr total = std::move(states[0]);
+  for (const Expr& right : std::span(states).subspan(1)) {
+    Closure closure{context};
+    tree::Reduction steps = begin_step(closure, std::move(total));
+    closure.pass(steps.right, right);
+    tree::Function combine{.span = use, .body = std::move(steps.combine)};
+    return_inouts(combine, {read_variable(context, steps.state)});
+    total = closure.call(steps.name, right.type, std::move(combine.body), use);
+  }
+  Closure closure{context};
+  tree::Reduction steps = begin_step(closure, std::move(total));
+  return closure.call(steps.name, steps.result, std::move(steps.finalize), use);
 }
 
 void check_unused(Context& context, ReductionName reduction) {

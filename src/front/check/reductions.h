@@ -5,8 +5,14 @@
 
 namespace tessel::check {
 
+/// One that gives its `state` leaves out `finalize`.
+enum class Gives { result, state };
 tree::ReductionId instantiate(Context& context, ReductionName reduction, const CallBinding& binding,
-                              Span use);
+                              Span use, Gives gives = Gives::result);
+
+/// The result for the elements of all the `states`, which are folds that give theirs, in order.
+Expr combine_states(Context& context, ReductionName reduction, const CallBinding& binding,
+                    std::vector<Expr> states, Span use);
 
 /// A new instance, with variables of its own, that is not added to the program.
 tree::Reduction check_steps(Context& context, ReductionName reduction, const CallBinding& binding,

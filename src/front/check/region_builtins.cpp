@@ -4,6 +4,7 @@
 #include "front/check/conversions.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
+#include "front/check/groups.h"
 #include "front/check/regions.h"
 
 namespace tessel::check {
@@ -11,6 +12,7 @@ namespace {
 
 /// Wherever these functions take a region, an array stands for its own.
 Region region_from(Context& context, Entity entity, Span span) {
+  entity = in_turn(context, std::move(entity), span);
   const ArrayView* array = std::get_if<ArrayView>(&entity);
   Region region = array ? region_of(context, *array) : as_region(context, std::move(entity), span);
   spend(context, 8 * node_count(box_of(region, span)) * region.rank(), span);
@@ -98,6 +100,14 @@ Expr countable(Context& context, const Expr& box, Expr count, Span span) {
 
 Entity size(const BuiltinCall& call) {
   Entity entity = check_entity(call.context, call.arguments[0]);
+  if (const auto* group = std::get_if<Group>(&entity); group && call.arguments.size() == 1) {
+    Expr total = integer(0);
+    for_each_field(call.context, [&] {
+      const Expr box = region_from(call.context, *group, call.arguments[0].span).box;
+      total = on_integers(Op::add, total, countable(call.context, box, volume(box), call.span));
+    });
+    return total;
+  }
   const Expr* value = std::get_if<Expr>(&entity);
   if (value && value->type.kind == Type::Kind::small && call.arguments.size() == 1)
     return integer(value->type.length);

@@ -7,6 +7,7 @@
 #include "front/check/domains.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
+#include "front/check/groups.h"
 #include "front/check/names.h"
 
 namespace tessel::check {
@@ -160,7 +161,8 @@ Region check_region_operator(Context& context, const Syntax& written) {
   return Region::whole(with_span(product(std::move(ranges)), written.span), region.names);
 }
 
-Region as_region(const Context& context, Entity entity, Span span) {
+Region as_region(Context& context, Entity entity, Span span) {
+  entity = in_turn(context, std::move(entity), span);
   if (Region* region = std::get_if<Region>(&entity)) return std::move(*region);
   throw Mistake("not-a-region", span, "{} is {}, but a region is needed here", quote(context, span),
                 describe(entity))

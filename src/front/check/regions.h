@@ -14,7 +14,7 @@ Expr checked_growth(Context& context, const Expr& range, Expr width, Span span);
 /// wrap if it grows by a negative `width`. Where that changes a bound, nothing is left either way.
 Expr with_room_to_shrink(Context& context, Expr range, const Expr& width);
 
-Region as_region(const Context& context, Entity entity, Span span);
+Region as_region(Context& context, Entity entity, Span span);
 Region check_region(Context& context, const Syntax& written);
 
 /// The region that a bracket stands for, even if its items are all single indices.

@@ -2,11 +2,19 @@
 // into one that a user could have written. All else then treats it like any other function.
 //
 //   fn(x, k)  given an array and a number, is  fn<R, T, U>(x: [R] T, k: U)
+//   fn f(m: Model)  is  fn f(m.vp: [Grid] f64, m.delays: [Stations] f64)
+//   fn f<R, T>(x: [R] T)  given a pair of arrays, is  fn f<R.0, R.1, T>(x.0: [R.0] T, x.1: [R.1] T)
 #pragma once
 
 #include "front/check/binding.h"
 
 namespace tessel::check {
+
+/// For `check_arguments`: its parameters, with those marked whose types are groups.
+std::vector<syntax::Parameter> parameters_of(Context& context, const FunctionName& function);
+
+/// Declares in `scope` each name that was split, as the group of its parts there.
+void join_split_names(const Context& context, const syntax::Function& function, Scope& scope);
 
 /// Gives `function` itself if it needs no rewriting. Makes `arguments` those of the result.
 FunctionName specialise(Context& context, FunctionName function, Arguments& arguments);

@@ -92,6 +92,7 @@ struct TypeExpr {
     function,  // fn
     region,    // region
     inferred,  // Left out, so that each call decides it.
+    group,     // For the checker alone: a tuple or a record that has arrays.
   };
   bool is_string() const { return name == "string"; }
 

@@ -1,0 +1,215 @@
+#include "front/check/group_statements.h"
+
+#include <algorithm>
+
+#include "front/check/conversions.h"
+#include "front/check/effects.h"
+#include "front/check/expressions.h"
+#include "front/check/names.h"
+#include "front/check/places.h"
+#include "front/check/statements.h"
+
+namespace tessel::check {
+namespace {
+
+using Kind = syntax::Declare::Kind;
+
+/// A new array or variable, which holds `value` or else zeros.
+Entity new_field(Context& context, const syntax::Name& name, const FieldType& type,
+                 const ArrayExpr* value, Kind kind) {
+  const std::string what = fmt::format("the value of `{}`", name.text);
+  if (type.region) {
+    const ArrayId array =
+        declare_array(context, name, type.type, *type.region, type.border, type.storage);
+    if (!value) return ArrayView{array};
+    require_over(context, *value, Region(context.arrays[array].region), what, value->span);
+    fill_array(context, array, *value);
+    return ArrayView{array};
+  }
+  if (!value) {
+    const VariableId variable = new_variable(context, name, type.type, Origin::variable);
+    emit(context, tree::Declare{variable}, name.span);
+    return read_variable(context, variable);
+  }
+  const Expr first =
+      coerce(context, value_of(context, value->entity, value->span), type.type, what);
+  require_uniform(context, first, what);
+  return define(context, name, first, kind == Kind::var ? Origin::variable : Origin::constant);
+}
+
+/// `values` has one for each field, or none.
+Group new_group(Context& context, const Syntax& pattern, const GroupType& type,
+                const std::vector<ArrayExpr>& values, Kind kind, ArrayId first_new) {
+  std::vector<ArrayExpr> fields;
+  std::set<ArrayId> taken;
+  for (const std::string& suffix : suffixes_of(type.shape)) {
+    const ArrayExpr* value = values.empty() ? nullptr : &values[fields.size()];
+    const ArrayView* view = value ? std::get_if<ArrayView>(&value->entity) : nullptr;
+    const bool is_new =
+        view && !view->shape && view->id >= first_new && taken.insert(view->id).second;
+    const syntax::Name name{pattern.text + suffix, pattern.span};
+    fields.push_back(
+        {is_new ? *view : new_field(context, name, type.fields[fields.size()], value, kind),
+         {},
+         pattern.span});
+    if (const auto* made = std::get_if<ArrayView>(&fields.back().entity))
+      context.arrays[made->id].access =
+          kind == Kind::var ? ArrayFacts::Access::writable : ArrayFacts::Access::constant;
+  }
+  return make_group(type.shape, std::move(fields));
+}
+
+/// Messages and checkpoints know a field by its whole name, such as `model.vp`.
+void rename(Context& context, const Entity& entity, const syntax::Name& name) {
+  if (const auto* group = std::get_if<Group>(&entity)) {
+    auto field = group->fields->begin();
+    for (const std::string& suffix : suffixes_of(group->shape))
+      rename(context, (field++)->entity, {name.text + suffix, name.span});
+  } else if (const auto* view = std::get_if<ArrayView>(&entity)) {
+    context.program.arrays[view->id].name = name.text;
+    context.program.arrays[view->id].span = name.span;
+  } else if (const Expr& value = std::get<Expr>(entity); value.op == Op::variable) {
+    context.program.variables[VariableId(value.id)].name = name.text;
+  }
+}
+
+/// Calls `visit` for each part of the pattern, with the part of `entity` that it stands for. Only
+/// groups are taken apart here.
+void for_each_part(Context& context, const Syntax& pattern, const Entity& entity,
+                   const std::function<void(const Syntax&, const Entity&)>& visit) {
+  const auto* group = std::get_if<Group>(&entity);
+  if (pattern.is_name("_")) return;
+  if (pattern.kind != Syntax::Kind::tuple || !group) return visit(pattern, entity);
+  if (group->shape.parts.size() != pattern.operands.size())
+    throw Mistake("bad-pattern", pattern.span, "{} cannot be taken apart into {}",
+                  counted(group->shape.parts.size(), "field"),
+                  counted(pattern.operands.size(), "name"))
+        .help("give one name for each field, and `_` for those that are not needed");
+  for (std::size_t i = 0; i < pattern.operands.size(); ++i)
+    for_each_part(
+        context, pattern.operands[i],
+        member_of(context, *group, {Syntax::Kind::field, pattern.span, std::to_string(i)}), visit);
+}
+
+/// Lets an ordinary statement take `entity` as its value, by a name that no program has.
+class Passed {
+ public:
+  Passed(Context& context, const Entity& entity, Span span)
+      : name{Syntax::Kind::name, span, "this field"}, scope_(context.names.innermost()) {
+    scope_[name.text] = {entity, span};
+  }
+  ~Passed() { scope_[name.text] = {}; }
+  Passed(const Passed&) = delete;
+
+  const Syntax name;
+
+ private:
+  Scope& scope_;
+};
+
+void bind_pattern(Context& context, const Syntax& pattern, const Group& group, Kind kind) {
+  for_each_part(context, pattern, group, [&](const Syntax& part, const Entity& entity) {
+    if (part.kind == Syntax::Kind::tuple)
+      return check_declare(
+          context,
+          {.kind = kind, .pattern = part, .value = Passed(context, entity, part.span).name},
+          part.span);
+    rename(context, entity, name_of(part));
+    declare(context, name_of(part), entity);
+  });
+}
+
+/// Computes now whatever `statement` reads that `earlier` stores will change.
+void read_ahead(Context& context, tree::Stmt& statement, const Changes& earlier) {
+  if (auto* assign = std::get_if<tree::Assign>(&statement.node)) {
+    const auto is_affected = [&](const Expr& expr) { return earlier.affect(expr); };
+    hold_subscripts(context, assign->target, is_affected);
+    if (is_affected(assign->value)) assign->value = hold(context, assign->value);
+  }
+  auto* store = std::get_if<tree::Parallel>(&statement.node);
+  if (!store) return;
+  const auto compute = [&](Expr& expr, const tree::Domain& domain) {
+    if (!earlier.affect(expr)) return;
+    const Span span = statement.span;
+    const ArrayId array =
+        declare_array(context, {"", span}, expr.type, Region::whole(domain.region));
+    const std::vector<Expr> index = read_variables(context, domain.indices);
+    emit(context,
+         tree::Parallel{domain, array, index,
+                        std::exchange(expr, element_at(context, array, index, span))},
+         span);
+    store->adds_by_key = false;
+  };
+  tree::Domain& domain = store->domain;
+  if (earlier.affect(domain.region))
+    domain.region = define(context, {"", statement.span}, domain.region);
+  for (Expr& mask : domain.mask) compute(mask, {domain.indices, domain.region});
+  for (Expr& subscript : store->subscripts) compute(subscript, domain);
+  compute(store->value, domain);
+}
+
+}  // namespace
+
+void declare_typed_groups(Context& context, const syntax::Declare& written, const GroupType& type) {
+  const Temporarily domains(context.domains, {});
+  std::vector<ArrayExpr> values;
+  if (written.value) values = split(context, check_group(context, *written.value), type.shape);
+  std::vector<Group> groups;
+  for (const Syntax* pattern : written.patterns())
+    groups.push_back(
+        new_group(context, *pattern, type, values, written.kind, ArrayId(context.arrays.size())));
+  auto group = groups.begin();
+  for (const Syntax* pattern : written.patterns())
+    bind_pattern(context, *pattern, *group++, written.kind);
+}
+
+void declare_group(Context& context, const syntax::Declare& written, const Group& group,
+                   ArrayId first_new) {
+  bind_pattern(context, written.pattern,
+               new_group(context, written.pattern, type_of(context, group), *group.fields,
+                         written.kind, first_new),
+               written.kind);
+}
+
+void store_field_by_field(Context& context, const std::function<void()>& check) {
+  tree::Block stores;
+  append(context, collect(context, [&] {
+           for_each_field(context, [&] {
+             const std::size_t before = context.out->size();
+             check();
+             if (context.out->size() == before) return;
+             stores.push_back(std::move(context.out->back()));
+             context.out->pop_back();
+           });
+         }));
+  Changes earlier;
+  for (tree::Stmt& statement : stores) {
+    read_ahead(context, statement, earlier);
+    if (const auto* assign = std::get_if<tree::Assign>(&statement.node))
+      earlier.add(assign->target);
+    if (const auto* store = std::get_if<tree::Parallel>(&statement.node))
+      earlier.arrays.insert(store->array);
+  }
+  append(context, std::move(stores));
+}
+
+bool assign_from_group(Context& context, const syntax::Assign& statement, Span span) {
+  const ArrayId first_new(context.arrays.size());
+  const ArrayExpr value = check_group(context, statement.value);
+  const Group* group = group_in(value);
+  if (!group) return false;
+  const Group copy = new_group(context, {.span = value.span}, type_of(context, *group),
+                               *group->fields, Kind::let, first_new);
+  for_each_part(context, statement.target, copy, [&](const Syntax& target, const Entity& entity) {
+    const Syntax* root = &target;
+    while (root->kind == Syntax::Kind::field) root = &root->operands.front();
+    if (!root->is_pattern())  // An earlier store could change what its subscripts mean.
+      throw Mistake("bad-pattern", target.span,
+                    "beside whole arrays, a target cannot have subscripts")
+          .help("assign to it in a statement of its own");
+    check_assign(context, {target, statement.op, Passed(context, entity, value.span).name}, span);
+  });
+  return true;
+}
+
+}  // namespace tessel::check
