@@ -106,6 +106,7 @@ Start with [where the main job stands](the-main-job.md).
 | [File servers](file-servers.md) | What one machine may read of another's writes on NFS and Lustre |
 | [Input formats](input-formats.md) | Contents tell the format. NetCDF-3 and tables are read by our own code |
 | [An input is what was read from it](inputs-by-what-was-read.md) | Datasets and members, not files; a recovery checks only what it reads again |
+| [Sharing nothing](sharing-nothing.md) | Inputs are lent by range; outputs are streamed, and pieces written, by the workers that hold them |
 | [Format numbers and build ids](format-numbers-and-build-ids.md) | A build is its sources; one number for all that is stored |
 
 ## Growth: the compiler

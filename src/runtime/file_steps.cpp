@@ -12,6 +12,7 @@
 #include "base/files/audience.h"
 #include "base/files/fingerprint.h"
 #include "base/files/hdf5.h"
+#include "base/files/lender.h"
 #include "base/files/paths.h"
 #include "base/files/reader.h"
 #include "base/files/replacing.h"
@@ -19,6 +20,7 @@
 #include "base/files/temporary.h"
 #include "comm/collectives/setup.h"
 #include "data/dense/pieces.h"
+#include "data/dense/streamed_output.h"
 #include "data/sparse/array_files.h"
 #include "runtime/survey.h"
 
@@ -85,6 +87,20 @@ auto with_input(Worker& worker, const files::Location& location, const std::stri
   }
 }
 
+/// Among this machine's files and the job's own, or else the submitter's.
+files::Location find_named_input(Worker& worker, const std::string& name) {
+  const job::Job& job = worker.job;
+  const auto is_written = [&](const std::string& path) { return worker.written.has_written(path); };
+  std::vector<std::string> lent;
+  if (!job.submitter.addresses.empty() && !files::bound_input(job.bindings, name) &&
+      files::files_named(name, job.input_directory, is_written).empty())
+    lent = worker.host.lender()->files_named(name);
+  if (lent.size() == 1) return {.path = lent[0], .name = name};
+  return files::find_input(name, job.input_directory, job.bindings, [&](const std::string& path) {
+    return is_written(path) || std::ranges::count(lent, path) > 0;
+  });
+}
+
 /// A path means the file that the program wrote there, if it has, and otherwise an input.
 FileToRead choose_file(Worker& worker, const plan::File& file) {
   const job::Job& job = worker.job;
@@ -96,8 +112,7 @@ FileToRead choose_file(Worker& worker, const plan::File& file) {
       location = files::locate(worker.frame.format(file.path), job.input_directory);
     location = files::for_array(location, file.subject);
   } else {
-    location = files::find_input(file.name, job.input_directory, job.bindings,
-                                 [&](auto& path) { return written.has_written(path); });
+    location = find_named_input(worker, file.name);
   }
   // It is read by another path, which shows none of the links on this one. Until it is published,
   // nobody else could read it, so only those links will do that it could be written through.
@@ -291,6 +306,27 @@ bool may_be_sparse(Worker& worker, const plan::Array& array, const files::Locati
   return !answer.empty();
 }
 
+/// Whether the file went straight from the workers to the submitter. One that is small is not worth
+/// their connections, and they write side by side anyway where they have a folder in common.
+bool was_streamed(Worker& worker, Instance& instance, const files::Location& location,
+                  const files::Declared& declared, const files::DraftOptions& options) {
+  constexpr double kLeastBytes = 8 << 20;
+  if (worker.job.submitter.addresses.empty() || instance.is_sparse() ||
+      !dense::can_be_streamed(files::format_of(location)) ||
+      double(instance.region.size()) * size_of(declared.element) < kLeastBytes)
+    return false;
+  dense::WrittenFiles& written = worker.written;
+  const std::string folder = dense::from_rank_0(
+      worker.team, [&] { return written.is_shared() ? "" : directory_of(written.current_path()); });
+  if (folder.empty() || !dense::first_rank_with(worker.team, access(folder.c_str(), F_OK) != 0))
+    return false;
+  const std::optional<std::uint64_t> hash =
+      dense::stream_output(worker.team, worker.host, written.current(), location, declared,
+                           worker.instances.dense(instance), options);
+  if (hash) on_rank_0(worker, [&] { written.end_streamed_write(*hash); });
+  return hash.has_value();
+}
+
 void write_file(Worker& worker, Instance& instance, const files::Location& location,
                 const files::Declared& declared) {
   files::DraftOptions options;
@@ -299,6 +335,7 @@ void write_file(Worker& worker, Instance& instance, const files::Location& locat
                                          worker.progress.iterations);
   });
   const bool is_in_pieces = goes_in_pieces(worker, location, instance, declared);
+  if (!is_in_pieces && was_streamed(worker, instance, location, declared, options)) return;
   if (is_in_pieces) worker.host.drafts_in(dense::folder_of_pieces(location, declared));
   if (is_in_pieces)
     dense::write_in_pieces(worker.team, location, declared, worker.instances.dense(instance),

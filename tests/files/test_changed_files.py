@@ -401,6 +401,7 @@ def test_the_machine_whose_copy_differs_is_named(job, damage, said):
     job.expect(plain_file(job.data, 1.0) + USES_START_ONCE)
     machines.copy()
     damage(job.directory / "b" / "start.npy")
+    (job.data / "start.npy").unlink()  # Or the submitter would lend it.
     machines.start(-1, spares=0)
     error = job.run.wait(1).stderr
     assert f"start.npy {said}" in error and "on machine-b" in error

@@ -21,6 +21,8 @@ def run_to_79(job, text):
     np.save(job.data / "w.npy", np.ones(100))
     job.expect(text)
     machines.copy()
+    for folder in job.data, job.directory / "expected":  # Or the submitter would lend it.
+        (folder / "w.npy").unlink()
     machines.start(79)
     wait_until((job.directory / "reached").exists, "the iteration")
     working = [machine for machine in job.tessel.status("job")["machines"] if machine["workers"]]

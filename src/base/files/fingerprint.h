@@ -32,6 +32,7 @@ struct Stamp {
   std::uint64_t value = 0;
   std::int64_t bytes = 0;
   bool is_in_memory = false;  // Then no write through a mapping can be made to change it.
+  TESSEL_FIELDS(value, bytes, is_in_memory)
 };
 Stamp stamp_of(const std::string& path);
 /// Makes the next write through a mapping on this machine change the stamp, unless the file system

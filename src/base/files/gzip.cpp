@@ -81,20 +81,21 @@ class GzipBytes : public ByteSource {
 
 }  // namespace
 
-bool is_gzip(const FileDescriptor& file) {
+bool is_gzip(const InputFile& file) {
   std::string head(std::min<std::int64_t>(file.size(), 3), '\0');
   file.read_at(0, std::as_writable_bytes(std::span(head)));
   return head == "\x1f\x8b\x08";
 }
 
-std::string gzip_head(const FileDescriptor& file, int bytes) {
+std::string gzip_head(const InputFile& file, int bytes) {
   std::string head(bytes, '\0');
-  head.resize(std::max(0, gzread(open_stream(file).get(), head.data(), bytes)));
+  head.resize(
+      std::max(0, gzread(open_stream(file.descriptor(kPieceBytes)).get(), head.data(), bytes)));
   return head;
 }
 
-std::unique_ptr<ByteSource> gzip_contents(FileDescriptor file) {
-  return std::make_unique<GzipBytes>(std::move(file));
+std::unique_ptr<ByteSource> gzip_contents(const InputFile& file) {
+  return std::make_unique<GzipBytes>(file.descriptor(file.size()));
 }
 
 }  // namespace tessel::files

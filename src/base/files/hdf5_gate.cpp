@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/time.h>
 #include <unistd.h>
@@ -9,9 +10,12 @@
 #include <map>
 #include <sstream>
 
+#include "base/encoding.h"
 #include "base/errors.h"
 #include "base/files/audience.h"
 #include "base/files/elements.h"
+#include "base/files/lender.h"
+#include "base/files/sandbox.h"
 #include "base/library_slots.h"
 
 namespace tessel::files::hdf5_gate {
@@ -30,10 +34,16 @@ struct State {
   std::set<fs::path> found;
   std::vector<std::string> searched;
   std::exception_ptr refusal;
+  FileDescriptor
+      stand_in;  // For a borrowed file: it has that one's name and size, and no contents.
 };
 State& state() {
   static State only;
   return only;
+}
+
+bool is_borrowed(const std::string& path) {
+  return state().stand_in && state().stand_in.name() == path;
 }
 
 fs::path normal(const fs::path& path) { return fs::absolute(path).lexically_normal(); }
@@ -75,6 +85,7 @@ struct Target {
 
 /// Negative if there is no such file.
 int open_admitted(const std::string& path, int flags) {
+  if (is_borrowed(path)) return dup(state().stand_in.get());
   const std::optional<Target> target = Target::find(path);
   if (!target && !state().found.contains(normal(path))) return -1;
   if (!target) throw WorldError(path + " was removed while it was in use");
@@ -101,6 +112,11 @@ int open_for_library(const char* path, int flags, ...) {
 
 /// The library takes a source that it fails to read for one that is missing.
 ssize_t read_for_library(int file, void* into, std::size_t bytes, off_t offset) {
+  if (state().stand_in) {
+    const std::string lent =
+        Sandbox::ask_parent(encoding::encode(Runs{offset, std::int64_t(bytes)}));
+    return ssize_t(lent.copy(static_cast<char*>(into), bytes));
+  }
   const ssize_t done = TEMP_FAILURE_RETRY(pread(file, into, bytes, offset));
   if (done >= 0 || errno == EINVAL) return done;  // That comes of a damaged address.
   try {
@@ -114,6 +130,7 @@ ssize_t read_for_library(int file, void* into, std::size_t bytes, off_t offset) 
 
 /// It tells of this failure without its cause, so the file would be blamed.
 int examine_for_library(const char* path, struct stat* status) {
+  if (is_borrowed(path)) return fstat(state().stand_in.get(), status);
   try {
     if (const auto found = status_if_present(path, LastLink::kept)) return *status = *found, 0;
   } catch (const WorldError&) {
@@ -187,7 +204,14 @@ void install(void* library) {
     throw Malformed("this build of the HDF5 library cannot be kept from opening other files");
 }
 
+void borrow(const std::string& path, std::int64_t bytes) {
+  state().stand_in = FileDescriptor(memfd_create("input", MFD_CLOEXEC), path);
+  if (!state().stand_in) cannot_open(path);
+  state().stand_in.resize(bytes);
+}
+
 void admit(const std::string& path, bool for_writing) {
+  if (is_borrowed(path)) return;
   const std::optional<Target> target = Target::find(path, for_writing);
   if (!target && for_writing) throw WorldError(path + " was removed while it was in use");
   if (!target) throw Malformed("expected a file, but found none");
@@ -195,6 +219,7 @@ void admit(const std::string& path, bool for_writing) {
 }
 
 std::optional<Found> follow(Naming naming, const std::string& name, const std::string& named_by) {
+  if (state().stand_in) return std::nullopt;
   const Authors authors = state().opened.at(named_by);
   const std::vector<fs::path> places = places_of(naming, name, named_by);
   state().searched.insert(state().searched.end(), places.begin(), places.end());

@@ -23,6 +23,10 @@ void install(void* library);
 /// A file that the user has named. No other can be written.
 void admit(const std::string& path, bool for_writing = false);
 
+/// From now on that path is a file of so many bytes which the parent process supplies (lender.h).
+/// No name in it leads to another file.
+void borrow(const std::string& path, std::int64_t bytes);
+
 enum class Naming { link, source, storage };
 struct Found {
   std::string path;

@@ -4,16 +4,29 @@
 #include "base/encoding.h"
 #include "base/files/hdf5.h"
 #include "base/files/hdf5_requests.h"
+#include "base/files/lender.h"
 #include "base/files/strided.h"
 #include "base/hash.h"
 
 namespace tessel::files {
 namespace {
 
+/// As pread, it stops at the file's end.
+std::string read_for_library(const std::shared_ptr<Loan>& loan, std::string_view question) {
+  const std::optional<Runs> run = encoding::decode<Runs>(question);
+  if (!loan || !run || run->offset < 0 || run->offset >= loan->size() || run->bytes < 0) return {};
+  std::string bytes(std::min(run->bytes, loan->size() - run->offset), '\0');
+  loan->read_at(run->offset, std::as_writable_bytes(std::span(bytes)));
+  return bytes;
+}
+
 class Hdf5Source : public BufferedSource {
  public:
-  Hdf5Source(const Location& location, bool unpack, bool as_written = false) {
-    auto header = library_.ask_for<DatasetHeader>(OpenDataset{location, unpack, as_written});
+  Hdf5Source(const Location& location, bool unpack, bool as_written = false)
+      : library_(std::bind_front(read_for_library, location.loan)) {
+    OpenDataset request{location, unpack, as_written};
+    if (location.loan) request.borrowed_bytes = location.loan->size();
+    auto header = library_.ask_for<DatasetHeader>(request);
     packing_ = std::move(header.packing);
     shape = std::move(header.shape);
     element = std::move(header.element);

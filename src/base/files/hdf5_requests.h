@@ -23,7 +23,9 @@ struct OpenDataset {
   Location location;
   bool unpack = false;      // Whether to read numbers as a NetCDF variable's attributes say.
   bool as_written = false;  // Without what a NetCDF variable lacks of its unlimited dimension.
-  TESSEL_FIELDS(location, unpack, as_written)
+  /// The size of a borrowed file. The process then asks for its bytes, by Runs.
+  std::optional<std::int64_t> borrowed_bytes;
+  TESSEL_FIELDS(location, unpack, as_written, borrowed_bytes)
 };
 struct DatasetHeader {
   Shape shape;
@@ -75,10 +77,11 @@ using Hdf5Request =
 
 class Hdf5Process {
  public:
-  Hdf5Process();
+  /// `helper` is as in Sandbox::ask.
+  explicit Hdf5Process(Sandbox::Server helper = {});
 
   std::string_view ask(const Hdf5Request& request) {
-    return sandbox_.ask(encoding::encode(request));
+    return sandbox_.ask(encoding::encode(request), helper_);
   }
   template <class Answer>
   Answer ask_for(const Hdf5Request& request) {
@@ -89,6 +92,7 @@ class Hdf5Process {
 
  private:
   Sandbox sandbox_;
+  Sandbox::Server helper_;
 };
 
 }  // namespace files

@@ -1,6 +1,7 @@
 // The process that runs the HDF5 library. Nothing else in Tessel loads it.
 #include "base/errors.h"
 #include "base/files/hdf5_dataset.h"
+#include "base/files/hdf5_gate.h"
 #include "base/files/hdf5_placing.h"
 #include "base/files/hdf5_requests.h"
 
@@ -12,6 +13,7 @@ constexpr char kWord[] = "--hdf5-sandbox";
 class Server {
  public:
   std::string operator()(const OpenDataset& open) {
+    if (open.borrowed_bytes) hdf5_gate::borrow(open.location.path, *open.borrowed_bytes);
     dataset_.emplace(open.location, open.unpack, open.as_written);
     return encoding::encode(
         DatasetHeader{dataset_->shape(), dataset_->element(), dataset_->describe_packing()});
@@ -49,6 +51,7 @@ class Server {
 
 }  // namespace
 
-Hdf5Process::Hdf5Process() : sandbox_("the HDF5 library", kWord) {}
+Hdf5Process::Hdf5Process(Sandbox::Server helper)
+    : sandbox_("the HDF5 library", kWord), helper_(std::move(helper)) {}
 
 }  // namespace tessel::files

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -24,6 +25,8 @@ enum class Format {
   memory
 };
 
+class Loan;
+
 struct Location {
   std::string path;
   /// Inside an HDF5 file or an archive of dense arrays; if empty, it is the one called `name`. For
@@ -32,7 +35,8 @@ struct Location {
   std::string name;  // What the program calls the input or output, if anything.
   /// The file is meant for this array alone, so its only dataset will do, whatever its name.
   bool is_own_file = true;
-  int memory = -1;  // If it is an argument of a resident job, the descriptor of those.
+  int memory = -1;             // If it is an argument of a resident job, the descriptor of those.
+  std::shared_ptr<Loan> loan;  // If this machine lacks the file, and reads the submitter's.
   TESSEL_FIELDS(path, dataset, name, is_own_file)
 };
 

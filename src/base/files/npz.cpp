@@ -267,17 +267,17 @@ std::unique_ptr<Source> open_scipy_matrix(const Members& archive) {
       format));
 }
 
-std::unique_ptr<Source> open_npz(FileDescriptor file, const Location& location) {
+std::unique_ptr<Source> open_npz(InputFile file, const Location& location) {
   const ZipArchive archive(std::move(file));
   std::vector<std::string> used;
   return open_array(archive, choose_array(archive, location), used);
 }
 
-std::string array_in_npz(FileDescriptor file, const Location& location) {
+std::string array_in_npz(InputFile file, const Location& location) {
   return choose_array(ZipArchive(std::move(file)), location);
 }
 
-std::uint64_t hash_npz_array(FileDescriptor file, const std::string& array, Share share) {
+std::uint64_t hash_npz_array(InputFile file, const std::string& array, Share share) {
   const ZipArchive archive(std::move(file));
   std::vector<std::string> used;
   open_array(archive, array, used);

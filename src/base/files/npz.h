@@ -5,15 +5,15 @@
 
 namespace tessel::files {
 
-std::unique_ptr<Source> open_npz(FileDescriptor file, const Location& location);
+std::unique_ptr<Source> open_npz(InputFile file, const Location& location);
 
 /// Opens a .npy member by its name, such as `indptr`.
 using Members = std::function<std::unique_ptr<ByteSource>(const std::string& name)>;
 std::unique_ptr<Source> open_scipy_matrix(const Members& archive);
 
 /// The name of the array that `open_npz` opens, or "" for a sparse matrix.
-std::string array_in_npz(FileDescriptor file, const Location& location);
+std::string array_in_npz(InputFile file, const Location& location);
 /// As ZipArchive::hash_share, of the members that hold that array.
-std::uint64_t hash_npz_array(FileDescriptor file, const std::string& array, Share share);
+std::uint64_t hash_npz_array(InputFile file, const std::string& array, Share share);
 
 }  // namespace tessel::files

@@ -39,7 +39,7 @@ struct Stretch {
 /// Stretches of a file, one after another.
 class Joined : public ByteSource {
  public:
-  Joined(FileDescriptor file, const std::vector<Stretch>& stretches) : file_(std::move(file)) {
+  Joined(InputFile file, const std::vector<Stretch>& stretches) : file_(std::move(file)) {
     for (const Stretch& stretch : stretches) by_end_.emplace(size_ += stretch.bytes, stretch);
   }
   std::int64_t size() const override { return size_; }
@@ -54,7 +54,7 @@ class Joined : public ByteSource {
   }
 
  private:
-  FileDescriptor file_;
+  InputFile file_;
   std::int64_t size_ = 0;
   std::map<std::int64_t, Stretch> by_end_;
 };
@@ -62,7 +62,7 @@ class Joined : public ByteSource {
 /// Fortran puts a record's length before and after it. A long one is cut into subrecords, and the
 /// length before each but the last is negative. Gives the data of the record that fills `whole` and
 /// a marker at each side of it, or nothing if the bytes there are no such lengths.
-std::vector<Stretch> fortran_record(const FileDescriptor& file, Stretch whole, bool big_endian,
+std::vector<Stretch> fortran_record(const InputFile& file, Stretch whole, bool big_endian,
                                     std::int64_t marker_bytes) {
   constexpr std::int64_t kUsualSubrecord = 2147483639;
   constexpr std::int64_t kMostEmptyAtFirst = 8;  // Plain zeros look like empty records.
@@ -97,7 +97,7 @@ std::vector<Stretch> fortran_record(const FileDescriptor& file, Stretch whole, b
   return is_whole ? stretches : std::vector<Stretch>();
 }
 
-std::unique_ptr<ByteSource> elements_in(FileDescriptor file, const RawLayout& layout) {
+std::unique_ptr<ByteSource> elements_in(InputFile file, const RawLayout& layout) {
   const Stretch whole{layout.skipped, file.size() - layout.skipped - layout.trailing};
   if (whole.bytes < 0)
     throw Malformed(fmt::format("expected more than the {} bytes to skip, but found {}",
@@ -132,7 +132,7 @@ RawLayout::RawLayout(const std::string& words) {
   }
 }
 
-std::unique_ptr<DenseSource> open_raw(FileDescriptor file, const RawLayout& layout,
+std::unique_ptr<DenseSource> open_raw(InputFile file, const RawLayout& layout,
                                       const Declared& array) {
   Shape inner, outer = array.shape;
   unfold(array.element, inner);

@@ -15,7 +15,7 @@ struct RawLayout {
   std::int64_t skipped = 0, trailing = 0;  // Bytes.
 };
 
-std::unique_ptr<DenseSource> open_raw(FileDescriptor file, const RawLayout& layout,
+std::unique_ptr<DenseSource> open_raw(InputFile file, const RawLayout& layout,
                                       const Declared& array);
 
 /// Throws Malformed unless the array can be written so: as it is, but for the order of its bytes.

@@ -58,15 +58,19 @@ FileDescriptor open_regular(const std::string& path) try {
   throw Malformed(refusal.what());
 }
 
-std::unique_ptr<ByteSource> plain_contents(FileDescriptor file) {
-  return is_gzip(file) ? gzip_contents(std::move(file)) : contents_of(std::move(file));
+InputFile open_file(const Location& location) {
+  return location.loan ? InputFile(location.loan) : open_regular(location.path);
+}
+
+std::unique_ptr<ByteSource> plain_contents(InputFile file) {
+  return is_gzip(file) ? gzip_contents(file) : contents_of(std::move(file));
 }
 
 std::unique_ptr<Source> open_source(const Location& location, const Declared& array) {
   const Format format = format_of_input(location);
   if (!location.dataset.empty() && (format == Format::npy || format == Format::matrix_market))
     throw Malformed("a file of this format holds only one array, which has no name");
-  FileDescriptor file = format == Format::memory ? FileDescriptor() : open_regular(location.path);
+  InputFile file = format == Format::memory ? FileDescriptor() : open_file(location);
   switch (format) {
     case Format::memory:
       return open_argument(location.memory, location.name);

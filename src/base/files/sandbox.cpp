@@ -19,7 +19,7 @@ namespace {
 constexpr int kChildSocket = STDIN_FILENO;
 constexpr itimerval kPatience{.it_value = {.tv_sec = 60}};
 
-enum class Kind : std::uint64_t { data, malformed, trouble };
+enum class Kind : std::uint64_t { data, malformed, trouble, question };
 struct Header {
   Kind kind;
   std::uint64_t bytes;
@@ -94,6 +94,13 @@ void Sandbox::serve(const Server& server) noexcept {
 
 void Sandbox::note_progress() { ::setitimer(ITIMER_VIRTUAL, &kPatience, nullptr); }
 
+std::string Sandbox::ask_parent(std::string_view question) {
+  std::string answer;
+  send_message(kChildSocket, Kind::question, question);
+  if (!receive_message(kChildSocket, answer)) ::_exit(0);
+  return answer;
+}
+
 Sandbox::Sandbox(std::string library, const char* word) : library_(std::move(library)) {
   // Until the child is ready, a signal that is meant for its parent, such as Ctrl-C, ends it.
   for (int tries = 0; tries < 3; ++tries)
@@ -123,9 +130,11 @@ bool Sandbox::start(const char* word) {
                                own_program(), version()));
 }
 
-std::string_view Sandbox::ask(std::string_view request) {
+std::string_view Sandbox::ask(std::string_view request, const Server& helper) {
   send_message(socket_.get(), Kind::data, request);
-  const std::optional<Kind> kind = receive_message(socket_.get(), answer_);
+  std::optional<Kind> kind;
+  while ((kind = receive_message(socket_.get(), answer_)) == Kind::question && helper)
+    send_message(socket_.get(), Kind::data, helper(answer_));
   if (!kind) report_death();
   if (kind == Kind::malformed) throw Malformed(answer_);
   if (kind == Kind::trouble) throw WorldError(answer_);

@@ -24,11 +24,13 @@ class Sandbox {
 
   /// Returns the server's answer, which lasts until the next call, or throws its Malformed or
   /// WorldError. A crash, or a minute of processor time without progress, is Malformed too.
-  std::string_view ask(std::string_view request);
+  /// Meanwhile `helper` answers the server's own questions.
+  std::string_view ask(std::string_view request, const Server& helper = {});
 
   /// These are for the child.
   [[noreturn]] static void serve(const Server& server) noexcept;
   static void note_progress();
+  static std::string ask_parent(std::string_view question);
 
  private:
   bool start(const char* word);

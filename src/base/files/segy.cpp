@@ -11,6 +11,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "base/files/lender.h"
 #include "base/files/segy_headers.h"
 #include "base/files/strided.h"
 
@@ -40,7 +41,6 @@ Number sample_type(int format, bool big_endian) {
   return {kFormats.at(format).kind, kFormats.at(format).bytes, big_endian};
 }
 
-/// (lines, traces in a line, offsets), or nothing if the traces are not a regular cube.
 Shape geometry(segy_file* segy, int traces, long start, int trace_bytes) {
   int sorting = 0, offsets = 0, inlines = 0, crosslines = 0;
   errno = 0;
@@ -76,7 +76,7 @@ std::uint64_t field_in(std::span<const std::byte> header, int byte, int bytes, b
 /// Where the traces are, as the file's headers say.
 struct Traces {
   Traces() = default;
-  explicit Traces(const FileDescriptor& file);
+  explicit Traces(const InputFile& file);
 
   std::int64_t stride() const { return SEGY_TRACE_HEADER_SIZE + samples * sample.bytes; }
 
@@ -85,7 +85,7 @@ struct Traces {
   bool is_seismic_unix = false;
 };
 
-Traces::Traces(const FileDescriptor& file) : end(file.size()) {
+Traces::Traces(const InputFile& file) : end(file.size()) {
   if (end < kHeaderBytes)
     throw Malformed(
         fmt::format("it is truncated: expected {} bytes of SEG-Y headers, but found only {}",
@@ -136,7 +136,7 @@ Traces::Traces(const FileDescriptor& file) : end(file.size()) {
 
 /// Nothing states the byte order. It is the one in which the traces fill the file, or if both do,
 /// the one in which the first and last headers' counters are smaller.
-Traces seismic_unix_traces(const FileDescriptor& file) {
+Traces seismic_unix_traces(const InputFile& file) {
   Bytes header(SEGY_TRACE_HEADER_SIZE);
   if (file.size() >= std::ssize(header)) file.read_at(0, header);
   std::multimap<std::uint64_t, Traces> readings;
@@ -171,7 +171,7 @@ Traces seismic_unix_traces(const FileDescriptor& file) {
 /// The shape rests on a few headers, so each trace's own is tested when the trace is read.
 class SegySource : public StridedSource {
  public:
-  SegySource(const Traces& traces, const Shape& cube, FileDescriptor file)
+  SegySource(const Traces& traces, const Shape& cube, InputFile file)
       : traces_(traces), cube_(cube), is_tested_(traces.count) {
     contents = contents_of(std::move(file));
     if (!cube.empty()) read_line_numbers();
@@ -223,6 +223,9 @@ class SegySource : public StridedSource {
 
   void test_traces(const Box& box, std::size_t d, std::int64_t trace) {
     if (d == trace_rank) return test(trace);
+    if (d + 1 == trace_rank)
+      contents->will_read({traces_.start + (trace * shape[d] + box.begin[d]) * traces_.stride(),
+                           SEGY_TRACE_HEADER_SIZE, traces_.stride(), box.count[d]});
     for (std::int64_t i = box.begin[d]; i < box.begin[d] + box.count[d]; ++i)
       test_traces(box, d + 1, trace * shape[d] + i);
   }
@@ -273,17 +276,12 @@ class SegySource : public StridedSource {
   bool has_walked_ = false;
 };
 
-std::unique_ptr<DenseSource> open_traces(FileDescriptor file, const Traces& traces,
+std::unique_ptr<DenseSource> open_traces(InputFile file, const Traces& traces,
                                          const Declared& array, const std::string& trace_field) {
   const std::size_t rank = array.shape.size() + !trace_field.empty();  // As if it had samples.
   Shape cube;
-  if (rank > 2 && traces.count > 0 && !traces.is_seismic_unix) {
-    const Segy segy = open_with_segyio(path_to(file), "rb");
-    if (!traces.sample.big_endian)
-      segy_set_format(segy.get(), int(SEGY_LSB) | SEGY_IEEE_FLOAT_4_BYTE);
-    cube = geometry(segy.get(), int(traces.count), traces.start,
-                    int(traces.stride() - SEGY_TRACE_HEADER_SIZE));
-  }
+  if (rank > 2 && traces.count > 0 && !traces.is_seismic_unix)
+    cube = file.loan() ? file.loan()->cube_of_segy() : cube_of_segy(file);
   // As in `[Shots, Grid]`, each of two regions may have one dimension of the file.
   if (array.factors.size() == 2 && trace_field.empty() && array.rows() == traces.count &&
       array.columns() == traces.samples && array.shape.back() != traces.samples)
@@ -316,13 +314,22 @@ std::unique_ptr<DenseSource> open_traces(FileDescriptor file, const Traces& trac
 
 }  // namespace
 
-std::unique_ptr<DenseSource> open_segy(FileDescriptor file, const Declared& array,
+Shape cube_of_segy(const InputFile& file) {
+  const Traces traces(file);
+  const Segy segy = open_with_segyio(path_to(file.descriptor(file.size())), "rb");
+  if (!traces.sample.big_endian)
+    segy_set_format(segy.get(), int(SEGY_LSB) | SEGY_IEEE_FLOAT_4_BYTE);
+  return geometry(segy.get(), int(traces.count), traces.start,
+                  int(traces.stride() - SEGY_TRACE_HEADER_SIZE));
+}
+
+std::unique_ptr<DenseSource> open_segy(InputFile file, const Declared& array,
                                        const std::string& trace_field) {
   const Traces traces(file);
   return open_traces(std::move(file), traces, array, trace_field);
 }
 
-std::unique_ptr<DenseSource> open_seismic_unix(FileDescriptor file, const Declared& array,
+std::unique_ptr<DenseSource> open_seismic_unix(InputFile file, const Declared& array,
                                                const std::string& trace_field) {
   const Traces traces = seismic_unix_traces(file);
   return open_traces(std::move(file), traces, array, trace_field);

@@ -5,15 +5,18 @@
 
 namespace tessel::files {
 
+/// (lines, traces in a line, offsets), or nothing if the traces are not a regular cube.
+Shape cube_of_segy(const InputFile& file);
+
 /// Gives the file the array's dimensions if it can: (samples) for a single trace, (traces,
 /// samples), or as segyio.tools.cube does, (lines, traces in a line, samples) with offsets before
 /// the samples. With the name of a `trace_field`, it is that in place of each trace's samples.
-std::unique_ptr<DenseSource> open_segy(FileDescriptor file, const Declared& array,
+std::unique_ptr<DenseSource> open_segy(InputFile file, const Declared& array,
                                        const std::string& trace_field = "");
 
 /// Seismic Unix has SEG-Y's traces without the file's headers: float32, in either byte order, and
 /// never a cube.
-std::unique_ptr<DenseSource> open_seismic_unix(FileDescriptor file, const Declared& array,
+std::unique_ptr<DenseSource> open_seismic_unix(InputFile file, const Declared& array,
                                                const std::string& trace_field);
 
 /// Writes floats as IEEE float32, rounding if need be but never to infinity, and integers as int32.

@@ -24,7 +24,7 @@ constexpr std::pair<std::string_view, Format> kSignatures[] = {
     {"CDF\1", Format::netcdf_3}, {"CDF\2", Format::netcdf_3},
     {"CDF\5", Format::netcdf_3}};
 
-std::string bytes_at(const FileDescriptor& file, std::int64_t offset, std::int64_t most) {
+std::string bytes_at(const InputFile& file, std::int64_t offset, std::int64_t most) {
   std::string bytes(std::min(most, file.size() - offset), '\0');
   file.read_at(offset, std::as_writable_bytes(std::span(bytes)));
   return bytes;
@@ -42,11 +42,19 @@ bool is_meant_as_raw(const Location& location, std::string_view signature) try {
   return false;  // What follows the colon is no layout.
 }
 
-std::optional<Format> format_by_contents(const Location& location) try {
+std::optional<InputFile> open_if_regular(const Location& location) {
+  if (location.loan) return InputFile(location.loan);
   struct stat status;
   if (stat(location.path.c_str(), &status) < 0 || !S_ISREG(status.st_mode)) return std::nullopt;
-  const FileDescriptor file = open_input(location.path, O_RDONLY | O_NONBLOCK);
+  FileDescriptor file = open_input(location.path, O_RDONLY | O_NONBLOCK);
   if (!file) return std::nullopt;
+  return file;
+}
+
+std::optional<Format> format_by_contents(const Location& location) try {
+  const std::optional<InputFile> opened = open_if_regular(location);
+  if (!opened) return std::nullopt;
+  const InputFile& file = *opened;
   const std::optional<Format> named = input_format_by_ending(location.path);
   const bool is_compressed = is_gzip(file) && !is_meant_as_raw(location, "gz") &&
                              !(named == Format::seismic_unix && gzip_head(file, 1).empty());
@@ -70,7 +78,7 @@ std::optional<Format> format_by_contents(const Location& location) try {
   if (found) return found;
   if (named && !may_be_table) return named;
   // HDF5 may follow a user block, as in MATLAB's files. Its size is a power of two.
-  for (std::int64_t block = 512; block < status.st_size; block *= 2)
+  for (std::int64_t block = 512; block < file.size(); block *= 2)
     if (bytes_at(file, block, kHdf5.size()) == kHdf5) return Format::hdf5;
   return !head.empty() && is_text(head) ? Format::table : named;
 } catch (const Untrusted&) {

@@ -4,26 +4,32 @@
 
 #include <algorithm>
 
+#include "base/files/lender.h"
+
 namespace tessel::files {
 namespace {
 
 class FileBytes : public ByteSource {
  public:
-  FileBytes(FileDescriptor file, std::int64_t begin, std::optional<std::int64_t> end)
+  FileBytes(InputFile file, std::int64_t begin, std::optional<std::int64_t> end)
       : file_(std::move(file)), begin_(begin), size_((end ? *end : file_.size()) - begin) {}
   std::int64_t size() const override { return size_; }
   void read_at(std::int64_t offset, std::span<std::byte> into) override {
     file_.read_at(begin_ + offset, into);
   }
+  std::int64_t gap_bytes() const override { return file_.loan() ? 128 : ByteSource::gap_bytes(); }
+  void will_read(const Runs& runs) override {
+    file_.will_read({begin_ + runs.offset, runs.bytes, runs.stride, runs.count});
+  }
 
  private:
-  FileDescriptor file_;
+  InputFile file_;
   std::int64_t begin_, size_;
 };
 
 }  // namespace
 
-std::unique_ptr<ByteSource> contents_of(FileDescriptor file, std::int64_t begin,
+std::unique_ptr<ByteSource> contents_of(InputFile file, std::int64_t begin,
                                         std::optional<std::int64_t> end) {
   return std::make_unique<FileBytes>(std::move(file), begin, end);
 }

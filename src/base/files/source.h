@@ -8,6 +8,7 @@
 
 #include "base/file.h"
 #include "base/files/elements.h"
+#include "base/files/input_file.h"
 #include "base/files/location.h"
 #include "base/files/shapes.h"
 
@@ -61,9 +62,13 @@ class ByteSource {
   virtual void read_at(std::int64_t offset, std::span<std::byte> into) = 0;
   /// False if reading means decompressing all that comes before.
   virtual bool seeks_cheaply() const { return true; }
+  /// Reading so many bytes that are not wanted costs about as much as another call.
+  virtual std::int64_t gap_bytes() const { return 4096; }
+  /// A hint, as in Loan.
+  virtual void will_read(const Runs& /*runs*/) {}
 };
 
-std::unique_ptr<ByteSource> contents_of(FileDescriptor file, std::int64_t begin = 0,
+std::unique_ptr<ByteSource> contents_of(InputFile file, std::int64_t begin = 0,
                                         std::optional<std::int64_t> end = {});
 
 /// Which of the arrays in a file the location means.

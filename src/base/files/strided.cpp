@@ -2,11 +2,12 @@
 
 #include <algorithm>
 
+#include "base/files/lender.h"
+
 namespace tessel::files {
 namespace {
 
 constexpr std::int64_t kBufferBytes = 256 << 10;
-constexpr std::int64_t kGapBytes = 4096;  // Copying this many costs about as much as a system call.
 
 struct Axis {
   std::int64_t count, from, to;  // The last two are strides.
@@ -53,7 +54,7 @@ struct BoxReader {
 
   bool gaps_are_short(std::span<const Axis> axes) const {
     for (; !axes.empty(); axes = axes.subspan(1))
-      if (axes[0].from - reach(axes.subspan(1)) > kGapBytes) return false;
+      if (axes[0].from - reach(axes.subspan(1)) > contents.gap_bytes()) return false;
     return true;
   }
 
@@ -63,6 +64,8 @@ struct BoxReader {
     if (inner.empty() && converter.copies() && axis.from == axis.to && axis.from == reach({}))
       return contents.read_at(offset, {out, std::size_t(reach(axes))});
     const bool in_bulk = reach(inner) <= kBufferBytes && gaps_are_short(axes);
+    if (!in_bulk && gaps_are_short(inner))
+      contents.will_read({offset, reach(inner), axis.from, axis.count});
     if (!in_bulk && !inner.empty()) {
       for (std::int64_t i = 0; i < axis.count; ++i)
         read(inner, offset + i * axis.from, out + i * axis.to);

@@ -112,11 +112,16 @@ void Draft::publish() {
 }
 
 Writer::Writer(const Location& location, Declared array, const DraftAddress& draft, Share share)
+    : Writer(location, std::move(array), draft, Sink()) {
+  share_ = share;
+  file_ = FileDescriptor(open_draft(draft.path, O_WRONLY).release(), location.path);
+}
+
+Writer::Writer(const Location& location, Declared array, const DraftAddress& draft, Sink sink)
     : location_(location),
       format_(format_of(location)),
       array_(std::move(array)),
-      share_(share),
-      file_(open_draft(draft.path, O_WRONLY).release(), location.path),
+      sink_(std::move(sink)),
       data_offset_(draft.data_offset),
       entries_(draft.entries),
       is_beside_maker_(draft.kernel == kernel_id()),
@@ -141,6 +146,8 @@ void Writer::write_run(std::int64_t first, std::int64_t count, const std::byte* 
     }
     if (format_ == Format::segy)
       naming(location_, [&] { SegyWriter(array_).write_run(file_, position, length, packed); });
+    else if (sink_)
+      sink_(data_offset_ + position * item_bytes, {packed, length * item_bytes});
     else
       file_.write_at(data_offset_ + position * item_bytes, {packed, length * item_bytes});
   }

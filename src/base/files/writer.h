@@ -77,6 +77,10 @@ class Writer {
   /// `share` is this writer's place among all the draft's writers, each of which must finish.
   Writer(const Location& location, Declared array, const DraftAddress& draft, Share share = {});
 
+  /// One that has only `write_run`, and gives the bytes to `sink`. Not for SEG-Y.
+  using Sink = std::function<void(std::int64_t offset, std::span<const std::byte>)>;
+  Writer(const Location& location, Declared array, const DraftAddress& draft, Sink sink);
+
   /// Writes `count` elements from the row-major position `first` on, in about one system call.
   /// Not for formats that list entries.
   void write_run(std::int64_t first, std::int64_t count, const std::byte* elements);
@@ -94,6 +98,7 @@ class Writer {
   Declared array_;
   Share share_;
   FileDescriptor file_;
+  Sink sink_;
   std::int64_t data_offset_, entries_;
   bool is_beside_maker_;
   Element element_;

@@ -9,6 +9,7 @@
 #include <ctime>
 
 #include "base/errors.h"
+#include "base/files/zip_source.h"
 #include "base/hash.h"
 
 namespace tessel::files {
@@ -102,17 +103,18 @@ bool add_member(zip* archive, const ZipMember& member, const std::string& stretc
 
 }  // namespace
 
-ZipArchive::ZipArchive(FileDescriptor file) {
+ZipArchive::ZipArchive(InputFile file) {
+  const std::string path = file.name();
+  const std::int64_t bytes = file.size();
   int code = 0;
   errno = 0;
-  zip* opened = zip_fdopen(file.get(), 0, &code);
-  if (!opened && is_trouble(errno)) throw_errno("cannot read " + file.name());
+  zip* opened = open_zip(std::move(file), code);
+  if (!opened && is_trouble(errno)) throw_errno("cannot read " + path);
   if (!opened)
     throw Malformed(
         fmt::format("expected a whole .npz archive, but found {} bytes that are truncated or "
                     "something else ({})",
-                    file.size(), zip_message(code)));
-  file.release();  // libzip has closed it.
+                    bytes, zip_message(code)));
   zip_.reset(opened, zip_discard);
   // Of two members with one name Python takes the later, and libzip the earlier.
   for (zip_int64_t i = 0; i < zip_get_num_entries(opened, 0); ++i)

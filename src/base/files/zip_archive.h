@@ -15,7 +15,7 @@ namespace tessel::files {
 class ZipArchive {
  public:
   /// Throws Malformed if the file is not a whole archive.
-  explicit ZipArchive(FileDescriptor file);
+  explicit ZipArchive(InputFile file);
 
   std::vector<std::string> members() const;
 

@@ -13,6 +13,10 @@
 #include "base/ids.h"
 #include "base/job/job.h"
 
+namespace tessel::files {
+class Lender;
+}
+
 namespace tessel::job {
 
 class Caller;
@@ -89,8 +93,10 @@ class Host {
   /// A worker calls this before it makes hidden files there, so that they go if it is killed.
   virtual void drafts_in(const std::string& /*folder*/) {}
 
-  /// For rank 0. A local run has none, since its directories are the submitter's.
+  /// A local run has none, since its directories are the submitter's.
   virtual Outlet* outlet() { return nullptr; }
+  /// Nor is there one of these if all the machines are on the submitter's host.
+  virtual files::Lender* lender() { return nullptr; }
 
   /// Only a resident job has one.
   virtual Caller* caller() { return nullptr; }

@@ -70,7 +70,7 @@ Reception::Reception(const Request& request)
   places_.add(request.job.output_directory);
   for (const std::string& place : places_.all({})) signs_.sign(place);
   files::Temporary::mark_all(name_);  // Whoever takes over must be able to remove its drafts.
-  receiver_.emplace(node::JobDirectory(request.job_folder), host,
+  receiver_.emplace(request.job, node::JobDirectory(request.job_folder), host,
                     net::PortRange{ports.front(), ports.front()});
 }
 

@@ -1,8 +1,9 @@
 // Where the machines of a job find the submitter.
 #pragma once
 
+#include "base/files/signs.h"
 #include "cluster/launch/request.h"
-#include "cluster/node/delivery.h"
+#include "cluster/node/submitter/receiver.h"
 
 namespace tessel::launch {
 

@@ -1,5 +1,6 @@
 #include "cluster/net/listener.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -30,9 +31,21 @@ Listener::Listener(Loop& loop, Security security, const std::string& host, PortR
   address_ = {host, port_of(socket_)};
 }
 
+Listener::Listener(Loop& loop, const Listener& first, OnConnection on_connection)
+    : loop_(loop),
+      security_(first.security_),
+      on_connection_(std::move(on_connection)),
+      address_(first.address_),
+      socket_(::fcntl(first.socket_.get(), F_DUPFD_CLOEXEC, 0)),
+      listeners_(first.listeners_),
+      wait_(loop.while_readable(socket_.get(), [this] { accept(); })) {
+  ++*listeners_;
+}
+
 void Listener::accept() {
   FileDescriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  const bool crowded = socket ? unproved_.size() >= most_strangers() : errno == EMFILE;
+  const bool crowded =
+      socket ? unproved_.size() * *listeners_ >= most_strangers() : errno == EMFILE;
   if (crowded && !unproved_.empty()) unproved_.pop_front();
   if (!socket) return;
   try {

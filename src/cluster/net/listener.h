@@ -20,6 +20,10 @@ class Listener {
   Listener(Loop& loop, Security security, const std::string& host, PortRange ports,
            OnConnection on_connection);
 
+  /// Takes callers at the same port as `first`, for a loop on another thread. The two share the
+  /// bound on strangers. Neither loop runs yet.
+  Listener(Loop& loop, const Listener& first, OnConnection on_connection);
+
   const Address& address() const { return address_; }
 
  private:
@@ -30,7 +34,8 @@ class Listener {
   OnConnection on_connection_;
   Address address_;
   FileDescriptor socket_;
-  std::list<std::unique_ptr<Connection>> unproved_;  // The oldest first.
+  std::shared_ptr<std::size_t> listeners_ = std::make_shared<std::size_t>(1);  // At this port.
+  std::list<std::unique_ptr<Connection>> unproved_;                            // The oldest first.
   Wait wait_;
 };
 

@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "base/files/entry_batch.h"
 #include "base/files/fingerprint.h"
+#include "base/files/lender.h"
 #include "base/files/reader.h"
 #include "comm/collectives/setup.h"
 #include "comm/transport/message_reader.h"
@@ -47,6 +48,12 @@ void visit_nonzeros(const files::Declared& declared, const Array& array,
 
 }  // namespace
 
+std::optional<Rank> first_rank_with(collectives::Team& team, bool condition) {
+  const Rank first = collectives::combine_all(team, condition ? team.rank() : Rank(team.size()),
+                                              [](Rank a, Rank b) { return std::min(a, b); });
+  return first == team.size() ? std::nullopt : std::optional(first);
+}
+
 void together(collectives::Team& team, const std::function<void()>& action) {
   std::string failure;  // A letter for the kind, and then the message.
   try {
@@ -58,10 +65,9 @@ void together(collectives::Team& team, const std::function<void()>& action) {
   } catch (const WorldError& error) {
     failure = std::string("W") + error.what();
   }
-  const Rank first =
-      collectives::combine_all(team, failure.empty() ? Rank(team.size()) : team.rank(),
-                               [](Rank a, Rank b) { return std::min(a, b); });
-  if (first == team.size()) return;
+  const std::optional<Rank> failed = first_rank_with(team, !failure.empty());
+  if (!failed) return;
+  const Rank first = *failed;
   const Bytes bytes = collectives::broadcast(team, first, std::as_bytes(std::span(failure)));
   transport::expect_framed(!bytes.empty(), "a file's error");
   failure.assign(reinterpret_cast<const char*>(bytes.data()), bytes.size());
@@ -90,12 +96,13 @@ bool is_the_machines_own(collectives::Team& team, const SharedMistake& mistake,
   return 2 * collectives::sum_of_all(team, team.endpoint().seat() == 0 && fails()) <= machines;
 }
 
-std::string from_rank_0(collectives::Team& team, const std::function<std::string()>& action) {
+std::string from_rank(collectives::Team& team, Rank rank,
+                      const std::function<std::string()>& action) {
   std::string result;
   together(team, [&] {
-    if (team.rank() == 0) result = action();
+    if (team.rank() == rank) result = action();
   });
-  const Bytes bytes = collectives::broadcast(team, Rank(0), std::as_bytes(std::span(result)));
+  const Bytes bytes = collectives::broadcast(team, rank, std::as_bytes(std::span(result)));
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
@@ -129,7 +136,12 @@ void ArrayFiles::test_checksums(const files::Location& location) {
       location.memory < 0 && collectives::max_of_all(team_, tested_.insert(location.path).second);
   if (!is_new) return;
   std::uint32_t damage = 0;
-  together(team_, [&] { damage = files::checksum_share(location, {team_.rank(), team_.size()}); });
+  // The submitter tests a file that it lends, or that would cross the network twice.
+  const std::optional<Rank> borrower = first_rank_with(team_, location.loan != nullptr);
+  together(team_, [&] {
+    if (!borrower) damage = files::checksum_share(location, {team_.rank(), team_.size()});
+    if (borrower == team_.rank()) damage = location.loan->checksum();
+  });
   files::expect_intact(location, collectives::combine_all(team_, damage, std::bit_xor()));
 }
 

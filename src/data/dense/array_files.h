@@ -38,8 +38,16 @@ struct SharedMistake : UserError {
 bool is_the_machines_own(collectives::Team& team, const SharedMistake& mistake,
                          const std::function<bool()>& is_able);
 
-/// Runs `action` on rank 0, and gives its result, or throws its error, on every worker.
-std::string from_rank_0(collectives::Team& team, const std::function<std::string()>& action);
+/// Runs `action` on one rank, and gives its result, or throws its error, on every worker.
+std::string from_rank(collectives::Team& team, Rank rank,
+                      const std::function<std::string()>& action);
+inline std::string from_rank_0(collectives::Team& team,
+                               const std::function<std::string()>& action) {
+  return from_rank(team, Rank(0), action);
+}
+
+/// Collective. The lowest rank for which `condition` holds.
+std::optional<Rank> first_rank_with(collectives::Team& team, bool condition);
 
 /// The shape of a region, as files::Declared wants it.
 files::Shape shape_of(const Region& region);

@@ -39,9 +39,16 @@ struct InputFiles::Stamps {
 
 InputFiles::Stamps InputFiles::stamps_of(const std::function<std::string()>& path) {
   files::Stamp own;
-  together(team_, [&] { own = files::stamp_of(path()); });
+  together(team_, [&] {
+    const std::string where = path();
+    if (files::Lender* lender = borrowers_.lender_if_speaker())
+      own = lender->stamp_of(where);
+    else if (!borrowers_.includes_this_worker())
+      own = files::stamp_of(where);
+  });
+  const std::uint64_t common = borrowers_.speaker() ? 0 : own.value;
   return collectives::combine_all(
-      team_, Stamps{own.value, own.value, own.bytes, own.is_in_memory}, [](Stamps a, Stamps b) {
+      team_, Stamps{common, own.value, own.bytes, own.is_in_memory}, [](Stamps a, Stamps b) {
         return Stamps{a.common == b.common ? a.common : 0, a.sum + b.sum,
                       std::max(a.bytes, b.bytes), a.is_in_memory || b.is_in_memory};
       });
@@ -85,7 +92,14 @@ files::Location InputFiles::open(const files::Location& location, const std::str
     });
   if (!host_.lists_inputs() && team_.endpoint().placement().machines() == 1) return location;
   files::Location chosen = location;
+  chosen.loan = borrowers_.find(location);
   job::Input input = identify(location, chosen.path);
+  if (const auto speaker = borrowers_.speaker(); speaker && input.kind == Kind::linked_dataset)
+    throw SharedMistake(
+        fmt::format("the input {} is missing on {}, and the submitter cannot send a dataset that "
+                    "lies in other files. Copy them to every machine, or use a shared directory",
+                    input.name(), machine_of(*speaker)),
+        *speaker);
   if (!called.empty()) input.called = called;
   if (host_.saves()) {
     together(team_, [&] {
@@ -129,9 +143,14 @@ void InputFiles::close() {
   }
   if (!stamps.is_in_memory) return;
   const bool is_doubted = input->kind == Kind::linked_dataset ||
+                          borrowers_.includes_this_worker() ||
                           (team_.endpoint().seat() == 0 && !writers_.has_had_none(open_path_));
   if (collectives::max_of_all(team_, std::int64_t{is_doubted}) > 0)
     compare(*input, open_path_, stamps);
+}
+
+std::string InputFiles::machine_of(Rank rank) {
+  return from_rank(team_, rank, [&] { return host_.machine(); });
 }
 
 std::string InputFiles::path_here(const job::Input& input) const {
@@ -147,7 +166,9 @@ job::Input InputFiles::identify(const files::Location& location, const std::stri
   for (const std::string& name : {part.name(), whole.name()})
     if (host_.saves() && inputs_.contains(name)) return inputs_.at(name);
   if (location.memory >= 0) return whole;
-  const std::string bytes = from_rank_0(team_, [&] {
+  const std::string bytes = from_rank(team_, borrowers_.speaker().value_or(Rank(0)), [&] {
+    if (files::Lender* lender = borrowers_.lender_if_speaker())
+      return encoding::encode(lender->input_at(location, acquaintance_with(part)));
     return encoding::encode(files::input_at(location, path, acquaintance_with(part)));
   });
   return encoding::decode<job::Input>(bytes).value();
@@ -200,9 +221,11 @@ std::uint64_t InputFiles::hash_as_one(const job::Input& input, const std::string
 std::uint64_t InputFiles::hash_each_copy(const job::Input& input, const std::string& path) {
   const transport::Placement& placement = team_.endpoint().placement();
   const files::Share share{team_.endpoint().seat(), team_.endpoint().seats()};
-  std::vector<std::uint64_t> hashes(placement.machines());
+  std::vector<std::uint64_t> hashes(placement.machines() + 1);  // The last is the submitter's.
   together(team_, [&] {
-    if (files::stamp_of(path).value != 0)
+    if (files::Lender* lender = borrowers_.lender_if_speaker())
+      hashes.back() = lender->hash_of(input, acquaintance_with(input));
+    if (!borrowers_.includes_this_worker() && files::stamp_of(path).value != 0)
       hashes[team_.endpoint().machine()] =
           files::hash_share(input, path, acquaintance_with(input), share);
   });
@@ -210,24 +233,29 @@ std::uint64_t InputFiles::hash_each_copy(const job::Input& input, const std::str
 
   const auto before = inputs_.find(input.name());
   const bool is_known = before != inputs_.end();
-  const std::uint64_t expected = is_known ? before->second.hash : commonest(hashes);
-  const auto differs = [&](std::uint64_t hash) { return hash != expected && (hash || !is_known); };
+  const bool is_lent = borrowers_.speaker().has_value();
+  const std::uint64_t found = is_lent ? hashes.back() : commonest(hashes);
+  hashes.pop_back();
+  const std::uint64_t expected = is_known ? before->second.hash : found;
+  if (is_lent && found != expected) throw files::Changed(input, " on the submitter's machine");
+  const auto differs = [&](std::uint64_t hash) {
+    return hash != expected && (hash || !(is_known || is_lent));
+  };
   const auto count = std::ranges::count_if(hashes, differs);
-  if (count == 0 || (is_known && count == std::ssize(hashes))) return commonest(hashes);
+  if (count == 0 || (is_known && count == std::ssize(hashes))) return found;
 
   const int first = std::ranges::find_if(hashes, differs) - hashes.begin();
-  const std::string own_name = host_.machine();
-  const Bytes name = collectives::broadcast(team_, placement.first_rank_on(first),
-                                            std::as_bytes(std::span(own_name)));
-  const std::string where = fmt::format(
-      " on {}{}", std::string_view(reinterpret_cast<const char*>(name.data()), name.size()),
-      count > 1 ? fmt::format(" and {} more", count - 1) : "");
+  const std::string where = fmt::format(" on {}{}", machine_of(placement.first_rank_on(first)),
+                                        count > 1 ? fmt::format(" and {} more", count - 1) : "");
   if (is_known) throw files::Changed(input, where);
   throw SharedMistake(
       fmt::format("{} {}{}. Every machine needs the same file at that path: copy it again, or use "
                   "a shared directory",
                   input.description(),
-                  hashes[first] ? "differs from the other machines' copies" : "is missing", where),
+                  !hashes[first] ? "is missing"
+                  : is_lent      ? "differs from the submitter's"
+                                 : "differs from the other machines' copies",
+                  where),
       placement.first_rank_on(first));
 }
 

@@ -11,6 +11,7 @@
 #include "base/files/writers_watch.h"
 #include "base/job/host.h"
 #include "comm/collectives/team.h"
+#include "data/dense/borrowers.h"
 
 namespace tessel::dense {
 
@@ -20,14 +21,15 @@ namespace tessel::dense {
 /// An input is hashed when it is first read, and when it is read again, as it is to restore an
 /// array that a checkpoint left in its file. One that the job has done with is never looked at. The
 /// workers share that work if they see one file. If their machines have copies, each machine hashes
-/// the whole of its own.
+/// the whole of its own. For the machines that have none, the submitter hashes its file, and lends
+/// it.
 class InputFiles {
  public:
   /// Paths on this machine, by names that are the same on all.
   using Libraries = std::map<std::string, std::string>;
 
   InputFiles(collectives::Team& team, const job::Job& job, job::Host& host)
-      : team_(team), host_(host), guests_(job.guests) {}
+      : team_(team), host_(host), guests_(job.guests), borrowers_(team, job, host) {}
 
   /// Comes first. Learns what the job has read: before the checkpoint that lists `saved`, or after
   /// it. Throws `files::Changed` if those disagree, or if a library has changed.
@@ -56,6 +58,7 @@ class InputFiles {
     double bytes_read_since = 0;
   };
 
+  std::string machine_of(Rank rank);
   std::string path_here(const job::Input& input) const;
   Stamps stamps_of(const std::function<std::string()>& path);
   job::Input identify(const files::Location& location, const std::string& path);
@@ -68,6 +71,7 @@ class InputFiles {
   collectives::Team& team_;
   job::Host& host_;
   job::Guests guests_;
+  Borrowers borrowers_;  // Of the open input.
   files::WritersWatch writers_;
   Libraries libraries_;
   job::Inputs inputs_;

@@ -30,8 +30,6 @@ class Output {
 
  private:
   bool is_shared() const { return writers_ == team_.size(); }
-  void write_tile(const Array& array, const Tile& tile);
-  void write_by_exchange(const Array& array);
   void send_entries_to_rank_0(std::int64_t first,
                               const std::function<void(const files::EntryVisitor&)>& own_entries);
 

@@ -4,8 +4,9 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <bit>
+#include <cstring>
 #include <filesystem>
-#include <map>
 
 #include "base/files/audience.h"
 #include "base/files/hdf5.h"
@@ -82,23 +83,28 @@ struct Piece {
 };
 
 std::vector<Piece> pieces_of(std::span<const HashedTile> tiles, std::int64_t revision) {
-  const std::size_t each = divide_up(std::ssize(tiles), kMostPieces);
+  const std::size_t each = std::bit_ceil(std::size_t(divide_up(std::ssize(tiles), kMostPieces)));
   std::vector<Piece> pieces;
   for (std::size_t first = 0; first < tiles.size(); first += each)
     pieces.push_back({tiles.subspan(first, std::min(each, tiles.size() - first)), revision});
   return pieces;
 }
 
-/// A piece on its way to its name, with the permissions of the output if that is there already.
+files::Declared declare(const Piece& piece, const Type& type) {
+  return {files::kPieceDataset, type, place_of(piece.whole()).count};
+}
+
 class PieceWriter {
  public:
-  PieceWriter(const Piece& piece, const OwnFolder& folder, const Type& type,
-              const std::string& output)
-      : piece_(piece),
-        location_{folder.path(piece.name())},
-        declared_{files::kPieceDataset, type, place_of(piece.whole()).count},
-        draft_(location_, declared_, {.dense = true, .permissions_of = output}),
-        writer_(location_, declared_, draft_.address()) {}
+  PieceWriter(const Piece& piece, const fs::path& folder, const Type& type,
+              const files::DraftAddress& draft)
+      : piece_(piece), writer_({folder / piece.name()}, declare(piece, type), draft) {}
+
+  void write_own_tiles(const Array& array) {
+    for (std::size_t i = 0; i < piece_.tiles.size(); ++i)
+      if (const TileId tile(piece_.tiles[i].number); array.owned().contains(tile))
+        write(i, array.tile(tile).patch);
+  }
 
   void write(std::size_t tile, const Patch& values) {
     const Box whole = piece_.whole(), box = piece_.tiles[tile].box;
@@ -123,16 +129,10 @@ class PieceWriter {
     });
   }
 
-  void publish() {
-    writer_.finish();
-    draft_.publish();
-  }
+  void finish() { writer_.finish(); }
 
  private:
   Piece piece_;
-  files::Location location_;
-  files::Declared declared_;
-  files::Draft draft_;
   files::Writer writer_;
 };
 
@@ -178,51 +178,112 @@ struct Place {
   std::optional<job::Readers> readers;
 };
 
-/// In each round, one tile of every piece goes to that piece's writer.
-void write_pieces(collectives::Team& team, const std::vector<Piece>& pieces, const Place& place,
-                  const Array& array, const Type& type) {
-  const auto owner = [&](const HashedTile& tile) { return team.owner_of(TileId(tile.number)); };
-  const auto own_patch = [&](const HashedTile& tile) {
-    return array.tile(TileId(tile.number)).patch;
-  };
-  std::optional<OwnFolder> folder;
-  std::map<const Piece*, PieceWriter> writers;
-  const std::size_t rounds = pieces.empty() ? 0 : pieces[0].tiles.size();
-  for (std::size_t round = 0; round < rounds; ++round) {
-    std::vector<collectives::Parcel> parcels;
-    for (const Piece& piece : pieces) {
-      if (round >= piece.tiles.size()) continue;
-      const HashedTile& tile = piece.tiles[round];
-      if (owner(tile) != team.rank() || owner(piece.tiles[0]) == team.rank()) continue;
-      parcels.push_back({owner(piece.tiles[0]), Bytes(tile.box.size() * array.element_bytes())});
-      pack(own_patch(tile), tile.box, parcels.back().bytes.data());
-    }
-    // A worker's tiles are consecutive, so only its last piece can have another's.
-    if (round > 0) parcels = collectives::all_to_all(team, std::move(parcels));
-    together(team, [&] {
+/// One worker's part in writing the pieces. Each is made by the worker that has its first tile. A
+/// worker's tiles are consecutive, so it makes at most one in which others have tiles, and is such
+/// a guest in at most one.
+class PieceWriting {
+ public:
+  PieceWriting(collectives::Team& team, const Place& place, const Array& array, const Type& type)
+      : team_(team), place_(place), array_(array), type_(type) {}
+
+  void run(const std::vector<Piece>& pieces) {
+    const auto is_own = [&](const HashedTile& tile) { return owner_of(tile) == team_.rank(); };
+    together(team_, [&] {
       for (const Piece& piece : pieces) {
-        if (round >= piece.tiles.size() || owner(piece.tiles[0]) != team.rank()) continue;
-        if (!folder) folder = place.make();
-        PieceWriter& writer =
-            writers.try_emplace(&piece, piece, *folder, type, place.output).first->second;
-        const HashedTile& tile = piece.tiles[round];
-        const bool is_own = owner(tile) == team.rank();
-        transport::expect_framed(
-            is_own || (parcels.size() == 1 &&
-                       parcels[0].bytes.size() == tile.box.size() * array.element_bytes()),
-            "a tile of an output");
-        writer.write(round, is_own ? own_patch(tile)
-                                   : Patch::packed(parcels[0].bytes.data(), tile.box,
-                                                   array.element_bytes()));
-        if (round + 1 < piece.tiles.size()) continue;
-        writer.publish();
-        writers.erase(&piece);
+        if (is_own(piece.tiles[0]))
+          make(piece);
+        else if (std::ranges::any_of(piece.tiles, is_own))
+          visited_ = &piece;
       }
-      if (folder && !folder->is_at_its_path())
-        throw WorldError(folder->path() + " was moved while its pieces were written");
+    });
+    const std::size_t most_tiles = pieces.empty() ? 0 : pieces[0].tiles.size();
+    if (most_tiles > 1) write_as_guests();
+    if (first_rank_with(team_, visited_ != nullptr))
+      for (std::size_t tile = 1; tile < most_tiles; ++tile) send_to_makers(tile);
+    together(team_, [&] {
+      publish();
+      if (folder_ && !folder_->is_at_its_path())
+        throw WorldError(folder_->path() + " was moved while its pieces were written");
     });
   }
-}
+
+ private:
+  Rank owner_of(const HashedTile& tile) const { return team_.owner_of(TileId(tile.number)); }
+
+  /// It gets the permissions of the output, if that is there already.
+  void make(const Piece& piece) {
+    publish();
+    if (!folder_) folder_ = place_.make();
+    made_ = &piece;
+    draft_ = std::make_unique<files::Draft>(
+        files::Location{folder_->path(piece.name())}, declare(piece, type_),
+        files::DraftOptions{.dense = true, .permissions_of = place_.output});
+    writer_ = std::make_unique<PieceWriter>(piece, folder_->path(), type_, draft_->address());
+    writer_->write_own_tiles(array_);
+  }
+
+  void publish() {
+    if (!made_) return;
+    writer_->finish();
+    draft_->publish();
+  }
+
+  /// A guest that sees the draft writes its own tiles there, and has then done.
+  void write_as_guests() {
+    std::vector<collectives::Parcel> invitations;
+    for (std::size_t i = 1; made_ && i < made_->tiles.size(); ++i) {
+      const auto address = std::as_bytes(std::span(&draft_->address(), 1));
+      if (const Rank guest = owner_of(made_->tiles[i]); guest != owner_of(made_->tiles[i - 1]))
+        invitations.push_back({guest, Bytes(address.begin(), address.end())});
+    }
+    invitations = collectives::all_to_all(team_, std::move(invitations));
+    files::DraftAddress draft;
+    transport::expect_framed(
+        !visited_ || (invitations.size() == 1 && invitations[0].bytes.size() == sizeof draft),
+        "the address of a piece");
+    together(team_, [&] {
+      if (!visited_) return;
+      std::memcpy(&draft, invitations[0].bytes.data(), sizeof draft);
+      if (access(draft.path, W_OK) != 0) return;
+      PieceWriter writer(*visited_, directory_of(draft.path), type_, draft);
+      writer.write_own_tiles(array_);
+      writer.finish();
+      visited_ = nullptr;
+    });
+  }
+
+  /// The other guests send that tile of each piece.
+  void send_to_makers(std::size_t index) {
+    std::vector<collectives::Parcel> parcels;
+    if (visited_ && index < visited_->tiles.size() &&
+        owner_of(visited_->tiles[index]) == team_.rank()) {
+      const HashedTile& tile = visited_->tiles[index];
+      parcels.push_back(
+          {owner_of(visited_->tiles[0]), Bytes(tile.box.size() * array_.element_bytes())});
+      pack(array_.tile(TileId(tile.number)).patch, tile.box, parcels[0].bytes.data());
+    }
+    parcels = collectives::all_to_all(team_, std::move(parcels));
+    together(team_, [&] {
+      if (parcels.empty()) return;
+      transport::expect_framed(
+          made_ && index < made_->tiles.size() &&
+              parcels[0].bytes.size() == made_->tiles[index].box.size() * array_.element_bytes(),
+          "a tile of an output");
+      writer_->write(index, Patch::packed(parcels[0].bytes.data(), made_->tiles[index].box,
+                                          array_.element_bytes()));
+    });
+  }
+
+  collectives::Team& team_;
+  const Place& place_;
+  const Array& array_;
+  const Type& type_;
+  std::optional<OwnFolder> folder_;
+  const Piece* made_ = nullptr;  // The latest, to which the next two belong.
+  std::unique_ptr<files::Draft> draft_;
+  std::unique_ptr<PieceWriter> writer_;
+  const Piece* visited_ = nullptr;  // Another's, which still lacks tiles of this worker.
+};
 
 /// Where each tile is, if the pieces are in `folder`.
 std::vector<files::Piece> mappings_of(const std::vector<Piece>& pieces, const fs::path& folder) {
@@ -283,7 +344,7 @@ void write_in_pieces(collectives::Team& team, const files::Location& location,
     draft.emplace(location, declared, options);
     return fs::path(files::index_of(options.pieces)).filename().string();
   });
-  write_pieces(team, pieces, place, array, declared.element);
+  PieceWriting(team, place, array, declared.element).run(pieces);
   write_index(team, pieces, place, index, declared);
   together(team, [&] {
     if (draft) draft->publish();

@@ -27,8 +27,9 @@ struct PieceOptions {
 ///   model.h5.pieces/DATASET/index-HASH.h5   for copies of the dataset (files/hdf5_pieces.h)
 ///
 /// The HDF5 library holds every piece open, and a reader fails if it cannot open one. So there
-/// are at most 256: with more tiles, consecutive ones share a piece, each below the last, and the
-/// first one's worker writes it.
+/// are at most 256: with more tiles, consecutive ones share a piece, each below the last. They are
+/// a power of two, so that they usually lie on one machine. Each worker writes its own tiles,
+/// unless the piece is on a disk that it does not see.
 ///
 /// A piece is named by its contents. So the new ones never replace those that the old output names,
 /// which stays whole until the new one takes its place; and no gathering can mix two runs' pieces.

@@ -270,6 +270,15 @@ void WrittenFiles::end_write(bool is_in_pieces, bool shares_pieces, std::uint64_
   write_.is_in_pieces = is_in_pieces;
   write_.shares_pieces = shares_pieces;
   write_.hash = hashes() && !wants_hash() ? files::hash_now(write_, path_) : hash;
+  record_write(/*is_delivered=*/false);
+}
+
+void WrittenFiles::end_streamed_write(std::uint64_t hash) {
+  write_.hash = hash;
+  record_write(/*is_delivered=*/true);
+}
+
+void WrittenFiles::record_write(bool is_delivered) {
   write_.file.bytes = files::stamp_of(path_).bytes;
   write_.series = write_.number;
   std::size_t place = list_.size();
@@ -288,7 +297,10 @@ void WrittenFiles::end_write(bool is_in_pieces, bool shares_pieces, std::uint64_
         obsolete = earlier.file.name;
     }
   }
-  if (!is_shared()) host_.outlet()->deliver(write_.file, path_, obsolete);
+  if (is_delivered)
+    host_.outlet()->discard(write_.file, obsolete);
+  else if (!is_shared())
+    host_.outlet()->deliver(write_.file, path_, obsolete);
   list_.resize(std::max(list_.size(), place + 1));
   list_[place] = write_;
   index(place);

@@ -69,6 +69,8 @@ class WrittenFiles {
   /// Whether `end_write` needs the hash of that file's bytes.
   bool wants_hash() const { return hashes() && write_.dataset.empty(); }
   void end_write(bool is_in_pieces, bool shares_pieces, std::uint64_t hash);
+  /// In its place, if the submitter has the file already, and this machine only its outline.
+  void end_streamed_write(std::uint64_t hash);
 
   /// Fills in what concerns the outputs.
   void summarise(job::Summary& summary) const;
@@ -84,6 +86,7 @@ class WrittenFiles {
   bool hashes() const;
   void follow_links();
   std::string deliver_base();
+  void record_write(bool is_delivered);
   void index(std::size_t place);
   const job::Output* choose_dataset(const File& file, const files::Location& location) const;
   std::string find_intact(const job::Output& write);

@@ -57,8 +57,18 @@ job::Outlet* WorkerHost::outlet() {
   if (!sender_)
     sender_.emplace(
         job_, directory(), [this] { return directory().has_ended(order_.earlier_end_mark); },
-        [this] { return board_.reception(); });
+        line_to_submitter());
   return &*sender_;
+}
+
+files::Lender* WorkerHost::lender() {
+  if (job_.submitter.addresses.empty()) return nullptr;
+  if (!borrower_) borrower_.emplace(job_, line_to_submitter());
+  return &*borrower_;
+}
+
+SubmitterLine WorkerHost::line_to_submitter() const {
+  return {job_, directory(), [this] { return board_.reception(); }};
 }
 
 InputList WorkerHost::input_list() const {

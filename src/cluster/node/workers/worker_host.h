@@ -6,6 +6,7 @@
 #include "cluster/node/input_list.h"
 #include "cluster/node/job_directory.h"
 #include "cluster/node/spawning/zygote.h"
+#include "cluster/node/submitter/lending.h"
 #include "cluster/node/workers/board.h"
 #include "cluster/node/workers/unlogged_lines.h"
 #include "cluster/node/workers/worker_messages.h"
@@ -32,6 +33,7 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   void lacks(const std::string& path) override;
   bool may_go_back() const override { return order_.accept_older; }
   job::Outlet* outlet() override;
+  files::Lender* lender() override;
   std::string machine() const override { return order_.machine; }
   bool saves() const override { return order_.saves; }
   void running(std::int64_t iteration) override;
@@ -49,6 +51,7 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   /// Opened when it is first needed, since most workers never need it. Throws `KeysReplaced` if it
   /// is no longer this job's.
   const JobDirectory& directory() const;
+  SubmitterLine line_to_submitter() const;
   InputList input_list() const;
   void stage(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot);
   bool has_room_for(std::uint64_t bytes) override;
@@ -68,6 +71,7 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   volatile std::int64_t& last_line_;
   mutable std::optional<JobDirectory> directory_;
   std::optional<Sender> sender_;
+  std::optional<Borrower> borrower_;
   job::Inputs listed_;  // In this machine's job directory, when the worker started.
   std::vector<says::Line> saved_lines_;  // The checkpoint's. They follow the news of its inputs.
   protocol::Pace pace_;                  // These three are of the checkpoint that is being staged.

@@ -1,0 +1,96 @@
+#!/usr/bin/python3
+"""Starts a job on many simulated machines, kills a node and then the coordinator, and stops it. The job checks its own sums.
+
+    bench/many_machines.py 250
+
+After each phase it prints the seconds, and counts for each machine. It runs in a network namespace of its own,
+so that the kernel's counts of connections and packets are the job's.
+"""
+
+import argparse
+import os
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+from support import Tessel, events_in, wait_until
+
+PROGRAM = """param cells = 1
+var u: [0..cells] int border wrap
+iterate k in 0..1000000000 {
+  u = u@(1) + 1
+  if k % 10 == 0 { assert sum(u) == cells * (k + 1) }
+}
+"""
+
+
+def counts_of(pids: list[int]) -> Counter[str]:
+    counts: Counter[str] = Counter()
+    for pid in pids:
+        try:
+            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+            memory = re.findall(r"(?:RssAnon|VmPTE):\s+(\d+)", Path(f"/proc/{pid}/status").read_text())
+            counts.update(threads=int(fields[17]), descriptors=len(os.listdir(f"/proc/{pid}/fd")), KB=sum(map(int, memory)))
+        except OSError:
+            pass  # It has ended.
+    return counts
+
+
+def network_counts() -> Counter[str]:
+    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:"))
+    tcp = dict(zip(names, values, strict=True))
+    return Counter(connections=int(tcp["ActiveOpens"]), packets=int(tcp["OutSegs"]))
+
+
+def rehearse(tessel: Tessel, machines: int, patience: float) -> None:
+    events = tessel.directory / "events"
+    began, before = time.monotonic(), network_counts()
+    run = tessel.start("run", tessel.write(PROGRAM), "-n", machines, "--simulate-machines", machines, "--spares", 2, "--job", "job",
+                       "--events", events, "--set", f"cells={machines * 100}")
+
+    def phase(name: str, event: str, count: int) -> None:
+        nonlocal began, before
+        wait_until(lambda: events.exists() and len(events_in(events, event)) >= count, name, timeout=patience)
+        seconds, now = time.monotonic() - began, network_counts()
+        counts = (now - before) + counts_of(list(tessel.processes()))
+        print(f"{name:22}{seconds:7.1f} s  ", "  ".join(f"{key} {value / machines:.1f}" for key, value in counts.items()), flush=True)
+        began, before = time.monotonic(), now
+
+    phase("start", "started", 1)
+    phase("two saves", "saved", 2)
+    for losses, name in enumerate(["a node", "the coordinator"], 1):
+        listed = wait_until(lambda: tessel.status("job")["machines"], "the coordinator to answer", timeout=patience)
+        victims = [one for one in listed if one["coordinator"] == (losses == 2) and (one["workers"] or losses == 2)]
+        os.killpg(victims[len(victims) // 2]["pid"], signal.SIGKILL)
+        phase(f"without {name}", "resumed", losses)
+        phase("two saves", "saved", len(events_in(events, "saved")) + 2)
+    tessel("stop", "job", timeout=patience)
+    run.wait(75, timeout=patience)
+    print("failures:", [event["what"] for event in events_in(events, "failed")])
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("machines", type=int)
+    parser.add_argument("--patience", type=float, default=300, help="seconds for each phase")
+    parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
+    args = parser.parse_args()
+    if not args.inside:
+        os.execvp("unshare", ["unshare", "-rn", sys.executable, *sys.argv, "--inside"])
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    with tempfile.TemporaryDirectory() as directory, Tessel(directory) as tessel:
+        try:
+            rehearse(tessel, args.machines, args.patience)
+        except BaseException:
+            print(*(line[:300] for line in (tessel.directory / "events").read_text().splitlines()[-20:]), sep="\n")
+            raise
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,168 @@
+#include "cluster/node/submitter/lending.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "base/encoding.h"
+#include "base/files/audience.h"
+#include "base/files/reader.h"
+#include "base/files/segy.h"
+#include "base/files/signs.h"
+#include "cluster/node/submitter/in_shares.h"
+
+namespace tessel::node {
+namespace {
+
+namespace fs = std::filesystem;
+using Verb = Heading::Verb;
+
+bool is_lent(const job::Job& job, const std::string& path) {
+  for (const auto& [name, bound] : job.bindings)
+    if (!name.starts_with("output:") && files::locate(bound).path == path) return true;
+  const std::string directory = fs::path(job.input_directory) / "";
+  return files::input_format_by_ending(path) && path.starts_with(directory) &&
+         path.find('\0') == path.npos && path.find("/../", directory.size() - 1) == path.npos;
+}
+
+void expect_lent(const job::Job& job, const std::string& path) {
+  if (!is_lent(job, path)) throw WorldError(path + " is not among the job's inputs");
+  files::expect_known_guests(job.guests, path);
+}
+
+template <class Result>
+Result ask(SubmitterLine& line, const Heading& heading) {
+  std::optional<Result> result = encoding::decode<Result>(line.keep_trying(heading).text);
+  if (!result) throw WorldError("the submitter's answer is malformed");
+  return std::move(*result);
+}
+
+template <class Result>
+Answer answer_with(const Result& result) {
+  return {.text = encoding::encode(result)};
+}
+
+class BorrowedFile final : public files::Loan {
+ public:
+  BorrowedFile(SubmitterLine& line, files::Location location, std::int64_t size)
+      : Loan(size), line_(line), location_(std::move(location)) {}
+
+  std::uint32_t checksum() override {
+    return ask<std::uint64_t>(line_, {.verb = Verb::checksum, .location = location_});
+  }
+  files::Shape cube_of_segy() override {
+    return ask<files::Shape>(line_, {.verb = Verb::cube_of_segy, .location = location_});
+  }
+
+ private:
+  std::string fetch(const files::Runs& runs) override {
+    std::string bytes;
+    const auto exchange = [&](std::unique_ptr<Call>& call) {
+      call->send(encoding::encode(runs));
+      Answer answer = call->answer();
+      bytes = call->receive();
+      if (std::ssize(bytes) != runs.bytes * runs.count)
+        throw WorldError("the submitter's answer is malformed");
+      if (!answer.is_crowded) call_ = std::move(call);
+      return answer;
+    };
+    if (std::unique_ptr<Call> call = std::move(call_)) {
+      try {
+        exchange(call);
+        return bytes;
+      } catch (const NoAnswer&) {  // Another submitter may have taken over.
+      }
+    }
+    line_.keep_trying({.verb = Verb::read, .location = location_}, exchange);
+    return bytes;
+  }
+
+  SubmitterLine& line_;
+  files::Location location_;
+  std::unique_ptr<Call> call_;
+};
+
+}  // namespace
+
+/// Then what is missing here is missing there, even if the submitter is away.
+bool Borrower::shares(const std::string& directory) const {
+  return files::Signs(job_.name).is_signed(directory);
+}
+
+std::vector<std::string> Borrower::files_named(const std::string& name) {
+  if (shares(job_.input_directory)) return {};
+  const files::Location location{.path = fs::path(job_.input_directory) / (name + ".*"),
+                                 .name = name};
+  return ask<std::vector<std::string>>(line_, {.verb = Verb::files_named, .location = location});
+}
+
+files::Stamp Borrower::stamp_of(const std::string& path) {
+  if (!is_lent(job_, path) || shares(directory_of(path))) return {};
+  return ask<files::Stamp>(line_, {.verb = Verb::stamp_of, .location = {path}});
+}
+
+job::Input Borrower::input_at(const files::Location& location, files::Acquaintance acquaintance) {
+  return ask<job::Input>(
+      line_, {.verb = Verb::input_at, .location = location, .acquaintance = acquaintance});
+}
+
+std::uint64_t Borrower::hash_of(const job::Input& input, files::Acquaintance acquaintance) {
+  const Heading heading{.verb = Verb::hash_of,
+                        .location = {input.path},
+                        .input = input,
+                        .acquaintance = acquaintance};
+  return ask<std::uint64_t>(line_, heading);
+}
+
+std::shared_ptr<files::Loan> Borrower::open(const files::Location& location, std::int64_t size) {
+  return std::make_shared<BorrowedFile>(line_, location, size);
+}
+
+Answer answer_about_input(const job::Job& job, const Heading& heading) {
+  const files::Location& location = heading.location;
+  const std::string& path = location.path;
+  if (heading.verb == Verb::files_named) {
+    std::vector<std::string> found = files::files_named(location.name, job.input_directory);
+    std::erase_if(found, [&](const std::string& one) { return !is_lent(job, one); });
+    return answer_with(found);
+  }
+  expect_lent(job, path);
+  if (heading.verb == Verb::input_at)
+    return answer_with(files::input_at(location, path, heading.acquaintance));
+  if (heading.verb == Verb::cube_of_segy)
+    return answer_with(files::cube_of_segy(open_to_lend(job, path)));
+  files::date_mapped_writes(path);
+  const files::Stamp stamp = files::stamp_of(path);
+  if (heading.verb == Verb::stamp_of) return answer_with(stamp);
+  if (heading.verb == Verb::checksum)
+    return answer_with(
+        in_shares(stamp.bytes, std::bind_front(files::checksum_share, location), std::bit_xor()));
+  files::watch_mappings(path);
+  const auto hash = [&](files::Share share) {
+    return files::hash_share(heading.input, path, heading.acquaintance, share);
+  };
+  return answer_with(
+      in_shares(stamp.bytes, hash, std::bind_front(files::join_shares, heading.input)));
+}
+
+FileDescriptor open_to_lend(const job::Job& job, const std::string& path) {
+  expect_lent(job, path);
+  FileDescriptor file = files::open_input(path, O_RDONLY | O_NONBLOCK);
+  if (!file) throw_errno("cannot open " + path);
+  return file;
+}
+
+std::string read_runs(const FileDescriptor& file, const std::string& request) {
+  const auto [offset, bytes, stride, count] =
+      encoding::decode<files::Runs>(request).value_or(files::Runs{});
+  if (offset < 0 || bytes <= 0 || stride < 0 || count <= 0 ||
+      count > files::Loan::kMostBytesAtOnce / bytes || stride > (INT64_MAX - offset) / count)
+    throw WorldError("the request is malformed");
+  std::string all(bytes * count, '\0');
+  for (std::int64_t i = 0; i < count; ++i)
+    file.read_at(offset + i * stride,
+                 std::as_writable_bytes(std::span(all).subspan(i * bytes, bytes)));
+  return all;
+}
+
+}  // namespace tessel::node

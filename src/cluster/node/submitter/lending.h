@@ -1,0 +1,39 @@
+// Both ends of files::Lender.
+//
+// The submitter lends only what the job's command names: the files that are bound to inputs, and
+// those with a format's ending in or below the input directory. So a machine that has the job's
+// keys cannot read the user's other files there.
+#pragma once
+
+#include "base/files/lender.h"
+#include "cluster/node/submitter/line.h"
+
+namespace tessel::node {
+
+/// A worker's end.
+class Borrower final : public files::Lender {
+ public:
+  Borrower(const job::Job& job, SubmitterLine line) : job_(job), line_(std::move(line)) {}
+
+  std::vector<std::string> files_named(const std::string& name) override;
+  files::Stamp stamp_of(const std::string& path) override;
+  job::Input input_at(const files::Location& location, files::Acquaintance acquaintance) override;
+  std::uint64_t hash_of(const job::Input& input, files::Acquaintance acquaintance) override;
+  std::shared_ptr<files::Loan> open(const files::Location& location, std::int64_t size) override;
+
+ private:
+  bool shares(const std::string& directory) const;
+
+  const job::Job& job_;
+  SubmitterLine line_;
+};
+
+// The submitter's end. These throw what the worker is to be told.
+
+/// For any heading about an input but `read`.
+Answer answer_about_input(const job::Job& job, const Heading& heading);
+FileDescriptor open_to_lend(const job::Job& job, const std::string& path);
+/// `request` is an encoded files::Runs.
+std::string read_runs(const FileDescriptor& file, const std::string& request);
+
+}  // namespace tessel::node

@@ -1,0 +1,24 @@
+// An array's elements as runs that follow one another in a row-major file.
+#pragma once
+
+#include <functional>
+
+#include "comm/collectives/team.h"
+#include "data/dense/array.h"
+
+namespace tessel::dense {
+
+using RunVisitor =
+    std::function<void(std::int64_t first, std::int64_t count, const std::byte* elements)>;
+
+/// Whether the tiles' own runs are long enough to be written as they are. Short writes cost more in
+/// the file system than an exchange does. Collective.
+bool has_long_runs(collectives::Team& team, const Array& array);
+
+void visit_own_runs(const Array& array, const RunVisitor& visit);
+
+/// So many workers, evenly spaced from rank 0, each get an equal part of the file, a few megabytes
+/// at a time. Collective, so `visit` must not throw.
+void gather_runs(collectives::Team& team, const Array& array, int writers, const RunVisitor& visit);
+
+}  // namespace tessel::dense
