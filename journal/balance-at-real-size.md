@@ -43,3 +43,19 @@ The fullest tile at 32, with a slot as 1.5 nonzeros. Nine variants were tried on
 | In all, with the points under each station doubled in the sample | 1.097 | 1.146 | 58 |
 
 So most of the gain was the choice among variants, and none was kept; they were a few constants and a dozen lines. The search cannot see slots: the fullest tiles have 30,000 to 75,000, where the mean is 20,000.
+
+## Cuts at round numbers
+A machine has consecutive tiles, but halving 544 leads to nodes of 17, and coarse slices gave sides such as 4,131 of 8,192. So most machines had two or three boxes that lay apart.
+The layout may not know the machines. It now cuts at the tile in a node's middle third whose number is the roundest in binary, which suits every power of two at once.
+The top cuts then need positions inside their slices: they interpolate, and a second round corrects the sides' tiles if that was over 0.5% out.
+
+| GB between machines in an iteration | 544 tiles, 4 a machine | 4,800; 48 | 8,192; 32 | 64,000; 32 |
+|---|---|---|---|---|
+| Before | 2.33 | 2.19 | 3.19 | 6.85 |
+| After | 1.95 | 2.01 | 2.49 | 5.29 |
+| After, over release 0.1.0 | 0.57 | | 0.57 | 0.58 |
+
+These follow one ray in 16. Work is as even as before, within 0.02. A tolerance of 1% with a stronger preference gave the same bytes. At 64,000 tiles the busiest machine sends 7% less than it did, but that is now 2.15 times the mean.
+Groups are rounded up to a power of two as well; without that their cuts doubled, and broke the test of a byte a tile. Even layouts, which no matrix has chosen, still halve.
+
+The busiest tile's bytes are unchanged. Displacing its rays would cure that, but one displaced nonzero costs every product another dependent exchange.

@@ -37,7 +37,7 @@ def test_work_imbalance_shows_that_one_process_does_all_the_work(tessel):
     assert 3 < events_in(tessel.directory / "events", "finished")[0]["work_imbalance"] <= 4
 
 
-@pytest.mark.parametrize("tiles, tiles_a_machine, most_between_machines", [(544, 4, 2.45e9), (8192, 32, 3.3e9)])
+@pytest.mark.parametrize("tiles, tiles_a_machine, most_between_machines", [(544, 4, 2.05e9), (8192, 32, 2.6e9)])
 def test_the_real_size_is_balanced_and_its_tiles_are_compact(tiles, tiles_a_machine, most_between_machines):
     words = [TESSEL.parents[1] / "tests" / "count_balance", 2714, 2_600_000, tiles, tiles_a_machine, 4]
     printed = subprocess.run(list(map(str, words)), capture_output=True, text=True, check=True).stdout

@@ -18,8 +18,7 @@ using Cuts = std::vector<dense::Layout::ChosenCut>;
 
 /// All workers cut the top of the tree together, from histograms with kSlices slices a dimension,
 /// until there are about kBranches branches, or more for a large sample. Each of those is then
-/// fitted by one worker. A branch has no fewer leaves than there are slices, so the slices'
-/// coarseness costs under a leaf.
+/// fitted by one worker.
 constexpr int kSlices = 64, kBranches = 16, kMostBranches = 256, kPointsOfABranch = 1 << 16;
 
 /// A cut as it travels, without its node. It says which of its sides have cuts of their own.
@@ -51,7 +50,8 @@ std::int64_t slice_width(const Box& box, int dimension) {
   return std::max<std::int64_t>(1, divide_up(box.extent(dimension), kSlices));
 }
 
-/// Cuts one level of the tree, in one round, and returns the next.
+/// Cuts one level of the tree, and returns the next. One round finds where to cut, and another the
+/// work that each side then really has.
 std::vector<Node> cut_together(Team& team, const Bisection& bisection,
                                const std::vector<Node>& level, Cuts& cuts) {
   const int rank = bisection.box.rank;
@@ -66,12 +66,29 @@ std::vector<Node> cut_together(Team& team, const Bisection& bisection,
         ++histogram(i, d)[(at[d] - level[i].box.low[d]) / width];
   collectives::combine_each(team, std::span(counts), std::plus{});
 
+  std::vector<Cut> chosen;
+  std::vector<std::int64_t> points;  // On each side of those.
+  for (std::size_t i = 0; i < level.size(); ++i) {
+    const Node& node = level[i];
+    chosen.push_back(bisection.choose(node.box, node.first, node.leaves, [&](int d) {
+      return WorkProfile(node.box, d, bisection.weights, slice_width(node.box, d), histogram(i, d));
+    })[0]);
+    for (const Node& child : children_of(node, chosen[i]))
+      points.push_back(std::ssize(child.points));
+  }
+  collectives::combine_each(team, std::span(points), std::plus{});
+
   std::vector<Node> next;
   for (std::size_t i = 0; i < level.size(); ++i) {
     const Node& node = level[i];
-    const Cut cut = bisection.choose(node.box, node.leaves, [&](int d) {
-      return WorkProfile(node.box, d, bisection.weights, slice_width(node.box, d), histogram(i, d));
-    })[0];
+    Cut& cut = chosen[i];
+    const std::array sides = children_of(node, cut);
+    const auto work = [&](int side) {
+      return bisection.weights.per_point * double(points[2 * i + side]) +
+             bisection.weights.per_element * double(sides[side].box.size());
+    };
+    if (!sides[1].box.empty())
+      cut.left_tiles = leaves_for(work(0) / (work(0) + work(1)), node.leaves, cut.left_tiles);
     cuts.push_back({node.first, node.leaves, cut});
     std::ranges::copy(children_of(node, cut), std::back_inserter(next));
   }
@@ -116,7 +133,7 @@ class Fitter {
   static constexpr int kMostSearched = 10, kHeavyFromOneIn = 32;  // Of a leaf's points.
 
   std::vector<Cut> choices_for(const Node& node) const {
-    return bisection_.choose(node.box, node.leaves, [&](int d) {
+    return bisection_.choose(node.box, node.first, node.leaves, [&](int d) {
       return WorkProfile(node.box, d, bisection_.weights, node.points);
     });
   }
@@ -226,20 +243,29 @@ WorkProfile::WorkProfile(const Box& box, int dimension, Weights weights,
 }
 
 double WorkProfile::below(std::int64_t position) const {
-  const std::int64_t points =
-      before_.empty() ? std::ranges::lower_bound(coordinates_, position) - coordinates_.begin()
-                      : before_[divide_up(position - low_, width_)];
-  return per_plane_ * double(position - low_) + per_point_ * double(points);
+  double points = double(std::ranges::lower_bound(coordinates_, position) - coordinates_.begin());
+  if (!before_.empty()) {
+    const std::int64_t slice = (position - low_) / width_, within = (position - low_) % width_;
+    points = double(before_[slice]);
+    if (within > 0)
+      points += double(before_[slice + 1] - before_[slice]) * double(within) /
+                double(std::min(width_, high_ - position + within));
+  }
+  return per_plane_ * double(position - low_) + per_point_ * points;
 }
 
 std::int64_t WorkProfile::position_for(double share) const {
-  const auto share_of = [&](std::int64_t slices) { return share_below(low_ + slices * width_); };
-  const auto inside = std::views::iota(std::int64_t{1}, divide_up(high_ - low_, width_) - 1);
+  const auto inside = std::views::iota(low_ + 1, high_ - 1);
+  const auto is_short = [&](std::int64_t position) { return share_below(position) < share; };
   const std::int64_t above =
-      1 + (std::ranges::partition_point(inside, [&](auto n) { return share_of(n) < share; }) -
-           inside.begin());
-  const bool lower = above > 1 && share - share_of(above - 1) < share_of(above) - share;
-  return low_ + (above - lower) * width_;
+      low_ + 1 + (std::ranges::partition_point(inside, is_short) - inside.begin());
+  return above - (above > low_ + 1 && share - share_below(above - 1) < share_below(above) - share);
+}
+
+int leaves_for(double share, int leaves, int aim) {
+  constexpr double kNearlyFair = 1.005;
+  if (leaves * std::max(share / aim, (1 - share) / (leaves - aim)) <= kNearlyFair) return aim;
+  return std::clamp(int(std::lround(share * leaves)), 1, leaves - 1);
 }
 
 Cuts bisect(Team& team, const Bisection& bisection, std::vector<Point> points) {

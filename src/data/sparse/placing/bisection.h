@@ -24,7 +24,7 @@ class WorkProfile {
   /// From the points themselves.
   WorkProfile(const dense::Box& box, int dimension, Weights weights,
               std::span<const dense::Point> points);
-  /// From their `counts` in slices of `width`, between which alone it can then be cut.
+  /// From their `counts` in slices of `width`, within each of which they are taken to be even.
   WorkProfile(const dense::Box& box, int dimension, Weights weights, std::int64_t width,
               std::span<const std::uint32_t> counts);
 
@@ -41,13 +41,16 @@ class WorkProfile {
   std::vector<std::int64_t> before_;       // the number of points before each slice, and in all.
 };
 
+/// How many of the leaves go with that share of the work: `aim`, if that is nearly fair.
+int leaves_for(double share, int leaves, int aim);
+
 struct Bisection {
   dense::Box box;
   int leaves = 1;
   Weights weights;
   /// The best cut as far as it can see, and then any others that are worth following up.
   std::function<std::vector<dense::Cut>(
-      const dense::Box& box, int leaves,
+      const dense::Box& box, TileId first, int leaves,
       const std::function<WorkProfile(int dimension)>& profile_of)>
       choose;
   /// If a leaf has this many times the mean work, those others are tried in the nodes above it.

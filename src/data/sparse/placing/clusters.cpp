@@ -32,7 +32,7 @@ Features features_of(std::span<const std::int64_t> columns, const dense::Box& re
 }
 
 /// Cuts at the median of the feature that varies most.
-std::vector<dense::Cut> median_cut(const dense::Box& box, int leaves,
+std::vector<dense::Cut> median_cut(const dense::Box& box, TileId /*first*/, int leaves,
                                    const std::function<WorkProfile(int)>& profile_of) {
   dense::Cut best{box.high[0], 0, leaves / 2};
   std::int64_t widest = -1;

@@ -1,5 +1,6 @@
 #include "data/sparse/placing/weighted_layout.h"
 
+#include <bit>
 #include <cmath>
 
 #include "comm/collectives/forwarding.h"
@@ -14,22 +15,35 @@ namespace {
 using dense::Box;
 using dense::Layout;
 
+/// A machine has consecutive tiles, usually a multiple of some power of two. If every cut falls at
+/// a round number they make one box, and not several that lie apart. So this is the size of the
+/// left side that ends at the roundest number in the middle third.
+int round_share(TileId first, int tiles) {
+  const unsigned low = first + (tiles + 2) / 3, high = first + tiles - (tiles + 2) / 3;
+  return int(high & -std::bit_floor((low - 1) ^ high)) - first;
+}
+
 /// Like the balanced layout, it prefers long dimensions, and keeps rows whole unless that would
 /// cost much balance. Sides may get unequal numbers of tiles, if the work divides better so.
-std::vector<dense::Cut> good_cuts(const dense::CutRule& rule, const Box& box, int tiles,
-                                  const std::function<WorkProfile(int)>& profile_of) {
+std::vector<dense::Cut> good_cuts(const dense::CutRule& rule, const Box& box, TileId first,
+                                  int tiles, const std::function<WorkProfile(int)>& profile_of) {
   std::vector<dense::Cut> cuts{{box.high[0], 0, tiles / 2}};
+  constexpr double kWorthOfRoundness = 1.05;
+  std::vector aims{tiles / 2, tiles - tiles / 2, tiles / 2 - 1, tiles / 2 + 1};
+  const int round = rule.kind == dense::CutRule::Kind::compact ? round_share(first, tiles) : 0;
+  aims.insert(aims.begin(), round);
   double best_merit = 0;
   for (int d = 0; d < box.rank && !box.empty(); ++d) {
     if (box.extent(d) < 2) continue;
     const WorkProfile profile = profile_of(d);
-    for (const int aim : {tiles / 2, tiles - tiles / 2, tiles / 2 - 1, tiles / 2 + 1}) {
+    for (const int aim : aims) {
       if (aim < 1 || aim >= tiles) continue;
       const std::int64_t position = profile.position_for(double(aim) / tiles);
       const double share = profile.share_below(position);
-      const int left = std::clamp(int(std::lround(share * tiles)), 1, tiles - 1);
+      const int left = aim == round ? leaves_for(share, tiles, aim)
+                                    : std::clamp(int(std::lround(share * tiles)), 1, tiles - 1);
       const double imbalance = tiles * std::max(share / left, (1 - share) / (tiles - left));
-      const double merit = rule.merit(box, d, imbalance);
+      const double merit = rule.merit(box, d, imbalance) * (left == round ? kWorthOfRoundness : 1);
       if (merit > best_merit * 1.02) {
         cuts[0] = {position, d, left};
         best_merit = merit;
@@ -97,15 +111,16 @@ Layout fitted(collectives::Team& team, const dense::Region& region, dense::CutRu
   std::vector<dense::Point> points;
   for (const Box whole = region.box(); std::int64_t position : sample)
     points.push_back(whole.position_at(position));
-  const Bisection bisection{.box = region.box(),
-                            .leaves = tiles,
-                            .weights = weights,
-                            .choose = std::bind_front(good_cuts, rule),
-                            .tolerance = 1.03 + noise,
-                            .most_uncut = int(dense::divide_up(tiles, Layout::kGroups)),
-                            .rule = rule,
-                            .most_work = (kUneven + 3 * noise) * mean + kNegligibleWork,
-                            .points = count};
+  const Bisection bisection{
+      .box = region.box(),
+      .leaves = tiles,
+      .weights = weights,
+      .choose = std::bind_front(good_cuts, rule),
+      .tolerance = 1.03 + noise,
+      .most_uncut = int(std::bit_ceil(unsigned(dense::divide_up(tiles, Layout::kGroups)))),
+      .rule = rule,
+      .most_work = (kUneven + 3 * noise) * mean + kNegligibleWork,
+      .points = count};
   return {region, tiles, {region, rule, bisect(team, bisection, std::move(points))}};
 }
 
