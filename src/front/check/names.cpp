@@ -158,8 +158,11 @@ std::string cure_for_unknown(const Context& context, const std::string& name, Na
   if (name.ends_with("fft2") || name.ends_with("fftn"))
     return "name the dimensions, as in `fft(x, (0, 1))`";
   if (kHabits.contains(name)) return fmt::format("did you mean `{}`?", kHabits.at(name));
-  for (const char* solver : {"cg", "bicgstab", "gmres", "lsqr", "lsmr", "lbfgs"})
+  for (const char* solver : {"cg", "bicgstab", "gmres", "lsqr", "lsmr", "lbfgs", "cg_many",
+                             "lsqr_many", "lsmr_many", "dot_product_test"})
     if (name == solver) return "add `import solvers`";
+  if (name == "solve" || name == "cholesky" || name == "symmetric_eigen")
+    return "add `import matrices`";
   if (name == "index")
     return "only `accumulate` sees `index`; elsewhere name one, as in `[i in Rays]`";
   if (wanted == NameKind::anything && !context.domains.empty() && (name == "i" || name == "j"))
