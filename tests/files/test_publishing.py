@@ -79,7 +79,10 @@ def test_so_does_a_dataset_that_is_refused(tessel, tmp_path, way):
         assert [file[f"u{k}"][0] for k in range(3)] == [1, 2, 3] and "u4" not in file
 
 
-def endless_run(tessel, source=SNAPSHOTS.replace("COUNT", "5")):
+FIVE_SNAPSHOTS = SNAPSHOTS.replace("COUNT", "5")
+
+
+def endless_run(tessel, source=FIVE_SNAPSHOTS):
     """Returns once it has made its writes, of which all but the first are put off."""
     run = tessel.start("run", tessel.write(source + 'print "ready"\niterate k in 0..1000000000 { u = sin(u) }\nprint sum(u)'), "-n", 2)
     wait_until(lambda: "ready" in run.stdout, "the writes")
