@@ -275,10 +275,10 @@ def test_a_seed_replays_exactly():
     assert b"FAULT" in first.stdout and first.stdout == second.stdout
 
 
-def build_with(directory, name, text):
-    """The simulator with one file of the protocol replaced. Its object goes before the library's."""
+def build_with(directory, name, text, folder="protocol"):
+    """The simulator with one file of that folder replaced. Its object goes before the library's."""
     commands = json.loads((BUILD / "compile_commands.json").read_text())
-    compiler, *flags = shlex.split(next(one for one in commands if one["file"].endswith(f"protocol/{name}"))["command"])
+    compiler, *flags = shlex.split(next(one for one in commands if one["file"].endswith(f"{folder}/{name}"))["command"])
     flags = [flag for flag in flags[: flags.index("-o")] if flag != "-Werror"]
     (directory / name).write_text(text)
     main = BUILD / "src/cluster/simulator/CMakeFiles/tessel-simulator.dir/main.cpp.o"

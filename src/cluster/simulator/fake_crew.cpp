@@ -41,6 +41,12 @@ void FakeCrew::open(const protocol::Roster& roster, int seat, const protocol::Jo
   workshop_.seats[{roster.epoch, seat}] = this;
 }
 
+void FakeCrew::begin_copies(const CheckpointId& from, const protocol::Begin&) {
+  const protocol::Roster& roster = epoch_->roster;
+  for (const TileRun tiles : {epoch_->tiles, roster.guarded_by(epoch_->seat)})
+    disk_.adopt(from, {roster.epoch, tiles});
+}
+
 void FakeCrew::start(const CheckpointId& from, const protocol::Begin& begin) {
   workshop_.referee.workers_started(epoch_->roster.epoch, from);
   epoch_->started = true;
@@ -80,9 +86,22 @@ void FakeCrew::load(const CheckpointId& from, const std::vector<protocol::CopySo
   }
   if (own.input) member_->printed({.inputs = {{.path = "input", .hash = own.input}}});
   for (const auto& [number, line] : own.lines) member_->printed({number, {line}});
-  if (from.iteration > 0) stage();
   epoch_->loaded = true;
+  workshop_.referee.loaded(epoch_->roster.epoch, epoch_->tiles);
+  if (from.iteration > 0) save_again_once_all_have_loaded();
   run_if_ready();
+}
+
+/// That overwrites the checkpoint before, which is the last resort if this one proves damaged.
+void FakeCrew::save_again_once_all_have_loaded() {
+  const Epoch epoch = epoch_->roster.epoch;
+  auto& [tiles, crews] = workshop_.loaded[epoch];
+  tiles += epoch_->tiles.end - epoch_->tiles.begin;
+  crews.push_back(this);
+  if (tiles < workshop_.program.tiles) return;
+  for (FakeCrew* crew : std::exchange(crews, {})) {
+    if (crew->serves(epoch)) crew->soon(0ms, [crew] { crew->stage(); });
+  }
 }
 
 /// It talks to every seat of a small job, and to those nearby in a large one.

@@ -29,6 +29,8 @@ struct Workshop {
   std::set<int> crowded;       // Hosts on which other programs take half of the processors.
   /// The hash of the job's input as it is now, or 0 if it has none. Its lines then end in "@HASH".
   std::uint64_t input = 0;
+  /// How many tiles each epoch has loaded, and the crews that wait for the rest.
+  std::map<Epoch, std::pair<int, std::vector<FakeCrew*>>> loaded;
 };
 
 /// A machine's workers as one. Every iteration has a reduction, so the crews of an epoch move in
@@ -47,6 +49,7 @@ class FakeCrew final : public protocol::Crew {
   std::optional<Epoch> last_epoch() const { return last_epoch_; }
 
   void open(const protocol::Roster& roster, int seat, const protocol::JobTerms& job) override;
+  void begin_copies(const CheckpointId& from, const protocol::Begin& begin) override;
   void start(const CheckpointId& from, const protocol::Begin& begin) override;
   void introduce(const protocol::Listing& listing) override;
   void release(const protocol::Gate& gate) override;
@@ -81,6 +84,7 @@ class FakeCrew final : public protocol::Crew {
   /// Does `action` later, unless the epoch has ended here by then.
   void soon(Time delay, Action action);
   void load(const CheckpointId& from, const std::vector<protocol::CopySource>& sources);
+  void save_again_once_all_have_loaded();
   void meet_neighbours();
   void run_if_ready();
   void stage();

@@ -10,6 +10,18 @@ checkpoint::HardState DiskContents::read_hard_state() const {
   return whole;
 }
 
+Epoch DiskContents::maker_of(const checkpoint::CopyName& name) const {
+  const auto found = made_in.find(name);
+  return found == made_in.end() ? name.epoch : found->second;
+}
+
+void DiskContents::put(const checkpoint::CopyName& name, int slot, const Image& image) {
+  copies[name][slot] = image;
+  for (auto& [other, images] : copies) {
+    if (other.tiles == name.tiles && maker_of(other) == maker_of(name)) images[slot] = image;
+  }
+}
+
 void Archive::add(TileRun tiles, const Image& image, int all_tiles, const CheckpointId& kept) {
   if (tiles.begin == 0) {
     CheckpointId latest;
@@ -58,7 +70,7 @@ void FakeDisk::in_order(Action write, OnWritten then) {
     Written written{fails ? "the disk is full" : ""};
     for (const auto& [name, images] : drive_.contents.copies) {
       for (const Image& image : images) {
-        if (image.checkpoint.iteration > 0)
+        if (image.checkpoint.iteration > 0 && image.checkpoint.epoch == name.epoch)
           written.holdings.push_back({image.checkpoint, name.tiles});
       }
     }
@@ -109,19 +121,35 @@ void FakeDisk::prune(Epoch first, Epoch end) {
   });
 }
 
+void FakeDisk::adopt(const CheckpointId& from, const checkpoint::CopyName& name) {
+  // A real holder keeps its ward's parcels waiting until now. This one may have begun a new file.
+  if (copies().contains(name) || !read_image(from, name.tiles)) return;
+  const checkpoint::CopyName old{from.epoch, name.tiles};
+  const auto& images = copies()[name] = copies().at(old);
+  drive_.contents.made_in[name] = drive_.contents.maker_of(old);
+  adopters_[name.tiles] = name.epoch;
+  // The other image may be a later one, which was never saved.
+  first_slots_[name] = images[0].checkpoint == from;
+}
+
 void FakeDisk::write_image(TileRun tiles, Image image, std::function<void(bool)> then) {
   if (drive_.full) return process_.after(drive_.latency, [then] { then(false); });
   checkpoint::CopyName name{image.checkpoint.epoch, tiles};
   auto& images = drive_.contents.copies[name];
   int slot = images[1].checkpoint < images[0].checkpoint;
+  if (const auto first = first_slots_.extract(name)) slot = first.mapped();
   // Until the sync, what was there is spoilt, and either superblock may be found.
-  images[slot].intact = false;
-  if (clock_.one_in(2)) images[slot].checkpoint = image.checkpoint;
+  Image spoilt = images[slot];
+  if (std::exchange(spoilt.intact, false)) referee_.overwritten(spoilt.checkpoint, name.epoch);
+  if (clock_.one_in(2)) spoilt.checkpoint = image.checkpoint;
+  drive_.contents.put(name, slot, spoilt);
   ++pending_;
   process_.after(clock_.about(10 * drive_.latency) + 10 * (drive_.slowdown - 1) * drive_.latency,
                  [=, this] {
                    --pending_;
-                   drive_.contents.copies[name][slot] = image;
+                   if (name.epoch < adopters_[tiles]) return;
+                   referee_.overwritten(copies()[name][slot].checkpoint, name.epoch);
+                   drive_.contents.put(name, slot, image);
                    referee_.copy_synced(process_.host(), image.checkpoint, tiles);
                    then(true);
                  });

@@ -25,8 +25,13 @@ struct DiskContents {
   std::optional<protocol::UnheardStop> stop;
   using Copies = std::map<checkpoint::CopyName, std::array<Image, 2>>;
   Copies copies;
+  /// For an adopted copy, the epoch that made its file. All the names of a file change together.
+  std::map<checkpoint::CopyName, Epoch> made_in;
 
   checkpoint::HardState read_hard_state() const;
+  Epoch maker_of(const checkpoint::CopyName& name) const;
+  /// Under all the names of that file.
+  void put(const checkpoint::CopyName& name, int slot, const Image& image);
 };
 
 /// The shared directory, as in checkpoint/archive.h.
@@ -66,7 +71,10 @@ class FakeDisk final : public protocol::Disk {
                std::function<void()> on_progress, OnWritten then) override;
   void prune(Epoch first, Epoch end) override;
 
-  /// Overwrites the older of the copy's two images, and says whether that could be done.
+  /// Gives its copy of `from` that name too, if it has an intact one.
+  void adopt(const CheckpointId& from, const checkpoint::CopyName& name);
+  /// Overwrites the image that was not written or adopted last, and says whether that could be
+  /// done.
   void write_image(TileRun tiles, Image image, std::function<void(bool)> then);
   const Image* read_image(const CheckpointId& checkpoint, TileRun tiles) const;
   DiskContents::Copies& copies() { return drive_.contents.copies; }
@@ -84,6 +92,8 @@ class FakeDisk final : public protocol::Disk {
   Referee& referee_;
   Time free_at_{};
   int pending_ = 0;
+  std::map<TileRun, Epoch> adopters_;  // No write of an earlier epoch lands after an adoption.
+  std::map<checkpoint::CopyName, int> first_slots_;  // Of adopted copies, until they are written.
 };
 
 }  // namespace tessel::simulator

@@ -50,6 +50,7 @@ void Referee::epoch_proposed(const protocol::Adopt& adopt, std::span<const Parti
   for (const Participant& holder : seats.first(adopt.roster.holders))
     epoch.holders.insert(holder.store);
   epoch.configurations = {adopt.record.configurations.back()};
+  epoch.from = adopt.record.checkpoint;
   epoch.origin = adopt.record.checkpoint.iteration;
   epoch.owes_at_most = excuse_of(seats);
   epoch.is_forsaken = forsaken_.contains(seats.front().store);
@@ -81,6 +82,21 @@ void Referee::reconfigured(const checkpoint::Record& record) {
   EpochFacts& epoch = epochs_.at(record.epoch);
   if (std::exchange(epoch.revision, std::max(epoch.revision, record.revision)) < record.revision)
     epoch.configurations = record.configurations;
+}
+
+void Referee::loaded(Epoch epoch, TileRun tiles) {
+  epochs_.at(epoch).loaded_tiles += tiles.end - tiles.begin;
+}
+
+void Referee::overwritten(const CheckpointId& checkpoint, Epoch epoch) const {
+  if (checkpoint.iteration == 0 || checkpoint.epoch == epoch) return;
+  require(checkpoint.epoch < epoch, "epoch {} wrote into a file that a later one had adopted",
+          epoch.number);
+  const EpochFacts& facts = epochs_.at(epoch);
+  require(checkpoint != facts.from || facts.saved >= facts.origin,
+          "epoch {} overwrote the copy that it had adopted before it had saved", epoch.number);
+  require(facts.loaded_tiles == program_.tiles,
+          "epoch {} overwrote an older checkpoint before all its tiles were loaded", epoch.number);
 }
 
 void Referee::copy_synced(int host, const CheckpointId& checkpoint, TileRun tiles) {

@@ -49,6 +49,9 @@ class Referee {
   // What the hosts do.
   void epoch_proposed(const protocol::Adopt& adopt, std::span<const Participant> seats);
   void reconfigured(const checkpoint::Record& record);
+  void loaded(Epoch epoch, TileRun tiles);
+  /// A write of `epoch` spoils a copy of that checkpoint.
+  void overwritten(const CheckpointId& checkpoint, Epoch epoch) const;
   void copy_synced(int host, const CheckpointId& checkpoint, TileRun tiles);
   void record_begun(const CheckpointId& checkpoint) const;
   void record_synced(checkpoint::StoreId store, const CheckpointId& checkpoint);
@@ -91,6 +94,8 @@ class Referee {
 
  private:
   struct EpochFacts {
+    CheckpointId from;
+    int loaded_tiles = 0;
     std::set<checkpoint::StoreId> holders;
     std::vector<checkpoint::Configuration> configurations;  // The last that were proposed.
     std::int64_t saved = -1, origin = 0;
