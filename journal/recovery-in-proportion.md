@@ -1,6 +1,6 @@
 # Recovering only what was lost
 
-This overturns "a recovery saves again anyway" in [failure-domains.md](failure-domains.md).
+This overturns "a recovery saves again anyway" in [failure-domains.md](failure-domains.md). Most of what it left undone is in [kept-operators.md](kept-operators.md).
 
 ## The problem
 At the main job's real size one lost machine cost 525 GB of traffic for 7.4 GB lost, since every worker loaded its tiles and saved them again as a new

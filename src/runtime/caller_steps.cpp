@@ -60,7 +60,7 @@ void CallerSteps::read(const std::string& name, Instance& instance,
     dense::together(worker_.team, [&] { files::Reader(location_of(name), declared); });
     if (skips) return;
     is_touched = true;
-    read_into(worker_, instance, location_of(name), /*can_be_read_again=*/false);
+    read_into(worker_, instance, location_of(name));
   } catch (const UserError& error) {
     // An input that is half replaced must never be used.
     if (!request_ || (is_touched && !is_new)) throw;

@@ -353,8 +353,7 @@ void write_file(Worker& worker, Instance& instance, const files::Location& locat
 
 }  // namespace
 
-void read_into(Worker& worker, Instance& instance, const files::Location& location,
-               bool can_be_read_again) {
+void read_into(Worker& worker, Instance& instance, const files::Location& location) {
   const plan::Array& array = worker.plan.arrays[instance.declared_as];
   const files::Declared declared = describe(array, dense::shape_of(instance.region));
   std::optional<sparse::Sorted> entries;
@@ -365,7 +364,7 @@ void read_into(Worker& worker, Instance& instance, const files::Location& locati
     worker.storage_reasons[instance.declared_as] = storage_reason(array, entries);
   if (entries) {
     worker.files.test_checksums(location);
-    worker.instances.make_sparse(instance, std::move(*entries), can_be_read_again);
+    worker.instances.make_sparse(instance, std::move(*entries));
     if (array.is_operator) worker.products.prepare(instance);
   } else {
     instance.sparse.reset();
@@ -406,9 +405,8 @@ void read_input(Worker& worker, Instance& instance, const files::Location& locat
                 const std::string& called) {
   const double bytes =
       double(instance.region.size()) * size_of(worker.plan.arrays[instance.declared_as].element);
-  with_input(worker, location, called, bytes, [&](const files::Location& here) {
-    read_into(worker, instance, here, worker.host.saves());
-  });
+  with_input(worker, location, called, bytes,
+             [&](const files::Location& here) { read_into(worker, instance, here); });
   if (!worker.host.saves()) worker.inputs.report();
   worker.inputs.close();
   if (worker.host.saves()) instance.origin = {location, instance.version()};
@@ -425,7 +423,7 @@ void run_step(Worker& worker, const plan::Read& read) {
   if (file.is_input)
     return unless_one_machine_lacks(
         worker, read.file, [&] { read_input(worker, instance, file.location, file.called); });
-  read_into(worker, instance, file.location, /*can_be_read_again=*/false);
+  read_into(worker, instance, file.location);
   worker.written.end_read();
 }
 

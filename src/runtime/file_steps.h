@@ -17,8 +17,7 @@ void run_step(Worker& worker, const plan::Read& read);
 void run_step(Worker& worker, const plan::Write& write);
 
 /// Gives an array the values that a file holds.
-void read_into(Worker& worker, Instance& instance, const files::Location& location,
-               bool can_be_read_again);
+void read_into(Worker& worker, Instance& instance, const files::Location& location);
 
 /// Gives an array the values that an input held when the job began. `called` is as in job::Input.
 void read_input(Worker& worker, Instance& instance, const files::Location& location,

@@ -144,14 +144,17 @@ dense::Array& Instances::allocate(Instance& instance) {
   return dense;
 }
 
-void Instances::make_sparse(Instance& instance, sparse::Sorted entries, bool can_be_read_again) {
+void Instances::make_sparse(Instance& instance, sparse::Sorted entries) {
+  make_sparse(instance, sparse::Array(std::move(entries),
+                                      unstored_zeros(plan_.arrays[instance.declared_as])));
+}
+
+void Instances::make_sparse(Instance& instance, sparse::Array values) {
   finish_halo(instance);
   instance.dense.reset();
-  instance.sparse = std::make_shared<sparse::Array>(
-      std::move(entries), unstored_zeros(plan_.arrays[instance.declared_as]));
+  instance.sparse = std::make_shared<sparse::Array>(std::move(values));
   instance.sparse_version = next_sparse_version_++;
-  if ((saves_ && !can_be_read_again) || is_traversed_[instance.declared_as.value])
-    instance.sparse->keep_sorted(team_);
+  if (is_traversed_[instance.declared_as.value]) instance.sparse->keep_sorted();
 }
 
 void Instances::update_sparse(Instance& instance, sparse::Updates updates) {
@@ -162,7 +165,6 @@ void Instances::update_sparse(Instance& instance, sparse::Updates updates) {
                                              array.element, unstored_zeros(array)));
   finish_halo(instance);
   instance.dense.reset();
-  if (saves_ && !instance.sparse->waiting()) instance.sparse->keep_sorted(team_);
   instance.sparse->update(team_, std::move(updates));
   instance.sparse_version = next_sparse_version_++;
 }

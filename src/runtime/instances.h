@@ -1,6 +1,7 @@
 // The arrays that a running program has declared, and the names that it knows them by.
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <optional>
@@ -15,6 +16,9 @@
 #include "runtime/traps.h"
 
 namespace tessel::runtime {
+
+/// See saved_forms.h.
+enum Form { kElements, kEntries, kOperator, kForms };
 
 /// What one Declare made. It gets a layout and memory only when it is first used, so an array that
 /// is about to be read as sparse may have any size, and the sparse planner can choose layouts
@@ -41,6 +45,7 @@ struct Instance {
   };
   std::optional<Origin> origin;
   std::uint64_t version_read = 0;  // Just after it was last read from any file.
+  std::array<std::uint64_t, kForms> loaded_versions{};  // Of the forms that a checkpoint gave it.
 
   /// Its version and the registry's replacements, when it last had no wish to lay anything out
   /// again.
@@ -94,8 +99,9 @@ class Instances {
   dense::Array& for_writing(Instance& instance);
   dense::Array& for_writing(plan::ArrayId id) { return for_writing((*this)[id]); }
 
-  /// Gives it these values. A snapshot will store them unless they `can_be_read_again`.
-  void make_sparse(Instance& instance, sparse::Sorted entries, bool can_be_read_again = false);
+  /// Gives it these values.
+  void make_sparse(Instance& instance, sparse::Sorted entries);
+  void make_sparse(Instance& instance, sparse::Array values);
   /// Stores it sparsely from now on, if it is not already.
   void update_sparse(Instance& instance, sparse::Updates updates);
 

@@ -62,7 +62,18 @@ Products::Prepared& Products::prepared_for(Instance& matrix) {
       found != prepared_.end() && found->second.version == matrix.version())
     return found->second;
   forget_stale(matrix.serial);
-  std::shared_ptr<const sparse::Operator> made = make_operator(matrix);
+  return note_prepared(matrix, make_operator(matrix));
+}
+
+const sparse::Operator* Products::operator_of(const Instance& matrix) const {
+  if (matrix.is_sparse()) return matrix.sparse->operator_form();
+  const auto found = prepared_.find(matrix.serial);
+  const bool is_current = found != prepared_.end() && found->second.version == matrix.version();
+  return is_current ? found->second.matrix.get() : nullptr;
+}
+
+Products::Prepared& Products::note_prepared(const Instance& matrix,
+                                            std::shared_ptr<const sparse::Operator> made) {
   // Assembly needs several times the operator's memory, which one that changes will need again.
   if (!descriptions_.contains(matrix.declared_as)) release_free_memory();
   if (const std::int64_t nonzeros = made->counts().formats.nonzeros(); nonzeros >= most_nonzeros_) {

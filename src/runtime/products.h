@@ -45,6 +45,13 @@ class Products {
   /// Prepares the operator now, so that it can choose the layouts of its regions.
   void prepare(Instance& matrix) { prepared_for(matrix); }
 
+  /// The operator that has the array's present values, or null. It sends nothing.
+  const sparse::Operator* operator_of(const Instance& matrix) const;
+  /// Takes that from a checkpoint, for an array that is stored densely.
+  void restore(const Instance& matrix, std::shared_ptr<const sparse::Operator> saved) {
+    note_prepared(matrix, std::move(saved));
+  }
+
   /// For when layouts have changed. No product may be under way.
   void forget_all();
 
@@ -71,6 +78,7 @@ class Products {
   };
 
   Prepared& prepared_for(Instance& matrix);
+  Prepared& note_prepared(const Instance& matrix, std::shared_ptr<const sparse::Operator> made);
   std::shared_ptr<const sparse::Operator> make_operator(Instance& matrix);
   const SharedProduct& product_for(plan::ProductId id);
   bool check_vector(const plan::Product& planned, sparse::NonFinite& non_finite);

@@ -7,6 +7,7 @@
 #include "base/files/fingerprint.h"
 #include "comm/collectives/setup.h"
 #include "runtime/file_steps.h"
+#include "runtime/saved_forms.h"
 #include "runtime/saved_tiles.h"
 
 namespace tessel::runtime {
@@ -50,8 +51,14 @@ struct SavedLayout {
   TESSEL_FIELDS(region, in_order, model, offered)
 };
 
+/// A side's layout is given only if the registry has replaced it since.
+struct SavedOperator {
+  std::optional<SavedRecipe> rows, columns;
+  TESSEL_FIELDS(rows, columns)
+};
+
 struct SavedInstance {
-  enum class Values { none, in_tiles, in_entries, in_file };
+  enum class Values { none, dense, sparse };
 
   std::uint64_t serial = 0;
   std::uint32_t declared_as = 0;
@@ -59,8 +66,15 @@ struct SavedInstance {
   Border border = Border::none;
   Bytes border_value;
   Values values = Values::none;
-  files::Location file;
-  TESSEL_FIELDS(serial, declared_as, region, border, border_value, values, file)
+  std::optional<files::Location> file;  // If it is as it was read.
+  bool is_sorted = false;
+  std::optional<SavedOperator> placed;
+  TESSEL_FIELDS(serial, declared_as, region, border, border_value, values, file, is_sorted, placed)
+
+  Need need_of_operator() const {
+    return values == Values::sparse && !file ? Need::required : Need::optional;
+  }
+  Need need_of_entries() const { return placed || file ? Need::optional : Need::required; }
 };
 
 /// The serial of each name's instance.
@@ -118,6 +132,28 @@ Names serials_of(std::span<const SharedInstance> instances) {
   return names;
 }
 
+SavedRecipe recipe_of(const dense::Layout& layout) {
+  const dense::Layout::Recipe& recipe = layout.recipe();
+  SavedRecipe saved{{recipe.model}, {recipe.rule}, {}, recipe.replicated};
+  for (const auto& cut : recipe.chosen) saved.chosen.push_back({cut});
+  return saved;
+}
+
+dense::SharedLayout layout_from(const SavedRecipe& saved, const dense::Region& region, int tiles) {
+  dense::Layout::Recipe recipe{saved.model.value, saved.rule.value, {}, saved.replicated};
+  for (const auto& cut : saved.chosen) recipe.chosen.push_back(cut.value);
+  return std::make_shared<dense::Layout>(region, tiles, std::move(recipe));
+}
+
+SavedOperator describe_operator(const sparse::Operator& matrix, dense::Registry& registry) {
+  const auto if_replaced = [&](sparse::Side side) {
+    const dense::SharedLayout& layout = matrix.side_plan(side).layout;
+    return layout == registry.find(layout->region()) ? std::nullopt
+                                                     : std::optional(recipe_of(*layout));
+  };
+  return {if_replaced(sparse::Side::rows), if_replaced(sparse::Side::columns)};
+}
+
 std::vector<SavedInstance> describe_instances(Worker& worker, const plan::Iteration& iteration) {
   std::set<const Instance*> live;
   for (plan::ArrayId id : iteration.live) live.insert(worker.instances.name(id).get());
@@ -135,9 +171,12 @@ std::vector<SavedInstance> describe_instances(Worker& worker, const plan::Iterat
                                                             instance->format.border,
                                                             instance->format.border_value});
     if (!live.contains(instance) || instance->version() == 0) continue;
-    using enum SavedInstance::Values;
-    entry.values = instance->is_as_read() ? in_file : instance->is_sparse() ? in_entries : in_tiles;
+    using Values = SavedInstance::Values;
+    entry.values = instance->is_sparse() ? Values::sparse : Values::dense;
     if (instance->is_as_read()) entry.file = instance->origin->location;
+    entry.is_sorted = instance->is_sparse() && instance->sparse->uses_sorted_form();
+    if (const sparse::Operator* matrix = worker.products.operator_of(*instance))
+      entry.placed = describe_operator(*matrix, worker.instances.registry());
   }
   return saved;
 }
@@ -157,10 +196,7 @@ std::string encode_layouts(const dense::Registry& registry) {
   std::vector<SavedLayout> layouts;
   for (const auto& [region, in_order, model, offered, tenure] : registry.entries()) {
     SavedLayout& saved = layouts.emplace_back(SavedLayout{{region}, in_order, model});
-    if (!offered) continue;
-    const dense::Layout::Recipe& recipe = offered->recipe();
-    saved.offered = {{recipe.model}, {recipe.rule}, {}, recipe.replicated};
-    for (const auto& cut : recipe.chosen) saved.offered->chosen.push_back({cut});
+    if (offered) saved.offered = recipe_of(*offered);
   }
   return encoding::encode(layouts);
 }
@@ -174,19 +210,28 @@ std::string encode_tenures(const dense::Registry& registry) {
 }
 
 /// Stores that are waiting are saved as they are, since sorting them in needs the whole team.
-void add_entries(job::Snapshot& snapshot, const Instance& instance) {
-  constexpr std::uint64_t kWaiting = std::uint64_t{1} << 62;  // Sorting them in changes the bytes.
-  const std::optional<sparse::Updates>& waiting = instance.sparse->waiting();
-  for (int tile = 0; const sparse::EntryList& list : instance.sparse->kept().tiles) {
+void add_waiting(job::Snapshot& snapshot, const Instance& instance,
+                 const sparse::Updates& waiting) {
+  for (int tile = 0; tile < std::ssize(snapshot.images); ++tile)
     snapshot.images[tile].pieces.push_back(
-        {first_key_of(instance), waiting ? instance.version() | kWaiting : instance.version(),
-         list.image_bytes() + (waiting ? waiting->image_bytes(tile) : 0),
-         [&list, &waiting, tile](const ByteSink& sink) {
-           list.write_image(sink);
-           if (waiting) waiting->write_image(tile, sink);
-         }});
-    ++tile;
+        {first_key_of(instance), instance.version(), waiting.image_bytes(tile),
+         [&waiting, tile](const ByteSink& sink) { waiting.write_image(tile, sink); }});
+}
+
+void add_values(job::Snapshot& snapshot, Worker& worker, const SavedInstance& saved) {
+  Instance& instance = *worker.instances.all().at(saved.serial);
+  if (saved.values == SavedInstance::Values::dense) {
+    if (saved.file)
+      add_elements(snapshot, instance);
+    else
+      add_tiles(snapshot, first_key_of(instance), *instance.dense);
   }
+  if (saved.placed)
+    add_operator(snapshot, instance, *worker.products.operator_of(instance),
+                 saved.need_of_operator());
+  if (!saved.is_sorted) return;
+  add_entries(snapshot, instance, *instance.sparse->sorted_form(), saved.need_of_entries());
+  if (const auto& waiting = instance.sparse->waiting()) add_waiting(snapshot, instance, *waiting);
 }
 
 Bytes read_piece(const job::SavedImage& image, std::uint64_t key) {
@@ -208,32 +253,101 @@ void restore_layouts(dense::Registry& registry, const std::vector<SavedLayout>& 
   for (const SavedLayout& saved : layouts) {
     entries.push_back({saved.region.value, saved.in_order, saved.model});
     entries.back().tenure = tenures.at(entries.size() - 1).value;
-    if (!saved.offered) continue;
-    const auto& [model, rule, chosen, replicated] = *saved.offered;
-    dense::Layout::Recipe recipe{model.value, rule.value, {}, replicated};
-    for (const auto& cut : chosen) recipe.chosen.push_back(cut.value);
-    entries.back().offered =
-        std::make_shared<dense::Layout>(saved.region.value, registry.tiles(), std::move(recipe));
+    if (saved.offered)
+      entries.back().offered = layout_from(*saved.offered, saved.region.value, registry.tiles());
   }
   registry.restore(std::move(entries));
 }
 
-void restore_entries(Worker& worker, Instance& instance, std::span<const job::SavedImage> images) {
-  const plan::Array& array = worker.plan.arrays[instance.declared_as];
-  sparse::EntryList entries(size_of(array.element));
-  sparse::Updates waiting;
-  for (TileId tile = worker.team.own_tiles().begin; tile < worker.team.own_tiles().end; ++tile) {
-    const job::SavedImage& image = *std::ranges::find(images, tile, &job::SavedImage::tile);
-    const Bytes bytes = read_piece(image, first_key_of(instance));
-    const std::span<const std::byte> rest = std::span(bytes).subspan(entries.append_image(bytes));
-    if (!rest.empty()) waiting.add_tile_from(rest, entries.element_bytes());
+/// Gives one array its values, from the best source that the checkpoint has.
+class ValueLoader {
+ public:
+  ValueLoader(Worker& worker, std::span<const job::SavedImage> images, const SavedInstance& saved)
+      : worker_(worker),
+        images_(images),
+        saved_(saved),
+        instance_(*worker.instances.all().at(saved.serial)),
+        declared_(worker.plan.arrays[instance_.declared_as]),
+        forms_(worker.team, images, instance_) {}
+
+  void load() {
+    if (saved_.values == SavedInstance::Values::none) return;
+    const bool is_loaded =
+        saved_.values == SavedInstance::Values::sparse ? load_sparse() : load_dense();
+    if (!is_loaded) return read_input(worker_, instance_, saved_.file.value());
+    if (!saved_.file) return;
+    instance_.version_read = instance_.version();
+    instance_.origin = {*saved_.file, instance_.version()};
   }
-  worker.instances.make_sparse(
-      instance,
-      sort_entries(worker.team, {instance.region, row_rank_of(array)}, array.element,
-                   std::move(entries), sparse::adding(array.element), sparse::Zeros::keep));
-  if (!waiting.tiles.empty()) worker.instances.update_sparse(instance, std::move(waiting));
-}
+
+ private:
+  bool load_dense() {
+    dense::Array& array = worker_.instances.for_writing(instance_);
+    if (!saved_.file)
+      restore_tiles(images_, first_key_of(instance_), array);
+    else if (forms_.elements(array))
+      array.mark_written();
+    else
+      return false;
+    dense::replicate(worker_.team, array);
+    if (saved_.file) instance_.loaded_versions[kElements] = array.version();
+    if (auto matrix = load_operator()) worker_.products.restore(instance_, std::move(matrix));
+    return true;
+  }
+
+  bool load_sparse() {
+    std::shared_ptr<const sparse::Operator> matrix = load_operator();
+    std::optional<sparse::Sorted> entries;
+    if (saved_.is_sorted) entries = forms_.entries(declared_, saved_.need_of_entries());
+    const bool has_entries = entries.has_value();
+    if (matrix)
+      worker_.instances.make_sparse(instance_,
+                                    sparse::Array(shape(), declared_.element, std::move(matrix),
+                                                  std::move(entries), unstored_zeros(declared_)));
+    else if (entries)
+      worker_.instances.make_sparse(instance_, std::move(*entries));
+    else
+      return false;
+    if (has_entries) instance_.loaded_versions[kEntries] = instance_.version();
+    load_waiting();
+    return true;
+  }
+
+  std::shared_ptr<const sparse::Operator> load_operator() {
+    if (!saved_.placed) return nullptr;
+    auto tiles = forms_.operator_tiles(saved_.need_of_operator());
+    if (!tiles) return nullptr;
+    dense::Registry& registry = worker_.instances.registry();
+    const auto layout = [&](const std::optional<SavedRecipe>& recipe, const dense::Region& region) {
+      return recipe ? layout_from(*recipe, region, registry.tiles()) : registry.find(region);
+    };
+    auto matrix = std::make_shared<sparse::Operator>(
+        worker_.team, std::move(*tiles), layout(saved_.placed->rows, shape().row_region()),
+        layout(saved_.placed->columns, shape().column_region()));
+    instance_.loaded_versions[kOperator] = matrix->serial();
+    return matrix;
+  }
+
+  void load_waiting() {
+    sparse::Updates waiting;
+    const TileRun own = worker_.team.own_tiles();
+    for (TileId tile = own.begin; tile < own.end; ++tile) {
+      const job::SavedImage& image = *std::ranges::find(images_, tile, &job::SavedImage::tile);
+      const Bytes bytes = read_piece(image, first_key_of(instance_));
+      if (!bytes.empty()) waiting.add_tile_from(bytes, size_of(declared_.element));
+    }
+    if (!waiting.tiles.empty()) worker_.instances.update_sparse(instance_, std::move(waiting));
+  }
+
+  sparse::Shape shape() const { return {instance_.region, row_rank_of(declared_)}; }
+
+  Worker& worker_;
+  std::span<const job::SavedImage> images_;
+  const SavedInstance& saved_;
+  Instance& instance_;
+  const plan::Array& declared_;
+  FormLoader forms_;
+};
 
 void restore_names(Worker& worker, const Control& control) {
   std::map<std::uint64_t, SharedInstance> by_serial;
@@ -270,12 +384,10 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
     pieces.push_back(piece_of(kLayoutsKey, version, encode_layouts(registry)));
     pieces.push_back(piece_of(kTenuresKey, version, encode_tenures(registry)));
   }
-  for (const SavedInstance& saved : instances) {
-    Instance& instance = *worker.instances.all().at(saved.serial);
-    if (saved.values == SavedInstance::Values::in_tiles)
-      add_tiles(snapshot, first_key_of(instance), *instance.dense);
-    if (saved.values == SavedInstance::Values::in_entries) add_entries(snapshot, instance);
-  }
+  for (const SavedInstance& saved : instances) add_values(snapshot, worker, saved);
+  if (!worker.job.keeps_inputs)
+    for (job::Snapshot::Image& image : snapshot.images)
+      std::erase_if(image.pieces, [](const auto& piece) { return job::is_optional(piece.key); });
   if (worker.team.rank() == 0) add_writes(snapshot.images.front(), worker.written);
   return snapshot;
 }
@@ -313,16 +425,7 @@ void restore(Worker& worker, std::span<const job::SavedImage> images) {
                   decode<std::vector<SavedLayout>>(from_tile_0(kLayoutsKey)),
                   decode<SavedTenures>(from_tile_0(kTenuresKey)));
   restore_names(worker, control);
-  for (const SavedInstance& saved : control.instances) {
-    Instance& instance = *worker.instances.all().at(saved.serial);
-    if (saved.values == SavedInstance::Values::in_tiles) {
-      restore_tiles(images, first_key_of(instance), worker.instances.for_writing(instance));
-      dense::replicate(worker.team, *instance.dense);
-    }
-    if (saved.values == SavedInstance::Values::in_entries)
-      restore_entries(worker, instance, images);
-    if (saved.values == SavedInstance::Values::in_file) read_input(worker, instance, saved.file);
-  }
+  for (const SavedInstance& saved : control.instances) ValueLoader(worker, images, saved).load();
 }
 
 }  // namespace tessel::runtime

@@ -5,7 +5,8 @@
 // the frame, the call stack, the arrays' names and regions, the layouts) is in tile 0's image
 // alone, and is broadcast on restoring. Nothing depends on which worker owns a tile.
 //
-// An array that still has the values that it was read with is not saved, but read again.
+// An array that still has the values that it was read with is in optional pieces (saved_forms.h).
+// If the checkpoint lacks any of them, it is read again.
 #pragma once
 
 #include <span>

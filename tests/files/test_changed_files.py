@@ -411,7 +411,7 @@ def test_a_spare_whose_copy_differs_is_named(job):
     machines = Apart(job)
     job.expect(plain_file(job.data, 1.0) + USES_START_ONCE.replace("m += 1", "m += start"))
     machines.copy()
-    machines.start(79)
+    machines.start(79, "--keep-inputs", "off")
     wait_until((job.directory / "reached").exists, "the iteration")
     (spare,) = [machine["name"] for machine in job.tessel.status("job")["machines"] if not machine["workers"]]
     np.save(job.directory / spare[-1] / "start.npy", np.zeros(100))

@@ -20,12 +20,13 @@ REFINING = """input w: [0..100] f64
     iterate k in 0..120 { w += 1 + held(k); if k % 20 == 19 { write w to "w.npy" } }"""
 
 
-def run_to(machines, k, program, *options):
+def run_to(machines, k, program, *options, keep_inputs="off"):
+    """By default a recovery then reads the inputs again, as it does if they are large and the job is young."""
     if not list(machines.data.iterdir()):
         np.save(machines.data / "w.npy", np.ones(100))
     machines.write(program)
     machines.pace.hold(k)
-    machines.submit(*options)
+    machines.submit("--keep-inputs", keep_inputs, *options)
     machines.join("ab")
     machines.pace.wait_for(k)
 

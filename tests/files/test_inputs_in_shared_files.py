@@ -70,9 +70,9 @@ HARMFUL = {
 }
 
 
-def change_in_mid_job(machines, name, make, change, program=None, k=110):
+def change_in_mid_job(machines, name, make, change, program=None, k=110, **options):
     make(machines.data / name)
-    run_to(machines, k, program or (MATRIX if make is HARMFUL["matrix"][1] else ADDING))
+    run_to(machines, k, program or (MATRIX if make is HARMFUL["matrix"][1] else ADDING), **options)
     change(machines.data / name)
 
 
@@ -103,7 +103,14 @@ def test_a_change_to_what_it_read_is_refused(machines, case):
     assert f"{HARMFUL[case][0]} has changed" in machines.run.wait(75).stderr
 
 
-def test_so_is_one_to_a_member_in_place(machines):
+@pytest.mark.parametrize("case", ["values", "matrix"])
+def test_a_change_to_an_input_that_is_kept_does_no_harm(machines, case):
+    change_in_mid_job(machines, *HARMFUL[case], keep_inputs="on")
+    recover(machines, 110)
+    assert machines.finish().stdout == "120\n"
+
+
+def test_a_change_to_a_member_in_place_is_refused(machines):
     def flip(path):
         np.memmap(path, "u1", "r+")[500] ^= 1
 

@@ -23,7 +23,7 @@ def run_to_79(job, text):
     machines.copy()
     for folder in job.data, job.directory / "expected":  # Or the submitter would lend it.
         (folder / "w.npy").unlink()
-    machines.start(79)
+    machines.start(79, "--keep-inputs", "off")
     wait_until((job.directory / "reached").exists, "the iteration")
     working = [machine for machine in job.tessel.status("job")["machines"] if machine["workers"]]
     return sorted(working, key=lambda machine: machine["workers"][0]["rank"])

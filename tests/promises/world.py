@@ -47,6 +47,8 @@ class World:
         self.notes, self.findings, self.commands, self.statuses = [], [], [], []
         self.cures, self.seen_files, self.sightings, self._file_stamps = [], set(), [], set()
         self.processes, self.extra_options, self.went_back = setup.processes, [], None
+        if setup.weather == "meddled":  # It is about recoveries that read their inputs again.
+            self.extra_options = ["--keep-inputs", "off"]
         self._next_restart, self.ignored_files = {}, set()
         self.excused = []  # Spans of time in which a job that may not pause was given a reason to.
         self.verified, self.most_lost = 0, 0  # Measured by the checks.

@@ -28,6 +28,12 @@ struct Passes {
   std::int64_t last_end = 0, last_length = 0;  // In iterations; 0 until one has ended.
 };
 
+/// A piece with such a key only spares a recovery some work. A checkpoint may lack it, and reading
+/// it may throw a WorldError.
+inline constexpr std::uint64_t kFirstOptionalKey = std::uint64_t{1} << 61;
+constexpr bool is_optional(std::uint64_t key) { return key / kFirstOptionalKey == 1; }
+inline constexpr std::uint64_t kMostOptionalBytes = 1000 << 10;  // In one piece.
+
 /// One worker's state at the end of an iteration. No image depends on which process made it, and
 /// any process can resume from the images of the tiles that it owns. Tile 0's holds the scalars.
 ///
@@ -35,6 +41,9 @@ struct Passes {
 /// by this worker has the same bytes, so it need not be stored again.
 struct Snapshot {
   struct Piece {
+    /// The version of a piece that is as the restored image had it.
+    static constexpr std::uint64_t kAsLoaded = ~std::uint64_t{0};
+
     std::uint64_t key = 0, version = 0, bytes = 0;
     /// Gives the bytes in order, in runs of any length. Valid until `end_iteration` returns.
     std::function<void(const ByteSink&)> write_to;

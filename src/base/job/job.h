@@ -135,7 +135,8 @@ struct Job {
   std::map<std::string, std::string> bindings;  // Paths that overrule those of named files.
   int processes = 1, tiles = 1, threads = 1;
   bool profile = false;
-  bool pieces = false;  // Large HDF5 outputs may be left in pieces on the machines.
+  bool keeps_inputs = true;  // With its checkpoints, where there is room.
+  bool pieces = false;       // Large HDF5 outputs may be left in pieces on the machines.
   /// For `tessel explain`: stop after one iteration, having written and printed nothing but how the
   /// arrays are stored.
   bool survey = false;
@@ -146,8 +147,8 @@ struct Job {
   std::uint64_t terms = 0;  // A hash of all that makes it this job, which its checkpoints hold.
   Guests guests;
   TESSEL_FIELDS(executable, parameters, input_directory, output_directory, bindings, processes,
-                tiles, threads, profile, pieces, survey, submitter, name, secret, inputs, terms,
-                guests)
+                tiles, threads, profile, keeps_inputs, pieces, survey, submitter, name, secret,
+                inputs, terms, guests)
 };
 
 /// The cost of one step of the plan.

@@ -16,6 +16,8 @@ void write_compactly(CopyReader& from, Manifest manifest, const FileDescriptor& 
                      const std::function<void()>& after_each_part) {
   std::vector<std::byte> buffer(kMaxPartBytes);
   std::uint64_t end = Superblock::kEnd;
+  // The job waits while the archive is written, and it is written whole each time.
+  std::erase_if(manifest.parts, std::mem_fn(&Part::is_optional));
   for (Part& part : manifest.parts) {
     if (!from.read_part(part, buffer)) {
       throw WorldError(fmt::format("this machine's copy of tile {} is damaged", part.tile));

@@ -78,6 +78,11 @@ std::uint64_t allocate(const FileDescriptor& file, std::uint64_t start, std::uin
   throw_errno("cannot make room in " + file.name());
 }
 
+std::uint64_t bytes_held_by(const FileDescriptor& file) {
+  struct stat status;
+  return ::fstat(file.get(), &status) == 0 ? status.st_blocks * S_BLKSIZE : 0;
+}
+
 void copy_bytes(const FileDescriptor& from, const FileDescriptor& to) {
   std::vector<std::byte> buffer(Write::kMaxBytes);
   for (std::int64_t at = 0, size = from.size(); at < size; at += buffer.size()) {
@@ -150,8 +155,7 @@ std::unique_ptr<CopyReader> read_copy(const std::filesystem::path& file) {
 }
 
 CopyWriter::CopyWriter(std::filesystem::path file,
-                       std::span<const std::filesystem::path> other_disks,
-                       std::function<void(std::int64_t)> reclaim)
+                       std::span<const std::filesystem::path> other_disks, Reclaim reclaim)
     : reclaim_(std::move(reclaim)) {
   files_.push_back({file});
   for (const std::filesystem::path& directory : other_disks)
@@ -168,33 +172,43 @@ void CopyWriter::put(std::span<const Write> run) {
   }
 }
 
-void CopyWriter::reclaiming_if_full(std::int64_t iteration, const std::function<void()>& work) {
-  try {
-    work();
-  } catch (const WorldError&) {
-    if (errno != ENOSPC && errno != EDQUOT) throw;
-    reclaim_(iteration);
-    work();
+void CopyWriter::reclaiming_if_full(std::int64_t iteration, Need need,
+                                    const std::function<void()>& work) {
+  constexpr int kMostAttempts = 4;  // The other copy may take the room that has been made.
+  for (int attempt = 1;; ++attempt) {
+    try {
+      return work();
+    } catch (const WorldError&) {
+      if ((errno != ENOSPC && errno != EDQUOT) || attempt == kMostAttempts) throw;
+      reclaim_(iteration, need);
+    }
   }
 }
 
-void CopyWriter::reserve(std::uint64_t bytes, std::int64_t iteration) {
+void CopyWriter::reserve(const std::function<std::uint64_t()>& bytes, std::int64_t iteration) {
   std::shared_lock in_use(descriptors_);
-  reclaiming_if_full(iteration, [&] {
+  reclaiming_if_full(iteration, Need::claim, [&] {
     std::lock_guard lock(mutex_);
     if (!files_.back().descriptor) open();
-    const std::uint64_t each = bytes / files_.size();
     for (File& file : files_) {
       // A state that grows a little at each save should not have to wait for this each time.
-      if (each > file.reserved) file.reserved = allocate(file.descriptor, file.reserved, each, 64);
-      file.size = std::max(file.size, file.reserved);
+      constexpr int kSlack = 64;
+      // The file may have holes. They are filled from its start, until it has enough blocks.
+      for (std::uint64_t at = 0;;) {
+        const std::uint64_t held = bytes_held_by(file.descriptor);
+        const std::uint64_t each = bytes() / files_.size();
+        if (std::max(held, at) >= each) break;
+        const std::uint64_t end = std::min(each, at + std::max(each - held, each / kSlack));
+        at = allocate(file.descriptor, at, end, kSlack);
+        file.size = std::max(file.size, at);
+      }
     }
   });
 }
 
 bool CopyWriter::write(std::span<const Write> run) {
   std::shared_lock in_use(descriptors_);
-  reclaiming_if_full(run.front().iteration, [&] { put(run); });
+  reclaiming_if_full(run.front().iteration, Need::write, [&] { put(run); });
   {
     std::lock_guard lock(mutex_);
     for (const Write& write : run) expected_ = std::max(expected_, write.count);

@@ -66,8 +66,9 @@ struct Write {
   std::uint64_t offset = 0;
   std::uint64_t count = 0;  // On one of a checkpoint's writes, how many there are. Otherwise 0.
   std::span<const std::byte> bytes;
-  std::shared_ptr<const void> owner;   // Of `bytes`.
-  std::uint64_t checkpoint_bytes = 0;  // With `count`: all that it takes in the file, kept or not.
+  std::shared_ptr<const void> owner;  // Of `bytes`.
+  /// With `count`: all that it takes in the file, kept or not, without and of its optional parts.
+  std::uint64_t checkpoint_bytes = 0, optional_bytes = 0;
 
   std::uint64_t end() const { return offset + bytes.size(); }
 };
@@ -75,19 +76,23 @@ struct Write {
 /// Takes a copy's writes from several threads, in any order, one checkpoint after another.
 class CopyWriter {
  public:
+  /// Why a full disk matters. The copy's own unused blocks would serve a write, but not a claim.
+  enum class Need { write, claim };
+  using Reclaim = std::function<void(std::int64_t iteration, Need)>;
+
   /// `other_disks` are directories that share the bytes with the file's own. See stripes.h.
   /// If a disk is full, `reclaim` is told which iteration is being written, and may make room.
   explicit CopyWriter(
       std::filesystem::path file, std::span<const std::filesystem::path> other_disks = {},
-      std::function<void(std::int64_t iteration)> reclaim = [](std::int64_t) {});
+      Reclaim reclaim = [](std::int64_t, Need) {});
 
   /// Opens files that have been linked from those of another copy. Throws a WorldError unless they
   /// are still those, since a writer would otherwise begin an empty one.
   void take_over(const std::filesystem::path& earlier_name);
 
   /// Claims so much of the disks for this copy, while `iteration` is being written. Throws a
-  /// WorldError if they lack it.
-  void reserve(std::uint64_t bytes, std::int64_t iteration);
+  /// WorldError if they lack it. `bytes` is asked anew at each step, since making room lowers it.
+  void reserve(const std::function<std::uint64_t()>& bytes, std::int64_t iteration);
 
   /// The writes are adjacent, and in order. True if they were the last of a checkpoint's, and all
   /// are now synced. Throws a WorldError if the disk is full or fails.
@@ -108,11 +113,10 @@ class CopyWriter {
     std::filesystem::path path;
     FileDescriptor descriptor;
     std::uint64_t size = 0;
-    std::uint64_t reserved = 0;  // So far it has no holes.
   };
 
   void open();
-  void reclaiming_if_full(std::int64_t iteration, const std::function<void()>& work);
+  void reclaiming_if_full(std::int64_t iteration, Need need, const std::function<void()>& work);
   void put(std::span<const Write> run);
   FileDescriptor open_on(std::size_t disk) const;
   bool is_removed(std::size_t disk) const;
@@ -120,7 +124,7 @@ class CopyWriter {
   /// False if a file has been removed.
   bool sync();
 
-  std::function<void(std::int64_t)> reclaim_;
+  Reclaim reclaim_;
   std::shared_mutex descriptors_;  // Held alone to replace them. It comes before `mutex_`.
   std::atomic<bool> is_finished_ = false, is_retired_ = false;
   std::mutex mutex_;

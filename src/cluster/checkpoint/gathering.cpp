@@ -48,13 +48,19 @@ class Readers {
                               checkpoint_.iteration));
   }
 
-  void read(const Part& part, std::span<std::byte> into) {
+  /// False if it is optional, and none of the nearest origins gives it.
+  bool read(const Part& part, std::span<std::byte> into) try {
+    if (part.is_optional()) last_resort_ = nullptr;
     try_each(part.tile, [&](CopyReader& reader, std::span<const Part> theirs) {
       const auto name = [](const Part& one) { return std::pair(one.key, one.index); };
       const auto same = std::ranges::lower_bound(theirs, name(part), {}, name);
       return same != theirs.end() && same->hash == part.hash && same->bytes == part.bytes &&
              reader.read_part(*same, into);
     });
+    return true;
+  } catch (const WorldError&) {
+    if (!part.is_optional()) throw;
+    return false;
   }
 
  private:
@@ -146,7 +152,8 @@ std::optional<CopyReader::Found> find_intact(const std::filesystem::path& file,
     }
   });
   if (!found) return std::nullopt;
-  const std::vector<Part>& parts = found->manifest.parts;
+  std::vector<Part> parts = found->manifest.parts;
+  std::erase_if(parts, std::mem_fn(&Part::is_optional));
   std::atomic<bool> is_intact = true;
   share_out(parts.size(), [&](const auto& next) {
     std::vector<std::byte> buffer(kMaxPartBytes);
@@ -175,18 +182,18 @@ bool link_copy(const std::filesystem::path& file, const std::filesystem::path& n
 
 Planner gather(const CheckpointId& checkpoint, TileRun tiles, const Origins& origins,
                const std::function<void(const Write&)>& write,
-               const std::function<void()>& after_each_part) {
-  std::vector<Part> parts;
+               const std::function<void()>& after_each_part,
+               const std::function<bool(std::uint64_t)>& has_room_for) {
+  std::vector<Part> required, optional;
   {
     Readers readers(checkpoint, origins);
     for (int tile = tiles.begin; tile < tiles.end; ++tile) {
       readers.try_each(tile, [&](CopyReader&, std::span<const Part> theirs) {
-        parts.insert(parts.end(), theirs.begin(), theirs.end());
+        for (const Part& part : theirs) (part.is_optional() ? optional : required).push_back(part);
         return true;
       });
     }
   }
-  const std::vector<Parcel> parcels = parcels_of(checkpoint, parts);
   Planner planner(tiles);
   std::mutex planning;
   ReceiveWindow window;
@@ -196,19 +203,24 @@ Planner gather(const CheckpointId& checkpoint, TileRun tiles, const Origins& ori
     lock.unlock();
     for (const Write& one : writes) write(one);
   };
-  share_out(parcels.size(), [&](const auto& next) {
-    Readers readers(checkpoint, origins);
-    const std::shared_ptr<std::byte[]> buffer = window.take(Parcel::kMaxBytes);
-    const std::span memory(buffer.get(), Parcel::kMaxBytes);
-    while (const auto item = next()) {
-      const Parcel& parcel = parcels[*item];
-      for (const Part& part : parcel.parts) {
-        readers.read(part, memory.subspan(part.offset));
-        after_each_part();
+  for (const std::vector<Part>* parts : {&required, &optional}) {
+    const std::vector<Parcel> parcels = parcels_of(checkpoint, *parts);
+    share_out(parcels.size(), [&](const auto& next) {
+      Readers readers(checkpoint, origins);
+      const std::shared_ptr<std::byte[]> buffer = window.take(Parcel::kMaxBytes);
+      while (const auto item = next()) {
+        Parcel parcel = parcels[*item];
+        if (parcel.is_optional() && !has_room_for(parcel.bytes)) return;
+        const std::span memory(buffer.get(), parcel.bytes);
+        std::erase_if(parcel.parts, [&](const Part& part) {
+          const bool is_read = readers.read(part, memory.subspan(part.offset));
+          after_each_part();
+          return !is_read;
+        });
+        if (!parcel.parts.empty()) store(parcel, memory);
       }
-      store(parcel, memory.first(parcel.bytes));
-    }
-  });
+    });
+  }
   store({checkpoint, tiles.end - tiles.begin}, {});
   return planner;
 }

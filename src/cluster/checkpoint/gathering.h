@@ -34,7 +34,7 @@ struct Origins {
 /// Runs the reading or writing of a few megabytes, on any thread. It may throw to end the work.
 using Step = std::function<void(const std::function<void()>&)>;
 
-/// Nothing unless every part of the checkpoint is intact in this file.
+/// Nothing unless the checkpoint is intact in this file. Optional parts are not read.
 std::optional<CopyReader::Found> find_intact(const std::filesystem::path& file,
                                              const CheckpointId& checkpoint, const Step& step);
 
@@ -45,8 +45,10 @@ bool link_copy(const std::filesystem::path& file, const std::filesystem::path& n
 
 /// `write` is called from several threads. `after_each_part` likewise, and it may throw. Returns
 /// the planner of the new file. Throws `Damaged`, or a WorldError if a copy was out of reach.
-Planner gather(const CheckpointId& checkpoint, TileRun tiles, const Origins& origins,
-               const std::function<void(const Write&)>& write,
-               const std::function<void()>& after_each_part);
+/// Optional parts come last, as far as the new file `has_room_for` so many more bytes of them.
+Planner gather(
+    const CheckpointId& checkpoint, TileRun tiles, const Origins& origins,
+    const std::function<void(const Write&)>& write, const std::function<void()>& after_each_part,
+    const std::function<bool(std::uint64_t)>& has_room_for = [](std::uint64_t) { return true; });
 
 }  // namespace tessel::checkpoint

@@ -39,6 +39,10 @@ void Parcel::add(Part part) {
   parts.push_back(part);
 }
 
+bool Parcel::is_optional() const {
+  return bytes > 0 && std::ranges::all_of(parts, &Part::is_optional);
+}
+
 Superblock Superblock::of(const Manifest& manifest, std::string_view encoded,
                           std::uint64_t offset) {
   Superblock superblock{0, manifest.checkpoint, offset, encoded.size(), hash_text(encoded)};

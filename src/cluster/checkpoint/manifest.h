@@ -6,6 +6,7 @@
 #include <span>
 #include <string_view>
 
+#include "base/job/host.h"
 #include "base/large_memory.h"
 #include "base/rounding.h"
 #include "base/stored_format.h"
@@ -29,6 +30,9 @@ struct Part {
   std::uint64_t offset = 0, bytes = 0, hash = 0;
   std::uint64_t unpacked_bytes = 0;  // Of its whole piece, which is stored as in packing.h.
   TESSEL_FIELDS(tile, index, key, offset, bytes, hash, unpacked_bytes)
+
+  /// Then it is a whole piece. A copy that lacks it, or has it damaged, is still intact.
+  bool is_optional() const { return job::is_optional(key); }
 };
 
 /// The parts of a tile are consecutive, and so are those of a piece. Offsets are in the file.
@@ -57,6 +61,8 @@ struct Parcel {
   bool has_room_for(std::uint64_t more) const { return end() + more <= kMaxBytes; }
   /// Puts the part at `end`, unless it is kept.
   void add(Part part);
+  /// Whether it has bytes, and all are of optional parts. Those never share a parcel with others.
+  bool is_optional() const;
   TESSEL_FIELDS(checkpoint, tiles, bytes, parts)
 
   std::uint64_t end_ = 0;

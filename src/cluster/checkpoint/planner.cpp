@@ -45,23 +45,43 @@ std::vector<Write> Planner::add(const Parcel& parcel, std::span<const std::byte>
   const std::uint64_t start = writes.empty() ? 0 : writes.front().offset;
   for (Part part : parcel.parts) {
     expect(manifest_.tiles.contains(part.tile));
-    if (part.offset == Part::kKept)
-      part = kept(part);
-    else
+    if (part.offset != Part::kKept) {
       part.offset += start;
-    manifest_.parts.push_back(part);
+      manifest_.parts.push_back(part);
+    } else if (const Part* same = kept(part)) {
+      manifest_.parts.push_back(*same);
+    }
   }
   tiles_done_ += parcel.tiles;
   if (parcel.tiles == tiles_left) finish(writes);
   return writes;
 }
 
-Part Planner::kept(const Part& part) const {
+Gaps Planner::forget_optional() {
+  Gaps places;
+  for (Manifest* manifest : {&previous_, &manifest_}) {
+    for (const Part& part : manifest->parts)
+      if (part.is_optional()) places[part.offset] = part.offset + part.bytes;
+    std::erase_if(manifest->parts, std::mem_fn(&Part::is_optional));
+  }
+  forgotten_.insert(places.begin(), places.end());
+  return places;
+}
+
+Gaps Planner::unused() const {
+  Gaps all = manifest_.parts.empty() ? left_over_ : gaps_;
+  all.insert(forgotten_.begin(), forgotten_.end());
+  return all;
+}
+
+const Part* Planner::kept(const Part& part) const {
   std::span<const Part> before = previous_.parts_of(part.tile);
   // Parts are in the order of their keys, so a piece's first can be looked up.
   auto first = std::ranges::lower_bound(before, part.key, {}, &Part::key);
-  expect(before.end() - first > part.index && first[part.index].hash == part.hash);
-  return first[part.index];
+  const bool is_there = before.end() - first > part.index && first[part.index].key == part.key &&
+                        first[part.index].hash == part.hash;
+  expect(is_there || part.is_optional());
+  return is_there ? &first[part.index] : nullptr;
 }
 
 void Planner::finish(std::vector<Write>& writes) {
@@ -78,10 +98,13 @@ void Planner::finish(std::vector<Write>& writes) {
   writes.push_back(write_of(slot_ * kPageBytes, std::as_bytes(std::span(&superblock, 1))));
   writes.back().count = writes_;
   writes.back().checkpoint_bytes = Superblock::kEnd + encoded.size();
-  for (const Part& part : manifest_.parts) writes.back().checkpoint_bytes += part.bytes;
+  for (const Part& part : manifest_.parts)
+    (part.is_optional() ? writes.back().optional_bytes : writes.back().checkpoint_bytes) +=
+        part.bytes;
 
   previous_ = manifest_;
-  gaps_ = gaps_around(manifest_, superblock);
+  left_over_ = std::exchange(gaps_, gaps_around(manifest_, superblock));
+  left_over_.merge(std::exchange(forgotten_, {}));
   manifest_.parts.clear();
   slot_ = 1 - slot_;
   tiles_done_ = 0;

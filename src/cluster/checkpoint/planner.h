@@ -20,8 +20,15 @@ class Planner {
   std::vector<Write> add(const Parcel& parcel, std::span<const std::byte> bytes,
                          const std::shared_ptr<const void>& owner);
 
+  /// Takes the optional parts out of this checkpoint, if it is not yet whole, and of all later
+  /// ones. Returns where they lay.
+  Gaps forget_optional();
+  /// What neither the saved checkpoint nor the one that is being written has any use for so far.
+  Gaps unused() const;
+
  private:
-  Part kept(const Part& part) const;
+  /// Null if it is optional, and this copy lacks it.
+  const Part* kept(const Part& part) const;
   void finish(std::vector<Write>& writes);
   Write write_of(std::uint64_t offset, std::span<const std::byte> bytes);
   std::uint64_t allocate(std::uint64_t bytes, std::uint64_t wanted);
@@ -30,7 +37,9 @@ class Planner {
   int tiles_done_ = 0;
   int slot_ = 0;  // Of the next superblock.
   std::uint64_t writes_ = 0, last_end_ = 0;
-  Gaps gaps_;  // Where nothing saved is.
+  Gaps gaps_;       // Where nothing saved is.
+  Gaps left_over_;  // Of those, when the last checkpoint was planned. It may not be saved yet.
+  Gaps forgotten_;  // Since then. Writes to those places may still be under way.
 };
 
 }  // namespace tessel::checkpoint

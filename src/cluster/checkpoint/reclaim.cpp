@@ -9,16 +9,24 @@
 namespace tessel::checkpoint {
 namespace {
 
-/// Punches holes in a copy, wherever `kept` has nothing.
+/// Punches holes in a copy, wherever `kept` has nothing that it needs.
 void trim(const std::filesystem::path& file, std::span<const std::filesystem::path> other_disks,
           const CheckpointId& kept) try {
-  const std::unique_ptr<CopyReader> reader = read_copy(file);
-  const std::optional<CopyReader::Found> found = reader->find(kept);
+  std::optional<CopyReader::Found> found = read_copy(file)->find(kept);
   if (!found) return;
+  std::erase_if(found->manifest.parts, std::mem_fn(&Part::is_optional));
   Gaps gaps = gaps_around(found->manifest, found->superblock);
   const std::uint64_t other_page = (1 - found->slot) * kPageBytes;
   gaps[other_page] = other_page + kPageBytes;
+  punch_holes(file, other_disks, gaps);
+} catch (const WorldError&) {
+}
 
+}  // namespace
+
+void punch_holes(const std::filesystem::path& file,
+                 std::span<const std::filesystem::path> other_disks, const Gaps& gaps) try {
+  if (gaps.empty() || !status_if_present(file)) return;
   // The links of a store that has been copied may lead to the original's stripes, so this follows
   // none.
   const std::size_t disks = files_of_copy(file).size();
@@ -44,8 +52,6 @@ void trim(const std::filesystem::path& file, std::span<const std::filesystem::pa
   }
 } catch (const WorldError&) {
 }
-
-}  // namespace
 
 void reclaim(const std::filesystem::path& store, std::span<const std::filesystem::path> other_disks,
              Epoch epoch, const CheckpointId& needed) try {

@@ -13,6 +13,8 @@
 namespace tessel::checkpoint {
 namespace {
 
+static_assert(packing::bound(job::kMostOptionalBytes) <= kMaxPartBytes);
+
 /// The most that a piece adds to the staging memory, with the gaps between parts and parcels.
 std::uint64_t room_for(const job::Snapshot::Piece& piece) {
   const std::uint64_t bytes = packing::bound(piece.bytes);
@@ -44,7 +46,7 @@ std::vector<Part> as_kept(std::vector<Part> parts) {
 }  // namespace
 
 void Stager::reserve(std::uint64_t bytes, Node& node) {
-  constexpr std::uint64_t kWorthAHugePage = 128 << 10, kRingBytes = kRingSlots * Parcel::kMaxBytes;
+  constexpr std::uint64_t kWorthAHugePage = 128 << 10;
   if (shelf_.slot >= 0) return;  // Memory that was short once will be so again.
   const std::uint64_t held = memory_.bytes().size();
   if (bytes > kRingBytes && !node.has_room_for(bytes - std::min(bytes, held))) {
@@ -69,53 +71,108 @@ void Stager::renew_if_due() {
   constexpr std::uint64_t kLeastCheckpoints = 32, kNegligibleBytes = 4 << 20;
   if (++since_renewal_.checkpoints < kLeastCheckpoints) return;
   std::uint64_t kept_bytes = 0;
-  for (const auto& [key, known] : known_) kept_bytes += known.bytes;
+  for (const auto& [key, known] : known_)
+    kept_bytes += job::is_optional(key.second) ? 0 : known.bytes;
   if (kept_bytes > kNegligibleBytes + since_renewal_.bytes / 8 &&
       std::chrono::steady_clock::now() < since_renewal_.start + std::chrono::hours(1))
     return;
-  known_.clear();
+  std::erase_if(known_, [](const auto& entry) { return !job::is_optional(entry.first.second); });
   since_renewal_ = {};
 }
 
 const Stager::Known* Stager::unchanged(int tile, const job::Snapshot::Piece& piece) const {
   // A small piece would pin a page that it hardly uses.
-  if (piece.bytes < kPageBytes) return nullptr;
+  if (piece.bytes < kPageBytes && !job::is_optional(piece.key)) return nullptr;
   const auto found = known_.find({tile, piece.key});
   if (found == known_.end() || found->second.bytes != piece.bytes) return nullptr;
   const Known& known = found->second;
-  const bool is_same =
-      known.open ? has_same_bytes(piece, known.open()) : known.version == piece.version;
+  const bool is_same = known.open
+                           ? piece.version == piece.kAsLoaded || has_same_bytes(piece, known.open())
+                           : known.version == piece.version;
   return is_same ? &known : nullptr;
 }
 
-void Stager::stage(std::int64_t iteration, const job::Snapshot& snapshot, Node& node) {
+void Stager::stage(std::int64_t iteration, const job::Snapshot& snapshot, Node& node,
+                   std::uint64_t allowance) {
   renew_if_due();
   std::map<Key, Known> now_known;
-  std::uint64_t most_bytes = 0;
+  std::vector<Offer> offers;
+  std::uint64_t most_bytes = 0, most_optional_bytes = 0;
   for (const job::Snapshot::Image& image : snapshot.images) {
     for (const job::Snapshot::Piece& piece : image.pieces) {
       const auto [entry, is_new] =
           now_known.insert({{image.tile, piece.key}, {piece.version, piece.bytes}});
       TESSEL_CHECK(is_new, "the pieces of an image have different keys");
-      if (const Known* same = unchanged(image.tile, piece))
+      const Known* same = unchanged(image.tile, piece);
+      if (same) {
         entry->second.parts = same->parts;
-      else
+        entry->second.stored_at = same->stored_at;
+      }
+      if (job::is_optional(piece.key))
+        offers.push_back({image.tile, &piece, same != nullptr});
+      else if (!same)
         most_bytes += room_for(piece);
     }
   }
   known_ = std::move(now_known);
-  reserve(whole_pages(most_bytes), node);
+  const std::vector<Offer> chosen = choose(offers, allowance);
+  for (const Offer& offer : chosen) most_optional_bytes += room_for(*offer.piece);
+  reserve(whole_pages(most_bytes) + std::min(whole_pages(most_optional_bytes), kRingBytes), node);
 
   parcel_ = {{epoch_, iteration}};
+  if (!chosen.empty()) stage_optional(chosen, most_optional_bytes > kRingBytes, node);
   for (const job::Snapshot::Image& image : snapshot.images) {
     for (const job::Snapshot::Piece& piece : image.pieces) {
       std::vector<Part>& parts = known_.at({image.tile, piece.key}).parts;
-      for (const Part& part : parts) parcel_.add(part);
-      if (parts.empty()) parts = as_kept(encode(image.tile, piece, node));
+      // An optional piece that has just been posted is not yet marked as kept.
+      for (const Part& part : parts)
+        if (part.offset == Part::kKept) parcel_.add(part);
+      if (parts.empty() && !job::is_optional(piece.key)) parts = encode(image.tile, piece, node);
+      parts = as_kept(std::move(parts));
     }
   }
   parcel_.tiles = snapshot.images.size();
   post(node);
+}
+
+/// Those that are stored are renewed too, in case they rot or a holder had no room for them. Their
+/// old places are free only after the save, so few are renewed at a time.
+std::vector<Stager::Offer> Stager::choose(const std::vector<Offer>& offers,
+                                          std::uint64_t allowance) {
+  constexpr std::uint64_t kNegligibleBytes = 256 << 10;
+  const auto long_ago = std::chrono::steady_clock::now() - std::chrono::hours(1);
+  const auto known = [&](const Offer& offer) -> const Known& {
+    return known_.at({offer.tile, offer.piece->key});
+  };
+  left_out_bytes_ = 0;
+  for (const Offer& offer : offers)
+    if (known(offer).parts.empty()) left_out_bytes_ += offer.piece->bytes;
+  const bool takes_all = left_out_bytes_ <= kNegligibleBytes;
+
+  std::vector<Offer> chosen;
+  for (std::uint64_t bytes = 0; const Offer& offer : offers) {
+    if (known(offer).parts.empty()) {
+      if (!takes_all && (!offer.has_lasted || bytes >= allowance)) continue;
+      left_out_bytes_ -= offer.piece->bytes;
+    } else if (known(offer).stored_at > long_ago || bytes >= std::min(allowance, kRingBytes)) {
+      continue;
+    }
+    bytes += offer.piece->bytes;
+    chosen.push_back(offer);
+  }
+  return chosen;
+}
+
+/// If they go through a ring of their own, that is the start of the staging memory.
+void Stager::stage_optional(const std::vector<Offer>& chosen, bool through_ring, Node& node) {
+  const bool has_own_ring = through_ring && shelf_.slot < 0;
+  if (has_own_ring) shelf_.slot = 0;
+  for (const Offer& offer : chosen) {
+    known_.at({offer.tile, offer.piece->key}) = {offer.piece->version, offer.piece->bytes,
+                                                 encode(offer.tile, *offer.piece, node)};
+  }
+  post(node);
+  if (has_own_ring) shelf_ = {kRingBytes, shelf_.memory_bytes};
 }
 
 std::vector<Part> Stager::encode(int tile, const job::Snapshot::Piece& piece, Node& node) {

@@ -25,6 +25,7 @@ struct Shelf {
 class Stager {
  public:
   static constexpr int kRingSlots = 4;
+  static constexpr std::uint64_t kRingBytes = kRingSlots * Parcel::kMaxBytes;
 
   class Node {
    public:
@@ -41,8 +42,12 @@ class Stager {
       : epoch_(epoch), file_(file), offset_(offset) {}
 
   /// Packs, checksums and posts the pieces that have changed. The last checkpoint must have been
-  /// saved.
-  void stage(std::int64_t iteration, const job::Snapshot& snapshot, Node& node);
+  /// saved. Optional pieces are left out if they are more than a few, except for about `allowance`
+  /// bytes of those that the last snapshot had too.
+  void stage(std::int64_t iteration, const job::Snapshot& snapshot, Node& node,
+             std::uint64_t allowance = 0);
+  /// The memory that it may yet need for the optional pieces that it has left out.
+  std::uint64_t memory_to_come() const { return std::min(left_out_bytes_, kRingBytes); }
 
   /// The images of `tiles`, which read from `copy` when they are opened. They throw a WorldError if
   /// it is not intact, as this does.
@@ -54,14 +59,22 @@ class Stager {
  private:
   struct Known {
     std::uint64_t version = 0, bytes = 0;
-    std::vector<Part> parts;  // As they are when kept.
+    std::vector<Part> parts;  // As they are when kept. None if it has been left out.
     /// If it was loaded, it has no version, and this reads it.
     std::function<ByteSource()> open;
+    std::chrono::steady_clock::time_point stored_at = std::chrono::steady_clock::now();
   };
   using Key = std::pair<int, std::uint64_t>;  // A tile, and a piece's key.
+  struct Offer {
+    int tile = 0;
+    const job::Snapshot::Piece* piece = nullptr;
+    bool has_lasted = false;  // Since the last snapshot.
+  };
 
   /// Null unless the piece may stay where the last checkpoint has it.
   const Known* unchanged(int tile, const job::Snapshot::Piece& piece) const;
+  std::vector<Offer> choose(const std::vector<Offer>& offers, std::uint64_t allowance);
+  void stage_optional(const std::vector<Offer>& chosen, bool through_ring, Node& node);
   std::vector<Part> encode(int tile, const job::Snapshot::Piece& piece, Node& node);
   void post(Node& node);
   void renew_if_due();
@@ -78,6 +91,7 @@ class Stager {
     std::chrono::steady_clock::time_point start = std::chrono::steady_clock::now();
   } since_renewal_;
   std::map<Key, Known> known_;
+  std::uint64_t left_out_bytes_ = 0;
 };
 
 }  // namespace tessel::checkpoint

@@ -17,6 +17,7 @@ namespace {
 
 struct Findings {
   std::set<int> intact, damaged;
+  std::uint64_t optional_bytes = 0;
 };
 using AllFindings = std::map<CheckpointId, Findings>;
 
@@ -38,7 +39,11 @@ void check_copy(CopyReader& reader, const CopyName& name, const CheckpointId& re
     std::optional<Manifest> manifest = reader.manifest(superblock);
     Findings& findings = found[superblock.checkpoint];
     for (int tile = name.tiles.begin; tile < name.tiles.end; ++tile) {
-      auto is_intact = [&](const Part& part) { return reader.read_part(part, buffer); };
+      auto is_intact = [&](const Part& part) {
+        const bool is_read = reader.read_part(part, buffer);
+        if (is_read && part.is_optional()) findings.optional_bytes += part.unpacked_bytes;
+        return is_read || part.is_optional();
+      };
       bool intact = manifest && std::ranges::all_of(manifest->parts_of(tile), is_intact);
       (intact ? findings.intact : findings.damaged).insert(tile);
     }
@@ -92,7 +97,8 @@ void verify_store(const std::filesystem::path& directory, nlohmann::json& result
                                      {"iteration", checkpoint.iteration},
                                      {"recorded", record && record->checkpoint == checkpoint},
                                      {"tiles", findings.intact},
-                                     {"damaged", findings.damaged}});
+                                     {"damaged", findings.damaged},
+                                     {"kept_input_bytes", findings.optional_bytes}});
   }
 }
 

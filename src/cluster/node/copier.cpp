@@ -35,7 +35,10 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
         handlers_(std::move(handlers)),
         own_(setting_.store, setting_.own),
         guarded_(setting_.store, setting_.guarded),
-        loop_(&loop) {}
+        loop_(&loop) {
+    own_.share_disks_with(guarded_);
+    guarded_.share_disks_with(own_);
+  }
 
   void begin(Whereabouts whereabouts) {
     whereabouts_ = std::move(whereabouts);

@@ -10,13 +10,28 @@ namespace tessel::node {
 using checkpoint::Planner;
 using checkpoint::Write;
 
+namespace {
+
+/// That a copy could take, since it is striped evenly.
+std::uint64_t free_bytes(const CopyStore& store) {
+  const auto free_at = [](const std::filesystem::path& directory) -> std::uint64_t {
+    std::error_code error;  // A store's folder on another disk is made only when it is needed.
+    const auto space = std::filesystem::space(directory.parent_path(), error);
+    return error ? 0 : space.available;
+  };
+  std::uint64_t least = free_at(store.directory);
+  for (const std::filesystem::path& other : store.other_disks)
+    least = std::min(least, free_at(other));
+  return least * (1 + store.other_disks.size());
+}
+
+}  // namespace
+
 HeldCopy::HeldCopy(std::shared_ptr<CopyStore> store, checkpoint::CopyName name)
     : store_(std::move(store)),
       name_(name),
-      writer_(std::make_shared<checkpoint::CopyWriter>(store_->directory / name.file_name(),
-                                                       store_->other_disks,
-                                                       std::bind_front(&HeldCopy::reclaim, this))) {
-}
+      writer_(std::make_shared<checkpoint::CopyWriter>(
+          file(), store_->other_disks, std::bind_front(&HeldCopy::reclaim, this))) {}
 
 void HeldCopy::begin(const checkpoint::CheckpointId& from, checkpoint::Origins origins,
                      const std::function<void()>& after_each_part) {
@@ -33,16 +48,19 @@ void HeldCopy::begin(const checkpoint::CheckpointId& from, checkpoint::Origins o
     planner = checkpoint::gather(
         from, name_.tiles, origins,
         [this](const Write& one) {
+          if (optional_bytes_ == 0) gathered_bytes_ += one.bytes.size();
           write({&one, 1});
         },
         [&] {
           expect_open();
           after_each_part();
-        });
+        },
+        [this](std::uint64_t bytes) { return admit_optional(bytes, from_.iteration); });
   }
   std::lock_guard lock(planning_);
   planner_ = std::move(planner);
-  begun_.notify_all();
+  is_beginning_ = false;
+  is_beginning_.notify_all();
 }
 
 std::optional<Planner> HeldCopy::adopt() try {
@@ -66,10 +84,15 @@ std::optional<Planner> HeldCopy::adopt() try {
 
 void HeldCopy::add(const checkpoint::Parcel& parcel, std::span<const std::byte> bytes,
                    const std::shared_ptr<const void>& owner) {
-  std::unique_lock lock(planning_);
-  begun_.wait(lock, [this] { return planner_ || is_closed_; });
+  is_beginning_.wait(true);
   expect_open();
-  std::vector<Write> writes = planner_->add(parcel, bytes, owner);
+  const bool is_refused =
+      parcel.is_optional() && !admit_optional(parcel.bytes, parcel.checkpoint.iteration);
+  std::unique_lock lock(planning_);
+  std::vector<Write> writes = is_refused
+                                  ? planner_->add({parcel.checkpoint, parcel.tiles}, {}, nullptr)
+                                  : planner_->add(parcel, bytes, owner);
+  if (!writes.empty() && writes.back().count > 0) optional_bytes_ = writes.back().optional_bytes;
   lock.unlock();
   queue_.push(std::move(writes));
 }
@@ -98,16 +121,73 @@ bool HeldCopy::write(std::span<const Write> run) try {
 /// Pieces that never change are stored once, so two checkpoints may take little more than one. But
 /// a recovery may have to hold a share that it is handing on beside the one that it takes, and even
 /// those pieces are renewed in the end. So no save is announced without room for two whole ones.
+/// Optional parts count once.
 void HeldCopy::reserve_for(const Write& last) try {
-  writer_->reserve(claimed_bytes_ = 2 * last.checkpoint_bytes, last.iteration);
+  claimed_bytes_ = 2 * last.checkpoint_bytes;
+  writer_->reserve([this] { return wanted_bytes(); }, last.iteration);
 } catch (const WorldError& error) {
   throw WorldError(fmt::format("{}. Each machine needs about {} of scratch for this job",
                                error.what(), show_bytes(4 * last.checkpoint_bytes)));
 }
 
+std::uint64_t HeldCopy::wanted_bytes() const {
+  return std::max(claimed_bytes(), 2 * gathered_bytes_) +
+         (takes_optional_ ? optional_bytes_.load() : 0);
+}
+
+/// As much must stay free as both copies would then take. So a recovery has room to move them, and
+/// other jobs on the machine are not crowded out.
+bool HeldCopy::admit_optional(std::uint64_t bytes, std::int64_t iteration) {
+  if (!takes_optional_) return false;
+  std::shared_lock writing(store_->writing);
+  expect_open();
+  Activity::Scope busy(*store_->activity);
+  optional_bytes_ += bytes;
+  try {
+    if (free_bytes(*store_) >= 2 * wanted_bytes()) {
+      writer_->reserve([this] { return wanted_bytes(); }, iteration);
+      return takes_optional_;
+    }
+  } catch (const WorldError&) {
+    // If the disk is broken, the next write says so.
+  }
+  give_up_optional();
+  return false;
+}
+
+/// Its caller must share the store's `writing`.
+void HeldCopy::give_up_optional() {
+  std::lock_guard lock(planning_);
+  takes_optional_ = false;
+  if (!planner_ || is_closed_) return;
+  optional_bytes_ = 0;
+  const checkpoint::Gaps places = planner_->forget_optional();
+  if (!places.empty()) has_holes_ = true;
+  checkpoint::punch_holes(file(), store_->other_disks, places);
+}
+
+/// Later checkpoints fill the holes that optional parts have left, and pass over what was claimed.
+bool HeldCopy::holds_too_much() const {
+  const auto status = status_if_present(file());
+  const std::uint64_t wanted = wanted_bytes() / (1 + store_->other_disks.size());
+  return has_holes_ && status &&
+         std::cmp_greater(status->st_blocks * S_BLKSIZE, wanted + wanted / 32);
+}
+
+/// Its next save claims its room again.
+void HeldCopy::give_up_unused() {
+  std::lock_guard lock(planning_);
+  if (planner_ && !is_closed_)
+    checkpoint::punch_holes(file(), store_->other_disks, planner_->unused());
+}
+
 /// No worker passes the iteration that it began from until that has been saved again.
-void HeldCopy::reclaim(std::int64_t writing) {
+void HeldCopy::reclaim(std::int64_t writing, checkpoint::CopyWriter::Need need) {
   std::lock_guard alone(store_->reclaiming);
+  give_up_optional();
+  if (other_) other_->give_up_optional();
+  if (need == checkpoint::CopyWriter::Need::write) give_up_unused();
+  if (other_ && other_->holds_too_much()) other_->give_up_unused();
   // A copy that a cleaner has removed takes room for as long as it is open.
 
   store_->open.let_go([&](checkpoint::Epoch epoch) { return epoch < name_.epoch; });
@@ -123,8 +203,8 @@ void HeldCopy::close() {
   is_closed_ = true;
   writer_->finish();
   queue_.close();
-  std::lock_guard lock(planning_);
-  begun_.notify_all();
+  is_beginning_ = false;
+  is_beginning_.notify_all();
 }
 
 }  // namespace tessel::node

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <condition_variable>
 #include <shared_mutex>
 
 #include "cluster/checkpoint/gathering.h"
@@ -28,14 +27,19 @@ struct CopyStore {
 };
 
 /// One of a holder's two copies, during one epoch. Any thread may call it. Most calls block.
+///
+/// It takes optional parts only while the disks have ample room, and gives them all up if either
+/// copy finds a disk full.
 class HeldCopy {
  public:
   HeldCopy(std::shared_ptr<CopyStore> store, checkpoint::CopyName name);
+  /// The holder's other copy, which must last as long.
+  void share_disks_with(HeldCopy& other) { other_ = &other; }
 
   const checkpoint::CopyName& name() const { return name_; }
   checkpoint::CopyWriter& writer() { return *writer_; }
 
-  /// What it has claimed of the disks at the last save.
+  /// What it has claimed of the disks at the last save, apart from optional parts.
   std::uint64_t claimed_bytes() const { return claimed_bytes_; }
 
   /// Adopts or gathers the checkpoint from which the epoch begins, unless that is the job's start.
@@ -55,7 +59,13 @@ class HeldCopy {
   std::optional<checkpoint::Planner> adopt();
   bool write(std::span<const checkpoint::Write> run);
   void reserve_for(const checkpoint::Write& last);
-  void reclaim(std::int64_t writing);
+  std::uint64_t wanted_bytes() const;
+  bool admit_optional(std::uint64_t bytes, std::int64_t iteration);
+  void give_up_optional();
+  bool holds_too_much() const;
+  void give_up_unused();
+  void reclaim(std::int64_t writing, checkpoint::CopyWriter::Need need);
+  std::filesystem::path file() const { return store_->directory / name_.file_name(); }
   void expect_open() const;
 
   const std::shared_ptr<CopyStore> store_;
@@ -63,11 +73,12 @@ class HeldCopy {
   checkpoint::CheckpointId from_;
   checkpoint::WriteQueue queue_;
   const std::shared_ptr<checkpoint::CopyWriter> writer_;  // Only this writes with it.
-  std::atomic<bool> is_closed_ = false;
-  std::atomic<std::uint64_t> claimed_bytes_ = 0;
+  std::atomic<bool> is_closed_ = false, is_beginning_ = true;
+  HeldCopy* other_ = nullptr;
+  std::atomic<std::uint64_t> claimed_bytes_ = 0, gathered_bytes_ = 0, optional_bytes_ = 0;
+  std::atomic<bool> takes_optional_ = true, has_holes_ = false;
 
   std::mutex planning_;
-  std::condition_variable begun_;
   std::optional<checkpoint::Planner> planner_;
 };
 

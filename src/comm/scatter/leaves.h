@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "base/fields.h"
 #include "base/ids.h"
 #include "comm/scatter/moves.h"
 
@@ -34,6 +35,7 @@ struct Leaves {
   std::vector<Index> numbers;  // Of the first leaf of each.
   /// The later leaves of each root in turn, in rising order, and for each the first.
   std::vector<Index> repeats, originals;
+  TESSEL_FIELDS(count, owners, roots, numbers, repeats, originals)
 };
 
 }  // namespace tessel::scatter

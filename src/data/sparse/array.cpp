@@ -14,6 +14,16 @@ Array::Array(Sorted sorted, Zeros zeros)
       zeros_(zeros),
       sorted_(std::move(sorted)) {}
 
+Array::Array(const Shape& shape, Type element, std::shared_ptr<const Operator> placed,
+             std::optional<Sorted> sorted, Zeros zeros)
+    : shape_(shape),
+      element_(std::move(element)),
+      nonzeros_(placed->counts().formats.nonzeros()),
+      zeros_(zeros),
+      sorted_(std::move(sorted)),
+      uses_sorted_(sorted_.has_value()),
+      operator_(std::move(placed)) {}
+
 const Sorted& Array::sorted(collectives::Team& team) {
   if (!sorted_)
     sorted_ = sort_entries(team, shape_, element_, operator_->entries(team), adding(element_),
@@ -22,6 +32,7 @@ const Sorted& Array::sorted(collectives::Team& team) {
     sorted_ = apply_updates(team, std::move(*sorted_), *std::exchange(waiting_, {}), zeros_);
     nonzeros_ = sorted_->count;
   }
+  uses_sorted_ = true;
   return *sorted_;
 }
 
@@ -68,11 +79,6 @@ bool Array::has_keys_of(collectives::Team& team, Array& other) {
   return true;
 }
 
-void Array::keep_sorted(collectives::Team& team) {
-  sorted(team);
-  keeps_sorted_ = true;
-}
-
 const std::shared_ptr<const Operator>& Array::as_operator(collectives::Team& team,
                                                           dense::Registry& registry) {
   const auto is_current = [&](Side side) {
@@ -83,6 +89,7 @@ const std::shared_ptr<const Operator>& Array::as_operator(collectives::Team& tea
   operator_.reset();
   Sorted entries = keeps_sorted_ ? Sorted(*sorted_) : std::move(*sorted_);
   if (!keeps_sorted_) sorted_.reset();
+  uses_sorted_ = false;
   return operator_ = std::make_shared<Operator>(team, std::move(entries), registry);
 }
 

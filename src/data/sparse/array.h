@@ -20,6 +20,9 @@ class Array {
  public:
   /// Updates leave out `zeros`.
   explicit Array(Sorted sorted, Zeros zeros = Zeros::drop);
+  /// From a checkpoint, which may have had the `sorted` form too.
+  Array(const Shape& shape, Type element, std::shared_ptr<const Operator> placed,
+        std::optional<Sorted> sorted, Zeros zeros);
 
   const Shape& shape() const { return shape_; }
   const Type& element() const { return element_; }
@@ -32,14 +35,19 @@ class Array {
 
   /// The updates wait until its entries are next wanted, or until they outnumber those by far.
   void update(collectives::Team& team, Updates updates);
-  /// They come after the entries that are `kept`.
+  /// They come after the `sorted_form`, which it then has.
   const std::optional<Updates>& waiting() const { return waiting_; }
 
   /// Valid until the next `as_operator` or `update`.
   const Sorted& sorted(collectives::Team& team);
-  /// From now on the sorted form is never dropped, so `kept` needs no team. For checkpoints.
-  void keep_sorted(collectives::Team& team);
-  const Sorted& kept() const { return sorted_.value(); }
+  /// From now on the sorted form is never dropped.
+  void keep_sorted() { keeps_sorted_ = true; }
+
+  /// The forms that it has just now: at least one, and the same on all workers.
+  const std::optional<Sorted>& sorted_form() const { return sorted_; }
+  const Operator* operator_form() const { return operator_.get(); }
+  /// Whether the sorted form has been asked for since the operator was made, if there is one.
+  bool uses_sorted_form() const { return uses_sorted_; }
 
   /// Leaves it fit only to be destroyed.
   Sorted take_sorted(collectives::Team& team) &&;
@@ -65,7 +73,7 @@ class Array {
   std::optional<Sorted> sorted_;
   std::optional<Updates> waiting_;
   std::shared_ptr<SparsityPattern> sparsity_ = std::make_shared<SparsityPattern>();
-  bool keeps_sorted_ = false;
+  bool keeps_sorted_ = false, uses_sorted_ = true;
   std::shared_ptr<const Operator> operator_;
 };
 

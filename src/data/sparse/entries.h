@@ -10,6 +10,7 @@
 
 #include "base/byte_sink.h"
 #include "base/copying.h"
+#include "base/fields.h"
 #include "base/types/type.h"
 #include "data/dense/affine.h"
 #include "data/dense/box.h"
@@ -168,6 +169,7 @@ class EntryList {
   Bytes image() const;
   /// Returns how many bytes it took, from the start of `image`.
   std::size_t append_image(std::span<const std::byte> image);
+  TESSEL_FIELDS(element_bytes_, runs_, columns_, values_)
 
  private:
   /// A run in an image.

@@ -120,6 +120,9 @@ void add_checkpoints(CLI::App& command, RunOptions& run) {
   command.option_defaults()->group("Checkpoints");
   option(command, "--checkpoint", "on|off", run.checkpoint, "On by default with several machines")
       ->check(CLI::IsMember({"on", "off"}));
+  option(command, "--keep-inputs", "on|off", request.job.keeps_inputs,
+         "In scratch, so that a recovery need not read them (on)")
+      ->check(CLI::IsMember({"on", "off"}));
   option(command, "--save-period", "SECONDS", run.save_period_s,
          "Save this often even if iterations are few (60)")
       ->check(natural);

@@ -10,6 +10,7 @@
 #include "cluster/checkpoint/reclaim.h"
 #include "cluster/checkpoint/stager.h"
 #include "cluster/checkpoint/store.h"
+#include "cluster/checkpoint/trickle.h"
 #include "cluster/checkpoint/verify.h"
 #include "cluster/checkpoint/write_queue.h"
 #include "temporary_directory.h"
@@ -87,7 +88,7 @@ class Copies : public testing::Test {
         }
       }
       node_.offset = worker * region;
-      stagers_[worker].stage(iteration, snapshot, node_);
+      stagers_[worker].stage(iteration, snapshot, node_, allowance_);
     }
     std::vector<Write> writes = std::exchange(node_.writes, {});
     std::ranges::shuffle(writes, random_);
@@ -161,6 +162,14 @@ class Copies : public testing::Test {
     }
   }
 
+  void set_optional(int pieces_of_a_tile, std::size_t bytes) {
+    for (int tile = 0; tile < 4; ++tile) {
+      set(tile, 0, 100'000);
+      for (int piece = 0; piece < pieces_of_a_tile; ++piece)
+        set(tile, job::kFirstOptionalKey + piece, bytes);
+    }
+  }
+
   void flip_byte(int holder, int tile, int part) {
     auto manifest = read_copy(file(holder))->manifest({epoch, 1});
     auto opened = FileDescriptor::open(file(holder), O_RDWR);
@@ -178,6 +187,7 @@ class Copies : public testing::Test {
   Planning node_;
   std::deque<CopyWriter> writers_;
   State state_;
+  std::uint64_t allowance_ = 0;
   std::mt19937 random_{1};
 };
 
@@ -312,6 +322,81 @@ TEST_F(Copies, WhenMemoryIsShortARingTakesThePlaceOfTheWholeCopy) {
     EXPECT_EQ(std::uint64_t(bytes_held()) <= 2 * Stager::kRingSlots * Parcel::kMaxBytes,
               !node_.has_room);
   }
+}
+
+TEST_F(Copies, OptionalPiecesTrickleOutAndAreWrittenOnce) {
+  set_optional(3, 1'000'000);
+  allowance_ = 1'500'000;
+  EXPECT_LT(save(1), 500'000);
+  for (std::int64_t iteration : {2, 3, 4}) EXPECT_NEAR(save(iteration), 3'700'000, 500'000);
+  expect_to_load(4, state_, {file(1)});
+  for (std::int64_t iteration = 5; iteration < 40; ++iteration) EXPECT_LT(save(iteration), 500'000);
+  expect_to_load(39, state_, {file(0)});
+}
+
+TEST_F(Copies, ManyOptionalPiecesNeedOnlyARing) {
+  set_optional(10, 1'000'000);
+  allowance_ = ~std::uint64_t{0};
+  save(1);
+  for (int tile = 0; tile < 4; ++tile) set(tile, 0, 1'500'000);
+  save(2);
+  expect_to_load(2, state_, {file(0)});
+  EXPECT_LE(status_if_present(path_to(memory_))->st_blocks * 512,
+            2 * (Stager::kRingBytes + (4 << 20)));
+}
+
+TEST_F(Copies, ACheckpointIsIntactWithoutAnOptionalPart) {
+  set_optional(2, 10'000);
+  save(1);
+  flip_byte(0, 2, 1);
+  expect_to_load(1, state_, {file(0), file(1)});
+  flip_byte(1, 2, 1);
+  State without = state_;
+  without[2].erase(job::kFirstOptionalKey);
+  expect_to_load(1, without, {file(0), file(1)});
+  const nlohmann::json held = verify(directory_.path / "0")["checkpoints"].at(0);
+  EXPECT_EQ(held["tiles"].size(), 4);
+  EXPECT_EQ(held["kept_input_bytes"], 70'000);
+
+  adopt({4}, 1);
+  save(2);
+  expect_to_load(2, state_, {file(0)});
+}
+
+TEST_F(Copies, WhatAFullDiskGivesUpIsInNeitherCheckpoint) {
+  set_optional(2, 30'000);
+  State saved;
+  for (std::int64_t iteration = 1; iteration <= 8; ++iteration) {
+    for (int tile = 0; tile < 4; ++tile) set(tile, 0, random_() % 900'000);
+    save(iteration);
+    if (iteration == 3) punch_holes(file(0), {}, node_.planner.forget_optional());
+    punch_holes(file(0), {}, node_.planner.unused());
+    if (iteration > 2) expect_to_load(iteration - 1, saved, {file(0)});
+    for (int tile = 0; tile < 4; ++tile) saved[tile] = {{0, state_[tile][0]}};
+    expect_to_load(iteration, iteration < 3 ? state_ : saved, {file(0)});
+  }
+}
+
+/// The seconds that a job spends on optional bytes, if it saves a megabyte every half second.
+double time_trickled(Trickle trickle, int seconds) {
+  constexpr double kBytesPerSecond = 2e8, kLatency = 0.01;
+  double spent = 0;
+  for (int save = 1; save <= 2 * seconds; ++save) {
+    const std::uint64_t optional = round_up(trickle.allowance(save / 2.0), job::kMostOptionalBytes);
+    trickle.note_save(1'000'000 + optional, optional,
+                      kLatency + (1e6 + optional) / kBytesPerSecond);
+    spent += optional / kBytesPerSecond;
+  }
+  return spent;
+}
+
+TEST(Trickle, AShortJobPaysUnderAHundredthAndALongOneAFew) {
+  EXPECT_EQ(time_trickled({}, 5), 0);
+  EXPECT_LT(time_trickled({}, 10), 0.1);
+  EXPECT_NEAR(time_trickled({}, 1000), 20, 10);
+  Trickle resumed;
+  resumed.note_recovery(2);
+  EXPECT_NEAR(time_trickled(resumed, 8), 1.75, 0.25);
 }
 
 TEST_F(Copies, TheArchiveKeepsTheLatestWholeCheckpoints) {

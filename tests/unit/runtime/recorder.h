@@ -29,10 +29,13 @@ class Recorder : public job::Host {
     std::vector<job::SavedImage> images;
     for (int tile = tiles_.begin; tile < tiles_.end; ++tile) {
       images.push_back({TileId(tile)});
-      for (const auto& file : std::filesystem::directory_iterator(from_ / std::to_string(tile)))
-        images.back().pieces.push_back(
+      for (const auto& file : std::filesystem::directory_iterator(from_ / std::to_string(tile))) {
+        job::SavedImage::Piece& piece = images.back().pieces.emplace_back(
             saved_piece(std::stoull(file.path().filename()),
                         std::as_bytes(std::span(restored_.emplace_back(read_file(file.path()))))));
+        if (file.path().extension() == ".damaged")
+          piece.open = []() -> ByteSource { throw WorldError("it cannot be read"); };
+      }
     }
     return images;
   }

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <numeric>
+#include <random>
 #include <set>
 
 #include "base/files/writer.h"
@@ -68,11 +69,52 @@ class Resume : public ::testing::Test {
       if (file.is_regular_file() && file.hard_link_count() == 1) bytes += file.file_size();
     return bytes;
   }
-  std::size_t all_bytes(int iteration) const {
+  std::size_t required_bytes(int iteration) const {
     std::size_t bytes = 0;
     for (const auto& file : fs::recursive_directory_iterator(snapshot(iteration)))
-      if (file.is_regular_file()) bytes += file.file_size();
+      if (file.is_regular_file() && !is_optional(file)) bytes += file.file_size();
     return bytes;
+  }
+  static bool is_optional(const fs::path& file) {
+    return job::is_optional(std::stoull(file.filename()));
+  }
+  /// Those of one tile.
+  std::set<fs::path> optional_pieces(int iteration, int tile) const {
+    std::set<fs::path> files;
+    for (const auto& file : fs::directory_iterator(snapshot(iteration) / std::to_string(tile)))
+      if (is_optional(file)) files.insert(file);
+    return files;
+  }
+
+  /// A job with an input in each form: an operator, one that is also traversed, sorted entries, and
+  /// dense arrays, of which one has ghosts and one is an operator.
+  void compile_with_inputs() {
+    const auto write = [&](const std::string& name, const files::Shape& shape, unsigned one_in) {
+      std::mt19937 random(name[0]);
+      std::vector<double> values(shape[0] * shape[1]);
+      for (double& value : values) value = random() % one_in == 0 ? random() * 1e-9 : 0;
+      files::write_array({directory_.path / (name + ".npy")}, {name, Type::real(), shape},
+                         reinterpret_cast<const std::byte*>(values.data()));
+    };
+    for (const char* name : {"A", "B", "C"}) write(name, {300, 400}, 20);
+    write("D", {300, 400}, 1);
+    write("g", {1100, 1000}, 1);
+    compile(R"(
+      region Rows = [0..300]
+      region Columns = [0..400]
+      input A, B, C: sparse [Rows, Columns] f64
+      input D: [Rows, Columns] f64
+      input g: [0..1100, 0..1000] f64 border wrap
+      var x: [Columns] f64 = 1
+      var u: [Rows] f64
+      iterate k in 0..7 {
+        [i in Rows] u = sum[j in Columns](A[i, j] * x[j]) + sum[j in Columns](D[i, j] * x[j])
+        let s = sum[(i, j) in nonzero(B)](sin(B * u[i])) + sum[(i, j) in nonzero(C)](cos(C * x[j]))
+        [j in Columns] x = sin(s + sum(g * g@(1, -1)) + sum[i in Rows](B[i, j] * u[i]))
+        if k == 4 { g[7, 7] = s }
+        print "{sum(x):.17e}"
+      })");
+    EXPECT_THAT(whole_log_, HasSubstr("7 iterations"));
   }
 
   TemporaryDirectory directory_;
@@ -151,9 +193,72 @@ TEST_F(Resume, OnlyLiveTilesThatChangedAreStored) {
     }
     print "{sum(history)}")");
   const std::size_t tile = 80000, small = 10000;
-  EXPECT_LT(all_bytes(3), kTiles * tile + tile + small);
+  EXPECT_LT(required_bytes(3), kTiles * tile + tile + small);
   EXPECT_LT(new_bytes(3), tile + small);
   expect_same_end_from_every_snapshot(5);
+}
+
+TEST_F(Resume, KeptInputsAreNotReadAgain) {
+  compile_with_inputs();
+  for (const char* name : {"A.npy", "B.npy", "C.npy", "D.npy", "g.npy"})
+    ASSERT_TRUE(fs::remove(directory_.path / name));
+  EXPECT_LT(new_bytes(3), 20'000);
+  expect_same_end_from_every_snapshot(7);
+  EXPECT_THAT(whole_log_, EndsWith(run(3, directory_.path / "from-1" / "6", "twice")));
+}
+
+TEST_F(Resume, AnInputIsReadAgainIfOneTileLacksAPieceOrCannotReadIt) {
+  compile_with_inputs();
+  const std::set<fs::path> pieces = optional_pieces(4, 5);
+  EXPECT_GE(pieces.size(), 7);
+  for (const fs::path& piece : pieces) {
+    for (const fs::path& moved : {directory_.path / "lost", fs::path(piece).concat(".damaged")}) {
+      fs::rename(piece, moved);
+      EXPECT_THAT(whole_log_, EndsWith(run(4, snapshot(4), "again"))) << moved;
+      fs::remove_all(directory_.path / "again");
+      fs::rename(moved, piece);
+    }
+  }
+}
+
+TEST_F(Resume, AMatrixThatTheProgramBuiltIsSavedOnlyAsItsOperator) {
+  compile(R"(
+    region Line = [0..2000]
+    var A: sparse [Line, Line] f64
+    [i in Line, k in 0..50] A[i, (7 * i + 37 * k) % 2000] = random(1, (i, k))
+    A = A * 1.5
+    var x, y: [Line] f64 = 1
+    iterate k in 0..7 {
+      [i in Line] y = sum[j in Line](A[i, j] * x[j])
+      x = sin(y)
+      print "{sum(x):.17e}"
+    })");
+  EXPECT_LT(required_bytes(3), 13 * 2000 * 50);  // Sorted, an entry takes 16 bytes.
+  EXPECT_TRUE(optional_pieces(3, 0).empty());
+  EXPECT_LT(new_bytes(3), 30'000);
+  expect_same_end_from_every_snapshot(7);
+}
+
+TEST_F(Resume, AnOperatorOutlastsTheLayoutThatItWasPlacedFor) {
+  compile(R"(
+    region Grid = [0..48, 0..48, 0..32]
+    region Rays = [0..4000]
+    var A, B: sparse [Rays, Grid] f64
+    var x: [Grid] f64
+    var y: [Rays] f64
+    [c in Grid] x = random(1, c)
+    [i in Rays, k in 0..16] A[i, random_int(3, i, 16), random_int(4, (i, k), 16), k] = k + 1
+    print "built"
+    iterate k in 0..2 { [i in Rays] y = sin(y + sum[c in Grid](A[i, c] * x[c])) }
+    [i in Rays, k in 0..16] B[i, 32 + random_int(3, i, 16), 32 + random_int(4, (i, k), 16), k] = 2
+    iterate k in 0..2 { [i in Rays] y = sin(y + sum[c in Grid](B[i, c] * x[c])) }
+    iterate k in 0..2 {
+      [i in Rays] y = sin(y + sum[c in Grid](A[i, c] * x[c]))
+      print "{sum(y):.17e} {sum(sin(1000 * x)):.17e}"
+    })");
+  const auto layouts_at = [&](int iteration) { return read_file(snapshot(iteration) / "0" / "3"); };
+  EXPECT_TRUE(layouts_at(2) != layouts_at(4));
+  expect_same_end_from_every_snapshot(6);
 }
 
 TEST_F(Resume, AHistoryIsStoredOnceWhicheverWayItGrows) {
@@ -170,7 +275,7 @@ TEST_F(Resume, AHistoryIsStoredOnceWhicheverWayItGrows) {
     }
     print "{sum(by_rows * by_rows)} {sum(by_columns * by_columns)} {sum(ring * ring)}")");
   const std::size_t layer = 560000, small = 20000;
-  EXPECT_LT(all_bytes(8) - all_bytes(2), (2 * 6 + 3) * layer + small);
+  EXPECT_LT(required_bytes(8) - required_bytes(2), (2 * 6 + 3) * layer + small);
   EXPECT_LT(new_bytes(8), (1 + 1 + 3) * layer + small);
   expect_same_end_from_every_snapshot(8);
 }
@@ -235,8 +340,8 @@ TEST_F(Resume, TheLastTripOfAPassIsSavedWhereLeastIsLive) {
       print sum(model)
     })");
   EXPECT_THAT(whole_log_, HasSubstr("6 iterations"));
-  EXPECT_GT(all_bytes(2), 2 * 560000);
-  EXPECT_LT(all_bytes(3), 600000);
+  EXPECT_GT(required_bytes(2), 2 * 560000);
+  EXPECT_LT(required_bytes(3), 600000);
   expect_same_end_from_every_snapshot(6);
 }
 

@@ -98,7 +98,10 @@ void WorkerHost::lacks(const std::string& path) {
 void WorkerHost::running(std::int64_t iteration) {
   // Restoring is collective, so every tile has proved intact. Until now an older checkpoint might
   // have been needed, and this overwrites it.
-  if (std::exchange(images_, std::nullopt)) stager_.stage_loaded(*this);
+  if (std::exchange(images_, std::nullopt)) {
+    stager_.stage_loaded(*this);
+    trickle_.note_recovery(Seconds(Clock::now() - born_).count());
+  }
   for (const says::Line& line : std::exchange(saved_lines_, {})) print(line.number, line.text);
   tell(says::Running{});
   if (order_.saves) wait_until([&] { return board_.gate().next_save > iteration; }, nullptr);
@@ -130,12 +133,17 @@ void WorkerHost::stage(std::int64_t iteration, const std::function<job::Snapshot
   job::Snapshot state = snapshot();
   if (rank_ == 0) unlogged_lines_.add_to(state.images.front(), board_.logged_lines());
   pace_ = {Seconds(began - computing_since_).count() / (iteration - staged_)};
-  if (const auto before = std::exchange(last_snapshot_, began))
-    pace_.save_s = Seconds(board_.gate_posted() - *before).count();
+  if (const auto before = std::exchange(last_snapshot_, began)) {
+    const double save_s = Seconds(board_.gate_posted() - *before).count();
+    const std::uint64_t bytes = staged_bytes_ + optional_bytes_;
+    trickle_.note_save(bytes, optional_bytes_, save_s);
+    pace_.save_s = save_s * staged_bytes_ / std::max<std::uint64_t>(1, bytes);
+  }
   pace_.into_pass = iteration - state.passes.last_end;
   pace_.pass_length = state.passes.last_length;
-  staged_bytes_ = 0;
-  stager_.stage(iteration, state, *this);
+  staged_bytes_ = optional_bytes_ = 0;
+  required_since_ = began;
+  stager_.stage(iteration, state, *this, trickle_.allowance(Seconds(began - born_).count()));
   staged_ = iteration;
   computing_since_ = Clock::now();
 }
@@ -145,13 +153,15 @@ bool WorkerHost::has_room_for(std::uint64_t bytes) {
 }
 
 void WorkerHost::post(checkpoint::Parcel parcel, const checkpoint::Shelf& shelf) {
-  staged_bytes_ += parcel.bytes;
+  (parcel.is_optional() ? optional_bytes_ : staged_bytes_) += parcel.bytes;
+  if (parcel.is_optional()) required_since_ = Clock::now();
   if (parcel.tiles > 0 && staged_bytes_ > 0) {
     (pace_.into_pass == 0 ? bytes_at_pass_end_ : bytes_elsewhere_) = staged_bytes_;
     if (bytes_elsewhere_ > 0) pace_.share_at_pass_end = bytes_at_pass_end_ / bytes_elsewhere_;
   }
-  if (parcel.tiles > 0) vitals_.peak_memory_bytes = runtime::peak_memory_bytes();
-  if (last_snapshot_) pace_.staging_s = Seconds(Clock::now() - *last_snapshot_).count();
+  if (parcel.tiles > 0)
+    vitals_.peak_memory_bytes = runtime::peak_memory_bytes() + stager_.memory_to_come();
+  if (last_snapshot_) pace_.staging_s = Seconds(Clock::now() - required_since_).count();
   board_.post_parcel(index_, {std::move(parcel), shelf, pace_});
 }
 

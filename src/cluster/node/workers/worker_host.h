@@ -2,6 +2,7 @@
 
 #include "base/job/host.h"
 #include "cluster/checkpoint/stager.h"
+#include "cluster/checkpoint/trickle.h"
 #include "cluster/node/delivery.h"
 #include "cluster/node/input_list.h"
 #include "cluster/node/job_directory.h"
@@ -65,6 +66,8 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   Board::Vitals& vitals_;
   int channel_;
   checkpoint::Stager stager_;
+  checkpoint::Trickle trickle_;
+  const Clock::time_point born_ = Clock::now();
   UnloggedLines unlogged_lines_;
   std::optional<std::vector<job::SavedImage>> images_;
   std::int64_t staged_ = 0, next_line_ = 0;
@@ -74,8 +77,9 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   std::optional<Borrower> borrower_;
   job::Inputs listed_;  // In this machine's job directory, when the worker started.
   std::vector<says::Line> saved_lines_;  // The checkpoint's. They follow the news of its inputs.
-  protocol::Pace pace_;                  // These three are of the checkpoint that is being staged.
-  std::uint64_t staged_bytes_ = 0;
+  protocol::Pace pace_;                  // These are of the checkpoint that is being staged.
+  std::uint64_t staged_bytes_ = 0, optional_bytes_ = 0;
+  Clock::time_point required_since_;  // Optional pieces come first, and are no part of the pace.
   std::function<void()> progress_;
   double bytes_at_pass_end_ = 0, bytes_elsewhere_ = 0;  // Of the last checkpoint of each kind.
   std::optional<Clock::time_point> last_snapshot_;

@@ -238,12 +238,42 @@ Panels::Panels(const Nonzeros& nonzeros, const PanelDraft& draft)
     (panel.wide ? write_minors<std::uint32_t>
                 : write_minors<std::uint16_t>)(formats, nonzeros.minors.data(), structure);
     write_values(formats, nonzeros, values);
+    values_bytes_ =
+        std::max(values_bytes_, values - values_.data() + size_of(draft[p]) * element_bytes_);
     if (!shares_values) values += size_of(draft[p]) * element_bytes_;
     for (int format = 0; format < kFormats; ++format)
       counts_.in_format[format] += size_of(formats.in_format[format]);
   }
-  counts_.bytes =
-      (structure - structure_.data()) + (values - values_.data()) + panels_.size() * sizeof(Panel);
+  structure_bytes_ = structure - structure_.data();
+  counts_.bytes = structure_bytes_ + (values - values_.data()) + panels_.size() * sizeof(Panel);
+}
+
+void Panels::serialize(Flat& flat) const {
+  flat(element_bytes_, strips_, counts_, structure_bytes_, values_bytes_, panels_.size());
+  for (Panel panel : panels_) {
+    flat(std::exchange(panel.structure, nullptr) - structure_.data());
+    flat(std::exchange(panel.values, nullptr) - values_.data());
+    flat(panel);
+  }
+  flat.borrow(std::as_bytes(std::span(structure_.data(), structure_bytes_)));
+  flat.borrow(std::as_bytes(std::span(values_.data(), values_bytes_)));
+}
+
+void Panels::serialize(FlatReader& reader) {
+  std::size_t count = 0;
+  reader(element_bytes_, strips_, counts_, structure_bytes_, values_bytes_, count);
+  if (count == 0) return;
+  structure_ = Buffer(structure_bytes_, Contents::anything);
+  values_ = Buffer(values_bytes_, Contents::anything);
+  panels_.resize(count);
+  for (Panel& panel : panels_) {
+    std::ptrdiff_t structure = 0, values = 0;
+    reader(structure, values, panel);
+    panel.structure = structure_.data() + structure;
+    panel.values = values_.data() + values;
+  }
+  reader.read(std::as_writable_bytes(std::span(structure_.data(), structure_bytes_)));
+  reader.read(std::as_writable_bytes(std::span(values_.data(), values_bytes_)));
 }
 
 void Panels::for_each(std::span<const Panel> panels, const Visitor& visit) const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/flat.h"
 #include "base/kernel/spmv.h"
 #include "data/sparse/assembly/draft.h"
 
@@ -48,10 +49,14 @@ class Panels {
   using Visitor = std::function<void(std::uint32_t major, std::uint32_t minor, const char* value)>;
   void for_each(std::span<const Panel> panels, const Visitor& visit) const;
 
+  void serialize(Flat& flat) const;
+  void serialize(FlatReader& reader);
+
  private:
   std::size_t element_bytes_ = 0, strips_ = 1;
   std::vector<Panel> panels_;
   Buffer structure_, values_;
+  std::size_t structure_bytes_ = 0, values_bytes_ = 0;  // That are used.
   FormatCounts counts_;
 };
 

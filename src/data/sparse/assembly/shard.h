@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/fields.h"
 #include "base/ids.h"
 #include "data/sparse/assembly/panels.h"
 #include "data/sparse/locator.h"
@@ -20,6 +21,7 @@ struct Shard {
   /// Some of the blocks, in order, whose nonzeros touch only the tile's own positions. They are the
   /// work that can overlap an exchange.
   std::vector<std::int64_t> interior;
+  TESSEL_FIELDS(home, whole_rows, cut_rows, interior)
 
   FormatCounts counts() const { return home.counts() + whole_rows.counts() + cut_rows.counts(); }
 };

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cmath>
 
 #include "comm/collectives/setup.h"
@@ -65,17 +66,46 @@ Operator::Operator(Team& team, Sorted matrix, dense::Registry& registry,
   std::vector<EntryList> bins =
       redistribute(team, std::move(matrix.tiles), std::move(placement.bins), kBinsPerTile);
 
-  std::vector<scatter::Leaves> rows, columns;
-  for (int i = 0; i < team.own_tiles().size(); ++i) {
-    Slots slots;
+  std::vector<Slots> slots(team.own_tiles().size());
+  for (int i = 0; i < team.own_tiles().size(); ++i)
     shards_.push_back(build_shard(placement, team.own_tiles().begin + i,
                                   std::move(bins[bin_of(i, kHome)]),
-                                  std::move(bins[bin_of(i, kDisplaced)]), slots));
-    rows.push_back(std::move(slots.rows));
-    columns.push_back(std::move(slots.columns));
+                                  std::move(bins[bin_of(i, kDisplaced)]), slots[i]));
+  connect(team, std::move(slots), placement.rows, placement.columns);
+}
+
+Operator::Operator(Team& team, std::vector<Tile> tiles, dense::SharedLayout rows,
+                   dense::SharedLayout columns)
+    : element_bytes_(tiles.front().element_bytes),
+      policy_(tiles.front().policy),
+      estimates_(tiles.front().estimates) {
+  std::vector<Slots> slots;
+  for (Tile& tile : tiles) {
+    shards_.push_back(std::move(tile.shard));
+    slots.push_back(std::move(tile.slots));
   }
-  rows_ = SidePlan(team, placement.rows, std::move(rows), sizeof(double));
-  columns_ = SidePlan(team, placement.columns, std::move(columns), sizeof(double));
+  connect(team, std::move(slots), std::move(rows), std::move(columns));
+}
+
+void Operator::flatten(int tile, Flat& flat) const {
+  flat(element_bytes_, policy_, estimates_, shards_[tile], rows_.plan->leaves(tile),
+       columns_.plan->leaves(tile));
+}
+
+std::uint64_t Operator::new_serial() {
+  static std::atomic<std::uint64_t> last = 0;
+  return ++last;
+}
+
+void Operator::connect(Team& team, std::vector<Slots> slots, dense::SharedLayout rows,
+                       dense::SharedLayout columns) {
+  std::vector<scatter::Leaves> of_rows, of_columns;
+  for (Slots& of_tile : slots) {
+    of_rows.push_back(std::move(of_tile.rows));
+    of_columns.push_back(std::move(of_tile.columns));
+  }
+  rows_ = SidePlan(team, std::move(rows), std::move(of_rows), sizeof(double));
+  columns_ = SidePlan(team, std::move(columns), std::move(of_columns), sizeof(double));
   count(team);
 }
 

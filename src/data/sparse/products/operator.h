@@ -18,10 +18,28 @@ class Operator {
     std::int64_t fullest_tile = 0, displaced = 0, in_cut_rows = 0, slots = 0, remote_slots = 0;
   };
 
+  /// What a checkpoint holds of it for each tile. Nothing in it depends on workers or machines.
+  struct Tile {
+    std::size_t element_bytes = 0;
+    Policy policy = Policy::with_rows;
+    std::vector<Estimate> estimates;
+    Shard shard;
+    Slots slots;
+    TESSEL_FIELDS(element_bytes, policy, estimates, shard, slots.rows, slots.columns)
+  };
+
   /// Collective.
   Operator(collectives::Team& team, Sorted matrix, dense::Registry& registry,
            std::optional<Policy> forced = {});
+  /// From this worker's tiles of one that had these layouts. Collective.
+  Operator(collectives::Team& team, std::vector<Tile> tiles, dense::SharedLayout rows,
+           dense::SharedLayout columns);
   Operator(const Operator&) = delete;
+
+  /// No other operator of this process has it. It is not 0.
+  std::uint64_t serial() const { return serial_; }
+  /// Adds what a FlatReader reads as a `Tile`. Tiles count from this worker's first.
+  void flatten(int tile, Flat& flat) const;
 
   std::optional<Side> home() const { return home_of(policy_); }
   const SidePlan& side_plan(Side side) const { return side == Side::rows ? rows_ : columns_; }
@@ -38,8 +56,12 @@ class Operator {
   EntryList entries(collectives::Team& team) const;
 
  private:
+  static std::uint64_t new_serial();
+  void connect(collectives::Team& team, std::vector<Slots> slots, dense::SharedLayout rows,
+               dense::SharedLayout columns);
   void count(collectives::Team& team);
 
+  std::uint64_t serial_ = new_serial();
   std::size_t element_bytes_;
   Policy policy_;
   std::vector<Estimate> estimates_;

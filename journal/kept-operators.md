@@ -1,0 +1,38 @@
+# Keeping operators and inputs with the checkpoint
+
+This does what [recovery-in-proportion.md](recovery-in-proportion.md) left undone.
+
+## The problem
+A checkpoint named its inputs' files, so every recovery hashed, read, sorted and placed the matrix again. With 109 million nonzeros on four workers that was 2.0 s of 4.0.
+A matrix that the program had built was saved sorted, so it was held twice and placed again too.
+
+## Optional pieces
+| Option | Verdict |
+|---|---|
+| Ordinary pieces, in the first save | That save would wait for 2 GB, and scratch would have to hold them four times |
+| Trickle them out, and let the record say when all are on two machines | A new rule in the protocol, and a round of all workers. One full disk would have to undo it |
+| Shards in shared memory that the node holds | Not built. Loading them from the page cache takes 0.15 s. It would not help the machine that takes a lost one's place, for which all wait, and shared memory has no huge pages on most hosts |
+| **Pieces that any copy may lack** | Chosen |
+
+The checkpoint always names the file too. Workers that restore it ask one another, in one round, whether each has all its pieces, and in a second whether each could read them. If not, they read the input as before.
+So nothing is agreed at saving time, and the protocol is unchanged. That one idea settled the other questions:
+- A holder that is short of room refuses such parcels, or punches them out of its files, and tells nobody.
+- Adopting a copy need not read them. Checking both copies would have read twice what loading does.
+- The archive leaves them out.
+
+An operator's tile is written by its fields, from where they lie (`base/flat.h`), in pieces of 1 MB, through a ring of 8 MB. Pointers become offsets, so the bytes are the same in every epoch,
+and a job that fails half way keeps the half that it had stored. An operator may outlive its layouts, when another matrix takes its region, so it then carries their recipes.
+
+A copy that found its disk full gave its optional parts up, and then tried the same claim again, which still counted them. So it took the room that the other copy needed, in one run of ten.
+Mending that was not enough. Later saves fill the holes, and pass over the blocks that were claimed behind them, and a claim fills holes that the next save may not yet use. A full disk now takes both back.
+
+## The budget
+A worker earns 3% of its age after the first 8 s, and is charged the optional bytes' share of each save's whole length, hidden or not. So a job of 10 s can lose 0.06 s.
+After a recovery it also earns a quarter of its age, up to what that recovery's set-up took. Otherwise a job that fails every few seconds would never keep anything.
+A piece must have been in two snapshots running, so an input that is read anew in each iteration is never stored. Up to 256 kB go with the first save.
+
+## The simulator
+Its disks now have files with several names. The first version lost checkpoints in 9 schedules of 20,000: a slow write of the old epoch landed in the adopted file.
+That is the fault which the real node's fence prevents, and which I had left out of the model. I first blamed a ward's parcel that comes before the adoption; mending that changed nothing.
+The three rules of adoption are planted broken in `tests/faults/test_simulated_adoption.py`. They are planted in the model, since the simulator does not run the node's code.
+It does not know optional pieces, because no message does.

@@ -1,0 +1,133 @@
+"""Operators and inputs are kept with the checkpoint if there is room, so that a recovery reads no input."""
+
+import json
+import os
+import shutil
+import signal
+
+import numpy as np
+import pytest
+import scipy.sparse as sparse
+
+from faults.jobs import library
+from support import events_in, wait_until
+
+# Its trips are slow while the file `slow` exists, and it does not pass trip 20,000 meanwhile. Then its state grows.
+PROGRAM = """
+extern fn pace(step: int) -> int from "LIBRARY"
+region Line = [0..3000]
+input A: [Line, Line] f64
+input c: [0..?] f64
+var x, y: [Line] f64 = 1
+var late: [0..LATE] f64
+iterate k in 0..20200 {
+  assert pace(k) == 0
+  if k % 100 == 0 {
+    [i in Line] y = sum[j in Line](A[i, j] * x[j])
+    x = sin(y + sum(c) + sum(late))
+  }
+  if k > 20000 and k % 20 == 0 { [i in 0..LATE] late = random(k, i) }
+}
+print "{sum(x):.17e}"
+"""
+LIBRARY = """
+#include <unistd.h>
+long pace(long step) {
+  do {
+    if (access("HERE/slow", F_OK) != 0) break;
+    usleep(5000);
+  } while (step == 20000);
+  return 0;
+}
+"""
+NONZEROS, ELEMENTS = 180_000, 1_000_000
+MACHINES = ["-n", 2, "--simulate-machines", 2, "--spares", 1, "--allow-memory-scratch", "--scratch", "disks"]
+
+
+class Run:
+    """A machine's two copies of the inputs take 9 MB."""
+
+    def __init__(self, tessel, late=1, prefix=()):
+        self.tessel, self.prefix, self.inputs = tessel, prefix, tessel.directory / "inputs"
+        self.inputs.mkdir()
+        sparse.save_npz(self.inputs / "A.npz", sparse.random(3000, 3000, NONZEROS / 9e6, "csr", random_state=1))
+        np.save(self.inputs / "c.npy", np.random.default_rng(1).normal(size=ELEMENTS))
+        source = PROGRAM.replace("LATE", str(late)).replace("LIBRARY", library(tessel, "pace.so", LIBRARY))
+        self.command = ["run", tessel.write(source), "--input", "inputs", "--tiles", 4]
+        self.expected = tessel(*self.command, "-n", 1).stdout
+        self.slow = tessel.write("", "slow")
+        self.job = tessel.start(*self.command, *MACHINES, "--job", "job", "--events", "events", prefix=prefix)
+        self.wait_for("saved", 1)
+
+    def events(self, kind):
+        return events_in(self.tessel.directory / "events", kind)
+
+    def wait_for(self, kind, count):
+        self.job.wait_for_event(self.tessel.directory / "events", kind, lambda _: len(self.events(kind)) >= count)
+
+    def ask(self, *words):
+        return json.loads(self.tessel(*words, "--json", prefix=self.prefix).stdout)
+
+    def working(self):
+        return wait_until(lambda: [one for one in self.ask("status", "job")["machines"] if one["workers"]], "workers")
+
+    def kill(self, victim):
+        before, machine = len(self.events("resumed")), self.working()[-1]
+        os.kill((machine if victim == "machine" else machine["workers"][0])["pid"], signal.SIGKILL)
+        self.wait_for("resumed", before + 1)
+
+    def kept_bytes(self):
+        """In the recorded checkpoint, by each working machine."""
+        stores = [self.ask("verify", machine["scratch"])["checkpoints"] for machine in self.working()]
+        return [sum(one["kept_input_bytes"] for one in store if one["recorded"]) for store in stores]
+
+    def wait_until_kept(self):
+        self.kill("worker")  # So the job is in a hurry to keep them.
+        # A worker's last piece is one of `c`, and larger than all that this sum leaves out.
+        wait_until(lambda: min(self.kept_bytes()) >= 10 * NONZEROS + 8 * ELEMENTS, "the inputs to be kept")
+        self.wait_for("saved", len(self.events("saved")) + 1)
+
+    def finish(self):
+        self.slow.unlink()
+        assert self.job.wait().stdout == self.expected
+        assert not self.events("paused")
+
+
+def small_disks(tessel, namespaces, megabytes):
+    """Returns them, and what makes a command see them."""
+    disks = [namespaces.small_disk("all", tessel.directory / "disks" / f"machine{i}", megabytes) for i in range(3)]
+    return disks, namespaces.enter(namespaces.machine("all"))
+
+
+def test_a_recovery_reads_no_input(tessel):
+    run = Run(tessel)
+    run.wait_until_kept()
+    shutil.rmtree(run.inputs)
+    run.kill("machine")
+    run.kill("worker")
+    run.finish()
+
+
+def test_they_are_stored_once_in_each_copy(tessel, namespaces):
+    disks, inside = small_disks(tessel, namespaces, 100)
+    run = Run(tessel, prefix=inside)
+    run.wait_until_kept()
+    assert 8e6 < max(shutil.disk_usage(disk).used for disk in disks) < 12e6
+    run.finish()
+
+
+def test_without_room_for_them_a_recovery_reads_the_inputs(tessel, namespaces):
+    run = Run(tessel, prefix=small_disks(tessel, namespaces, 6)[1])
+    run.kill("worker")
+    run.wait_for("saved", len(run.events("saved")) + 12)
+    run.kill("machine")
+    run.finish()
+    assert len(run.events("failed")) == 2
+
+
+def test_they_give_way_when_the_state_needs_their_room(tessel, namespaces):
+    # The state comes to need 27 MB of the 31.
+    run = Run(tessel, late=1_850_000, prefix=small_disks(tessel, namespaces, 30)[1])
+    run.wait_until_kept()
+    run.finish()
+    assert len(run.events("failed")) == 1
