@@ -40,7 +40,8 @@ struct SavedRecipe {
   Plain<dense::CutRule> rule;
   std::vector<Plain<dense::Layout::ChosenCut>> chosen;
   bool replicated = false;
-  TESSEL_FIELDS(model, rule, chosen, replicated)
+  int least_blocks = 1;
+  TESSEL_FIELDS(model, rule, chosen, replicated, least_blocks)
 };
 
 struct SavedLayout {
@@ -134,7 +135,7 @@ Names serials_of(std::span<const SharedInstance> instances) {
 
 SavedRecipe recipe_of(const dense::Layout& layout) {
   const dense::Layout::Recipe& recipe = layout.recipe();
-  SavedRecipe saved{{recipe.model}, {recipe.rule}, {}, recipe.replicated};
+  SavedRecipe saved{{recipe.model}, {recipe.rule}, {}, recipe.replicated, recipe.least_blocks};
   for (const auto& cut : recipe.chosen) saved.chosen.push_back({cut});
   return saved;
 }

@@ -145,15 +145,16 @@ TEST(Blocks, CoverTheBoxInAMonotoneOrderAndCanBeLocated) {
   for (const Region& region :
        {Region::of({1}), Region::of({5000}), Region::of({3, 4100}), Region::of({700, 9}),
         Region::of({5, 301, 130}), Region::of({3, 11, 2500}), Region::of({2, 3, 200, 100})}) {
-    for (bool ordered : {false, true}) {
+    for (const auto& [ordered, grain] :
+         {std::pair{false, 2048}, {true, 2048}, {false, 128}, {true, 64}, {false, 640}}) {
       const Box box = region.box();
-      const Blocks blocks(box, ordered);
+      const Blocks blocks(box, ordered, grain);
       std::int64_t covered = 0;
       for (std::int64_t number = 0; number < blocks.count(); ++number) {
         const Box block = blocks[number];
         ASSERT_TRUE(!block.empty() && box.contains(block));
         ASSERT_LE(block.size(), blocks.most_elements());
-        ASSERT_LE(blocks.most_elements(), Blocks::kMostElements);
+        ASSERT_LE(blocks.most_elements(), grain);
         for_each_position(block, [&](const Point& position) {
           const Blocks::Place place = blocks.locate(position);
           ASSERT_EQ(place.block, number);

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/radix_sort.h"
+#include "base/thresholds.h"
 #include "data/sparse/assembly/numbering.h"
 #include "data/sparse/assembly/strips.h"
 #include "data/sparse/assembly/transpose.h"
@@ -60,16 +61,17 @@ PanelDraft rows_by_block(std::span<const Run> runs, Locator& locator, std::int64
   return draft;
 }
 
-PanelDraft draft_home(EntryList list, Nonzeros& nonzeros, Side side, const dense::Layout& layout,
-                      TileId tile) {
+/// `rows` has the list's runs, in the order that each column's line is to have them.
+PanelDraft draft_home(EntryList list, std::span<const Run> rows, Nonzeros& nonzeros, Side side,
+                      const dense::Layout& layout, TileId tile) {
   Locator locator(layout);
-  const std::int64_t blocks = addressable_blocks(layout.box(tile)).count();
+  const std::int64_t blocks = addressable_blocks(layout, tile).count();
   if (side == Side::rows) return rows_by_block(list.runs(), locator, blocks);
   LargeVector<Address> addresses(list.size());
   std::ranges::transform(list.columns(), addresses.begin(),
                          [&](std::int64_t column) { return Address(locator.place(column)); });
   list = EntryList();
-  return transpose(nonzeros, std::move(addresses), blocks);
+  return transpose(nonzeros, rows, std::move(addresses), blocks);
 }
 
 /// Once the majors are final. A panel is small enough to be read again from cache.
@@ -120,6 +122,16 @@ class Renumbering {
   LargeVector<std::uint32_t> final_;
   std::uint32_t next_ = 0;
 };
+
+/// Rows that pass through the same columns get near slots, and the columns' lines list them in that
+/// order. Finding it would take too long for rows that have only an entry or two here.
+std::vector<Run> rows_by_likeness(const EntryList& list, const dense::Region& columns) {
+  constexpr std::size_t kLeastMeanRow = 3, kMostCachedSlots = 4096;
+  if (list.size() < kLeastMeanRow * list.runs().size() ||
+      list.runs().size() <= threshold<std::size_t>(kMostCachedSlots, 2))
+    return {};
+  return in_local_order(list, columns);
+}
 
 enum class SlotOrder {
   first_use,  // Keeps the slots that a line touches in few cache lines.
@@ -190,9 +202,15 @@ Shard build_shard(const NonzeroPlacement& placement, TileId tile, EntryList home
 
   Nonzeros at_home;
   PanelDraft home_lines, whole_rows, cut_rows;
+  std::vector<std::uint32_t> alike;
   if (!home.empty()) {
+    std::vector<Run> of_lines;
+    if (!by_rows && order == SlotOrder::first_use)
+      of_lines = rows_by_likeness(home, placement.columns->region());
+    for (const Run& run : of_lines) alike.push_back(rows(run.row));
+    if (!by_rows && of_lines.empty()) of_lines.assign(home.runs().begin(), home.runs().end());
     at_home = nonzeros_of(home, by_rows ? Side::columns : Side::rows, by_rows ? columns : rows);
-    home_lines = draft_home(std::move(home), at_home, *side,
+    home_lines = draft_home(std::move(home), of_lines, at_home, *side,
                             by_rows ? *placement.rows : *placement.columns, tile);
   }
   const std::vector<Run> runs = side ? std::vector(displaced.runs().begin(), displaced.runs().end())
@@ -207,6 +225,7 @@ Shard build_shard(const NonzeroPlacement& placement, TileId tile, EntryList home
                             [&](Renumbering& numbers) {
                               for (PanelDraft* draft : {&whole_rows, &cut_rows})
                                 for (Line& line : draft->lines) numbers.apply(line.major);
+                              for (std::uint32_t& number : alike) numbers.apply(number);
                               if (!by_rows) numbers.apply_to_minors(home_lines, at_home);
                             });
   slots.columns =
