@@ -141,7 +141,8 @@ SavedRecipe recipe_of(const dense::Layout& layout) {
 }
 
 dense::SharedLayout layout_from(const SavedRecipe& saved, const dense::Region& region, int tiles) {
-  dense::Layout::Recipe recipe{saved.model.value, saved.rule.value, {}, saved.replicated};
+  dense::Layout::Recipe recipe{
+      saved.model.value, saved.rule.value, {}, saved.replicated, saved.least_blocks};
   for (const auto& cut : saved.chosen) recipe.chosen.push_back(cut.value);
   return std::make_shared<dense::Layout>(region, tiles, std::move(recipe));
 }
