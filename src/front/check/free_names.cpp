@@ -153,6 +153,7 @@ class Finder {
       (*scope)[parameter.name.text] = {.may_be_function = kind == function};
     }
     for (const syntax::Parameter& parameter : node.parameters) visit(parameter.type);
+    for (const auto& [generic, region] : node.default_regions) visit(region);
     visit_all(node.result, node.body);
   }
   void visit_node(const syntax::Declare& node) {

@@ -10,26 +10,35 @@ namespace {
 
 constexpr int kLongestFormula = 2000;
 
-/// Writes out the function's own constants and arrays. False if it needs anything that can change.
-bool write_out(const Context& context, Expr& expr, int& nodes_left) {
-  if (--nodes_left < 0) return false;
-  if (expr.op == Op::variable) {
-    const VariableFacts& facts = context.variables[VariableId(expr.id)];
-    if (facts.origin == Origin::argument || is_fixed_at_top(context, expr)) return true;
-    if (facts.origin != Origin::constant || !facts.definition) return false;
-    expr = *facts.definition;
-    return write_out(context, expr, nodes_left);
-  }
-  if (expr.op == Op::region_of) {
-    if (expr.id < context.routine.first_array.value) return true;
-    const auto& formula = context.arrays[ArrayId(expr.id)].formula;
-    if (!formula) return false;
-    expr = *formula;
-    return write_out(context, expr, nodes_left);
-  }
-  return is_stable(context, expr) && std::ranges::all_of(expr.operands, [&](Expr& part) {
-           return write_out(context, part, nodes_left);
-         });
+using IsInSight = std::function<bool(const Expr& name)>;
+
+/// Writes out the constants and arrays that are not in sight. False if it needs anything that can
+/// change.
+bool write_out(const Context& context, Expr& expr, const IsInSight& is_in_sight, int& nodes_left) {
+  if (--nodes_left < 0 || !is_stable(context, expr)) return false;
+  const auto write_part = [&](Expr& part) {
+    return write_out(context, part, is_in_sight, nodes_left);
+  };
+  if (expr.op != Op::variable && expr.op != Op::region_of)
+    return std::ranges::all_of(expr.operands, write_part);
+  if (is_in_sight(expr)) return true;
+  if (expr.op == Op::variable && context.variables[VariableId(expr.id)].origin != Origin::constant)
+    return false;
+  const std::optional<Expr>& formula = expr.op == Op::variable
+                                           ? context.variables[VariableId(expr.id)].definition
+                                           : context.arrays[ArrayId(expr.id)].formula;
+  if (formula) expr = *formula;
+  return formula && write_part(expr);
+}
+
+std::optional<Region> written_out(const Context& context, Region region,
+                                  const IsInSight& is_in_sight) {
+  int nodes_left = kLongestFormula;
+  const auto is_known = [&](Expr& expr) {
+    return write_out(context, expr, is_in_sight, nodes_left);
+  };
+  if (!is_known(region.box) || !std::ranges::all_of(region.parts, is_known)) return std::nullopt;
+  return region;
 }
 
 void pass_arguments(const Context& context, Expr& expr, const tree::Call& call) {
@@ -49,11 +58,19 @@ void pass_arguments(const Context& context, Expr& expr, const tree::Call& call) 
 
 }  // namespace
 
-std::optional<Region> in_terms_of_parameters(Context& context, Region region) {
-  int nodes_left = kLongestFormula;
-  const auto is_known = [&](Expr& expr) { return write_out(context, expr, nodes_left); };
-  if (!is_known(region.box) || !std::ranges::all_of(region.parts, is_known)) return std::nullopt;
-  return region;
+std::optional<Region> in_terms_of_parameters(const Context& context, Region region) {
+  return written_out(context, std::move(region), [&](const Expr& name) {
+    if (name.op == Op::region_of) return name.id < context.routine.first_array.value;
+    return context.variables[VariableId(name.id)].origin == Origin::argument ||
+           is_fixed_at_top(context, name);
+  });
+}
+
+std::optional<Region> in_earlier_terms(const Context& context, Region region,
+                                       const Savepoint& then) {
+  return written_out(context, std::move(region), [&](const Expr& name) {
+    return name.id < (name.op == Op::region_of ? then.arrays : then.variables);
+  });
 }
 
 Region in_terms_of_arguments(const Context& context, Region region, const tree::Call& call) {

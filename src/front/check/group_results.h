@@ -8,9 +8,12 @@
 namespace tessel::check {
 
 /// The region in terms of the present function's parameters and the top level, if it can be.
-std::optional<Region> in_terms_of_parameters(Context& context, Region region);
+std::optional<Region> in_terms_of_parameters(const Context& context, Region region);
 /// Such a region, in terms of what `call` passes.
 Region in_terms_of_arguments(const Context& context, Region region, const tree::Call& call);
+/// The region in terms of what had been declared by `then`, if it can be.
+std::optional<Region> in_earlier_terms(const Context& context, Region region,
+                                       const Savepoint& then);
 
 /// Makes that the result of the present function.
 void declare_group_result(Context& context, const GroupType& type, Span span);

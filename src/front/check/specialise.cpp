@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "front/check/captures.h"
-#include "front/check/group_types.h"
+#include "front/check/domains.h"
+#include "front/check/group_results.h"
+#include "front/check/regions.h"
 
 namespace tessel::check {
 namespace {
@@ -40,11 +42,55 @@ std::optional<WrittenFields> fields_of(Context& context, const FunctionName& fun
   return written_fields(context, type);
 }
 
+/// The regions that a generic's default gives, one for each field. Its calls are checked, but not
+/// made.
+std::vector<Region> default_regions(Context& context, const FunctionName& function,
+                                    const Arguments& arguments, const Syntax& written) {
+  Scope scope;
+  for (std::size_t i = 0; i < arguments.size(); ++i)
+    if (arguments[i] && !arguments[i]->domain.region)
+      scope[function.syntax->parameters[i].name.text] = {arguments[i]->entity, arguments[i]->span};
+  const Temporarily names(context.names, names_around(function).with(std::move(scope)));
+  const Temporarily domains(context.domains, {});
+  const Savepoint before(context);
+  std::vector<Region> regions;
+  const auto add_region = [&] {
+    const auto region = in_earlier_terms(context, check_region(context, written), before);
+    if (!region)
+      throw Mistake("undecided-generic", written.span,
+                    "this region does not follow from the arguments");
+    box_of(*region, written.span);
+    regions.push_back(*region);
+  };
+  collect(context, [&] { for_each_field(context, add_region); });
+  before.roll_back(context);
+  return regions;
+}
+
+/// A number that is given for `x: [R] T`, or for one of its fields, fills R's default region.
+void apply_default_regions(Context& context, const FunctionName& function, const Arguments& given,
+                           std::size_t parameter, std::vector<ArrayExpr>& fields) {
+  const TypeExpr& type = function.syntax->parameters[parameter].type;
+  const auto is_number = [&](const ArrayExpr& field) {
+    return std::holds_alternative<Expr>(field.entity) && !field.domain.region;
+  };
+  if (type.kind != Kind::array || type.extent->operands.size() != 1 ||
+      std::ranges::none_of(fields, is_number))
+    return;
+  const auto written = function.syntax->default_regions.find(type.extent->operands[0].text);
+  if (written == function.syntax->default_regions.end()) return;
+  const std::vector<Region> regions = default_regions(context, function, given, written->second);
+  if (regions.size() != 1 && regions.size() != fields.size()) return;
+  for (std::size_t i = 0; i < fields.size(); ++i)
+    if (is_number(fields[i]))
+      close_domain(context, fields[i].domain, regions[i % regions.size()], fields[i].span);
+}
+
 /// Gives a function one parameter for each field of a group, and one generic for each region.
 class Splitter {
  public:
   Splitter(Context& context, const FunctionName& function, const Arguments& arguments)
-      : context_(context), written_(*function.syntax), arguments_(arguments) {
+      : context_(context), function_(function), written_(*function.syntax), arguments_(arguments) {
     for (std::size_t i = 0; i < arguments.size(); ++i) {
       const syntax::Parameter& parameter = written_.parameters[i];
       if (auto fields = fields_of(context, function, parameter.type)) {
@@ -81,8 +127,11 @@ class Splitter {
       for (std::size_t field = 0; field < suffixes_of(shape).size(); ++field)
         made.parameters.push_back(shape.parts.empty() ? written_.parameters[i]
                                                       : parameter_for(i, field));
-      if (arguments_[i])
-        std::ranges::move(split(context_, *arguments_[i], shape), std::back_inserter(all));
+      if (arguments_[i]) {
+        std::vector<ArrayExpr> fields = split(context_, *arguments_[i], shape);
+        apply_default_regions(context_, function_, arguments_, i, fields);
+        std::ranges::move(fields, std::back_inserter(all));
+      }
       all.resize(made.parameters.size());
     }
     return all;
@@ -169,6 +218,7 @@ class Splitter {
   }
 
   Context& context_;
+  const FunctionName& function_;
   const syntax::Function& written_;
   const Arguments& arguments_;
   std::map<std::size_t, std::vector<TypeExpr>>

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -206,7 +207,8 @@ struct Function {
   std::vector<Parameter> parameters;
   std::optional<TypeExpr> result;
   Block body;
-  std::optional<Name> library;  // Of an extern function, which has no body.
+  std::optional<Name> library;                  // Of an extern function, which has no body.
+  std::map<std::string, Expr> default_regions;  // From `<R = region>`.
 };
 
 struct Reduction {

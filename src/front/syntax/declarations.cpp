@@ -42,9 +42,13 @@ void parse_variable_group(Cursor& in, Kind kind, Block& block) {
   }
 }
 
-std::vector<Name> parse_generics(Cursor& in) {
+std::vector<Name> parse_generics(Cursor& in, std::map<std::string, Expr>* defaults = nullptr) {
   std::vector<Name> names;
-  if (in.accept("<")) in.list_until(">", [&] { names.push_back(in.expect_name("a name")); });
+  if (!in.accept("<")) return names;
+  in.list_until(">", [&] {
+    names.push_back(in.expect_name("a name"));
+    if (defaults && in.accept("=")) (*defaults)[names.back().text] = parse_operand(in);
+  });
   return names;
 }
 
@@ -84,8 +88,9 @@ Block parse_body(Cursor& in, std::vector<Diagnostic>& diagnostics) {
 }
 
 Function parse_signature(Cursor& in) {
-  Function function{in.expect_name("the function's name"), parse_generics(in),
-                    parse_parameters(in)};
+  Function function{in.expect_name("the function's name")};
+  function.generics = parse_generics(in, &function.default_regions);
+  function.parameters = parse_parameters(in);
   if (in.accept("->")) function.result = parse_type(in);
   return function;
 }

@@ -216,6 +216,8 @@ Expr make_expr(Kind kind, Span span, std::string text, std::vector<Expr> operand
 
 Expr parse_expr(Cursor& in) { return parse_above(in, kNone); }
 
+Expr parse_operand(Cursor& in) { return parse_above(in, kPower); }
+
 Expr parse_masked(Cursor& in) {
   Expr region = parse_expr(in);
   if (!in.at("where")) return region;

@@ -16,6 +16,8 @@ Expr make_expr(Expr::Kind kind, Span span, std::string text, std::vector<Expr> o
 Expr parse_expr(Cursor& in);
 /// An expression and perhaps `where condition`, which makes it a bracket.
 Expr parse_masked(Cursor& in);
+/// An expression with no operator outside its brackets.
+Expr parse_operand(Cursor& in);
 Expr parse_bracket(Cursor& in);
 Expr parse_pattern(Cursor& in);
 
