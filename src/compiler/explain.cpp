@@ -166,7 +166,9 @@ class Explainer {
         [&](const Feed& s) {
           const plan::Product& product = program_.products[s.product].info;
           return "feed the product with " + name(s.product) +
-                 (product.fusion ? " (and its transpose, in one reading)" : "") +
+                 (product.fusion
+                      ? " (and its transpose, in one reading if its rows are placed in clusters)"
+                      : "") +
                  (product.factors > 1 ? "; two factors travel, where `A * (w * x)` would send one"
                                       : "");
         });

@@ -30,7 +30,10 @@ void Executor::run(Meter& meter) try {
     const std::int64_t iterations = progress.iterations;
     const bool timed = meter.times(step);
     if (timed) meter.start_step();
-    take_step();
+    if (std::holds_alternative<plan::Sweep>(worker_.plan.steps[step].action))
+      meter.subnormals().run(step, [this] { take_step(); });
+    else
+      take_step();
     if (timed) meter.end_step(step);
     if (progress.iterations > iterations) meter.end_iteration();
   }

@@ -102,7 +102,7 @@ job::Summary Meter::summary() {
   struct Figures {
     double setup_s, solve_s;
     std::int64_t sent_bytes, received_bytes, memory_bytes, network_bytes;
-    double computing_s, most_computing_s;
+    double computing_s, most_computing_s, subnormal_share;
   };
   const transport::Counters& counters = worker_.team.endpoint().counters();
   const double computing_s = computing_seconds();
@@ -113,7 +113,8 @@ job::Summary Meter::summary() {
               peak_memory_bytes(),
               counters.network_bytes,
               computing_s,
-              computing_s};
+              computing_s,
+              subnormals_.share()};
   for (plan::StepId id : worker_.plan.steps.ids()) {
     const plan::Step& step = worker_.plan.steps[id];
     if (reads_a_file(step)) own.setup_s += costs_[id].seconds;
@@ -127,7 +128,8 @@ job::Summary Meter::summary() {
                    std::max(a.memory_bytes, b.memory_bytes),
                    a.network_bytes + b.network_bytes,
                    a.computing_s + b.computing_s,
-                   std::max(a.most_computing_s, b.most_computing_s)};
+                   std::max(a.most_computing_s, b.most_computing_s),
+                   std::max(a.subnormal_share, b.subnormal_share)};
   });
 
   job::Summary summary{
@@ -143,6 +145,7 @@ job::Summary Meter::summary() {
       .nonzero_imbalance = worker_.products.nonzero_imbalance(),
       .work_imbalance =
           all.computing_s > 0 ? all.most_computing_s * worker_.team.size() / all.computing_s : 1,
+      .subnormal_share = all.subnormal_share,
       .median_iteration_s = iterations_.median(),
       .slowest_iterations_s = iterations_.mean_of_slowest(0.01)};
   worker_.written.summarise(summary);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "runtime/durations.h"
+#include "runtime/subnormal_watch.h"
 #include "runtime/worker.h"
 
 namespace tessel::runtime {
@@ -22,6 +23,7 @@ class Meter {
   void start_step();
   void end_step(plan::StepId step);
   void end_iteration();
+  SubnormalWatch& subnormals() { return subnormals_; }
 
   /// Collective. The profile is complete only on rank 0.
   job::Summary summary();
@@ -44,6 +46,7 @@ class Meter {
   IdVector<plan::StepId, Cost> costs_;
   std::optional<Clock::time_point> last_iteration_;
   Durations iterations_;
+  SubnormalWatch subnormals_{worker_.plan};
 };
 
 }  // namespace tessel::runtime

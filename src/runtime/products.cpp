@@ -162,6 +162,8 @@ void Products::multiply(plan::ProductId id) {
     for (plan::ArrayId operand : planned.fusion->operands)
       fusion.operands.push_back(&worker_.instances.for_reading(operand));
   }
+  if (planned.fusion && worker_.job.survey)
+    shared_readings_[planned.matrix] = fusion.back != nullptr;
   bound.product.multiply(for_each_tile_, fusion);
 }
 

@@ -62,6 +62,9 @@ class Products {
 
   /// Of the latest operator made from each array.
   const std::map<plan::ArrayId, std::string>& descriptions() const { return descriptions_; }
+  /// For each matrix whose product was planned to share a reading with its transpose's: whether the
+  /// latest did.
+  const std::map<plan::ArrayId, bool>& shared_readings() const { return shared_readings_; }
   /// Of the operator with the most nonzeros so far.
   double nonzero_imbalance() const { return imbalance_; }
 
@@ -89,6 +92,7 @@ class Products {
   std::map<std::uint64_t, Prepared> prepared_;  // By the array's serial.
   IdVector<plan::ProductId, Current> current_;
   std::map<plan::ArrayId, std::string> descriptions_;
+  std::map<plan::ArrayId, bool> shared_readings_;
   std::int64_t most_nonzeros_ = 0;
   double imbalance_ = 1;
 };

@@ -53,6 +53,9 @@ void print_survey(Worker& worker) {
     print(fmt::format("  `{}` is {}", worker.plan.arrays[id].name, reason));
     std::istringstream lines(operators.contains(id) ? operators.at(id) : "");
     for (std::string line; std::getline(lines, line);) print("    " + line);
+    if (const auto& shared = worker.products.shared_readings(); shared.contains(id))
+      print(fmt::format("    a product and the one with its transpose that follows read it {}",
+                        shared.at(id) ? "once" : "twice"));
   }
   for (const auto& [place, method] : worker.query_methods)
     if (!method.empty())

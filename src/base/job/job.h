@@ -173,6 +173,8 @@ struct Summary {
   std::int64_t network_bytes = 0;  // The part of those sent that went to other machines.
   double nonzero_imbalance = 1;
   double work_imbalance = 1;  // The most processor time that a worker computed for, over the mean.
+  /// Of the time of a worker's sweeps, the most that went on those that met subnormal numbers.
+  double subnormal_share = 0;
   /// On rank 0, from the end of one iteration to the end of the next, with any wait for a save.
   double median_iteration_s = 0, slowest_iterations_s = 0;  // The latter: the mean of 1%.
   std::vector<StepProfile> steps;                           // If a profile was asked for.
@@ -182,8 +184,8 @@ struct Summary {
   bool reads_own_files = false, has_pieces = false;         // Only if it saves.
   TESSEL_FIELDS(iterations, rounds, resumed_from, setup_s, solve_s, sent_bytes, max_received_bytes,
                 peak_memory_bytes, network_bytes, nonzero_imbalance, work_imbalance,
-                median_iteration_s, slowest_iterations_s, steps, busy_s, outputs, contents,
-                reads_own_files, has_pieces)
+                subnormal_share, median_iteration_s, slowest_iterations_s, steps, busy_s, outputs,
+                contents, reads_own_files, has_pieces)
 };
 
 }  // namespace tessel::job

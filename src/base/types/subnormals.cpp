@@ -41,6 +41,17 @@ Subnormals SubnormalMode::current() {
   return control_register() & kFlushBits ? Subnormals::flushed : Subnormals::kept;
 }
 
+bool has_met_subnormal() {
+#ifdef __x86_64__
+  constexpr std::uint64_t kFlag = 2;  // Denormal operand (DE).
+  const std::uint64_t status = control_register();
+  if (status & kFlag) set_control_register(status & ~kFlag);
+  return status & kFlag;
+#else
+  return false;  // ARM's processors take them at full speed.
+#endif
+}
+
 void flush_subnormals(const Type& type, std::byte* values, std::int64_t count) {
   using enum Type::Kind;
   const std::size_t bytes = size_of(type);

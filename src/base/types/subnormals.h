@@ -26,6 +26,10 @@ class SubnormalMode {
   Subnormals before_;
 };
 
+/// Whether this thread has computed with a subnormal number since it last asked. The processor
+/// keeps a flag, so this takes a few cycles.
+bool has_met_subnormal();
+
 /// Makes each subnormal float in `count` adjacent values a zero of the same sign.
 void flush_subnormals(const Type& type, std::byte* values, std::int64_t count = 1);
 

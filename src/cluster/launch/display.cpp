@@ -9,6 +9,8 @@
 
 #include "base/wording.h"
 
+#include "base/thresholds.h"
+
 namespace tessel::launch {
 namespace {
 
@@ -81,6 +83,15 @@ void Display::event(const Json& event) {
   if (name == "started" || name == "resumed" || name == "saved") is_halted_ = false;
   if (name == "resumed") saves_ = iterations_ = {};
   if (const std::string sentence = sentence_for(event); !sentence.empty()) say(sentence);
+  constexpr double kMuch = 0.5;
+  const double share = event.value("subnormal_share", 0.0);
+  if (!request_.quiet && share >= kMuch &&
+      event.value("solve_s", 0.0) >= threshold<double>(0.05, 0))
+    say(fmt::format(
+        "{:.0f}% of the time in passes over arrays went on passes that met subnormal numbers, "
+        "which are slow on many "
+        "processors. If those may count as zeros, add the line `flush subnormals` to the program",
+        100 * share));
 }
 
 std::string Display::sentence_for(const Json& event) const {

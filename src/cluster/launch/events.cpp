@@ -49,7 +49,8 @@ Json finished_event(const job::Summary& summary, std::chrono::duration<double> t
                                  {"max_received_bytes", summary.max_received_bytes},
                                  {"peak_memory_bytes", summary.peak_memory_bytes},
                                  {"nonzero_imbalance", summary.nonzero_imbalance},
-                                 {"work_imbalance", summary.work_imbalance}});
+                                 {"work_imbalance", summary.work_imbalance},
+                                 {"subnormal_share", summary.subnormal_share}});
 }
 
 Json ended_event(const Outcome& outcome) {

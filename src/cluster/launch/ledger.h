@@ -37,7 +37,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Output, file, dataset, hash, ite
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Summary, iterations, rounds, resumed_from, setup_s,
                                                 solve_s, sent_bytes, max_received_bytes,
                                                 peak_memory_bytes, network_bytes, nonzero_imbalance,
-                                                work_imbalance, median_iteration_s,
+                                                work_imbalance, subnormal_share, median_iteration_s,
                                                 slowest_iterations_s, steps, busy_s, outputs,
                                                 contents, reads_own_files, has_pieces)
 
