@@ -40,11 +40,17 @@ const Words kFlags = {"-std=c++2a",         "-O3",     "-ffp-contract=off", "-fn
                       "-fno-rtti",          "-fPIC",   "-fno-plt",          "-w"};
 
 /// Flags that not every compiler has, and that those without them do not need.
-const Words kOptionalFlags = {"-fno-loop-unroll-and-jam", "-fno-tree-pre",
-                              "-fno-tree-sink",           "-fno-tree-loop-distribution",
-                              "-mmove-max=512",           "-mstore-max=512",
-                              "-fdump-tree-vect",         "-dP",
-                              "-fstack-reuse=none",       "-mtune-ctrl="};
+const Words kOptionalFlags = {"-fno-loop-unroll-and-jam",
+                              "-fno-tree-pre",
+                              "-fno-tree-sink",
+                              "-fno-tree-loop-distribution",
+                              "-mmove-max=512",
+                              "-mstore-max=512",
+                              "-fdump-tree-vect",
+                              "-dP",
+                              "-fno-thread-jumps",
+                              "-fstack-reuse=none",
+                              "-mtune-ctrl="};
 
 /// The cures of miscompilations.h.
 const std::string kKeepBranches = "-fno-tree-loop-if-convert";
@@ -71,7 +77,10 @@ Words flags_for(const emit::KernelSource& source, const std::string& level) {
   flags.push_back("-fno-loop-unroll-and-jam");
   // This would move a reduction's step into the branches of a clamp, where it cannot be vectorised.
   flags.push_back("-fno-tree-pre");
-  // And this a call of `sin` into the branch that uses its result. But it speeds up wide stencils.
+  // Nor can branches that have been threaded through one another, as those of `bin_of` would be.
+  flags.push_back("-fno-thread-jumps");
+  // This would move a call of `sin` into the branch that uses its result. But it speeds up wide
+  // stencils.
   if (source.calls_library) flags.push_back("-fno-tree-sink");
   // The mark that ends the life of a local tuple or small array keeps a branch around it a branch.
   flags.push_back("-fstack-reuse=none");

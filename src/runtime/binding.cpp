@@ -193,11 +193,13 @@ bool Binding::is_written(const Instance* array, std::span<Instance* const> array
 dense::Box Binding::between_neighbours(TileId tile) const {
   constexpr std::int64_t kFar = std::int64_t{1} << 62;
   dense::Box box = layout_->box(layout_->is_replicated() ? TileId(0) : tile);
+  const bool at_edges =
+      std::ranges::any_of(sweep_.stages, &plan::Skew::at_edges, &plan::Stage::skew);
   for (int d = 0; d < box.rank; ++d) {
     const kernel::Range& range = layout_->region().ranges[d];
     const std::int64_t to_sweep = range.first - partition_.anchor().base[d];
-    box.low[d] = box.low[d] > 0 ? box.low[d] + to_sweep : -kFar;
-    box.high[d] = box.high[d] < range.count ? box.high[d] + to_sweep : kFar;
+    box.low[d] = at_edges || box.low[d] > 0 ? box.low[d] + to_sweep : -kFar;
+    box.high[d] = at_edges || box.high[d] < range.count ? box.high[d] + to_sweep : kFar;
   }
   return box;
 }

@@ -20,7 +20,7 @@ class Binding {
     dense::Blocks blocks;
     std::int64_t first_slab = 0;  // Counting through the shares.
     kernel::View* views = nullptr;
-    /// If the sweep has seams: the tile's box, but endless on the sides where no other tile lies.
+    /// If the sweep has seams: the tile's box, but endless on the sides that need none.
     dense::Box between_neighbours;
   };
 

@@ -11,14 +11,16 @@ import pytest
 
 NAMES = "abcd"
 REACH = 3
+REPEATING = {"wrap": "wrap", "clamp": "edge", "reflect": "symmetric"}  # With NumPy's names.
+CHAINS = int(os.environ.get("TESSEL_CHAINS", 40))
 SHAPES = [(9000,), (70, 130), (5, 4500), (13, 150, 140), (40, 9, 11), (3, 5, 60, 70)]
 
 
 class Chain:
-    def __init__(self, seed):
+    def __init__(self, seed, borders):
         self.random = random.Random(seed)
         self.shape = self.random.choice(SHAPES)
-        self.borders = {name: self.random.choice([0, 0, 3]) for name in NAMES}
+        self.borders = {name: self.random.choice(borders) for name in NAMES}
         self.inner = self.random.random() < 0.3
         self.statements = [self.statement() for _ in range(self.random.randint(3, 8))]
 
@@ -56,7 +58,9 @@ class Chain:
         region = np.pad(np.ones([n - 2 * self.inner for n in self.shape], bool), int(self.inner))
 
         def shifted(name, shift):
-            padded = np.pad(arrays[name], REACH, constant_values=self.borders[name])
+            border = self.borders[name]
+            padding = {"mode": REPEATING[border]} if border in REPEATING else {"constant_values": border}
+            padded = np.pad(arrays[name], REACH, **padding)
             return padded[tuple(slice(REACH + d, REACH + d + n) for d, n in zip(shift, self.shape))]
 
         total = 0
@@ -71,10 +75,10 @@ class Chain:
         return total, arrays
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("TESSEL_CHAINS", 40))))
+@pytest.mark.parametrize("seed", range(CHAINS + CHAINS // 2))
 def test_a_chain_of_stencils(tessel, tmp_path, monkeypatch, seed):
     monkeypatch.setenv("TESSEL_CXX", str(Path(__file__).with_name("quick-g++")))
-    chain = Chain(seed)
+    chain = Chain(seed, [0, 0, 3] if seed < CHAINS else [3, *REPEATING])
     program = tessel.write(chain.text())
     total, arrays = chain.expected()
     tiles = chain.random.choice([1, 2, 3, 7, 12, 40])

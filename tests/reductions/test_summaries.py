@@ -90,7 +90,8 @@ def test_reductions_that_share_a_pass_keep_their_bits(tessel, shape, environment
         for name, values in wanted.items():
             assert together[name].tobytes() == apart[name].tobytes()
             np.testing.assert_allclose(together[name], values, atol=1e-12)
-    assert tessel("explain", "program.tsl").stdout.count("in the same pass") == 4
+    told = tessel("explain", "program.tsl").stdout
+    assert "mean and max along" in told and told.count("in the same pass") == 3
 
 
 def test_an_error_in_a_shared_pass_is_reported(tessel):

@@ -80,9 +80,37 @@ inline T remainder(T x, T y) {
   const T rest = x % y;
   return rest + (((rest != 0) & ((rest ^ y) < 0)) ? y : 0);
 }
+
+namespace detail {
+#if defined(__FMA__) || defined(__ARM_FEATURE_FMA)
+constexpr bool kHasFma = true;
+#else
+constexpr bool kHasFma = false;
+#endif
+
+template <Float T>
+inline bool has_short_quotient(T x, T y) {
+  // Beside a tiny divisor the remainder may be subnormal, and be flushed.
+  constexpr double kMost = sizeof(T) == 8 ? 0x1p51 : 0x1p28,
+                   kTiny = sizeof(T) == 8 ? 0x1p-900 : 0x1p-70;
+  return (abs(double(x) / double(y)) < kMost) & (abs(y) > kTiny) & (abs(y) < __builtin_inf());
+}
+
+/// A remainder towards zero is always a float, so a fused product gives it exactly. If rounding
+/// has made the quotient one too large, the difference is still exact, and has the other sign.
+/// Either way, it or it plus y is the answer.
+template <Float T>
+inline T remainder_of_short_quotient(T x, T y) {
+  const T rest = T(__builtin_fma(-trunc(double(x) / double(y)), double(y), double(x)));
+  return copysign(rest + (rest * copysign(T(1), y) < 0 ? y : T(0)), y);
+}
+}  // namespace detail
+
 /// Has the divisor's sign. A divisor of zero gives NaN.
 template <Float T>
 inline T remainder(T x, T y) {
+  if (detail::kHasFma && detail::has_short_quotient(x, y))
+    return detail::remainder_of_short_quotient(x, y);
   const T rest = flushed_if_constant(T(__builtin_fmod(x, y)));
   if (rest == 0) return copysign(T(0), y);
   return (rest < 0) != (y < 0) ? rest + y : rest;

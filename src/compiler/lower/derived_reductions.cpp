@@ -63,7 +63,10 @@ class InputFinder {
 
   /// Looks only at what is evaluated for every element.
   void search(Expr& expr) {
-    if (is_worth_moving(expr)) return move(expr);
+    // What is counted stays a bool, for ir::only_counts to see.
+    const bool is_flag = expr.op == Op::convert && expr.operands[0].type == Type::boolean() &&
+                         expr.type.is_integer();
+    if (is_worth_moving(expr)) return move(is_flag ? expr.operands[0] : expr);
     for (std::size_t i = 0; i < (is_lazy(expr) ? 1 : expr.operands.size()); ++i)
       search(expr.operands[i]);
   }
@@ -115,8 +118,6 @@ void redeclare(Builder& builder, Reduction& use, tree::Reduction steps) {
 /// Adds the mask to the reduction's inputs. It goes before `index`, which must stay last.
 void add_mask(Builder& builder, tree::Reduction& steps, std::vector<Expr>& inputs,
               const Expr& mask) {
-  for (Expr& input : inputs)
-    if (!input.operands.empty()) input = select(mask, input, zero(input.type));
   inputs.insert(inputs.end() - steps.sees_index, mask);
   const Expr is_kept = builder.read(*steps.inputs.insert(steps.inputs.end() - steps.sees_index,
                                                          builder.new_local("", Type::boolean())));
@@ -188,10 +189,29 @@ void move_work_into_inputs(Builder& builder, Reduction& use, std::vector<Expr>& 
   redeclare(builder, use, std::move(steps));
 }
 
+void put_constants_in_step(Builder& builder, Reduction& use, std::vector<Expr>& inputs) {
+  if (!std::ranges::count(inputs, Op::literal, &Expr::op)) return;
+  tree::Reduction steps = builder.program.source.reductions[use.declaration];
+  for (std::size_t i = inputs.size(); i-- > 0;) {
+    if (inputs[i].op != Op::literal) continue;
+    rewrite(steps.accumulate, [&](Expr& part) {
+      if (is_variable(part, steps.inputs[i])) part = inputs[i];
+    });
+    steps.inputs.erase(steps.inputs.begin() + i);
+    inputs.erase(inputs.begin() + i);
+  }
+  redeclare(builder, use, std::move(steps));
+}
+
 void make_mask_an_input(Builder& builder, Reduction& use, std::vector<Expr>& inputs,
                         const Expr& mask) {
   if (constant_of(mask) == 1) return;
   tree::Reduction steps = builder.program.source.reductions[use.declaration];
+  // What is harmless anywhere is computed everywhere, since a branch might not be vectorised.
+  for (Expr& input : inputs)
+    if (needs_guard(builder.program, input) || contains(input, is_computed) ||
+        contains(input, is_table))
+      input = select(mask, input, zero(input.type));
   add_mask(builder, steps, inputs, mask);
   redeclare(builder, use, std::move(steps));
 }
@@ -199,6 +219,8 @@ void make_mask_an_input(Builder& builder, Reduction& use, std::vector<Expr>& inp
 Expr with_mask_as_input(Builder& builder, Expr expr) {
   tree::Reduce& use = expr.reduce[0];
   tree::Reduction steps = builder.program.source.reductions[use.reduction];
+  for (Expr& input : use.inputs)
+    if (!input.operands.empty()) input = select(use.domain.mask[0], input, zero(input.type));
   add_mask(builder, steps, use.inputs, std::exchange(use.domain.mask, {})[0]);
   use.reduction = builder.program.source.reductions.add(std::move(steps));
   return expr;

@@ -57,6 +57,51 @@ Expr with_check(const Builder& builder, Expr element, const Space& space) {
   return checked_in_kernel(select(can_stray, position, integer(0)), element);
 }
 
+/// A subscript such as `(i + 1) % n`, where both i and the array run over 0..n, is a shift but at
+/// one end, where it is the other end. Gives the element so, for the first such subscript.
+std::optional<Expr> as_turned_shift(Builder& builder, const Expr& element, const Site& site) {
+  if (is_table(element) || builder.may_be_sparse.contains(array_of(element))) return std::nullopt;
+  const auto is_turned = [](const Expr& subscript) {
+    return subscript.builtin == Builtin::remainder;
+  };
+  const auto unturned = [&](const Expr& subscript) {
+    return affine_in(is_turned(subscript) ? subscript.operands[0] : subscript, site.space.indices);
+  };
+  const auto turned = std::ranges::find_if(element.operands, is_turned);
+  if (turned == element.operands.end() ||
+      !std::ranges::all_of(element.operands,
+                           [&](const Expr& one) { return unturned(one).has_value(); }))
+    return std::nullopt;
+  const auto a = turned - element.operands.begin();
+  const Expr& divisor = turned->operands[1];
+  const Expr period = divisor.op == Op::nonzero ? divisor.operands[0] : divisor;
+  const Affine sum = *unturned(*turned);
+  if (sum.dimensions().size() != 1 || (sum.offset.rest && !same(*sum.offset.rest, period)) ||
+      !builder.is_constant(period))
+    return std::nullopt;
+  const int d = sum.dimensions()[0];
+  const bool rises = sum.offset.constant == 1;
+  const bool falls =
+      sum.offset.constant == -1 || constant_of(add(period, integer(-1))) == sum.offset.constant;
+  const Expr is_whole = builtin(Builtin::range_equal, Type::boolean(),
+                                {axis(builder.program, site.space.region, d),
+                                 apply(Op::range, Type::region(1), {integer(0), period})});
+  if (!sum.factors[d].is(1) || (!rises && !falls) || !builder.equates_equals(is_whole) ||
+      site.space.region.axes[d] != builder.program.arrays[array_of(element)].region.axes[a])
+    return std::nullopt;
+
+  const Expr index = builder.read(site.space.indices[d]), last = add(period, integer(-1));
+  const Expr is_at_end = equal(index, rises ? last : integer(0));
+  const auto read = [&](const Expr& subscript, const Expr& where) {
+    Expr moved = element;
+    moved.operands[a] = subscript;
+    return lower_element(builder, std::move(moved), {site.space, both(site.guard, where)});
+  };
+  const Expr other_end = read(rises ? integer(0) : last, is_at_end);
+  return select(is_at_end, other_end,
+                read(add(index, integer(rises ? 1 : -1)), negation(is_at_end)));
+}
+
 }  // namespace
 
 Expr has_border(const Array& array, Border border) {
@@ -149,6 +194,7 @@ bool normalise_subscripts(Builder& builder, Expr& element, const Site& site) {
 }
 
 Expr lower_element(Builder& builder, Expr element, const Site& site) {
+  if (auto shift = as_turned_shift(builder, element, site)) return std::move(*shift);
   if (may_stride_far_outside(builder, element, site) ||
       is_sparse_diagonal(builder, element, site.space) ||
       !normalise_subscripts(builder, element, site))

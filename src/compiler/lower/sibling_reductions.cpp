@@ -5,19 +5,10 @@
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/patterns.h"
+#include "compiler/lower/sibling_statements.h"
 
 namespace tessel::lower {
 namespace {
-
-/// Commutative, with a small state and steps that can stand one after another.
-bool can_share_a_loop(const tree::Program& source, const tree::Reduction& steps) {
-  bool returns = false;
-  for (const tree::Block* step : {&steps.identity, &steps.accumulate, &steps.combine})
-    for_each_statement(*step, [&](const tree::Stmt& stmt) {
-      returns |= std::holds_alternative<tree::Return>(stmt.node);
-    });
-  return steps.commutative && steps.parameters.empty() && !returns && has_flat_state(source, steps);
-}
 
 /// Lists the reductions along dimensions in `expr` that could share a loop, leaving out any that is
 /// under a condition.

@@ -59,6 +59,10 @@ class Arrangement {
     if (std::ranges::none_of(dependences_, &Dependence::is_shifted)) return true;
     assign_stages(tasks_on_ghosts());
     find_skews();
+    const bool at_edges = std::ranges::any_of(dependences_, [&](const Dependence& dependence) {
+      return dependence.reads_result && may_repeat_elements(*target_of(tasks_[dependence.earlier]));
+    });
+    for (plan::Skew& skew : sweep_.skews) skew.at_edges = at_edges && skew.has_seam();
     if (!settle_skews()) return false;
     std::ranges::stable_sort(tasks_, {}, &Task::stage);
     return true;
@@ -99,13 +103,16 @@ class Arrangement {
     return task.mask && target_of(task) && !is_aligned(program_, *target_of(task), sweep_.region);
   }
 
-  /// A border that repeats elements would put a seam along every edge.
+  bool may_repeat_elements(const Expr& target) const {
+    const auto border = constant_of(program_.arrays[array_of(target)].border);
+    return border != int(Border::none) && border != int(Border::constant);
+  }
+
   bool can_pass_between_stages(const Expr& target) const {
     const Array& array = program_.arrays[array_of(target)];
-    const auto border = constant_of(array.border);
     const int rank = sweep_.region.rank();
-    return (border == int(Border::none) || border == int(Border::constant)) &&
-           !array.info.is_operator && std::ranges::all_of(array.region.axes, &Axis::unit_stride) &&
+    return constant_of(array.border) && !array.info.is_operator &&
+           std::ranges::all_of(array.region.axes, &Axis::unit_stride) &&
            std::ranges::all_of(sweep_.region.axes, &Axis::unit_stride) &&
            shift_of(program_, target, rank) == std::vector<std::int64_t>(rank);
   }
@@ -119,7 +126,7 @@ class Arrangement {
              !named.info.is_operator;
     };
     return overwritten_by(program_, task, sweep_.region) && !effects_[i].needs_guard() &&
-           can_pass_between_stages(*target_of(task)) &&
+           can_pass_between_stages(*target_of(task)) && !may_repeat_elements(*target_of(task)) &&
            std::ranges::all_of(elements_read(task), is_plain) &&
            !contains(std::get<Store>(task.work).value,
                      [](const Expr& part) { return part.op == Op::call; });

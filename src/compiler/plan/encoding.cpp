@@ -43,7 +43,7 @@ TESSEL_MEMBERS(Feed, product, column)
 TESSEL_MEMBERS(Support, kind, parts, number)
 TESSEL_MEMBERS(Append, array, values, positions, adds, replaces, if_few, support)
 TESSEL_MEMBERS(Emit, product, column)
-TESSEL_MEMBERS(Skew, ahead, on_ghosts, seam_below, seam_above)
+TESSEL_MEMBERS(Skew, ahead, on_ghosts, seam_below, seam_above, at_edges)
 TESSEL_MEMBERS(Stage, skew, actions, in_lanes, when)
 TESSEL_MEMBERS(Listed, dimension, indices)
 TESSEL_MEMBERS(Recurrence, downward, done)
@@ -55,7 +55,7 @@ TESSEL_MEMBERS(Array, name, element, rank, factors, storage, is_operator, below,
                is_sparse_by_size)
 TESSEL_MEMBERS(Strand, offset, parts, part)
 TESSEL_MEMBERS(Reduction, name, commutative, state_bytes, result_bytes, input_bytes, lanes_bytes,
-               strands, at_owners, exact, result_is_state, can_fail, result, span)
+               strands, at_owners, exact, only_counts, result_is_state, can_fail, result, span)
 TESSEL_MEMBERS(Product::Fusion, back, operands, kernel)
 TESSEL_MEMBERS(Product, matrix, transposed, reduction, lanes, vector_bytes, along, across, scales,
                sums_doubles, fusion, inspected, factors, repeats, meets_zeros, span)

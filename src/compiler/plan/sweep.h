@@ -159,6 +159,8 @@ struct Skew {
   bool on_ghosts = false;
   /// The widths of the seams, on those sides of a tile where there is another.
   Offsets seam_below{}, seam_above{};
+  /// There are seams at the edges of the region too, since a border repeats what a stage stores.
+  bool at_edges = false;
 
   bool has_seam() const { return seam_below != Offsets{} || seam_above != Offsets{}; }
   bool operator==(const Skew&) const = default;
