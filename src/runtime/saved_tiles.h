@@ -11,6 +11,7 @@ inline constexpr std::uint64_t kKeysOfAnArray = dense::Changes::kMostExtents;
 
 /// One piece for each extent in which a tile has been written. See dense::Changes.
 void add_tiles(job::Snapshot& snapshot, std::uint64_t first_key, dense::Array& array);
+/// An array of `f64` has its values only after `add_predictions`. See predictions.h.
 void restore_tiles(std::span<const job::SavedImage> images, std::uint64_t first_key,
                    dense::Array& array);
 

@@ -183,6 +183,17 @@ std::vector<SavedInstance> describe_instances(Worker& worker, const plan::Iterat
   return saved;
 }
 
+SavedArrays predictable_arrays(Worker& worker, std::span<const SavedInstance> instances) {
+  SavedArrays arrays;
+  for (const SavedInstance& saved : instances) {
+    Instance& instance = *worker.instances.all().at(saved.serial);
+    if (saved.values == SavedInstance::Values::dense && !saved.file &&
+        worker.plan.arrays[instance.declared_as].element == Type::real())
+      arrays[first_key_of(instance)] = &*instance.dense;
+  }
+  return arrays;
+}
+
 std::string encode_control(Worker& worker, std::vector<SavedInstance> instances) {
   Control control{{worker.progress}, std::move(instances), serials_of(worker.instances.names())};
   control.progress.value.earlier_rounds += worker.team.rounds();
@@ -390,6 +401,8 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
   if (!worker.job.keeps_inputs)
     for (job::Snapshot::Image& image : snapshot.images)
       std::erase_if(image.pieces, [](const auto& piece) { return job::is_optional(piece.key); });
+  const SavedArrays arrays = predictable_arrays(worker, instances);
+  for (job::Snapshot::Image& image : snapshot.images) worker.predictor.shorten(image, arrays);
   if (worker.team.rank() == 0) add_writes(snapshot.images.front(), worker.written);
   return snapshot;
 }
@@ -428,6 +441,8 @@ void restore(Worker& worker, std::span<const job::SavedImage> images) {
                   decode<SavedTenures>(from_tile_0(kTenuresKey)));
   restore_names(worker, control);
   for (const SavedInstance& saved : control.instances) ValueLoader(worker, images, saved).load();
+  const SavedArrays arrays = predictable_arrays(worker, control.instances);
+  for (const job::SavedImage& image : images) add_predictions(image, arrays);
 }
 
 }  // namespace tessel::runtime

@@ -80,6 +80,16 @@ TEST(Packing, SmoothFieldsShrinkWhateverBreaksThem) {
   }
 }
 
+TEST(Packing, AFewWideWordsDoNotWidenTheNarrowOnes) {
+  std::mt19937_64 random(1);
+  std::vector<std::uint64_t> words(20'000);
+  for (std::uint64_t wide = 0; wide <= 64; ++wide) {
+    for (std::uint64_t& word : words) word = random() % 64 < wide ? random() : random() % 64;
+    const double bits = 64 * round_trip(std::as_bytes(std::span(words)), 2048);
+    EXPECT_LT(bits, wide > 40 ? 65 : wide + (64 - wide) * 6 / 64.0 + 3) << wide;
+  }
+}
+
 TEST(Packing, DoublesAndZerosShrinkAndNoiseHardlyGrows) {
   std::mt19937_64 random(1);
   std::vector<double> values(300'000);

@@ -8,6 +8,7 @@
 #include "compiler/compiler.h"
 #include "front/check/check.h"
 #include "recorder.h"
+#include "runtime/predictions.h"
 #include "runtime/run.h"
 #include "support/workers.h"
 #include "temporary_directory.h"
@@ -121,6 +122,41 @@ class Resume : public ::testing::Test {
   job::Job job_;
   std::string whole_log_;
 };
+
+/// x and r are related until iteration 6. Then x stands still, and r goes on changing.
+TEST_F(Resume, AnArrayThatOthersPredictIsStoredAsDifferencesAndCheckedOnRestoring) {
+  compile(R"(
+region Grid = [0..450, 0..400]
+var x, r, b: [Grid] f64 border 0
+[(i, j) in Grid] b = sin(f64(i * i + 7 * j * j))
+[(i, j) in Grid] x = sin(f64(3 * i * i + j * j))
+iterate k in 0..8 {
+  if k < 6 { x += 0.2 * r }
+  r = b - (4.1 * x - x@(1, 0) - x@(-1, 0) - x@(0, 1) - x@(0, -1)) * (1 + k div 6 * k)
+  print(sum[Grid](x * b), sum[Grid](r * r))
+}
+)");
+  const auto tile = [&](int iteration) { return snapshot(iteration) / "3"; };
+  const std::string key = std::to_string(kPredictionKey);
+  ASSERT_TRUE(exists(tile(6) / key));
+  EXPECT_FALSE(exists(tile(7) / key));
+  expect_same_end_from_every_snapshot(8);
+
+  // A wrong last coefficient, which lies before the checksum, stands in for a processor that errs.
+  std::string bytes = read_file(tile(6) / key);
+  bytes[bytes.size() - 9] ^= 0x40;
+  std::ofstream(tile(6) / key) << bytes;
+  job_.processes = 1;
+  EXPECT_TRUE(testing::Launch({1}).run([&](transport::Endpoint& endpoint) {
+    Recorder host({TileId(0), TileId(kTiles)}, snapshot(6), directory_.path);
+    try {
+      runtime::run(job_, endpoint, host);
+    } catch (const WorldError& error) {
+      host.log(error.what());
+    }
+  }));
+  EXPECT_THAT(read_file(directory_.path / "log"), HasSubstr("tile 3 was restored wrongly"));
+}
 
 TEST_F(Resume, StencilsSwapsAndScatters) {
   compile(R"(
