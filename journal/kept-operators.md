@@ -36,3 +36,35 @@ Its disks now have files with several names. The first version lost checkpoints 
 That is the fault which the real node's fence prevents, and which I had left out of the model. I first blamed a ward's parcel that comes before the adoption; mending that changed nothing.
 The three rules of adoption are planted broken in `tests/faults/test_simulated_adoption.py`. They are planted in the model, since the simulator does not run the node's code.
 It does not know optional pieces, because no message does.
+
+## What a recovery costs
+`bench/failures/table.py --age 0 --gap 30`: `rays` with 109 million nonzeros, on four simulated machines of a quiet Zen 3 EPYC, which share one disk. Nine faults strike one job in this order. Each row is the mean of three, in seconds.
+
+| Killed | Build | Detect and elect | Copy | Restore | Repeat | Total |
+|---|---|--:|--:|--:|--:|--:|
+| A worker | 3fed95f2 | 0.04 | 0.05 | 2.07 | 2.18 | 4.34 |
+| | 47574950 | 0.04 | 0.05 | 1.02 | 2.62 | 6.67, 3.54, then 0.95 |
+| A machine | 3fed95f2 | 0.02 | 0.04 | 2.12 | 2.54 | 4.73 |
+| | 47574950 | 0.04 | 0.75 | 0.65 | 0.55 | 1.99 |
+| The coordinator | 3fed95f2 | 0.07 | 0.04 | 1.87 | 1.00 | 2.98 |
+| | 47574950 | 0.24 | 0.56 | 0.31 | 1.39 | 2.51 |
+
+The aim was a third of the old 4.0 s. Only a killed worker meets it, and only once the operator is kept. The shorter repeats are [the pacer's](pacing-saves.md) gain; this change's is in *copy* and *restore*.
+- **A young job's first recovery is slower than before.** It reads the input, and then stores the operator while it repeats its iterations.
+- **The first failure after a calm repeats 25 iterations,** which alone is over half of the old time. Only more frequent saves would shorten that.
+- **A lost machine waits for the disk.** With four machines about four shares move, of 240 MB each, and here one disk reads and writes them all. Workers need only one of them.
+  The others' optional parts could follow in the background: list them in the manifest at once, since an unwritten part is only a damaged one, and keep the planner off their places meanwhile. That is not built.
+
+With 26 million nonzeros and a worker killed every 10, 4 and 2 s, for 20 s each in that order, the job kept 80%, 84% and 75% of its speed. The first includes storing the operator.
+
+`bench/failures/hour.py` ran for five minutes on a busy host, with a fault every 20 s, and gave the undisturbed bytes.
+
+## The list of inputs
+A recovery opens no input that the job has done with, but it still handles their names and hashes, which guard against a changed file. With a new small input in each iteration, on a busy host:
+
+| Seconds from a kill to `resumed`, after so many inputs | 250 | 1,000 | 7,000 |
+|---|--:|--:|--:|
+| One message for each, and the list broadcast twice | 0.03 | 0.08 | 0.32 |
+| In batches, and broadcast once | 0.04 | 0.04 | 0.11 |
+
+So it is not constant: each input costs 10 microseconds.

@@ -13,7 +13,14 @@
 namespace tessel::runtime {
 namespace {
 
-enum Key : std::uint64_t { kHeaderKey, kControlKey, kFrameKey, kLayoutsKey, kTenuresKey };
+enum Key : std::uint64_t {
+  kHeaderKey,
+  kControlKey,
+  kFrameKey,
+  kLayoutsKey,
+  kTenuresKey,
+  kInputsKey
+};
 /// The pages of the list of writes, beyond any array's keys.
 constexpr std::uint64_t kFirstPageKey = std::uint64_t{1} << 62;
 
@@ -93,11 +100,12 @@ struct Control {
   std::vector<SavedInstance> instances;
   Names names;
   std::vector<SavedCall> stack;
-  job::Inputs inputs;
-  dense::WrittenFiles::Inputs read;
   std::uint64_t terms = 0;  // As in job::Job.
-  TESSEL_FIELDS(progress, instances, names, stack, inputs, read, terms)
+  TESSEL_FIELDS(progress, instances, names, stack, terms)
 };
+
+/// These grow as the job reads, and only rank 0 needs them.
+using SavedInputs = std::pair<job::Inputs, dense::WrittenFiles::Inputs>;
 
 job::Snapshot::Piece piece_of(Key key, std::uint64_t version, std::string bytes) {
   const std::size_t size = bytes.size();
@@ -200,9 +208,13 @@ std::string encode_control(Worker& worker, std::vector<SavedInstance> instances)
   for (const PendingCall& caller : worker.stack)
     control.stack.push_back({caller.call.value, caller.slots, serials_of(caller.arrays)});
   control.terms = worker.job.terms;
-  control.inputs = worker.inputs.all();
-  control.read = worker.written.inputs();
   return encoding::encode(control);
+}
+
+std::string encode_inputs(const Worker& worker) {
+  encoding::Writer writer;
+  writer(worker.inputs.all(), worker.written.inputs());
+  return std::move(writer.bytes);
 }
 
 std::string encode_layouts(const dense::Registry& registry) {
@@ -392,6 +404,7 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
     const dense::Registry& registry = worker.instances.registry();
     std::vector<job::Snapshot::Piece>& pieces = snapshot.images.front().pieces;
     pieces.push_back(piece_of(kControlKey, now, encode_control(worker, instances)));
+    pieces.push_back(piece_of(kInputsKey, now, encode_inputs(worker)));
     pieces.push_back(piece_of(kFrameKey, now, {worker.frame.data(), worker.frame.bytes().size()}));
     const std::uint64_t version = registry.entries().size() + registry.replacements() + 1;
     pieces.push_back(piece_of(kLayoutsKey, version, encode_layouts(registry)));
@@ -421,9 +434,11 @@ void restore(Worker& worker, std::span<const job::SavedImage> images) {
         "directories. Start afresh with another --job");
   }
   worker.progress = control.progress.value;
-  start_files(worker, control.inputs);
-  restore_writes(worker, control.read,
-                 pages_of_writes(*std::ranges::min_element(images, {}, &job::SavedImage::tile)));
+  const job::SavedImage& first = *std::ranges::min_element(images, {}, &job::SavedImage::tile);
+  auto [inputs, read] =
+      first.tile == 0 ? decode<SavedInputs>(read_piece(first, kInputsKey)) : SavedInputs();
+  start_files(worker, std::move(inputs));
+  restore_writes(worker, std::move(read), pages_of_writes(first));
   const Bytes frame = from_tile_0(kFrameKey);
   TESSEL_CHECK(frame.size() == worker.frame.bytes().size(), "a checkpoint is of another program");
   std::ranges::copy(frame, worker.frame.bytes().begin());

@@ -6,7 +6,6 @@ import shutil
 import signal
 
 import numpy as np
-import pytest
 import scipy.sparse as sparse
 
 from faults.jobs import library

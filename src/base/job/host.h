@@ -86,6 +86,9 @@ class Host {
   /// checkpoint's, and then each other one before the job reads it. A checkpoint would not do:
   /// lines are printed from inputs that no checkpoint knows.
   virtual void read_input(const Input& /*input*/) {}
+  virtual void read_inputs(const Inputs& inputs) {
+    for (const auto& [name, input] : inputs) read_input(input);
+  }
   virtual Inputs known_inputs() { return {}; }
   /// Whether a later command could attach to the job, and would compare those inputs with its own.
   virtual bool lists_inputs() const { return saves(); }

@@ -136,7 +136,9 @@ void Crew::hear(int index, WorkerMessage message) {
         flush_lines();  // So the news of the checkpoint's files comes before any error.
         if (++epoch_->running == count()) member_->workers_running();
       },
-      [&](says::Read& read) { epoch_->lines.inputs.push_back(std::move(read.input)); },
+      [&](says::Read& read) {
+        std::ranges::move(read.inputs, std::back_inserter(epoch_->lines.inputs));
+      },
       [&](says::Drafting& drafting) { piece_folders_[epoch_->roster.epoch] = drafting.folder; },
       [&](says::Wrote& wrote) {
         std::ranges::move(wrote.writes, std::back_inserter(epoch_->lines.outputs));

@@ -75,11 +75,11 @@ void InputFiles::start(job::Inputs saved, Libraries libraries) {
           input.description()));
     }
     known.merge(saved);
-    for (const auto& [name, input] : known) host_.read_input(input);
-    return encoding::encode(Known{known, libraries_});
+    host_.read_inputs(known);
+    return encoding::encode(Known{std::move(known), libraries_});
   });
-  const auto [known, first_libraries] = encoding::decode<Known>(bytes).value();
-  inputs_ = known;
+  auto [known, first_libraries] = encoding::decode<Known>(bytes).value();
+  inputs_ = std::move(known);
   for (const auto& [name, path] : first_libraries)
     check({.kind = Kind::library, .path = path, .called = name}, 0);
 }

@@ -75,9 +75,15 @@ InputList WorkerHost::input_list() const {
   return InputList(directory().folder(), SharedList::Writer::worker);
 }
 
-void WorkerHost::read_input(const job::Input& input) {
-  if (!listed_.contains(input.name())) input_list().add(input);
-  tell(says::Read{input});
+void WorkerHost::read_inputs(const job::Inputs& inputs) {
+  constexpr std::size_t kBatch = 256;
+  says::Read batch;
+  for (const auto& [name, input] : inputs) {
+    if (!listed_.contains(name)) input_list().add(input);
+    batch.inputs.push_back(input);
+    if (batch.inputs.size() == kBatch) tell(std::exchange(batch, {}));
+  }
+  if (!batch.inputs.empty()) tell(batch);
 }
 
 job::Inputs WorkerHost::known_inputs() {

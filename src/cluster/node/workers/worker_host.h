@@ -26,7 +26,8 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   std::string address_of(int rank);
 
   std::optional<std::vector<job::SavedImage>> restore() override { return images_; }
-  void read_input(const job::Input& input) override;
+  void read_input(const job::Input& input) override { read_inputs({{input.name(), input}}); }
+  void read_inputs(const job::Inputs& inputs) override;
   job::Inputs known_inputs() override;
   bool lists_inputs() const override { return true; }
   void wrote(const std::vector<job::Output>& writes) override { tell(says::Wrote{writes}); }

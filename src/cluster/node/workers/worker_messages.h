@@ -55,8 +55,8 @@ struct Reached {
   TESSEL_FIELDS(iteration)
 };
 struct Read {
-  job::Input input;
-  TESSEL_FIELDS(input)
+  std::vector<job::Input> inputs;
+  TESSEL_FIELDS(inputs)
 };
 /// It may be about to make hidden files there.
 struct Drafting {
