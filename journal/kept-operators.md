@@ -55,7 +55,11 @@ The aim was a third of the old 4.0 s. Only a killed worker meets it, and only on
 - **A lost machine waits for the disk.** With four machines about four shares move, of 240 MB each, and here one disk reads and writes them all. Workers need only one of them.
   The others' optional parts could follow in the background: list them in the manifest at once, since an unwritten part is only a damaged one, and keep the planner off their places meanwhile. That is not built.
 
+With `--age 50`, so that the operator was kept before the first fault, the same nine took 4.31, 1.38, 0.42; 1.73, 2.19, 1.04; 1.06, 4.15 and 1.31 s: a mean of 1.95, on a host that was less quiet.
+Until `resumed` a killed worker took 0.39 s, and a machine 1.30.
+
 With 26 million nonzeros and a worker killed every 10, 4 and 2 s, for 20 s each in that order, the job kept 80%, 84% and 75% of its speed. The first includes storing the operator.
+A second run, beside the old build, gave 94%, 103% and 113% against its 84%, 12% and 42%. Its one calm measurement was disturbed, so it proves only the order. The script now takes one before each rate.
 
 `bench/failures/hour.py` ran for five minutes on a busy host, with a fault every 20 s, and gave the undisturbed bytes.
 

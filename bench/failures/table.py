@@ -90,8 +90,8 @@ def speed(job: MarkedJob, period: float, periods: int, fault: str | None) -> flo
 
 def print_speeds(args: argparse.Namespace, build: Path, inputs: Path) -> None:
     with started(args, build, inputs) as job:
-        calm = speed(job, args.seconds / 2, 1, None)
         for period in 10, 4, 2:
+            calm = speed(job, args.seconds / 2, 1, None)  # A host's speed drifts.
             kept = speed(job, period, args.seconds // period, args.victim) / calm
             print(f"a {args.victim} killed every {period} s: {kept:.0%} of {calm:.1f} iterations a second", flush=True)
 
