@@ -59,7 +59,7 @@ With `--age 50`, so that the operator was kept before the first fault, the same 
 Until `resumed` a killed worker took 0.39 s, and a machine 1.30.
 
 With 26 million nonzeros and a worker killed every 10, 4 and 2 s, for 20 s each in that order, the job kept 80%, 84% and 75% of its speed. The first includes storing the operator.
-A second run, beside the old build, gave 94%, 103% and 113% against its 84%, 12% and 42%. Its one calm measurement was disturbed, so it proves only the order. The script now takes one before each rate.
+A second run, beside the old build, gave 94%, 103% and 113% against its 84%, 12% and 42%. Its one calm measurement was disturbed, so it proves only the order. The script now takes one before each rate, and on a busy host gave 88%, 71% and 78%. The aims were 95%, 85% and 70%.
 
 `bench/failures/hour.py` ran for five minutes on a busy host, with a fault every 20 s, and gave the undisturbed bytes.
 
