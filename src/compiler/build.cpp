@@ -281,7 +281,8 @@ void in_parallel(std::size_t count, std::size_t threads,
   for (std::future<void>& helper : helpers) helper.get();
 }
 
-job::Executable build(const Compiled& compiled, Processors processors, const KernelCache& cache) {
+job::Executable build_own(const Compiled& compiled, Processors processors,
+                          const KernelCache& cache) {
   job::Executable executable{plan::encode(compiled.plan)};
   Words missing;
   for (const std::string& level : levels_for(processors)) {
@@ -310,6 +311,27 @@ job::Executable build(const Compiled& compiled, Processors processors, const Ker
   return executable;
 }
 
+job::Executable build(const Compiled& compiled, Processors processors, const KernelCache& cache) {
+  std::vector<job::Executable> parts(compiled.bodies.size() + 1);
+  if (compiled.bodies.empty()) return build_own(compiled, processors, cache);
+  in_parallel(parts.size(), 2, [&](std::size_t i) {
+    parts[i] = i == 0 ? build_own(compiled, processors, cache)
+                      : build(compiled.bodies[i - 1], processors, cache);
+  });
+  for (std::size_t i = 1; i < parts.size(); ++i)
+    for (auto& [level, object] : parts[i].kernels)
+      parts[0].kernels[plan::prefix_of_body(i - 1) + level] = std::move(object);
+  return std::move(parts[0]);
+}
+
+void list_kernel_files(const Compiled& compiled, const Words& levels, const std::string& prefix,
+                       CachedPlan& entry) {
+  for (const std::string& level : levels)
+    entry.kernel_files[prefix + level] = library_name(compiled, level);
+  for (std::size_t i = 0; i < compiled.bodies.size(); ++i)
+    list_kernel_files(compiled.bodies[i], levels, prefix + plan::prefix_of_body(i), entry);
+}
+
 }  // namespace
 
 job::Executable build(const Compiled& compiled, Processors processors) {
@@ -326,7 +348,7 @@ job::Executable compile_and_build(const tree::Program& program, Options options,
   const Compiled compiled = compile(program, options);
   job::Executable executable = build(compiled, processors, cache);
   CachedPlan entry{executable.plan};
-  for (const std::string& level : levels) entry.kernel_files[level] = library_name(compiled, level);
+  list_kernel_files(compiled, levels, "", entry);
   cache.write(name, encoding::encode(entry));
   return executable;
 }

@@ -9,18 +9,22 @@
 #include "compiler/passes/passes.h"
 
 namespace tessel::compiler {
+namespace {
 
-Compiled compile(const tree::Program& checked, Options options) {
-  ir::Program program = lower::lower(checked, options.formats, options.sizes);
-  passes::optimise(program, options.fuse);
+Compiled compile(ir::Program program, bool fuse) {
+  passes::optimise(program, fuse);
   auto [plan, source] = emit::generate(program);
-  return {std::move(program), std::move(plan), std::move(source)};
+  std::vector<Compiled> bodies;
+  for (const ir::Program& body : program.bodies) {
+    bodies.push_back(compile(body, fuse));
+    plan.bodies.emplace_back(bodies.back().plan).sources = {};
+  }
+  return {std::move(program), std::move(plan), std::move(source), std::move(bodies)};
 }
 
-std::string dump_ir(const tree::Program& checked, Options options) {
+std::string dump_ir(ir::Program program, bool fuse) {
   std::string text, latest;
-  ir::Program program = lower::lower(checked, options.formats, options.sizes);
-  passes::optimise(program, options.fuse, [&](std::string_view pass, const ir::Program& now) {
+  passes::optimise(program, fuse, [&](std::string_view pass, const ir::Program& now) {
     const std::string before = std::exchange(latest, ir::print(now));
     text += fmt::format("== after {}\n{}", pass, latest == before ? "no change\n" : latest);
   });
@@ -28,16 +32,30 @@ std::string dump_ir(const tree::Program& checked, Options options) {
   for_each_statement(program, [&](const ir::Statement& statement) {
     const auto* sweep = statement.as<ir::Sweep>();
     if (!sweep) return;
-    text += fmt::format("sweep at line {}\n{}", line_of(checked.sources, statement.span),
+    text += fmt::format("sweep at line {}\n{}", line_of(program.source.sources, statement.span),
                         loops::print(program, loops::pipeline_for(program, *sweep)));
   });
+  for (const ir::Program& body : program.bodies)
+    text += "== the body of an `each`\n" + dump_ir(body, fuse);
   return text;
+}
+
+}  // namespace
+
+Compiled compile(const tree::Program& checked, Options options) {
+  return compile(lower::lower(checked, options.formats, options.sizes), options.fuse);
+}
+
+std::string dump_ir(const tree::Program& checked, Options options) {
+  return dump_ir(lower::lower(checked, options.formats, options.sizes), options.fuse);
 }
 
 std::string dump_kernels(const Compiled& compiled) {
   std::string text = compiled.source.prelude;
   for (const auto& definition : compiled.source.definitions) text += definition.code;
   for (const auto& piece : compiled.source.pieces) text += "\n" + piece.code;
+  for (const Compiled& body : compiled.bodies)
+    text += "\n// The body of an `each`, which is built apart.\n" + dump_kernels(body);
   return text;
 }
 

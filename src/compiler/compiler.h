@@ -23,6 +23,7 @@ struct Compiled {
   ir::Program program;
   plan::Plan plan;
   emit::KernelSource source;
+  std::vector<Compiled> bodies;  // Of its `each` loops.
 };
 
 Compiled compile(const tree::Program& program, Options options = {});

@@ -21,8 +21,8 @@ using namespace ir;
 
 class Explainer {
  public:
-  Explainer(const Program& program, Detail detail)
-      : program_(program), is_brief_(detail == Detail::brief) {}
+  Explainer(const Compiled& compiled, Detail detail)
+      : program_(compiled.program), bodies_(compiled.bodies), is_brief_(detail == Detail::brief) {}
 
   std::string run(const std::vector<Warning>& warnings) && {
     text_ += "Arrays\n";
@@ -275,6 +275,38 @@ class Explainer {
     nested(span, kHeadings.at(branch.asks).second, branch.otherwise);
   }
 
+  void describe(const Boundary& boundary, Span span) {
+    static const std::map<Combine, const char*> kTotals = {{Combine::add, "sum"},
+                                                           {Combine::multiply, "product"},
+                                                           {Combine::min, "minimum"},
+                                                           {Combine::max, "maximum"}};
+    const auto total = [&](Combine combine, const std::string& what) {
+      say(span, fmt::format("(a member makes its own {} for {}, and these are combined in order)",
+                            kTotals.at(combine), what));
+    };
+    for (const auto& [id, use] : boundary.arrays) {
+      if (use.combine != Combine::none)
+        total(use.combine, name(id));
+      else if (use.own_dimension)
+        say(span, fmt::format("(a member fetches its own row of {}{})", name(id),
+                              use.is_stored ? ", and sends it back" : ""));
+      else
+        say(span, "(each process gets a whole copy of " + name(id) + ", unless it has one)");
+    }
+    for (const auto& [id, combine] : boundary.variables)
+      if (combine != Combine::none) total(combine, "`" + program_.source.variables[id].name + "`");
+  }
+
+  void describe(const Members& members, Span span) {
+    say(span, "each: members are dealt to processes as they come free, and send no messages");
+    Explainer body(bodies_[members.body], is_brief_ ? Detail::brief : Detail::all);
+    body.depth_ = depth_ + 1;
+    body.describe(*body.program_.boundary, span);
+    for (const Procedure& procedure : body.program_.procedures) body.describe(procedure.body);
+    text_ += body.text_;
+    hid_dense_versions_ |= body.hid_dense_versions_;
+  }
+
   void describe(const Statement& statement) {
     auto tell = [&](const std::string& what) { say(statement.span, what); };
     const std::string why = statement.remark.empty() ? "" : "; it ends because " + statement.remark;
@@ -295,7 +327,10 @@ class Explainer {
         },
         [&](const Scope& s) { describe(s.body); },
         [&](const If& s) { describe(s, statement.span); },
+        [&](const Members& s) { describe(s, statement.span); },
         [&](const Repeat& s) {
+          if (std::ranges::any_of(s.body, [](const Statement& one) { return one.as<Members>(); }))
+            return describe(s.body);
           const TripCost cost = cost_of(program_, s);
           nested(statement.span,
                  !s.iterate ? "loop"
@@ -360,6 +395,7 @@ class Explainer {
   }
 
   const Program& program_;
+  const std::vector<Compiled>& bodies_;
   const bool is_brief_;
   bool hid_dense_versions_ = false;
   bool shares_pass_ = false;           // The statement in hand, with the one before it.
@@ -371,7 +407,7 @@ class Explainer {
 }  // namespace
 
 std::string explain(const Compiled& compiled, Detail detail, const Settings& settings) {
-  return Explainer(compiled.program, detail).run(find_slow_paths(compiled.program, settings));
+  return Explainer(compiled, detail).run(find_slow_paths(compiled.program, settings));
 }
 
 }  // namespace tessel::compiler

@@ -22,6 +22,7 @@
 #include "data/dense/pieces.h"
 #include "data/dense/streamed_output.h"
 #include "data/sparse/array_files.h"
+#include "runtime/members/member_files.h"
 #include "runtime/survey.h"
 
 namespace tessel::runtime {
@@ -37,14 +38,6 @@ files::Location output_location(const Worker& worker, const plan::File& file) {
     location.path = std::filesystem::path(location.path).replace_extension(".h5");
   return location;
 }
-
-struct FileToRead {
-  files::Location location;
-  bool is_input = true;  // If not, the job wrote it.
-  std::string called;    // As in job::Input.
-  std::string asked;     // The path that the program gave, if the job wrote it.
-  TESSEL_FIELDS(location, is_input, called, asked)
-};
 
 /// Does a collective `step`. If the job is under way and can recover, a mistake is only trouble of
 /// its machine if that is unable to do what the others can (`dense::is_the_machines_own`).
@@ -101,29 +94,6 @@ files::Location find_named_input(Worker& worker, const std::string& name) {
   });
 }
 
-/// A path means the file that the program wrote there, if it has, and otherwise an input.
-FileToRead choose_file(Worker& worker, const plan::File& file) {
-  const job::Job& job = worker.job;
-  dense::WrittenFiles& written = worker.written;
-  files::Location location;
-  if (file.name.empty()) {
-    location = output_location(worker, file);
-    if (!written.has_written(location.path))
-      location = files::locate(worker.frame.format(file.path), job.input_directory);
-    location = files::for_array(location, file.subject);
-  } else {
-    location = find_named_input(worker, file.name);
-  }
-  // It is read by another path, which shows none of the links on this one. Until it is published,
-  // nobody else could read it, so only those links will do that it could be written through.
-  if (written.has_written(location.path) && !files::open_input(location.path, O_PATH))
-    files::expect_allowed_output(location.path);
-  if (const std::optional<files::Location> own = written.begin_read(location))
-    return {*own, false, "", location.path};
-  written.note_input(location);
-  return {location, true, files::bound_input(job.bindings, file.name) ? "" : file.name};
-}
-
 std::optional<std::string> given_by_caller(const Worker& worker, const plan::File& file) {
   return worker.caller ? worker.caller->name_of_input(file) : std::nullopt;
 }
@@ -145,10 +115,6 @@ FileToRead file_to_read(Worker& worker, const plan::File& file) {
         chosen.asked, worker.host.machine()));
   });
   return chosen;
-}
-
-files::Declared describe(const plan::Array& array, files::Shape shape) {
-  return {array.name, array.element, std::move(shape), array.factors, array.size_origins};
 }
 
 /// How the name of the file ends whatever the values in its path, or nothing if those decide that.
@@ -197,9 +163,7 @@ bool may_name(const Worker& worker, const plan::File& file, const files::Locatio
 
 dense::WrittenFiles::Readers readers_of(const Worker& worker, const files::Location& location) {
   dense::WrittenFiles::Readers readers;
-  for (const plan::Step& step : worker.plan.steps) {
-    const auto* read = std::get_if<plan::Read>(&step.action);
-    if (!read) continue;
+  for (const plan::Read* read : reads_of(worker.plan)) {
     readers.may_search = readers.may_search || may_search_for(worker, read->file, location);
     readers.may_read = readers.may_read || may_name(worker, read->file, location);
   }
@@ -353,6 +317,35 @@ void write_file(Worker& worker, Instance& instance, const files::Location& locat
 
 }  // namespace
 
+FileToRead choose_file(Worker& worker, const plan::File& file) {
+  if (worker.member_files)
+    return worker.member_files->choose({worker.frame.format(file.path), file.subject},
+                                       output_location(worker, file));
+  const job::Job& job = worker.job;
+  dense::WrittenFiles& written = worker.written;
+  files::Location location;
+  if (file.name.empty()) {
+    location = output_location(worker, file);
+    if (!written.has_written(location.path))
+      location = files::locate(worker.frame.format(file.path), job.input_directory);
+    location = files::for_array(location, file.subject);
+  } else {
+    location = find_named_input(worker, file.name);
+  }
+  // It is read by another path, which shows none of the links on this one. Until it is published,
+  // nobody else could read it, so only those links will do that it could be written through.
+  if (written.has_written(location.path) && !files::open_input(location.path, O_PATH))
+    files::expect_allowed_output(location.path);
+  if (const std::optional<files::Location> own = written.begin_read(location))
+    return {*own, false, "", location.path};
+  written.note_input(location);
+  return {location, true, files::bound_input(job.bindings, file.name) ? "" : file.name};
+}
+
+files::Declared describe(const plan::Array& array, files::Shape shape) {
+  return {array.name, array.element, std::move(shape), array.factors, array.size_origins};
+}
+
 void read_into(Worker& worker, Instance& instance, const files::Location& location) {
   const plan::Array& array = worker.plan.arrays[instance.declared_as];
   const files::Declared declared = describe(array, dense::shape_of(instance.region));
@@ -435,6 +428,14 @@ void run_step(Worker& worker, const plan::Write& write) {
       describe(worker.plan.arrays[write.array], dense::shape_of(instance.region));
   if (const auto name = worker.caller ? worker.caller->name_of_output(write.file) : std::nullopt)
     return worker.caller->write(*name, instance, declared);
+  if (!worker.member_files) return write_to(worker, instance, location, declared);
+  files::expect_format_to_hold(location, declared.element, declared.shape.size());
+  worker.member_files->write(
+      {location, instance.region, {}, write.array.value, members::values_of(worker, instance)});
+}
+
+void write_to(Worker& worker, Instance& instance, const files::Location& location,
+              const files::Declared& declared) {
   const auto can_write = [&] { return !files::PrivateFolder(location.path).path().empty(); };
   unless_one_machine_is_unable(worker, can_write,
                                [&] { write_file(worker, instance, location, declared); });

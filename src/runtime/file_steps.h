@@ -23,4 +23,22 @@ void read_into(Worker& worker, Instance& instance, const files::Location& locati
 void read_input(Worker& worker, Instance& instance, const files::Location& location,
                 const std::string& called = "");
 
+// For the members of an `each`. Only `write_to` is collective.
+
+struct FileToRead {
+  files::Location location;
+  bool is_input = true;  // If not, the job wrote it.
+  std::string called;    // As in job::Input.
+  std::string asked;     // The path that the program gave, if the job wrote it.
+  TESSEL_FIELDS(location, is_input, called, asked)
+};
+
+/// For rank 0. A path means the file that the program wrote there, if it has, and otherwise an
+/// input.
+FileToRead choose_file(Worker& worker, const plan::File& file);
+
+files::Declared describe(const plan::Array& array, files::Shape shape);
+void write_to(Worker& worker, Instance& instance, const files::Location& location,
+              const files::Declared& declared);
+
 }  // namespace tessel::runtime

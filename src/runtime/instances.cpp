@@ -17,6 +17,7 @@ constexpr double kSurelyFits = 16e6;  // Bytes for each worker.
 
 /// Over all workers.
 double bytes_of(const Instance& instance) {
+  if (instance.is_mostly_untouched) return 0;
   double bytes = double(instance.format.element_bytes);
   for (int d = 0; d < instance.region.rank; ++d) bytes *= double(instance.region.ranges[d].count);
   return bytes;
@@ -231,6 +232,20 @@ void Instances::check_table(const Instance& instance, const plan::Operand& table
           .help = "read the array in the statement itself, or in a loop under its prefix that "
                   "is written `iterate`: then only the elements that are wanted travel"},
          bytes);
+}
+
+void Instances::check_copy_for_members(const Instance& instance) {
+  const double bytes = bytes_of(instance);
+  if (bytes < kSurelyFits || bytes <= memory_per_worker()) return;
+  const plan::Array& array = plan_.arrays[instance.declared_as];
+  refuse(
+      {.code = "memory",
+       .message = fmt::format("each process would need all {} of {}, but has {} of memory",
+                              show_bytes(bytes), quoted(array), show_bytes(memory_per_worker())),
+       .labels = {{array.span, "the members of an `each` may read any of this"}},
+       .help =
+           "read only the member's own row, use fewer processes on each machine, or write `for`"},
+      bytes);
 }
 
 /// Also counts the arrays that are declared but not yet used, so as to refuse a job early.

@@ -51,6 +51,12 @@ struct Instance {
   /// again.
   std::optional<std::pair<std::uint64_t, std::int64_t>> content_at;
 
+  /// In a member of an `each`, for an outer array (members/outer_array.h): it is a copy, or it has
+  /// only the member's row, and then perhaps no pages for the others.
+  bool is_copy = false, is_row = false, is_mostly_untouched = false;
+  /// Then a snapshot leaves its values out.
+  bool comes_from_outside() const { return is_copy || (is_row && !is_sparse()); }
+
   /// Changes with its values, on all workers at once.
   std::uint64_t version() const {
     return is_sparse() ? sparse_version : dense ? dense->version() : 0;
@@ -120,6 +126,8 @@ class Instances {
 
   /// Refuses a table that no worker could hold.
   void check_table(const Instance& instance, const plan::Operand& table);
+  /// Likewise an array that the members of an `each` read whole.
+  void check_copy_for_members(const Instance& instance);
 
  private:
   /// Saves planning again for an array that is declared in a loop.

@@ -28,6 +28,10 @@ const std::string& best_object(const job::Executable& executable) {
       levels.front()));
 }
 
+std::string path_of(const FileDescriptor& file) {
+  return fmt::format("/proc/self/fd/{}", file.get());
+}
+
 }  // namespace
 
 LoadedKernels::LoadedKernels(const job::Job& job, const plan::Plan& plan)
@@ -35,8 +39,7 @@ LoadedKernels::LoadedKernels(const job::Job& job, const plan::Plan& plan)
       handle_(nullptr, dlclose) {
   if (!file_) throw_errno("cannot make a memory file for the kernels");
   file_.write(best_object(job.executable));
-  const std::string path = fmt::format("/proc/self/fd/{}", file_.get());
-  handle_.reset(dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL));
+  handle_.reset(dlopen(path_of(file_).c_str(), RTLD_NOW | RTLD_LOCAL));
   if (!handle_) throw WorldError(fmt::format("cannot load the program's kernels: {}", dlerror()));
   std::vector<std::string> names;
   for (const plan::Extern& function : plan.externs) {
@@ -45,6 +48,12 @@ LoadedKernels::LoadedKernels(const job::Job& job, const plan::Plan& plan)
   }
   RunningExterns::own().name_externs(names);
   list_libraries();
+}
+
+/// If the loader keeps the object, it would take the next one at that path for this one.
+LoadedKernels::~LoadedKernels() {
+  handle_.reset();
+  if (dlopen(path_of(file_).c_str(), RTLD_NOW | RTLD_NOLOAD)) file_.release();
 }
 
 void LoadedKernels::list_libraries() {

@@ -18,6 +18,8 @@ namespace tessel::runtime {
 class LoadedKernels {
  public:
   LoadedKernels(const job::Job& job, const plan::Plan& plan);
+  LoadedKernels(const LoadedKernels&) = delete;
+  ~LoadedKernels();
 
   kernel::ScalarKernel scalar_kernel(plan::KernelId id) const;
   kernel::BlockKernel block_kernel(plan::KernelId id) const;

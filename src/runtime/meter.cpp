@@ -15,7 +15,7 @@ constexpr const char* kKinds[] = {
     "scalars", "jump",    "call",     "return",   "saving", "declare",  "release", "alias",
     "swap",    "settle",  "prepare",  "sweep",    "halo",   "round",    "deliver", "fft",
     "gather",  "scatter", "multiply", "print",    "fail",   "measure",  "read",    "write",
-    "test",    "test",    "list",     "assemble", "clear",  "traverse", "join"};
+    "test",    "test",    "list",     "assemble", "clear",  "traverse", "join",    "each"};
 static_assert(std::size(kKinds) == std::variant_size_v<decltype(plan::Step::action)>);
 
 bool reads_a_file(const plan::Step& step) {

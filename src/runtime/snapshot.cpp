@@ -180,7 +180,8 @@ std::vector<SavedInstance> describe_instances(Worker& worker, const plan::Iterat
                                                             {instance->region},
                                                             instance->format.border,
                                                             instance->format.border_value});
-    if (!live.contains(instance) || instance->version() == 0) continue;
+    if (!live.contains(instance) || instance->version() == 0 || instance->comes_from_outside())
+      continue;
     using Values = SavedInstance::Values;
     entry.values = instance->is_sparse() ? Values::sparse : Values::dense;
     if (instance->is_as_read()) entry.file = instance->origin->location;
@@ -417,6 +418,7 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
   const SavedArrays arrays = predictable_arrays(worker, instances);
   for (job::Snapshot::Image& image : snapshot.images) worker.predictor.shorten(image, arrays);
   if (worker.team.rank() == 0) add_writes(snapshot.images.front(), worker.written);
+  worker.loops.add_to(snapshot);
   return snapshot;
 }
 
@@ -455,6 +457,7 @@ void restore(Worker& worker, std::span<const job::SavedImage> images) {
                   decode<std::vector<SavedLayout>>(from_tile_0(kLayoutsKey)),
                   decode<SavedTenures>(from_tile_0(kTenuresKey)));
   restore_names(worker, control);
+  worker.loops.restore(images);
   for (const SavedInstance& saved : control.instances) ValueLoader(worker, images, saved).load();
   const SavedArrays arrays = predictable_arrays(worker, control.instances);
   for (const job::SavedImage& image : images) add_predictions(image, arrays);

@@ -15,6 +15,7 @@
 #include "runtime/frame.h"
 #include "runtime/instances.h"
 #include "runtime/loaded_kernels.h"
+#include "runtime/members/loops.h"
 #include "runtime/predictions.h"
 #include "runtime/products.h"
 #include "runtime/threads.h"
@@ -59,6 +60,7 @@ struct Progress {
   std::int64_t iterations = 0, lines = 0;
   std::int64_t products_met_nan = 0;  // So they go on looking for one (products.h).
   std::int64_t earlier_rounds = 0;    // Those run before this worker started.
+  std::int64_t members_began = 0;     // The moment at which the `each` under way did, if any.
   job::Passes passes;
   // Since the last iteration ended. See plan::Iteration::Marks.
   std::int64_t inner_trips = 0, outer_trips_started = 0;
@@ -100,10 +102,12 @@ struct Worker {
   std::vector<PendingCall> stack;
   dense::InputFiles inputs;
   dense::WrittenFiles written;
+  members::Loops loops{*this};
 
   Predictor predictor;
   Products products;
-  std::optional<CallerSteps> caller;  // In a resident job.
+  std::optional<CallerSteps> caller;             // In a resident job.
+  members::MemberFiles* member_files = nullptr;  // If it runs the members of an `each`.
   /// For a survey: why each array that might be sparse is so, or is not.
   std::map<plan::ArrayId, std::string> storage_reasons;
   /// And how each statement over such arrays ran, by its place in the source.

@@ -335,3 +335,28 @@ def test_the_elastic_gradient_agrees_with_finite_differences(tessel, way):
     for name, (a, b) in {"lambda_gradient": (nudge, 0), "mu_gradient": (0, nudge)}.items():
         slope = (misfit(lame + a, mu + b) - misfit(lame - a, mu - b)) / 2
         assert (found[name] * nudge).sum() == pytest.approx(slope, rel=1e-6)
+
+
+def acoustic_shot(vp, s, steps, dt, frequency):
+    before = u = np.zeros(vp.shape)
+    for step in range(steps):
+        before, u = u, 2 * u - before + (vp * dt / 0.03) ** 2 * scipy.ndimage.laplace(u, mode="constant")
+        phase = (np.pi * (frequency * step * dt - 1.2)) ** 2
+        u[30 + 25 * s, 32] += (1 - 2 * phase) * np.exp(-phase)
+        yield u[:, 32]
+
+
+def test_waveform_inversion_fits_its_data(tessel):
+    sizes = dict(steps=150, dt=0.004, frequency=8)
+    i, k = np.indices((70, 44))
+    truth = 2 + 0.2 * np.exp(-((i - 42) ** 2 + (k - 30) ** 2) / 30)
+    start = np.full(truth.shape, 2.0)
+
+    def survey(vp):
+        return np.array([list(acoustic_shot(vp, s, **sizes)) for s in range(2)])
+
+    observed = survey(truth)
+    np.save(tessel.directory / "start", np.float32(start))
+    np.save(tessel.directory / "observed", np.float32(observed))
+    _, out = run(tessel, "waveform_inversion", "-n 2", shots=2, **sizes)
+    assert np.linalg.norm(survey(out["vp"]) - observed) < 0.1 * np.linalg.norm(survey(start) - observed)

@@ -4,6 +4,7 @@
     tests/random/compare.py 1000 2000          try the seeds 1000 to 1999
     tests/random/compare.py 1234 --keep DIR    replay one; shrink it and leave it in DIR if it fails
     tests/random/compare.py 0 100 --as-large   with the statements of hazards.py, and low thresholds
+    tests/random/compare.py 0 100 --each       with the statements inside an `each`
 """
 
 import argparse
@@ -54,7 +55,7 @@ def draw_trials(seed, program):
     random = randomness.Random(f"trials {seed}")
     for trial in range(3):
         sizes = {name: random.choice([1, 2, 3, 4, 5, 7, 9]) for name in ("nx", "ny", "nz")}
-        if trial == 1:  # Long enough for several blocks, if the interpreter can afford it.
+        if trial == 1 and program.sizes != "small":  # Long enough for several blocks, if the interpreter can afford it.
             nested = re.search(r"in \W*\[[^\]]*X.*in \W*\[[^\]]*X", program.text)
             sizes = {name: min(size, 3) for name, size in sizes.items()}
             sizes["nx"] = random.randint(10, 40) if nested else random.choice([33, 130, 1100, 5000])
@@ -109,6 +110,10 @@ def place_of_error(outcome):
     return re.findall(r"program.tsl:\d+|at index .*", outcome.message)
 
 
+def members_blamed(outcome):
+    return re.findall(r"in the member .*", outcome.message)
+
+
 def is_placed_alike(meant, got):
     """A subscript that is the same at every index is computed once, and then fails at no index."""
     wanted, found = place_of_error(meant), place_of_error(got)
@@ -126,7 +131,7 @@ def differs_from_meaning(meant, got):
         return f"status {got.status} for {meant.status}: {got.message[-1500:]}{meant.message}"
     if got.printed != meant.printed:
         return f"printed:\n{got.printed}instead of\n{meant.printed}"
-    if not is_placed_alike(meant, got):
+    if not is_placed_alike(meant, got) or members_blamed(meant) != members_blamed(got):
         return f"error: {got.message}instead of\n{meant.message}"
     if got.files.keys() != meant.files.keys():
         return f"wrote: {sorted(got.files)} instead of {sorted(meant.files)}"
@@ -235,9 +240,10 @@ def program_for(seed, without=(), looped=False, hazardous=False):
     return generate_solver(seed) if seed % 4 == 2 else generate_sparse(seed, looped)
 
 
-def try_seed(tessel, seed, directory, without=(), shrinking=False):
+def try_seed(tessel, seed, directory, without=(), shrinking=False, each=False):
     """Gives None if all is well, and otherwise what went wrong."""
-    program = program_for(seed, without, hazardous=LOW_THRESHOLDS in os.environ)
+    hazardous = LOW_THRESHOLDS in os.environ
+    program = generate(seed, without, hazardous=hazardous, each=True) if each else program_for(seed, without, hazardous=hazardous)
     for trial in draw_trials(seed, program):
         if difference := find_difference(tessel, program, trial, directory):
             if shrinking and not difference.startswith("refused"):
@@ -257,6 +263,7 @@ def main():
     parser.add_argument("--keep", type=Path, help="where to leave failing programs")
     parser.add_argument("--quick", action="store_true", help="optimise one program in five")
     parser.add_argument("--as-large", action="store_true")
+    parser.add_argument("--each", action="store_true")
     parser.add_argument("--no-shrink", action="store_true")
     parser.add_argument("--without", nargs="*", default=[], choices=FEATURES)
     parser.add_argument(
@@ -284,7 +291,7 @@ def attempt(arguments, seed):
         os.environ["TESSEL_CXX"] = QUICK_COMPILER if arguments.quick and seed % 5 else "g++"
         shrinking = arguments.keep and not arguments.no_shrink
         failure = try_seed(
-            arguments.tessel.resolve(), seed, Path(directory), arguments.without, shrinking
+            arguments.tessel.resolve(), seed, Path(directory), arguments.without, shrinking, arguments.each
         )
         if failure and arguments.keep:
             Path(directory, "failure.txt").write_text(failure)

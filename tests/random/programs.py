@@ -6,6 +6,7 @@ import hazards
 import twins
 from expressions import PRELUDE
 from functions import Functions
+from members import Members
 from scope import Axis, Program, Scalar, Scope
 from sparse_statements import SparseStatements
 from statements import Statements, indented
@@ -15,7 +16,7 @@ FEATURES = """along blocks calls control elements folds gathers inputs keyed mas
     rounding scans scatters shifts sparse strides structures""".split()
 
 
-class Maker(Statements, SparseStatements, Functions, hazards.Hazards, twins.Twins):
+class Maker(Members, Statements, SparseStatements, Functions, hazards.Hazards, twins.Twins):
     pass
 
 
@@ -57,8 +58,8 @@ HAZARDS = [
 TWINS = [(None, 12, Maker.closures), (None, 8, Maker.tuple_of_arrays)]
 
 
-def generate(seed, without=(), looped=False, hazardous=False, twinned=False):
-    """If `looped`, the statements run `trips` times, for tests that interrupt them. For `twinned`, see twins.py."""
+def generate(seed, without=(), looped=False, hazardous=False, twinned=False, each=False):
+    """If `looped`, the statements run `trips` times, for tests that interrupt them. For `twinned`, see twins.py; for `each`, members.py."""
     random = randomness.Random(seed)
     share = random.choice([0.3, 0.6, 0.9])
     features = {f for f in FEATURES if random.random() < share} - set(without)
@@ -79,6 +80,8 @@ def generate(seed, without=(), looped=False, hazardous=False, twinned=False):
         stirred = [a.name for a in scope.arrays if a.type == "int"]
         made += [f"{name} = 3 * {name} + trip" for name in stirred]
         made = ["param trips: int", "iterate trip in 0..trips {", *indented(made), "}"]
+    elif each:
+        made, scope = maker.around_each(scope)
     else:
         made, scope = maker.block(scope, random.randint(3, 8), 0)
     head = ["param nx, ny, nz: int"] + [axis.declaration() for axis in axes]
@@ -87,4 +90,4 @@ def generate(seed, without=(), looped=False, hazardous=False, twinned=False):
         lines = ["if true {", *indented(lines), "}"]
     body = maker.declarations + lines
     text = PRELUDE + hazards.PRELUDE * hazardous + twins.PRELUDE * twinned + "\n".join(head + body) + "\n"
-    return Program(text, axes, maker.inputs, may_fail=maker.may_fail)
+    return Program(text, axes, maker.inputs, may_fail=maker.may_fail, sizes="small" if each else "narrow")

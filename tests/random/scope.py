@@ -85,4 +85,4 @@ class Program:
     axes: list
     inputs: list = field(default_factory=list)  # Of Arrays.
     may_fail: bool = False  # Even if no axis is empty.
-    sizes: str = "narrow"  # What the interpreter can afford: "narrow", "middling" or "wide".
+    sizes: str = "narrow"  # What the interpreter can afford: "small", "narrow", "middling" or "wide".

@@ -3,7 +3,7 @@ if exists("b:current_syntax")
   finish
 endif
 
-syntax keyword tesselControl if then else for while iterate break continue return reverse
+syntax keyword tesselControl if then else for each while iterate break continue return reverse
 syntax keyword tesselOperator and or not div in of at by where per scan exclusive
 syntax keyword tesselDeclaration import flush subnormals param let var record direction extern fn region reduction inout
 syntax keyword tesselStatement input output read write from to print assert

@@ -10,6 +10,7 @@
 
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/files/paths.h"
 
 namespace tessel::files {
 namespace {
@@ -165,6 +166,13 @@ bool has_known_ending(const std::string& path) { return format_by_ending(path).h
 bool is_netcdf(const Location& location) {
   const std::string lower = with_case(location.path, std::tolower);
   return lower.ends_with(".nc") || lower.ends_with(".nc4");
+}
+
+std::string place_of(const Location& location) {
+  if (input_format_by_ending(location.path) != Format::hdf5) return entry_of(location.path);
+  const std::string& dataset = location.dataset.empty() ? location.name : location.dataset;
+  return entry_of(location.path) + ":" +
+         (std::filesystem::path("/") / dataset).lexically_normal().string();
 }
 
 std::string to_string(const Location& location) {

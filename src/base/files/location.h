@@ -91,6 +91,9 @@ inline bool lists_entries(Format format) {
   return format == Format::npz || format == Format::matrix_market;
 }
 
+/// Equal for two locations if a write to one changes what the other reads.
+std::string place_of(const Location& location);
+
 std::string to_string(const Location& location);
 
 }  // namespace tessel::files

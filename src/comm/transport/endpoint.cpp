@@ -249,6 +249,12 @@ Buffer Endpoint::receive(Rank from, Tag tag, std::size_t bytes) {
   return message;
 }
 
+std::optional<Rank> Endpoint::any_sender(Tag tag) const {
+  const auto first = parts_->inbox.lower_bound({tag, 0});
+  if (first == parts_->inbox.end() || first->first.first != tag) return std::nullopt;
+  return Rank(first->first.second);
+}
+
 void Endpoint::discard(Rank from, Tag tag) {
   if (!try_borrow(from, tag)) parts_->unwanted.emplace(tag, from);
 }
@@ -310,6 +316,7 @@ bool Endpoint::wait_awake(Condition done, Clock::time_point start) {
     const bool moved = poll();
     if (done()) return true;
     if (moved) continue;
+    if (lends_core()) return false;
     switch (parts_->policy.way(start, resumed, now)) {
       case WaitPolicy::Way::spin:
         for (int spin = 0; spin < kSpinsBetweenPolls; ++spin) {
@@ -343,7 +350,8 @@ void Endpoint::wait_asleep(Condition done, Rank rank, Clock::time_point start) {
 
     const Clock::time_point now = Clock::now();
     parts_->trim_if_due(now);
-    if (now < next_report || !parts_->options.while_waiting) continue;
+    if (lends_core()) quiet_since = now;
+    if (now < next_report || lends_core() || !parts_->options.while_waiting) continue;
     next_report = now + kNap;
     parts_->options.while_waiting(seconds(now - quiet_since), rank);
   }

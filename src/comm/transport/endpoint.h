@@ -11,12 +11,14 @@
 // should keep calling `progress` until its host ends it, or at least call `flush`.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <cstdlib>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <source_location>
 #include <span>
 #include <string>
@@ -129,6 +131,8 @@ class Endpoint {
   Buffer receive(Rank from, Tag tag);
   /// The same for a message whose length is known. One of another length is refused as garbled.
   Buffer receive(Rank from, Tag tag, std::size_t bytes);
+  /// The lowest rank from which `try_receive` would give a message.
+  std::optional<Rank> any_sender(Tag tag) const;
   /// Drops that message, now or when it comes.
   void discard(Rank from, Tag tag);
 
@@ -149,6 +153,9 @@ class Endpoint {
     if (done()) return;
     wait({[](void* test) -> bool { return (*static_cast<Done*>(test))(); }, &done}, rank);
   }
+  /// While the flag is true, another thread of this worker computes on its core. Waits then sleep
+  /// at once, and are not reported as such. Null takes the flag away.
+  void share_core(const std::atomic<bool>* is_computing) { is_computing_ = is_computing; }
   /// Wakes a worker of this machine, or all of them. Cheap unless they are asleep.
   void wake(Rank rank);
   void wake_machine();
@@ -169,6 +176,7 @@ class Endpoint {
   };
 
   int seat_of(Rank rank) const { return rank - placement_.first_rank_on(machine_); }
+  bool lends_core() const { return is_computing_ && *is_computing_; }
   void compare_with_neighbour(const std::string& details, std::source_location where);
   void send_far(Rank to, Buffer message);
   void send_held();
@@ -187,6 +195,7 @@ class Endpoint {
   std::byte* shared_;
   Tag last_tag_ = 0;
   bool is_holding_ = false;
+  const std::atomic<bool>* is_computing_ = nullptr;
   /// Turns workers that decide differently into an error at once, instead of a hang. Off, since it
   /// adds a message to every step and collective; neither that cost nor the gain was measured. Turn
   /// it on in tests, and when a job hangs. See journal/what-is-saved-and-when.md.

@@ -46,8 +46,13 @@ std::byte* map(int descriptor, std::size_t size) {
 }  // namespace
 
 SharedMemory SharedMemory::create(int workers, int busy_threads) {
+  return of_size(address_space(), workers, busy_threads);
+}
+
+SharedMemory SharedMemory::create_private() { return of_size(address_space() / 8, 1, 0); }
+
+SharedMemory SharedMemory::of_size(std::size_t size, int workers, int busy_threads) {
   FileDescriptor file(memfd_create("tessel", MFD_CLOEXEC));
-  const std::size_t size = address_space();
   const std::size_t heap_start = sizeof(SharedHeader) + workers * sizeof(Mailbox);
   if (size < heap_start) throw WorldError("`ulimit` leaves no room for the workers' shared memory");
   if (!file || ftruncate(file.get(), size) != 0)

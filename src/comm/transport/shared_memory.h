@@ -14,6 +14,9 @@ class SharedMemory {
   /// included; 0 means `workers`. Waits spin only if each of them can have a core.
   static SharedMemory create(int workers, int busy_threads = 0);
 
+  /// For a team of one inside a worker. Under `ulimit -v` it takes few of the addresses.
+  static SharedMemory create_private();
+
   /// For a worker that was started by exec: maps and takes over the parent's `descriptor()`.
   static SharedMemory adopt(int descriptor);
 
@@ -27,6 +30,7 @@ class SharedMemory {
   std::size_t size() const { return size_; }
 
  private:
+  static SharedMemory of_size(std::size_t size, int workers, int busy_threads);
   SharedMemory(int descriptor, std::byte* data, std::size_t size)
       : descriptor_(descriptor), data_(data), size_(size) {}
 

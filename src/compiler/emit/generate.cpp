@@ -27,6 +27,7 @@ class PlanWriter {
 
   Generated write() && {
     describe_program();
+    if (program_.boundary) describe_boundary(*program_.boundary);
     write_reducers(writer_);
     write_products(writer_);
     std::map<ProcedureId, StepId> entries;
@@ -57,6 +58,14 @@ class PlanWriter {
                                   writer_.slot(parameter.given), writer_.slot(parameter.is_set),
                                   declared.span});
     }
+  }
+
+  void describe_boundary(const Boundary& boundary) {
+    const auto& variables = program_.source.variables;
+    plan_.boundary = {variables[boundary.index].name, writer_.slot(boundary.index)};
+    for (const auto& [id, combine] : boundary.variables)
+      plan_.boundary.values.push_back({writer_.slot(id), variables[id].type, combine});
+    for (const auto& [id, use] : boundary.arrays) plan_.boundary.arrays.push_back({id, use});
   }
 
   /// A profile charges a shared pass to its first step, which so names the lines of the others.
@@ -240,6 +249,14 @@ class PlanWriter {
     add(plan::Measure{writer_.slot(measure.result), file(measure.file), measure.array,
                       measure.dimension});
   }
+  void write(const Members& members) {
+    plan::Members step{members.body, writer_.slot(members.range), writer_.slot(members.done)};
+    for (const auto& [id, combine] : program_.bodies[members.body].boundary->variables)
+      step.values.push_back(writer_.slot(id));
+    step.repeats = members.repeats;
+    add(std::move(step));
+  }
+  void write(const Contribute&) {}
   void write(const Scalar&) {}
 
   /// The rest are the plan's own steps.

@@ -317,6 +317,22 @@ struct Iteration {
   std::vector<ArrayId> live;
 };
 
+/// As plan::Members.
+struct Members {
+  std::uint32_t body = 0;
+  VariableId range, done;
+  bool repeats = false;
+};
+/// Ends the body of an `each`. It is no step, but keeps all of the Boundary live until then.
+struct Contribute {};
+
+/// As plan::Boundary. The body declares none of these, and knows them by the outer program's ids.
+struct Boundary {
+  VariableId index;
+  std::map<VariableId, Combine> variables;
+  std::map<ArrayId, MemberUse> arrays;
+};
+
 using plan::Alias;
 using plan::Assemble;
 using plan::Clear;
@@ -337,7 +353,8 @@ struct Statement {
   std::variant<Scalar, If, Repeat, Scope, Exit, Call, Return, Iteration, Declare, Release, Alias,
                Swap, Settle, Prepare, Sweep, Recurrence, Fetching, StartHalo, Round, Deliver,
                Fourier, Gather, Scatter, Multiply, Print, Fail, Measure, Read, Write, TestPattern,
-               TestRoom, ListPattern, Assemble, Clear, Traversal, MultiplyMatrices>
+               TestRoom, ListPattern, Assemble, Clear, Traversal, MultiplyMatrices, Members,
+               Contribute>
       node;
   Span span;
   std::string remark;      // Only for `tessel explain` to show: why it is as it is.
@@ -387,6 +404,8 @@ struct Program {
   std::map<Span, std::string> names_as_written;
   /// For each mark, the guards that its bearer needs. Mark 0 needs none.
   std::vector<std::vector<Guard>> guards{{}};
+  std::vector<Program> bodies;       // Of its `each` loops, as they were lowered.
+  std::optional<Boundary> boundary;  // If this is such a body.
 
   std::string quoted_as_written(const Expr& element) const {
     const auto found = names_as_written.find(element.span);

@@ -13,6 +13,7 @@ namespace {
 /// `inside` holds the scopes that an Exit can leave without leaving the outermost statement.
 bool is_barrier(const Statement& statement, std::set<Label> inside = {}) {
   if (statement.as<Call>() || statement.as<Return>() || statement.as<Iteration>()) return true;
+  if (statement.as<Members>() || statement.as<Contribute>()) return true;
   if (const auto* prepare = statement.as<Prepare>()) return prepare->may_lay_out_again;
   if (const auto* exit = statement.as<Exit>()) return !inside.contains(exit->label);
   if (const auto* scope = statement.as<Scope>()) inside.insert(scope->label);
@@ -164,6 +165,11 @@ Effects EffectAnalysis::of(const Statement& statement) {
     step.pattern.for_each_leaf([&](const Expr& leaf) { add(effects, leaf); });
     for (VariableId index : program_.indices) effects.forget(index);
   };
+  auto gives = [&](const Boundary& boundary) {
+    for (const auto& [id, combine] : boundary.variables) effects.variables.read.insert(id);
+    for (const auto& [id, use] : boundary.arrays) reads(id);
+    effects.visible = true;
+  };
   match(
       statement.node, [&](const Scalar& s) { effects = of(s.code); },
       [&](const If& s) {
@@ -289,6 +295,18 @@ Effects EffectAnalysis::of(const Statement& statement) {
         if (const auto& fusion = program_.products[s.product].info.fusion)
           writes(program_.products[fusion->back].result);
       },
+      [&](const Members& s) {
+        const Boundary& boundary = *program_.bodies[s.body].boundary;
+        gives(boundary);
+        effects.variables.read.insert(s.range);
+        effects.variables.written.insert(s.done);
+        for (const auto& [id, combine] : boundary.variables)
+          if (combine != Combine::none) effects.variables.written.insert(id);
+        for (const auto& [id, use] : boundary.arrays)
+          if (use.changes()) writes(id);
+        effects.reads_files = true;
+      },
+      [&](const Contribute&) { gives(*program_.boundary); },
       [&](const Print& s) {
         text(s.text);
         effects.visible = true;

@@ -43,6 +43,10 @@ class Builder {
   /// A variable that is not in the frame: an index, or a local of scalar code.
   VariableId new_local(std::string name, Type type);
   VariableId new_variable(std::string name, Type type);
+  /// A constant int that is in the frame before the first step.
+  VariableId new_given(std::string name) {
+    return *constants_.insert(new_variable(std::move(name), Type::integer())).first;
+  }
   /// Emits the declaration of a variable that is not yet in the frame.
   void declare(VariableId variable, std::optional<Expr> value, bool constant);
   void assign(VariableId variable, Expr value);

@@ -43,6 +43,12 @@ Program StatementLowering::run() && {
     lower(source_.main);
     builder_.emit(Return{});
   });
+  finish(std::move(body));
+  mark_guards(builder_.program);
+  return std::move(builder_.program);
+}
+
+void StatementLowering::finish(Block body) {
   builder_.program.procedures[kMain].body = std::move(body);
   for (ProcedureId id : builder_.program.procedures.ids()) {
     builder_.procedure = id;
@@ -57,8 +63,6 @@ Program StatementLowering::run() && {
   for (const Product& product : program.products)
     program.arrays[product.info.matrix].info.is_operator = true;
   for (const ArrayId id : builder_.may_be_sparse) program.arrays[id].may_be_sparse = true;
-  mark_guards(program);
-  return std::move(program);
 }
 
 Expr StatementLowering::rename(Expr expr) {
@@ -312,6 +316,7 @@ std::optional<Iteration::Marks> StatementLowering::marks_of(const tree::Stmt& st
 }
 
 void StatementLowering::lower_loop(const tree::Stmt& stmt, const tree::Loop& loop) {
+  if (loop.members) return lower_each(loop);
   const Expr range =
       loop.counter ? builder_.read(builder_.hold(value(loop.counter->range))) : Expr();
   const auto trips = [&] { lower_trips(stmt, loop, range); };

@@ -71,6 +71,13 @@ class StatementLowering {
   void lower_trips(const tree::Stmt& stmt, const tree::Loop& loop, const Expr& range);
   void exit_unless(Expr condition, Label label);
   void scope(Label label, const std::function<void()>& build);
+  /// Gives main this body, and completes all procedures.
+  void finish(Block body);
+
+  // each.cpp
+  void lower_each(const tree::Loop& loop);
+  Program lower_body(const tree::Loop& loop);
+  Boundary boundary_of(const tree::Members& members);
 
   // recurrences.cpp
   /// If the loop can move inside its sweeps, emits that, and gives the bool that says whether it
@@ -98,6 +105,8 @@ class StatementLowering {
   std::map<ArrayId, tree::ArrayId> sources_;
   std::set<tree::ArrayId> changing_;
   std::set<Label> exited_;
+  std::set<VariableId>
+      outer_variables_;  // In the body of an `each`: those of the frames around it.
   CountedLoop counted_loop_ = CountedLoop::none;
 };
 

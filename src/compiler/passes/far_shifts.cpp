@@ -22,6 +22,8 @@ class ShiftFinder {
     for (const Parameter& parameter : program.parameters)
       for (const VariableId id : {parameter.given, parameter.is_set})
         formulas_[id] = variable(program, id);
+    for (const auto& [id, combine] : program.boundary.value_or(Boundary()).variables)
+      if (combine == Combine::none) formulas_[id] = variable(program, id);
     for (const auto& [id, value] : definitions(program))
       if (auto formula = at_launch(value)) formulas_[id] = std::move(*formula);
   }

@@ -95,11 +95,15 @@ TESSEL_MEMBERS(Fail, text)
 TESSEL_MEMBERS(Measure, result, file, array, dimension)
 TESSEL_MEMBERS(Read, array, file)
 TESSEL_MEMBERS(Write, array, file)
+TESSEL_MEMBERS(OuterArray, array, use)
+TESSEL_MEMBERS(Members, body, range, done, values, repeats)
+TESSEL_MEMBERS(Boundary::Value, slot, type, combine)
+TESSEL_MEMBERS(Boundary, index_name, index, values, arrays)
 TESSEL_MEMBERS(Step, action, spans, settles_traps)
 TESSEL_MEMBERS(Parameter, name, type, required, slot, is_set, span)
 TESSEL_MEMBERS(Extern, library, symbol, span)
 TESSEL_MEMBERS(Plan, sources, frame_bytes, composites, kernel_count, subnormals, parameters,
-               externs, checks, arrays, reductions, products, steps)
+               externs, checks, arrays, reductions, products, steps, bodies, boundary)
 
 std::string encode(const Plan& plan) { return encoding::encode(plan); }
 

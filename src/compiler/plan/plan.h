@@ -9,6 +9,7 @@
 #include "base/fourier/transform.h"
 #include "base/types/subnormals.h"
 #include "base/types/type.h"
+#include "compiler/plan/members.h"
 #include "compiler/plan/query.h"
 #include "compiler/plan/sweep.h"
 #include "compiler/plan/traversal.h"
@@ -295,7 +296,7 @@ struct Step {
   std::variant<Scalars, Jump, Call, Return, Iteration, Declare, Release, Alias, Swap, Settle,
                Prepare, Sweep, StartHalo, Round, Deliver, Fourier, Gather, Scatter, Multiply, Print,
                Fail, Measure, Read, Write, TestPattern, TestRoom, ListPattern, Assemble, Clear,
-               Traversal, MultiplyMatrices>
+               Traversal, MultiplyMatrices, Members>
       action;
   std::vector<Span> spans;     // The statements whose work it does.
   bool settles_traps = false;  // It could hang or call out on the values that stand in after one.
@@ -329,7 +330,22 @@ struct Plan {
   IdVector<ReductionId, Reduction> reductions;
   IdVector<ProductId, Product> products;
   IdVector<StepId, Step> steps;
+  std::vector<Plan> bodies;  // Of its `each` loops. They have no `sources` of their own.
+  Boundary boundary;         // If this is such a body.
 };
+
+/// Its own, and those of its bodies.
+inline std::vector<const Read*> reads_of(const Plan& plan) {
+  std::vector<const Read*> reads;
+  for (const Step& step : plan.steps)
+    if (const auto* read = std::get_if<Read>(&step.action)) reads.push_back(read);
+  for (const Plan& body : plan.bodies)
+    for (const Read* read : reads_of(body)) reads.push_back(read);
+  return reads;
+}
+
+/// In a job::Executable, this comes before the levels of a body's kernels.
+inline std::string prefix_of_body(std::size_t body) { return std::to_string(body) + "/"; }
 
 /// Only the build of Tessel that encoded a plan can decode it.
 std::string encode(const Plan& plan);

@@ -125,6 +125,12 @@ void InputFiles::report() {
   });
 }
 
+void InputFiles::adopt(const job::Input& input) {
+  if (const job::Input* earlier = job::contradiction(inputs_, input); earlier && host_.saves())
+    throw files::Changed(*earlier);
+  if (inputs_.emplace(input.name(), input).second && team_.rank() == 0) host_.read_input(input);
+}
+
 bool InputFiles::was_disturbed() {
   return open_ && host_.saves() && open_->is_part_of_file() &&
          stamps_of([&] { return open_path_; }).sum != checks_[open_->name()].stamps;

@@ -48,6 +48,9 @@ class InputFiles {
   /// To be called after each reading. Throws if the input was changed in between.
   void close();
 
+  /// Takes in an input that a member of an `each` has read by itself. Sends nothing.
+  void adopt(const job::Input& input);
+
   const job::Inputs& all() const { return inputs_; }
 
  private:

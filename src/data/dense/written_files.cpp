@@ -90,6 +90,13 @@ bool WrittenFiles::has_written(const std::string& path) const {
   return !files_.empty() && files_.contains(files::entry_of(path));
 }
 
+std::int64_t WrittenFiles::last_write_to(const files::Location& location) const {
+  if (!has_written(location.path)) return 0;
+  const auto& latest = files_.at(files::entry_of(location.path)).latest;
+  const auto write = latest.find(latest.contains("") ? "" : dataset_meant_by(location));
+  return write == latest.end() ? 0 : list_[write->second].number;
+}
+
 std::string WrittenFiles::private_path(const job::StagedFile& file) {
   if (!folder_) folder_.emplace(file.path);
   return folder_->path() / file.name;

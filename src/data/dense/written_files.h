@@ -53,6 +53,9 @@ class WrittenFiles {
   void restore(Inputs inputs, const std::vector<std::string>& pages);
 
   bool has_written(const std::string& path) const;
+  /// How many writes there have been, and the number of the last to that file or dataset, or 0.
+  std::int64_t writes() const { return writes_; }
+  std::int64_t last_write_to(const files::Location& location) const;
   /// Where to read what the job wrote there, until `end_read`. Nothing if it is an input.
   std::optional<files::Location> begin_read(const files::Location& location);
   void end_read() { folder_.reset(); }

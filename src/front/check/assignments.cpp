@@ -3,6 +3,7 @@
 
 #include "front/check/arrays.h"
 #include "front/check/domains.h"
+#include "front/check/each.h"
 #include "front/check/effects.h"
 #include "front/check/expressions.h"
 #include "front/check/externs.h"
@@ -102,6 +103,7 @@ void assign(Context& context, Span written, Expr target, std::optional<Operator>
                   "{} is one value, but this statement runs for each element",
                   quote(context, written))
         .help("to gather elements into one value, use a reduction: `total = sum[Grid](a)`");
+  mark_update(target, op, value);
   const Update update{op, fmt::format("a value for {}", quote(context, written)), span};
   if (parallel)
     return store_to(context, context.domains.back(), std::move(target), std::move(value), update);

@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "base/file.h"
 #include "front/check/binding.h"
+#include "front/check/each.h"
 #include "front/check/effects.h"
 #include "front/check/modules.h"
 #include "front/check/normalise.h"
@@ -60,6 +61,7 @@ tree::Program check_program(const std::string& name, std::string text,
   stop_if_mistaken(context);
   resolve_unknown_sizes(context);
   check_aliasing(context);
+  find_members_uses(context);
   stop_if_mistaken(context);
   write_in_pinned_parameters(context);
   normalise(context.program);

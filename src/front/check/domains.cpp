@@ -288,7 +288,7 @@ void store(Context& context, const Domain& domain, Expr target, Expr value, Span
         span);
   emit(context,
        tree::Parallel{to_tree(domain), ArrayId(target.id), std::move(target.operands),
-                      std::move(value)},
+                      std::move(value), false, target.update},
        span);
 }
 

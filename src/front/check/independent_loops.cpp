@@ -5,6 +5,7 @@
 #include "base/overloaded.h"
 #include "front/check/arrays.h"
 #include "front/check/domains.h"
+#include "front/check/each.h"
 #include "front/check/effects.h"
 #include "front/check/facts.h"
 #include "front/check/per_element.h"
@@ -177,7 +178,8 @@ void emit_independently_if_possible(Context& context, const Domain& domain, cons
   Expr is_inside = boolean(true);
   for (const auto& [array, variable] : one.variables) {
     if (one.declared.contains(array)) continue;
-    const Expr element = element_at(context, array, in_loop.operands, span);
+    Expr element = element_at(context, array, in_loop.operands, span);
+    element.update = only_update_of(code, array);
     closure.pass(variable, element);
     if (!one.stored.contains(array)) continue;
     targets.push_back(element);

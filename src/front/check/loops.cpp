@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "front/check/domains.h"
+#include "front/check/each.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/independent_loops.h"
@@ -164,6 +165,7 @@ void check_divergent_loop(Context& context, const syntax::Loop& written, Span sp
 }  // namespace
 
 void check_loop(Context& context, const syntax::Loop& written, Span span) {
+  if (written.each) return check_each(context, written, span);
   const Savepoint before(context);
   const std::size_t failures = context.failures, emitted = context.out->size();
   const bool is_uniform = check_uniform_loop(context, written, span);

@@ -98,11 +98,12 @@ void scatter(Context& context, const Domain& domain, Expr target, Expr value,
     value = meet_target(context, value, target.type, what);
   Expr total =
       fold_with_library(context, adds ? "sum" : "product", domain, list(std::move(value)), span);
-  make_keyed(context, total, std::move(target.operands), all);
+  make_keyed(context, total, target.operands, all);
   // Integers wrap, so a total may be narrowed before it is applied.
   if (total.type.is_integer() && target.type.is_integer())
     total = convert(context, std::move(total), target.type);
   Expr element = element_at(context, array, all, span);
+  element.update = target.update;
   // A complex infinity times 1 has a NaN in it, which must not reach an element that no index
   // updates.
   auto unless_one = [&](std::vector<Expr> parts) {
@@ -113,7 +114,9 @@ void scatter(Context& context, const Domain& domain, Expr target, Expr value,
                      ? share(context, list(element, std::move(total)), unless_one)
                      : new_value(context, element, std::move(total), update);
   store(context, all, std::move(element), std::move(updated), span);
-  std::get<tree::Parallel>(context.out->back().node).adds_by_key = adds && target.type.is_number();
+  auto& stored = std::get<tree::Parallel>(context.out->back().node);
+  stored.adds_by_key = adds && target.type.is_number();
+  stored.updated_keys = std::move(target.operands);
 }
 
 /// The small arrays' subscripts on the way from an element to `target`, outermost first.
@@ -171,6 +174,7 @@ void store_by_component(Context& context, const Domain& domain, const Expr& targ
   close_domain(context, all, multiply_regions(std::move(factors), span), span);
   const std::vector<Expr> at = read_variables(context, all.indices);
   Expr old = element_at(context, array, {at.begin(), at.begin() + region.rank()}, span);
+  old.update = root_of(target).update;
   Expr components = store_hidden(context, all, {context.program.arrays[array].name, span},
                                  same_component(target, std::move(old), at));
   components.operands = std::move(subscripts);
@@ -180,6 +184,7 @@ void store_by_component(Context& context, const Domain& domain, const Expr& targ
   close_domain(context, each, region, span);
   components.operands = read_variables(context, each.indices);
   Expr element = element_at(context, array, components.operands, span);
+  element.update = root_of(target).update;
   if (ranges.empty())
     return store_part(context, each, same_component(target, element, {}), components, span);
   const Expr shape = product(std::move(ranges));

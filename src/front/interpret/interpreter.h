@@ -126,6 +126,11 @@ class Interpreter {
   files::Location input_location(const tree::File& file);
   files::Declared describe(tree::ArrayId id, files::Shape shape) const;
 
+  // each.cpp
+  void run_members(const tree::Loop& loop);
+  void note_write(const files::Location& location);
+  void refuse_other_members_file(const files::Location& location) const;
+
   // interpreter.cpp
   Frame& frame() { return frames_.back(); }
   Bytes& variable(tree::VariableId id);
@@ -144,6 +149,14 @@ class Interpreter {
   Outcome outcome_;
   /// Those that run over 0..1, as in a statement on a single element. Errors do not mention them.
   std::set<tree::VariableId> lone_indices_;
+
+  /// Writes inside an `each` are numbered. For each that is under way: those of earlier members.
+  struct Writes {
+    std::int64_t first = 0, end = 0;
+  };
+  std::vector<Writes> members_writes_;
+  std::map<std::string, std::int64_t> last_writes_;  // By `files::place_of`.
+  std::int64_t writes_ = 0;
 };
 
 }  // namespace tessel::interpret

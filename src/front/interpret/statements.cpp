@@ -98,6 +98,10 @@ Flow Interpreter::run(const tree::If& stmt, Span) {
 }
 
 Flow Interpreter::run(const tree::Loop& stmt, Span) {
+  if (stmt.members) {
+    run_members(stmt);
+    return Flow::next;
+  }
   const auto& counter = stmt.counter;
   const kernel::Range range = counter ? to_region(evaluate(counter->range))[0] : kernel::Range{};
   for (std::int64_t trip = 0; !counter || trip < range.count; ++trip) {
@@ -160,6 +164,7 @@ files::Location Interpreter::input_location(const tree::File& file) {
   if (!file.name.empty())
     return files::find_input(file.name, settings_.input_directory, settings_.bindings);
   files::Location location = files::locate(show(file.path), settings_.output_directory);
+  refuse_other_members_file(files::for_array(location, file.subject));
   if (!std::ranges::count(outcome_.outputs, files::entry_of(location.path), files::entry_of))
     location = files::locate(show(file.path), settings_.input_directory);
   return files::for_array(location, file.subject);
@@ -254,6 +259,7 @@ Flow Interpreter::run(const tree::Write& stmt, Span) {
   files::write_array(location, describe(stmt.array, shape_of(source.region)),
                      source.elements.data());
   outcome_.outputs.push_back(location.path);
+  note_write(location);
   return Flow::next;
 }
 

@@ -157,6 +157,7 @@ struct Loop {
   std::optional<Counter> counter;
   std::optional<Expr> condition;
   Block body;
+  bool each = false;  // Then it counts as an `iterate` too.
 };
 struct Break {};
 struct Continue {};

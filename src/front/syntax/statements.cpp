@@ -38,6 +38,16 @@ Loop parse_loop(Cursor& in, Diagnostics& diagnostics) {
   return loop;
 }
 
+Loop parse_each(Cursor& in, Diagnostics& diagnostics) {
+  const Name name = in.expect_name("the name of the members' index");
+  in.expect("in", "as in `each s in Shots`");
+  Loop loop{.iterate = true, .counter = {{name, parse_expr(in)}}, .each = true};
+  if (in.at("on"))
+    in.unexpected("`{`", "a member runs on one process; for one that needs more, write `for`");
+  loop.body = parse_block(in, diagnostics);
+  return loop;
+}
+
 Prefixed parse_prefixed(Cursor& in, Diagnostics& diagnostics) {
   Prefixed statement{parse_bracket(in)};
   if (in.at("{"))
@@ -112,6 +122,7 @@ void parse_statement(Cursor& in, Block& block, Diagnostics& diagnostics) {
   if (in.at("[")) return add(parse_prefixed(in, diagnostics));
   if (in.accept("if")) return add(parse_if(in, diagnostics));
   if (in.at("for") || in.at("while") || in.at("iterate")) return add(parse_loop(in, diagnostics));
+  if (before_word && in.accept("each")) return add(parse_each(in, diagnostics));
   if (in.accept("break")) return add(Break{});
   if (in.accept("continue")) return add(Continue{});
   if (in.accept("return")) return add(at_statement_end(in) ? Return{} : Return{parse_expr(in)});

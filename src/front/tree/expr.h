@@ -9,6 +9,7 @@
 
 #include "base/ids.h"
 #include "base/source.h"
+#include "base/types/totals.h"
 #include "base/types/type.h"
 #include "front/tree/builtins.h"
 
@@ -85,6 +86,8 @@ struct Expr {
   /// constant there.
   enum class Source : std::uint8_t { written, named, passed };
   Source source = Source::written;
+  /// Also for the checker: this variable or element is the target of an update (check/each.h).
+  Combine update = Combine::none;
 
   std::uint32_t mark = 0;  // For the compiler's verifier alone; see compiler/ir/guards.h.
 };

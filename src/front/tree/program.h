@@ -81,6 +81,9 @@ struct Parallel {
   /// It stands for `a[key] += v` or `-=`, and its value is the element plus or minus a keyed sum.
   /// Where that sum is zero, the element stays as it is, even if it is -0.
   bool adds_by_key = false;
+  /// For the checker alone: as Expr::update; and if it stands for an update by key, the keys.
+  Combine update = Combine::none;
+  std::vector<Expr> updated_keys;
 };
 
 /// Transforms each line of `source` along one dimension, into `array`, which was declared for it.
@@ -105,6 +108,13 @@ struct If {
   Block then, otherwise;
 };
 
+/// What the trips of an `each`, its members, do with what was declared outside it. A member makes
+/// its own total of whatever it updates, and the totals are applied in the members' order.
+struct Members {
+  std::map<VariableId, Combine> totals;  // It only reads other variables.
+  std::map<ArrayId, MemberUse> arrays;
+};
+
 /// Each trip steps the counter, runs `prelude`, tests `condition` and runs `body`.
 struct Loop {
   struct Counter {
@@ -116,7 +126,8 @@ struct Loop {
   Block prelude;  // Calls that the condition needs.
   std::optional<Expr> condition;
   Block body;
-  bool iterate = false;  // Written as `iterate`.
+  bool iterate = false;            // Written as `iterate` or `each`.
+  std::optional<Members> members;  // If it is an `each`.
 };
 struct Break {};
 struct Continue {};

@@ -1,0 +1,19 @@
+// What members have done to one tile of the outer arrays, as a list of records in their order.
+//
+//   dense    array, offset in the tile's box, count;  the elements of that stretch of one row
+//   sparse   array, turn within the batch, count;     row-major positions;  the values
+#pragma once
+
+#include "runtime/members/contribution.h"
+
+namespace tessel::runtime::members {
+
+void add_dense_change(std::string& changes, std::size_t array, std::int64_t offset,
+                      std::int64_t count, std::string_view elements);
+void add_sparse_change(std::string& changes, std::size_t array, std::int64_t turn,
+                       std::span<const std::int64_t> positions, std::string_view values);
+
+/// Every worker calls this for each batch, with its own tiles' parcels.
+void apply_changes(Worker& worker, const Terms& terms, const Contribution& contribution);
+
+}  // namespace tessel::runtime::members

@@ -1,0 +1,90 @@
+// What a batch of members is given, and what it gives back.
+#pragma once
+
+#include <map>
+#include <variant>
+
+#include "base/encoding.h"
+#include "base/job/job.h"
+#include "runtime/file_steps.h"
+#include "runtime/members/terms.h"
+
+namespace tessel::runtime::members {
+
+/// One tile's part of a batch's rows.
+struct Rows {
+  std::size_t array = 0;  // Among those of the Terms.
+  dense::Box box;
+  std::string bytes;
+  TESSEL_FIELDS(array, cereal::binary_data(&box, sizeof box), bytes)
+};
+
+/// Only rank 0 knows which file a path means, since the job may have written one there.
+struct Question {
+  std::string path, subject;  // As in plan::File.
+  TESSEL_FIELDS(path, subject)
+};
+struct Answer {
+  FileToRead file;
+  std::string error;
+  TESSEL_FIELDS(file, error)
+};
+
+struct Printed {
+  std::string line;
+  TESSEL_FIELDS(line)
+};
+struct Opened {
+  std::int64_t member = 0;
+  files::Location location;  // As a write would spell it.
+  TESSEL_FIELDS(member, location)
+};
+struct Wrote {
+  files::Location location;
+  dense::Region region;
+  /// The array, in the plan that these bodies lead to from the member's. The outermost is last.
+  std::vector<std::uint32_t> bodies;
+  std::uint32_t array = 0;
+  Values values;  // Only rank 0 gets the bytes, in its Parcel.
+  TESSEL_FIELDS(location, cereal::binary_data(&region, sizeof region), bodies, array, values)
+
+  const plan::Array& array_in(const plan::Plan& body) const {
+    const plan::Plan* plan = &body;
+    for (auto inner = bodies.rbegin(); inner != bodies.rend(); ++inner)
+      plan = &plan->bodies[*inner];
+    return plan->arrays[plan::ArrayId(array)];
+  }
+};
+struct Failed {
+  std::string error;
+  TESSEL_FIELDS(error)
+};
+using Event = std::variant<Printed, Opened, job::Input, Wrote, Failed>;
+
+/// The part of a contribution that every worker gets. A batch ends with the first member that
+/// writes a file or fails.
+struct Report {
+  Batch batch;
+  int runner = 0;
+  int first_owner = 0, end_owner = 0;  // The runner has sent each of these ranks a parcel.
+  std::string totals;                  // Of the values that are totals, member by member.
+  std::vector<Event> events;
+  std::int64_t iterations = 0;  // The most that any of the members made.
+  std::int64_t entries = 0;     // That they store in sparse arrays.
+  TESSEL_FIELDS(batch, runner, first_owner, end_owner, totals, events, iterations, entries)
+};
+
+/// The part for one tile.
+struct Parcel {
+  std::string changes;             // See changes.h.
+  std::vector<std::string> files;  // For tile 0: the bytes of each `Wrote`.
+  TESSEL_FIELDS(changes, files)
+};
+using Parcels = std::map<int, Parcel>;  // By tile.
+
+struct Contribution {
+  Report report;
+  Parcels parcels;
+};
+
+}  // namespace tessel::runtime::members

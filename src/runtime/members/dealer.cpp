@@ -1,0 +1,102 @@
+#include "runtime/members/dealer.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+
+namespace tessel::runtime::members {
+namespace {
+
+/// A batch should take so long that its messages cost nothing, to its worker or to the dealer.
+constexpr double kBatchSeconds = 0.005, kDealerSecondsABatch = 0.0001;
+constexpr std::int64_t kFastestGrowth = 8, kLastBatchesAWorker = 4;
+
+}  // namespace
+
+Dealer::Dealer(Limits limits, std::int64_t applied, const std::vector<Batch>& finished,
+               const std::vector<Deal>& under_way)
+    : limits_(limits),
+      deals_(limits.workers),
+      applied_(applied),
+      finished_before_(applied),
+      wanted_end_(limits.members) {
+  if (applied < limits.members) undealt_.insert({applied, limits.members});
+  for (const Batch batch : finished) {
+    take_out(batch);
+    note_finished(batch, 0);
+  }
+  for (Rank worker; worker < limits.workers; ++worker) idle_.insert(worker);
+  for (const auto& [worker, batch] : under_way) {
+    take_out(batch);
+    deals_[worker].push_back(batch);
+    idle_.erase(worker);
+  }
+}
+
+void Dealer::take_out(Batch batch) {
+  const auto after = undealt_.lower_bound({batch.first + 1, 0});
+  TESSEL_CHECK(after != undealt_.begin() && std::prev(after)->end >= batch.end,
+               "a member is dealt twice");
+  const Batch whole = undealt_.extract(std::prev(after)).value();
+  if (whole.first < batch.first) undealt_.insert({whole.first, batch.first});
+  if (batch.end < whole.end) undealt_.insert({batch.end, whole.end});
+}
+
+std::int64_t Dealer::batch_size() const {
+  const Batch next = *undealt_.begin();
+  const double seconds = std::max(kBatchSeconds, kDealerSecondsABatch * limits_.workers);
+  const auto by_time = std::int64_t(seconds / std::max(seconds_a_member_, 1e-9));
+  const std::int64_t share = (limits_.members - next.first) / kLastBatchesAWorker / limits_.workers;
+  return std::max<std::int64_t>(
+      1, std::min({by_time, share, kFastestGrowth * largest_result_, limits_.largest_batch,
+                   next.size(), limits_.group - next.first % limits_.group}));
+}
+
+std::optional<Dealer::Deal> Dealer::next_deal() {
+  if (undealt_.empty() || undealt_.begin()->first >= wanted_end_) return std::nullopt;
+  const std::int64_t first = undealt_.begin()->first;
+  if (waiting_bytes_ > limits_.window_bytes && first != applied_) return std::nullopt;
+  // A second deal hides the wait for the next. Behind a long member it would only lose its turn.
+  const bool are_short = largest_result_ > 0 && seconds_a_member_ < kBatchSeconds;
+  std::set<Rank>& free = idle_.empty() && are_short ? with_one_deal_ : idle_;
+  if (free.empty()) return std::nullopt;
+
+  const Deal deal{free.extract(free.begin()).value(), {first, first + batch_size()}};
+  take_out(deal.batch);
+  deals_[deal.worker].push_back(deal.batch);
+  if (deals_[deal.worker].size() == 1) with_one_deal_.insert(deal.worker);
+  return deal;
+}
+
+void Dealer::note_result(Rank worker, const Result& result) {
+  std::deque<Batch>& deals = deals_[worker];
+  TESSEL_CHECK(!deals.empty() && deals.front().first == result.batch.first,
+               "a worker has run members that it was not dealt");
+  deals.front().first = result.batch.end;
+  note_finished(result.batch, result.bytes);
+  if (result.has_failed) wanted_end_ = std::min(wanted_end_, result.batch.end);
+  largest_result_ = std::max(largest_result_, result.batch.size());
+  // The estimate rises at once and falls slowly, since too small a batch is the cheaper mistake.
+  seconds_a_member_ =
+      std::max(result.seconds / double(result.batch.size()), seconds_a_member_ * 0.8);
+  if (!result.ends_deal) return;
+
+  if (deals.front().size() > 0) undealt_.insert(deals.front());
+  deals.pop_front();
+  with_one_deal_.erase(worker);
+  if (deals.size() <= 1) (deals.empty() ? idle_ : with_one_deal_).insert(worker);
+}
+
+void Dealer::note_finished(Batch batch, std::int64_t bytes) {
+  waiting_[batch.first] = {batch.end, bytes};
+  waiting_bytes_ += bytes;
+  while (waiting_.contains(finished_before_)) finished_before_ = waiting_[finished_before_].end;
+}
+
+void Dealer::note_applied(std::int64_t members) {
+  applied_ = members;
+  while (!waiting_.empty() && waiting_.begin()->first < members)
+    waiting_bytes_ -= waiting_.extract(waiting_.begin()).mapped().bytes;
+}
+
+}  // namespace tessel::runtime::members

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "runtime/members/terms.h"
+
+namespace tessel::runtime::members {
+
+/// Decides which worker runs which members. It owns no socket or clock, and no result depends on
+/// it.
+///
+/// This is guided self-scheduling. A worker that comes free gets the lowest members that are left:
+/// one if they are long, and otherwise enough to fill some milliseconds.
+class Dealer {
+ public:
+  struct Limits {
+    std::int64_t members = 0;
+    int workers = 1;
+    std::int64_t group = 1;  // No batch crosses a multiple of this.
+    std::int64_t largest_batch = 1;
+    /// Of contributions that wait for their turn. Beyond that, only the next in turn is dealt.
+    std::int64_t window_bytes = 0;
+  };
+  struct Deal {
+    Rank worker;
+    Batch batch;
+  };
+  struct Result {
+    Batch batch;            // The start of what is left of the worker's oldest deal.
+    bool ends_deal = true;  // The rest of that is given back.
+    bool has_failed = false;
+    double seconds = 0;
+    std::int64_t bytes = 0;  // The most that any worker must hold for it.
+  };
+
+  /// A job that resumes has `applied` some members, and has others `finished` or `under_way`.
+  explicit Dealer(Limits limits, std::int64_t applied = 0, const std::vector<Batch>& finished = {},
+                  const std::vector<Deal>& under_way = {});
+
+  std::optional<Deal> next_deal();
+  void note_result(Rank worker, const Result& result);
+  void note_applied(std::int64_t members);
+
+  /// All members before this one have finished.
+  std::int64_t finished_before() const { return finished_before_; }
+  /// Whether the window is half full, or all that is wanted has finished.
+  bool awaits_applying() const {
+    return 2 * waiting_bytes_ > limits_.window_bytes || finished_before_ >= wanted_end_;
+  }
+
+ private:
+  void take_out(Batch batch);
+  void note_finished(Batch batch, std::int64_t bytes);
+  std::int64_t batch_size() const;
+
+  Limits limits_;
+  std::set<Batch> undealt_;
+  std::vector<std::deque<Batch>> deals_;  // By worker, oldest first.
+  std::set<Rank> idle_, with_one_deal_;
+  struct Waiting {
+    std::int64_t end, bytes;
+  };
+  std::map<std::int64_t, Waiting> waiting_;  // By first member.
+  std::int64_t applied_, finished_before_, waiting_bytes_ = 0;
+  std::int64_t wanted_end_;  // None is needed after one that has failed.
+  std::int64_t largest_result_ = 0;
+  double seconds_a_member_ = 0;
+};
+
+}  // namespace tessel::runtime::members

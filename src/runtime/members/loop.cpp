@@ -1,0 +1,169 @@
+#include "runtime/members/loop.h"
+
+#include "base/kernel/ranges.h"
+#include "base/overloaded.h"
+#include "base/thresholds.h"
+#include "comm/collectives/setup.h"
+#include "data/dense/transfer.h"
+#include "front/tree/members.h"
+#include "runtime/members/changes.h"
+#include "runtime/memory_limit.h"
+
+namespace tessel::runtime::members {
+namespace {
+
+constexpr std::int64_t kMostGroups = 256;
+constexpr std::int64_t kMostBytesOfRows = 8 << 20;  // For a batch of several members.
+constexpr std::int64_t kShareOfMemoryForWaiting = 8;
+
+}  // namespace
+
+Loop::Loop(Worker& worker, const plan::Members& step, Runner& runner, Copies& copies, State state)
+    : worker_(worker),
+      step_(step),
+      body_(worker.plan.bodies[step.body]),
+      terms_(std::make_shared<Terms>(gather_terms(worker, step, copies))),
+      group_(dense::divide_up(terms_->range.count, kMostGroups)),
+      wave_(dense::divide_up(worker.team.tiles(), group_) * group_),
+      position_(state.position),
+      waiting_(std::move(state.waiting)) {
+  post_.emplace(worker, runner, terms_, group_, make_dealer(state.paused), state.paused);
+  post_->note_applied(position_.applied);
+}
+
+std::optional<Dealer> Loop::make_dealer(const std::vector<Paused>& paused) const {
+  collectives::Team& team = worker_.team;
+  std::vector<Dealer::Deal> under_way;
+  under_way.reserve(paused.size());
+  for (const Paused& one : paused) under_way.push_back({team.rank(), {one.member, one.member + 1}});
+  under_way = collectives::gather(team, under_way);
+  if (team.rank() != 0) return std::nullopt;
+
+  double bytes_of_rows = 1;
+  for (const Terms::Array& array : terms_->arrays) {
+    if (!array.goes_by_rows() || array.region.box().empty()) continue;
+    const kernel::Range& axis = array.region.ranges[*array.use.own_dimension];
+    bytes_of_rows += double(array.region.size()) / double(axis.count) *
+                     double(array.format.element_bytes) *
+                     std::max(1.0, double(terms_->range.stride) / double(axis.stride));
+  }
+  static const std::int64_t kMemory = memory_limit();
+  const std::int64_t window = kMemory / team.endpoint().seats() / kShareOfMemoryForWaiting;
+  std::vector<Batch> finished;
+  finished.reserve(waiting_.size());
+  for (const auto& [first, contribution] : waiting_) finished.push_back(contribution.report.batch);
+  return Dealer(
+      {terms_->range.count, team.size(), group_, std::int64_t(kMostBytesOfRows / bytes_of_rows),
+       threshold<std::int64_t>(window, 2000)},
+      position_.applied, finished, under_way);
+}
+
+bool Loop::run_iteration() {
+  auto& [applied, counted, earlier_writes] = position_;
+  while (applied < terms_->range.count) {
+    const auto next = waiting_.find(applied);
+    if (counted < (next == waiting_.end() ? reached_ : next->second.report.iterations)) {
+      ++counted;
+      return true;
+    }
+    if (next == waiting_.end()) {
+      take_bulletin();
+      continue;
+    }
+    const std::int64_t end = next->second.report.batch.end;
+    apply(std::move(waiting_.extract(next).mapped()));
+    applied = end;
+    reached_ = 0;
+    post_->note_applied(applied);
+    if (applied % wave_ == 0) counted = 0;
+    if (applied % group_ == 0) return true;
+  }
+  finish();
+  return false;
+}
+
+void Loop::take_bulletin() {
+  Bulletin bulletin = post_->await_bulletin();
+  if (bulletin.member == position_.applied) reached_ = bulletin.iterations;
+  for (Report& report : bulletin.reports) {
+    Contribution& contribution = waiting_[report.batch.first];
+    contribution.parcels = post_->await_parcels(report);
+    contribution.report = std::move(report);
+  }
+}
+
+void Loop::apply(Contribution contribution) {
+  const bool is_first = worker_.team.rank() == 0;
+  std::size_t files = 0;
+  for (Event& event : contribution.report.events) {
+    if (auto* wrote = std::get_if<Wrote>(&event); wrote && is_first)
+      wrote->values.bytes = std::move(contribution.parcels.at(0).files.at(files++));
+    match(
+        event,
+        [&](Printed& printed) {
+          if (worker_.job.survey) return;
+          const std::int64_t number = worker_.progress.lines++;
+          if (is_first) worker_.host.print(number, printed.line);
+          worker_.host.passed_line(number);
+        },
+        [&](Opened& opened) { refuse_other_members_file(opened); },
+        [&](job::Input& input) { worker_.inputs.adopt(input); },
+        [&](Wrote& wrote) { write(std::move(wrote)); },
+        [](Failed& failed) { throw Trapped(failed.error); });
+  }
+  apply_to_values(contribution.report);
+  apply_changes(worker_, *terms_, contribution);
+}
+
+void Loop::apply_to_values(const Report& report) {
+  for (auto rest = bytes_of(report.totals); !rest.empty();) {
+    for (std::size_t i = 0; i < step_.values.size(); ++i) {
+      const auto& [slot, type, combine] = body_.boundary.values[i];
+      if (combine == Combine::none) continue;
+      apply_totals(combine, type, worker_.frame.at(step_.values[i]), rest.data());
+      rest = rest.subspan(terms_->values[i].size());
+    }
+  }
+}
+
+/// Whether the member found such a file depends on when it ran, so this is an error either way.
+void Loop::refuse_other_members_file(const Opened& opened) {
+  if (position_.earlier_writes < 0) return;
+  const auto was_written = [&] {
+    if (worker_.member_files)
+      return worker_.member_files->has_written(opened.location, position_.earlier_writes);
+    return worker_.team.rank() == 0 &&
+           worker_.written.last_write_to(opened.location) > position_.earlier_writes;
+  };
+  if (collectives::max_of_all(worker_.team, was_written()) == 0) return;
+  throw Trapped(tree::in_member(tree::reads_other_members_file(to_string(opened.location)),
+                                body_.boundary.index_name,
+                                kernel::range_index(terms_->range, opened.member)));
+}
+
+void Loop::write(Wrote wrote) {
+  if (worker_.job.survey) return;
+  MemberFiles* const outer = worker_.member_files;
+  if (position_.earlier_writes < 0)
+    position_.earlier_writes = outer ? outer->events() : worker_.written.writes();
+  if (outer) {
+    wrote.bodies.push_back(step_.body);
+    return outer->write(std::move(wrote));
+  }
+  const plan::Array& array = wrote.array_in(body_);
+  Instance instance =
+      instance_to_write(worker_.team, std::exchange(wrote.values, {}), wrote.region, array.element);
+  post_->set_writing(true);
+  write_to(worker_, instance, wrote.location, describe(array, dense::shape_of(wrote.region)));
+  post_->set_writing(false);
+}
+
+void Loop::finish() {
+  worker_.team.endpoint().flush();
+  post_.reset();
+  for (const Terms::Array& array : terms_->arrays)
+    if (array.use.changes() && !array.is_sparse())
+      dense::replicate(worker_.team, worker_.instances.for_writing(array.id));
+}
+
+}  // namespace tessel::runtime::members

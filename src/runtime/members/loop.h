@@ -1,0 +1,57 @@
+#pragma once
+
+#include "runtime/members/post.h"
+
+namespace tessel::runtime::members {
+
+/// One run of an `each` on one worker. It applies the members' contributions in their order.
+///
+/// Every worker takes a bulletin only when it cannot go on without one. So at the end of an
+/// iteration all have applied the same members, and have the same others waiting.
+class Loop {
+ public:
+  /// Plain bytes.
+  struct Position {
+    std::int64_t applied = 0;
+    std::int64_t counted = 0;  // Of the iterations of the longest member so far in this wave.
+    /// Once a member has written a file: how many writes came before that. Only rank 0 counts them.
+    std::int64_t earlier_writes = -1;
+  };
+  /// What a checkpoint holds.
+  struct State {
+    Position position;
+    std::map<std::int64_t, Contribution> waiting;  // By first member.
+    std::vector<Paused> paused;                    // This worker's, in order.
+  };
+
+  /// Collective.
+  Loop(Worker& worker, const plan::Members& step, Runner& runner, Copies& copies, State state);
+
+  /// Goes on to the end of an iteration. Returns false, instead, if the loop is over.
+  bool run_iteration();
+
+  const Position& position() const { return position_; }
+  const std::map<std::int64_t, Contribution>& waiting() const { return waiting_; }
+  const std::map<std::int64_t, Paused>& paused() const { return post_->paused(); }
+
+ private:
+  std::optional<Dealer> make_dealer(const std::vector<Paused>& paused) const;
+  void take_bulletin();
+  void apply(Contribution contribution);
+  void apply_to_values(const Report& report);
+  void refuse_other_members_file(const Opened& opened);
+  void write(Wrote wrote);
+  void finish();
+
+  Worker& worker_;
+  const plan::Members& step_;
+  const plan::Plan& body_;
+  std::shared_ptr<const Terms> terms_;
+  std::int64_t group_, wave_;  // In members; see README.md.
+  Position position_;
+  std::int64_t reached_ = 0;  // The iterations that the next member is known to have made.
+  std::map<std::int64_t, Contribution> waiting_;
+  std::optional<Post> post_;
+};
+
+}  // namespace tessel::runtime::members

@@ -1,0 +1,40 @@
+// `each`, as the rest of the runtime sees it. README.md says how it works.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/job/host.h"
+#include "compiler/plan/plan.h"
+
+namespace tessel::runtime {
+struct Worker;
+}
+
+namespace tessel::runtime::members {
+
+class MemberFiles;
+
+/// A worker's `each` loops, of which at most one is under way.
+class Loops {
+ public:
+  explicit Loops(Worker& worker);
+  Loops(const Loops&) = delete;
+  ~Loops();
+
+  /// Collective.
+  void run_step(const plan::Members& step);
+
+  /// Adds the loop that is under way, if any. Sends nothing.
+  void add_to(job::Snapshot& snapshot) const;
+  /// Collective. The loop goes on at its next step.
+  void restore(std::span<const job::SavedImage> images);
+
+ private:
+  struct Parts;
+
+  Worker& worker_;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tessel::runtime::members

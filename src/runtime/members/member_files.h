@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+
+#include "base/files/temporary.h"
+#include "runtime/members/contribution.h"
+
+namespace tessel::runtime::members {
+
+/// What reading and writing mean in a member. It reads by itself. But a write is only noted, with
+/// its values, and the job makes the file when the member's turn comes.
+class MemberFiles {
+ public:
+  using Ask = std::function<Answer(Question)>;
+  MemberFiles(Worker& worker, std::vector<Event>& events, Ask ask)
+      : worker_(worker), events_(events), ask_(std::move(ask)) {}
+
+  void begin_member(std::int64_t member);
+
+  /// `as_output` is what the path would mean to a write.
+  FileToRead choose(Question question, const files::Location& as_output);
+  void write(Wrote write) { events_.emplace_back(std::move(write)); }
+
+  /// For an `each` inside the member: whether it has written there after so many events.
+  std::int64_t events() const { return std::ssize(events_); }
+  bool has_written(const files::Location& location, std::int64_t earlier_events) const;
+
+ private:
+  const Wrote* own_write(const files::Location& location) const;
+  FileToRead read_back(const Wrote& write, files::Location location);
+
+  Worker& worker_;
+  std::vector<Event>& events_;  // Of the member that is running.
+  Ask ask_;
+  std::int64_t member_ = 0;
+  std::optional<files::PrivateFolder> folder_;
+};
+
+}  // namespace tessel::runtime::members

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <chrono>
+
+#include "runtime/members/member_files.h"
+#include "runtime/members/outer_array.h"
+
+namespace tessel::runtime::members {
+
+struct Task {
+  std::shared_ptr<const Terms> terms;
+  Batch batch;
+  std::vector<Rows> rows;
+  std::shared_ptr<const std::string> state;  // If the first member resumes: from a `Paused`.
+};
+
+/// The first members of a task, or the next ones.
+struct Finished {
+  Contribution contribution;
+  bool ends_task = true;  // Any members that are left go back to the dealer.
+  double seconds = 0;
+};
+
+/// A member as it was after one of its own iterations.
+struct Paused {
+  std::int64_t member = 0, iterations = 0;
+  std::shared_ptr<const std::string> state;
+};
+
+/// The body of an `each` as a job of its own, with one tile and one worker. It runs members one
+/// after another, and keeps their copies, operators and buffers.
+class MemberJob final : job::Host {
+ public:
+  struct Setting {
+    job::Job job;
+    TileId own_tile;  // The first of the worker whose members these are.
+    bool saves = false, lists_inputs = false;
+    std::string machine;
+    files::Lender* lender = nullptr;  // The worker's, which reads nothing while its members run.
+  };
+  struct Handlers {
+    std::function<void(Finished)> on_finished;
+    std::function<void(Paused)> on_paused;
+    MemberFiles::Ask ask;
+  };
+
+  static Setting setting_for(const Worker& outer, std::uint32_t body);
+
+  MemberJob(Setting setting, Handlers handlers);
+  MemberJob(const MemberJob&) = delete;
+  ~MemberJob() override;
+
+  void run(const Task& task);
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  struct Engine;
+
+  void prepare(const Task& task);
+  void replace_engine(const Terms& terms);
+  void bind_arrays();
+  void resume(const Task& task);
+  void begin_member(const Task& task);
+  /// Returns whether another member may join the contribution.
+  bool end_member();
+  void hand_over(bool ends_task);
+  std::string encode_state(const job::Snapshot& snapshot);
+
+  std::optional<std::vector<job::SavedImage>> restore() override { return std::nullopt; }
+  void read_input(const job::Input& input) override;
+  bool lists_inputs() const override { return setting_.lists_inputs; }
+  void wrote(const std::vector<job::Output>& /*writes*/) override {}
+  std::string machine() const override { return setting_.machine; }
+  files::Lender* lender() override { return setting_.lender; }
+  bool saves() const override { return setting_.saves; }
+  void running(std::int64_t /*iteration*/) override {}
+  void end_iteration(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot,
+                     const std::function<void()>& progress) override;
+  void print(std::int64_t number, const std::string& line) override;
+  void finished(const job::Summary& /*summary*/) override {}
+
+  Setting setting_;
+  Handlers handlers_;
+  std::shared_ptr<const Terms> terms_;
+  std::unique_ptr<Engine> engine_;
+  bool has_failed_ = false;  // So the engine was left in mid-step.
+  std::vector<OuterArray> arrays_;
+
+  Contribution contribution_;  // The member that is running is the one after its batch.
+  Clock::time_point began_;    // The contribution's first member.
+  std::vector<Event> events_;
+  std::optional<Clock::time_point> last_pause_;  // Or the end of the member's first iteration.
+  Clock::duration pause_period_{};
+};
+
+}  // namespace tessel::runtime::members

@@ -1,0 +1,126 @@
+#pragma once
+
+#include <deque>
+
+#include "runtime/members/dealer.h"
+#include "runtime/members/runner.h"
+
+namespace tessel::runtime::members {
+
+/// What rank 0 tells all workers, down a tree. All get the same bulletins in the same order.
+struct Bulletin {
+  std::vector<Report> reports;
+  /// This member is under way, and its worker holds its state after so many iterations.
+  std::int64_t member = -1, iterations = 0;
+  TESSEL_FIELDS(reports, member, iterations)
+};
+
+/// All the messages of one run of an `each`, on one worker. They move whenever that waits for
+/// anything, so members are dealt during a save or a write too.
+class Post final : transport::Errand {
+ public:
+  /// Collective. Only rank 0 has a `dealer`. The `paused` members go on here.
+  Post(Worker& worker, Runner& runner, std::shared_ptr<const Terms> terms, std::int64_t group,
+       std::optional<Dealer> dealer, const std::vector<Paused>& paused);
+  Post(const Post&) = delete;
+  ~Post();
+
+  Bulletin await_bulletin();
+  /// Once for each report of each bulletin.
+  Parcels await_parcels(const Report& report);
+  void note_applied(std::int64_t members);
+  /// Members' questions about files wait while the job writes one.
+  void set_writing(bool is_writing) { is_writing_ = is_writing; }
+
+  /// The latest state of each of this worker's members, until its parcels have been awaited.
+  const std::map<std::int64_t, Paused>& paused() const { return paused_; }
+
+ private:
+  struct Dealt {
+    Batch batch;
+    TESSEL_FIELDS(batch)
+  };
+  struct RowsWanted {
+    std::int64_t first = 0;  // Of the batch.
+    int tile = 0;
+    Rows rows;  // Without the bytes.
+    TESSEL_FIELDS(first, tile, rows)
+  };
+  struct RowsSent {
+    std::int64_t first = 0;
+    Rows rows;
+    TESSEL_FIELDS(first, rows)
+  };
+  struct ParcelsSent {
+    std::int64_t first = 0;
+    Parcels parcels;
+    TESSEL_FIELDS(first, parcels)
+  };
+  struct Reported {
+    Report report;
+    bool ends_task = true;
+    double seconds = 0;
+    std::int64_t bytes = 0;
+    TESSEL_FIELDS(report, ends_task, seconds, bytes)
+  };
+  struct Reached {
+    std::int64_t member = 0, iterations = 0;
+    bool operator==(const Reached&) const = default;
+    TESSEL_FIELDS(member, iterations)
+  };
+  using Message = std::variant<Dealt, RowsWanted, RowsSent, ParcelsSent, Reported, Reached,
+                               Bulletin, Question, Answer>;
+  struct Pending {
+    Task task;
+    std::size_t parts = 0;  // It starts once it has so many Rows.
+  };
+
+  bool advance() override;
+  void reach_network() override {}
+  /// Returns its size.
+  std::size_t send(Rank to, const Message& message);
+
+  void on(Rank from, Dealt dealt);
+  void on(Rank from, RowsWanted wanted);
+  void on(Rank from, RowsSent sent);
+  void on(Rank from, ParcelsSent sent);
+  void on(Rank from, Reported reported);
+  void on(Rank from, Reached reached);
+  void on(Rank from, Bulletin bulletin);
+  void on(Rank from, Question question);
+  void on(Rank from, Answer answer);
+
+  void on(Finished finished);
+  void on(Paused paused);
+  void on(Question question);
+  static void on(const std::exception_ptr& thrown) { std::rethrow_exception(thrown); }
+
+  void fetch_rows(Task task);
+  void start_tasks();
+  void tell_of_progress();
+  bool answer_questions();
+  void deal();
+
+  Worker& worker_;
+  transport::Endpoint& endpoint_;
+  const transport::Tag tag_;
+  Runner& runner_;
+  std::shared_ptr<const Terms> terms_;
+  std::int64_t group_, applied_ = -1;
+  bool has_changed_ = true;  // Otherwise than by a message.
+
+  std::deque<Pending> pending_;
+  std::map<std::int64_t, Paused> paused_;
+  Reached told_{-1};
+  std::deque<Bulletin> bulletins_;
+  std::map<std::int64_t, Parcels> parcels_;  // By first member.
+
+  // Rank 0's.
+  std::optional<Dealer> dealer_;
+  Bulletin next_bulletin_;
+  std::int64_t announced_before_ = 0;  // All these members are in bulletins.
+  std::vector<std::pair<Rank, Question>> questions_;
+  bool is_writing_ = false;
+};
+
+}  // namespace tessel::runtime::members

@@ -1,0 +1,138 @@
+"""An `each` under faults: every member counts once, and finished work is not done again."""
+
+import os
+import signal
+from collections import Counter
+
+import pytest
+
+from support import events_in, files_in
+
+# `visit` notes a number in the file `visits`, and `await_visit` waits until somebody has.
+# `hold` lasts while that file exists. The first process to `strike` a number kills itself or its machine.
+LIBRARY = """
+#include <fcntl.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+static int mark(long number, int flags) {
+  char path[4096];
+  snprintf(path, sizeof path, "FOLDER/mark-%ld", number);
+  return close(open(path, flags, 0600)) == 0;
+}
+long visit(long number) {
+  int file = open("FOLDER/visits", O_WRONLY | O_APPEND | O_CREAT, 0600);
+  dprintf(file, "%ld\\n", number);
+  return close(file) + !mark(number, O_CREAT);
+}
+long await_visit(long number) {
+  while (!mark(number, O_RDONLY)) usleep(2000);
+  return 0;
+}
+long nap(long microseconds) { return usleep(microseconds); }
+long hold(long unused) {
+  while (access("FOLDER/hold", F_OK) == 0) usleep(2000);
+  return 0;
+}
+long strike(long number) {
+  if (getenv("STRIKE") && mark(number, O_CREAT | O_EXCL)) kill(number == 150 ? 0 : getpid(), SIGKILL);
+  return 0;
+}
+"""
+PRELUDE = "".join(f'extern fn {name}(n: int) -> int from "LIBRARY"\n' for name in ("visit", "await_visit", "nap", "hold", "strike"))
+SAVED = ["--simulate-machines", 2, "--job", "job", "--events", "events"]
+
+
+def write(tessel, text):
+    library = tessel.directory / "members.so"
+    source = tessel.write(LIBRARY.replace("FOLDER", str(tessel.directory)), "members.c")
+    tessel.start_other("cc", "-shared", "-fPIC", source, "-o", library).wait()
+    return tessel.write(PRELUDE.replace("LIBRARY", str(library)) + text)
+
+
+def kill_while_held(tessel, text):
+    """The program holds after 130 iterations, so 80 are sure to be saved. Returns what it prints, and its visits."""
+    hold, events = tessel.write("", "hold"), tessel.directory / "events"
+    job = tessel.start("run", write(tessel, text), "-n", 2, *SAVED)
+    job.wait_for_event(events, "saved", lambda event: event["iteration"] >= 80)
+    os.kill(tessel.status("job")["machines"][1]["workers"][0]["pid"], signal.SIGKILL)
+    assert job.wait_for_event(events, "resumed")["iteration"] >= 80
+    hold.unlink()
+    return job.wait().stdout, Counter(map(int, (tessel.directory / "visits").read_text().split()))
+
+
+def test_members_that_were_applied_do_not_run_again(tessel):
+    printed, visits = kill_while_held(tessel, """
+        var total = 0
+        each s in 0..200 { total += s + visit(s) + (if s == 130 then hold(0) else 0) }
+        print total""")
+    assert printed == f"{sum(range(200))}\n"
+    assert {visits[s] for s in range(80)} == {1}
+
+
+def test_a_long_member_resumes_and_those_that_wait_for_it_are_kept(tessel):
+    """The other process has reported members 1 to 7 by the time that it is dealt member 9."""
+    printed, visits = kill_while_held(tessel, """
+        var total: [0..50] int
+        var rows: [0..10, 0..50] int
+        var model: [0..50] int = 3
+        each s in 0..10 {
+          print s + visit(s) + (if s == 0 then await_visit(9) else 0)
+          var own: [0..50] int
+          iterate k in 0..(if s == 0 then 200 else 1) {
+            if s == 0 { assert visit(1000 + k) + (if k == 129 then nap(100000) else if k == 130 then hold(0) else 0) == 0 }
+            own += model
+            total += 1
+            [i in 0..50] rows[s, i] += own
+          }
+        }
+        print max(total), min(total), rows[0, 7], sum(rows)""")
+    assert printed.splitlines() == [*map(str, range(10)), f"209 209 {3 * 20100} {50 * 3 * (20100 + 9)}"]
+    assert {visits[number] for number in [*range(8), *range(1000, 1080)]} == {1}
+
+
+UNEVEN = """
+    import solvers
+    region Shots = [0..256]
+    region Grid = [0..12, 0..12]
+    var image: [Grid] f32
+    var traces: [Shots, 0..12] f64
+    var A: sparse [Shots, 0..1000] f64
+    var misfit = 0.0
+    fn laplace(u: [Grid] f64) -> [Grid] f64 = 4 * u - u@(1, 0) - u@(-1, 0) - u@(0, 1) - u@(0, -1)
+    each s in Shots {
+      var u, b: [Grid] f64 border 0
+      [c in Grid] b = random_normal(s, c)
+      let outcome = cg(laplace, b, u, limit = 1 + random_int(1, s, 10))
+      if s % 60 == 30 { assert strike(s) == 0 }
+      image += u
+      misfit += outcome.residual
+      [i in 0..12] { traces[s, i] = u[i, 3]; A[s, random_int(s, i, 1000)] += u[i, i] }
+      if s % 50 == 0 { print s, sum(u); write u to "shot{s}.npy" }
+    }
+    each s in 0..256 by 50 {
+      var u: [Grid] f64
+      read u from "shot{s}.npy"
+      misfit += sum(u)
+    }
+    print misfit
+    output image, traces
+    write A to "A.mtx"
+"""
+
+
+@pytest.mark.parametrize("low", [{}, {"TESSEL_LOW_THRESHOLDS": "1"}], ids=["usual", "low thresholds"])
+def test_uneven_members_give_the_same_bytes_on_any_processes_and_under_kills(tessel, low):
+    program = write(tessel, UNEVEN)
+
+    def run(folder, *options, **environment):
+        printed = tessel("run", program, "--output", folder, *options, env=low | environment).stdout
+        return printed, files_in(tessel.directory / folder)
+
+    alone = run("alone", "-n", 1)
+    assert run("five", "-n", 5, "--events", "calm") == alone
+    assert run("struck", "-n", 3, "--tiles", 5, "--spares", 1, *SAVED, STRIKE="1") == alone
+    assert len(list(tessel.directory.glob("mark-*"))) == 4
+    calm, struck = (events_in(tessel.directory / name, "finished")[0] for name in ("calm", "events"))
+    assert calm["iterations"] == struck["iterations"]

@@ -1,0 +1,95 @@
+#include "runtime/members/dealer.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <random>
+
+namespace tessel::runtime::members {
+namespace {
+
+struct Outcome {
+  double busy = 0;  // The share of the workers' time.
+  int batches = 0;
+  std::int64_t most_waiting = 0;  // Members.
+};
+
+/// Plays a loop in simulated time. Each batch takes a byte, and is cut short as a worker would.
+Outcome play(const std::vector<double>& seconds, int workers, std::int64_t window) {
+  const std::int64_t members = std::ssize(seconds), group = (members + 255) / 256;
+  Dealer dealer({members, workers, group, members, window});
+  std::multimap<double, std::pair<Rank, Dealer::Result>> due;
+  std::vector<double> free_at(workers);
+  std::vector<int> runs(members);
+  Outcome outcome;
+  double now = 0;
+  for (std::int64_t finished = 0;;) {
+    while (const auto deal = dealer.next_deal()) {
+      EXPECT_EQ(deal->batch.first / group, (deal->batch.end - 1) / group);
+      Dealer::Result result{.batch = {deal->batch.first, deal->batch.first}, .bytes = 1};
+      while (result.batch.end < deal->batch.end && result.seconds < 0.05) {
+        ++runs[result.batch.end];
+        result.seconds += seconds[result.batch.end++];
+      }
+      free_at[deal->worker] = std::max(now, free_at[deal->worker]) + result.seconds;
+      due.emplace(free_at[deal->worker], std::pair(deal->worker, result));
+      ++outcome.batches;
+    }
+    if (due.empty()) break;
+    now = due.begin()->first;
+    const auto [worker, result] = due.extract(due.begin()).mapped();
+    dealer.note_result(worker, result);
+    dealer.note_applied(dealer.finished_before());
+    finished += result.batch.size();
+    outcome.most_waiting = std::max(outcome.most_waiting, finished - dealer.finished_before());
+  }
+  EXPECT_EQ(runs, std::vector<int>(members, 1));
+  outcome.busy = std::reduce(seconds.begin(), seconds.end()) / now / workers;
+  return outcome;
+}
+
+std::vector<double> tenfold(int members, double shortest) {
+  std::mt19937 random(members);
+  std::vector<double> seconds(members);
+  for (double& one : seconds) one = shortest * double(1 + random() % 10);
+  return seconds;
+}
+
+TEST(Dealer, LongMembersGoOneAtATime) {
+  const Outcome outcome = play(tenfold(256, 1), 32, 1000);
+  EXPECT_EQ(outcome.batches, 256);
+  EXPECT_GT(outcome.busy, 0.87);
+}
+
+TEST(Dealer, AMillionShortOnesGoInAFewThousandBatches) {
+  const Outcome outcome = play(tenfold(1'000'000, 1e-6), 32, 1000);
+  EXPECT_LT(outcome.batches, 3000);
+  EXPECT_GT(outcome.busy, 0.95);
+}
+
+TEST(Dealer, LongMembersAmongShortOnesAreSharedOut) {
+  std::vector<double> seconds(100'000, 1e-6);
+  std::fill_n(seconds.begin() + 50'000, 300, 1.0);
+  EXPECT_GT(play(seconds, 8, 100'000).busy, 0.8);
+}
+
+TEST(Dealer, FewWaitBehindAVeryLongMember) {
+  std::vector<double> seconds(200, 1);
+  seconds[3] = 1000;
+  EXPECT_LE(play(seconds, 4, 10).most_waiting, 10 + 4);
+}
+
+TEST(Dealer, NoneIsDealtAgainOnResumingOrAfterAFailure) {
+  Dealer dealer({9, 2, 1, 1, 100}, 2, {{3, 5}}, {{Rank(0), {2, 3}}});
+  const Dealer::Deal deal = dealer.next_deal().value_or(Dealer::Deal());
+  EXPECT_EQ(deal.worker, 1);
+  EXPECT_EQ(deal.batch, (Batch{5, 6}));
+  dealer.note_result(Rank(1), {.batch = {5, 6}, .has_failed = true, .seconds = 1});
+  EXPECT_FALSE(dealer.next_deal());
+  dealer.note_result(Rank(0), {.batch = {2, 3}, .seconds = 1});
+  EXPECT_EQ(dealer.finished_before(), 6);
+  EXPECT_TRUE(dealer.awaits_applying());
+}
+
+}  // namespace
+}  // namespace tessel::runtime::members
