@@ -70,3 +70,15 @@ The switches are in commit 7935dc76.
 
 The first two are upper bounds, of about a tenth of a sweep. Taking blocks needs the workers' arrays in shared memory, and slots of their own for the blocks that may be taken.
 Going backwards needs a pipeline that can start anywhere and keep its bits. Neither is built. The last row's gain is small because every ray of a busy station passes through its one cell.
+
+## The same search on `grid`
+There our mean sweep takes 5,732, and the model's, which has no ghosts, 5,271. With two machines, the median of five runs in shuffled order (commit ceef20da):
+
+| | Iteration |
+|---|---|
+| As it is | 8,166 |
+| Halos packed with stores that pass the caches by; unpacked so too | 8,497; 8,467 |
+| Strips of 6,144 elements, for 16,384 | 8,833 |
+| Blocks of 1,024 or 512 cells | 8,790; 8,110 |
+
+Nothing gained. The histogram of every 50th iteration adds 14 ms to it on `grid`, 3.6 on `skew` and 0.44 on `latency`: 2 to 4% of each job.
