@@ -48,6 +48,17 @@ def network_counts() -> Counter[str]:
     return Counter(connections=int(tcp["ActiveOpens"]), packets=int(tcp["OutSegs"]))
 
 
+def roles(tessel: Tessel) -> tuple[int, list[int]]:
+    """The processes of the coordinator and of the other nodes. On a crowded host `tessel status` may get no answer in time."""
+    addresses = {path.stem: path.read_text() for path in (tessel.directory / "job/addresses").iterdir()}
+    nodes = {}
+    for pid in tessel.processes():
+        words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+        if "--name" in words and os.getpgid(pid) == pid:
+            nodes[addresses.get(words[words.index("--name") + 1])] = pid
+    return nodes.pop(addresses["coordinator"]), list(nodes.values())
+
+
 def rehearse(tessel: Tessel, machines: int, patience: float) -> None:
     events = tessel.directory / "events"
     began, before = time.monotonic(), network_counts()
@@ -58,16 +69,16 @@ def rehearse(tessel: Tessel, machines: int, patience: float) -> None:
         nonlocal began, before
         wait_until(lambda: events.exists() and len(events_in(events, event)) >= count, name, timeout=patience)
         seconds, now = time.monotonic() - began, network_counts()
-        counts = (now - before) + counts_of(list(tessel.processes()))
+        counts = (now - before) + counts_of(list(tessel.processes()) if event == "started" else [])
         print(f"{name:22}{seconds:7.1f} s  ", "  ".join(f"{key} {value / machines:.1f}" for key, value in counts.items()), flush=True)
         began, before = time.monotonic(), now
 
     phase("start", "started", 1)
     phase("two saves", "saved", 2)
+    coordinator, others = roles(tessel)
     for losses, name in enumerate(["a node", "the coordinator"], 1):
-        listed = wait_until(lambda: tessel.status("job")["machines"], "the coordinator to answer", timeout=patience)
-        victims = [one for one in listed if one["coordinator"] == (losses == 2) and (one["workers"] or losses == 2)]
-        os.killpg(victims[len(victims) // 2]["pid"], signal.SIGKILL)
+        os.killpg(others[len(others) // 2] if losses == 1 else coordinator, signal.SIGKILL)
+        began, before = time.monotonic(), network_counts()
         phase(f"without {name}", "resumed", losses)
         phase("two saves", "saved", len(events_in(events, "saved")) + 2)
     tessel("stop", "job", timeout=patience)

@@ -47,7 +47,12 @@ On 3 cores, with one worker a machine, until the first save:
 | Now | 5.7; 2,287 | 9.5; 5,684 | 27; 14,130 | No start in 75; 23,569 |
 | Processor seconds of all nodes; of the busiest | 10; 0.6 | 20; 0.9 | 65; 2.7 | 241; 5.5 |
 
-The connections include the workers' and the copies'. What limits a rehearsal now is the host: a node takes 0.08 s to start, and seems to take 2 to 3 ms a second while it waits, so 1,000 fill three cores. A machine takes 6 MB. 2,000 were not run.
+The connections include the workers' and the copies'. What limits a rehearsal now is the host: a node takes 0.08 s to start, and seems to take 2 to 3 ms a second while it waits, so 1,000 fill three cores. A machine takes 6 MB.
+
+**2,000 on 26 busy cores** (`bench/many_machines.py`). For each machine a start took 18, 22, 28 and 28 connections at 125, 250, 500 and 2,000 machines, and always 12 threads and 8 MB. A node's loss took 9 s.
+But 19 s after the coordinator's the job had not resumed, and the run was cut off. The event came from a node that did not know the coordinator's seat, so others than the heir had stood. A turn was one second, less than 2,000 handshakes take.
+The first two turns, and the wait before a node searches, now grow by a second for each 200 machines. One run then resumed in 22 s, with 22 connections a machine. The two changes were not timed apart.
+That run had no `failed` event for the coordinator. A successor that gives way loses its untold events, which may be why; so a second may still have stood. Calling a few hundred at a time is the next thing to try.
 
 ## Lost nodes, and old stores
 The keeper starts nodes again only while a coordinator answers. Nodes that have all gone may have been stopped by a command that the keeper did not hear.

@@ -170,7 +170,8 @@ void Machine::await_successor(Predecessor predecessor) {
   turn_ = member_.roster().turn_of(member_.seat(), member_.roster().seat_of(followed_.coordinator));
   followed_ = {};
   member_.leave();
-  until_candidacy_ = 1 + turn_ * ticks::turn;
+  until_candidacy_ =
+      1 + turn_ * ticks::turn + std::min(turn_, 2) * ticks::calling_all(member_.roster().size());
 }
 
 void Machine::resign() {
@@ -200,7 +201,9 @@ void Machine::tick() {
   } else {
     hinted_.clear();
     // After a loss, the successor will call.
-    bool awaits_invitation = predecessor_ && !profile_.resigned && alone_for_ < ticks::latecomers;
+    bool awaits_invitation =
+        predecessor_ && !profile_.resigned &&
+        alone_for_ < ticks::latecomers + ticks::calling_all(member_.roster().size());
     if (alone_for_++ % ticks::call == 0 && !awaits_invitation) seek();
     // The first in line outranks any others who stand.
     if (job() && --until_candidacy_ <= 0)

@@ -52,6 +52,10 @@ inline constexpr int archive = 1200;  // An archive that takes nothing for so lo
 inline constexpr int look_at_copies = 10;  // Between a node's looks at the files of its copies.
 inline constexpr int archive_retry = 600;  // At most, before one that failed is tried again.
 
+/// What the successor of a large job needs besides, to shake hands with all its machines. Whoever
+/// stood or searched meanwhile would begin as many handshakes, and slow it further.
+constexpr int calling_all(int machines) { return machines / 200 * second; }
+
 /// For a new job's spares, which vote only if they come, and for the holders of a checkpoint that
 /// is about to be given up. If the others took long, so may they.
 constexpr std::int64_t first_arrivals(std::int64_t others_took) {

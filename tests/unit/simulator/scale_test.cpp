@@ -65,6 +65,25 @@ TEST(Scale, ALostCoordinatorOfTwoThousandIsReplacedWithinTwoSeconds) {
   }
 }
 
+TEST(Scale, NobodyElseStandsWhileTheHeirOfAThousandShakesHandsWithAll) {
+  Rehearsal job(1000, 2);
+  ASSERT_TRUE(job.await(Kind::saved));
+  job.kill(job.coordinator());
+  std::set<Peer> candidates;
+  job.cluster.network.tap = [&, referee = job.cluster.network.tap](
+                                const Process& from, const Peer& to, const Message& message) {
+    referee(from, to, message);
+    if (std::holds_alternative<protocol::Invitation>(message)) candidates.insert(from.peer());
+  };
+  Node& heir = *job.cluster.hosts[job.cluster.holders()[0]].node;
+  ASSERT_TRUE(heir.alive());
+  heir.freeze();
+  job.run_for(4s);
+  heir.thaw();
+  ASSERT_TRUE(job.await(Kind::resumed));
+  EXPECT_EQ(candidates, std::set{heir.peer()});
+}
+
 /// The bytes of all messages, from a start through the loss of the coordinator.
 std::size_t bytes_to_start_and_recover(int machines) {
   Clock clock(1);
