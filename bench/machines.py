@@ -7,7 +7,8 @@ and then one for each answer that it has checked. The others ask it only for the
 meets at, which is also the signal to start, and send it their pieces of the rival's outputs.
 
 A run is SIDE:SHAPE:OUTER:INNER, where SIDE is `tessel` or `mpi`; or SIDE:reductions:VALUES:REPEATS;
-or tessel:planning:N:1, for the bytes and memory of planning.tsl.
+or tessel:planning:N:1, for the bytes and memory of planning.tsl; or tessel:real:WIDTH:INNER,
+for the job of real_size/, whose printed lines separate_machines.py checks afterwards.
 Reductions are timed by printed lines, which arrive up to 0.1 s late, so repeat them for seconds.
 Add :off for no checkpoints. Tessel is timed to its exit, and the rival only to its last line,
 because MPICH may hang after that. The rivals must be built for MPICH; see yardstick/README.md.
@@ -29,6 +30,7 @@ from pathlib import Path
 
 import numpy as np
 
+from real_size import rays
 from reductions import NUMBER, agree, in_twins_order
 
 HERE = Path(__file__).resolve().parent
@@ -103,6 +105,9 @@ class Run:
             return [HERE / "reductions.tsl", *(f"--set={setting}" for setting in settings)]
         if self.shape == "planning":
             return [HERE / "planning.tsl", f"--set=n={self.first}"]
+        if self.shape == "real":
+            (self.home / "real.tsl").write_text(rays.program())
+            return [self.home / "real.tsl", *rays.Survey.typical(int(self.first)).settings(int(self.second)), "--profile"]
         files = ["--input", self.inputs, "--params", self.inputs / "params.json"]
         counts = ["--set", f"outer={self.first}", "--set", f"inner={self.second}"]
         return [HERE.parent / "examples" / "tomography.tsl", *files, *counts]
@@ -114,7 +119,7 @@ class Run:
         address.parent.mkdir(parents=True, exist_ok=True)
         address.unlink(missing_ok=True)
         shutil.copytree(args.keys, job / "keys", dirs_exist_ok=True)
-        node = [args.tessel, "node", "--join", job, "--scratch", self.home / "scratch", *network]
+        node = [args.tessel, "node", "--join", job, "--scratch", self.home / "scratch", *network, *["--simulated"] * args.simulated]
         if args.index:
             address.write_text(meeting.attend())
             return start(*node).wait()
@@ -138,6 +143,9 @@ class Run:
         self.printed = "".join(line for _, line in lines)
         if self.shape == "reductions":
             self.time_reductions(lines)
+        if self.shape == "real" and figures["status"] == 0:
+            summary = json.loads((job / "summary.json").read_text())
+            figures |= {"printed": self.printed, "median_iteration_s": summary["median_iteration_s"]}
         return figures | json.loads(events.read_text().splitlines()[-1])
 
     def time_reductions(self, lines):
@@ -202,6 +210,8 @@ class Run:
         if self.shape == "reductions":
             same = other and all(agree(self.reductions[name][1], theirs[1]) for name, theirs in other.reductions.items() if name != "triad")
             return "PASS" if same else "FAIL" if other else "nothing to compare with"
+        if self.shape == "real":
+            return "left for separate_machines.py"
         if self.shape == "planning":
             expected = subprocess.check_output([self.args.tessel, "run", *self.tessel_program(), "--interpret"], text=True)
             return "PASS" if self.printed == expected else "FAIL"
@@ -251,7 +261,8 @@ def main():
     parser.add_argument("--ports", default="12000-12999")
     parser.add_argument("--name", required=True, help="the same name resumes Tessel's jobs")
     parser.add_argument("--also", default="", help="more options for `tessel run`")
-    parser.add_argument("--keys", type=Path, required=True, help="the same on all: keys/ of any job")
+    parser.add_argument("--simulated", action="store_true", help="the machines are processes on one host")
+    parser.add_argument("--keys", type=Path, required=True, help="the same on all: job.pem and job.key from keys/ of any job")
     parser.add_argument("--inputs", type=Path, required=True, help="has a folder for each shape")
     parser.add_argument("--rivals", type=Path, required=True, help="has the MPI programs")
     parser.add_argument("--work", type=Path, required=True, help="on a local disk")
@@ -264,7 +275,7 @@ def main():
     for run in runs:
         before = traffic(args.interface)
         figures = getattr(run, run.side)(meeting)
-        sent = traffic_of_all(meeting, traffic(args.interface) - before)
+        sent = {} if args.spares else traffic_of_all(meeting, traffic(args.interface) - before)  # A machine may be gone.
         if args.index == 0:
             figures |= sent
             figures |= {"microseconds": {name: round(time) for name, (time, _) in run.reductions.items()}}
