@@ -135,15 +135,25 @@ def test_a_machines_own_copy_must_be_the_submitters(apart, has_it, differs):
     assert f"differs from the submitter's on {'ab'[has_it]}" in result.stderr if differs else result.stdout == "100\n"
 
 
-@pytest.mark.parametrize("is_changed", [False, True])
-def test_a_recovery_borrows_it_again_unless_it_has_changed(apart, is_changed):
+def lose_a_worker(apart, is_changed, *options):
     np.save(apart.data / "w.npy", np.ones(100))
     apart.machines.pace.hold(79)
-    apart.start("input w: [0..100] f64\nvar m: [0..100] f64\niterate k in 0..120 { m += w + held(k) }\nprint mean(m)")
+    apart.start("input w: [0..100] f64\nvar m: [0..100] f64\niterate k in 0..120 { m += w + held(k) }\nprint mean(m)", *options)
     apart.machines.pace.wait_for(79)
     np.save(apart.data / "w.npy", np.ones(100) + is_changed)
     os.kill(apart.machines.first()["workers"][0]["pid"], signal.SIGKILL)
     apart.machines.pace.release(79)
+
+
+def test_a_recovery_with_kept_inputs_never_uses_a_changed_one(apart):
+    lose_a_worker(apart, True)
+    result = apart.machines.finish(None)
+    assert (result.returncode, result.stdout) == ((75, "") if "w.npy has changed" in result.stderr else (0, "120\n"))
+
+
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_a_recovery_borrows_it_again_unless_it_has_changed(apart, is_changed):
+    lose_a_worker(apart, is_changed, "--keep-inputs", "off")
     result = apart.machines.finish(75 if is_changed else 0)
     assert "w.npy has changed on the submitter's machine" in result.stderr if is_changed else result.stdout == "120\n"
 
