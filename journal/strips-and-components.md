@@ -33,6 +33,21 @@ Unless it says otherwise, a figure is one process on an EPYC with AVX-512 whose 
 
 A key that is fixed along a row is now applied to the row's state (`lower_keying_rows`), and constants that are floats or small arrays reach kernels as literals. Neither was timed alone.
 
+## All together
+On a separate EPYC of 32 cores with AVX2 only, called the quiet machine above. Ratios are over the twins.
+
+| | Before | After | Aim |
+|---|--:|--:|--:|
+| `bench/reductions.py --summaries`, 32 processes, mean, 50,000 values each | 1.69 | 1.25 | 1.1 |
+| The same, 2 million values each | 1.54 | 1.16 | 1.1 |
+| The worst of those 40 cases | 17.1 | 2.6 | 1.1 |
+| The eight programs, on 1 and 8 processes, mean | 2.60 | 1.71 | 1.2 |
+| The worst of those 32 cases | 12.9 | 3.75 | 2 |
+
+The summaries were taken before the changes to masks and to jump threading; a second try, while the host was busy, ran out of time. The programs had one run each, the later ones on a busy host.
+There the product modulo a prime went from 1.2 to 1.55, though it gains with AVX-512; the cause was not found. The 89 everyday programs took 0.91 of their former time in the mean,
+and 0.94 of their time with jump threading, but single ones moved by up to two times either way, which that run cannot tell from noise.
+
 ## Choices
 - **The keyed step is called from the loop, and not written into it.** A strip's call costs some 40 instructions. In return no kernel grows, tables keep their kinds, and a block that
   misses a shortcut can run again, since the taker knows how far it has come. The twins do the same with blocks of 256.

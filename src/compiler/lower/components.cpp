@@ -32,6 +32,20 @@ struct Split {
   bool is_zeros = true, has_been_whole = false, is_used_in_loop = false;
 };
 
+/// Such as `m[.., 2, 0]`. The array may itself be a component.
+std::string name_of_component(const tree::Array& whole, int dimension, std::int64_t index) {
+  std::string name = whole.name;
+  if (name.empty()) return name;
+  if (!name.ends_with(']')) {
+    for (int d = 0; d < whole.rank; ++d) name += d == 0 ? "[.." : ", ..";
+    name += "]";
+  }
+  std::size_t at = name.size();
+  for (int d = whole.rank; d > dimension && at != std::string::npos; --d)
+    at = name.rfind("..", at - 1);
+  return at == std::string::npos ? name : name.replace(at, 2, std::to_string(index));
+}
+
 /// The arrays that a statement takes whole.
 std::vector<ArrayId*> whole_arrays_of(Stmt& stmt) {
   std::vector<ArrayId*> found;
@@ -143,17 +157,13 @@ class Attempt {
     split.declaration = declare;
     declare.region = with_dimension(declare.region, split.dimension, std::nullopt);
     for (std::int64_t k = 0; k < split.range.count; ++k) {
-      std::string name = whole.name + "[";
-      for (int d = 0; d < whole.rank; ++d) {
-        name += d == split.dimension ? std::to_string(split.range.first + k) : "..";
-        name += d + 1 < whole.rank ? ", " : "]";
-      }
-      declare.array = program_.arrays.add({whole.name.empty() ? "" : name,
-                                           whole.element,
-                                           whole.rank - 1,
-                                           {whole.rank - 1},
-                                           Storage::dense,
-                                           whole.span});
+      declare.array =
+          program_.arrays.add({name_of_component(whole, split.dimension, split.range.first + k),
+                               whole.element,
+                               whole.rank - 1,
+                               {whole.rank - 1},
+                               Storage::dense,
+                               whole.span});
       split.components.push_back(declare.array);
       out.push_back({declare, span});
     }
