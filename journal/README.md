@@ -121,3 +121,4 @@ Start with [where the main job stands](the-main-job.md).
 | [A quick edit](quick-edit.md) | Kernels are built once each, and cached in units |
 | [Calls from outside](outside-calls.md) | The checker binds them, and says which defaults cannot be copied |
 | [Closures, and arrays in tuples](closures-and-groups.md) | The checker resolves both; a stacked LSQR has 8 passes in place of 12 |
+| [Members that run side by side](each.md) | The body of an `each` is a job of one tile on a second thread; contributions are applied in order |

@@ -55,7 +55,9 @@ def draw_trials(seed, program):
     random = randomness.Random(f"trials {seed}")
     for trial in range(3):
         sizes = {name: random.choice([1, 2, 3, 4, 5, 7, 9]) for name in ("nx", "ny", "nz")}
-        if trial == 1 and program.sizes != "small":  # Long enough for several blocks, if the interpreter can afford it.
+        if program.sizes == "small":
+            sizes = {name: min(size, 4) for name, size in sizes.items()}
+        elif trial == 1:  # Long enough for several blocks, if the interpreter can afford it.
             nested = re.search(r"in \W*\[[^\]]*X.*in \W*\[[^\]]*X", program.text)
             sizes = {name: min(size, 3) for name, size in sizes.items()}
             sizes["nx"] = random.randint(10, 40) if nested else random.choice([33, 130, 1100, 5000])
