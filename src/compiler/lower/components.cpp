@@ -112,6 +112,10 @@ class Attempt {
 
   void rewrite(Stmt stmt, bool in_loop, Block& out) {
     const bool is_loop = std::holds_alternative<tree::Loop>(stmt.node);
+    // An `each` lists the arrays that its members share.
+    if (const auto* loop = std::get_if<tree::Loop>(&stmt.node); loop && loop->members)
+      for (const auto& [array, use] : loop->members->arrays)
+        if (splits_.contains(array)) refused_.insert(array);
     const bool may_join = !in_loop && !is_loop && !std::holds_alternative<tree::If>(stmt.node) &&
                           !std::holds_alternative<tree::DeclareArray>(stmt.node);
     std::set<ArrayId> named = arrays_named(stmt);
