@@ -93,6 +93,7 @@ Start with [where the main job stands](the-main-job.md).
 | [When other programs take the cores](giving-way.md) | A machine's workers come unpinned and sleep early, together: 0.2 of MPI's time |
 | [When to save](pacing-saves.md) | By a save's measured length and work, and by the time between failures |
 | [The steps of a save](the-steps-of-a-save.md) | A trace, six variants and five predictors; none gained |
+| [Two saves under way](two-saves-under-way.md) | No gain: a small save costs the workers their cores, and not a wait |
 | [Related arrays](related-arrays.md) | A stencil between saved arrays is fitted, and one of them is stored as differences: a sixth fewer bytes |
 | [Laying out again](laying-out-again.md) | A matrix that the program builds may move the grid, if counts say that it pays |
 | [Balance at real size](balance-at-real-size.md) | Cuts are fitted wherever the work is uneven; the busiest tile's bytes still miss |

@@ -3,7 +3,7 @@
 **Problem.** The main job made 34 saves in 1,000 iterations, where promise 3 asks for 20. The pacer timed two ways, stopping and hiding, in trials; the two were nearly equal, so noise chose.
 And every epoch first saved after 25 iterations, so a job that failed every 15 never saved, and was told that it lacked memory.
 
-## The policy
+## The first policy
 A save that begins L iterations before the limit costs `max(work, length - L x iteration)`, and comes every 50 - L. The pacer takes the L with the least cost for each iteration, and tries the same sum for saves that are spread over a pass.
 Its length is measured, and its work is the snapshot's time and twice the node's processor time for each core.
 The factor comes from a prototype of `grid`, in which a hidden save cost about 80 ms for 38 ms of copying.
@@ -30,7 +30,27 @@ machines of a Zen 3 EPYC, with the interval forced, in turn. The first run of ea
 | `latency` | 0.64, 0.27, 0.32 | | 0.54, 0.30, 0.33 |
 
 So stopping every 50 is right on `grid`, by 4% and with half the writes, and wrong on `skew`, by 15%. The pacer misses the first for two reasons. A hidden save of `grid` costs 82 ms, where it reckons 37, since the disk's own
-traffic to memory is not counted. And a save takes 157 ms while the workers stand but 300 beside them, so one that is begun earlier seems to need a longer lead still. Neither is mended yet.
+traffic to memory is not counted. And a save takes 157 ms while the workers stand but 300 beside them, so one that is begun earlier seems to need a longer lead still.
+
+## Measuring what hiding costs
+Workers now time their iterations with a save under way and without (`pace.h`). The pacer learns two numbers: the share of their time that they lose beside a save, and the save's speed beside them, over its speed while they stand.
+It takes each to favour a trial until it has three measurements, and forgets it after 250 saves without one. More saves must also spare 4% of what saves cost. The node's processor time, and its factor of two, are gone.
+
+Both builds in turn, on 32 processes of a quiet EPYC; the answers of these runs were not checked:
+
+| | Iterations | Before: time of one; saves | After |
+|---|---|---|---|
+| `grid` | 1,600 | 12.03 ms; 63 | 11.55 ms; 47 |
+| `skew` | 1,600 | 4.34, 4.27 ms; 43, 41 | 4.18, 4.11 ms; 41, 43 |
+| `latency` | 8,000 | 346, 330, 303, 346 us; 289 to 296 | 346, 354, 356, 317 us; 165 to 196 |
+
+So `grid` gains 4% in its one pair, though 23 of its saves still came after 25 iterations. On `skew` the choices are the same, so the difference is noise. **`latency` is 4% slower in the mean,** within the runs' spread, with two fifths fewer saves.
+With the interval forced in turn within one run, `grid` took 11.97 ms every 50 and 11.83 every 40, and `skew` 4.40, 4.14 and 4.16 every 50, 40 and 25.
+
+After a single failure the interval is now Young's too, with the job's age as the time between failures, and at least 10. Where saves are cheap a recovery is mostly repeated iterations. Its gain was not measured.
+
+One of 100,000 fresh schedules of the simulator failed, seed 73019322, and it is not mended. Three machines of four had begun an epoch without a client. One of them came back with an old disk, and began
+another from the same checkpoint, with the fourth machine and a new client, while the other two were still waiting for it. That epoch had the lesser tag, and saved. The pacer has no part in that choice.
 
 ## Wrong guesses
 - **The median length.** In the simulator, one save in seven met a disk's stall of up to 300 ms, and a job that planned for the median ran at 445 iterations in 10 s in place of 496. The cost is now averaged over the last 15 saves, which a swap forgets.

@@ -45,4 +45,5 @@ With one width for each eight differences, one ray would widen seven groups in t
 | A full save, ms | 154 | 131 |
 | An iteration with its share of saves, ms: least and median | 11.39, 11.74 | 10.79, 11.05 |
 
-That is **0.94 to 0.95**. The saves alone account for 0.97, so part may be noise. On `latency`, whose tiles are about 10 cells thick, the mean save of the first passes fell from 4.9 MB to 4.3; its time was not resolved.
+That is **0.94 to 0.95**. The saves alone account for 0.97, so part may be noise. On `latency`, whose tiles are about 10 cells thick, the mean save of the first passes fell from 4.9 MB to 4.3.
+On a quiet host an iteration there took 279 microseconds for 292 when stopping every 50. **With saves hidden every 25 it took 282 for 269:** the fit and the differences cost the workers 0.3 ms a save, and the disk was not the limit.

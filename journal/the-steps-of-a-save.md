@@ -63,4 +63,4 @@ The best for each would spare 2% of a save, and a width for each value at no cos
 ## What is left: two saves under way
 On `latency` 25 iterations take 4.3 ms and a save 6, and a snapshot must wait for the save before it. So the saves set the pace: 0.25 ms an iteration, where the solver alone takes 0.17.
 Promise 3 asks only that a save end within 50 iterations of the one before. If the next could begin while the last one's record is being synced, the disk's 3.7 ms would be the bound, and the workers need never stand.
-That is arithmetic, and was not tried. It needs a third generation in each copy.
+That is arithmetic. [A trial](two-saves-under-way.md) has since found no gain.

@@ -130,8 +130,7 @@ void FakeCrew::run_if_ready() {
 }
 
 void FakeCrew::release(const protocol::Gate& gate) {
-  if (gate.saved > epoch_->gate.saved)
-    epoch_->save_took = workshop_.clock.now() - epoch_->staged_at;
+  epoch_->meter.note_saved(gate.saved, now_s());
   const bool is_news = std::exchange(epoch_->gate, gate).next_save != gate.next_save;
   if (epoch_->started && is_news && gate.next_save == iteration()) stage();
 }
@@ -195,7 +194,7 @@ std::optional<protocol::Health> FakeCrew::health() {
 }
 
 void FakeCrew::stage() {
-  epoch_->staged_at = workshop_.clock.now();
+  epoch_->pace = epoch_->meter.end_staging({.iteration = iteration(), .began_s = now_s()}, now_s());
   store(epoch_->tiles, epoch_->image);
   ship(epoch_->image);
 }
@@ -246,10 +245,11 @@ void FakeCrew::store(TileRun tiles, const Image& image) {
     if (!serves(checkpoint.epoch)) return;
     if (!synced || !mend()) return member_->failed(Kind::disk, "the disk is full");
     const double iteration_s = 1e-6 * workshop_.iteration_time.count();
-    protocol::Pace pace{iteration_s, epoch_->started ? 1e-6 * epoch_->save_took.count() : 0};
+    protocol::Pace pace = epoch_->pace;
     if (workshop_.has_wild_pace) {
       pace.save_s = iteration_s * workshop_.clock.below(60);
       pace.staging_s = iteration_s * workshop_.clock.below(99) / 4;
+      pace.held_s = std::min(pace.save_s, 2 * pace.staging_s);
     }
     member_->copy_synced(tiles, checkpoint.iteration, pace);
   });
@@ -302,6 +302,8 @@ void FakeCrew::drive() {
     EpochState& epoch = *crew->epoch_;
     epoch.image.values.assign(values.begin() + epoch.tiles.begin, values.begin() + epoch.tiles.end);
     epoch.image.checkpoint.iteration = done;
+    epoch.meter.begin_iteration(0);
+    epoch.meter.end_iteration(1e-6 * workshop_.iteration_time.count());
     if (epoch.gate.next_save == done) crew->stage();
   }
   Time slowest{};

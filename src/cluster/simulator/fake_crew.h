@@ -75,7 +75,8 @@ class FakeCrew final : public protocol::Crew {
         samples;              // At each heartbeat: the disk was busy, the gate held.
     std::set<int> strangers;  // Seats that it talks to, and has not been introduced to.
     std::optional<Time> blocked_since;
-    Time staged_at{}, save_took{};
+    protocol::PaceMeter meter;
+    protocol::Pace pace;
     DiskContents::Copies removed;  // Open, but no longer on the disk.
     bool started = false, loaded = false, running = false;
   };
@@ -87,6 +88,7 @@ class FakeCrew final : public protocol::Crew {
   void save_again_once_all_have_loaded();
   void meet_neighbours();
   void run_if_ready();
+  double now_s() const { return 1e-6 * workshop_.clock.now().count(); }
   void stage();
   /// Puts the removed copies back on the disk. False if that has no room.
   bool mend();

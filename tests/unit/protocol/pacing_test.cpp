@@ -10,6 +10,13 @@ namespace {
 
 using testing::ElementsAre;
 
+struct Costs {
+  double save_s = 0, staging_s = 0;  // While the workers stand.
+  double beside_s = 1, speed = 1;    // An iteration beside a save, and the save beside iterations.
+  std::int64_t pass_length = 0;
+  double share_at_pass_end = 1;
+};
+
 /// A job whose iterations take a second each.
 struct PacedJob {
   /// The iterations of its next saves.
@@ -17,11 +24,29 @@ struct PacedJob {
     std::vector<std::int64_t> at;
     while (std::ssize(at) < count) {
       at.push_back(gate.next_save);
-      now_s += gate.next_save - gate.saved;
-      if (pace.pass_length > 0) pace.into_pass = gate.next_save % pace.pass_length;
-      gate = pacer.next_gate(gate, gate.next_save, pace, now_s);
+      while (done < gate.next_save) iterate(1);
+      save();
     }
     return at;
+  }
+  void iterate(double seconds) {
+    meter.begin_iteration(now_s);
+    meter.end_iteration(now_s += seconds);
+    ++done;
+  }
+  void save() {
+    const std::int64_t into = costs.pass_length > 0 ? done % costs.pass_length : done;
+    const double share = into == 0 ? costs.share_at_pass_end : 1, began_s = now_s;
+    now_s += share * costs.staging_s;
+    const Pace pace = meter.end_staging(
+        {done, into, costs.pass_length, std::uint64_t(1e6 * share), began_s}, now_s);
+    const double length_s = share * costs.save_s;
+    const double hidden_s = std::min(length_s / costs.speed, (gate.limit - done) * costs.beside_s);
+    const double news_s = now_s + hidden_s + length_s - hidden_s * costs.speed;
+    while (done < gate.limit && now_s < news_s) iterate(costs.beside_s);
+    now_s = std::max(now_s, news_s);
+    meter.note_saved(gate.next_save, news_s);
+    gate = pacer.next_gate(gate, gate.next_save, pace, now_s);
   }
   std::int64_t settled_interval() {
     saves(20);
@@ -30,10 +55,13 @@ struct PacedJob {
   /// It goes back to its last save, and saves that again.
   void fail() {
     pacer.note_failure(now_s);
+    done = gate.saved;
     gate = pacer.next_gate({gate.saved, gate.saved, gate.saved}, gate.saved, {}, now_s);
   }
 
-  Pace pace;
+  Costs costs;
+  PaceMeter meter;
+  std::int64_t done = 0;
   Pacer pacer;
   Gate gate = pacer.first_gate();
   double now_s = 0;
@@ -51,8 +79,15 @@ TEST(Pacer, NoSaveIsNamedThatAWorkerMayHavePassedAndNoLimitExceedsThePromise) {
       const bool is_hastened = random() % 4 == 0;
       const std::int64_t saved =
           last.next_save - is_hastened * (random() % (last.next_save - last.saved));
-      const Pace pace{any_time(), any_time(), any_time(), any_time(), std::int64_t(random() % 400),
-                      length,     0.1};
+      const Pace pace{any_time(),
+                      any_time(),
+                      any_time(),
+                      any_time(),
+                      any_time(),
+                      any_time(),
+                      std::int64_t(random() % 400),
+                      length,
+                      0.1};
       const Gate gate = job.gate =
           job.pacer.next_gate(last, saved, pace, job.now_s += random() % 9);
       ASSERT_GE(gate.next_save, std::max(last.limit, saved + 1));
@@ -64,7 +99,7 @@ TEST(Pacer, NoSaveIsNamedThatAWorkerMayHavePassedAndNoLimitExceedsThePromise) {
 
 TEST(Pacer, BeginsASaveEarlyOnlyByTheTimeInWhichTheCoresWouldBeIdle) {
   const auto interval = [](double save_s, double staging_s) {
-    return PacedJob{{1, save_s, staging_s}}.settled_interval();
+    return PacedJob{{save_s - staging_s + 1e-9, staging_s}}.settled_interval();
   };
   EXPECT_EQ(interval(20, 20), 50);
   EXPECT_EQ(interval(20, 12), 42);
@@ -74,9 +109,23 @@ TEST(Pacer, BeginsASaveEarlyOnlyByTheTimeInWhichTheCoresWouldBeIdle) {
   EXPECT_EQ(interval(0.05, 0.01), 50);
 }
 
+TEST(Pacer, StopsForASaveIfThatAndTheIterationsHinderEachOther) {
+  EXPECT_EQ((PacedJob{{15, 1}}.settled_interval()), 35);
+  EXPECT_EQ((PacedJob{{15, 1, 1.5, 0.55}}.settled_interval()), 50);
+  EXPECT_EQ((PacedJob{{6, 1, 1.1, 0.55}}.settled_interval()), 40);
+}
+
+TEST(Pacer, TriesAgainWhatLostLongAgo) {
+  PacedJob job{{15, 1, 1.5, 0.55}};
+  ASSERT_EQ(job.settled_interval(), 50);
+  job.costs = {15, 1};
+  job.saves(270);
+  EXPECT_EQ(job.settled_interval(), 35);
+}
+
 TEST(Pacer, SavesAtTheEndsOfPassesIfLessIsLiveThere) {
   const auto saves = [](std::int64_t length, double share) {
-    PacedJob job{{1, 99, 99, 0, 0, length, share}};
+    PacedJob job{{0.01, 99, 1, 1, length, share}};
     while (job.gate.next_save < 590) job.saves(1);
     return job.saves(5);
   };
@@ -88,13 +137,15 @@ TEST(Pacer, SavesAtTheEndsOfPassesIfLessIsLiveThere) {
 }
 
 TEST(Pacer, AfterAFailureSavesAtOnceAndDoublesFromThere) {
-  PacedJob job{{1, 0.01, 0.01}};
+  PacedJob job{{0.001, 0.01}};
   job.fail();
-  EXPECT_THAT(job.saves(7), ElementsAre(1, 3, 7, 15, 31, 63, 113));
+  EXPECT_THAT(job.saves(7), ElementsAre(1, 3, 7, 15, 25, 35, 45));
+  job.saves(6000);
+  EXPECT_EQ(job.settled_interval(), 50);
 }
 
 TEST(Pacer, ButSkipsTheStepsThatCostMoreThanTheySave) {
-  PacedJob job{{1, 30, 30}};
+  PacedJob job{{0.01, 30}};
   job.saves(3);
   job.fail();
   const std::int64_t from = job.gate.saved;
@@ -102,7 +153,7 @@ TEST(Pacer, ButSkipsTheStepsThatCostMoreThanTheySave) {
 }
 
 TEST(Pacer, FrequentFailuresShortenTheIntervalUntilTheyCease) {
-  PacedJob job{{1, 0.5, 0.5}};
+  PacedJob job{{0.01, 0.5}};
   for (int failures = 0; failures < 9; ++failures) {
     job.fail();
     for (const double end_s = job.now_s + 100; job.now_s < end_s;) job.saves(1);

@@ -12,6 +12,10 @@ namespace {
 using namespace std::chrono_literals;
 using Seconds = std::chrono::duration<double>;
 
+double seconds(std::chrono::steady_clock::time_point time = std::chrono::steady_clock::now()) {
+  return Seconds(time.time_since_epoch()).count();
+}
+
 }  // namespace
 
 WorkerHost::WorkerHost(const job::Job& job, const WorkerOrder& order, const WorkerStart& start,
@@ -111,7 +115,7 @@ void WorkerHost::running(std::int64_t iteration) {
   for (const says::Line& line : std::exchange(saved_lines_, {})) print(line.number, line.text);
   tell(says::Running{});
   if (order_.saves) wait_until([&] { return board_.gate().next_save > iteration; }, nullptr);
-  computing_since_ = Clock::now();
+  meter_.begin_iteration(seconds());
 }
 
 void WorkerHost::end_iteration(std::int64_t iteration,
@@ -119,39 +123,32 @@ void WorkerHost::end_iteration(std::int64_t iteration,
                                const std::function<void()>& progress) {
   vitals_.iteration = iteration;
   if (!order_.saves) return;
+  meter_.end_iteration(seconds());
   auto may_go_on = [&] {
     protocol::Gate gate = board_.gate();
+    meter_.note_saved(gate.saved, seconds(board_.gate_posted()));
     if (gate.next_save == iteration && staged_ < iteration) {
       progress_ = progress;
       stage(iteration, snapshot);
     }
     return !gate.holds(iteration);
   };
-  if (may_go_on()) return;
-  Clock::time_point held = Clock::now();
-  wait_until(may_go_on, progress);
-  computing_since_ =
-      computing_since_ > held ? Clock::now() : computing_since_ + (Clock::now() - held);
+  if (!may_go_on()) wait_until(may_go_on, progress);
+  meter_.begin_iteration(seconds());
 }
 
 void WorkerHost::stage(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot) {
-  Clock::time_point began = Clock::now();
+  if (staging_)
+    trickle_.note_save(staging_->bytes + optional_bytes_, optional_bytes_,
+                       seconds(board_.gate_posted()) - snapshot_s_);
+  snapshot_s_ = seconds();
   job::Snapshot state = snapshot();
   if (rank_ == 0) unlogged_lines_.add_to(state.images.front(), board_.logged_lines());
-  pace_ = {Seconds(began - computing_since_).count() / (iteration - staged_)};
-  if (const auto before = std::exchange(last_snapshot_, began)) {
-    const double save_s = Seconds(board_.gate_posted() - *before).count();
-    const std::uint64_t bytes = staged_bytes_ + optional_bytes_;
-    trickle_.note_save(bytes, optional_bytes_, save_s);
-    pace_.save_s = save_s * staged_bytes_ / std::max<std::uint64_t>(1, bytes);
-  }
-  pace_.into_pass = iteration - state.passes.last_end;
-  pace_.pass_length = state.passes.last_length;
-  staged_bytes_ = optional_bytes_ = 0;
-  required_since_ = began;
-  stager_.stage(iteration, state, *this, trickle_.allowance(Seconds(began - born_).count()));
+  staging_ = {iteration, iteration - state.passes.last_end, state.passes.last_length, 0,
+              snapshot_s_};
+  optional_bytes_ = 0;
+  stager_.stage(iteration, state, *this, trickle_.allowance(snapshot_s_ - seconds(born_)));
   staged_ = iteration;
-  computing_since_ = Clock::now();
 }
 
 bool WorkerHost::has_room_for(std::uint64_t bytes) {
@@ -159,16 +156,17 @@ bool WorkerHost::has_room_for(std::uint64_t bytes) {
 }
 
 void WorkerHost::post(checkpoint::Parcel parcel, const checkpoint::Shelf& shelf) {
-  (parcel.is_optional() ? optional_bytes_ : staged_bytes_) += parcel.bytes;
-  if (parcel.is_optional()) required_since_ = Clock::now();
-  if (parcel.tiles > 0 && staged_bytes_ > 0) {
-    (pace_.into_pass == 0 ? bytes_at_pass_end_ : bytes_elsewhere_) = staged_bytes_;
-    if (bytes_elsewhere_ > 0) pace_.share_at_pass_end = bytes_at_pass_end_ / bytes_elsewhere_;
+  protocol::Pace pace;
+  if (staging_) {
+    (parcel.is_optional() ? optional_bytes_ : staging_->bytes) += parcel.bytes;
+    // Optional pieces come first, and are no part of the pace.
+    if (parcel.is_optional()) staging_->began_s = seconds();
+    staging_->has_extras = optional_bytes_ > 0;
+    if (parcel.tiles > 0) pace = meter_.end_staging(*staging_, seconds());
   }
   if (parcel.tiles > 0)
     vitals_.peak_memory_bytes = runtime::peak_memory_bytes() + stager_.memory_to_come();
-  if (last_snapshot_) pace_.staging_s = Seconds(Clock::now() - required_since_).count();
-  board_.post_parcel(index_, {std::move(parcel), shelf, pace_});
+  board_.post_parcel(index_, {std::move(parcel), shelf, pace});
 }
 
 void WorkerHost::await_slot(int slot) {

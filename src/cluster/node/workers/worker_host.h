@@ -78,13 +78,12 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   std::optional<Borrower> borrower_;
   job::Inputs listed_;  // In this machine's job directory, when the worker started.
   std::vector<says::Line> saved_lines_;  // The checkpoint's. They follow the news of its inputs.
-  protocol::Pace pace_;                  // These are of the checkpoint that is being staged.
-  std::uint64_t staged_bytes_ = 0, optional_bytes_ = 0;
-  Clock::time_point required_since_;  // Optional pieces come first, and are no part of the pace.
+  protocol::PaceMeter meter_;
+  /// These are of the last checkpoint that it has begun to stage, unless that was loaded.
+  std::optional<protocol::PaceMeter::Snapshot> staging_;
+  std::uint64_t optional_bytes_ = 0;
+  double snapshot_s_ = 0;
   std::function<void()> progress_;
-  double bytes_at_pass_end_ = 0, bytes_elsewhere_ = 0;  // Of the last checkpoint of each kind.
-  std::optional<Clock::time_point> last_snapshot_;
-  Clock::time_point computing_since_;  // The last snapshot's end, moved on by each wait since.
 };
 
 }  // namespace tessel::node
