@@ -40,11 +40,11 @@ def assert_unharmed(job):
     assert not job.events("failed")
 
 
-def flip_bytes(job, name):
+def flip_bytes(job, name, stride=16384):
     """One in every few pages of each copy, but not in the roots, so that it still looks whole."""
     for path in job.scratch(name).glob("*/*.copy"):
         data = bytearray(path.read_bytes())
-        for place in range(8192 + 777, len(data), 16384):
+        for place in range(8192 + 777, len(data), stride):
             data[place] ^= 0x10
         with path.open("r+b") as file:
             file.write(data)
@@ -100,7 +100,7 @@ def test_flipped_bytes_in_both_copies_pause_the_job_until_one_is_mended(job):
     job.kill_everything()
     shutil.copytree(job.scratch(first), job.directory / "good")
     for name in first, second:
-        flip_bytes(job, name)
+        flip_bytes(job, name, stride=2048)  # Sparser flips may miss each part in one of its two copies.
     job.restart()
     assert "damaged" in job.wait_for("paused")["reason"]
     for path in (job.directory / "good").glob("*/*.copy"):
