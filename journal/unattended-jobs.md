@@ -52,7 +52,8 @@ The connections include the workers' and the copies'. What limits a rehearsal no
 **2,000 on 26 busy cores** (`bench/many_machines.py`). For each machine a start took 18, 22, 28 and 28 connections at 125, 250, 500 and 2,000 machines, and always 12 threads and 8 MB. A node's loss took 9 s.
 But 19 s after the coordinator's the job had not resumed, and the run was cut off. The event came from a node that did not know the coordinator's seat, so others than the heir had stood. A turn was one second, less than 2,000 handshakes take.
 The first two turns, and the wait before a node searches, now grow by a second for each 200 machines. One run then resumed in 22 s, with 22 connections a machine. The two changes were not timed apart.
-That run had no `failed` event for the coordinator. A successor that gives way loses its untold events, which may be why; so a second may still have stood. Calling a few hundred at a time is the next thing to try.
+That run had no `failed` event for the coordinator, probably because all the handshakes ended together, and the client gave the silent successor up. It now has 200 calls open at a time.
+In one more run the event came after 1.6 s, the heir led after 13, and the job resumed after 23: no sooner, since the heir has one share of the cores among 2,000.
 
 ## Lost nodes, and old stores
 The keeper starts nodes again only while a coordinator answers. Nodes that have all gone may have been stopped by a command that the keeper did not hear.

@@ -34,6 +34,11 @@ Coordinator::Coordinator(Messenger& messenger, Takeover takeover)
     pacer_.note_failure(0);
     clients_.tell({Event::Kind::failed, iteration_, *takeover.predecessor->failure});
   }
+  // Thousands of handshakes at once would all end together, seconds later, and leave no time for
+  // heartbeats meanwhile. So another is called for each that joins, and some more at every tick.
+  constexpr std::size_t kCalledAtOnce = 200;
+  while (contacts_.size() > kCalledAtOnce)
+    uncalled_.push_back(contacts_.extract(contacts_.begin()).value());
   prepare();
   invite_contacts();
 }
@@ -116,6 +121,7 @@ void Coordinator::receive(const Peer& from, Message message) {
 
 void Coordinator::enrol(const Peer& peer, Join join) {
   drop(peer, "lost touch with the coordinator");
+  call_more(1);
   contacts_.insert(peer);
   if (!join.profile.caveat.empty()) clients_.tell({Event::Kind::notice, 0, join.profile.caveat});
   if (join.profile.resigned) stragglers_.bench(peer, *join.profile.resigned, now_);
@@ -262,6 +268,7 @@ void Coordinator::tick() {
   }
   if (now_ % ticks::heartbeat == 0) heartbeat();
   if (now_ % ticks::call == 0) invite_contacts();
+  call_more(10);
   if (pause_) ++paused_for_;
   if (last_notice_) drain();
   std::visit([this](auto& phase) { tick(phase); }, phase_);
@@ -305,6 +312,15 @@ void Coordinator::invite_contacts() {
   for (const Peer& peer : peers) {
     if (peer == self_ || followers_.contains(peer) || clients_.has(peer)) continue;
     messenger_.send(peer, Invitation{claim()});
+  }
+}
+
+void Coordinator::call_more(int count) {
+  for (; count > 0 && !uncalled_.empty(); uncalled_.pop_back()) {
+    const Peer& peer = uncalled_.back();
+    if (peer == self_ || !contacts_.insert(peer).second) continue;
+    messenger_.send(peer, Invitation{claim()});
+    --count;
   }
 }
 

@@ -199,6 +199,7 @@ class Coordinator {
   void heartbeat();
   Heartbeat make_heartbeat() const;
   void invite_contacts();
+  void call_more(int count);
 
   // preparing.cpp
   void prepare_anew();  // From another phase.
@@ -290,6 +291,7 @@ class Coordinator {
 
   std::map<Peer, Follower> followers_;
   std::set<Peer> contacts_, stoppers_;
+  std::vector<Peer> uncalled_;  // Contacts whose turn has not come.
   Clients clients_;
   Occasion occasion_;
   Arrivals arrivals_;

@@ -69,11 +69,16 @@ TEST(Scale, NobodyElseStandsWhileTheHeirOfAThousandShakesHandsWithAll) {
   Rehearsal job(1000, 2);
   ASSERT_TRUE(job.await(Kind::saved));
   job.kill(job.coordinator());
-  std::set<Peer> candidates;
+  std::set<Peer> candidates, unanswered;
+  std::size_t most_unanswered = 0;
   job.cluster.network.tap = [&, referee = job.cluster.network.tap](
                                 const Process& from, const Peer& to, const Message& message) {
     referee(from, to, message);
-    if (std::holds_alternative<protocol::Invitation>(message)) candidates.insert(from.peer());
+    unanswered.erase(from.peer());
+    if (!std::holds_alternative<protocol::Invitation>(message)) return;
+    candidates.insert(from.peer());
+    unanswered.insert(to);
+    most_unanswered = std::max(most_unanswered, unanswered.size());
   };
   Node& heir = *job.cluster.hosts[job.cluster.holders()[0]].node;
   ASSERT_TRUE(heir.alive());
@@ -82,6 +87,7 @@ TEST(Scale, NobodyElseStandsWhileTheHeirOfAThousandShakesHandsWithAll) {
   heir.thaw();
   ASSERT_TRUE(job.await(Kind::resumed));
   EXPECT_EQ(candidates, std::set{heir.peer()});
+  EXPECT_LT(most_unanswered, 300);
 }
 
 /// The bytes of all messages, from a start through the loss of the coordinator.
