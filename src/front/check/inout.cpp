@@ -87,8 +87,8 @@ bool changes_values(const Context& context, const Syntax& call) {
 
 void require_changeable(const Context& context, const syntax::Parameter& parameter,
                         const Type& type, const ArrayExpr& argument) {
-  const Expr& value = std::get<Expr>(argument.entity);
-  if (argument.is_place && is_changeable(context, value) && value.type == type) return;
+  const Expr* value = std::get_if<Expr>(&argument.entity);
+  if (value && argument.is_place && is_changeable(context, *value) && value->type == type) return;
   throw Mistake("bad-inout", argument.span,
                 "`{}` is `inout`, so it needs a `var` of exactly its type, or a part of one",
                 parameter.name.text)
