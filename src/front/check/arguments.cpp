@@ -32,12 +32,21 @@ ArrayExpr check_one_value(Context& context, const syntax::Parameter& parameter,
   return {std::move(value), {}, written.span, name_of_place(context, written) != nullptr};
 }
 
+bool is_array_of_tuples(const Context& context, const syntax::TypeExpr& type) {
+  if (type.kind != Kind::array) return false;
+  if (type.parts[0].kind != Kind::name) return type.parts[0].kind == Kind::tuple;
+  const Symbol* named = find_symbol(context, type.parts[0].name, NameKind::type);
+  return named && std::holds_alternative<RecordName>(named->entity);
+}
+
 /// An array, or a group of them. Arrays that are `inout` stay apart, whatever their regions.
 ArrayExpr check_array(Context& context, const syntax::Parameter& parameter, const Syntax& written,
                       const std::optional<Region>& over = std::nullopt) {
-  return parameter.inout && written.kind == Syntax::Kind::tuple
-             ? check_group(context, written)
-             : check_fields(context, written, over);
+  if (written.kind != Syntax::Kind::tuple) return check_fields(context, written, over);
+  if (parameter.inout) return check_group(context, written);
+  if (!is_array_of_tuples(context, parameter.type)) return check_fields(context, written, over);
+  const Temporarily one_array(context.names.pass, nullptr);
+  return check_whole(context, written, over);
 }
 
 /// For a parameter without a type. A formula of arrays is an array, unless it also uses an index

@@ -352,17 +352,21 @@ ArrayId to_array(Context& context, ArrayExpr whole) {
   return copy_of(context, std::move(whole));
 }
 
-void require_same_region(Context& context, const Expr& found, const Expr& wanted,
-                         const std::string& what, Span span) {
+Expr is_same_region(Context& context, const Expr& found, const Expr& wanted) {
   const ValueNumbers ours = value_numbers(context, found), theirs = value_numbers(context, wanted);
-  if (ours == theirs) return;
   Expr same = boolean(true);
   for (int d = 0; d < rank_of(found); ++d)
     if (ours[d] != theirs[d])
       same = both(std::move(same), builtin(Builtin::range_equal, Type::boolean(),
                                            list(axis(found, d), axis(wanted, d))));
+  return same;
+}
+
+void require_same_region(Context& context, const Expr& found, const Expr& wanted,
+                         const std::string& what, Span span) {
+  if (value_numbers(context, found) == value_numbers(context, wanted)) return;
   const tree::Text text = {{what + " is over ", found}, {", but must be over ", wanted}};
-  emit_assertion(context, std::move(same), text, span);
+  emit_assertion(context, is_same_region(context, found, wanted), text, span);
 }
 
 }  // namespace tessel::check

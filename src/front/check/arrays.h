@@ -72,4 +72,7 @@ ArrayId to_array(Context& context, ArrayExpr whole);
 void require_same_region(Context& context, const Expr& found, const Expr& wanted,
                          const std::string& what, Span span);
 
+/// A `bool`, which compares only the dimensions that are not evidently equal.
+Expr is_same_region(Context& context, const Expr& found, const Expr& wanted);
+
 }  // namespace tessel::check

@@ -278,6 +278,10 @@ struct Context {
   std::deque<Domain> domains;
   tree::Block* out = nullptr;
   bool sizes_may_be_unknown = false;
+  /// See ambiguous_tuples.h: the last such group that the present formula took field by field; and
+  /// whether the other reading is being tried.
+  std::shared_ptr<const Group> tuple_in_doubt;
+  bool joins_tuples = false;
   struct Use {
     Span span;
     bool generic;

@@ -79,6 +79,7 @@ struct Shape {
   std::string record;              // Its name, if it has one.
   std::vector<std::string> names;  // One for each part, or none.
   std::vector<Shape> parts;
+  bool may_be_one_array = false;  // See ambiguous_tuples.h.
 };
 
 struct ArrayExpr;

@@ -5,6 +5,7 @@
 
 #include "base/kernel/scalar.h"
 #include "base/types/values.h"
+#include "front/check/ambiguous_tuples.h"
 #include "front/check/arrays.h"
 #include "front/check/calls.h"
 #include "front/check/captures.h"
@@ -250,7 +251,7 @@ bool keeps_its_type(const Context& context, const Syntax& written) {
 
 Entity check_entity(Context& context, const Syntax& written) {
   const auto depth = deeper(context, written.span);
-  Entity entity = dispatch(context, written);
+  Entity entity = check_unambiguous(context, written, dispatch);
   Expr* value = std::get_if<Expr>(&entity);
   if (!value) return entity;
   if (keeps_its_type(context, written))
@@ -390,6 +391,7 @@ tree::Text check_text(Context& context, const Syntax& written, ArraysInText arra
     ArrayExpr whole = shows_wholes(context, arrays)
                           ? check_fields(context, shown)
                           : ArrayExpr{check_entity(context, shown), {}, shown.span};
+    if (group_in(whole)) require_separate_arrays(context, *group_in(whole), span);
     const Shape shape = group_in(whole) ? group_in(whole)->shape : Shape{};
     tree::Text fields;
     for (ArrayExpr& field : split(context, std::move(whole), shape)) {

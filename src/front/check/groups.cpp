@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "front/check/ambiguous_tuples.h"
 #include "front/check/expressions.h"
 #include "front/check/names.h"
 #include "front/check/places.h"
@@ -190,7 +191,8 @@ std::vector<std::string> suffixes_of(const Shape& shape) {
 }
 
 std::string shape_key(const Shape& shape) {
-  return fmt::format("{}{}", spell(shape), fmt::join(suffixes_of(shape), ""));
+  return fmt::format("{}{}{}", spell(shape), shape.may_be_one_array,
+                     fmt::join(suffixes_of(shape), ""));
 }
 
 std::vector<ArrayExpr> split(Context& context, ArrayExpr whole, const Shape& shape) {
@@ -224,8 +226,10 @@ Entity member_of(Context& context, const Group& group, const Syntax& written) {
   std::vector<std::string> names;
   for (std::size_t i = 0; i < group.shape.parts.size(); ++i) {
     names.push_back(name_of_part(group.shape, i));
-    if (written.text == names.back() || written.text == std::to_string(i))
-      return computed(context, part_of(context, group, i, written.span));
+    if (written.text != names.back() && written.text != std::to_string(i)) continue;
+    const ArrayExpr part = part_of(context, group, i, written.span);
+    require_unstretched(context, group, part, written.span);
+    return computed(context, part);
   }
   throw Mistake("unknown-field", written.span, "{} has no field `{}`",
                 quote(context, written.operands[0].span), written.text)
@@ -251,7 +255,11 @@ Entity in_turn(Context& context, Entity entity, Span span) {
         .help(fmt::format("pick one, as with `{}`", suffixes_of(group->shape)[0]));
   if (pass->shape && !agree(group->shape, *pass->shape))
     refuse_shape(group->shape, *pass->shape, span);
+  const bool is_in_doubt =
+      group->shape.may_be_one_array && (!pass->shape || pass->shape->may_be_one_array);
   if (!pass->shape || pass->shape->names.empty()) pass->shape = group->shape;
+  pass->shape->may_be_one_array = is_in_doubt;
+  if (is_in_doubt) context.tuple_in_doubt = std::make_shared<Group>(*group);
   ++pass->turns_taken;
   return computed(context, (*group->fields)[pass->field]);
 }
@@ -310,6 +318,7 @@ bool names_several_regions(const Context& context, const Syntax& bracket) {
 }
 
 ArrayExpr check_fields(Context& context, const Syntax& written, const std::optional<Region>& over) {
+  const Temporarily in_doubt(context.tuple_in_doubt, {});
   std::vector<ArrayExpr> fields;
   const auto shape = for_each_field(context, [&] {
     context.names.pass->formula = &written;
@@ -357,7 +366,10 @@ Entity check_tuple_or_group(Context& context, const Syntax& written,
 
   const Savepoint before(context);
   Reading as_group(context, [&] { return check_group(context, written).entity; });
-  const Group* group = std::get_if<Group>(&as_group.entity);
+  Group* group = std::get_if<Group>(&as_group.entity);
+  if (group)
+    group->shape.may_be_one_array =
+        !as_value.mistake && (!has_groups || as_value.pass_after.shape->may_be_one_array);
   if (group ? has_groups || meets_group ||
                   needs_group(context, *group, pass->formula == &written && !domain.region)
             : as_value.mistake && as_group.mistake)
