@@ -56,6 +56,18 @@ void pass_arguments(const Context& context, Expr& expr, const tree::Call& call) 
   for (Expr& part : expr.operands) pass_arguments(context, part, call);
 }
 
+/// The first `return` has decided the types, so a later one would silently lose digits.
+void refuse_narrowing(const Context& context, const ArrayExpr& field, const Type& type,
+                      const std::string& what) {
+  const Expr* value = std::get_if<Expr>(&field.entity);
+  const auto met = meet(Expr{Op::variable, type},
+                        value ? *value : Expr{Op::variable, element_type(context, field)});
+  if (met && met->type != type)
+    throw Mistake("bad-return", field.span, "{} has a wider type here than in the first `return`",
+                  what)
+        .help("write the result's type, as in `-> ([Grid] f64, [Events] f64)`");
+}
+
 }  // namespace
 
 std::optional<Region> in_terms_of_parameters(const Context& context, Region region) {
@@ -126,6 +138,8 @@ void return_group(Context& context, ArrayExpr value, Span span) {
   for (std::size_t i = 0; i < fields.size(); ++i) {
     const std::string what =
         fmt::format("`{}` of the result of `{}`", suffixes[i], context.routine.name);
+    if (context.routine.returned)
+      refuse_narrowing(context, fields[i], element_type(context, (*result.fields)[i]), what);
     const Entity& target = (*result.fields)[i].entity;
     if (const auto* view = std::get_if<ArrayView>(&target)) {
       require_over(context, fields[i], region_of(context, *view), what, span);
