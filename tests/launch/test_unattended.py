@@ -4,9 +4,12 @@ import os
 import shlex
 import shutil
 import signal
+import subprocess
+from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
-from held import PROGRAM, SIMULATED, printed, send
+from held import JOINING, PROGRAM, SIMULATED, printed, send
 
 from faults.jobs import stands_still
 from support import wait_until
@@ -39,6 +42,58 @@ def test_a_removed_job_does_not_make_its_scratch_again(held, tessel):
     run.wait(None)
     held.wait_until_gone()
     assert not held.job.exists()
+
+
+def join_with_default_scratch(held, job):
+    """Only one node of a host can have it."""
+    run = held.tessel.start("run", *held.arguments("--job", job, *JOINING))
+    wait_until(lambda: "waiting for" in run.stderr, "the invitation")
+    for words in ["--name", "a"], ["--name", "b", "--scratch", "disk/b"]:
+        held.tessel.start("node", "--join", job, *words, "--simulated", "--allow-memory-scratch", "--interface", "lo")
+    return run
+
+
+@pytest.fixture
+def default_store(held):
+    """Of a running job, which has saved."""
+    run = join_with_default_scratch(held, held.job)
+    held.run_to(120)
+    store = Path(f"/var/tmp/tessel-{os.getuid()}") / stores(held)[0].name
+    assert store.exists()
+    held.kill_submitter(run)
+    run.wait(None)
+    yield store
+    held.kill_everything()
+    shutil.rmtree(store, ignore_errors=True)
+
+
+@contextmanager
+def standing_still(tessel):
+    processes = tessel.processes()
+    send(processes, signal.SIGSTOP)
+    wait_until(lambda: all(map(stands_still, processes)), "the job to stand still")
+    yield
+    send(processes, signal.SIGCONT)
+
+
+def test_a_running_job_that_is_removed_clears_the_default_scratch(held, tessel, default_store):
+    with standing_still(tessel):
+        shutil.rmtree(held.job)
+    held.wait_until_gone()
+    assert not default_store.exists()
+
+
+@pytest.mark.parametrize("copy", ["cp -a job far", "mkdir far && tar cC job . | tar xC far"], ids=["cp", "tar"])
+def test_one_that_is_moved_to_another_file_system_resumes_there(held, tessel, default_store, copy):
+    far = held.directory / "far"
+    with standing_still(tessel):
+        subprocess.run(["sh", "-c", copy], cwd=held.directory, check=True)
+        shutil.rmtree(held.job)
+    held.wait_until_gone()
+    assert default_store.exists()
+    held.allow()
+    assert join_with_default_scratch(held, far).wait().stdout == printed()
+    assert held.events("resumed")[-1]["iteration"] >= 70
 
 
 def stores(held):

@@ -110,4 +110,11 @@ Medium medium_of(const std::filesystem::path& directory) {
   return medium_of_layer(directory, false);
 }
 
+bool may_be_shared(const std::filesystem::path& directory) {
+  struct statfs system;
+  if (::statfs(directory.c_str(), &system) != 0) return true;
+  const std::uint32_t kind = system.f_type;
+  return std::ranges::count(kOnAServer, kind) > 0 || kind == kFuse || kind == kPlan9;
+}
+
 }  // namespace tessel::checkpoint

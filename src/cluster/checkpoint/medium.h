@@ -13,5 +13,7 @@ enum class Medium {
 };
 
 Medium medium_of(const std::filesystem::path& directory);
+/// Whether another machine might have it mounted too.
+bool may_be_shared(const std::filesystem::path& directory);
 
 }  // namespace tessel::checkpoint

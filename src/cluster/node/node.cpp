@@ -22,6 +22,7 @@
 #include "cluster/node/dock.h"
 #include "cluster/node/litter.h"
 #include "cluster/node/mesh.h"
+#include "cluster/node/move_watch.h"
 #include "cluster/node/workers/worker.h"
 #include "cluster/protocol/machine.h"
 #include "cluster/protocol/timing.h"
@@ -165,7 +166,7 @@ class Node {
     if (is_spent) std::ranges::for_each(locks_, note_finished);
     const bool is_over = is_spent || (sees_job_ && is_removed(*directory_.folder()));
     if (is_over) copies_->open.let_go([](checkpoint::Epoch) { return true; });
-    if (options_.tidy && is_over) {
+    if (options_.tidy && is_over && (is_spent || move_watch_.rules_out_a_move())) {
       std::error_code ignored;
       std::filesystem::remove_all(store_.directory(), ignored);
     }
@@ -324,6 +325,8 @@ class Node {
   const NodeOptions& options_;
   JobDirectory directory_;
   const bool sees_job_ = is_job_directory(*directory_.folder());
+  MoveWatch move_watch_ =
+      sees_job_ && options_.tidy ? MoveWatch(*directory_.folder()) : MoveWatch();
   std::vector<OwnFolder> locks_;
   std::string caveat_;
   checkpoint::Store store_;
