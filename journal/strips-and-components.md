@@ -29,6 +29,7 @@ Unless it says otherwise, a figure is one process on an EPYC with AVX-512 whose 
 | Neighbours that choose a version by the same test are joined | `lower/versions` | Four scatters: rounds a step | 4 | 1 |
 | `(i + 1) % n` is a shift, but at one end | `lower/elements` | Three such reads, ns | 2.4 | 0.30 |
 | A repeating border gives seams at the edges too, so its stencils share a pass | `plan::Skew::at_edges` | A periodic wave of 4,000 x 4,000 on 8 processes, s, quiet machine | 0.62 | 0.42 |
+| Without AVX-512, a quotient of 0 or 1 takes no division | `kernel/division.h` | `(i + 1) % n` of particles, ms | 216 | 75 |
 | `-fno-thread-jumps` | `build.cpp` | Two `bin_of` as keys, ns | 19.4 | 2.0 |
 
 A key that is fixed along a row is now applied to the row's state (`lower_keying_rows`), and constants that are floats or small arrays reach kernels as literals. Neither was timed alone.
@@ -45,7 +46,7 @@ On a separate EPYC of 32 cores with AVX2 only, called the quiet machine above. R
 | The worst of those 32 cases | 12.9 | 3.75 | 2 |
 
 The summaries were taken before the changes to masks and to jump threading; a second try, while the host was busy, ran out of time. The programs had one run each, the later ones on a busy host.
-There the product modulo a prime went from 1.2 to 1.55, though it gains with AVX-512; the cause was not found. The 89 everyday programs took 0.91 of their former time in the mean,
+There the product modulo a prime went from 1.2 to 1.55, though it gains with AVX-512; with AVX2 kernels on the busy machine it did not move (0.80 s, then 0.77), so the cause was not found. The 89 everyday programs took 0.91 of their former time in the mean,
 and 0.94 of their time with jump threading, but single ones moved by up to two times either way, which that run cannot tell from noise.
 
 ## Choices
@@ -63,6 +64,8 @@ and 0.94 of their time with jump threading, but single ones moved by up to two t
   627 ms against 415 for 1.5 million keys.
 - **A barrier against jump threading** (`__builtin_assoc_barrier`) did not stop it in a clamp. Integer `min` and `max` on the bits did.
 - **Gathering a mask's bits in the loop that computes the inputs** made that loop scalar. They are gathered afterwards.
+- **Splitting an array that the members of an `each` share** gave totals of zero, since that loop lists its arrays by name. Whatever names arrays in the checked tree must be known to
+  `lower/components`; `tests/language/regions/components_and_members.tsl` keeps the case.
 
 ## What is left
 - Kernels still rest on GCC's vectoriser, and nothing says when it declines. Its report is already made for each unit, so `explain` could name such lines.

@@ -42,6 +42,9 @@ inline Division<int64_t> divide_in_lanes(int64_t x, int64_t y) {
   return {int64_t(is_negative ? 0 - quotient - rounds : quotient),
           int64_t(y < 0 ? 0 - rest : rest)};
 #else
+  // As in `(i + 1) % n`, the quotient is often 0 or 1.
+  if (!__builtin_constant_p(y) && y > 0 && uint64_t(x) / 2 < uint64_t(y) && x >= 0)
+    return {x >= y, x - (y & -int64_t(x >= y))};
   return {divide(x, y), remainder(x, y)};
 #endif
 }
