@@ -33,5 +33,7 @@ With over 256 machines and no shared disk a piece must span machines, and those 
 
 | GB/s, with the hash and the sync | Before | After |
 |---|--:|--:|
-| An output | 0.16 | 0.37 to 0.80 |
+| An output | 0.16 | 0.37 to 1.03 |
 | An input | | 0.44 to 0.83 |
+
+Those are six runs with a tile for each machine. With 544 tiles, one run of the output gave 0.59.
