@@ -37,8 +37,8 @@ tessel_components(
   comm/transport comm/collectives comm/scatter
   data/dense data/reductions data/sparse
   runtime
-  cluster/net cluster/checkpoint cluster/protocol cluster/simulator cluster/node
-  cluster/launch
+  cluster/net cluster/checkpoint cluster/protocol cluster/life cluster/simulator
+  cluster/node cluster/launch
   tools/report tools/resident tools/cli tools/library)
 
 if(TESSEL_FUZZ OR TESSEL_TESTS)

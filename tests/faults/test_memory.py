@@ -9,21 +9,24 @@ from contextlib import suppress
 import pytest
 
 from faults.jobs import library
-from support import wait_until
+from support import facts, wait_until
 
 # While the file `spoil` holds "HOW PART", each sync of a file with PART in its path fails or hangs.
+# A third word confines that to the processes with that name.
 SPOILER = r"""
 #include <errno.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 static int spoilt(int file) {
-  char link[64], path[4096] = "", how[16], part[256];
+  char link[64], path[4096] = "", how[16], part[256], whose[17] = "", name[17] = "";
+  prctl(PR_GET_NAME, name);
   snprintf(link, sizeof link, "/proc/self/fd/%d", file);
   if (readlink(link, path, sizeof path - 1) < 0) return 0;
   for (FILE* order; (order = fopen("HERE/spoil", "re")); usleep(10000)) {
-    int applies = fscanf(order, "%15s %255s", how, part) == 2 && strstr(path, part);
+    int applies = fscanf(order, "%15s %255s %16s", how, part, whose) >= 2 && strstr(path, part) && strstr(name, whose);
     fclose(order);
     if (!applies) break;
     fclose(fopen("HERE/spoil.met", "we"));
@@ -54,7 +57,18 @@ HUNG_DIRECTORY = r"""
 #include <sys/syscall.h>
 #include <unistd.h>
 int openat(int folder, const char* path, int flags, int mode) {
-  while (!strcmp(path, "ended") && access("HERE/hang", F_OK) == 0) usleep(10000);
+  while (!strcmp(path, "job.facts") && access("HERE/hang", F_OK) == 0) usleep(10000);
+  return syscall(SYS_openat, folder, path, flags, mode);
+}
+"""
+# No save can be noted in the job's directory.
+NO_NOTES = r"""
+#include <errno.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int openat(int folder, const char* path, int flags, int mode) {
+  if (strstr(path, ".saved.")) return errno = EROFS, -1;
   return syscall(SYS_openat, folder, path, flags, mode);
 }
 """
@@ -80,9 +94,14 @@ def get_to(job, iteration):
     wait_until(lambda: job.status()["saved"] >= iteration, f"a save of iteration {iteration}")
 
 
-def take_no_notes(job):
+def without_notes(job):
     """As if the machines did not share the directory."""
-    (job.directory / "job" / "unheard").unlink()
+    job.node_environment = {"LD_PRELOAD": f"{library(job.tessel, 'no_notes.so', NO_NOTES)} {job.program.saboteur}"}
+    return job
+
+
+def notes(job):
+    return {path.name for path in facts(job.directory / "job", "saved")}
 
 
 def signal_submitter(job, number):
@@ -114,7 +133,7 @@ def next_turn(job):
 @pytest.mark.parametrize("how", ["hangs", "fails"])
 def test_no_save_is_announced_until_the_submitter_has_synced_it(job, spoil, how):
     job.start()
-    spoil.write_text(f"{how} job/witness")
+    spoil.write_text(f"{how} job/job.facts tessel-keeper")
     get_to(job, job.status()["saved"] + 150)
     before = announced(job)
     get_to(job, job.status()["saved"] + 150)
@@ -135,7 +154,8 @@ def test_new_machines_do_not_begin_a_job_that_others_have_begun(job):
 
 def test_a_damaged_memory_proves_nothing_and_costs_nothing_else(job):
     job.start(spares=0).kill_everything()
-    (job.directory / "job/witness").write_bytes(b"?" * 5000)
+    (vote,) = facts(job.directory / "job", "voted")
+    vote.rename(vote.with_suffix("." + "?" * 50))
     (job.directory / "scratch").rename(job.directory / "away")
     job.restart()
     assert next_turn(job) == "paused"
@@ -202,7 +222,8 @@ def test_a_lost_memory_does_not_prove_that_nothing_more_was_saved(job, was_stopp
     later = announced(job) + 100
     wait_until(lambda: json.loads((job.directory / "job/state.json").read_text())["saved"] > later, "more saves")
     job.kill_everything()
-    (job.directory / "job/witness").unlink()
+    (vote,) = facts(job.directory / "job", "voted")
+    vote.unlink()
     shutil.rmtree(job.directory / "scratch")
     job.restart()
     assert next_turn(job) == "paused"
@@ -323,9 +344,7 @@ def test_a_full_set_of_new_machines_cannot_confirm_a_stop(job):
 
 @pytest.mark.parametrize("is_shared", [True, False])
 def test_nor_can_the_first_ones_if_the_job_has_left_them_unheard_and_they_are_erased(integer_job, is_shared):
-    job = integer_job.start(spares=1)
-    if not is_shared:
-        take_no_notes(job)
+    job = (integer_job if is_shared else without_notes(integer_job)).start(spares=1)
     kill_submitter(job)
     for old, new in ("m0", "m3"), ("m1", "m4"), ("m2", "m5"):
         job.start_node(new)
@@ -393,24 +412,23 @@ def test_a_save_that_only_status_has_told_of_is_not_forgotten(integer_job):
 
 
 def test_nor_one_that_only_a_stop_has_heard_of(integer_job):
-    job = integer_job.start(spares=0)
-    take_no_notes(job)
+    job = without_notes(integer_job).start(spares=0)
     kill_submitter(job)
     wait_until(lambda before=furthest(job): furthest(job) > before + 200, "later saves")
     reached = furthest(job)
     job.tessel("stop", "job")
     wait_until(lambda: not job.living(), "the nodes to leave")
-    (job.directory / "job" / "dismissal").unlink()
+    (dismissal,) = facts(job.directory / "job", "dismissed")
+    dismissal.unlink()
     assert job.status()["saved"] >= reached - 50
 
 
 def test_status_tells_of_no_save_that_it_cannot_note(integer_job, spoil):
-    job = integer_job.start(spares=0)
-    take_no_notes(job)
+    job = without_notes(integer_job).start(spares=0)
     kill_submitter(job)
     known = job.status()["saved"]
     wait_until(lambda: furthest(job) > known + 200, "later saves")
-    spoil.write_text("fails job/shown")
+    spoil.write_text("fails .saved.")
     status = job.status()
     assert status["saved"] == known and status["may_be_behind"] and "No space" in status["reason"]
 
@@ -424,10 +442,9 @@ def test_nor_is_one_that_the_machines_could_note_in_the_jobs_directory(integer_j
     kill_submitter(job)
     with job.standing_still():
         shutil.copytree(job.directory / "scratch", job.directory / "earlier")
-    note, seen = job.directory / "job" / "unheard", set()
-    wait_until(lambda: seen.add(note.read_bytes()) or len(seen) > 3, "later saves")
+    wait_for_notes(job, 3)
     reached = furthest(job)  # The note may lag by a save, so this is taken before the last two.
-    wait_until(lambda: seen.add(note.read_bytes()) or len(seen) > 5, "two more")
+    wait_for_notes(job, 2)
     job.kill(*job.nodes)
     shutil.rmtree(job.directory / "scratch")
     (job.directory / "earlier").rename(job.directory / "scratch")
@@ -438,8 +455,9 @@ def test_nor_is_one_that_the_machines_could_note_in_the_jobs_directory(integer_j
 
 
 def wait_for_notes(job, count):
-    note, seen = job.directory / "job" / "unheard", {b""}
-    wait_until(lambda: seen.add(note.read_bytes()) or len(seen) > count, "notes of saves")
+    seen = notes(job)
+    for _ in range(count):
+        seen |= wait_until(lambda: notes(job) - seen, "notes of saves")
 
 
 def test_nor_by_a_keeper_that_was_only_out_of_touch(integer_job):
@@ -467,9 +485,9 @@ def test_nor_when_a_replaced_coordinator_wakes_and_leaves_its_own_note(integer_j
     kill_submitter(job)
     wait_for_notes(job, 4)
     job.kill(*set(job.nodes) - {first})
-    noted, note = job.status()["saved"], (job.directory / "job" / "unheard").read_bytes()
+    noted, earlier = job.status()["saved"], notes(job)
     job.thaw(first)
-    wait_until(lambda: (job.directory / "job" / "unheard").read_bytes() != note, "its note")
+    wait_until(lambda: notes(job) - earlier, "its note")
     job.kill(first)
     assert job.status()["saved"] == noted
 
@@ -479,19 +497,18 @@ def test_nor_when_it_had_frozen_in_the_middle_of_one(integer_job):
     job = integer_job.start(spares=0)
     kill_submitter(job)
     wait_for_notes(job, 1)
-    note = job.directory / "job" / "unheard"
-    early = note.read_bytes()
+    early = notes(job)
     wait_for_notes(job, 4)
     job.kill(*job.nodes)
     noted = job.status()["saved"]
-    note.write_bytes(early)
+    for name in early:
+        (job.directory / "job/job.facts" / name).touch(0o600)
     assert job.status()["saved"] == noted
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unheard_save_is_forgotten.md")
 def test_nor_is_one_that_nobody_was_told_of(integer_job):
-    job = integer_job.start(spares=0)
-    take_no_notes(job)
+    job = without_notes(integer_job).start(spares=0)
     kill_submitter(job)
     with job.standing_still():
         shutil.copytree(job.directory / "scratch", job.directory / "earlier")

@@ -172,7 +172,7 @@ def test_workers_that_start_after_the_end_touch_no_output(tessel):
     writers = lambda: {path.name.split("-")[1] for path in out.glob(".tessel-*/[0-9]*-u.npy")}
     wait_until(lambda: list(out.glob(".tessel-*/129-*-u.npy")) or np.load(out / "u.npy")[0] == 129, "the job to be held")
     machines, earlier = tessel.status("job")["machines"], writers()
-    tessel.write("a mark as the submitter leaves it", "job/ended")
+    tessel.write("", "job/job.facts/1.closed.1")  # As the submitter leaves it.
     for machine in machines:
         for worker in machine["workers"][:1]:
             with suppress(ProcessLookupError):  # Its node may have seen the mark and left already.

@@ -4,7 +4,7 @@ import shutil
 import signal
 from contextlib import suppress
 
-from support import wait_until
+from support import facts, wait_until
 
 
 def assert_paused(job, words):
@@ -128,7 +128,7 @@ def test_so_does_one_that_found_no_keeper(integer_job):
         job.kill_process(pid)
     job.freeze(spare)
     stop = job.tessel.start("stop", "job")
-    wait_until((job.directory / "job" / "dismissal").exists, "the machines to stop")
+    wait_until(lambda: facts(job.directory / "job", "dismissed"), "the machines to stop")
     with suppress(ProcessLookupError):
         stop.signal(signal.SIGSTOP)
     job.kill(spare)

@@ -282,7 +282,7 @@ def build_with(directory, name, text, folder="protocol"):
     flags = [flag for flag in flags[: flags.index("-o")] if flag != "-Werror"]
     (directory / name).write_text(text)
     main = BUILD / "src/cluster/simulator/CMakeFiles/tessel-simulator.dir/main.cpp.o"
-    components = "cluster/simulator", "cluster/protocol", "cluster/checkpoint", "comm/collectives", "base"
+    components = "cluster/simulator", "cluster/life", "cluster/protocol", "cluster/checkpoint", "comm/collectives", "base"
     libraries = [BUILD / "src" / one / f"libtessel_{one.split('/')[-1]}.a" for one in components]
     words = [compiler, *flags, "-O1", directory / name, main, *libraries, "-lfmt", "-lxxhash"]
     subprocess.run([*words, "-o", directory / "planted"], check=True, cwd=BUILD)

@@ -14,7 +14,7 @@ import h5py
 import numpy as np
 import pytest
 
-from support import copy_keys, events_in, files_in, wait_until
+from support import copy_keys, events_in, facts, files_in, wait_until
 
 CLUSTER = ["-n", 2, "--simulate-machines", 2, "--spares", 1, "--job", "job", "--events", "events"]
 
@@ -537,10 +537,12 @@ def test_the_names_of_new_directories_are_synced(tessel):
 
 def test_a_power_cut_cannot_make_the_client_forget_every_save(tessel):
     here = tessel.directory.resolve()
-    build_library(here / "logger.so", (SYNC_LOGGER % here).replace("fsync", "fdatasync"))
+    build_library(here / "logger.so", SYNC_LOGGER % here)
     program = tessel.write("var u: [0..100] f64\niterate k in 0..120 { u += 1 }\noutput u")
     tessel("run", program, "-n", 2, "--simulate-machines", 2, "--job", "job", env={"LD_PRELOAD": str(here / "logger.so")})
-    assert str(here / "job/witness") in (here / "synced").read_text().splitlines()
+    (vote,) = facts(here / "job", "voted")
+    votes = int(vote.name.split("_")[1])
+    assert (here / "synced").read_text().splitlines().count(str(vote.parent)) >= votes > 1
 
 
 @pytest.mark.parametrize("end", ["killed", "stopped", "failed"])

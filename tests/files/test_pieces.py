@@ -15,7 +15,7 @@ from test_changed_files import Apart, job, kill_first_machine  # noqa: F401
 from test_replacing import as_root
 
 from faults.jobs import library
-from support import SANITIZED, wait_until
+from support import SANITIZED, facts, wait_until
 
 SHAPES = """
 param shift = 0
@@ -379,7 +379,9 @@ def test_a_machine_that_wakes_after_the_end_leaves_no_draft_among_the_pieces(mac
     os.killpg(sleeper["pid"], signal.SIGSTOP)
     machines.run.wait()
     draft.touch()
-    shutil.copy(machines.directory / "job" / "ended", machines.directory / f"job-{sleeper['name']}")
+    (closed,), its_facts = facts(machines.directory / "job", "closed"), machines.directory / f"job-{sleeper['name']}/job.facts"
+    its_facts.mkdir(0o700, exist_ok=True)
+    shutil.copy(closed, its_facts)
     os.killpg(sleeper["pid"], signal.SIGCONT)
     machines.finish()
     assert not list(machines.data.rglob(".*.partial-*"))

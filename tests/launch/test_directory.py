@@ -91,7 +91,7 @@ def test_and_its_frozen_machines_then_publish_nothing(held, tessel):
     machines = set(tessel.processes()) - {run.pid, *held.keepers()}
     send(machines, signal.SIGSTOP)
     run.signal(signal.SIGKILL)
-    wait_until(lambda: list(held.out.glob("tessel-job-*/ended")), "the end")
+    wait_until(lambda: list(held.out.glob("tessel-job-*/job.facts/*.closed.*")), "the end")
     held.allow()
     send(machines, signal.SIGCONT)
     held.wait_until_gone()

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 from held import SIMULATED, elsewhere, printed
 
-from support import TESSEL, wait_until
+from support import TESSEL, facts, wait_until
 
 OWN_MACHINE = ["--simulated", "--allow-memory-scratch"]
 BANDS = """var model, data: [0..100] f64
@@ -167,7 +167,8 @@ def test_the_tools_do_not_deny_the_saves_of_another_build(held, tessel):
         fields = json.loads((held.job / name).read_text())
         change(fields)
         (held.job / name).write_text(json.dumps(fields))
-    (held.job / "witness").write_text("another format")
+    (vote,) = facts(held.job, "voted")
+    vote.rename(vote.with_suffix(".another format"))
     status = tessel.status("job")
     assert status["saved"] == saved > 0 and "0.0.1" in status["reason"]
 
@@ -272,7 +273,6 @@ def test_after_a_reboot_the_commands_may_come_before_the_network(held, tessel, e
     assert run.wait().stdout == printed()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/power_cut_before_any_node_called_keeps_loopback.md")
 def test_also_if_a_power_cut_has_emptied_every_address(held, tessel):
     inside, ip, submit, join = reboot_without_a_network(held, tessel)
     for address in (held.job / "addresses").iterdir():
@@ -282,7 +282,6 @@ def test_also_if_a_power_cut_has_emptied_every_address(held, tessel):
     assert not (held.job / "addresses/client").read_text().startswith("127.")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stop_is_dropped_by_a_command_that_awaits_the_network.md")
 def test_a_command_that_waits_for_the_network_can_be_stopped(held, tessel):
     inside, ip, submit, join = reboot_without_a_network(held, tessel)
     run = submit()
@@ -290,7 +289,7 @@ def test_a_command_that_waits_for_the_network_can_be_stopped(held, tessel):
     def is_stop_ordered():
         """A stop that comes before the command finds no keeper, and ends."""
         stop = tessel.start("stop", "job", prefix=inside)
-        wait_until(lambda: stop.process.poll() is not None or (held.job / "order.stop").exists(), "the stop")
+        wait_until(lambda: stop.process.poll() is not None or facts(held.job, "stop"), "the stop")
         return stop.process.poll() is None or run.process.poll() is not None
 
     wait_until(is_stop_ordered, "the order")

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from held import JOINING, SIMULATED, elsewhere, printed, send
 
-from support import copy_keys, wait_until
+from support import copy_keys, facts, wait_until
 
 
 def test_a_refused_command_that_cannot_reach_the_job_changes_nothing(held):
@@ -98,7 +98,7 @@ def test_a_stop_outlasts_the_keeper(held, tessel):
     keepers = held.keepers()
     send(keepers, signal.SIGSTOP)
     stop = tessel.start("stop", "job")
-    wait_until((held.job / "order.stop").exists, "the machines to stop")
+    wait_until(lambda: facts(held.job, "dismissed"), "the machines to stop")
     starts = len(held.events("started"))
     send(keepers, signal.SIGKILL)
     assert "stopped" in stop.wait().stderr
@@ -116,11 +116,11 @@ def test_so_does_one_that_was_given_to_a_node(held, is_shared):
     keepers = held.keepers()
     send(keepers, signal.SIGSTOP)
     send([held.tessel.status("job")["machines"][0]["pid"]], signal.SIGUSR1)
-    wait_until((held.job / "dismissal").exists, "the machines to stop")
+    wait_until(lambda: facts(held.job, "dismissed"), "the machines to stop")
     if not is_shared:
         wait_until(lambda: not held.tessel.status("job")["machines"], "them to leave")
-        for name in "dismissal", "last_word":
-            (held.job / name).unlink(missing_ok=True)
+        for fact in facts(held.job, "dismissed") + facts(held.job, "unanswered"):
+            fact.unlink()
     starts = len(held.events("started"))
     send(keepers, signal.SIGKILL)
     wait_until(lambda: run.process.poll() is not None or len(held.events("started")) > starts, "the next keeper")
@@ -151,7 +151,7 @@ def test_a_stop_that_nobody_has_confirmed_says_so_although_the_keeper_dies(held,
     held.signal_nodes(signal.SIGSTOP)
     send(held.keepers(), signal.SIGSTOP)
     stop = tessel.start("stop", "job")
-    wait_until((held.job / "order.stop").exists, "the order")
+    wait_until(lambda: facts(held.job, "stop"), "the order")
     held.kill_submitter(run)
     assert "may still" in stop.wait(75).stderr
 

@@ -27,8 +27,7 @@ class Split(Weather):
     """The machines are cut in halves, and the client changes sides, with or without a power cut."""
 
     def _vote(self):
-        path = self.world.directory / "job" / "witness"
-        return path.read_bytes() if path.exists() else b""
+        return sorted((self.world.directory / "job").glob("job.facts/*.voted.*"))
 
     def storm(self):
         world, random = self.world, self.random

@@ -37,6 +37,11 @@ def locked(path):
         yield
 
 
+def facts(job, kind):
+    """The files of a job's facts of one kind, without drafts."""
+    return [path for path in (job / "job.facts").glob(f"*.{kind}.*") if path.suffix != ".partial"]
+
+
 def copy_keys(job, destination):
     """Copies what a machine needs to join a running job. Its drafts come and go, so are left out."""
     for part in "keys", "addresses":

@@ -19,7 +19,8 @@ job::Job job_of(const Request& request, const job::Submitter& submitter,
   return job;
 }
 
-protocol::JobTerms terms_of(const Request& request, const job::Job& job) {
+protocol::JobTerms terms_of(const Request& request, const job::Job& job,
+                            const std::string& keeper) {
   protocol::JobTerms terms{.processes = job.processes,
                            .tiles = job.tiles,
                            .threads = job.threads,
@@ -32,7 +33,7 @@ protocol::JobTerms terms_of(const Request& request, const job::Job& job) {
                            .iterations = request.expected_iterations,
                            .payload = encoding::encode(job),
                            .hash = terms_hash(request),
-                           .reception = {job.submitter.addresses, request.keeper}};
+                           .reception = {job.submitter.addresses, keeper}};
   if (request.archive.empty() || !terms.saves) return terms;
   terms.archive = std::filesystem::absolute(request.archive) / ("job-" + job.name);
   return terms;
@@ -40,16 +41,16 @@ protocol::JobTerms terms_of(const Request& request, const job::Job& job) {
 
 }  // namespace
 
-Client::Client(net::Loop& loop, const Request& request, Reception& reception,
-               protocol::Watcher::Told told, protocol::Watcher::Handlers handlers,
-               std::function<void(int)> on_restart)
+Client::Client(net::Loop& loop, const Request& request, const job::Submitter& submitter,
+               const std::string& keeper, protocol::Watcher::Told told,
+               protocol::Watcher::Handlers handlers, std::function<void(int)> on_restart)
     : directory_(request.job_folder),
-      job_(job_of(request, reception.submitter(), directory_)),
+      job_(job_of(request, submitter, directory_)),
       host_(net::own_host(request.machines.interface)),
       lasting_ports_(request.machines.launcher == Launcher::simulated
                          ? std::vector<std::uint16_t>()
                          : lasting_ports(request, "client")),
-      desk_(loop, directory_, terms_of(request, job_)),
+      desk_(loop, directory_, request.run, terms_of(request, job_, keeper)),
       mesh_(loop, directory_, host_,
             lasting_ports_.empty() ? net::PortRange::parse(request.machines.ports)
                                    : net::PortRange{lasting_ports_[0], lasting_ports_[0]},
@@ -57,43 +58,24 @@ Client::Client(net::Loop& loop, const Request& request, Reception& reception,
              .on_lost = [this](auto& peer) { watcher_.lost(peer); },
              .on_restart = std::move(on_restart)},
             lasting_ports_.empty() ? unique_suffix() : directory_.keys_name()),
-      watcher_(mesh_, desk_, terms_of(request, job_), desk_.memory(), told, request.consent,
-               with_bookkeeping(std::move(handlers), reception)),
+      watcher_(mesh_, desk_, terms_of(request, job_, keeper), desk_.memory(), told, request.consent,
+               std::move(handlers)),
       syncer_(loop),
       timer_(loop.every(protocol::kTickLength, [this] { tick(); })) {
   for (std::size_t i = 1; i < lasting_ports_.size(); ++i) {
     directory_.publish("later." + std::to_string(i),
                        node::Mesh::peer({host_, lasting_ports_[i]}, directory_.keys_name()));
   }
-  if (request.saves()) directory_.invite_notes();
   directory_.publish(node::JobDirectory::kClientName, mesh_.self());
   watcher_.tick();
 }
 
-protocol::Watcher::Handlers Client::with_bookkeeping(protocol::Watcher::Handlers handlers,
-                                                     Reception& reception) {
-  handlers.on_end = [this, &reception, then = handlers.on_end](const protocol::Outcome& outcome) {
-    // Silence here, or a minority's pause, says nothing of machines that are seen to be at work.
-    if (!outcome.is_final() && directory_.has_pulse()) {
-      reception.leave_sign();
-      return then({ExitStatus::try_later,
-                   "the job is running, but this machine cannot reach those that run it. It goes "
-                   "on; the same command attaches to it from a machine that can"});
-    }
-    shut_out(reception);
-    // Machines that each have a copy of the archive take it for shared.
-    protocol::Outcome told = outcome;
-    if (told.stopped && !told.message.ends_with(protocol::kKeepMachines) &&
-        desk_.archive_may_lack(told.saved.iteration))
-      told.message += protocol::kKeepMachines;
-    then(told);
-  };
-  return handlers;
-}
-
-void Client::shut_out(Reception& reception) {
-  directory_.mark_end();
-  reception.close();
+// Machines that each have a copy of the archive take it for shared.
+Outcome Client::with_advice(Outcome outcome) const {
+  if (outcome.stopped && !outcome.message.ends_with(protocol::kKeepMachines) &&
+      desk_.archive_may_lack(outcome.saved.iteration))
+    outcome.message += protocol::kKeepMachines;
+  return outcome;
 }
 
 /// Nodes that have only a copy of the directory cannot leave their addresses in it, so some are

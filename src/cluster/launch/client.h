@@ -15,20 +15,18 @@ namespace tessel::launch {
 /// started before or after this is made.
 class Client {
  public:
-  /// `on_restart` is as for a Mesh.
-  Client(net::Loop& loop, const Request& request, Reception& reception,
-         protocol::Watcher::Told told, protocol::Watcher::Handlers handlers,
-         std::function<void(int)> on_restart);
+  /// The machines know it by the name `keeper`. `on_restart` is as for a Mesh.
+  Client(net::Loop& loop, const Request& request, const job::Submitter& submitter,
+         const std::string& keeper, protocol::Watcher::Told told,
+         protocol::Watcher::Handlers handlers, std::function<void(int)> on_restart);
   ~Client() { directory_.withdraw(node::JobDirectory::kClientName, mesh_.self()); }
 
   protocol::Watcher& watcher() { return watcher_; }
   const node::JobDirectory& directory() const { return directory_; }
-  /// Sees to it that machines which have missed the job's end leave, and find no sign to write by.
-  void shut_out(Reception& reception);
+  /// The same end, with any warning that the archive calls for.
+  Outcome with_advice(Outcome outcome) const;
 
  private:
-  protocol::Watcher::Handlers with_bookkeeping(protocol::Watcher::Handlers handlers,
-                                               Reception& reception);
   void hear(const protocol::Peer& from, protocol::Message message);
   void tick();
 

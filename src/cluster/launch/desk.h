@@ -1,7 +1,3 @@
-// The client's memory is the file `witness` in the job's directory. It has two pages, which are
-// overwritten in turn, so a write takes one sync, needs no room, and if torn leaves the one before:
-//
-//   checksum of the rest | serial number | length | the job's name, and the memory | zeros
 #pragma once
 
 #include "cluster/net/background.h"
@@ -17,7 +13,8 @@ protocol::Memory recall_memory(const node::JobDirectory& directory);
 /// The submitter's real disks, kept off the keeper's loop.
 class Desk final : public protocol::Desk {
  public:
-  Desk(net::Loop& loop, const node::JobDirectory& directory, const protocol::JobTerms& job);
+  Desk(net::Loop& loop, const node::JobDirectory& directory, life::Run run,
+       const protocol::JobTerms& job);
 
   /// As it was found. That much is synced.
   const protocol::Memory& memory() const { return memory_; }
@@ -31,15 +28,15 @@ class Desk final : public protocol::Desk {
   bool archive_may_lack(std::int64_t iteration) const;
 
  private:
-  void write(const protocol::Memory& memory);
   void tend_archive();
 
   const node::JobDirectory& directory_;
+  life::Run run_;
   bool saves_;  // If not, there is nothing to remember.
   std::string archive_;
   int tiles_;
   protocol::Memory memory_;
-  std::uint64_t serial_ = 0;  // Of the last page that was synced, or 0 if the file must be made.
+  std::optional<life::Fact> vote_;  // The last that was written.
   bool is_tending_ = false;
   net::Wait timer_;
   net::Errands errands_;

@@ -39,15 +39,6 @@ void Fleet::start(std::vector<NodeCommand> commands) {
   }
 }
 
-bool Fleet::has(const std::string& name) const {
-  return std::ranges::count(running_, name, &Running::name) > 0;
-}
-
-bool Fleet::has_young(const std::string& name, net::Clock::duration age) const {
-  const auto found = std::ranges::find(running_, name, &Running::name);
-  return found != running_.end() && net::Clock::now() - found->since < age;
-}
-
 void Fleet::signal(int number) {
   for (const Running& each : running_) ::kill(-each.process.pid(), number);
 }

@@ -17,11 +17,6 @@ class Fleet {
   Fleet(net::Loop& loop, OwnFolder logs, OnExit on_exit);
 
   void start(std::vector<NodeCommand> commands);
-  bool empty() const { return running_.empty(); }
-  int size() const { return std::ssize(running_); }
-  bool has(const std::string& name) const;
-  /// Whether that command runs, and was started less than so long ago.
-  bool has_young(const std::string& name, net::Clock::duration age) const;
   /// Signals each command's process group.
   void signal(int number);
   /// Kills that command, if it runs. Its end is not reported.
@@ -34,7 +29,6 @@ class Fleet {
     Running(const NodeCommand& started, const FileDescriptor& log);
     std::string name;
     Process process;
-    net::Clock::time_point since = net::Clock::now();
   };
   void reap();
 

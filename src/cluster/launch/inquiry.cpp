@@ -65,7 +65,7 @@ class Inquiry {
       stopping_ = false;
     }
     if (const auto outcome = directory_.new_dismissal()) note(*outcome);
-    return answer_ == StopAnswer::none && directory_.has_ended() ? StopAnswer::confirmed : answer_;
+    return answer_;
   }
 
  private:
@@ -94,7 +94,7 @@ class Inquiry {
   /// The machines are leaving, and this command may be the only one that has heard of their save.
   void note_save(const protocol::Witness& saved) const try {
     if (memory_->witnessed.generation > 0 && saved.iteration > memory_->witnessed.iteration)
-      directory_.note_save(saved);
+      directory_.book().note_save({saved});
   } catch (const WorldError&) {
     // The job has stopped all the same, and no iteration is named.
   }

@@ -15,19 +15,16 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr off_t kKeeperByte = 0, kViewerByte = 1, kDoorByte = 2;
-constexpr const char* kOrderFiles[] = {"order.leave", "order.stop", "order.accept-older",
-                                       "order.revive"};
+// A keeper locks as many bytes as its run's number, so the lock itself says which run that is.
+constexpr off_t kViewerByte = 0, kDoorByte = 1, kKeeperByte = 2;
 
 constexpr char kSources[] = "program.sources";
 
 // What a job writes in its directory. An empty `lock` is never written to.
 constexpr const char* kJobsFiles[] = {
-    "program.tsl",    "log",           "log.length",  "events.jsonl", "state.json", "summary.json",
-    "inputs",         "keys",          "addresses",   "nodes",        "witness",    "dismissal",
-    "last_word",      "ended",         "client.port", "output.port",  "printed",    "pulse",
-    "last_stop",      "unheard",       "places",      "published",    "to_publish", "shown",
-    "inputs.workers", "places.workers"};
+    "program.tsl", "log",   "log.length", "events.jsonl", "state.json",     "summary.json",
+    "inputs",      "keys",  "addresses",  "nodes",        "client.port",    "output.port",
+    "printed",     "pulse", "places",     "published",    "inputs.workers", "places.workers"};
 
 /// By its path, since opening a folder for a job already changes who may write to it.
 bool is_present(const fs::path& path) {
@@ -52,26 +49,27 @@ Json record_of_end(const OwnFolder& folder) {
   return record.is_object() ? record : Json::object();
 }
 
-FileDescriptor lock(const OwnFolder& folder, short type, off_t byte) {
+FileDescriptor lock(const OwnFolder& folder, short type, off_t byte, off_t length = 1) {
   FileDescriptor file = folder.open("lock", O_RDWR | O_CREAT);
-  const struct flock range = {.l_type = type, .l_start = byte, .l_len = 1};
+  const struct flock range = {.l_type = type, .l_start = byte, .l_len = length};
   if (::fcntl(file.get(), F_OFD_SETLK, &range) == 0) return file;
   if (errno != EAGAIN && errno != EACCES) throw_errno("cannot lock " + file.name());
   return {};
 }
 
-bool is_locked(const OwnFolder& folder, off_t byte) {
+/// Of the lock on that byte, if there is one.
+std::optional<off_t> locked_length(const OwnFolder& folder, off_t byte) {
   const auto file = folder.open_if_present("lock", O_RDONLY);
   struct flock range = {.l_type = F_WRLCK, .l_start = byte, .l_len = 1};
   if (file && ::fcntl(file->get(), F_OFD_GETLK, &range) < 0)
     throw_errno("cannot test " + file->name());
-  return file && range.l_type != F_UNLCK;
+  return file && range.l_type != F_UNLCK ? std::optional(range.l_len) : std::nullopt;
 }
 
 }  // namespace
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunState, state, ended, reason, iteration, saved, at_stake,
-                                   first_event, events, life, keeper, host, boot, pid, workers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunState, state, iteration, saved, at_stake, first_event, events,
+                                   life, host, boot, pid, workers)
 
 bool is_named(const OwnFolder& folder, const char* name, const FileDescriptor& file) {
   struct stat named, open;
@@ -140,6 +138,7 @@ void Ledger::sync() const {
     for (const std::string& name : folder.names()) folder.open(name, O_RDONLY).sync();
     folder.sync();
   }
+  book_.sync();
   folder_->sync();
   sync_ancestors(folder_->path());
 }
@@ -162,13 +161,31 @@ void Ledger::describe(const Json& description) const {
   if (folder_->read("job.json") != text) folder_->replace("job.json", text);
 }
 
-std::optional<RunState> Ledger::state() const try {
+std::optional<RunState> Ledger::progress() const try {
   // An earlier build wrote fewer fields.
   nlohmann::json fields = RunState{};
   fields.update(nlohmann::json::parse(folder_->read("state.json").value_or("")));
   return fields.get<RunState>();
 } catch (const Json::exception&) {
   return std::nullopt;  // As in `read_json`.
+}
+
+std::optional<RunState> Ledger::state() const {
+  const std::optional<life::Fact> end = book_.state().end;
+  if (!end) return progress();
+  RunState run = progress().value_or(RunState{});
+  run.ended = true;
+  run.workers.clear();
+  if (const auto* ended = end->as<life::Ended>()) {
+    run.state = ended->state;
+    run.iteration = ended->iteration;
+    run.at_stake = ended->at_stake;
+    run.reason = book_.text_of(*end).value_or("");
+  } else {
+    run.state = JobState::finished;
+    run.iteration = end->as<life::Finished>()->iterations;
+  }
+  return run;
 }
 
 void Ledger::set_state(const RunState& state) const {
@@ -181,20 +198,20 @@ std::optional<job::Summary> Ledger::summary() const {
 
 std::optional<Json> Ledger::finished_as() const {
   const Json record = record_of_end(*folder_);
-  return record.contains("job") ? std::optional(record["job"]) : std::nullopt;
+  return record.contains("job") && book_.state().finish ? std::optional(record["job"])
+                                                        : std::nullopt;
 }
 
-void Ledger::set_summary(const job::Summary& summary) const {
+void Ledger::set_summary(const job::Summary& summary, Durability durability) const {
   Json record = nlohmann::json(summary);
   record["log_length"] = folder_->read(kLogLength).value_or("");
   record["job"] = description().value_or(Json::object());
-  folder_->replace("summary.json", to_line(record), Durability::cached);
+  folder_->replace("summary.json", to_line(record), durability);
 }
 
-void Ledger::remove_summary() const {
-  if (!folder_->has("summary.json")) return;
+void Ledger::reopen(life::Run run, life::Turn turn) const {
+  book_.add(run, life::Reopened{turn}, Durability::synced);
   folder_->remove("summary.json");
-  folder_->sync();
 }
 
 std::int64_t Ledger::last_told_save() const {
@@ -213,13 +230,6 @@ std::int64_t Ledger::last_told_save() const {
   return iteration;
 }
 
-void Ledger::sync_end() const {
-  for (const char* name : {"summary.json", "state.json"}) {
-    if (const auto file = folder_->open_if_present(name, O_RDONLY)) file->sync();
-  }
-  folder_->sync();
-}
-
 bool Ledger::has_whole_log() const {
   const std::string length = folder_->read(kLogLength).value_or("");
   if (record_of_end(*folder_).value("log_length", "") != length) return false;
@@ -232,6 +242,7 @@ bool Ledger::has_whole_log() const {
 }
 
 void Ledger::clear() const {
+  if (const life::JobState now = book_.state(); now.finish) reopen(now.run, now.turn + 1);
   inputs().clear();
   for (const char* name : {"state.json", "summary.json", kLogLength, kPrinted, kLog, kEvents})
     folder_->remove(name);
@@ -239,44 +250,14 @@ void Ledger::clear() const {
 
 FileDescriptor Ledger::lock_door() const { return lock(*folder_, F_WRLCK, kDoorByte); }
 
-FileDescriptor Ledger::lock_as_keeper() const { return lock(*folder_, F_WRLCK, kKeeperByte); }
+FileDescriptor Ledger::lock_as_keeper(life::Run run) const {
+  return lock(*folder_, F_WRLCK, kKeeperByte, run);
+}
 
 FileDescriptor Ledger::lock_as_viewer() const { return lock(*folder_, F_RDLCK, kViewerByte); }
 
-bool Ledger::has_keeper() const { return is_locked(*folder_, kKeeperByte); }
-bool Ledger::has_viewers() const { return is_locked(*folder_, kViewerByte); }
+std::optional<life::Run> Ledger::kept_run() const { return locked_length(*folder_, kKeeperByte); }
 
-// The order is in the name, so that it can be given when the disk is full.
-void Ledger::give(KeeperOrder order) const {
-  folder_->open(kOrderFiles[static_cast<int>(order)], O_WRONLY | O_CREAT);
-}
-
-bool Ledger::is_waiting(KeeperOrder order) const {
-  struct stat status;
-  return ::fstatat(folder_->descriptor().get(), kOrderFiles[static_cast<int>(order)], &status,
-                   AT_SYMLINK_NOFOLLOW) == 0 &&
-         has_trusted_owner(status);
-}
-
-void Ledger::withdraw(KeeperOrder order) const {
-  ::unlinkat(folder_->descriptor().get(), kOrderFiles[static_cast<int>(order)], 0);
-}
-
-void Ledger::note_stop() const try {
-  folder_->replace("last_stop", unique_suffix(), Durability::cached);
-} catch (const WorldError&) {
-  // Nor could another keeper start there.
-}
-
-std::string Ledger::last_stop() const { return folder_->read("last_stop").value_or(""); }
-
-std::optional<KeeperOrder> Ledger::take_order() const {
-  for (int number = 0; number < std::ssize(kOrderFiles); ++number) {
-    if (!is_waiting(KeeperOrder{number})) continue;
-    withdraw(KeeperOrder{number});
-    return KeeperOrder{number};
-  }
-  return std::nullopt;
-}
+bool Ledger::has_viewers() const { return locked_length(*folder_, kViewerByte).has_value(); }
 
 }  // namespace tessel::launch

@@ -8,14 +8,11 @@
 //   log.length     how many of its lines, and bytes, are synced
 //   events.jsonl   the events of all runs
 //   state.json     how far the latest run has come
-//   summary.json   a finished job's figures and description, until a later run starts its workers
+//   summary.json   a finished job's figures and description
 //   *.port         see reception.h
-//   shown/         see desk.h
-//   published, to_publish   see publishing.h
+//   published      see publishing.h
 //   nodes/         what the nodes and their launchers wrote to standard error
 //   lock           see below
-//   order.*        an order for the keeper, from any machine that shares the directory
-//   last_stop      changes with each `tessel stop`, since a keeper may die with its order
 //
 // One process at a time, the **keeper**, writes these. Any number of **viewers** read them.
 #pragma once
@@ -25,6 +22,7 @@
 
 #include "base/file.h"
 #include "cluster/launch/events.h"
+#include "cluster/node/fact_folder.h"
 #include "cluster/node/input_list.h"
 
 namespace tessel::job {
@@ -45,6 +43,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Summary, iterations, rounds, res
 
 namespace tessel::launch {
 
+/// state.json, which is never synced, and what the facts say of the latest keeper's end.
 struct RunState {
   /// Starting or running, and at last finished, stopped, paused or failed.
   JobState state = JobState::starting;
@@ -52,20 +51,12 @@ struct RunState {
   std::string reason;
   std::int64_t iteration = 0, saved = 0;
   std::int64_t at_stake = -1;    // The iteration that the last pause named, until the job goes on.
-  std::int64_t first_event = 0;  // Where this run starts in events.jsonl.
-  std::string events;            // The other file that the keeper writes them to.
+  std::int64_t first_event = 0;  // Where this keeper starts in events.jsonl.
+  std::string events;            // The other file that it writes them to.
   std::string life;              // New whenever the directory is given to another job.
-  std::string keeper;            // New with each keeper of a job on several machines.
   std::string host, boot;
   int pid = 0;
   std::vector<int> workers;  // Their process ids, in a local run.
-};
-
-enum class KeeperOrder {
-  leave,  // Another command finds no node. If the keeper finds none either, it makes way.
-  stop,
-  accept_older,  // As `revive`, but if they do not come, give up the checkpoint that they hold.
-  revive,        // Start again any machine that a paused job has lost.
 };
 
 /// Whether `name` in the folder still leads to this open file.
@@ -74,10 +65,10 @@ bool is_named(const OwnFolder& folder, const char* name, const FileDescriptor& f
 class Ledger {
  public:
   static constexpr char kPrinted[] = "printed", kLog[] = "log", kLogLength[] = "log.length",
-                        kEvents[] = "events.jsonl", kPublished[] = "published",
-                        kToPublish[] = "to_publish";
+                        kEvents[] = "events.jsonl", kPublished[] = "published";
 
-  explicit Ledger(node::JobFolder folder) : folder_(std::move(folder)) {}
+  explicit Ledger(node::JobFolder folder)
+      : folder_(std::move(folder)), book_(node::book_in(folder_)) {}
   /// Makes the directory if need be. One that is not a job's, but has a file with the name of one
   /// of a job's, is refused untouched.
   static Ledger make(const std::filesystem::path& directory);
@@ -87,6 +78,8 @@ class Ledger {
   static Ledger find(const std::filesystem::path& directory);
 
   const node::JobFolder& folder() const { return folder_; }
+  /// It knows of no saves; a JobDirectory's does.
+  const life::Book& book() const { return book_; }
   /// For messages.
   std::filesystem::path directory() const { return folder_->path(); }
   OwnFolder node_logs() const { return folder_->make_folder("nodes"); }
@@ -105,14 +98,13 @@ class Ledger {
   std::optional<RunState> state() const;
   void set_state(const RunState& state) const;
   std::optional<job::Summary> summary() const;
-  /// The description of the run that finished. Nothing unless there is a summary.
+  /// The description of the run that finished. Nothing unless that still stands.
   std::optional<Json> finished_as() const;
-  void set_summary(const job::Summary& summary) const;
-  void remove_summary() const;
+  void set_summary(const job::Summary& summary, Durability durability) const;
+  /// From the keeper with that turn on, the job no longer counts as finished.
+  void reopen(life::Run run, life::Turn turn) const;
   /// The iteration of the last `saved` or `resumed` among the latest events, or 0.
   std::int64_t last_told_save() const;
-  /// Makes the state, and the summary if there is one, survive a power cut.
-  void sync_end() const;
 
   /// Whether all of a finished job's lines are still there.
   bool has_whole_log() const;
@@ -124,22 +116,18 @@ class Ledger {
   /// state, so none sees a job that is half made. Empty if another has it.
   FileDescriptor lock_door() const;
   /// A lock lasts while any process has its descriptor. It is empty if there is a keeper already.
-  FileDescriptor lock_as_keeper() const;
+  FileDescriptor lock_as_keeper(life::Run run) const;
   FileDescriptor lock_as_viewer() const;
-  bool has_keeper() const;
+  /// The run for which the keeper's lock is held, if it is.
+  std::optional<life::Run> kept_run() const;
+  bool has_keeper() const { return kept_run().has_value(); }
   bool has_viewers() const;
 
-  void give(KeeperOrder order) const;
-  bool is_waiting(KeeperOrder order) const;
-  void withdraw(KeeperOrder order) const;
-  /// The first in the list, if there are several.
-  std::optional<KeeperOrder> take_order() const;
-  /// Changes `last_stop`, if the directory can be written.
-  void note_stop() const;
-  std::string last_stop() const;
-
  private:
+  std::optional<RunState> progress() const;
+
   node::JobFolder folder_;
+  life::Book book_;
 };
 
 }  // namespace tessel::launch

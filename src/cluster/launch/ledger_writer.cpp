@@ -7,6 +7,9 @@
 #include <sstream>
 
 #include "base/address.h"
+#include "base/encoding.h"
+#include "base/hash.h"
+#include "cluster/node/mesh.h"
 
 namespace tessel::launch {
 namespace {
@@ -44,7 +47,6 @@ void LedgerWriter::open_ledger() {
   }
   received_ = written_;
   lock_ = folder.open("lock", O_RDONLY);
-  was_finished_ = ledger_->finished_as().has_value();
 
   const RunState earlier = ledger_->state().value_or(RunState{});
   const std::string boot = read_file("/proc/sys/kernel/random/boot_id");
@@ -54,11 +56,24 @@ void LedgerWriter::open_ledger() {
             .first_event = all_events_.file().size(),
             .events = request_.events,
             .life = earlier.life.empty() ? unique_suffix() : earlier.life,
-            .keeper = request_.keeper,
             .host = net::host_name(),
             .boot = boot,
             .pid = ::getpid()};
   ledger_->set_state(state_);
+  begin();
+}
+
+void LedgerWriter::begin() {
+  const Machines& machines = request_.machines;
+  const bool chooses_host = machines.launcher != Launcher::none &&
+                            machines.launcher != Launcher::simulated && machines.interface.empty();
+  found_ =
+      (request_.saves() ? node::JobDirectory(request_.job_folder).book() : ledger_->book()).state();
+  was_finished_ = found_.finish.has_value();
+  begun_ = {found_.turn + 1, hash_text(unique_suffix()),
+            chooses_host && !node::is_loopback(net::own_host(""))};
+  ledger_->book().add(request_.run, begun_, Durability::cached);
+  ledger_->book().sweep();
 }
 
 bool LedgerWriter::has_lost_directory() const {
@@ -117,27 +132,33 @@ void LedgerWriter::workers(std::vector<int> pids) {
   write_state();
 }
 
-RunState LedgerWriter::last_state(const Outcome& outcome) const {
-  RunState last = state_;
-  if (outcome.status == ExitStatus::done) last.iteration = outcome.summary.iterations;
-  last.state = was_finished_ ? JobState::finished : state_after(outcome, request_.saves());
-  last.ended = true;
-  last.reason = outcome.message;
-  last.workers.clear();
-  return last;
+void LedgerWriter::add_end(const Outcome& outcome, Durability durability) const {
+  const life::Book& book = ledger_->book();
+  if (outcome.status != ExitStatus::done) {
+    const JobState state =
+        was_finished_ ? JobState::finished : state_after(outcome, request_.saves());
+    return book.add(request_.run,
+                    life::Ended{begun_.turn, state, state_.iteration, state_.at_stake}, durability,
+                    outcome.message);
+  }
+  const job::Summary& summary = outcome.summary;
+  ledger_->inputs().sync();
+  ledger_->set_summary(summary, durability);
+  const bool has_list = request_.saves() && !summary.contents.empty();
+  book.add(request_.run, life::Finished{begun_.turn, summary.iterations, has_list}, durability,
+           has_list ? encoding::encode(summary.contents) : "");
+}
+
+bool LedgerWriter::settle_log() {
+  if (has_lost_directory()) return false;
+  write_state();
+  return written_.lines == received_.lines && (!request_.saves() || sync_log(written_));
 }
 
 bool LedgerWriter::record_end(const Outcome& outcome) try {
-  if (has_lost_directory()) return false;
-  log_->mend();
-  lines({});
-  if (written_.lines < received_.lines) return false;
-  if (!request_.saves()) return true;
-  if (!sync_log(written_)) return false;
-  if (outcome.status == ExitStatus::done) record_summary(outcome.summary);
-  ledger_->set_state(last_state(outcome));
-  ledger_->sync_end();
-  return is_end_recorded_ = true;
+  if (request_.saves()) add_end(outcome, Durability::synced);
+  is_end_recorded_ = request_.saves();
+  return true;
 } catch (const WorldError&) {
   return false;
 }
@@ -154,22 +175,21 @@ std::vector<Json> LedgerWriter::end(const Outcome& outcome) {
                 "the job has finished, but its log cannot be written; free some space in its "
                 "directory and run the same command again"});
   }
+  write_state();
+  try {
+    if (ledger_ && !is_end_recorded_ && !has_lost_directory()) add_end(outcome, Durability::cached);
+  } catch (const WorldError&) {
+    if (outcome.status == ExitStatus::done) throw;
+  }
+  is_end_recorded_ = true;
   if (outcome.status == ExitStatus::done) {
-    if (ledger_ && !is_end_recorded_ && !has_lost_directory()) record_summary(outcome.summary);
     events.push_back(
         finished_event(outcome.summary, std::chrono::steady_clock::now() - request_.start));
   }
   events.push_back(ended_event(outcome));
   events.back()["log_bytes"] = received_.bytes;
-  state_ = last_state(outcome);
-  write_state();
   for (const Json& last : events) event(last);
   return events;
-}
-
-void LedgerWriter::record_summary(const job::Summary& summary) {
-  ledger_->inputs().sync();
-  ledger_->set_summary(summary);
 }
 
 bool LedgerWriter::sync_log(Length length) {
@@ -200,7 +220,7 @@ bool LedgerWriter::write_state() {
   if (is_end_recorded_) return true;
   try {
     if (was_finished_ && state_.state == JobState::running) {
-      ledger_->remove_summary();
+      ledger_->reopen(request_.run, begun_.turn);
       was_finished_ = false;
     }
     if (ledger_) ledger_->set_state(state_);

@@ -21,7 +21,9 @@ class LedgerWriter {
   void lost_lines(std::int64_t count);
   void progress(std::int64_t iteration, std::int64_t saved);
   void workers(std::vector<int> pids);
-  /// Makes the log and the end survive a power cut, or says that it could not.
+  /// These two make the whole log, and then the end, survive a power cut, or say that they could
+  /// not. A job without checkpoints has ended only with `end`.
+  bool settle_log();
   bool record_end(const Outcome& outcome);
   /// Returns the last events, which it has written.
   std::vector<Json> end(const Outcome& outcome);
@@ -39,11 +41,14 @@ class LedgerWriter {
   bool has_lost_directory() const;
 
   const RunState& state() const { return state_; }
+  const life::Begun& begun() const { return begun_; }
+  /// The facts as they were before that one.
+  const life::JobState& found() const { return found_; }
 
  private:
   void open_ledger();
-  void record_summary(const job::Summary& summary);
-  RunState last_state(const Outcome& outcome) const;
+  void begin();
+  void add_end(const Outcome& outcome, Durability durability) const;
   bool write_state();
 
   const Request& request_;
@@ -56,6 +61,8 @@ class LedgerWriter {
   std::mutex syncing_;
   std::int64_t synced_lines_ = 0;
   bool is_end_recorded_ = false;
+  life::JobState found_;
+  life::Begun begun_;
   RunState state_;
   std::chrono::steady_clock::time_point state_written_;
 };

@@ -160,10 +160,12 @@ class LocalRun {
     }
     waits_.push_back(loop_.every(10s, [this] { outputs_.tick(); }));
     if (!request.job_folder) return;
-    waits_.push_back(loop_.every(200ms, [this, ledger = Ledger(request.job_folder)] {
-      if (ledger.take_order() == KeeperOrder::stop) stop();
-      if (writer_.has_lost_directory()) end({ExitStatus::try_later, kRemoved});
-    }));
+    waits_.push_back(
+        loop_.every(200ms, [this, run = request.run, book = node::book_in(request.job_folder)] {
+          if (const auto facts = book.state_if_readable(); facts && facts->is_stop_asked(run))
+            stop();
+          if (writer_.has_lost_directory()) end({ExitStatus::try_later, kRemoved});
+        }));
   }
 
   Outcome run() {

@@ -50,11 +50,22 @@ void expect_inputs_unchanged(const Request& request, files::Publisher& publisher
   }
 }
 
+/// Publishes the rest of a finished job's writes. One with checkpoints has listed them among its
+/// facts, and one without has only `writes`.
 void finish(const Request& request, const std::string& job, files::Publisher& publisher,
-            const std::vector<job::Output>& writes, const Tell& tell) {
-  expect_inputs_unchanged(request, publisher, writes);
-  publisher.finish(writes);
-  if (const std::string word = publisher.word_of_departed(writes); !word.empty()) tell(word);
+            std::vector<job::Output> writes, const Tell& tell) {
+  const auto publish = [&] {
+    expect_inputs_unchanged(request, publisher, writes);
+    publisher.finish(writes);
+    if (const std::string word = publisher.word_of_departed(writes); !word.empty()) tell(word);
+  };
+  const bool has_waited = node::book_in(request.job_folder).publish([&](const std::string& list) {
+    auto listed = encoding::decode<std::vector<job::Output>>(list);
+    if (!listed) throw files::LostOutput("the list of its outputs is damaged");
+    writes = std::move(*listed);
+    publish();
+  });
+  if (!has_waited) publish();
   forget_outputs(request.job_folder, job, places_of(request, writes));
 }
 
@@ -182,14 +193,6 @@ void Publishing::start_task() {
       });
 }
 
-bool Publishing::record(const Outcome& outcome) const try {
-  if (outcome.status == ExitStatus::done && request_.saves() && !outcome.summary.contents.empty())
-    request_.job_folder->replace(Ledger::kToPublish, encoding::encode(outcome.summary.contents));
-  return true;
-} catch (const WorldError&) {
-  return false;
-}
-
 void Publishing::publish_at_end(const Outcome& outcome) {
   if (outcome.status == ExitStatus::done)
     return finish(request_, job_, publisher_, outcome.summary.contents, handlers_.on_notice);
@@ -252,14 +255,13 @@ void Publishing::abandon() {
 }
 
 bool publish_the_rest(const Request& request, const Tell& tell) {
-  const std::optional<std::string> list = request.job_folder->read(Ledger::kToPublish);
-  const auto writes = encoding::decode<std::vector<job::Output>>(list.value_or(""));
-  if (!writes) return false;
+  if (node::book_in(request.job_folder).state().outputs != life::JobState::Outputs::waiting)
+    return false;
   files::UserFiles files(tell);
   PublishedLog log(request.job_folder);
   files::Publisher publisher(files, log);
   try {
-    finish(request, node::JobDirectory(request.job_folder).job_name(), publisher, *writes, tell);
+    finish(request, node::JobDirectory(request.job_folder).job_name(), publisher, {}, tell);
     // The keeper would have told of this next.
     const Ledger ledger(request.job_folder);
     const std::string line =
@@ -281,13 +283,11 @@ bool publish_the_rest(const Request& request, const Tell& tell) {
 void forget_outputs(const node::JobFolder& folder, const std::string& job,
                     std::set<std::string> places) {
   places.merge(node::OutputPlaces(folder).all({}));
+  node::book_in(folder).abandon_outputs();
   for (const std::string& place : places) files::remove_stages(place, job);
-  // The list first: without the log, what it names would be taken for lost.
-  for (const char* name : {Ledger::kToPublish, Ledger::kPublished}) {
-    if (!folder->has(name)) continue;
-    folder->remove(name);
-    folder->sync();
-  }
+  if (!folder->has(Ledger::kPublished)) return;
+  folder->remove(Ledger::kPublished);
+  folder->sync();
 }
 
 }  // namespace tessel::launch

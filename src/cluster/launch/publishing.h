@@ -1,8 +1,5 @@
-// The publisher (files/publisher.h) of a job on several machines, and its two files in the job's
-// directory:
-//
-//   published    its log. An entry is its length, its hash and its bytes; a torn one is no entry
-//   to_publish   a finished job's list of writes, until they have all been published
+// The publisher (files/publisher.h) of a job on several machines. Its log is `published` in the
+// job's directory. An entry is its length, its hash and its bytes; a torn one is no entry.
 //
 // Inputs are replaced only after the job's end is recorded, so no recovery finds one replaced. If
 // the keeper dies before it has published all, the next command does the rest.
@@ -46,8 +43,6 @@ class Publishing {
   /// Also now and then without news, since that is when trouble and merges are looked at again.
   void note_saved(std::int64_t iteration);
 
-  /// Comes before a job's end is recorded. False if the directory cannot be written.
-  bool record(const Outcome& outcome) const;
   /// Publishes what that end calls for, and returns the end as the user is to hear it. If the job
   /// `is_over`, and not just left by this keeper, it tidies up too.
   Outcome conclude(Outcome outcome, bool is_over);
@@ -85,7 +80,7 @@ class Publishing {
 /// For a command that finds the job finished. True if outputs were left to publish, and now are.
 bool publish_the_rest(const Request& request, const Tell& tell);
 
-/// Removes the hidden files of the job with that name, and the publisher's two. `places` are in
+/// Removes the hidden files of the job with that name, and the publisher's log. `places` are in
 /// addition to those that the job's directory lists.
 void forget_outputs(const node::JobFolder& folder, const std::string& job,
                     std::set<std::string> places);

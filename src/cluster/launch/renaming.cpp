@@ -23,10 +23,7 @@ void forget_machines(const Request& request) {
     remove_signs_and_drafts(request.job_folder, name, places);
     forget_outputs(request.job_folder, name, places);
   }
-  // The witness first, since it would hold a new job to the old one's saves.
-  for (const char* name : {"witness", "dismissal", "last_word", "ended", "pulse", "unheard",
-                           Ledger::kToPublish, Ledger::kPublished, node::JobDirectory::kNotedSaves})
-    folder.remove(name);
+  for (const char* name : {"pulse", Ledger::kPublished}) folder.remove(name);
   listed.clear();
   folder.sync();
 }

@@ -14,19 +14,13 @@
 #include "base/job/caller.h"
 #include "base/job/job.h"
 #include "base/source.h"
+#include "cluster/life/launcher.h"
 #include "cluster/node/job_folder.h"
 #include "cluster/protocol/reports.h"
 
 namespace tessel::launch {
 
-/// Who starts the nodes.
-enum class Launcher {
-  none,       // There are none: the job runs on this machine.
-  simulated,  // Tessel, all on this host.
-  ssh,
-  slurm,
-  user,  // Anyone, with `tessel node --join`.
-};
+using life::Launcher;
 
 struct Machines {
   Launcher launcher = Launcher::none;
@@ -71,9 +65,7 @@ struct Request {
   std::chrono::seconds pause_limit{600};
   bool allow_resize = false;
   protocol::Consent consent;
-  /// The name of the keeper that the command starts, and those of the dead ones that it replaces.
-  std::string keeper;
-  std::set<std::string> dead_keepers;
+  std::int64_t run = 0;  // For which the command holds the keeper's lock.
   std::string archive;
   std::chrono::seconds archive_period{600}, save_period{60};
 

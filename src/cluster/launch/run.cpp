@@ -154,17 +154,21 @@ void wait_for(const char* whom, const Ledger& ledger, const std::function<bool()
   }
 }
 
-/// Returns the keeper's lock, or nothing if there is a keeper at work.
-FileDescriptor lock_unless_running(const Request& request, const Ledger& ledger) {
+/// Returns the keeper's lock, or nothing if there is a keeper at work. It is for a new run, unless
+/// the command `takes_over` from a keeper that it has seen die.
+FileDescriptor lock_unless_running(Request& request, const Ledger& ledger, bool takes_over) {
   FileDescriptor lock;
   RunState state;
   const auto is_settled = [&] {
-    lock = ledger.lock_as_keeper();
+    const life::JobState facts = ledger.book().state();
+    request.run = takes_over ? std::max<life::Run>(facts.run, 1) : facts.next_run();
+    lock = ledger.lock_as_keeper(request.run);
     if (!lock) state = ledger.state().value_or(RunState{.ended = true});
     return lock || !state.ended;
   };
   wait_for("the job's keeper", ledger, is_settled);
-  if (lock || state.state == JobState::starting || !state.workers.empty() || live_status(ledger))
+  if (lock || takes_over || state.state == JobState::starting || !state.workers.empty() ||
+      live_status(ledger))
     return lock;
 
   // No node answers here. A command that could resume the job offers to, and the keeper decides.
@@ -172,29 +176,27 @@ FileDescriptor lock_unless_running(const Request& request, const Ledger& ledger)
     Request trial = request;
     settle(trial, earlier);
   }
-  // The keeper takes one order at a time, so it has decided when it takes the second.
-  ledger.give(KeeperOrder::leave);
-  ledger.give(KeeperOrder::revive);
+  const std::int64_t offer = ledger.book().ask(life::Wish::leave);
   try {
-    wait_for("the job's keeper", ledger,
-             [&] { return is_settled() && (lock || !ledger.is_waiting(KeeperOrder::revive)); });
+    wait_for("the job's keeper", ledger, [&] {
+      return is_settled() && (lock || ledger.book().state().last_answered >= offer);
+    });
   } catch (const Refusal&) {
-    ledger.withdraw(KeeperOrder::leave);
+    ledger.book().ask(life::Wish::revive);  // That takes the offer back.
     throw;
   }
   if (!lock) wait_for("the job's keeper", ledger, is_settled);
   return lock;
 }
 
-/// Other commands wait a minute for this one.
-void await_network(const Request& request, const Ledger& ledger) {
+/// False if the run is stopped meanwhile. Other commands wait a minute for this one.
+bool await_network(const Request& request, const Ledger& ledger) {
   const Launcher launcher = request.machines.launcher;
   if (launcher == Launcher::none || launcher == Launcher::simulated ||
-      !ledger.folder()->has("addresses") || ledger.finished_as())
-    return;
-  // All of them, since a power cut may have emptied thousands.
-  node::await_network(request.machines.interface,
-                      node::JobDirectory(ledger.folder()).addresses(SIZE_MAX), 45s);
+      !request.machines.interface.empty() || !ledger.book().state().is_on_network ||
+      ledger.finished_as())
+    return true;
+  return node::await_network(45s, [&] { return ledger.book().state().is_stop_asked(request.run); });
 }
 
 /// One command's visit to a job's directory. Nothing is changed until it is sure not to be refused.
@@ -207,9 +209,6 @@ class Visit {
     for (int keepers = 0; keepers < kMostKeepers; ++keepers) {
       if (const auto outcome = follow_one_keeper()) return *outcome;
       request_.consent = {};  // It was for the job as the user found it, not for a later pause.
-      // A user who starts the nodes again by hand means the job to go on.
-      if (request_.machines.launcher != Launcher::user)
-        request_.dead_keepers.insert(viewer_->keeper());
     }
     throw WorldError(fmt::format("the process that keeps the job's records keeps dying; see {}",
                                  ledger_.node_logs().path("keeper.log")));
@@ -224,20 +223,22 @@ class Visit {
     wait_for("another command for this job", ledger_,
              [&] { return bool(door_ = ledger_.lock_door()); });
     if (viewer_ && !viewer_->is_same_job()) return kGone;
-    lock_ = lock_unless_running(request_, ledger_);
+    lock_ = lock_unless_running(request_, ledger_, /*takes_over=*/viewer_.has_value());
+    if (lock_ && viewer_ && !ledger_.book().state().may_take_over()) {
+      viewer_->read_log();
+      return Outcome{ExitStatus::try_later, ledger_.state().value_or(RunState{}).reason};
+    }
     std::optional<Json> earlier = ledger_.description();
     if (!lock_ && !earlier) return kGone;
     if (!lock_) {
       attach(*earlier);
-      ledger_.give(request_.consent.given ? KeeperOrder::accept_older : KeeperOrder::revive);
+      ledger_.book().ask(request_.consent.given ? life::Wish::accept_older : life::Wish::revive);
     } else if (const auto outcome = prepare(earlier)) {
       return outcome;
     } else if (request_.machines.launcher == Launcher::none) {
       return run_locally(request_, std::move(door_));
     }
     if (!viewer_) viewer_.emplace(request_);
-    viewer_->look_for_dismissal();
-    request_.keeper = unique_suffix();
     FileDescriptor keeper;
     if (lock_)
       keeper = start_keeper(request_, was_resumed_ ? earlier : std::nullopt, std::move(lock_));
@@ -263,7 +264,11 @@ class Visit {
   /// Makes the directory ready for a new keeper, unless the command ends here.
   std::optional<Outcome> prepare(std::optional<Json>& earlier) {
     const bool saves = earlier && earlier->value("checkpoints", false);
-    if (saves) await_network(request_, ledger_);
+    if (saves && !await_network(request_, ledger_)) {
+      return Outcome{ExitStatus::try_later,
+                     "stopped while waiting for the network; the same command resumes the job",
+                     true};
+    }
     const auto live = earlier ? live_status(ledger_) : std::nullopt;
     // Watching for a pulse takes seconds, and a job that is resumed as it was comes to no harm.
     const bool is_running =
@@ -295,7 +300,7 @@ class Visit {
       // A job without checkpoints has nothing to resume, so its directory may be used for any
       // other. Nodes that are already waiting must keep their keys, and they have no records.
       settle(request_);
-      if (earlier || has_used_keys(ledger_)) {
+      if (earlier || has_used_keys(ledger_) || ledger_.book().state().run > 0) {
         ledger_.clear();
         // Nodes compare builds only when they start.
         const bool is_same_build = earlier && earlier->value("version", "") == version();
@@ -307,7 +312,6 @@ class Visit {
     const RunState last = ledger_.state().value_or(RunState{});
     complete_consent(request_.consent, last, live);
     if (saves && finished && !missing_input(ledger_)) consent_to_recompute(request_, ledger_);
-    while (ledger_.take_order()) continue;
     // A checkpoint lists its own inputs, so a user may mend a bad one that nothing else has come
     // of.
     if (last.state == JobState::failed && ledger_.folder()->read(Ledger::kPrinted) == "")
@@ -397,7 +401,7 @@ Outcome run_in_new_directory(Request& request) {
   const bool has_failed_unsaved =
       outcome.status == ExitStatus::mistake && is_output_out() &&
       Ledger(request.job_folder).state().value_or(RunState{.saved = 1}).saved == 0 &&
-      !request.job_folder->has(Ledger::kToPublish);
+      !Ledger(request.job_folder).book().state().finish;
   if (outcome.status == ExitStatus::done || has_failed_unsaved) {
     if (has_failed_unsaved && request.job_folder->has("keys"))
       forget_outputs(request.job_folder, node::JobDirectory(request.job_folder).job_name(),

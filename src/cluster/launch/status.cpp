@@ -54,7 +54,9 @@ bool add_what_is_witnessed(protocol::Status& status, const Ledger& ledger, bool 
   if (is_live) saved.include({status.saved, 0, status.generation});
   status.iteration = std::max(status.iteration, saved.iteration);
   try {
-    if (saved.iteration > known) directory.note_save(saved);
+    if (saved.iteration > known) directory.book().note_save({saved});
+    // The keeper may be about to sync what has just been read.
+    if (saved.iteration <= known) directory.book().sync();
     status.saved = saved.iteration;
     return true;
   } catch (const WorldError& error) {
@@ -72,6 +74,18 @@ bool is_current(const protocol::Status& status, const Ledger& ledger, bool is_li
   const auto description = ledger.description();
   if (description && !description->value("checkpoints", false)) return true;
   return status.state == (is_live ? JobState::running : JobState::finished);
+}
+
+/// A job that has computed everything is called finished only once its outputs are in place.
+void admit_missing_outputs(protocol::Status& status, const Ledger& ledger) {
+  const life::JobState facts = ledger.book().lasting_state();
+  if (facts.is_finished()) return;
+  status.state = ledger.has_keeper() ? JobState::ending : JobState::paused;
+  status.reason =
+      facts.outputs == life::JobState::Outputs::waiting
+          ? "it has computed everything, and the same `tessel run` puts the last outputs in place"
+          : "an output was lost before it was in place, and the same `tessel run` computes it "
+            "again";
 }
 
 /// Machines of another build may be at work, and not be understood.
@@ -158,11 +172,7 @@ Json status_of(const fs::path& job_directory) {
   if (!live && has_had_nodes(ledger) && !is_finished(ledger)) name_other_build(status, ledger);
   const bool is_noted =
       !has_had_nodes(ledger) || add_what_is_witnessed(status, ledger, live.has_value());
-  if (status.state == JobState::finished && ledger.folder()->has(Ledger::kToPublish)) {
-    status.state = ledger.has_keeper() ? JobState::ending : JobState::paused;
-    status.reason =
-        "it has computed everything, and the same `tessel run` puts the last outputs in place";
-  }
+  if (status.state == JobState::finished) admit_missing_outputs(status, ledger);
   Json machines = Json::array();
   for (const auto& machine : status.machines) machines.push_back(machine_json(machine));
   Json said{{"state", status.state}, {"reason", status.reason}, {"iteration", status.iteration},
@@ -195,26 +205,29 @@ std::string stop(const fs::path& job_directory) {
   const Ledger ledger = Ledger::find(job_directory);
   std::optional<node::JobDirectory> directory;
   if (has_had_nodes(ledger)) directory.emplace(ledger.folder());
-  if (directory && ledger.has_viewers()) ledger.note_stop();
-  const bool was_kept = ledger.has_keeper();
-  const RunState found = ledger.state().value_or(RunState{});
+  // The fact comes first, since this command or the keeper may die before the machines obey. A
+  // viewer would put another keeper in that one's place.
+  const std::optional<life::Run> locked = ledger.kept_run();
+  const life::Run named = ledger.book().state().run_to_stop(locked);
+  const auto ask = [&] { ledger.book().add(named, life::StopAsked{}, Durability::cached); };
+  const bool is_attended = locked || ledger.has_viewers();
+  try {
+    if (is_attended) ask();
+  } catch (const WorldError&) {
+    // The machines must still be told.
+  }
   const StopAnswer answer = directory ? stop_job(ledger.folder()) : StopAnswer::none;
   const bool stopped = answer == StopAnswer::confirmed;
-  // Once the machines have stopped, any other keeper is the next run's.
-  const auto is_next_runs = [&] {
-    if (!stopped) return false;
-    const RunState now = ledger.state().value_or(found);
-    return !was_kept || now.pid != found.pid || now.host != found.host;
-  };
-  if (ledger.has_keeper() && is_next_runs()) return kStopped;
-  const bool is_marked = stopped && directory->has_ended();  // Then the keeper needs no order.
-  if (!stopped && !ledger.has_keeper()) return stop_unconfirmed(ledger, answer);
-  // It may not have found the coordinator that obeyed.
-  if (!is_marked && ledger.has_keeper() && !is_next_runs()) ledger.give(KeeperOrder::stop);
-  for (int tries = 0; ledger.has_keeper(); ++tries) {
-    if (is_next_runs() || (tries >= 500 && stopped && directory->has_ended())) return kStopped;
+  if (!stopped && !is_attended && !ledger.has_keeper()) return stop_unconfirmed(ledger, answer);
+  if (!stopped) ask();
+  for (int tries = 0; ledger.kept_run().value_or(named + 1) <= named; ++tries) {
+    if (tries >= 500 && stopped && directory->has_ended()) return kStopped;
     if (tries == 3000) throw WorldError("the job has not stopped yet; see `tessel status`");
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  if (ledger.book().state().run_to_stop(ledger.kept_run()) > named) {
+    if (stopped || !directory || directory->has_ended()) return kStopped;
+    throw WorldError("another command has resumed the job meanwhile; stop it again");
   }
   const RunState run = ledger.state().value_or(RunState{});
   if (run.state == JobState::finished) return "the job has finished";

@@ -9,7 +9,6 @@
 #include <csignal>
 #include <sstream>
 
-#include "cluster/launch/desk.h"
 #include "cluster/net/frames.h"
 
 namespace tessel::launch {
@@ -38,9 +37,7 @@ Viewer::Viewer(const Request& request)
     : request_(request),
       ledger_(request.job_folder),
       lock_(ledger_.lock_as_viewer()),
-      display_(request),
-      last_stop_(ledger_.last_stop()) {
-  if (request.saves()) directory_.emplace(request.job_folder);
+      display_(request) {
   std::signal(SIGINT, [](int) { ++interrupts; });
   std::signal(SIGUSR1, [](int) { ++warnings; });
   if (request.is_unnamed) std::signal(SIGTERM, [](int) { ++warnings; });
@@ -51,18 +48,14 @@ Viewer::~Viewer() {
   for (const int number : {SIGINT, SIGUSR1}) std::signal(number, SIG_IGN);
 }
 
-void Viewer::look_for_dismissal() {
-  const auto outcome = directory_ ? directory_->new_dismissal() : std::nullopt;
-  is_dismissed_ |= outcome && outcome->stopped && !recall_memory(*directory_).is_past(*outcome);
-}
-
 void Viewer::open() {
   first_ = ledger_.state().value_or(RunState{});
+  run_ = ledger_.book().state().run;
   log_file_ = ledger_.folder()->open(Ledger::kPrinted, O_RDONLY);
   events_file_ = ledger_.folder()->open(Ledger::kEvents, O_RDONLY | O_CREAT);
   events_ = AppendedFile(first_.events == request_.events ? "" : request_.events);
   events_read_ = first_.first_event;
-  signals_seen_ = 0;  // An earlier keeper may have died before the job stopped.
+  signals_seen_ = 0;  // This may be another run than the one that was told.
 }
 
 bool Viewer::is_same_job() const {
@@ -86,7 +79,6 @@ std::optional<Outcome> Viewer::follow(int keeper) {
     pass_on_signals();
     const bool gone = net::readable(keeper, kPollMs);
     try {
-      if (keeper >= 0 && !gone && may_owe_a_stop_) pass_on_stop();
       state = ledger_.state();
       kept = keeper < 0 ? is_kept(state) && !outcome_ : !gone;
     } catch (const WorldError&) {
@@ -102,11 +94,6 @@ std::optional<Outcome> Viewer::follow(int keeper) {
       outcome_->summary = ledger_.summary().value_or(job::Summary{});
     return outcome_;
   }
-  // If only the last event is missing, a job that was stopped must not be started again.
-  state = ledger_.state();
-  if (state && state->ended && state->pid == first_.pid && !state->reason.empty())
-    return Outcome{ExitStatus::try_later, state->reason};
-  may_owe_a_stop_ = true;
   return std::nullopt;
 }
 
@@ -162,17 +149,10 @@ void Viewer::read_events(bool catching_up) {
   if (pause && !outcome_) show(*pause);
 }
 
-/// The keeper that this command has put in a dead one's place must not undo a stop.
-void Viewer::pass_on_stop() {
-  if ((ledger_.last_stop() == last_stop_ && !is_dismissed_) || !is_same_job()) return;
-  ledger_.give(KeeperOrder::stop);
-  may_owe_a_stop_ = false;
-}
-
 void Viewer::pass_on_signals() {
   const int signals = interrupts + warnings;
   if (std::exchange(signals_seen_, signals) == signals) return;
-  if (is_same_job()) ledger_.give(KeeperOrder::stop);
+  if (is_same_job()) ledger_.book().add(run_, life::StopAsked{}, Durability::cached);
   if (interrupts > 1) {
     throw WorldError("detached while the job is stopping; `tessel status` tells how far it is");
   }

@@ -3,7 +3,6 @@
 #include "cluster/launch/appended_file.h"
 #include "cluster/launch/display.h"
 #include "cluster/launch/ledger.h"
-#include "cluster/node/job_directory.h"
 
 namespace tessel::launch {
 
@@ -15,16 +14,12 @@ class Viewer {
   explicit Viewer(const Request& request);
   ~Viewer();
 
-  /// Before another keeper starts: has the job been stopped through a node, unknown to the last?
-  void look_for_dismissal();
   /// Opens the files of the present keeper, and stays with them whatever becomes of their names.
   /// Call it while holding the directory's door.
   void open();
   /// Until that keeper has gone. Returns nothing if it went without ending the run; both may then
   /// be called again for the next. `keeper` is the socket of `start_keeper`, or -1.
   std::optional<Outcome> follow(int keeper);
-  /// The name of the keeper whose files are open.
-  const std::string& keeper() const { return first_.keeper; }
   /// Whether the directory still holds the job that has been shown so far.
   bool is_same_job() const;
   /// Whether it has seen a keeper start the workers, which then check the job's inputs.
@@ -37,18 +32,14 @@ class Viewer {
   bool is_kept(const std::optional<RunState>& now) const;
   void read_events(bool catching_up);
   void pass_on_signals();
-  void pass_on_stop();
 
   const Request& request_;
   Ledger ledger_;
   FileDescriptor lock_;
   Display display_;
-  std::string last_stop_;                        // When the command began.
-  std::optional<node::JobDirectory> directory_;  // Likewise, if the job has machines.
-  bool is_dismissed_ = false;
-  bool may_owe_a_stop_ = false;  // A keeper has died, perhaps with such an order.
-  AppendedFile events_{""};      // Unless the keeper writes to the same file.
-  RunState first_;               // As it was when the files were opened.
+  AppendedFile events_{""};  // Unless the keeper writes to the same file.
+  RunState first_;           // As it was when the files were opened.
+  life::Run run_ = 0;        // Likewise.
   FileDescriptor log_file_, events_file_;
   std::int64_t log_read_ = 0, events_read_ = 0;
   int signals_seen_ = 0;

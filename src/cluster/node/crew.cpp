@@ -82,7 +82,7 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
       .copy = setting_.store /
               checkpoint::CopyName{roster.epoch, roster.tiles_of(epoch_->seat)}.file_name(),
       .workers_on_host = setting_.options.simulated ? roster.processes : ranks().size()};
-  order.earlier_end_mark = setting_.earlier_end_mark;
+  order.closings = setting_.closings;
   order.restarts = setting_.options.restarts;
   order.job_directory = setting_.options.job_directory;
   return order;

@@ -21,7 +21,7 @@ class Crew final : public protocol::Crew {
     std::string job_name, machine, host;
     std::filesystem::path store;
     std::shared_ptr<Activity> activity;
-    std::string earlier_end_mark;
+    std::int64_t closings = 0;
     std::string job_key;
   };
 

@@ -4,16 +4,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cinttypes>
-#include <cstdio>
 #include <random>
+#include <ranges>
 #include <thread>
-#include <tuple>
 
 #include "base/encoding.h"
 #include "base/errors.h"
 #include "base/hash.h"
 #include "base/hmac.h"
+#include "cluster/node/fact_folder.h"
 
 namespace tessel::node {
 namespace {
@@ -36,42 +35,19 @@ net::Credentials credentials_of(const OwnFolder& folder) {
       fmt::format("cannot read {}: is that one of your jobs' directories?", folder.path("keys")));
 }
 
-/// What a coordinator leaves in the directory, which a later job may be given.
-template <class Contents>
-struct Note {
-  std::string job_name, nonce;
-  Contents contents;
-  TESSEL_FIELDS(job_name, nonce, contents)
-};
-
-template <class Contents>
-std::string encode_note(const std::string& job_name, Contents contents) {
-  return encoding::encode(Note<Contents>{job_name, unique_suffix(), std::move(contents)});
-}
-
-template <class Contents>
-std::optional<Contents> decode_note(const std::string& job_name, std::string_view bytes) {
-  auto note = encoding::decode<Note<Contents>>(bytes);
-  if (!note || note->job_name != job_name) return std::nullopt;
-  return std::move(note->contents);
-}
-
-struct CheckedNews {
-  protocol::Unheard news;
-  std::uint64_t checksum = 0;
-  TESSEL_FIELDS(news, checksum)
-};
-
-std::uint64_t checksum_of(const protocol::Unheard& news) {
-  return hash_text(encoding::encode(news));
-}
-
-std::optional<protocol::Witness> parse_save(const std::string& name, const std::string& job) {
-  protocol::Witness saved;
-  if (!name.starts_with(job) ||
-      std::sscanf(&name[job.size()], "-%u-%" SCNd64, &saved.generation, &saved.iteration) != 2)
-    return std::nullopt;
-  return saved;
+/// The text of the last of these facts that was not among the `earlier`.
+template <class Text>
+std::optional<Text> new_text(const life::Book& book, std::vector<life::Fact> life::JobState::*facts,
+                             const life::JobState& earlier) {
+  std::optional<Text> text;
+  if_possible([&] {
+    const life::JobState now = book.state();
+    for (const life::Fact& fact : now.*facts | std::views::reverse) {
+      if (!text && !std::ranges::count(earlier.*facts, fact.name, &life::Fact::name))
+        text = encoding::decode<Text>(book.text_of(fact).value_or(""));
+    }
+  });
+  return text;
 }
 
 int restarts_in(const OwnFolder& folder) {
@@ -89,9 +65,8 @@ JobDirectory::JobDirectory(JobFolder folder, int least_restarts)
       restarts_(std::max(restarts_in(*folder_), least_restarts)),
       keys_name_(name_of(credentials_.authority)),
       job_name_(restarts_ ? name_of(keys_name_ + std::to_string(restarts_)) : keys_name_),
-      end_mark_(folder_->read("ended").value_or("")),
-      dismissal_(folder_->read("dismissal").value_or("")),
-      last_word_hash_(hash_text(folder_->read("last_word").value_or(""))) {}
+      book_(book_in(folder_, std::stoull(job_name_, nullptr, 16))),
+      found_(book_.state()) {}
 
 std::string JobDirectory::job_secret() const {
   return hmac_text(credentials_.key, "files of " + job_name_);
@@ -179,56 +154,17 @@ bool JobDirectory::has_more_addresses_than(std::size_t count) const {
   return seen > count;
 }
 
-bool JobDirectory::has_ended(const std::string& earlier) const {
-  std::string mark;
-  if_possible([&] { mark = folder_->read("ended").value_or(""); });
-  return (!mark.empty() && mark != earlier) || is_lost();
-}
-
-void JobDirectory::invite_notes() const {
-  if_possible([&] { folder_->open("unheard", O_WRONLY | O_CREAT); });
+bool JobDirectory::has_ended(std::int64_t closings) const {
+  bool is_closed = false;
+  if_possible([&] { is_closed = book_.state().closings > closings; });
+  return is_closed || is_lost();
 }
 
 void JobDirectory::leave(const protocol::Unheard& news) const {
   if (is_lost()) return;
   if_possible([&] {
-    if (folder_->has("unheard")) note_save(news.saved);
+    if (folder_->has("job.json")) book_.note_save(news);
   });
-  if_possible([&] {
-    protocol::Unheard all = unheard();
-    all.include(news);
-    const std::string note = encode_note(job_name_, CheckedNews{all, checksum_of(all)});
-    const FileDescriptor file = folder_->open("unheard", O_WRONLY);
-    const bool is_new = file.size() == 0;
-    file.write(note);
-    file.resize(note.size());
-    file.sync();
-    if (is_new) folder_->sync();
-  });
-}
-
-protocol::Unheard JobDirectory::unheard() const {
-  const auto note = decode_note<CheckedNews>(job_name_, folder_->read("unheard").value_or(""));
-  protocol::Unheard news;
-  if (note && note->checksum == checksum_of(note->news)) news = note->news;
-  if (const auto saves = folder_->find_folder(kNotedSaves)) {
-    for (const std::string& name : saves->names())
-      if (const auto saved = parse_save(name, job_name_)) news.include({*saved});
-  }
-  return news;
-}
-
-void JobDirectory::note_save(const protocol::Witness& saved) const {
-  const OwnFolder saves = folder_->make_folder(kNotedSaves);
-  const std::string own = fmt::format("{}-{}-{}", job_name_, saved.generation, saved.iteration);
-  saves.open(own, O_WRONLY | O_CREAT).sync();
-  saves.sync();
-  folder_->sync();
-  for (const std::string& name : saves.names()) {
-    const protocol::Witness other = parse_save(name, job_name_).value_or(saved);
-    if (std::tie(other.generation, other.iteration) < std::tie(saved.generation, saved.iteration))
-      saves.remove(name);
-  }
 }
 
 void JobDirectory::beat() const {
@@ -260,38 +196,29 @@ bool JobDirectory::has_pulse() const {
 
 void JobDirectory::mark_end() const {
   if (is_lost()) return;  // It would end the job that has the directory now.
-  if_possible([&] { folder_->replace("ended", unique_suffix(), Durability::cached); });
+  if_possible([&] { book_.close(); });
 }
 
 void JobDirectory::leave(const protocol::LastWord& word) const {
   if (is_lost()) return;
-  if_possible([&] { folder_->replace("last_word", encode_note(job_name_, word)); });
+  if_possible([&] {
+    book_.add(book_.state().run, life::Unanswered{book_.job(), std::random_device()()},
+              Durability::synced, encoding::encode(word));
+  });
 }
 
 void JobDirectory::leave_dismissal(protocol::Outcome outcome) const {
   if (is_lost()) return;
   outcome.summary = {};
-  // What no client has recorded, the next one learns from here.
-  const Durability durability = outcome.heard ? Durability::cached : Durability::synced;
-  if_possible([&] { folder_->replace("dismissal", encode_note(job_name_, outcome), durability); });
+  if_possible([&] { book_.dismiss(outcome, std::random_device()(), encoding::encode(outcome)); });
 }
 
 std::optional<protocol::LastWord> JobDirectory::new_last_word() const {
-  std::string bytes;
-  if_possible([&] { bytes = folder_->read("last_word").value_or(""); });
-  if (hash_text(bytes) == last_word_hash_) return std::nullopt;
-  return decode_note<protocol::LastWord>(job_name_, bytes);
+  return new_text<protocol::LastWord>(book_, &life::JobState::last_words, found_);
 }
 
 std::optional<protocol::Outcome> JobDirectory::new_dismissal() const {
-  std::string bytes;
-  if_possible([&] { bytes = folder_->read("dismissal").value_or(""); });
-  if (bytes == dismissal_) return std::nullopt;
-  return decode_note<protocol::Outcome>(job_name_, bytes);
-}
-
-std::optional<protocol::Outcome> JobDirectory::earlier_dismissal() const {
-  return decode_note<protocol::Outcome>(job_name_, dismissal_);
+  return new_text<protocol::Outcome>(book_, &life::JobState::dismissals, found_);
 }
 
 }  // namespace tessel::node

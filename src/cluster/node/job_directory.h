@@ -3,16 +3,10 @@
 //   keys/            from net::make_keys, before any node starts
 //   keys/restarts    how often the finished job has been run from the start again
 //   addresses/NAME   where each node, the coordinator and the client listen, and a later client may
-//   witness          the client's memory; see launch/desk.h
+//   job.facts/       what has happened to the job; see life/facts.h
 //   inputs           see input_list.h; and shared_list.h for inputs.workers/
 //   places           see output_places.h; and likewise places.workers/
 //   pulse            changes each second while an epoch is at work
-//   unheard          the last save and machines of a coordinator to which no client listened
-//   shown/           the last save that such a one, `status` or `stop` knew of, as an empty file
-//                    JOB-GENERATION-ITERATION. So any number may add one at once, and undo nothing
-//   ended            changes whenever a client has seen the job end, so that all nodes leave
-//   dismissal        how a coordinator ended it, for nodes that missed that. It may be an old one
-//   last_word        the same with the last lines, for a client that was out of touch
 //
 // A node needs only a copy of keys/ and addresses/, taken once the Client has been made.
 #pragma once
@@ -24,6 +18,7 @@
 
 #include "base/errors.h"
 #include "base/file.h"
+#include "cluster/life/book.h"
 #include "cluster/net/connection.h"
 #include "cluster/net/keys.h"
 #include "cluster/node/job_folder.h"
@@ -40,13 +35,13 @@ struct KeysReplaced : WorldError {
 
 class JobDirectory {
  public:
-  static constexpr char kClientName[] = "client", kCoordinatorName[] = "coordinator",
-                        kNotedSaves[] = "shown";
+  static constexpr char kClientName[] = "client", kCoordinatorName[] = "coordinator";
 
   /// Throws a UserError if it has no usable keys. The job is known to have had so many restarts.
   explicit JobDirectory(JobFolder folder, int least_restarts = 0);
 
   const JobFolder& folder() const { return folder_; }
+  const life::Book& book() const { return book_; }
   const net::Credentials& credentials() const { return credentials_; }
   net::Security security() const { return net::Security(credentials_); }
   /// Whether its path no longer leads to this job's keys: the user has removed the directory, or
@@ -75,30 +70,21 @@ class JobDirectory {
   std::vector<std::string> leading_addresses() const;
   bool has_more_addresses_than(std::size_t count) const;
 
-  /// Whether the job has ended since this was made, or since the mark was `earlier`.
+  /// Whether the job has ended since this was made, or since it had ended so many times.
   /// False if that cannot be told just now.
-  bool has_ended() const { return has_ended(end_mark_); }
-  bool has_ended(const std::string& earlier) const;
-  const std::string& end_mark() const { return end_mark_; }
+  bool has_ended() const { return has_ended(closings()); }
+  bool has_ended(std::int64_t closings) const;
+  std::int64_t closings() const { return found_.closings; }
   void mark_end() const;
 
   /// These two do nothing if the directory cannot be written.
   void leave(const protocol::LastWord& word) const;
   void leave_dismissal(protocol::Outcome outcome) const;
+  /// Likewise, and only if a client has been here: nobody would look in a copy of the keys.
+  void leave(const protocol::Unheard& news) const;
   /// Those that have been left since this was made, if they can be read just now.
   std::optional<protocol::LastWord> new_last_word() const;
   std::optional<protocol::Outcome> new_dismissal() const;
-  /// How an earlier run ended, if a coordinator had said so when this was made.
-  std::optional<protocol::Outcome> earlier_dismissal() const;
-
-  /// A client makes `unheard`, so a copy of the keys has none. A coordinator adds to and syncs
-  /// it, if it can. One that is torn says nothing.
-  void invite_notes() const;
-  void leave(const protocol::Unheard& news) const;
-  /// Makes sure that no later client forgets this save, or throws.
-  void note_save(const protocol::Witness& saved) const;
-  /// What both of those have left.
-  protocol::Unheard unheard() const;
 
   /// The coordinator calls the first each second while an epoch is at work, and then the second.
   void beat() const;
@@ -111,9 +97,9 @@ class JobDirectory {
   JobFolder folder_;
   net::Credentials credentials_;
   int restarts_;
-  std::string keys_name_, job_name_, end_mark_;
-  std::string dismissal_;  // As it was found.
-  std::uint64_t last_word_hash_;
+  std::string keys_name_, job_name_;
+  life::Book book_;
+  life::JobState found_;  // When this was made.
 };
 
 }  // namespace tessel::node

@@ -26,11 +26,9 @@ std::vector<protocol::Peer> peers_to_call(const JobDirectory& directory, std::ui
 
 }  // namespace
 
-void await_network(const std::string& interface, const std::vector<protocol::Peer>& peers,
-                   std::chrono::seconds patience) {
-  const auto is_local = [](const std::string& address) { return address.starts_with("127."); };
-  if (!interface.empty() || std::ranges::all_of(peers, is_local)) return;
-  for (const auto end = net::Clock::now() + patience; is_local(net::own_host(""));) {
+bool await_network(std::chrono::seconds patience, const std::function<bool()>& is_called_off) {
+  for (const auto end = net::Clock::now() + patience; is_loopback(net::own_host(""));) {
+    if (is_called_off()) return false;
     if (net::Clock::now() > end) {
       throw WorldError(
           "this machine has no network, and the job's other addresses are on one. Try again once "
@@ -38,6 +36,7 @@ void await_network(const std::string& interface, const std::vector<protocol::Pee
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(200));
   }
+  return true;
 }
 
 Mesh::Mesh(net::Loop& loop, const JobDirectory& directory, const std::string& host,

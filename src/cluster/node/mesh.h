@@ -10,11 +10,12 @@
 
 namespace tessel::node {
 
+inline bool is_loopback(const std::string& address) { return address.starts_with("127."); }
+
 /// A process keeps its address for life, and just after a reboot its machine may have none but
-/// loopback. If one of `peers` has another, and no `interface` is named, this waits for the
-/// network, and throws a WorldError if it does not come.
-void await_network(const std::string& interface, const std::vector<protocol::Peer>& peers,
-                   std::chrono::seconds patience);
+/// loopback. This waits for another, and throws a WorldError if none comes. It returns false if it
+/// `is_called_off` first.
+bool await_network(std::chrono::seconds patience, const std::function<bool()>& is_called_off);
 
 /// Carries the protocol's messages over the job's authenticated connections, made as needed.
 ///

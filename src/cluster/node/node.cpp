@@ -82,7 +82,8 @@ std::string own_host(const NodeOptions& options, const JobDirectory& directory) 
   std::vector<protocol::Peer> peers = directory.addresses(1);
   if (peers.size() > 1) peers.pop_back();
   if (peers.empty()) peers = directory.addresses(SIZE_MAX);  // A power cut has emptied them.
-  await_network(options.interface, peers, options.patience);
+  if (options.interface.empty() && !std::ranges::all_of(peers, is_loopback))
+    await_network(options.patience, [] { return false; });
   return net::own_host(options.interface);
 }
 
@@ -129,7 +130,7 @@ class Node {
         disk_(loop_, store_, copies_),
         crew_(loop_, zygote,
               {options, directory_.job_name(), options.name, host_, store_.directory(), activity_,
-               directory_.end_mark(), directory_.credentials().key},
+               directory_.closings(), directory_.credentials().key},
               copies_),
         dock_(loop_, host_, options.ports, store_.directory(),
               [this](auto& copy, auto socket) { crew_.take_delivery(copy, std::move(socket)); }),

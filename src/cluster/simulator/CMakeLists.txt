@@ -1,4 +1,4 @@
-tessel_component(simulator tessel_protocol)
+tessel_component(simulator tessel_life)
 if(TESSEL_TESTS)
   add_executable(tessel-simulator main.cpp)
   target_link_libraries(tessel-simulator tessel_simulator)

@@ -60,7 +60,7 @@ const JobDirectory& WorkerHost::directory() const {
 job::Outlet* WorkerHost::outlet() {
   if (!sender_)
     sender_.emplace(
-        job_, directory(), [this] { return directory().has_ended(order_.earlier_end_mark); },
+        job_, directory(), [this] { return directory().has_ended(order_.closings); },
         line_to_submitter());
   return &*sender_;
 }

@@ -22,8 +22,8 @@ struct WorkerOrder {
   std::string secret;
 
   std::string job_directory;
-  int restarts = 0;              // As in NodeOptions.
-  std::string earlier_end_mark;  // As the node found it in the job's directory when it started.
+  int restarts = 0;           // As in NodeOptions.
+  std::int64_t closings = 0;  // How often the job had ended when the node started.
 
   bool saves = false, accept_older = false;
   checkpoint::CheckpointId from;
@@ -31,8 +31,8 @@ struct WorkerOrder {
   std::string copy;         // The file of this machine's tiles.
   int workers_on_host = 0;  // That share its memory. Simulated machines have one host.
   TESSEL_FIELDS(job, job_name, machine, draft_mark, rows, first_rank, workers, host, rdma, ports,
-                secret, job_directory, restarts, earlier_end_mark, saves, accept_older, from, epoch,
-                copy, workers_on_host)
+                secret, job_directory, restarts, closings, saves, accept_older, from, epoch, copy,
+                workers_on_host)
 };
 
 namespace says {

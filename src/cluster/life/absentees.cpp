@@ -1,8 +1,8 @@
-#include "cluster/launch/absentees.h"
+#include "cluster/life/absentees.h"
 
 #include <algorithm>
 
-namespace tessel::launch {
+namespace tessel::life {
 
 using namespace std::chrono_literals;
 
@@ -30,4 +30,4 @@ std::set<std::string> Absentees::due(const std::set<std::string>& present, Time 
   return names;
 }
 
-}  // namespace tessel::launch
+}  // namespace tessel::life

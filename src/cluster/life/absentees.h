@@ -5,7 +5,7 @@
 #include <set>
 #include <string>
 
-namespace tessel::launch {
+namespace tessel::life {
 
 /// Says when to start a lost machine's node again: soon at first, and twice as late after each
 /// attempt that has not lasted. It has no clock of its own.
@@ -27,4 +27,4 @@ class Absentees {
   std::map<std::string, Machine> machines_;
 };
 
-}  // namespace tessel::launch
+}  // namespace tessel::life

@@ -1,0 +1,1 @@
+tessel_component(life tessel_protocol)

@@ -1,0 +1,97 @@
+#include "cluster/life/book.h"
+
+#include <algorithm>
+
+namespace tessel::life {
+
+std::vector<Fact> Book::facts() const {
+  std::vector<Fact> facts;
+  // A listing may miss a file that is renamed meanwhile, which only a vote ever is.
+  for (int looks = 0; looks < 2 && std::ranges::none_of(facts, &Fact::as<Voted>); ++looks) {
+    facts.clear();
+    for (const std::string& name : shelf_->names())
+      if (std::optional<Fact> fact = parse_fact(name)) facts.push_back(std::move(*fact));
+  }
+  return facts;
+}
+
+JobState Book::state() const { return fold(facts(), job_); }
+
+std::optional<JobState> Book::state_if_readable() const try {
+  return state();
+} catch (const std::runtime_error&) {
+  return std::nullopt;
+}
+
+JobState Book::lasting_state() const {
+  std::vector<Fact> seen = facts();
+  if (!seen.empty()) shelf_->sync();
+  return fold(std::move(seen), job_);
+}
+
+void Book::add(Run run, const Statement& what, Durability durability, std::string_view text) const {
+  shelf_->put(make_fact(run, what).name, text, durability);
+  if (durability == Durability::synced) shelf_->sync();
+}
+
+void Book::sync_and_remove(const std::vector<std::string>& names) const {
+  shelf_->sync();  // Their successors.
+  for (const std::string& name : names) shelf_->remove(name);
+}
+
+void Book::sweep() const {
+  if (const auto names = superseded(facts()); !names.empty()) sync_and_remove(names);
+}
+
+void Book::vote(Run run, std::optional<Fact>& last, const protocol::Memory& memory) const {
+  Fact next = make_fact(run, Voted{job_, last ? last->as<Voted>()->serial + 1 : 1, memory});
+  if (!last || !shelf_->rename(last->name, next.name))
+    shelf_->put(next.name, "", Durability::synced);
+  last = std::move(next);
+  shelf_->sync();  // The vote.
+}
+
+void Book::note_save(const protocol::Unheard& news) const {
+  std::vector<Fact> all = facts();
+  all.push_back(make_fact(fold(all, job_).run, Saved{job_, news}));
+  shelf_->put(all.back().name, "", Durability::synced);
+  std::vector<std::string> names = superseded(all);
+  std::erase(names, all.back().name);
+  sync_and_remove(names);
+}
+
+void Book::dismiss(const protocol::Outcome& outcome, std::uint32_t nonce,
+                   std::string_view text) const {
+  // What no client has recorded, the next one learns from here.
+  add(state().run,
+      Dismissed{job_, nonce, outcome.stopped && !outcome.heard, outcome.saved, outcome.epoch,
+                outcome.ceiling},
+      outcome.heard ? Durability::cached : Durability::synced, text);
+}
+
+void Book::close() const {
+  const JobState now = state();
+  add(now.run, Closed{now.closings + 1}, Durability::cached);
+}
+
+std::int64_t Book::ask(Wish wish) const {
+  const JobState now = state();
+  add(now.run, Asked{now.last_asked + 1, wish}, Durability::cached);
+  return now.last_asked + 1;
+}
+
+bool Book::publish(const std::function<void(const std::string&)>& publish) const {
+  const JobState now = state();
+  if (!now.finish || now.outputs != JobState::Outputs::waiting) return false;
+  shelf_->sync();  // An output may replace an input, and then there is no going back.
+  publish(text_of(*now.finish).value_or(""));
+  add(now.run, Published{now.finish->as<Finished>()->turn}, Durability::synced);
+  return true;
+}
+
+void Book::abandon_outputs() const {
+  if (const JobState now = state(); now.finish && now.outputs == JobState::Outputs::waiting)
+    add(now.run, Abandoned{now.finish->as<Finished>()->turn}, Durability::synced);
+}
+
+}  // namespace tessel::life

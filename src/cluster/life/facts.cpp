@@ -1,0 +1,83 @@
+#include "cluster/life/facts.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <type_traits>
+#include <vector>
+
+namespace tessel::life {
+namespace {
+
+/// Hands each number among a value's TESSEL_FIELDS to `visit`, which may change it. An optional
+/// value is 0, or 1 and then its own.
+template <class Visit>
+struct Numbers {
+  Visit visit;
+
+  void operator()(auto&... fields) { (take(fields), ...); }
+
+  template <class Value>
+  void take(std::optional<Value>& value) {
+    bool is_present = value.has_value();
+    take(is_present);
+    if (is_present) take(value ? *value : value.emplace());
+  }
+
+  template <class Value>
+  void take(Value& value) {
+    if constexpr (std::is_class_v<Value>) {
+      value.serialize(*this);
+    } else if constexpr (sizeof(Value) == 1) {
+      int number = static_cast<int>(value);
+      visit(number);
+      value = static_cast<Value>(number);
+    } else {
+      visit(value);
+    }
+  }
+};
+
+template <class Visit>
+void for_each_number(Statement& what, Visit visit) {
+  std::visit(Numbers<Visit>{visit}, what);
+}
+
+template <class... Kinds>
+std::vector<Statement> one_of_each(std::type_identity<std::variant<Kinds...>>) {
+  return {Kinds{}...};
+}
+
+std::string prefix_of(Run run, const Statement& what) {
+  return fmt::format("{}.{}.", run, std::visit([](const auto& one) { return one.kKind; }, what));
+}
+
+}  // namespace
+
+Fact make_fact(Run run, Statement what) {
+  std::string name = prefix_of(run, what);
+  for_each_number(what, [&](auto number) {
+    name += fmt::format("{}{}", name.ends_with('.') ? "" : "_", number);
+  });
+  return {std::move(name), run, what};
+}
+
+std::optional<Fact> parse_fact(const std::string& name) {
+  const char* const end = name.data() + name.size();
+  Run run = 0;
+  std::from_chars(name.data(), end, run);
+  for (Statement& what : one_of_each(std::type_identity<Statement>())) {
+    const std::string prefix = prefix_of(run, what);
+    if (!name.starts_with(prefix)) continue;
+    const char* next = name.data() + prefix.size();
+    for_each_number(what, [&](auto& number) {
+      next = std::from_chars(next, end, number).ptr;
+      if (next != end) ++next;
+    });
+    if (Fact fact = make_fact(run, what); fact.name == name) return fact;
+    return Fact{name, run, Garbled{std::holds_alternative<Voted>(what)}};
+  }
+  return std::nullopt;
+}
+
+}  // namespace tessel::life

@@ -1,0 +1,54 @@
+// What a job's facts add up to. Nothing else reads them.
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "cluster/life/facts.h"
+
+namespace tessel::life {
+
+struct JobState {
+  Run run = 0;    // The latest that has begun.
+  Turn turn = 0;  // Of the latest keeper.
+  Run stopped_run = -1;
+  std::set<std::uint64_t> keepers;  // Of that run.
+  bool is_on_network = false;
+  std::optional<Fact> end;  // The latest keeper's `Ended` or `Finished`.
+  std::int64_t closings = 0;
+
+  enum class Outputs { in_place, waiting, abandoned };
+  std::optional<Fact> finish;  // The `Finished` that stands, if any.
+  Outputs outputs = Outputs::in_place;
+
+  std::vector<Asked> asked;  // In order.
+  std::int64_t last_asked = 0, last_answered = 0;
+
+  std::optional<Fact> vote;  // The latest `Voted`.
+  bool has_whole_vote = false;
+  protocol::Unheard notes;  // What the `Saved` add up to.
+  protocol::Memory memory;  // The vote's, with those and the dismissals.
+  std::vector<Fact> dismissals, last_words;
+  bool has_unheard_stop = false;  // The machines were stopped in this run, as by a signal.
+
+  /// The number for a run that a user begins now. No stop names it yet.
+  Run next_run() const;
+  /// Whether a keeper may take a dead one's place, and go on with the latest run. If that has
+  /// ended, only the user may begin another.
+  bool may_take_over() const;
+  /// The run that a stop names. `locked` is the one for which the keeper's lock is held, which may
+  /// not have begun yet.
+  Run run_to_stop(std::optional<Run> locked) const;
+  bool is_stop_asked(Run of) const;
+  /// Whether all is computed, logged and in place.
+  bool is_finished() const;
+  protocol::Witness last_save() const;
+};
+
+/// The order of the facts does not matter, nor do any that are `superseded`.
+JobState fold(std::vector<Fact> facts, JobId job);
+
+/// The names of those that say nothing beside the others. They may go once the others are synced.
+std::vector<std::string> superseded(const std::vector<Fact>& facts);
+
+}  // namespace tessel::life
