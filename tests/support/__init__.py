@@ -3,4 +3,4 @@
 from .command import ROOT, SANITIZED, TESSEL, Result, Running, Tessel
 from .observing import copy_keys, events_in, facts, files_in, locked, wait_until
 
-__all__ = ["ROOT", "SANITIZED", "TESSEL", "Result", "Running", "Tessel", "copy_keys", "events_in", "files_in", "locked", "wait_until"]
+__all__ = ["ROOT", "SANITIZED", "TESSEL", "Result", "Running", "Tessel", "copy_keys", "events_in", "facts", "files_in", "locked", "wait_until"]

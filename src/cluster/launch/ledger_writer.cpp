@@ -67,13 +67,13 @@ void LedgerWriter::begin() {
   const Machines& machines = request_.machines;
   const bool chooses_host = machines.launcher != Launcher::none &&
                             machines.launcher != Launcher::simulated && machines.interface.empty();
-  found_ =
-      (request_.saves() ? node::JobDirectory(request_.job_folder).book() : ledger_->book()).state();
+  const life::Book book =
+      request_.saves() ? node::JobDirectory(request_.job_folder).book() : ledger_->book();
+  begun_.keeper = hash_text(unique_suffix());
+  found_ = book.begin(request_.run, begun_.keeper,
+                      chooses_host && !node::is_loopback(net::own_host("")));
+  begun_.turn = found_.turn + 1;
   was_finished_ = found_.finish.has_value();
-  begun_ = {found_.turn + 1, hash_text(unique_suffix()),
-            chooses_host && !node::is_loopback(net::own_host(""))};
-  ledger_->book().add(request_.run, begun_, Durability::cached);
-  ledger_->book().sweep();
 }
 
 bool LedgerWriter::has_lost_directory() const {

@@ -160,8 +160,7 @@ FileDescriptor lock_unless_running(Request& request, const Ledger& ledger, bool 
   FileDescriptor lock;
   RunState state;
   const auto is_settled = [&] {
-    const life::JobState facts = ledger.book().state();
-    request.run = takes_over ? std::max<life::Run>(facts.run, 1) : facts.next_run();
+    request.run = ledger.book().state().run_to_keep(takes_over);
     lock = ledger.lock_as_keeper(request.run);
     if (!lock) state = ledger.state().value_or(RunState{.ended = true});
     return lock || !state.ended;

@@ -50,17 +50,15 @@ bool add_what_is_witnessed(protocol::Status& status, const Ledger& ledger, bool 
   protocol::Witness saved = memory.witnessed;
   saved.include(memory.shown);
   if (saved.generation == 0) return true;  // No client has been here: the directory may be a copy.
-  const std::int64_t known = saved.iteration;
+  const protocol::Witness known = saved;
   if (is_live) saved.include({status.saved, 0, status.generation});
   status.iteration = std::max(status.iteration, saved.iteration);
   try {
-    if (saved.iteration > known) directory.book().note_save({saved});
-    // The keeper may be about to sync what has just been read.
-    if (saved.iteration <= known) directory.book().sync();
+    directory.book().make_lasting(saved, known);
     status.saved = saved.iteration;
     return true;
   } catch (const WorldError& error) {
-    status.saved = known;
+    status.saved = known.iteration;
     if (status.reason.empty())
       status.reason =
           fmt::format("later saves are not shown until they can be noted: {}", error.what());

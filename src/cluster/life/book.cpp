@@ -39,12 +39,17 @@ void Book::sync_and_remove(const std::vector<std::string>& names) const {
   for (const std::string& name : names) shelf_->remove(name);
 }
 
-void Book::sweep() const {
+JobState Book::begin(Run run, std::uint64_t keeper, bool is_on_network) const {
+  JobState before = state();
+  add(run, Begun{before.turn + 1, keeper, is_on_network}, Durability::cached);
   if (const auto names = superseded(facts()); !names.empty()) sync_and_remove(names);
+  return before;
 }
 
 void Book::vote(Run run, std::optional<Fact>& last, const protocol::Memory& memory) const {
-  Fact next = make_fact(run, Voted{job_, last ? last->as<Voted>()->serial + 1 : 1, memory});
+  // A rename that fails may have taken effect, as on NFS, so no serial number is used twice.
+  const std::int64_t serial = last ? ++std::get<Voted>(last->what).serial : 1;
+  Fact next = make_fact(run, Voted{job_, serial, memory});
   if (!last || !shelf_->rename(last->name, next.name))
     shelf_->put(next.name, "", Durability::synced);
   last = std::move(next);
@@ -58,6 +63,11 @@ void Book::note_save(const protocol::Unheard& news) const {
   std::vector<std::string> names = superseded(all);
   std::erase(names, all.back().name);
   sync_and_remove(names);
+}
+
+void Book::make_lasting(const protocol::Witness& saved, const protocol::Witness& known) const {
+  if (saved.iteration > known.iteration) return note_save({saved});
+  shelf_->sync();  // Its writer may not have got so far.
 }
 
 void Book::dismiss(const protocol::Outcome& outcome, std::uint32_t nonce,

@@ -44,14 +44,16 @@ class Book {
 
   void add(Run run, const Statement& what, Durability durability, std::string_view text = {}) const;
   void sync() const { shelf_->sync(); }
-  /// Removes what is superseded.
-  void sweep() const;
 
+  /// Adds the `Begun` of the next turn, and removes what is superseded. Returns the state before.
+  JobState begin(Run run, std::uint64_t keeper, bool is_on_network) const;
   /// Adds the `Voted` that follows `last`, and makes it the last. A keeper does this for each save,
   /// so the new fact takes over the old one's file: that needs one sync, and no room.
   void vote(Run run, std::optional<Fact>& last, const protocol::Memory& memory) const;
   /// Once this returns, no later keeper forgets the save.
   void note_save(const protocol::Unheard& news) const;
+  /// The same for a save that is to be shown, where `known` is the last that `state` has given.
+  void make_lasting(const protocol::Witness& saved, const protocol::Witness& known) const;
   /// For a coordinator that sends its nodes away.
   void dismiss(const protocol::Outcome& outcome, std::uint32_t nonce, std::string_view text) const;
   /// Sends away every node that shares the directory and has started by now.

@@ -48,8 +48,12 @@ std::vector<Statement> one_of_each(std::type_identity<std::variant<Kinds...>>) {
   return {Kinds{}...};
 }
 
+std::string_view kind_of(const Statement& what) {
+  return std::visit([](const auto& one) { return one.kKind; }, what);
+}
+
 std::string prefix_of(Run run, const Statement& what) {
-  return fmt::format("{}.{}.", run, std::visit([](const auto& one) { return one.kKind; }, what));
+  return fmt::format("{}.{}.", run, kind_of(what));
 }
 
 }  // namespace
@@ -65,8 +69,11 @@ Fact make_fact(Run run, Statement what) {
 std::optional<Fact> parse_fact(const std::string& name) {
   const char* const end = name.data() + name.size();
   Run run = 0;
-  std::from_chars(name.data(), end, run);
-  for (Statement& what : one_of_each(std::type_identity<Statement>())) {
+  const std::string_view rest(std::from_chars(name.data(), end, run).ptr, end);
+  static const std::vector<Statement> kKinds = one_of_each(std::type_identity<Statement>());
+  for (const Statement& kind : kKinds) {
+    if (rest.find(kind_of(kind)) != 1) continue;
+    Statement what = kind;
     const std::string prefix = prefix_of(run, what);
     if (!name.starts_with(prefix)) continue;
     const char* next = name.data() + prefix.size();

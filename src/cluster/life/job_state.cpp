@@ -120,6 +120,7 @@ bool supersedes(const Fact& later, const Fact& fact) {
   return std::visit(
       Overloaded{
           [&](const Ended&) { return later.as<Begun>() && age_of(later) > age_of(fact); },
+          [&](const Begun&) { return is_next_run; },
           [&](const Finished&) { return undoes_finish(); },
           [&](const Published&) { return undoes_finish(); },
           [&](const Abandoned&) { return undoes_finish(); },
@@ -146,7 +147,9 @@ bool supersedes(const Fact& later, const Fact& fact) {
 
 }  // namespace
 
-Run JobState::next_run() const { return std::max(run, stopped_run) + 1; }
+Run JobState::run_to_keep(bool takes_over) const {
+  return takes_over && run > 0 ? run : std::max(run, stopped_run) + 1;
+}
 
 bool JobState::may_take_over() const { return !end || !end->as<Ended>(); }
 

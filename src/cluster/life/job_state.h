@@ -31,8 +31,8 @@ struct JobState {
   std::vector<Fact> dismissals, last_words;
   bool has_unheard_stop = false;  // The machines were stopped in this run, as by a signal.
 
-  /// The number for a run that a user begins now. No stop names it yet.
-  Run next_run() const;
+  /// The run for a new keeper. Unless that `takes_over` from a dead one, no stop names it yet.
+  Run run_to_keep(bool takes_over) const;
   /// Whether a keeper may take a dead one's place, and go on with the latest run. If that has
   /// ended, only the user may begin another.
   bool may_take_over() const;

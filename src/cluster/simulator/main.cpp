@@ -1,23 +1,34 @@
 // tessel-simulator SEED            replays one schedule, and prints all that happens
 // tessel-simulator FIRST COUNT     runs many, and prints those that break a promise
+// tessel-simulator lives ...       the same with lives.h in place of schedule.h
 #include <fmt/format.h>
 
 #include <iostream>
 
+#include "cluster/simulator/lives.h"
 #include "cluster/simulator/schedule.h"
 
 int main(int count, char** words) {
+  const bool plays_lives = count > 1 && words[1] == std::string_view("lives");
+  count -= plays_lives;
   if (count != 2 && count != 3) {
-    fmt::print(stderr, "usage: {0} SEED, or {0} FIRST COUNT\n", words[0]);
+    fmt::print(stderr, "usage: {0} [lives] SEED, or {0} [lives] FIRST COUNT\n", words[0]);
     return 2;
   }
+  words += plays_lives;
   const std::uint64_t first = std::stoull(words[1]), many = count == 3 ? std::stoull(words[2]) : 1;
   tessel::simulator::Totals totals;
   std::uint64_t violations = 0;
   for (std::uint64_t seed = first; seed < first + many; ++seed) {
-    const auto violation = run_schedule(seed, totals, count == 2 ? &std::cout : nullptr);
+    std::ostream* trace = count == 2 ? &std::cout : nullptr;
+    const auto violation =
+        plays_lives ? tessel::simulator::run_life(seed, trace) : run_schedule(seed, totals, trace);
     if (violation) std::cout << "seed " << seed << ": " << *violation << std::endl;
     violations += violation.has_value();
+  }
+  if (plays_lives) {
+    std::cout << fmt::format("{} lives, {} violations\n", many, violations);
+    return violations > 0;
   }
   std::cout << fmt::format(
       "{} schedules, {:.0f} simulated hours: {} finished, {} failures, {} resumptions, {} pauses, "
