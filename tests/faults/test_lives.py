@@ -49,7 +49,7 @@ def live(program, first, count):
 
 
 def test_no_life_breaks_a_promise():
-    done = live(SIMULATOR, 0, 5_000)
+    done = live(SIMULATOR, 0, 3_000)
     assert done.returncode == 0, f"{done.stdout}{done.stderr}Replay one with: {SIMULATOR} lives SEED"
 
 

@@ -17,7 +17,7 @@ struct PowerCut : std::exception {};
 class Life {
  public:
   Life(std::uint64_t seed, std::ostream* trace)
-      : chance_(seed), trace_(trace), odds_(8 << chance_.below(5)) {}
+      : chance_(seed), trace_(trace), odds_(16 << chance_.below(6)) {}
 
   void play() {
     for (int steps = chance_.below(400); steps > 0; --steps) take_outermost_step();
@@ -38,6 +38,9 @@ class Life {
     int weight;
     bool is_busy = false;
   };
+
+  /// One that is always about would hide some bugs, as `status` would by its syncs.
+  int draw_weight() { return std::array{0, 1, 2, 8}[chance_.below(4)]; }
 
   void take_outermost_step() {
     try {
@@ -71,7 +74,9 @@ class Life {
     note(deed);
     if (is_calm_) return;
     while (chance_.one_in(4)) take_step();
-    if (!chance_.one_in(odds_)) return;
+    // A life has many saves, but only one end.
+    const bool is_rare = deed.find(".finished.") != deed.npos || deed.find("publish") != deed.npos;
+    if (!chance_.one_in(is_rare ? 3 : odds_)) return;
     if (chance_.one_in(3)) throw PowerCut();
     if (chance_.one_in(2)) throw Killed();
     throw WorldError("the disk fails");
@@ -111,6 +116,7 @@ class Life {
 
   void keep() {
     if (!keeper_) return;
+    if (!is_calm_ && chance_.one_in(keepers_ticks_)) throw Killed();
     keeper_->tick();
     has_viewer_ &= !keeper_->has_announced();
     if (!keeper_->has_quit()) return;
@@ -120,7 +126,7 @@ class Life {
 
   /// As launch/run.cpp. Being one actor stands for the door.
   void run() {
-    const bool takes_over = has_viewer_ && !keeper_ && !chance_.one_in(4);
+    const bool takes_over = has_viewer_ && !keeper_ && chance_.one_in(4);
     if (!takes_over && !chance_.one_in(3)) return;
     const int command = takes_over ? last_begun_ : ++world_.commands;
     if (is_stop_under_way_) world_.perhaps_stopped = world_.commands;
@@ -131,7 +137,7 @@ class Life {
     lock_ = {world_.book.state().run_to_keep(takes_over), command};
     note(fmt::format("{} run {}", takes_over ? "takes over" : "locks", lock_->run));
     const life::JobState facts = world_.book.state();
-    const bool is_refused = !takes_over && chance_.one_in(5);
+    const bool is_refused = !takes_over && chance_.one_in(3);
     if (is_refused || (takes_over && !facts.may_take_over()) || (facts.finish && shows_log())) {
       lock_.reset();
       return;
@@ -223,7 +229,8 @@ class Life {
 
   Clock chance_;
   std::ostream* trace_;
-  int odds_;  // Against a fault at each operation.
+  int odds_;                                         // Against a fault at each operation.
+  int keepers_ticks_ = chance_.one_in(2) ? 3 : 100;  // How long one lives, on average.
   life::Launcher launcher_ = chance_.one_in(2) ? life::Launcher::ssh : life::Launcher::simulated;
   std::shared_ptr<FakeShelf> shelf_ =
       std::make_shared<FakeShelf>(chance_, std::bind_front(&Life::between, this));
@@ -231,10 +238,10 @@ class Life {
 
   std::array<Actor, 6> actors_{{{"keeper", &Life::keep, 10},
                                 {"run", &Life::run, 6},
-                                {"stop", &Life::stop, 1},
-                                {"status", &Life::status, 3},
+                                {"stop", &Life::stop, draw_weight()},
+                                {"status", &Life::status, draw_weight()},
                                 {"machines", &Life::compute, 10},
-                                {"trouble", &Life::make_trouble, 2}}};
+                                {"trouble", &Life::make_trouble, draw_weight()}}};
   const char* acting_ = "";
   bool is_calm_ = false;
 
