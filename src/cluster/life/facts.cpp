@@ -21,7 +21,8 @@ struct Numbers {
   void take(std::optional<Value>& value) {
     bool is_present = value.has_value();
     take(is_present);
-    if (is_present) take(value ? *value : value.emplace());
+    if (!is_present) return value.reset();
+    take(value ? *value : value.emplace());
   }
 
   template <class Value>

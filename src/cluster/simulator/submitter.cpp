@@ -77,6 +77,7 @@ void FakeKeeper::follow_machines() {
       world_.book.add(state_.run, life::Reopened{turn_}, Durability::synced);
     was_finished_ &= end.has_value();
     memory_.witnessed.include(machines_.saved);
+    memory_.note_running(machines_.saved.epoch);
     world_.book.vote(state_.run, vote_, memory_);
   } catch (const WorldError&) {
     return;
