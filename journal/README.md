@@ -123,3 +123,8 @@ Start with [where the main job stands](the-main-job.md).
 | [Calls from outside](outside-calls.md) | The checker binds them, and says which defaults cannot be copied |
 | [Closures, and arrays in tuples](closures-and-groups.md) | The checker resolves both; a stacked LSQR has 8 passes in place of 12 |
 | [Members that run side by side](each.md) | The body of an `each` is a job of one tile on a second thread; contributions are applied in order |
+
+## Growth: a job's life
+| Entry | Outcome |
+|---|---|
+| [One ledger of facts](ledger.md) | Numbered runs, facts in file names, and a keeper under the simulator |
