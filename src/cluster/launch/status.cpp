@@ -216,7 +216,9 @@ std::string stop(const fs::path& job_directory) {
   }
   const StopAnswer answer = directory ? stop_job(ledger.folder()) : StopAnswer::none;
   const bool stopped = answer == StopAnswer::confirmed;
-  if (!stopped && !is_attended && !ledger.has_keeper()) return stop_unconfirmed(ledger, answer);
+  // A command that has come meanwhile holds the lock for a later run than the one named.
+  if (!stopped && !is_attended)
+    return ledger.has_keeper() ? stop(job_directory) : stop_unconfirmed(ledger, answer);
   if (!stopped) ask();
   for (int tries = 0; ledger.kept_run().value_or(named + 1) <= named; ++tries) {
     if (tries >= 500 && stopped && directory->has_ended()) return kStopped;
