@@ -56,13 +56,14 @@ Boundary StatementLowering::boundary_of(const tree::Members& members) {
 
 Program StatementLowering::lower_body(const tree::Loop& loop) {
   Boundary boundary = boundary_of(*loop.members);
-  const auto outer = std::tuple(builder_, *current_, linkages_, sources_, exited_, counted_loop_,
-                                changing_, outer_variables_);
+  const auto outer = std::tuple(builder_, *current_, sources_, exited_, counted_loop_, changing_,
+                                outer_variables_);
   outer_variables_.merge(start_afresh(builder_.program));
   builder_.procedure = kMain;
   ++builder_.loop_depth;
   builder_.changing = arrays_from(changing_ = facts_.arrays_stored_by({loop}));
-  linkages_.clear();
+  // Moved, not copied: the procedures around this loop point into it.
+  auto outer_linkages = std::exchange(linkages_, {});
   counted_loop_ = CountedLoop::iterate;
 
   boundary.index = builder_.new_given(source_.variables[loop.counter->variable].name);
@@ -90,8 +91,9 @@ Program StatementLowering::lower_body(const tree::Loop& loop) {
   body.boundary = std::move(boundary);
   mark_guards(body);
 
-  std::tie(builder_, *current_, linkages_, sources_, exited_, counted_loop_, changing_,
-           outer_variables_) = outer;
+  std::tie(builder_, *current_, sources_, exited_, counted_loop_, changing_, outer_variables_) =
+      outer;
+  linkages_ = std::move(outer_linkages);
   return body;
 }
 

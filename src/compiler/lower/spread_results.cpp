@@ -22,6 +22,7 @@ int count_names(const tree::Program& program, VariableId variable) {
 
 /// Finds the reads of a small array that a distributed one would serve about as well. A lookup by
 /// another array's values would become a gather, and one in a scalar loop a round for each trip.
+/// The members of an `each` need all of it.
 class CheapReads {
  public:
   CheapReads(VariableId variable, std::size_t rank) : variable_(variable), rank_(rank) {}
@@ -34,7 +35,7 @@ class CheapReads {
       for_each_expression(stmt, [&](Expr& expr) {
         if (!assign || &expr != &assign->target) search(expr, is_sweep || !(in_loop || loop));
       });
-      if (loop) {
+      if (loop && !loop->members) {
         search(loop->prelude, true);
         search(loop->body, true);
       }

@@ -7,7 +7,16 @@
 namespace tessel::runtime::members {
 namespace {
 
-Terms::Array gather(Worker& worker, const plan::OuterArray& outer, Copies& copies) {
+/// Whether some member has no row of its own, so that the border shows it another's.
+bool shows_other_rows(const Terms::Array& array, kernel::Range members) {
+  const Border border = array.format.border;
+  return array.use.own_dimension && border != Border::none && border != Border::constant &&
+         kernel::range_meet(array.region.ranges[*array.use.own_dimension], members).count <
+             members.count;
+}
+
+Terms::Array gather(Worker& worker, const plan::OuterArray& outer, kernel::Range members,
+                    Copies& copies) {
   Instance& instance = worker.instances[outer.array];
   Terms::Array array{outer.array, outer.use, worker.plan.arrays[outer.array].element,
                      instance.region, instance.format};
@@ -19,7 +28,8 @@ Terms::Array gather(Worker& worker, const plan::OuterArray& outer, Copies& copie
 
   // A copy of a small array costs less than a request for each batch's rows.
   const auto bytes = double(instance.region.size()) * double(instance.format.element_bytes);
-  if (!array.use.is_stored && (array.is_sparse() || bytes <= threshold<double>(1 << 18, 64)))
+  if (!array.use.is_stored && (array.is_sparse() || bytes <= threshold<double>(1 << 18, 64) ||
+                               shows_other_rows(array, members)))
     array.use.own_dimension.reset();
 
   if (!array.is_copied() || array.use.is_stored) copies.erase(array.id);
@@ -57,7 +67,7 @@ Terms gather_terms(Worker& worker, const plan::Members& step, Copies& copies) {
                                                     : identity_of(combine, type));
   }
   for (const plan::OuterArray& outer : boundary.arrays)
-    terms.arrays.push_back(gather(worker, outer, copies));
+    terms.arrays.push_back(gather(worker, outer, terms.range, copies));
   return terms;
 }
 
