@@ -249,18 +249,6 @@ def test_a_seed_that_once_broke_one(seed):
     assert simulate(SIMULATOR, seed, 1).returncode == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/woken_coordinator_lists_every_machine.md")
-def test_machines_are_listed_only_once_they_count():
-    words = ["--gtest_also_run_disabled_tests", "--gtest_filter=*AWokenCoordinatorListsNoMachines"]
-    assert "do not count yet" not in subprocess.run([BUILD / "tests" / "simulator_test", *words], capture_output=True, text=True).stdout
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/changing_coordinators_outlast_the_pause_limit.md")
-def test_a_job_ends_if_all_its_machines_lose_large_packets():
-    words = ["--gtest_also_run_disabled_tests", "--gtest_filter=*AJobEndsIfAllItsMachinesLoseLargePackets"]
-    assert "it never ends" not in subprocess.run([BUILD / "tests" / "simulator_test", *words], capture_output=True, text=True).stdout
-
-
 @pytest.mark.parametrize("seed", [60003426, 63022458])
 def test_a_straggler_is_replaced_also_if_unsaved_work_grows_as_fast_as_the_loss(seed):
     assert simulate(SIMULATOR, seed, 1).returncode == 0

@@ -223,6 +223,7 @@ class Node {
   /// the directory first, unless that hangs.
   void tell_status(const protocol::Peer& asker) {
     const auto answer = [this, asker] {
+      look_at_clock();
       if (askers_.erase(asker) > 0 && !status_) machine_.receive(asker, protocol::StatusRequest{});
     };
     askers_[asker] = loop_.after(1s, answer);
@@ -243,8 +244,15 @@ class Node {
       mesh_.send(peer, protocol::Ping{.sent_ns = now_ns()});
   }
 
+  void look_at_clock() {
+    const net::Clock::time_point now = net::Clock::now();
+    if (now - std::exchange(last_awake_, now) >= protocol::ticks::sleep * protocol::kTickLength)
+      machine_.note_sleep();
+  }
+
   void tick() {
     if (status_) return;
+    look_at_clock();
     crew_.tick();
     time_round_trips();
     machine_.tick();
@@ -348,6 +356,7 @@ class Node {
   bool noting_ = false;
   bool reading_mark_ = false, beats_ = false, has_left_word_ = false;
   std::int64_t ticks_ = 0;
+  net::Clock::time_point last_awake_ = net::Clock::now();
   int unwritten_restarts_ = 0, standing_ = 0;
   std::optional<ExitStatus> status_;
   std::vector<net::Wait> waits_;

@@ -344,7 +344,11 @@ Status Coordinator::status() const {
   }
   for (const auto& [peer, follower] : followers_) {
     const NodeProfile& profile = follower.profile;
-    if (follower.joining && !pause_) {
+    // What is heard in the first second may have been sent before the sleep.
+    const bool may_have_left =
+        leader() && woken_ && now_ - follower.silence < *woken_ + ticks::second;
+    if (may_have_left && status.state == JobState::running) status.state = JobState::recovering;
+    if ((follower.joining || may_have_left) && !pause_) {
       status.joining.push_back(profile.name);
       continue;
     }

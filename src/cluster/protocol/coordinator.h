@@ -70,6 +70,8 @@ class Coordinator {
   void receive(const Peer& from, Message message);
   void lost(const Peer& peer);
   void tick();
+  /// It has stood still for so long that the job may have gone on without it.
+  void note_sleep() { woken_ = now_; }
   /// Sends its followers and clients to one with a better claim, or to nobody if it resigns.
   void give_way(const Peer& successor);
 
@@ -316,6 +318,7 @@ class Coordinator {
   std::optional<Ticks> stopping_since_;  // From then on it leads no new epoch.
   std::optional<Ticks> last_notice_;     // While some follower may be leaving.
   std::optional<Pause> pause_;
+  std::optional<Ticks> woken_;
   Ticks paused_for_ = 0;  // In all, since the job last got further.
 };
 

@@ -183,6 +183,10 @@ void Machine::resign() {
   until_candidacy_ = ticks::silence;
 }
 
+void Machine::note_sleep() {
+  if (coordinator_) coordinator_->note_sleep();
+}
+
 void Machine::tick() {
   if (ended_) return;
   member_.tick();

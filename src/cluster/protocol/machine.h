@@ -24,6 +24,8 @@ class Machine {
   void lost(const Peer& peer);
   /// To be called every `kTickLength`, and once at the start.
   void tick();
+  /// To be called before anything else, if no tick has come for `ticks::sleep`.
+  void note_sleep();
   /// Asks for the job to be saved and stopped.
   void stop_job();
   /// This machine is about to be taken away. It ends as soon as the job can spare it.

@@ -13,9 +13,11 @@ inline constexpr std::chrono::milliseconds kTickLength{100};
 namespace ticks {
 
 inline constexpr int second = 10;
-inline constexpr int heartbeat = 3;    // Between heartbeats.
-inline constexpr int recent = 15;      // A peer heard within this is taken to be alive.
-inline constexpr int silence = 50;     // A peer not heard for this long is given up.
+inline constexpr int heartbeat = 3;  // Between heartbeats.
+inline constexpr int recent = 15;    // A peer heard within this is taken to be alive.
+inline constexpr int silence = 50;   // A peer not heard for this long is given up.
+inline constexpr int sleep = 35;     // A node that gets no tick for so long may have been given up.
+inline constexpr int settled = 1200;   // A coordinator that lasts so long is not just one of many.
 inline constexpr int call = 5;         // Between attempts to find other nodes.
 inline constexpr int turn = 10;        // For a successor to call, before the next in line stands.
 inline constexpr int latecomers = 10;  // For machines that would be welcome but are not needed.

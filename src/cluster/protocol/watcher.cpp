@@ -100,6 +100,28 @@ void Watcher::answer(const Peer& from, const Invitation& invitation) {
   alone_for_ = 0;
   heed_notes();
   attach();
+  note_succession(from);
+}
+
+/// A job that keeps changing its coordinator, and saves nothing more, is as good as paused.
+void Watcher::note_succession(const Peer& coordinator) {
+  constexpr int kMostInVain = 8;
+  constexpr char kReason[] =
+      "the job keeps changing its coordinator, and gets no further. The network may be losing "
+      "large packets; check the MTU";
+  Successions& all = successions_;
+  if (std::exchange(all.last, coordinator) == coordinator || all.since_last < ticks::silence)
+    return;
+  const std::int64_t saved = diary_.latest().witnessed.iteration;
+  if (saved != all.saved || all.since_last > ticks::settled) all = {coordinator, saved};
+  const std::int64_t lasted = std::exchange(all.since_last, 0);
+  if (++all.count == kMostInVain) tell({Event::Kind::paused, 0, kReason});
+  if (all.count > kMostInVain) all.paused_for += lasted;
+  if (all.paused_for <= job_.pause_limit_s * ticks::second) return;
+  stop();
+  end({ExitStatus::try_later,
+       fmt::format("the job was paused for more than {} s: {}", job_.pause_limit_s, kReason),
+       true});
 }
 
 /// The job may have saved while this client was out of touch. Once the user has agreed to give its
@@ -348,6 +370,7 @@ void Watcher::tick() {
          ". Until that is mended no save is announced, and the job cannot begin or end");
   }
   if (ending_) return tick_ending();
+  ++successions_.since_last;
   look_at_archive();
   if (followed_.coordinator.empty()) return tick_alone();
   if (++silence_ >= ticks::silence) lose_coordinator();

@@ -91,6 +91,7 @@ class Watcher {
   void pass_on(PrintedLines lines);
   void tell_failures();
   void lose_coordinator();
+  void note_succession(const Peer& coordinator);
   void tick_alone();
   void end(Outcome outcome);
   void record_end();
@@ -136,6 +137,14 @@ class Watcher {
   std::optional<std::int64_t> at_stake_;
   std::vector<Event> failures_;  // Not yet passed on.
   bool awaits_start_ = false;
+
+  // Each coordinator counts failures and pauses afresh, so only a client sees that none lasts.
+  struct Successions {
+    Peer last;
+    std::int64_t saved = 0;  // While these were counted.
+    int count = 0;
+    std::int64_t since_last = 0, paused_for = 0;
+  } successions_;
 
   std::optional<int> stopping_for_;
   bool is_job_stopping_ = false;        // Whoever has asked for that.

@@ -3,6 +3,8 @@
 #include <cxxabi.h>
 #include <fmt/format.h>
 
+#include "cluster/protocol/timing.h"
+
 namespace tessel::simulator {
 namespace {
 
@@ -60,6 +62,8 @@ void Node::receive(const Peer& from, Message message) { machine.receive(from, st
 void Node::lost(const Peer& peer) { machine.lost(peer); }
 
 void Node::tick() {
+  const Time gap = clock_.now() - std::exchange(last_tick_, clock_.now());
+  if (gap >= protocol::ticks::sleep * protocol::kTickLength) machine.note_sleep();
   if (cluster_.is_directory_shared) use_directory();
   if (auto stop = machine.unheard_stop(); stop && !drive_.full) drive_.contents.stop = stop;
   machine.ended() ? kill(false) : machine.tick();

@@ -30,6 +30,7 @@ class Node final : public Process {
   Cluster& cluster_;
   Drive& drive_;
   int dismissals_seen_;
+  Time last_tick_ = clock_.now();
   bool has_left_word_ = false;
   std::optional<protocol::Unheard> noted_;
 };

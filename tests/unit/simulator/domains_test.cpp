@@ -205,7 +205,7 @@ TEST(Domains, AThirdOfHundredsMayBeLostWithAllWhoKnowTheWholeRoster) {
 }
 
 // tests/faults/test_simulator.py expects this to fail.
-TEST(Domains, DISABLED_AWokenCoordinatorListsNoMachines) {
+TEST(Domains, AWokenCoordinatorListsNoMachines) {
   Rehearsal job(2, 1);
   ASSERT_TRUE(job.await(Kind::saved));
   Node& first = *job.cluster.hosts[job.coordinator()].node;

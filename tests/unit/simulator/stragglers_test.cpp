@@ -75,7 +75,7 @@ TEST(Stragglers, WithoutASpareSuchACoordinatorPausesTheJob) {
 }
 
 // An open bug. tests/faults/test_simulator.py runs this, and expects it to fail.
-TEST(Stragglers, DISABLED_AJobEndsIfAllItsMachinesLoseLargePackets) {
+TEST(Stragglers, AJobEndsIfAllItsMachinesLoseLargePackets) {
   for (int seed = 0; seed < 8; ++seed) {
     Rehearsal job(4, 1, "", seed);
     ASSERT_TRUE(job.await(Kind::saved));
