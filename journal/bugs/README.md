@@ -25,7 +25,7 @@ writer, and none of the formats' rarer features.
 
 | Cause | The rule's home | Bugs |
 |---|---|---|
-| A file was replaced carelessly | `base/files/temporary` | [acl in a container blocks the write](acl_in_a_container_blocks_the_write.md), [added dataset stops a job that reads](added_dataset_stops_a_job_that_reads.md), [base is fetched while h5py writes](base_is_fetched_while_h5py_writes.md), [full disk keeps a draft](full_disk_keeps_a_draft.md), [full disk under hdf5 ends the job](full_disk_under_hdf5_ends_the_job.md), [h5py addition is lost at the rename](h5py_addition_is_lost_at_the_rename.md), [hdf5 through a link differs after a recovery](hdf5_through_a_link_differs_after_a_recovery.md), [hdf5 writer without locks loses its work](hdf5_writer_without_locks_loses_its_work.md), [job removes a living jobs draft of a piece](job_removes_a_living_jobs_draft_of_a_piece.md), [output ignores old files mode](output_ignores_old_files_mode.md), [output named partial loses its pieces](output_named_partial_loses_its_pieces.md), [output replaces symbolic link](output_replaces_symbolic_link.md), [piece is rewritten just before its removal](piece_is_rewritten_just_before_its_removal.md), [protected output is refused at the end](protected_output_is_refused_at_the_end.md), [removed output folder ends the job](removed_output_folder_ends_the_job.md), [renamed output loses its pieces](renamed_output_loses_its_pieces.md), [report ignores the file it replaces](report_ignores_the_file_it_replaces.md), [run removes a living runs draft](run_removes_a_living_runs_draft.md), [run removes the pieces of the next](run_removes_the_pieces_of_the_next.md), [runs lose each others datasets](runs_lose_each_others_datasets.md), [saving job drops newer datasets](saving_job_drops_newer_datasets.md), [sign is left by a power cut](sign_is_left_by_a_power_cut.md), [stranger keeps the turn in a sticky folder](stranger_keeps_the_turn_in_a_sticky_folder.md), [unsynced output destroys the old file](unsynced_output_destroys_the_old_file.md) |
+| A file was replaced carelessly | `base/files/temporary` | [acl in a container blocks the write](acl_in_a_container_blocks_the_write.md), [added dataset stops a job that reads](added_dataset_stops_a_job_that_reads.md), [base is fetched while h5py writes](base_is_fetched_while_h5py_writes.md), [full disk keeps a draft](full_disk_keeps_a_draft.md), [full disk under hdf5 ends the job](full_disk_under_hdf5_ends_the_job.md), [h5py addition is lost at the rename](h5py_addition_is_lost_at_the_rename.md), [hdf5 through a link differs after a recovery](hdf5_through_a_link_differs_after_a_recovery.md), [hdf5 writer without locks loses its work](hdf5_writer_without_locks_loses_its_work.md), [job removes a living jobs draft of a piece](job_removes_a_living_jobs_draft_of_a_piece.md), [lent input is replaced in mid-job](lent_input_is_replaced_in_mid_job.md), [output ignores old files mode](output_ignores_old_files_mode.md), [output named partial loses its pieces](output_named_partial_loses_its_pieces.md), [output replaces symbolic link](output_replaces_symbolic_link.md), [piece is rewritten just before its removal](piece_is_rewritten_just_before_its_removal.md), [protected output is refused at the end](protected_output_is_refused_at_the_end.md), [removed output folder ends the job](removed_output_folder_ends_the_job.md), [renamed output loses its pieces](renamed_output_loses_its_pieces.md), [report ignores the file it replaces](report_ignores_the_file_it_replaces.md), [run removes a living runs draft](run_removes_a_living_runs_draft.md), [run removes the pieces of the next](run_removes_the_pieces_of_the_next.md), [runs lose each others datasets](runs_lose_each_others_datasets.md), [saving job drops newer datasets](saving_job_drops_newer_datasets.md), [sign is left by a power cut](sign_is_left_by_a_power_cut.md), [stranger keeps the turn in a sticky folder](stranger_keeps_the_turn_in_a_sticky_folder.md), [unsynced output destroys the old file](unsynced_output_destroys_the_old_file.md) |
 | A write changed more, or less, than its dataset | `base/files/hdf5_write` | [copy without its folder of pieces is nan](copy_without_its_folder_of_pieces_is_nan.md), [dataset copied out of its pieces file is nan](dataset_copied_out_of_its_pieces_file_is_nan.md), [dataset takes the compilers name](dataset_takes_the_compilers_name.md), [h5py reads fill for a piece it cannot open](h5py_reads_fill_for_a_piece_it_cannot_open.md), [hdf5 output is dated](hdf5_output_is_dated.md), [hdf5 user block destroys file](hdf5_user_block_destroys_file.md), [hdf5 write through linked group](hdf5_write_through_linked_group.md), [linked dataset loses its attributes](linked_dataset_loses_its_attributes.md), [many pieces read as fill values](many_pieces_read_as_fill_values.md), [nested record ruins a netcdf file](nested_record_ruins_a_netcdf_file.md), [netcdf missing integers become data](netcdf_missing_integers_become_data.md), [netcdf output is scaled twice](netcdf_output_is_scaled_twice.md), [netcdf scalar gets a dimension](netcdf_scalar_gets_a_dimension.md), [netcdf variable named as a dimension](netcdf_variable_named_as_a_dimension.md), [pieces of a kept dataset are removed](pieces_of_a_kept_dataset_are_removed.md), [recovery drops appended netcdf records](recovery_drops_appended_netcdf_records.md), [recovery refuses a grown netcdf variable](recovery_refuses_a_grown_netcdf_variable.md), [repeated writes move values in a shared file](repeated_writes_move_values_in_a_shared_file.md), [replaced variable ruins netcdf file](replaced_variable_ruins_netcdf_file.md), [values share one dataset](values_share_one_dataset.md) |
 | A reader guessed, cropped or filled in | `base/files` | [appended npz member is ignored](appended_npz_member_is_ignored.md), [extern library with hdf5 zeroes a read](extern_library_with_hdf5_zeroes_a_read.md), [fortran markers are read as data](fortran_markers_are_read_as_data.md), [hdf5 array type and lzf are not read](hdf5_array_type_and_lzf_are_not_read.md), [hdf5 clips numbers of unusual types](hdf5_clips_numbers_of_unusual_types.md), [hdf5 source on a failing disk read as fill](hdf5_source_on_a_failing_disk_read_as_fill.md), [hdf5 source that gained rows is refused](hdf5_source_that_gained_rows_is_refused.md), [input bound to an own file is refused](input_bound_to_an_own_file_is_refused.md), [interpreter reads input for own file](interpreter_reads_input_for_own_file.md), [long fortran record misread](long_fortran_record_misread.md), [missing hdf5 parts read as fill](missing_hdf5_parts_read_as_fill.md), [netcdf coordinate with two unlimited dimensions](netcdf_coordinate_with_two_unlimited_dimensions.md), [netcdf does not see a complex output](netcdf_does_not_see_a_complex_output.md), [netcdf fill value rounds large integers](netcdf_fill_value_rounds_large_integers.md), [netcdf masks differ from library](netcdf_masks_differ_from_library.md), [netcdf short record variable](netcdf_short_record_variable.md), [netcdf small array of integers is unpacked](netcdf_small_array_of_integers_is_unpacked.md), [npy fields with titles lose their names](npy_fields_with_titles_lose_their_names.md), [raw fortran order skips small arrays](raw_fortran_order_skips_small_arrays.md), [record field is cropped](record_field_is_cropped.md), [repeated integers of a file wrap](repeated_integers_of_a_file_wrap.md), [segy irregular survey read as cube](segy_irregular_survey_read_as_cube.md), [segy layout fields ignored](segy_layout_fields_ignored.md), [segy refused for two regions](segy_refused_for_two_regions.md), [segy single line mixes its gathers](segy_single_line_mixes_its_gathers.md), [segy writes large samples as infinity](segy_writes_large_samples_as_infinity.md), [unfit format is refused after the work](unfit_format_is_refused_after_the_work.md) |
 | A caller got other than this call's results | `python/tessel`, `tools/resident` | [c caller gets a record as another](c_caller_gets_a_record_as_another.md), [c caller gets changed numbers](c_caller_gets_changed_numbers.md), [c gets another calls result](c_gets_another_calls_result.md), [c records are read without their padding](c_records_are_read_without_their_padding.md), [callers output goes into the jobs socket](callers_output_goes_into_the_jobs_socket.md), [copy of a job uses freed memory](copy_of_a_job_uses_freed_memory.md), [ctrl c in python leaves the job running](ctrl_c_in_python_leaves_the_job_running.md), [ctrl c leaves half a replace](ctrl_c_leaves_half_a_replace.md), [fortran associate passes other elements](fortran_associate_passes_other_elements.md), [fortran assumed size array is put as empty](fortran_assumed_size_array_is_put_as_empty.md), [fortran empty array is refused](fortran_empty_array_is_refused.md), [fortran empty expression is refused](fortran_empty_expression_is_refused.md), [generic region after a grid is refused](generic_region_after_a_grid_is_refused.md), [magic misses parameters](magic_misses_parameters.md), [misfit argument ends resident job](misfit_argument_ends_resident_job.md), [operator changes its vector](operator_changes_its_vector.md), [output named like an inout is dropped](output_named_like_an_inout_is_dropped.md), [python deletes what it cannot load](python_deletes_what_it_cannot_load.md), [python discards written files](python_discards_written_files.md), [python does not sync a jobs inputs](python_does_not_sync_a_jobs_inputs.md), [python fails on a nested record](python_fails_on_a_nested_record.md), [python inout checked too late](python_inout_checked_too_late.md), [python inout small array is not changed](python_inout_small_array_is_not_changed.md), [python inout twice loses an update](python_inout_twice_loses_an_update.md), [python job hides changed inputs](python_job_hides_changed_inputs.md), [python keeps two files under one name](python_keeps_two_files_under_one_name.md), [python lists lose names masks and digits](python_lists_lose_names_masks_and_digits.md), [python misses failure without sigchld](python_misses_failure_without_sigchld.md), [python overwrites input file](python_overwrites_input_file.md), [python reads another file past a link](python_reads_another_file_past_a_link.md), [python record parameter by position](python_record_parameter_by_position.md), [python record with lambda cannot come back](python_record_with_lambda_cannot_come_back.md), [python refuses named tuples as rows](python_refuses_named_tuples_as_rows.md), [python returns stale outputs](python_returns_stale_outputs.md), [python unmasks a list of rows](python_unmasks_a_list_of_rows.md), [python writes through links in the jobs directory](python_writes_through_links_in_the_jobs_directory.md), [refused replace changes an input](refused_replace_changes_an_input.md), [resident array default is a copy](resident_array_default_is_a_copy.md), [resident call gives some of many defaults](resident_call_gives_some_of_many_defaults.md), [resident converted default loses its marks](resident_converted_default_loses_its_marks.md), [resident default changed by a later one](resident_default_changed_by_a_later_one.md), [resident default hidden by parameter](resident_default_hidden_by_parameter.md), [resident default is converted late](resident_default_is_converted_late.md), [resident default is spelt twice](resident_default_is_spelt_twice.md), [resident default sees a later parameter](resident_default_sees_a_later_parameter.md), [resident ignores given input](resident_ignores_given_input.md), [resident index hides a default](resident_index_hides_a_default.md), [resident job refuses imported inputs](resident_job_refuses_imported_inputs.md) |

@@ -57,6 +57,10 @@ class Lender {
   virtual Stamp stamp_of(const std::string& path) = 0;
   virtual job::Input input_at(const Location& location, Acquaintance acquaintance) = 0;
   virtual std::uint64_t hash_of(const job::Input& input, Acquaintance acquaintance) = 0;
+  virtual std::vector<std::string> aliases_among(const Location& location,
+                                                 std::vector<std::string> names) = 0;
+  /// A hash of `entry_of`, for an input or an output.
+  virtual std::uint64_t identity_of(const std::string& path) = 0;
   /// Costs nothing until it is read.
   virtual std::shared_ptr<Loan> open(const Location& location, std::int64_t size) = 0;
 };

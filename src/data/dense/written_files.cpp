@@ -11,6 +11,7 @@
 #include "base/files/fingerprint.h"
 #include "base/files/hdf5.h"
 #include "base/files/hdf5_turn.h"
+#include "base/files/lender.h"
 #include "base/files/paths.h"
 #include "base/files/replacing.h"
 #include "base/files/signatures.h"
@@ -49,7 +50,7 @@ const std::vector<WrittenFiles::Page>& WrittenFiles::snapshot() {
 
 void WrittenFiles::restore(Inputs inputs, const std::vector<std::string>& pages) {
   inputs_ = std::move(inputs);
-  for (const std::string& path : inputs_.paths) read_.insert(files::entry_of(path));
+  for (const std::string& path : inputs_.paths) read_.insert(entry_of(path));
   for (const std::string& page : pages)
     std::ranges::move(encoding::decode<std::vector<job::Output>>(page).value(),
                       std::back_inserter(list_));
@@ -74,7 +75,7 @@ void WrittenFiles::restore(Inputs inputs, const std::vector<std::string>& pages)
 
 void WrittenFiles::index(std::size_t place) {
   const job::Output& write = list_[place];
-  File& file = files_[files::entry_of(write.file.path)];
+  File& file = files_[entry_of(write.file.path)];
   file.path = write.file.path;
   file.latest[write.dataset] = place;
   file.waits |= write.waits;
@@ -86,13 +87,41 @@ void WrittenFiles::index(std::size_t place) {
 /// A job that never saves may still be attached to from a machine that has other files.
 bool WrittenFiles::hashes() const { return host_.saves() || !job_.submitter.addresses.empty(); }
 
+bool WrittenFiles::is_lent(const std::string& path) const {
+  return !job_.submitter.addresses.empty() && !status_if_present(path) &&
+         host_.lender()->stamp_of(path).value != 0;
+}
+
+void WrittenFiles::identify(const std::string& path) {
+  if (inputs_.identities.contains(path)) return;
+  const std::uint64_t identity = host_.lender()->identity_of(path);
+  inputs_.identities.emplace(path, identity);
+  inputs_.first_paths.emplace(identity, path);
+}
+
+void WrittenFiles::identify_if_lent(const std::string& path) {
+  if (inputs_.identities.contains(path) || !is_lent(path)) return;
+  if (inputs_.identities.empty()) {
+    for (const job::Output& write : list_) identify(write.file.path);
+    files_.clear();
+    for (std::size_t place = 0; place < list_.size(); ++place) index(place);
+  }
+  identify(path);
+}
+
+std::string WrittenFiles::entry_of(const std::string& path) const {
+  const auto known = inputs_.identities.find(path);
+  return files::entry_of(known == inputs_.identities.end() ? path
+                                                           : inputs_.first_paths.at(known->second));
+}
+
 bool WrittenFiles::has_written(const std::string& path) const {
-  return !files_.empty() && files_.contains(files::entry_of(path));
+  return !files_.empty() && files_.contains(entry_of(path));
 }
 
 std::int64_t WrittenFiles::last_write_to(const files::Location& location) const {
   if (!has_written(location.path)) return 0;
-  const auto& latest = files_.at(files::entry_of(location.path)).latest;
+  const auto& latest = files_.at(entry_of(location.path)).latest;
   const auto write = latest.find(latest.contains("") ? "" : dataset_meant_by(location));
   return write == latest.end() ? 0 : list_[write->second].number;
 }
@@ -103,9 +132,10 @@ std::string WrittenFiles::private_path(const job::StagedFile& file) {
 }
 
 std::optional<files::Location> WrittenFiles::begin_read(const files::Location& location) {
+  if (!has_written(location.path)) identify_if_lent(location.path);
   if (!has_written(location.path)) return std::nullopt;
   if (is_resident_) return location;
-  const File& file = files_.at(files::entry_of(location.path));
+  const File& file = files_.at(entry_of(location.path));
   const job::Output* write =
       file.latest.contains("") ? &list_[file.latest.at("")] : choose_dataset(file, location);
   if (!write) return std::nullopt;
@@ -136,8 +166,13 @@ const job::Output* WrittenFiles::choose_dataset(const File& file,
 
   std::vector<std::string> names{name};
   for (const auto& [dataset, place] : file.latest) names.push_back(dataset);
-  if (!status_if_present(file.path)) names.clear();
-  names = files::aliases_among({file.path, name}, names);  // Links in it may give it other names.
+  // Links in the file may give it other names.
+  if (status_if_present(file.path))
+    names = files::aliases_among({file.path, name}, names);
+  else if (file.waits && is_lent(location.path))
+    names = host_.lender()->aliases_among({location.path, name}, names);
+  else
+    names.clear();
   for (const std::string& alias : names) {
     if (!file.latest.contains(alias)) continue;
     const job::Output& write = list_[file.latest.at(alias)];
@@ -181,7 +216,7 @@ std::string WrittenFiles::find_intact(const job::Output& write) {
 
 void WrittenFiles::note_input(const files::Location& location) {
   if (is_resident_) return;
-  const std::string entry = files::entry_of(location.path);
+  const std::string entry = entry_of(location.path);
   read_.insert(entry);
   if (const auto status = host_.saves() ? std::nullopt : status_if_present(location.path))
     input_stamps_[{entry, ""}] = input_stamps_[{entry, dataset_meant_by(location)}] =
@@ -204,7 +239,7 @@ void WrittenFiles::follow_links() {
   for (const std::string& text : std::exchange(unfollowed_, {})) {
     const files::Location& location = hdf5_inputs_.at(text);
     for (const std::string& path : files::linked_files(location)) {
-      const std::string entry = files::entry_of(path);
+      const std::string entry = entry_of(path);
       inputs_.paths.insert(path);
       read_.insert(entry);
       linked_.emplace(text, entry);
@@ -217,7 +252,8 @@ files::DraftOptions WrittenFiles::begin_write(const files::Location& location,
                                               std::int64_t iteration) {
   files::expect_format_to_hold(location, declared.element, declared.shape.size());
   follow_links();
-  const std::string entry = files::entry_of(location.path);
+  if (!inputs_.identities.empty()) identify(location.path);
+  const std::string entry = entry_of(location.path);
   const auto known = files_.find(entry);
   const File* file = known == files_.end() ? nullptr : &known->second;
   const std::string path = file ? file->path : location.path;
@@ -237,8 +273,8 @@ files::DraftOptions WrittenFiles::begin_write(const files::Location& location,
     write_.revision = list_[file->latest.at(write_.dataset)].revision + 1;
   if (!is_resident_) {
     // A read could otherwise find the other datasets of an HDF5 file before a merge, or after it.
-    const bool may_read_the_rest =
-        !file && readers.may_read && !write_.dataset.empty() && status_if_present(path);
+    const bool may_read_the_rest = !file && readers.may_read && !write_.dataset.empty() &&
+                                   (status_if_present(path) || is_lent(path));
     write_.waits =
         (file && file->waits) || read_.contains(entry) || readers.may_search || may_read_the_rest;
     write_.is_kept = write_.waits || readers.may_read;
@@ -291,8 +327,7 @@ void WrittenFiles::record_write(bool is_delivered) {
   std::size_t place = list_.size();
   std::string obsolete;
   if (write_.revision > 0) {
-    const std::size_t before =
-        files_.at(files::entry_of(write_.file.path)).latest.at(write_.dataset);
+    const std::size_t before = files_.at(entry_of(write_.file.path)).latest.at(write_.dataset);
     // A file that waits gets all its datasets at once, so its bytes never depend on timing.
     if (const job::Output& earlier = list_[before];
         write_.waits || earlier.placement == write_.placement) {

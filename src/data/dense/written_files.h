@@ -30,7 +30,12 @@ class WrittenFiles {
   /// lead elsewhere on another machine or day.
   struct Inputs {
     std::set<std::string> paths;  // With the files that HDF5 inputs link to.
-    TESSEL_FIELDS(paths)
+    /// Only the submitter sees the links among its files. So once the job has borrowed a file, each
+    /// path that it borrows or writes has a `Lender::identity_of`, and counts as the first of those
+    /// that had the same.
+    std::map<std::string, std::uint64_t> identities;
+    std::map<std::uint64_t, std::string> first_paths;
+    TESSEL_FIELDS(paths, identities, first_paths)
   };
   /// A stretch of the list. Its version changes with its bytes, so a save stores only new ones.
   struct Page {
@@ -87,6 +92,10 @@ class WrittenFiles {
   };
 
   bool hashes() const;
+  bool is_lent(const std::string& path) const;
+  void identify(const std::string& path);
+  void identify_if_lent(const std::string& path);
+  std::string entry_of(const std::string& path) const;
   void follow_links();
   std::string deliver_base();
   void record_write(bool is_delivered);
@@ -107,7 +116,7 @@ class WrittenFiles {
   std::set<std::size_t> changed_pages_;
   std::int64_t writes_ = 0, writes_in_snapshot_ = 0;
 
-  // By `files::entry_of`.
+  // By `entry_of`.
   std::map<std::string, File> files_;
   std::set<std::string> read_;
   /// As in job::Output, and also by dataset: others may change the rest of an HDF5 file.

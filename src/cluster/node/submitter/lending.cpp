@@ -6,9 +6,12 @@
 
 #include "base/encoding.h"
 #include "base/files/audience.h"
+#include "base/files/hdf5.h"
+#include "base/files/paths.h"
 #include "base/files/reader.h"
 #include "base/files/segy.h"
 #include "base/files/signs.h"
+#include "base/hash.h"
 #include "cluster/node/submitter/in_shares.h"
 
 namespace tessel::node {
@@ -29,6 +32,8 @@ void expect_lent(const job::Job& job, const std::string& path) {
   if (!is_lent(job, path)) throw WorldError(path + " is not among the job's inputs");
   files::expect_known_guests(job.guests, path);
 }
+
+std::uint64_t identity_here(const std::string& path) { return hash_text(files::entry_of(path)); }
 
 template <class Result>
 Result ask(SubmitterLine& line, const Heading& heading) {
@@ -114,6 +119,17 @@ std::uint64_t Borrower::hash_of(const job::Input& input, files::Acquaintance acq
   return ask<std::uint64_t>(line_, heading);
 }
 
+std::vector<std::string> Borrower::aliases_among(const files::Location& location,
+                                                 std::vector<std::string> names) {
+  return ask<std::vector<std::string>>(
+      line_, {.verb = Verb::aliases_among, .location = location, .names = std::move(names)});
+}
+
+std::uint64_t Borrower::identity_of(const std::string& path) {
+  if (shares(directory_of(path))) return identity_here(path);
+  return ask<std::uint64_t>(line_, {.verb = Verb::identity_of, .location = {path}});
+}
+
 std::shared_ptr<files::Loan> Borrower::open(const files::Location& location, std::int64_t size) {
   return std::make_shared<BorrowedFile>(line_, location, size);
 }
@@ -126,7 +142,10 @@ Answer answer_about_input(const job::Job& job, const Heading& heading) {
     std::erase_if(found, [&](const std::string& one) { return !is_lent(job, one); });
     return answer_with(found);
   }
+  if (heading.verb == Verb::identity_of) return answer_with(identity_here(path));
   expect_lent(job, path);
+  if (heading.verb == Verb::aliases_among)
+    return answer_with(files::aliases_among({path, location.dataset}, heading.names));
   if (heading.verb == Verb::input_at)
     return answer_with(files::input_at(location, path, heading.acquaintance));
   if (heading.verb == Verb::cube_of_segy)

@@ -21,6 +21,8 @@ struct Heading {
     stamp_of,
     input_at,
     hash_of,
+    aliases_among,
+    identity_of,
     checksum,
     cube_of_segy,
     read,  // Frames of files::Runs follow. Each is answered, and then its bytes are sent.
@@ -31,7 +33,8 @@ struct Heading {
   files::Location location;  // Of an input. For `open`, only the dataset that is to be hashed.
   job::Input input;
   files::Acquaintance acquaintance = files::Acquaintance::none;
-  TESSEL_FIELDS(verb, file, obsolete, location, input, acquaintance)
+  std::vector<std::string> names;
+  TESSEL_FIELDS(verb, file, obsolete, location, input, acquaintance, names)
 
   bool is_about_input() const { return verb >= Verb::files_named; }
 };

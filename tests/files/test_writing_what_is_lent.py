@@ -1,0 +1,50 @@
+"""A job that writes to files of the submitter's, and also borrows them, loses no input and reads no old values."""
+
+import h5py
+import numpy as np
+import pytest
+from machines import machines  # noqa: F401
+
+
+@pytest.fixture(params=["shared", "lent"])
+def run(machines, request):  # noqa: F811
+    if request.param == "lent":
+        for name in "ab":
+            machines.own_folder(name)
+
+    def run(text, status=0):
+        machines.write("var m, u: [0..100] f64\n" + text)
+        machines.submit()
+        machines.join("ab")
+        return machines.finish(status)
+
+    run.data, run.is_lent = machines.data, request.param == "lent"
+    return run
+
+
+def test_a_file_keeps_its_other_datasets_for_reading(run):
+    with h5py.File(run.data / "survey.h5", "w") as file:
+        file["m"] = np.ones(100)
+    assert run('u = 7\nwrite u to "survey.h5:u"\nread m from "survey.h5:m"\nprint mean(m)').stdout == "1\n"
+    with h5py.File(run.data / "survey.h5") as file:
+        assert {name: file[name][0] for name in file} == {"m": 1, "u": 7}
+
+
+def add_links(folder):
+    np.save(folder / "m.npy", np.ones(100))
+    (folder / "start.npy").symlink_to("m.npy")
+    (folder / "here").symlink_to(".")
+
+
+@pytest.mark.parametrize("source, target", [("start.npy", "m.npy"), ("here/m.npy", "start.npy")])
+def test_an_input_that_is_written_by_another_name_outlasts_a_job_that_fails(run, source, target):
+    add_links(run.data)
+    loop = "iterate k in 0..100 { u += m }"
+    assert run(f'read m from "{source}"\nwrite m + 1 to "{target}"\n{loop}\nprint 1\nassert sum(u) < 0', status=1).stdout == "1\n"
+    assert np.load(run.data / "m.npy")[0] == 1
+
+
+def test_a_link_never_gives_the_old_values_of_a_file_that_was_written(run):
+    add_links(run.data)
+    result = run('write u to "m.npy"\nread m from "start.npy"\nprint mean(m)', status=int(run.is_lent))
+    assert "Use one name for both" in result.stderr if run.is_lent else result.stdout == "0\n"
