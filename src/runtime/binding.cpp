@@ -169,10 +169,10 @@ void Binding::share_out() {
   slabs_ = elements_ = largest_block_ = 0;
   for (int i = 0; i < owned.size(); ++i) {
     const TileId tile = owned.begin + i;
-    const dense::Box& box = boxes_.emplace_back(
-        partition_.share(layout_->is_replicated() && i == 0 ? TileId(0) : tile));
+    const TileId stored = layout_->is_replicated() && i == 0 ? TileId(0) : tile;
+    const dense::Box& box = boxes_.emplace_back(partition_.share(stored));
     if (box.empty()) continue;
-    Share& share = shares_.emplace_back(Share{tile, dense::Blocks(box, in_order), slabs_});
+    Share& share = shares_.emplace_back(Share{tile, dense::Blocks(box, in_order, layout_->grain(stored)), slabs_});
     if (std::ranges::any_of(sweep_.stages, &plan::Skew::has_seam, &plan::Stage::skew))
       share.between_neighbours = between_neighbours(tile);
     slabs_ += share.blocks.slabs();

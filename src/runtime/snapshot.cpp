@@ -39,7 +39,8 @@ struct SavedRecipe {
   Plain<dense::CutRule> rule;
   std::vector<Plain<dense::Layout::ChosenCut>> chosen;
   bool replicated = false;
-  TESSEL_FIELDS(model, rule, chosen, replicated)
+  int least_blocks = 1;
+  TESSEL_FIELDS(model, rule, chosen, replicated, least_blocks)
 };
 
 struct SavedLayout {
@@ -159,7 +160,7 @@ std::string encode_layouts(const dense::Registry& registry) {
     SavedLayout& saved = layouts.emplace_back(SavedLayout{{region}, in_order, model});
     if (!offered) continue;
     const dense::Layout::Recipe& recipe = offered->recipe();
-    saved.offered = {{recipe.model}, {recipe.rule}, {}, recipe.replicated};
+    saved.offered = {{recipe.model}, {recipe.rule}, {}, recipe.replicated, recipe.least_blocks};
     for (const auto& cut : recipe.chosen) saved.offered->chosen.push_back({cut});
   }
   return encoding::encode(layouts);
@@ -209,8 +210,8 @@ void restore_layouts(dense::Registry& registry, const std::vector<SavedLayout>& 
     entries.push_back({saved.region.value, saved.in_order, saved.model});
     entries.back().tenure = tenures.at(entries.size() - 1).value;
     if (!saved.offered) continue;
-    const auto& [model, rule, chosen, replicated] = *saved.offered;
-    dense::Layout::Recipe recipe{model.value, rule.value, {}, replicated};
+    const auto& [model, rule, chosen, replicated, least_blocks] = *saved.offered;
+    dense::Layout::Recipe recipe{model.value, rule.value, {}, replicated, least_blocks};
     for (const auto& cut : chosen) recipe.chosen.push_back(cut.value);
     entries.back().offered =
         std::make_shared<dense::Layout>(saved.region.value, registry.tiles(), std::move(recipe));

@@ -12,10 +12,10 @@ std::int64_t even_piece(std::int64_t extent, std::int64_t most) {
 
 }  // namespace
 
-Blocks::Blocks(const Box& box, bool ordered) : box_(box) {
+Blocks::Blocks(const Box& box, bool ordered, std::int64_t grain) : box_(box) {
   if (box.empty()) return;
   const int last = box.rank - 1;
-  std::int64_t room = kMostElements;
+  std::int64_t room = grain;
   count_ = 1;
   for (int d = last; d >= 0; --d) {
     shape_[d] = even_piece(box.extent(d), room);
@@ -28,7 +28,9 @@ Blocks::Blocks(const Box& box, bool ordered) : box_(box) {
   if (ordered || box.rank < 3) return;
 
   const std::int64_t across = counts_[last - 1];
-  const std::int64_t fitting = kStripElements / (shape_[last - 1] * box.extent(last));
+  static const std::int64_t kNarrowestStrip = atoi(getenv("ST") ? getenv("ST") : "8");
+  const std::int64_t narrow = std::max(2 * grain, kNarrowestStrip * box.extent(last));
+  const std::int64_t fitting = (grain < kMostElements ? narrow : kStripElements) / (shape_[last - 1] * box.extent(last));
   if (fitting == 0 || fitting >= across) return;
   strip_ = even_piece(across, fitting);
   planes_ = count_ / (across * counts_[last]);

@@ -11,17 +11,21 @@ namespace tessel::dense {
 /// is below 3. Otherwise the box is walked in strips of its second-last dimension, so that the
 /// planes that a stencil reads again are still in the L2 cache. Either way, if p <= q in every
 /// dimension then p's block does not come after q's.
+///
+/// A block has at most `grain` elements. A fine grain is for elements that bring much else into the
+/// cache, such as their nonzeros, so its strips are narrow too.
 class Blocks {
  public:
   static constexpr std::int64_t kMostElements = 2048, kStripElements = 16384, kSlabBlocks = 32;
 
   Blocks() = default;
-  explicit Blocks(const Box& box, bool ordered = false);
+  explicit Blocks(const Box& box, bool ordered = false, std::int64_t grain = kMostElements);
 
   const Box& box() const { return box_; }
   std::int64_t count() const { return count_; }
   /// The size of the largest block.
   std::int64_t most_elements() const;
+  bool has_whole_rows() const { return counts_[box_.rank - 1] == 1; }
   Box operator[](std::int64_t block) const;
   /// The same, a word at a time. Copying a Box that was just built would stall the processor until
   /// all earlier stores, those of the last block's kernels too, had reached the cache.

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/errors.h"
+#include "data/dense/blocks.h"
 
 namespace tessel::dense {
 namespace {
@@ -170,9 +171,15 @@ void Layout::for_each_overlap(const Box& box,
   if (overlap(box, region_.box())) visit_overlaps(Node(*this), box, visit);
 }
 
+std::int64_t Layout::grain(TileId tile) const {
+  constexpr std::int64_t kFinest = 128;
+  if (recipe_.least_blocks == 1) return Blocks::kMostElements;
+  return std::clamp(box(tile).size() / recipe_.least_blocks / kFinest * kFinest, kFinest, Blocks::kMostElements);
+}
+
 bool Layout::operator==(const Layout& other) const {
   if (region_ != other.region_ || tiles_ != other.tiles_ ||
-      is_replicated() != other.is_replicated())
+      is_replicated() != other.is_replicated() || recipe_.least_blocks != other.recipe_.least_blocks)
     return false;
   return recipe_ == other.recipe_ ||
          (tiles_ <= kGroups && std::ranges::equal(table_, other.table_, {}, &Row::cut, &Row::cut));

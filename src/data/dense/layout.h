@@ -38,6 +38,8 @@ class Layout {
     /// Tile 0 has the whole region, and every other worker holds and computes a copy of it.
     /// Whatever stores into tile 0 alone must then call `replicate` (data/dense/transfer.h).
     bool replicated = false;
+    /// A tile has about so many blocks at least, since its work is too much for fewer (blocks.h).
+    int least_blocks = 1;
     bool operator==(const Recipe&) const = default;
   };
 
@@ -71,6 +73,8 @@ class Layout {
   std::int64_t fullest() const { return summary().fullest; }
 
   Box box(TileId tile) const;
+  /// Of the tile's Blocks.
+  std::int64_t grain(TileId tile) const;
   /// The tile that has `position`, or the nearest if it is outside the region.
   TileId owner(const Point& position) const {
     if (tiles_ > kGroups) return owner_among_many(position);

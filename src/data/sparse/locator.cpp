@@ -17,8 +17,8 @@ std::int64_t line_length(const dense::Box& box) {
 
 }  // namespace
 
-dense::Blocks addressable_blocks(const dense::Box& tile) {
-  const dense::Blocks blocks(tile);
+dense::Blocks addressable_blocks(const dense::Layout& layout, TileId tile) {
+  const dense::Blocks blocks(layout.box(tile), /*ordered=*/false, layout.grain(tile));
   if (blocks.count() > UINT32_MAX / kBlock)
     throw UserError(
         "a tile of a vector is too long for a product with a sparse array; use more processes, or "
@@ -44,7 +44,7 @@ void Locator::find_owner(std::int64_t position, Run& run) {
 
 const dense::Blocks& Locator::blocks_of(TileId tile) {
   std::optional<dense::Blocks>& blocks = blocks_[tile];
-  if (!blocks) blocks = addressable_blocks(layout_.box(tile));
+  if (!blocks) blocks = addressable_blocks(layout_, tile);
   return *blocks;
 }
 
@@ -54,7 +54,7 @@ void Locator::find_address(std::int64_t position, Run& run) {
   const int last = whole_.rank - 1;
   const dense::Blocks& blocks = blocks_of(owner);
   const auto [block, offset] = blocks.locate(point);
-  const dense::Box box = blocks.box().extent(last) <= kBlock ? blocks.box() : blocks[block];
+  const dense::Box box = blocks.has_whole_rows() ? blocks.box() : blocks[block];
   const std::int64_t before = point[last] - box.low[last];
   run = {position - before, position - before + box.extent(last), owner,
          Address(block * kBlock + offset - before)};

@@ -18,7 +18,7 @@ namespace tessel::sparse {
 using Address = std::uint32_t;
 
 /// Throws a UserError if the tile is too large for addresses.
-dense::Blocks addressable_blocks(const dense::Box& tile);
+dense::Blocks addressable_blocks(const dense::Layout& layout, TileId tile);
 
 class Locator {
  public:

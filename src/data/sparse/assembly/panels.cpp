@@ -36,7 +36,7 @@ class Formats {
     make_slices();
     deal_points();
     // Then the end of each loop can be predicted.
-    radix_sort(csr, [](const Line& line) { return line.size; });
+    if (static bool no = getenv("NOSORT"); !no) radix_sort(csr, [](const Line& line) { return line.size; });
     measure(lines);
   }
 

@@ -60,16 +60,27 @@ PanelDraft rows_by_block(std::span<const Run> runs, Locator& locator, std::int64
   return draft;
 }
 
+const int ORD = atoi(getenv("ORD") ? getenv("ORD") : "1");
 PanelDraft draft_home(EntryList list, Nonzeros& nonzeros, Side side, const dense::Layout& layout,
-                      TileId tile) {
+                      TileId tile, std::vector<std::uint32_t>& numbers) {
   Locator locator(layout);
-  const std::int64_t blocks = addressable_blocks(layout.box(tile)).count();
+  const std::int64_t blocks = addressable_blocks(layout, tile).count();
   if (side == Side::rows) return rows_by_block(list.runs(), locator, blocks);
   LargeVector<Address> addresses(list.size());
   std::ranges::transform(list.columns(), addresses.begin(),
                          [&](std::int64_t column) { return Address(locator.place(column)); });
+  std::vector<Run> rows(list.runs().begin(), list.runs().end());
+  if (ORD >= 2) rows = in_local_order(list, layout.region());
+  if (ORD % 2) {
+    for (Run& row : rows) {
+      const auto [first, last] = std::ranges::minmax(std::span(&addresses[row.begin], row.size()));
+      row.row = ORD == 1 ? first / kBlock * blocks * kBlock + last : first / kBlock;
+    }
+    radix_sort(rows, [](const Run& row) { return row.row; });
+  }
+  if (ORD) for (const Run& row : rows) numbers.push_back(nonzeros.minors[row.begin]);
   list = EntryList();
-  return transpose(nonzeros, std::move(addresses), blocks);
+  return transpose(nonzeros, rows, std::move(addresses), blocks);
 }
 
 /// Once the majors are final. A panel is small enough to be read again from cache.
@@ -189,11 +200,12 @@ Shard build_shard(const NonzeroPlacement& placement, TileId tile, EntryList home
                               : SlotOrder::first_use;
 
   Nonzeros at_home;
+  std::vector<std::uint32_t> in_order;
   PanelDraft home_lines, whole_rows, cut_rows;
   if (!home.empty()) {
     at_home = nonzeros_of(home, by_rows ? Side::columns : Side::rows, by_rows ? columns : rows);
     home_lines = draft_home(std::move(home), at_home, *side,
-                            by_rows ? *placement.rows : *placement.columns, tile);
+                            by_rows ? *placement.rows : *placement.columns, tile, in_order);
   }
   const std::vector<Run> runs = side ? std::vector(displaced.runs().begin(), displaced.runs().end())
                                      : in_local_order(displaced, placement.columns->region());
@@ -207,6 +219,7 @@ Shard build_shard(const NonzeroPlacement& placement, TileId tile, EntryList home
                             [&](Renumbering& numbers) {
                               for (PanelDraft* draft : {&whole_rows, &cut_rows})
                                 for (Line& line : draft->lines) numbers.apply(line.major);
+                              for (auto& n : in_order) numbers.apply(n);
                               if (!by_rows) numbers.apply_to_minors(home_lines, at_home);
                             });
   slots.columns =

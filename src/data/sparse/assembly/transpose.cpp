@@ -14,7 +14,7 @@ namespace {
 constexpr std::uint32_t kBlock = dense::Blocks::kMostElements;
 static_assert(kBlock <= 1 << 16);
 
-PanelDraft transpose_as(Nonzeros& nonzeros, LargeVector<Address> addresses, std::int64_t blocks,
+PanelDraft transpose_as(Nonzeros& nonzeros, std::span<const EntryList::Run> rows, LargeVector<Address> addresses, std::int64_t blocks,
                         auto bytes) {
   std::vector<std::size_t> starts(blocks + 1);
   for (Address address : addresses) ++starts[address / kBlock + 1];
@@ -25,13 +25,13 @@ PanelDraft transpose_as(Nonzeros& nonzeros, LargeVector<Address> addresses, std:
   LargeVector<std::byte> values(count * bytes);
   std::byte *const to = values.data(), *const from = nonzeros.values.data();
   std::vector<std::size_t> next = starts;
-  for (std::size_t i = 0; i < count; ++i)
+  for (const EntryList::Run& row : rows) for (std::size_t i = row.begin; i < row.end; ++i)
     std::memcpy(to + next[addresses[i] / kBlock]++ * bytes, from + i * bytes, bytes);
   nonzeros.values = std::exchange(values, {});
   LargeVector<std::uint32_t> minors(count);
   LargeVector<std::uint16_t> offsets(count);
   next = starts;
-  for (std::size_t i = 0; i < count; ++i) {
+  for (const EntryList::Run& row : rows) for (std::size_t i = row.begin; i < row.end; ++i) {
     const std::size_t place = next[addresses[i] / kBlock]++;
     offsets[place] = addresses[i] % kBlock;
     minors[place] = nonzeros.minors[i];
@@ -67,10 +67,10 @@ PanelDraft transpose_as(Nonzeros& nonzeros, LargeVector<Address> addresses, std:
 
 }  // namespace
 
-PanelDraft transpose(Nonzeros& nonzeros, LargeVector<Address> addresses, std::int64_t blocks) {
+PanelDraft transpose(Nonzeros& nonzeros, std::span<const EntryList::Run> rows, LargeVector<Address> addresses, std::int64_t blocks) {
   PanelDraft draft;
   with_size(nonzeros.element_bytes, [&](auto bytes) {
-    draft = transpose_as(nonzeros, std::move(addresses), blocks, bytes);
+    draft = transpose_as(nonzeros, rows, std::move(addresses), blocks, bytes);
   });
   return draft;
 }

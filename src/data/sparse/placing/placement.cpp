@@ -116,11 +116,22 @@ std::vector<Policy> candidates(Team& team, const Sorted& matrix, const Layouts& 
   return policies;
 }
 
+/// A sweep of a least-squares solver takes A^T y and feeds A x. With so few nonzeros to a block, the
+/// second finds them in cache, and they do not push out the slots that the next blocks share.
+SharedLayout home_layout(Team& team, const Sorted& matrix, Side home) {
+  const std::int64_t kNonzerosOfABlock = threshold<std::int64_t>(atoi(getenv("NB") ? getenv("NB") : "2560"), 2), kMostBlocks = 1 << 16;
+  const Layout weighted = weighted_layout(team, matrix, home);
+  Layout::Recipe recipe = weighted.recipe();
+  if (!is_square(matrix.shape))
+    recipe.least_blocks = int(std::min(kMostBlocks, 1 + matrix.count / team.tiles() / kNonzerosOfABlock));
+  return std::make_shared<Layout>(weighted.region(), team.tiles(), std::move(recipe));
+}
+
 /// Fills in the layouts that are missing with those that suit `policy`.
 Layouts completed(Team& team, const Sorted& matrix, Policy policy, Layouts layouts) {
   const std::optional<Side> home = home_of(policy);
   if (home && !layouts[index(*home)]) {
-    layouts[index(*home)] = std::make_shared<Layout>(weighted_layout(team, matrix, *home));
+    layouts[index(*home)] = home_layout(team, matrix, *home);
     if (is_square(matrix.shape)) layouts.fill(SharedLayout(layouts[index(*home)]));
   }
   for (const Side side : {Side::rows, Side::columns}) {

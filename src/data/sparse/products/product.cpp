@@ -16,7 +16,8 @@ void SideOperand::update(const SidePlan& link, const dense::Array& array, bool b
   version_ = array.version();
   if (by_slot && !fetch_) fetch_.emplace(link.plan, array.element_bytes());
   if (by_slot) fetch_->begin();
-  block_bytes_ = by_block ? dense::Blocks::kMostElements * array.element_bytes() : 0;
+  for (const SidePlan::Owner& owner : link.owners)
+    if (by_block) block_bytes_ = std::max(block_bytes_, owner.blocks.most_elements() * array.element_bytes());
   blocks_.resize(link.owners.size());
   for (int tile = 0; const SidePlan::Owner& owner : link.owners) {
     blocks_[tile].reserve(owner.blocks.count() * block_bytes_ +

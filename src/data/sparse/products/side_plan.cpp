@@ -4,7 +4,7 @@
 
 namespace tessel::sparse {
 
-SidePlan::Owner::Owner(const dense::Box& tile) : blocks(addressable_blocks(tile)) {
+SidePlan::Owner::Owner(const dense::Layout& layout, TileId tile) : blocks(addressable_blocks(layout, tile)) {
   for (std::int64_t block = 0; block < blocks.count(); ++block)
     sizes.push_back(blocks[block].size());
 }
@@ -14,7 +14,7 @@ SidePlan::SidePlan(collectives::Team& team, dense::SharedLayout shared_layout,
     : layout(std::move(shared_layout)) {
   if (layout->is_replicated()) {
     owners.resize(slots.size());
-    const std::vector<std::uint16_t>& sizes = (owners[0] = Owner(layout->region().box())).sizes;
+    const std::vector<std::uint16_t>& sizes = (owners[0] = Owner(*layout, TileId(0))).sizes;
     plan = std::make_shared<scatter::Plan>(scatter::Plan::replicated(
         team, sizes.empty() ? 0 : (sizes.size() - 1) * scatter::kBlock + sizes.back()));
     return;
@@ -22,7 +22,7 @@ SidePlan::SidePlan(collectives::Team& team, dense::SharedLayout shared_layout,
   for (TileId tile = team.own_tiles().begin; const scatter::Leaves& of_tile : slots) {
     for (const auto& [owner, begin, end] : of_tile.owners)
       if (owner != tile) remote_slots += end - begin;
-    owners.emplace_back(layout->box(tile++));
+    owners.emplace_back(*layout, tile++);
   }
   plan = std::make_shared<scatter::Plan>(team, std::move(slots), element_bytes);
 }

@@ -20,7 +20,7 @@ struct SidePlan {
   /// A tile as an owner of blocks.
   struct Owner {
     Owner() = default;
-    explicit Owner(const dense::Box& tile);
+    Owner(const dense::Layout& layout, TileId tile);
 
     dense::Blocks blocks;
     std::vector<std::uint16_t> sizes;  // Of the blocks.
