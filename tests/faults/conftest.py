@@ -47,15 +47,19 @@ def integers(shared_directory):
     return prepare(shared_directory, "integers", (HERE / "integers.tsl").read_text(), [])
 
 
-@pytest.fixture(scope="session")
-def main_job(shared_directory, tiny):
+def main_job_on(directory, name, inputs, outer):
     """The main job, with one call to the saboteur at the end of each iteration."""
     text, last_line = yardstick.PROGRAM.read_text(), "    gamma = rr\n"
     assert text.count(last_line) == 2  # The program has two forms of its loop, and runs one.
     text = text.replace(last_line, last_line + "    assert pace(pass * inner + k + 1, outer * inner) == 0\n")
     text = 'extern fn pace(iteration: int, last: int) -> int from "SABOTEUR"\n' + text
-    options = ["--input", tiny, "--params", tiny / "params.json", "--set", "outer=8"]
-    return prepare(shared_directory, "main", text, options)
+    options = ["--input", inputs, "--params", inputs / "params.json", "--set", f"outer={outer}"]
+    return prepare(directory, name, text, options)
+
+
+@pytest.fixture(scope="session")
+def main_job(shared_directory, tiny):
+    return main_job_on(shared_directory, "main", tiny, outer=8)
 
 
 @pytest.fixture(params=["integers", "main_job"])

@@ -51,6 +51,11 @@ class SlotFinder {
 
 std::string describe_layout(const dense::Layout& layout) {
   if (layout.is_replicated()) return "copied on every process, and summed in a reduction round";
+  if (const int blocks = layout.recipe().least_blocks; blocks > 1)
+    return fmt::format(
+        "cut by work, in about {} blocks a tile or more, so that a block's nonzeros stay in cache "
+        "for a second product",
+        blocks);
   if (layout == dense::Layout::balanced(layout.region(), layout.tiles())) return "cut evenly";
   return layout.box(TileId(1)).empty() ? "on a few tiles, to spare messages" : "cut by work";
 }
