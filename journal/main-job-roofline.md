@@ -39,7 +39,7 @@ We found it in the kernel's code, and did not bisect. On Zen 5 the transposed pr
 That is a change of the program and no mechanism: the textbook form still pays. `explain` now says so of any such product.
 
 ## One reading of A for all three products
-The one-sweep loop already has that: a block's nonzeros are in cache for the second kernel, and `A r` and `A p` share a 16-byte update. On `skew` it gains nothing.
+The one-sweep loop already has that: a block's nonzeros are in cache for the second kernel, and `A r` and `A p` share a 16-byte update. On `skew` it gained nothing, [until blocks were made smaller](fine-blocks.md).
 
 | `skew`, ms an iteration | One sweep, with [`m` put off](deferred-updates.md) | Two rounds |
 |---|---|---|
