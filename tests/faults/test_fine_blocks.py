@@ -8,7 +8,7 @@ def test_a_recovery_keeps_the_blocks_that_the_matrix_chose(tessel, shared_direct
     program = main_job_on(shared_directory, "skewed", yardstick_input("skew", 40), outer=2)
     assert "cut by work, in about" in tessel("explain", *program.arguments).stdout
     job = Job(tessel, program)
-    job.set_trap("kill-worker", "iteration", "at-130.")
+    job.set_trap("kill", "iteration", "at-130.")
     job.start(until="started").wait_for_trap()
     job.finish()
     assert job.events("resumed")[0]["iteration"] > 0
