@@ -4,6 +4,7 @@
 
 namespace tessel::dense {
 namespace {
+const int STRIP = atoi(getenv("STRIP") ? getenv("STRIP") : "16384"), GR = atoi(getenv("GR") ? getenv("GR") : "2048");
 
 /// The length of nearly equal pieces of `extent`, none longer than `most`.
 std::int64_t even_piece(std::int64_t extent, std::int64_t most) {
@@ -15,7 +16,7 @@ std::int64_t even_piece(std::int64_t extent, std::int64_t most) {
 Blocks::Blocks(const Box& box, bool ordered, std::int64_t grain) : box_(box) {
   if (box.empty()) return;
   const int last = box.rank - 1;
-  std::int64_t room = grain;
+  std::int64_t room = box.rank == 3 ? std::min<std::int64_t>(grain, GR) : grain;
   count_ = 1;
   for (int d = last; d >= 0; --d) {
     shape_[d] = even_piece(box.extent(d), room);
@@ -32,7 +33,7 @@ Blocks::Blocks(const Box& box, bool ordered, std::int64_t grain) : box_(box) {
   const std::int64_t narrow =
       std::clamp(kRowsOfANarrowStrip * box.extent(last), 2 * grain, kStripElements);
   const std::int64_t fitting =
-      (grain < kMostElements ? narrow : kStripElements) / (shape_[last - 1] * box.extent(last));
+      (grain < kMostElements ? narrow : STRIP) / (shape_[last - 1] * box.extent(last));
   if (fitting == 0 || fitting >= across) return;
   strip_ = even_piece(across, fitting);
   planes_ = count_ / (across * counts_[last]);

@@ -4,8 +4,21 @@
 #include <cstring>
 #include <vector>
 
+#include <emmintrin.h>
 namespace tessel::dense {
+bool past_caches = false;
 namespace {
+void stream(const char* from, char* to, std::size_t bytes, std::int64_t ahead) {
+  const std::size_t head = -std::uintptr_t(to) % 64;
+  std::memcpy(to, from, head);
+  std::size_t at = head;
+  for (; at + 64 <= bytes; at += 64) {
+    __builtin_prefetch(from + at + ahead);
+#pragma GCC unroll 4
+    for (int k = 0; k < 64; k += 16) _mm_stream_si128((__m128i*)(to + at + k), _mm_loadu_si128((const __m128i*)(from + at + k)));
+  }
+  std::memcpy(to + at, from + at, bytes - at);
+}
 
 /// One loop of a copy, with steps in bytes.
 struct Loop {
@@ -29,6 +42,9 @@ void copy_nest(const char* from, char* to, const Loop* loops, int depth, std::si
   if (depth > 1) {
     for (std::int64_t i = 0; i < loop.count; ++i)
       copy_nest(from + i * loop.from_step, to + i * loop.to_step, loops, depth - 1, run_bytes);
+  } else if (past_caches && run_bytes >= 256) {
+    for (std::int64_t i = 0; i < loop.count; ++i) stream(from + i * loop.from_step, to + i * loop.to_step, run_bytes, loop.from_step);
+    _mm_sfence();
   } else if (run_bytes == 4) {
     copy_runs<4>(from, to, loop);
   } else if (run_bytes == 8) {

@@ -9,6 +9,8 @@
 
 namespace tessel::dense {
 
+extern bool past_caches;
+static const int NT = atoi(getenv("NT") ? getenv("NT") : "0");
 bool Census::finds_many(collectives::Team& team, std::size_t sends, std::size_t receives) {
   // Relaying costs every worker a dozen or two messages, even if only one has anything to say.
   constexpr std::size_t kManyForEach = 32, kManyForOne = 256;
@@ -31,15 +33,19 @@ void Transfer::Message::add(Part part, std::size_t element_bytes) {
 }
 
 void Transfer::Message::pack_into(std::byte* packed, const Array& source) const {
+  past_caches = NT & 1;
   for (const Part& part : parts)
     pack(source.tile(part.source_tile).patch, part.echo.source, packed + part.offset);
+  past_caches = false;
 }
 
 void Transfer::Message::unpack_from(const std::byte* packed, std::span<const Patch> targets) const {
   for (const auto& [echo, tile, target, offset] : parts) {
     const Patch& to = targets[target];
+    past_caches = NT & 2;
     copy(Patch::packed(packed + offset, echo.source, to.element_bytes), echo.first(),
          echo.direction, to, echo.box);
+    past_caches = false;
   }
 }
 

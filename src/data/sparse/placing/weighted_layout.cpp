@@ -139,7 +139,7 @@ std::array<Weights, 2> other_prices(Weights weights, double points, double eleme
 }  // namespace
 
 double element_cost(std::int64_t elements, int tiles) {
-  return elements / tiles > 200'000 ? 4 : elements / tiles > 30'000 ? 2 : 0.7;
+  return elements / tiles > 200'000 ? atof(getenv("EC") ? getenv("EC") : "4") : elements / tiles > 30'000 ? 2 : 0.7;
 }
 
 double most_nonzeros(double nonzeros, double elements, int tiles) {
