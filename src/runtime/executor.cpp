@@ -134,6 +134,7 @@ void Executor::execute(const plan::Iteration& iteration) {
   // A loop that has no rounds would otherwise run to its end before anyone heard of a trap.
   constexpr std::int64_t kMostUnsettled = 256;
   if (progress.iterations % kMostUnsettled == 0) worker_.traps.settle();
+  worker_.team.endpoint().trade_cores(progress.iterations);
   worker_.host.end_iteration(
       progress.iterations, [this, &iteration] { return take_snapshot(worker_, iteration); },
       [this] { worker_.team.endpoint().progress(); });

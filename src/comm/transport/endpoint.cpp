@@ -11,6 +11,7 @@
 
 #include "base/errors.h"
 #include "comm/transport/bundle.h"
+#include "comm/transport/core_trade.h"
 #include "comm/transport/heap.h"
 #include "comm/transport/message_reader.h"
 #include "comm/transport/pin.h"
@@ -75,7 +76,8 @@ struct Endpoint::Parts {
         options(std::move(options)),
         heap(shared_header, memory.size(), seat),
         policy(shared_header.threads_per_core, shared_header.wariness),
-        pin(shared_header.cores) {}
+        pin(shared_header.cores),
+        core_trade(shared_header, seat, pin) {}
 
   void file(Buffer message) {
     const BufferHeader::Envelope& envelope = message.header()->envelope;
@@ -106,6 +108,7 @@ struct Endpoint::Parts {
   Heap heap;
   WaitPolicy policy;
   Pin pin;
+  CoreTrade core_trade;
   std::multimap<Channel, Buffer> inbox;  // Equal keys stay in order of arrival.
   std::multiset<Channel> unwanted;
   std::vector<Buffer> arrived;
@@ -291,6 +294,10 @@ bool Endpoint::advance_errands() {
 void Endpoint::progress() {
   while (poll()) {
   }
+}
+
+void Endpoint::trade_cores(std::int64_t iteration) {
+  parts_->core_trade.end_iteration(iteration, counters_.waited_s);
 }
 
 void Endpoint::flush() {

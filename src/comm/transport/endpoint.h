@@ -143,6 +143,8 @@ class Endpoint {
 
   /// Moves messages along, without waiting.
   void progress();
+  /// Lets the machine's busiest workers move to its fastest cores. For the end of each iteration.
+  void trade_cores(std::int64_t iteration);
   /// Waits until all that was sent to other machines has left this process.
   void flush();
 

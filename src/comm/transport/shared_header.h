@@ -41,6 +41,14 @@ class alignas(kApart) BufferList {
   std::atomic<std::uint64_t> newest_;
 };
 
+/// How busy a worker has been, and the core that it is to have from the iteration `moves_at` on.
+struct alignas(kApart) Timesheet {
+  std::atomic<double> busy_s;
+  std::atomic<std::int64_t> iteration, moves_at;
+  std::atomic<std::int32_t> core, memory_node;
+  std::atomic<bool> is_pinned;
+};
+
 /// How the other workers of a machine reach one of them. It is found by that worker's seat: its
 /// rank within the machine.
 struct Mailbox {
@@ -48,6 +56,7 @@ struct Mailbox {
   BufferList returned;  // Its own buffers, which others have finished with.
   /// Its process and thread, while it is asleep and nobody has yet undertaken to wake it.
   alignas(kApart) std::atomic<std::uint64_t> sleeper;
+  Timesheet timesheet;
 };
 
 /// Followed by a mailbox for each seat, and then by the heap.
