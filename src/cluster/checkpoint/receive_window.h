@@ -10,6 +10,8 @@ namespace tessel::checkpoint {
 /// little of it, so that the network goes at the disk's pace. Any thread may use it.
 class ReceiveWindow {
  public:
+  static constexpr std::size_t kBytes = 32 << 20;
+
   /// Starts on a page. Waits while all is in use.
   std::shared_ptr<std::byte[]> take(std::size_t bytes);
 
@@ -17,7 +19,7 @@ class ReceiveWindow {
   struct Budget {
     std::mutex mutex;
     std::condition_variable returned;
-    std::size_t bytes_left = 32 << 20;
+    std::size_t bytes_left = kBytes;
   };
   std::shared_ptr<Budget> budget_ = std::make_shared<Budget>();
 };

@@ -45,17 +45,18 @@ std::vector<Part> as_kept(std::vector<Part> parts) {
 
 void Stager::reserve(std::uint64_t bytes, Node& node) {
   constexpr std::uint64_t kWorthAHugePage = 128 << 10, kRingBytes = kRingSlots * Parcel::kMaxBytes;
+  const bool overlaps = node.overlaps_last(bytes);
   if (shelf_.slot >= 0) return;  // Memory that was short once will be so again.
+  start_ = overlaps && bytes > start_ ? shelf_.offset : 0;
+  shelf_.offset = start_;
+  bytes += start_;
   const std::uint64_t held = memory_.bytes().size();
-  if (bytes > kRingBytes && !node.has_room_for(bytes - std::min(bytes, held))) {
+  if (!overlaps && bytes > kRingBytes && !node.has_room_for(bytes - std::min(bytes, held))) {
     ::fallocate(file_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset_, held);
     bytes = kRingBytes;
     shelf_ = {.slot = 0};
   } else if (bytes <= held) {
-    shelf_.offset = 0;
     return;
-  } else {
-    shelf_ = {};
   }
   memory_ = {};
   memory_ = SharedMapping(file_, offset_, bytes);

@@ -34,14 +34,17 @@ class Stager {
     virtual void post(Parcel parcel, const Shelf& shelf) = 0;
     /// Waits until the node has no more use for the last parcel in this slot of the ring.
     virtual void await_slot(int slot) = 0;
+    /// True if the last checkpoint is still being saved, and one of so many bytes may be posted
+    /// meanwhile. Otherwise it waits until that is saved.
+    virtual bool overlaps_last(std::uint64_t /*bytes*/) { return false; }
   };
 
   /// The staging memory is that of the memory file `file`, from `offset` on.
   Stager(Epoch epoch, int file, std::uint64_t offset)
       : epoch_(epoch), file_(file), offset_(offset) {}
 
-  /// Packs, checksums and posts the pieces that have changed. The last checkpoint must have been
-  /// saved.
+  /// Packs, checksums and posts the pieces that have changed. The checkpoint before the last must
+  /// have been saved.
   void stage(std::int64_t iteration, const job::Snapshot& snapshot, Node& node);
 
   /// The images of `tiles`, which read from `copy` when they are opened. They throw a WorldError if
@@ -73,6 +76,7 @@ class Stager {
   SharedMapping memory_;
   Parcel parcel_;  // That is being filled, or that keeps what was loaded.
   Shelf shelf_;
+  std::uint64_t start_ = 0;  // Of the last checkpoint in the memory. It ends at `shelf_.offset`.
   struct {
     std::uint64_t checkpoints = 0, bytes = 0;
     std::chrono::steady_clock::time_point start = std::chrono::steady_clock::now();

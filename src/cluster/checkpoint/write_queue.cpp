@@ -4,7 +4,7 @@ namespace tessel::checkpoint {
 
 void WriteQueue::push(std::vector<Write> writes) {
   std::unique_lock lock(mutex_);
-  if (closed_) return;
+  if (closed_ || writes.empty()) return;
   for (Write& write : writes) writes_.emplace(write.offset, std::move(write));
   lock.unlock();
   changed_.notify_one();

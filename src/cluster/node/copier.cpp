@@ -77,6 +77,13 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
     });
   }
 
+  void note_saved(std::int64_t iteration) try {
+    own_.note_saved(iteration);
+    guarded_.note_saved(iteration);
+  } catch (const WorldError& error) {
+    tell_failure(error);
+  }
+
   void look_at_copies() {
     if (is_looking_.exchange(true)) return;
     start_thread([this] {
@@ -116,11 +123,15 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
       try {
         work();
       } catch (const WorldError& error) {
-        tell([this, kind = kind_of(error), text = std::string(error.what())] {
-          handlers_.on_failure(kind, text);
-        });
+        tell_failure(error);
       }
     }).detach();
+  }
+
+  void tell_failure(const WorldError& error) {
+    tell([this, kind = kind_of(error), text = std::string(error.what())] {
+      handlers_.on_failure(kind, text);
+    });
   }
 
   std::vector<Origin> sources() const {
@@ -160,9 +171,9 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
     bulk::Sender sender(socket);
     while (const std::optional<int> worker = board_->await_parcel(lane)) {
       const auto [parcel, shelf, pace] = board_->take_parcel(*worker);
-      if (*worker == 0) {
+      if (*worker == 0 && parcel.tiles > 0) {
         std::lock_guard lock(mutex_);
-        pace_ = pace;
+        paces_[parcel.checkpoint.iteration] = pace;
       }
       const std::shared_ptr<const checkpoint::SharedMapping> memory = borrow(*worker, shelf);
       const auto bytes = memory->bytes().subspan(shelf.offset, parcel.bytes);
@@ -191,14 +202,18 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
     for (std::size_t disk = 0; disk <= setting_.store->other_disks.size(); ++disk) {
       start_thread([this, &copy] {
         while (const std::optional<std::int64_t> synced = copy.write_until_synced())
-          tell([this, &copy, synced] { handlers_.on_synced(copy.name().tiles, *synced, pace()); });
+          tell([this, &copy, synced] {
+            handlers_.on_synced(copy.name().tiles, *synced,
+                                &copy == &own_ ? take_pace(*synced) : protocol::Pace());
+          });
       });
     }
   }
 
-  protocol::Pace pace() {
+  protocol::Pace take_pace(std::int64_t iteration) {
     std::lock_guard lock(mutex_);
-    return pace_;
+    const auto entry = paces_.extract(iteration);
+    return entry ? entry.mapped() : protocol::Pace();
   }
 
   void tell(net::Callback news) {
@@ -223,8 +238,8 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
   std::list<FileDescriptor> sockets_;  // Changed only on the loop.
   std::atomic<bool> is_looking_ = false;
   std::mutex mutex_;
-  protocol::Pace pace_;
-  net::Loop* loop_;  // Null once closed.
+  std::map<std::int64_t, protocol::Pace> paces_;  // Of the snapshots that are not synced yet.
+  net::Loop* loop_;                               // Null once closed.
 };
 
 Copier::Copier(net::Loop& loop, Setting setting, Handlers handlers)
@@ -235,6 +250,8 @@ Copier::~Copier() { shared_->close(); }
 void Copier::begin(Whereabouts whereabouts) { shared_->begin(std::move(whereabouts)); }
 
 void Copier::serve(std::shared_ptr<Board> board) { shared_->serve(std::move(board)); }
+
+void Copier::note_saved(std::int64_t iteration) { shared_->note_saved(iteration); }
 
 bool Copier::is_restoring() const { return shared_->is_restoring; }
 

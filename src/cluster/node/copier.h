@@ -47,6 +47,8 @@ class Copier {
   void begin(Whereabouts whereabouts);
   /// Tells the workers on `board` when they can load, and saves the parcels that they post.
   void serve(std::shared_ptr<Board> board);
+  /// Lets the next checkpoint go to the disk.
+  void note_saved(std::int64_t iteration);
   /// Whether it is still coming by the copy that its workers wait for.
   bool is_restoring() const;
   std::uint64_t scratch_bytes() const;

@@ -27,18 +27,8 @@ void Crew::open(const protocol::Roster& roster, int seat, const protocol::JobTer
                       .partner = roster.seats.at(roster.partner_of(seat)).dock,
                       .ward = roster.seats.at(roster.seats.at(seat).ward).dock},
       Copier::Handlers{
-          .on_synced = std::bind_front(&Crew::copy_synced, this),
+          .on_synced = std::bind_front(&protocol::Member::copy_synced, member_),
           .on_failure = [this](Kind kind, std::string text) { fail(kind, std::move(text)); }});
-}
-
-/// A node does little else than copy, so all its processor time counts for that.
-void Crew::copy_synced(checkpoint::TileRun tiles, std::int64_t iteration, protocol::Pace pace) {
-  if (tiles == epoch_->roster.tiles_of(epoch_->seat)) {
-    const std::clock_t now = std::clock();
-    if (const auto before = std::exchange(epoch_->clock_at_save, now))
-      pace.copying_s = double(now - *before) / CLOCKS_PER_SEC / (count() * epoch_->job.threads);
-  }
-  member_->copy_synced(tiles, iteration, pace);
 }
 
 void Crew::take_delivery(const checkpoint::CopyName& copy, FileDescriptor socket) {
@@ -162,6 +152,7 @@ void Crew::hear(int index, WorkerMessage message) {
 
 void Crew::release(const protocol::Gate& gate) {
   if (epoch_->board) epoch_->board->post_gate(gate);
+  if (epoch_->copier) epoch_->copier->note_saved(gate.saved);
 }
 
 std::int64_t Crew::hold() { return epoch_->board ? epoch_->board->close_gate() : 0; }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <ctime>
 #include <optional>
 
 #include "cluster/node/blockage.h"
@@ -82,13 +81,11 @@ class Crew final : public protocol::Crew {
     Blockage blockage;
     std::int64_t ticks = 0, iteration_at_look = 0;
     int blocked_s = 0;
-    std::optional<std::clock_t> clock_at_save;
   };
 
   WorkerOrder order_for(const checkpoint::CheckpointId& from, const protocol::Begin& begin) const;
   void start_workers(const checkpoint::CheckpointId& from, const protocol::Begin& begin);
   void hear(int index, WorkerMessage message);
-  void copy_synced(checkpoint::TileRun tiles, std::int64_t iteration, protocol::Pace pace);
   void take_line(says::Line line);
   void flush_lines();
   void fail(protocol::Fault::Kind kind, std::string text);

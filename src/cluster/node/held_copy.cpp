@@ -69,9 +69,33 @@ void HeldCopy::add(const checkpoint::Parcel& parcel, std::span<const std::byte> 
   std::unique_lock lock(planning_);
   begun_.wait(lock, [this] { return planner_ || is_closed_; });
   expect_open();
-  std::vector<Write> writes = planner_->add(parcel, bytes, owner);
+  waiting_.push_back({parcel, bytes, owner});
+  std::vector<Write> writes = plan_waiting();
   lock.unlock();
   queue_.push(std::move(writes));
+}
+
+void HeldCopy::note_saved(std::int64_t iteration) {
+  std::unique_lock lock(planning_);
+  if (unsaved_ != iteration) return;
+  unsaved_.reset();
+  std::vector<Write> writes = plan_waiting();
+  lock.unlock();
+  queue_.push(std::move(writes));
+}
+
+/// Each worker's parcels come in order, so the first that waits is of the earliest checkpoint.
+std::vector<Write> HeldCopy::plan_waiting() {
+  std::vector<Write> writes;
+  for (checkpoint::bulk::Delivery& one : std::exchange(waiting_, {})) {
+    if (!unsaved_) unsaved_ = one.parcel.checkpoint.iteration;
+    if (unsaved_ == one.parcel.checkpoint.iteration)
+      std::ranges::move(planner_->add(one.parcel, one.bytes, one.owner),
+                        std::back_inserter(writes));
+    else
+      waiting_.push_back(std::move(one));
+  }
+  return writes;
 }
 
 std::optional<std::int64_t> HeldCopy::write_until_synced() {

@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <shared_mutex>
 
+#include "cluster/checkpoint/bulk.h"
 #include "cluster/checkpoint/gathering.h"
 #include "cluster/checkpoint/open_copies.h"
 #include "cluster/checkpoint/write_queue.h"
@@ -42,9 +43,13 @@ class HeldCopy {
   /// `origins` are tried after this machine's own files.
   void begin(const checkpoint::CheckpointId& from, checkpoint::Origins origins,
              const std::function<void()>& after_each_part);
-  /// Queues a parcel for the disk, once `begin` has returned.
+  /// Queues a parcel for the disk, once `begin` has returned. A checkpoint overwrites the one
+  /// before the last, so its parcels are kept in memory until `note_saved` has been called for the
+  /// last.
   void add(const checkpoint::Parcel& parcel, std::span<const std::byte> bytes,
            const std::shared_ptr<const void>& owner);
+  /// It does not wait for the disk.
+  void note_saved(std::int64_t iteration);
   /// Writes from the queue until a checkpoint is synced, and gives its iteration. Nothing once it
   /// is closed. Throws `DiskTrouble`.
   std::optional<std::int64_t> write_until_synced();
@@ -53,6 +58,7 @@ class HeldCopy {
 
  private:
   std::optional<checkpoint::Planner> adopt();
+  std::vector<checkpoint::Write> plan_waiting();
   bool write(std::span<const checkpoint::Write> run);
   void reserve_for(const checkpoint::Write& last);
   void reclaim(std::int64_t writing);
@@ -69,6 +75,8 @@ class HeldCopy {
   std::mutex planning_;
   std::condition_variable begun_;
   std::optional<checkpoint::Planner> planner_;
+  std::optional<std::int64_t> unsaved_;  // The iteration that is being written, until it is saved.
+  std::vector<checkpoint::bulk::Delivery> waiting_;  // In the order of their coming.
 };
 
 }  // namespace tessel::node

@@ -218,7 +218,9 @@ void Member::take(const Hold& hold) {
 }
 
 void Member::take(const Retime& retime) {
-  world_.crew.release({gate_.saved, retime.next_save, gate_.limit});
+  Gate gate = gate_;
+  gate.next_save = retime.next_save;
+  world_.crew.release(gate);
   if (retime.next_save != gate_.next_save) expect_copies(retime.next_save);
 }
 

@@ -10,8 +10,16 @@ namespace {
 
 constexpr std::size_t kRemembered = 15;
 constexpr double kLeastShare = 0.3;  // However small a save is, it waits for the disk twice.
-/// Copying also takes memory's bandwidth, and interrupts workers that move in step.
-constexpr double kSlowingPerCopying = 2;
+/// Bounds on `save_speed_`. It passes 1 where the next save is sent while the last is recorded.
+constexpr double kLeastSpeed = 0.5, kMostSpeed = 2;
+constexpr double kMostSlowing = 0.9;
+
+bool is_time(double seconds) { return seconds > 0 && std::isfinite(seconds); }
+
+void remember(auto& recent, const auto& value) {
+  recent.push_back(value);
+  if (recent.size() > kRemembered) recent.pop_front();
+}
 
 std::int64_t ceil_div(std::int64_t whole, std::int64_t part) { return (whole + part - 1) / part; }
 
@@ -22,31 +30,35 @@ bool Gate::holds(std::int64_t iteration) const {
   return iteration >= limit;
 }
 
-void Pace::merge(const Pace& other) {
-  for (auto field : {&Pace::iteration_s, &Pace::save_s, &Pace::staging_s, &Pace::copying_s,
-                     &Pace::share_at_pass_end})
-    this->*field = std::max(this->*field, other.*field);
-  into_pass = std::max(into_pass, other.into_pass);
-  pass_length = std::max(pass_length, other.pass_length);
+bool Gate::names(std::int64_t iteration) const {
+  return iteration == next_save || (following_save > 0 && iteration == following_save);
 }
 
 void Pacer::Recent::add(double value) {
-  if (!(value > 0 && std::isfinite(value))) return;
-  values.push_back(value);
-  if (values.size() > kRemembered) values.pop_front();
+  remember(values, value);
+  age = 0;
 }
 
-double Pacer::Recent::median() const {
-  if (values.empty()) return 0;
-  std::vector<double> sorted(values.begin(), values.end());
-  std::ranges::sort(sorted);
-  return sorted[(sorted.size() - 1) / 2];
+void Pacer::Recent::grow_older() {
+  constexpr int kLongestLife = 250;
+  if (++age > kLongestLife) *this = {};
+}
+
+double Pacer::Recent::median_with(std::vector<double> more) const {
+  more.insert(more.end(), values.begin(), values.end());
+  if (more.empty()) return 0;
+  std::ranges::sort(more);
+  return more[(more.size() - 1) / 2];
 }
 
 void Pacer::note_failure(double now_s) {
-  failures_s_.push_back(now_s);
-  if (failures_s_.size() > kRemembered) failures_s_.pop_front();
+  remember(failures_s_, now_s);
   ramp_ = 1;
+}
+
+void Pacer::note_swap() {
+  saves_.clear();
+  slowing_ = save_speed_ = stopped_s_ = {};
 }
 
 Gate Pacer::first_gate() {
@@ -54,14 +66,37 @@ Gate Pacer::first_gate() {
 }
 
 Gate Pacer::next_gate(const Gate& last, std::int64_t saved, const Pace& pace, double now_s) {
-  const bool is_small = pace.into_pass == 0 && pace.pass_length > kMaxUnsavedIterations;
-  iteration_s_.add(pace.iteration_s);
-  if (!is_small) work_s_.add(pace.staging_s + kSlowingPerCopying * pace.copying_s);
-  if (!std::exchange(last_was_small_, is_small)) save_s_.add(pace.save_s);  // Of the save before.
-
+  learn(pace);
   const std::int64_t safe = longest_safe_interval(now_s);
-  const std::int64_t interval = std::min({cheapest_interval(pace), safe, ramp_});
-  return gate_for(saved, std::max(interval, last.limit - saved), safe);
+  const auto save_after = [&](std::int64_t save) {
+    return save + std::min({cheapest_interval(pace, save - saved), safe, ramp_});
+  };
+  const std::int64_t next_save =
+      last.following_save > 0 ? last.following_save : std::max(save_after(saved), last.limit);
+  Gate gate = gate_for(saved, next_save - saved, safe);
+  if (save_after(next_save) <= gate.limit) gate.following_save = gate.limit;
+  return gate;
+}
+
+void Pacer::learn(const Pace& pace) {
+  if (is_time(pace.iteration_s)) iteration_s_.add(pace.iteration_s);
+  if (is_time(pace.alone_s)) alone_s_.add(pace.alone_s);
+  if (is_time(pace.staging_s)) staging_s_.add(pace.staging_s);
+  for (Recent* trials : {&slowing_, &save_speed_, &stopped_s_}) trials->grow_older();
+  if (!is_time(pace.save_s) || !(pace.held_s <= pace.save_s)) return;
+  remember(saves_, pace);
+  const double hidden_s = pace.save_s - pace.held_s;
+  if (hidden_s == 0) return stopped_s_.add(pace.save_s);
+  if (is_time(pace.beside_s))
+    slowing_.add(std::clamp(1 - iteration_alone_s() / pace.beside_s, 0.0, kMostSlowing));
+  if (const double stopped_s = stopped_s_.median_from(0); stopped_s > 0)
+    save_speed_.add(std::clamp((stopped_s - pace.held_s) / hidden_s, kLeastSpeed, kMostSpeed));
+}
+
+/// Where every iteration runs beside a save, those that ran alone may be long past.
+double Pacer::iteration_alone_s() const {
+  const double any_s = iteration_s_.median();
+  return alone_s_.values.empty() ? any_s : std::min(any_s, alone_s_.median());
 }
 
 Gate Pacer::gate_for(std::int64_t saved, std::int64_t interval, std::int64_t safe_interval) {
@@ -73,19 +108,27 @@ Gate Pacer::gate_for(std::int64_t saved, std::int64_t interval, std::int64_t saf
 }
 
 double Pacer::cost(std::int64_t interval, double share) const {
-  const double iteration_s = iteration_s_.median();
-  if (iteration_s == 0 || save_s_.values.empty()) return 0;
-  const double work = share * work_s_.median() / iteration_s;
-  // Disks stall now and then, and a lead hides that too. So each recent save counts.
-  double sum = 0;
-  for (const double save_s : save_s_.values) {
-    const double length = share * save_s / iteration_s;
-    sum += std::max(std::min(work, length), length - (kMaxUnsavedIterations - interval));
+  const double iteration_s = iteration_alone_s();
+  if (iteration_s == 0 || saves_.empty()) return 0;
+  const double slowing = slowing_.median_from(0);
+  double speed = save_speed_.values.size() < 3 ? 1 : save_speed_.median();
+  if (stopped_s_.median_from(0) == 0) speed = kLeastSpeed;
+  const double lead_s = (kMaxUnsavedIterations - interval) * iteration_s / (1 - slowing);
+
+  Recent lengths_s;  // Had the workers stood.
+  for (const Pace& save : saves_) lengths_s.add(save.held_s + speed * (save.save_s - save.held_s));
+  // Disks stall now and then, and a lead hides that too. So each save counts, as far as one could.
+  const double longest_s = lengths_s.median() + kShortestInterval * iteration_s;
+  double sum_s = 0;
+  for (const double whole_s : lengths_s.values) {
+    const double length_s = share * std::min(whole_s, longest_s);
+    const double hidden_s = std::min(lead_s, length_s / speed);
+    sum_s += length_s - (speed - slowing) * hidden_s;
   }
-  return sum / save_s_.values.size();
+  return (share * staging_s_.median() + sum_s / saves_.size()) / iteration_s;
 }
 
-std::int64_t Pacer::cheapest_interval(const Pace& pace) const {
+std::int64_t Pacer::cheapest_interval(const Pace& pace, std::int64_t ahead) const {
   if (cost(kMaxUnsavedIterations) == 0) return kShortestInterval;
   // More saves wear the disk, so they must gain this share of the time.
   constexpr double kLeastGain = 0.002;
@@ -101,7 +144,7 @@ std::int64_t Pacer::cheapest_interval(const Pace& pace) const {
   if (pace.pass_length <= 0) return best;
 
   // The latest end of a pass that one interval can reach, or else the next, in even steps.
-  const std::int64_t into = pace.into_pass % pace.pass_length;
+  const std::int64_t into = (pace.into_pass + ahead) % pace.pass_length;
   const std::int64_t way =
       std::max<std::int64_t>((into + kMaxUnsavedIterations) / pace.pass_length, 1) *
           pace.pass_length -

@@ -8,6 +8,11 @@
 //     |---------------------|-------------|
 //                            <-- lead -->     these iterations run while the save is made
 //
+// The news may also name the limit as the following save. Workers that are held there then take
+// that snapshot and send it while they wait, so two saves are under way. Each holder keeps the
+// second in memory until it hears that the first is saved, since it overwrites the one before on
+// the disk.
+//
 // Iterations may be so long that the named one is hours away. Then the coordinator hastens the
 // save: every machine holds its workers at the end of the iteration that they are in and says which
 // that is, and the furthest becomes the one to save. So no worker ever consults a clock.
@@ -15,8 +20,10 @@
 
 #include <cstdint>
 #include <deque>
+#include <vector>
 
 #include "base/fields.h"
+#include "cluster/protocol/pace.h"
 
 namespace tessel::protocol {
 
@@ -28,43 +35,29 @@ inline constexpr std::int64_t kShortestInterval = (kMaxUnsavedIterations + 1) / 
 struct Gate {
   std::int64_t saved = 0, next_save = 0, limit = 0;
   bool closed = false;  // While the next save is being named anew.
+  /// The save after the next, if that is named already. It is then `limit`, and otherwise 0.
+  std::int64_t following_save = 0;
 
   /// Whether a worker that has completed `iteration` may not begin another.
   bool holds(std::int64_t iteration) const;
-  TESSEL_FIELDS(saved, next_save, limit, closed)
-};
-
-/// As a machine measured it, between its last two snapshots. 0 is for what is not yet known.
-struct Pace {
-  double iteration_s = 0;  // Without waits for saves.
-  double save_s = 0;       // From the start of a snapshot to the news that it was saved.
-  double staging_s = 0;    // The part of that in which the workers took the snapshot.
-  double copying_s = 0;    // The processor time of its node, for each core of the workers.
-  /// A save at the end of an outer loop's pass may be much smaller. See job::Passes.
-  std::int64_t into_pass = 0, pass_length = 0;  // In iterations, at the snapshot.
-  double share_at_pass_end = 0;                 // Of the bytes of a save elsewhere.
-  TESSEL_FIELDS(iteration_s, save_s, staging_s, copying_s, into_pass, pass_length,
-                share_at_pass_end)
-
-  /// Takes the worse of each.
-  void merge(const Pace& other);
+  /// Whether it is to take a snapshot there.
+  bool names(std::int64_t iteration) const;
+  TESSEL_FIELDS(saved, next_save, limit, closed, following_save)
 };
 
 /// Chooses how many iterations lie between one checkpoint and the next, from what saves cost.
 ///
-/// A lead hides the time in which a save only waits for disks and links. It cannot hide the save's
-/// own work, and each iteration of lead makes saves more frequent. So a save costs
-///
-///   max(work, length - lead x iteration)
-///
-/// and the pacer takes the interval with the least cost for each iteration. That is 50 unless the
-/// cores would be idle. Failures shorten it. See journal/pacing-saves.md.
+/// A lead lets the workers compute beside a save, but each iteration of lead makes saves more
+/// frequent. And the two hinder each other, since they share cores and memory. The pacer measures
+/// both effects, and takes the interval with the least cost for each iteration. Until it has
+/// measured one it assumes what favours a trial. Failures shorten the interval. See
+/// journal/pacing-saves.md.
 class Pacer {
  public:
   /// An epoch has failed. `now_s` is on any clock that the caller keeps to.
   void note_failure(double now_s);
   /// A slow machine is being replaced, so saves will not take as long as they did.
-  void note_swap() { save_s_ = {}; }
+  void note_swap();
   /// Before the first save of a job that starts from nothing.
   Gate first_gate();
   /// Called at each save, with the gate so far and what was measured up to its snapshot.
@@ -74,19 +67,32 @@ class Pacer {
   /// The last few of some measurement, of which some may have been disturbed.
   struct Recent {
     void add(double value);
+    /// Forgets them if none has come for many saves.
+    void grow_older();
     /// 0 if there are none.
-    double median() const;
+    double median() const { return median_with({}); }
+    /// `least` until there are three, so that one disturbed trial settles nothing.
+    double median_from(double least) const { return median_with({least, least}); }
+    double median_with(std::vector<double> more) const;
+
     std::deque<double> values;
+    int age = 0;
   };
 
+  void learn(const Pace& pace);
+  double iteration_alone_s() const;
   /// In iterations, of a save with `share` of the usual bytes.
   double cost(std::int64_t interval, double share = 1) const;
-  std::int64_t cheapest_interval(const Pace& pace) const;
+  /// For a save that lies `ahead` iterations after the snapshot of `pace`, and the one after it.
+  std::int64_t cheapest_interval(const Pace& pace, std::int64_t ahead) const;
   std::int64_t longest_safe_interval(double now_s) const;
   Gate gate_for(std::int64_t saved, std::int64_t interval, std::int64_t safe_interval);
 
-  Recent iteration_s_, save_s_, work_s_;
-  bool last_was_small_ = false;
+  Recent iteration_s_, alone_s_, staging_s_;
+  std::deque<Pace> saves_;
+  Recent slowing_;     // The share of their time that workers lose beside a save.
+  Recent save_speed_;  // Beside running workers, over that while they stand.
+  Recent stopped_s_;   // A save for which they stand throughout.
   std::deque<double> failures_s_;
   std::int64_t ramp_ = kMaxUnsavedIterations;  // 1 after a failure, and doubled at each save.
 };

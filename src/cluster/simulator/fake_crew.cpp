@@ -45,6 +45,7 @@ void FakeCrew::start(const CheckpointId& from, const protocol::Begin& begin) {
   workshop_.referee.workers_started(epoch_->roster.epoch, from);
   epoch_->started = true;
   epoch_->gate = begin.gate;
+  epoch_->staged = from.iteration;
   epoch_->image.checkpoint = {epoch_->roster.epoch, from.iteration};
   meet_neighbours();
   soon(workshop_.clock.about(30ms), [this] { member_->workers_listening({}); });
@@ -111,10 +112,14 @@ void FakeCrew::run_if_ready() {
 }
 
 void FakeCrew::release(const protocol::Gate& gate) {
-  if (gate.saved > epoch_->gate.saved)
-    epoch_->save_took = workshop_.clock.now() - epoch_->staged_at;
-  const bool is_news = std::exchange(epoch_->gate, gate).next_save != gate.next_save;
-  if (epoch_->started && is_news && gate.next_save == iteration()) stage();
+  epoch_->gate = gate;
+  epoch_->meter.note_saved(gate.saved, now_s());
+  for (auto& [tiles, images] : epoch_->unsaved) {
+    if (images.empty() || images.front().checkpoint.iteration != gate.saved) continue;
+    images.pop_front();
+    if (!images.empty()) store(tiles, images.front());
+  }
+  if (epoch_->started) stage_if_named();
 }
 
 std::int64_t FakeCrew::hold() {
@@ -175,9 +180,16 @@ std::optional<protocol::Health> FakeCrew::health() {
   return health;
 }
 
+void FakeCrew::stage_if_named() {
+  if (!epoch_->gate.names(iteration()) || epoch_->staged >= iteration()) return;
+  epoch_->staged = iteration();
+  epoch_->paces[iteration()] =
+      epoch_->meter.end_staging({.iteration = iteration(), .began_s = now_s()}, now_s());
+  stage();
+}
+
 void FakeCrew::stage() {
-  epoch_->staged_at = workshop_.clock.now();
-  store(epoch_->tiles, epoch_->image);
+  take(epoch_->tiles, epoch_->image);
   ship(epoch_->image);
 }
 
@@ -192,7 +204,7 @@ void FakeCrew::ship(const Image& image) {
     if (workshop_.walled.contains(partner.process_.host()))
       return soon(5s, [this] { member_->failed(Kind::unreachable, "a call timed out"); });
     if (!partner.serves(roster.epoch)) return member_->failed(Kind::trouble, "a copy was refused");
-    partner.soon(0ms, [&partner, image, tiles = epoch_->tiles] { partner.store(tiles, image); });
+    partner.soon(0ms, [&partner, image, tiles = epoch_->tiles] { partner.take(tiles, image); });
   });
 }
 
@@ -221,17 +233,29 @@ void FakeCrew::keep_mending() {
   if (!mend()) soon(1s, [this] { keep_mending(); });
 }
 
+void FakeCrew::take(TileRun tiles, const Image& image) {
+  std::deque<Image>& images = epoch_->unsaved[tiles];
+  images.push_back(image);
+  if (images.size() == 1) store(tiles, image);
+}
+
+protocol::Pace FakeCrew::wild_pace() {
+  const double iteration_s = 1e-6 * workshop_.iteration_time.count();
+  const int length = workshop_.clock.below(60);
+  return {.iteration_s = iteration_s,
+          .save_s = iteration_s * length,
+          .held_s = iteration_s * std::min<int>(length, workshop_.clock.below(60)),
+          .staging_s = iteration_s * workshop_.clock.below(99) / 4};
+}
+
 void FakeCrew::store(TileRun tiles, const Image& image) {
   mend();
   disk_.write_image(tiles, image, [this, tiles, checkpoint = image.checkpoint](bool synced) {
     if (!serves(checkpoint.epoch)) return;
     if (!synced || !mend()) return member_->failed(Kind::disk, "the disk is full");
-    const double iteration_s = 1e-6 * workshop_.iteration_time.count();
-    protocol::Pace pace{iteration_s, epoch_->started ? 1e-6 * epoch_->save_took.count() : 0};
-    if (workshop_.has_wild_pace) {
-      pace.save_s = iteration_s * workshop_.clock.below(60);
-      pace.staging_s = iteration_s * workshop_.clock.below(99) / 4;
-    }
+    protocol::Pace pace;
+    if (tiles == epoch_->tiles) pace = epoch_->paces[checkpoint.iteration];
+    if (workshop_.has_wild_pace) pace = wild_pace();
     member_->copy_synced(tiles, checkpoint.iteration, pace);
   });
 }
@@ -283,7 +307,9 @@ void FakeCrew::drive() {
     EpochState& epoch = *crew->epoch_;
     epoch.image.values.assign(values.begin() + epoch.tiles.begin, values.begin() + epoch.tiles.end);
     epoch.image.checkpoint.iteration = done;
-    if (epoch.gate.next_save == done) crew->stage();
+    epoch.meter.begin_iteration(0);
+    epoch.meter.end_iteration(1e-6 * workshop_.iteration_time.count());
+    crew->stage_if_named();
   }
   Time slowest{};
   for (FakeCrew* crew : crews) {

@@ -72,8 +72,11 @@ class FakeCrew final : public protocol::Crew {
         samples;              // At each heartbeat: the disk was busy, the gate held.
     std::set<int> strangers;  // Seats that it talks to, and has not been introduced to.
     std::optional<Time> blocked_since;
-    Time staged_at{}, save_took{};
-    DiskContents::Copies removed;  // Open, but no longer on the disk.
+    std::int64_t staged = 0;
+    protocol::PaceMeter meter;
+    std::map<std::int64_t, protocol::Pace> paces;
+    std::map<TileRun, std::deque<Image>> unsaved;  // Only the first of each goes to the disk.
+    DiskContents::Copies removed;                  // Open, but no longer on the disk.
     bool started = false, loaded = false, running = false;
   };
 
@@ -83,12 +86,16 @@ class FakeCrew final : public protocol::Crew {
   void load(const CheckpointId& from, const std::vector<protocol::CopySource>& sources);
   void meet_neighbours();
   void run_if_ready();
+  void stage_if_named();
   void stage();
   /// Puts the removed copies back on the disk. False if that has no room.
   bool mend();
   void keep_mending();
   void ship(const Image& image);
+  void take(TileRun tiles, const Image& image);
   void store(TileRun tiles, const Image& image);
+  protocol::Pace wild_pace();
+  double now_s() const { return 1e-6 * workshop_.clock.now().count(); }
   void print(std::int64_t number, const std::string& line);
   /// The crew of tile 0 drives the iterations of all.
   void drive();

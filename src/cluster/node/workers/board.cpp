@@ -21,6 +21,13 @@ std::int64_t now_ns() { return std::chrono::steady_clock::now().time_since_epoch
 
 std::uint64_t parcel_offset(int worker) { return Board::staging_offset(worker) + kRegionBytes / 2; }
 
+/// The node may not have taken one checkpoint's parcels when those of the next come. So they go to
+/// two trays in turn. Gives the start of the one that `position` is not in.
+std::uint64_t other_tray(std::uint64_t position) {
+  constexpr std::uint64_t kTrayBytes = kRegionBytes / 4;
+  return position < kTrayBytes ? kTrayBytes : 0;
+}
+
 void ring(std::atomic<std::uint32_t>& bell) {
   ++bell;
   ::syscall(SYS_futex, &bell, FUTEX_WAKE, INT_MAX);
@@ -49,7 +56,7 @@ FileDescriptor make_file(int workers) {
 }  // namespace
 
 struct alignas(64) Board::Notices {
-  std::atomic<std::int64_t> saved, next_save, limit, gate_ns, logged_lines;
+  std::atomic<std::int64_t> saved, next_save, following_save, limit, gate_ns, logged_lines;
   std::atomic<std::uint64_t> reception;  // Its offset in the file, where its length comes first.
   std::atomic<std::uint32_t> posts;
   std::atomic<bool> pinned, gate_closed, lanes_closed, copy_is_ready;
@@ -102,9 +109,10 @@ std::uint64_t Board::staging_offset(int worker) { return (2 + worker) * kRegionB
 // Whoever sees that it may go further also sees where to take the next snapshot.
 void Board::post_gate(const protocol::Gate& gate) {
   if (!notices().gate_closed || gate.saved > notices().saved) notices().gate_ns = now_ns();
-  notices().next_save = gate.next_save;
-  notices().limit = gate.limit;
   notices().saved = gate.saved;
+  notices().next_save = gate.next_save;
+  notices().following_save = gate.following_save;
+  notices().limit = gate.limit;
   notices().gate_closed = false;
   wake_workers();
 }
@@ -112,7 +120,7 @@ void Board::post_gate(const protocol::Gate& gate) {
 protocol::Gate Board::gate() const {
   const bool closed = notices().gate_closed;
   const std::int64_t limit = notices().limit;
-  return {notices().saved, notices().next_save, limit, closed};
+  return {notices().saved, notices().next_save, limit, closed, notices().following_save};
 }
 
 // As in Dekker's algorithm: a worker posts its iteration and then looks at the gate, and this
@@ -136,7 +144,7 @@ void Board::post_parcel(int worker, const Staged& staged) {
   const std::string frame = with_length(encoding::encode(staged));
   std::uint64_t& end = parcels_end_[worker];
   file_.write_at(parcel_offset(worker) + end, std::as_bytes(std::span(frame)));
-  end = staged.parcel.tiles > 0 ? 0 : end + frame.size();
+  end = staged.parcel.tiles > 0 ? other_tray(end) : end + frame.size();
   if (staged.shelf.slot >= 0) vitals(worker).lent_slots |= 1 << staged.shelf.slot;
   ++vitals(worker).parcels;
   ring(vitals(worker % lanes()).bell);
@@ -157,7 +165,7 @@ Staged Board::take_parcel(int worker) {
   std::uint64_t& end = parcels_end_[worker];
   const std::string encoded = read_with_length(file_, parcel_offset(worker) + end);
   Staged staged = encoding::decode<Staged>(encoded).value();
-  end = staged.parcel.tiles > 0 ? 0 : end + sizeof(std::uint64_t) + encoded.size();
+  end = staged.parcel.tiles > 0 ? other_tray(end) : end + sizeof(std::uint64_t) + encoded.size();
   --vitals(worker).parcels;
   return staged;
 }

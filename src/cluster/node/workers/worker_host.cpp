@@ -4,13 +4,17 @@
 
 #include <thread>
 
+#include "cluster/checkpoint/receive_window.h"
 #include "runtime/memory_limit.h"
 
 namespace tessel::node {
 namespace {
 
 using namespace std::chrono_literals;
-using Seconds = std::chrono::duration<double>;
+
+double seconds(std::chrono::steady_clock::time_point time = std::chrono::steady_clock::now()) {
+  return std::chrono::duration<double>(time.time_since_epoch()).count();
+}
 
 }  // namespace
 
@@ -92,7 +96,7 @@ void WorkerHost::running(std::int64_t iteration) {
   for (const says::Line& line : std::exchange(saved_lines_, {})) print(line.number, line.text);
   tell(says::Running{});
   if (order_.saves) wait_until([&] { return board_.gate().next_save > iteration; }, nullptr);
-  computing_since_ = Clock::now();
+  meter_.begin_iteration(seconds());
 }
 
 void WorkerHost::end_iteration(std::int64_t iteration,
@@ -100,34 +104,32 @@ void WorkerHost::end_iteration(std::int64_t iteration,
                                const std::function<void()>& progress) {
   vitals_.iteration = iteration;
   if (!order_.saves) return;
+  meter_.end_iteration(seconds());
   auto may_go_on = [&] {
     protocol::Gate gate = board_.gate();
-    if (gate.next_save == iteration && staged_ < iteration) {
+    if (gate.names(iteration) && staged_ < iteration) {
       progress_ = progress;
       stage(iteration, snapshot);
     }
     return !gate.holds(iteration);
   };
-  if (may_go_on()) return;
-  Clock::time_point held = Clock::now();
-  wait_until(may_go_on, progress);
-  computing_since_ =
-      computing_since_ > held ? Clock::now() : computing_since_ + (Clock::now() - held);
+  if (!may_go_on()) wait_until(may_go_on, progress);
+  note_gate();
+  meter_.begin_iteration(seconds());
+}
+
+void WorkerHost::note_gate() {
+  const std::int64_t saved = board_.gate().saved;
+  meter_.note_saved(saved, seconds(board_.gate_posted()));
 }
 
 void WorkerHost::stage(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot) {
-  Clock::time_point began = Clock::now();
+  const double began_s = seconds();
   job::Snapshot state = snapshot();
   if (rank_ == 0) unlogged_lines_.add_to(state.images.front(), board_.logged_lines());
-  pace_ = {Seconds(began - computing_since_).count() / (iteration - staged_)};
-  if (const auto before = std::exchange(last_snapshot_, began))
-    pace_.save_s = Seconds(board_.gate_posted() - *before).count();
-  pace_.into_pass = iteration - state.passes.last_end;
-  pace_.pass_length = state.passes.last_length;
-  staged_bytes_ = 0;
+  staging_ = {iteration, iteration - state.passes.last_end, state.passes.last_length, 0, began_s};
   stager_.stage(iteration, state, *this);
   staged_ = iteration;
-  computing_since_ = Clock::now();
 }
 
 bool WorkerHost::has_room_for(std::uint64_t bytes) {
@@ -135,18 +137,28 @@ bool WorkerHost::has_room_for(std::uint64_t bytes) {
 }
 
 void WorkerHost::post(checkpoint::Parcel parcel, const checkpoint::Shelf& shelf) {
-  staged_bytes_ += parcel.bytes;
-  if (parcel.tiles > 0 && staged_bytes_ > 0) {
-    (pace_.into_pass == 0 ? bytes_at_pass_end_ : bytes_elsewhere_) = staged_bytes_;
-    if (bytes_elsewhere_ > 0) pace_.share_at_pass_end = bytes_at_pass_end_ / bytes_elsewhere_;
-  }
+  protocol::Pace pace;
+  if (staging_) staging_->bytes += parcel.bytes;
   if (parcel.tiles > 0) vitals_.peak_memory_bytes = runtime::peak_memory_bytes();
-  if (last_snapshot_) pace_.staging_s = Seconds(Clock::now() - *last_snapshot_).count();
-  board_.post_parcel(index_, {std::move(parcel), shelf, pace_});
+  if (parcel.tiles > 0 && staging_) {
+    note_gate();
+    pace = meter_.end_staging(*staging_, seconds());
+  }
+  board_.post_parcel(index_, {std::move(parcel), shelf, pace});
 }
 
 void WorkerHost::await_slot(int slot) {
   wait_until([&] { return (vitals_.lent_slots >> slot & 1) == 0; }, progress_);
+}
+
+/// The partner keeps such parcels in its window, which must still have room for those of the last.
+bool WorkerHost::overlaps_last(std::uint64_t bytes) {
+  const auto is_saved = [this] { return board_.gate().saved >= staged_; };
+  if (is_saved()) return false;
+  if (bytes * board_.workers() <= checkpoint::ReceiveWindow::kBytes / 2) return true;
+  wait_until(is_saved, progress_);
+  staging_->began_s = seconds();
+  return false;
 }
 
 void WorkerHost::wait_until(const std::function<bool()>& done,

@@ -51,9 +51,11 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   const JobDirectory& directory() const;
   InputList input_list() const;
   void stage(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot);
+  void note_gate();
   bool has_room_for(std::uint64_t bytes) override;
   void post(checkpoint::Parcel parcel, const checkpoint::Shelf& shelf) override;
   void await_slot(int slot) override;
+  bool overlaps_last(std::uint64_t bytes) override;
 
   const job::Job& job_;
   const WorkerOrder& order_;
@@ -70,12 +72,10 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   std::optional<Sender> sender_;
   job::Inputs listed_;  // In this machine's job directory, when the worker started.
   std::vector<says::Line> saved_lines_;  // The checkpoint's. They follow the news of its inputs.
-  protocol::Pace pace_;                  // These three are of the checkpoint that is being staged.
-  std::uint64_t staged_bytes_ = 0;
+  protocol::PaceMeter meter_;
+  /// Of the checkpoint that is being staged, unless that was loaded.
+  std::optional<protocol::PaceMeter::Snapshot> staging_;
   std::function<void()> progress_;
-  double bytes_at_pass_end_ = 0, bytes_elsewhere_ = 0;  // Of the last checkpoint of each kind.
-  std::optional<Clock::time_point> last_snapshot_;
-  Clock::time_point computing_since_;  // The last snapshot's end, moved on by each wait since.
 };
 
 }  // namespace tessel::node
