@@ -16,6 +16,7 @@
 #include "cluster/checkpoint/folders.h"
 #include "cluster/checkpoint/stripes.h"
 
+#include "cluster/checkpoint/trace.h"
 namespace tessel::checkpoint {
 namespace {
 
@@ -194,7 +195,9 @@ void CopyWriter::reserve(std::uint64_t bytes, std::int64_t iteration) {
 
 bool CopyWriter::write(std::span<const Write> run) {
   std::shared_lock in_use(descriptors_);
-  reclaiming_if_full(run.front().iteration, [&] { put(run); });
+  trace("write", run.front().iteration);
+  reclaiming_if_full(run.front().iteration, [&] { if (!KNOB("NOWRITE")) put(run.first(run.size() - run.size() * KNOB("LESS") / 100)); else make_room(files_[0], 4096); });
+  trace("written", run.front().iteration);
   {
     std::lock_guard lock(mutex_);
     for (const Write& write : run) expected_ = std::max(expected_, write.count);

@@ -1,5 +1,6 @@
 #include "cluster/checkpoint/write_queue.h"
 
+#include "cluster/checkpoint/trace.h"
 namespace tessel::checkpoint {
 
 void WriteQueue::push(std::vector<Write> writes) {
@@ -15,9 +16,11 @@ std::vector<Write> WriteQueue::pop() {
   changed_.wait(lock, [this] { return closed_ || !writes_.empty(); });
   std::vector<Write> run;
   if (closed_) return run;
-  const std::uint64_t start = writes_.begin()->first;
+  auto first = writes_.begin();
+  if (KNOB("SBLAST") && first->first < 8192 && writes_.size() > 1) ++first;
+  const std::uint64_t start = first->first;
   std::uint64_t end = start;
-  for (auto next = writes_.begin(); next != writes_.end() && next->first == end;) {
+  for (auto next = first; next != writes_.end() && next->first == end;) {
     if (end - start + next->second.bytes.size() > Write::kMaxBytes) break;
     end += next->second.bytes.size();
     run.push_back(std::move(writes_.extract(next++).mapped()));

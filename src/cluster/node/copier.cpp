@@ -9,6 +9,7 @@
 #include "cluster/checkpoint/archive.h"
 #include "cluster/checkpoint/folders.h"
 
+#include "cluster/checkpoint/trace.h"
 namespace tessel::node {
 namespace {
 
@@ -72,6 +73,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
       while (true) {
         const auto [parcel, bytes, owner] = bulk::receive(socket, window_);
         end_wait_for_ward();
+        trace("received", parcel.checkpoint.iteration);
         guarded_.add(parcel, bytes, owner);
       }
     });

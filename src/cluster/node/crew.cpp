@@ -12,6 +12,7 @@
 #include "cluster/protocol/timing.h"
 #include "comm/transport/shared_memory.h"
 
+#include "cluster/checkpoint/trace.h"
 namespace tessel::node {
 
 using Kind = protocol::Fault::Kind;
@@ -89,6 +90,7 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
 }
 
 void Crew::start_workers(const checkpoint::CheckpointId& from, const protocol::Begin& begin) {
+  trace("begin");
   const protocol::JobTerms& job = epoch_->job;
   const int count = ranks().size();
   const bool simulated = setting_.options.simulated;
@@ -151,6 +153,7 @@ void Crew::hear(int index, WorkerMessage message) {
 }
 
 void Crew::release(const protocol::Gate& gate) {
+  trace("gate", gate.saved);
   if (epoch_->board) epoch_->board->post_gate(gate);
   if (epoch_->copier) epoch_->copier->note_saved(gate.saved);
 }

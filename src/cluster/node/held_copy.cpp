@@ -5,6 +5,7 @@
 #include "base/show_bytes.h"
 #include "cluster/checkpoint/reclaim.h"
 
+#include "cluster/checkpoint/trace.h"
 namespace tessel::node {
 
 using checkpoint::Planner;
@@ -102,7 +103,10 @@ std::optional<std::int64_t> HeldCopy::write_until_synced() {
   while (true) {
     const std::vector<Write> run = queue_.pop();
     if (run.empty()) return std::nullopt;
-    if (write(run)) return run.front().iteration;
+    if (!write(run)) continue;
+    trace("synced", run.front().iteration);
+    if (KNOB("THIRD")) note_saved(run.front().iteration);
+    return run.front().iteration;
   }
 }
 

@@ -26,6 +26,7 @@
 #include "cluster/protocol/machine.h"
 #include "cluster/protocol/timing.h"
 
+#include "cluster/checkpoint/trace.h"
 namespace tessel::node {
 namespace {
 
@@ -377,6 +378,8 @@ ExitStatus run(const NodeOptions& given) {
   allow_many_descriptors();
   for (int ignored : {SIGPIPE, SIGHUP, SIGXFSZ}) std::signal(ignored, SIG_IGN);
   Zygote zygote(run_worker, kZygoteWord);
+  trace("node");
+  short_slice(KNOB("SLICE"));
   const std::jthread preloader(preload_cores);
   while (true) {
     try {

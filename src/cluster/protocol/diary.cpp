@@ -4,6 +4,7 @@
 
 #include "cluster/protocol/timing.h"
 
+#include "cluster/checkpoint/trace.h"
 namespace tessel::protocol {
 
 void Diary::once_synced(Action action) {

@@ -7,6 +7,7 @@
 #include "cluster/protocol/orders.h"
 #include "cluster/protocol/timing.h"
 
+#include "cluster/checkpoint/trace.h"
 namespace tessel::protocol {
 
 Witness Member::saved() const {

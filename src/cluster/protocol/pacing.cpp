@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/checkpoint/trace.h"
 namespace tessel::protocol {
 namespace {
 
@@ -69,12 +70,13 @@ Gate Pacer::next_gate(const Gate& last, std::int64_t saved, const Pace& pace, do
   learn(pace);
   const std::int64_t safe = longest_safe_interval(now_s);
   const auto save_after = [&](std::int64_t save) {
+    if (KNOB("K")) return save + KNOB("K") - save % KNOB("K");
     return save + std::min({cheapest_interval(pace, save - saved), safe, ramp_});
   };
   const std::int64_t next_save =
       last.following_save > 0 ? last.following_save : std::max(save_after(saved), last.limit);
   Gate gate = gate_for(saved, next_save - saved, safe);
-  if (save_after(next_save) <= gate.limit) gate.following_save = gate.limit;
+  if (!KNOB("ONE") && save_after(next_save) <= gate.limit) gate.following_save = gate.limit;
   return gate;
 }
 

@@ -7,6 +7,7 @@
 #include "cluster/checkpoint/receive_window.h"
 #include "runtime/memory_limit.h"
 
+#include "cluster/checkpoint/trace.h"
 namespace tessel::node {
 namespace {
 
@@ -94,6 +95,7 @@ void WorkerHost::running(std::int64_t iteration) {
   // have been needed, and this overwrites it.
   if (std::exchange(images_, std::nullopt)) stager_.stage_loaded(*this);
   for (const says::Line& line : std::exchange(saved_lines_, {})) print(line.number, line.text);
+  trace("running");
   tell(says::Running{});
   if (order_.saves) wait_until([&] { return board_.gate().next_save > iteration; }, nullptr);
   meter_.begin_iteration(seconds());
@@ -113,7 +115,9 @@ void WorkerHost::end_iteration(std::int64_t iteration,
     }
     return !gate.holds(iteration);
   };
+  if (rank_ == 0) trace("end", iteration);
   if (!may_go_on()) wait_until(may_go_on, progress);
+  if (rank_ == 0) trace("go", iteration);
   note_gate();
   meter_.begin_iteration(seconds());
 }
@@ -124,12 +128,14 @@ void WorkerHost::note_gate() {
 }
 
 void WorkerHost::stage(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot) {
+  trace("stage", iteration);
   const double began_s = seconds();
   job::Snapshot state = snapshot();
   if (rank_ == 0) unlogged_lines_.add_to(state.images.front(), board_.logged_lines());
   staging_ = {iteration, iteration - state.passes.last_end, state.passes.last_length, 0, began_s};
   stager_.stage(iteration, state, *this);
   staged_ = iteration;
+  trace("staged", iteration);
 }
 
 bool WorkerHost::has_room_for(std::uint64_t bytes) {
@@ -187,6 +193,6 @@ void WorkerHost::print(std::int64_t number, const std::string& text) {
   tell(std::move(line));
 }
 
-void WorkerHost::finished(const job::Summary& summary) { tell(says::Finished{summary}); }
+void WorkerHost::finished(const job::Summary& summary) { trace("finished"); tell(says::Finished{summary}); }
 
 }  // namespace tessel::node
