@@ -196,7 +196,7 @@ void CopyWriter::reserve(std::uint64_t bytes, std::int64_t iteration) {
 bool CopyWriter::write(std::span<const Write> run) {
   std::shared_lock in_use(descriptors_);
   trace("write", run.front().iteration);
-  reclaiming_if_full(run.front().iteration, [&] { if (!KNOB("NOWRITE")) put(run.first(run.size() - run.size() * KNOB("LESS") / 100)); else make_room(files_[0], 4096); });
+  reclaiming_if_full(run.front().iteration, [&] { if (!knob("NOWRITE", run.front().iteration)) put(run.first(run.size() - run.size() * knob("LESS", run.front().iteration) / 100)); else make_room(files_[0], 4096); });
   trace("written", run.front().iteration);
   {
     std::lock_guard lock(mutex_);

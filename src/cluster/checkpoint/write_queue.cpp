@@ -17,7 +17,7 @@ std::vector<Write> WriteQueue::pop() {
   std::vector<Write> run;
   if (closed_) return run;
   auto first = writes_.begin();
-  if (KNOB("SBLAST") && first->first < 8192 && writes_.size() > 1) ++first;
+  if (knob("SBLAST", first->second.iteration) && first->first < 8192 && writes_.size() > 1) ++first;
   const std::uint64_t start = first->first;
   std::uint64_t end = start;
   for (auto next = first; next != writes_.end() && next->first == end;) {

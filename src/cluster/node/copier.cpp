@@ -70,11 +70,14 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
   void receive(const checkpoint::CopyName& copy, FileDescriptor connection) {
     if (copy != guarded_.name()) return;
     start_thread([this, &socket = sockets_.emplace_back(std::move(connection))] {
+      static std::atomic<int> count;
+      const int lane = count++;
       while (true) {
         const auto [parcel, bytes, owner] = bulk::receive(socket, window_);
         end_wait_for_ward();
         trace("received", parcel.checkpoint.iteration);
         guarded_.add(parcel, bytes, owner);
+        if (!traced_cores.empty()) pin_if(parcel.checkpoint.iteration, traced_cores[lane % traced_cores.size()][0]);
       }
     });
   }
@@ -182,6 +185,8 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
       own_.add(parcel, bytes, memory);
       sender.send(parcel, bytes,
                   shelf.slot < 0 ? bulk::Lifetime::until_saved : bulk::Lifetime::call);
+      trace("sent", parcel.checkpoint.iteration);
+      if (!traced_cores.empty()) pin_if(parcel.checkpoint.iteration, traced_cores[lane][0]);
       Activity::Scope progress(*setting_.store->activity);
     }
   }

@@ -96,6 +96,7 @@ void Crew::start_workers(const checkpoint::CheckpointId& from, const protocol::B
   const bool simulated = setting_.options.simulated;
   epoch_->cores =
       claim_cores({count, job.threads, simulated ? job.processes : 0, simulated ? rank_of(0) : 0});
+  traced_cores = epoch_->cores.cores;
   epoch_->board = std::make_shared<Board>(count, job.processes, !epoch_->cores.cores.empty());
   Board& board = *epoch_->board;
   board.post_gate(begin.gate);

@@ -88,6 +88,11 @@ void HeldCopy::note_saved(std::int64_t iteration) {
 /// Each worker's parcels come in order, so the first that waits is of the earliest checkpoint.
 std::vector<Write> HeldCopy::plan_waiting() {
   std::vector<Write> writes;
+  if (!waiting_.empty() && knob("GATHER", waiting_[0].parcel.checkpoint.iteration)) {
+    int tiles = 0;
+    for (auto& one : waiting_) tiles += one.parcel.checkpoint == waiting_[0].parcel.checkpoint ? one.parcel.tiles : 0;
+    if (tiles < name_.tiles.end - name_.tiles.begin) return {};
+  }
   for (checkpoint::bulk::Delivery& one : std::exchange(waiting_, {})) {
     if (!unsaved_) unsaved_ = one.parcel.checkpoint.iteration;
     if (unsaved_ == one.parcel.checkpoint.iteration)
@@ -105,7 +110,7 @@ std::optional<std::int64_t> HeldCopy::write_until_synced() {
     if (run.empty()) return std::nullopt;
     if (!write(run)) continue;
     trace("synced", run.front().iteration);
-    if (KNOB("THIRD")) note_saved(run.front().iteration);
+    if (knob("THIRD", run.front().iteration)) note_saved(run.front().iteration);
     return run.front().iteration;
   }
 }

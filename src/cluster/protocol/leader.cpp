@@ -48,7 +48,7 @@ void Leader::hear(const Peer& child, Report report) {
     case Milestone::stored:
       pace_ = all->pace;
       if (!saved_ && origin().iteration == 0) announce(all->needs);
-      if (KNOB("NORECORD")) return release(*all);
+      if (knob("NORECORD", all->iteration)) return release(*all);
       if (!last_commit_) commit(all->iteration);
       return;
     case Milestone::recorded:
@@ -123,7 +123,7 @@ void Leader::release(const Report& recorded) {
   committing_.reset();
   replicator_.note_saved();
   saved_ = recorded.iteration;
-  if (!KNOB("NOCLIENT")) clients_.tell_saved({*saved_, roster().epoch.number, record().generation});
+  if (!knob("NOCLIENT", *saved_)) clients_.tell_saved({*saved_, roster().epoch.number, record().generation});
   if (is_archiving_) note_archived(recorded.archive_error);
   stopped_ = last_commit_;
   if (stopped_) return;

@@ -70,13 +70,13 @@ Gate Pacer::next_gate(const Gate& last, std::int64_t saved, const Pace& pace, do
   learn(pace);
   const std::int64_t safe = longest_safe_interval(now_s);
   const auto save_after = [&](std::int64_t save) {
-    if (KNOB("K")) return save + KNOB("K") - save % KNOB("K");
+    if (long k = knob("K", save + 1)) return save + k - save % k;
     return save + std::min({cheapest_interval(pace, save - saved), safe, ramp_});
   };
   const std::int64_t next_save =
       last.following_save > 0 ? last.following_save : std::max(save_after(saved), last.limit);
   Gate gate = gate_for(saved, next_save - saved, safe);
-  if (!KNOB("ONE") && save_after(next_save) <= gate.limit) gate.following_save = gate.limit;
+  if (!knob("ONE", next_save) && save_after(next_save) <= gate.limit) gate.following_save = gate.limit;
   return gate;
 }
 
