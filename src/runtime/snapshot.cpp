@@ -142,6 +142,17 @@ std::vector<SavedInstance> describe_instances(Worker& worker, const plan::Iterat
   return saved;
 }
 
+SavedArrays predictable_arrays(Worker& worker, std::span<const SavedInstance> instances) {
+  SavedArrays arrays;
+  for (const SavedInstance& saved : instances) {
+    Instance& instance = *worker.instances.all().at(saved.serial);
+    if (saved.values == SavedInstance::Values::in_tiles &&
+        worker.plan.arrays[instance.declared_as].element == Type::real())
+      arrays[first_key_of(instance)] = &*instance.dense;
+  }
+  return arrays;
+}
+
 std::string encode_control(Worker& worker, std::vector<SavedInstance> instances) {
   Control control{{worker.progress}, std::move(instances), serials_of(worker.instances.names())};
   control.progress.value.earlier_rounds += worker.team.rounds();
@@ -276,6 +287,8 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
       add_tiles(snapshot, first_key_of(instance), *instance.dense);
     if (saved.values == SavedInstance::Values::in_entries) add_entries(snapshot, instance);
   }
+  const SavedArrays arrays = predictable_arrays(worker, instances);
+  for (job::Snapshot::Image& image : snapshot.images) worker.predictor.shorten(image, arrays);
   if (worker.team.rank() == 0) add_writes(snapshot.images.front(), worker.written);
   return snapshot;
 }
@@ -323,6 +336,8 @@ void restore(Worker& worker, std::span<const job::SavedImage> images) {
       restore_entries(worker, instance, images);
     if (saved.values == SavedInstance::Values::in_file) read_input(worker, instance, saved.file);
   }
+  const SavedArrays arrays = predictable_arrays(worker, control.instances);
+  for (const job::SavedImage& image : images) add_predictions(image, arrays);
 }
 
 }  // namespace tessel::runtime

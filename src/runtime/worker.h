@@ -15,6 +15,7 @@
 #include "runtime/frame.h"
 #include "runtime/instances.h"
 #include "runtime/loaded_kernels.h"
+#include "runtime/predictions.h"
 #include "runtime/products.h"
 #include "runtime/threads.h"
 #include "runtime/traps.h"
@@ -99,6 +100,7 @@ struct Worker {
   dense::InputFiles inputs;
   dense::WrittenFiles written;
 
+  Predictor predictor;
   Products products;
   std::optional<CallerSteps> caller;  // In a resident job.
   /// For a survey: why each array that might be sparse is so, or is not.

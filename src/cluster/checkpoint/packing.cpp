@@ -15,7 +15,7 @@ static_assert(std::endian::native == std::endian::little);
 
 using Word = std::uint64_t;
 using Exponent = std::uint16_t;  // Or one of these, at the head of a block:
-constexpr Exponent kSmoothWords = 0xfffa, kSmoothHalves = 0xfffb;
+constexpr Exponent kPatched = 0xfff9, kSmoothWords = 0xfffa, kSmoothHalves = 0xfffb;
 constexpr Exponent kSingles = 0xfffc, kNarrow = 0xfffd, kZeros = 0xfffe, kPlain = 0xffff;
 
 constexpr int kWords = kBlockBytes / sizeof(Word), kMantissaBits = 52, kCodeBytes = 7;
@@ -146,12 +146,9 @@ Single exponent_of_single(Single single) { return single >> kSingleMantissaBits 
   return into;
 }
 
-/// The first two loops are vectorised. TSan cannot start a program that chooses among versions.
-#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
-[[gnu::target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")]]
-#endif
-std::byte*
-pack_block(const std::byte* __restrict block, std::byte* __restrict into) {
+/// Treats all words in one way. The first two loops are vectorised.
+[[gnu::always_inline]] inline std::byte* pack_alike(const std::byte* __restrict block,
+                                                    std::byte* __restrict into) {
   std::int64_t highest = 0;
   Word any = 0, signs = 0;
   for (Word i = 0; i < kWords; ++i) {
@@ -188,6 +185,37 @@ pack_block(const std::byte* __restrict block, std::byte* __restrict into) {
     into = store(into, Exponent(exponent_of(load<Word>(block, std::countr_zero(far)))));
   }
   return into;
+}
+
+/// Null unless the narrow words pack. `wide` has a bit for each of the others.
+[[gnu::always_inline]] inline std::byte* pack_patched(const std::byte* block, Word wide,
+                                                      std::byte* into) {
+  Block<Word> narrow{};
+  int count = 0;
+  for (Word rest = ~wide; rest != 0; rest &= rest - 1)
+    narrow[count++] = load<Word>(block, std::countr_zero(rest));
+  into = pack_narrow<Word>(std::as_bytes(std::span(narrow)).data(),
+                           store(store(into, kPatched), wide));
+  for (; into && wide != 0; wide &= wide - 1)
+    into = store(into, load<Word>(block, std::countr_zero(wide)));
+  return into;
+}
+
+/// TSan cannot start a program that chooses among versions.
+#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
+[[gnu::target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")]]
+#endif
+std::byte*
+pack_block(const std::byte* __restrict block, std::byte* __restrict into) {
+  constexpr int kMostWide = 52;
+  std::byte* const end = pack_alike(block, into);
+  Word wide = 0;
+  for (Word i = 0; i < kWords; ++i) wide |= Word{load<Word>(block, i) >> 32 != 0} << i;
+  if (wide == 0 || std::popcount(wide) > kMostWide) return end;
+  std::byte patched[bound(kBlockBytes)];
+  std::byte* const patched_end = pack_patched(block, wide, patched);
+  if (!patched_end || patched_end - patched >= end - into) return end;
+  return std::copy(patched, patched_end, into);
 }
 
 /// Takes bytes off the front of `packed`. Null if it has too few.
@@ -228,6 +256,20 @@ bool unpack_smooth(std::span<const std::byte>& packed, std::byte* into) {
   return true;
 }
 
+bool unpack_patched(std::span<const std::byte>& packed, std::byte* into) {
+  std::byte narrow[kBlockBytes];
+  const std::byte* const head = take(packed, sizeof(Word));
+  if (!head || !unpack_narrow<Word>(packed, narrow)) return false;
+  const Word wide = load<Word>(head);
+  const std::byte* const patches = take(packed, std::popcount(wide) * sizeof(Word));
+  for (int i = 0, taken = 0; patches && i < kWords; ++i) {
+    const bool is_wide = wide >> i & 1;
+    into = store(into, is_wide ? load<Word>(patches, taken) : load<Word>(narrow, i - taken));
+    taken += is_wide;
+  }
+  return patches;
+}
+
 bool unpack_singles(std::span<const std::byte>& packed, std::byte* into) {
   const std::byte* body = take(packed, kSinglesBytes);
   if (!body) return false;
@@ -251,6 +293,7 @@ bool unpack_block(std::span<const std::byte>& packed, std::byte* into) {
   const Exponent highest = load<Exponent>(head);
   if (highest == kZeros) return std::fill_n(into, kBlockBytes, std::byte{});
   if (highest == kSingles) return unpack_singles(packed, into);
+  if (highest == kPatched) return unpack_patched(packed, into);
   if (highest == kNarrow) return unpack_narrow<Word>(packed, into);
   if (highest == kSmoothWords) return unpack_smooth<Word>(packed, into);
   if (highest == kSmoothHalves) return unpack_smooth<Single>(packed, into);

@@ -11,6 +11,9 @@
 //             as counts
 //   smooth    the first word, and then the third differences of the words, or of their halves, as
 //             narrow numbers: a field that varies slowly, or rising indices
+//   patched   which words are wide; the others, side by side, as narrow numbers; and the wide ones
+//   as
+//             they are: differences from a prediction that sometimes fails, or a sparse field
 //   plain     as it is
 //
 // Doubles and floats that are not smooth come to 89%. No type need be known. Bytes after the last

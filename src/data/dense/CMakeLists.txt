@@ -1,1 +1,2 @@
 tessel_component(dense tessel_types tessel_files tessel_scatter tessel_job)
+set_source_files_properties(relation.cpp PROPERTIES COMPILE_OPTIONS -O3)

@@ -1,0 +1,155 @@
+#include "data/dense/relation.h"
+
+#include <bit>
+#include <cfenv>
+#include <cmath>
+#include <cstring>
+#include <random>
+
+#include "base/zigzag.h"
+
+namespace tessel::dense {
+namespace {
+
+using Word = std::uint64_t;
+
+/// A program may flush subnormals, and a library that it calls may round in another way.
+class DefaultArithmetic {
+ public:
+  DefaultArithmetic() {
+    std::fegetenv(&before_);
+    std::fesetenv(FE_DFL_ENV);
+  }
+  DefaultArithmetic(const DefaultArithmetic&) = delete;
+  ~DefaultArithmetic() { std::fesetenv(&before_); }
+
+ private:
+  std::fenv_t before_{};
+};
+
+Box predicted_part(Box box) {
+  box.low[0] += 2;
+  for (int d = 1; d < box.rank; ++d) {
+    ++box.low[d];
+    --box.high[d];
+  }
+  return box;
+}
+
+/// The stars of so many arrays, without the target.
+std::vector<Relation::Term> star_terms(std::size_t arrays, int rank) {
+  std::vector<Relation::Term> terms;
+  for (std::uint32_t array = 0; array < arrays; ++array) {
+    std::vector<std::int64_t> centre(rank);
+    centre.at(0) = -1;
+    terms.push_back({array, centre});
+    for (int d = 0; d < rank; ++d) {
+      for (const int side : {-1, 1}) {
+        if (array == 0 && d == 0 && side == 1) continue;
+        terms.push_back({array, centre});
+        terms.back().offset[d] += side;
+      }
+    }
+  }
+  return terms;
+}
+
+const double* operand(const Relation::Term& term, std::span<const Patch> arrays, Point position) {
+  for (std::size_t d = 0; d < term.offset.size(); ++d) position[d] += term.offset[d];
+  return reinterpret_cast<const double*>(arrays[term.array].at(position));
+}
+
+/// For the elements of a row, from `first` on. No term reads the first array in their plane.
+void predict(const Relation& relation, std::span<const Patch> arrays, const Point& first,
+             std::span<double> sums) {
+  std::ranges::fill(sums, 0);
+  for (const Relation::Term& term : relation.terms) {
+    const double* const values = operand(term, arrays, first);
+    const double coefficient = term.coefficient;
+    for (std::size_t i = 0; i < sums.size(); ++i) sums[i] += coefficient * values[i];
+  }
+  for (double& sum : sums) sum = std::isfinite(sum) ? sum : 0;
+}
+
+/// As checkpoint/packing.h would store differences of these sizes, relative to their elements.
+double mean_bits(std::span<const double> misses) {
+  constexpr int kMantissaBits = 52, kWidestNarrow = 32, kOverhead = 4;
+  double bits = 0;
+  for (const double miss : misses) {
+    const int width = std::bit_width(Word(std::ldexp(miss, kMantissaBits)));
+    bits += kOverhead + (width < kWidestNarrow ? width : 64);
+  }
+  return bits / double(misses.size());
+}
+
+}  // namespace
+
+void Relation::write_differences(std::span<const Patch> arrays, const Box& box,
+                                 const ByteSink& sink) const {
+  const DefaultArithmetic arithmetic;
+  const Box predicted = predicted_part(box);
+  const int last = box.rank - 1;
+  std::vector<Word> row(box.extent(last));
+  std::vector<double> predictions(predicted.extent(last));
+  for_each_row(box, [&](Point position) {
+    std::memcpy(row.data(), arrays[0].at(position), row.size() * sizeof(Word));
+    ++position[last];
+    if (predicted.contains(position)) {
+      predict(*this, arrays, position, predictions);
+      for (std::size_t i = 0; i < predictions.size(); ++i)
+        row[i + 1] = zigzag(row[i + 1] - std::bit_cast<Word>(predictions[i]));
+    }
+    sink(std::as_bytes(std::span(row)));
+  });
+}
+
+void Relation::add_predictions(std::span<const Patch> arrays, const Box& box) const {
+  const DefaultArithmetic arithmetic;
+  const Box predicted = predicted_part(box);
+  std::vector<Word> row(predicted.extent(box.rank - 1));
+  std::vector<double> predictions(row.size());
+  for_each_row(predicted, [&](const Point& position) {
+    predict(*this, arrays, position, predictions);
+    std::memcpy(row.data(), arrays[0].at(position), row.size() * sizeof(Word));
+    for (std::size_t i = 0; i < row.size(); ++i)
+      row[i] = unzigzag(row[i]) + std::bit_cast<Word>(predictions[i]);
+    std::memcpy(arrays[0].at(position), row.data(), row.size() * sizeof(Word));
+  });
+}
+
+bool suits_relations(const Box& box) {
+  return box.rank >= 2 && 2 * predicted_part(box).size() > box.size();
+}
+
+std::optional<Relation> find_relation(std::span<const Patch> arrays, const Box& box,
+                                      RobustFit& fit) {
+  constexpr std::size_t kSamples = 192;
+  constexpr double kMostBits = 48;  // Packing takes 57 without a prediction.
+  const DefaultArithmetic arithmetic;
+  const Box predicted = predicted_part(box);
+  Relation relation{star_terms(arrays.size(), box.rank)};
+  std::vector<RobustFit::Column> columns(relation.terms.size(), RobustFit::Column(kSamples));
+  RobustFit::Column target(kSamples);
+  std::minstd_rand random;  // NOLINT(cert-*): `fit` remembers which of these samples were outliers.
+  for (std::size_t row = 0; row < kSamples; ++row) {
+    const Point position = predicted.position_at(std::int64_t(random()) % predicted.size());
+    target[row] = *operand({}, arrays, position);
+    double scale = std::abs(target[row]), total = scale;
+    for (std::size_t i = 0; i < columns.size(); ++i) {
+      columns[i][row] = *operand(relation.terms[i], arrays, position);
+      total += std::abs(columns[i][row]);
+      if (relation.terms[i].array == 0) scale = std::max(scale, std::abs(columns[i][row]));
+    }
+    // Nothing is to be gained among zeros or NaNs, so such a row is made one that cannot fit.
+    const double factor = 1 / scale;
+    const bool is_of_use = std::isfinite(total * factor);
+    for (RobustFit::Column& column : columns) column[row] = is_of_use ? column[row] * factor : 0;
+    target[row] = is_of_use ? target[row] * factor : 1;
+  }
+  const std::vector<double> coefficients = fit.coefficients(columns, target);
+  if (mean_bits(fit.misses()) > kMostBits) return std::nullopt;
+  for (std::size_t i = 0; i < columns.size(); ++i) relation.terms[i].coefficient = coefficients[i];
+  return relation;
+}
+
+}  // namespace tessel::dense
