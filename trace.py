@@ -13,7 +13,7 @@ t1=time.monotonic_ns();raw=open(T,'rb').read();os.remove(T);n=min(500000,struct.
 at,cpus=(collections.defaultdict(lambda:collections.defaultdict(list)) for _ in 'ab')
 for t,i,w,c in sorted(struct.iter_unpack('ll12si',raw[32:32+32*n])): w=w.rstrip(b'\0').decode();at[i][w].append((t-t0)/1e6);cpus[i][w].append(c)
 last=max(i for i in at if at[i]['go']);its=[i for i in sorted(at) if at[i]['stage'] and at[i]['gate']]
-print(shape,f"rc{p.returncode} steal {(steal()-s0)/32/(t1-t0)*1e9:.1f}% its {last}",str(collections.Counter(b-a for a,b in zip(its,its[1:])).most_common(3)).replace(' ',''))
+print(shape,f"rc{p.returncode} steal {(steal()-s0)/32/(t1-t0)*1e9:.1f}% its {last}",f"{sum(-i*len(at[i]['bytes']) for i in at if i<0)/len(its)/1e6:.2f}MB",str(collections.Counter(b-a for a,b in zip(its,its[1:])).most_common(3)).replace(' ',''))
 skip=B//4 if B>200 else 0
 for k,v in enumerate(V):
     took=sorted(1e3*(at[b+B]['go'][0]-at[b+skip]['go'][0])/(B-skip) for b in range(k*B,last-B+1,B*len(V)) if b)
@@ -22,4 +22,4 @@ for k,v in enumerate(V):
     m=lambda w,j:st.median([at[i][w][j]-at[i]['stage'][0] for i in own if at[i][w]] or [0])
     it=lambda a,b:1e3*st.median(st.mean(at[i+j+1]['end'][0]-at[i+j]['go'][0] for j in range(a,b)) for i in own)
     pile=lambda w:st.median(max(collections.Counter(cpus[i][w]).values()) for i in own)
-    print(v,f": {took[0]:.0f} {took[len(took)//4]:.0f} {st.median(took):.0f} w{st.median(len(at[i]['write']) for i in own):.0f} p{pile('sent'):.0f},{pile('received'):.0f} |",*(f"{m(w,j):.1f}" for w,j in [('staged',-1),('received',-1),('write',0),('written',-1),('synced',-1),('record',-1),('recorded',-1),('gate',-1)]),'|',*(f'{it(*r):.0f}' for r in [(0,1),(1,4),(4,12),(12,24)]))
+    print(v,f": {took[0]:.0f} {took[len(took)//4]:.0f} {st.median(took):.0f} |",*(f"{m(w,j):.1f}" for w,j in [('taken',-1),('sent',-1),('received',-1),('written',-1),('synced',-1),('record',-1),('recorded',-1),('gate',-1)]),'|',*(f'{it(*r):.0f}' for r in [(0,1),(1,4),(4,12),(12,24)]))

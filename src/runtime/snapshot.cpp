@@ -9,6 +9,7 @@
 #include "runtime/file_steps.h"
 #include "runtime/saved_tiles.h"
 
+#include "cluster/checkpoint/trace.h"
 namespace tessel::runtime {
 namespace {
 
@@ -288,7 +289,7 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
     if (saved.values == SavedInstance::Values::in_entries) add_entries(snapshot, instance);
   }
   const SavedArrays arrays = predictable_arrays(worker, instances);
-  for (job::Snapshot::Image& image : snapshot.images) worker.predictor.shorten(image, arrays);
+  for (job::Snapshot::Image& image : snapshot.images) if (!knob("PLAIN", now)) worker.predictor.shorten(image, arrays);
   if (worker.team.rank() == 0) add_writes(snapshot.images.front(), worker.written);
   return snapshot;
 }

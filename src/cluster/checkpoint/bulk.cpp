@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <openssl/crypto.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 
@@ -12,6 +13,7 @@
 #include "base/hash.h"
 #include "base/sockets.h"
 
+#include "cluster/checkpoint/trace.h"
 namespace tessel::checkpoint::bulk {
 namespace {
 
@@ -197,6 +199,14 @@ Delivery receive(const FileDescriptor& socket, ReceiveWindow& window) {
 
   std::shared_ptr<std::byte[]> owner = parcel->bytes > 0 ? window.take(parcel->bytes) : nullptr;
   const std::span bytes(owner.get(), parcel->bytes);
+  const bool lowat = knob("LOWAT", parcel->checkpoint.iteration);
+  int mark = bytes.size();
+  if (lowat) {
+    ::setsockopt(socket.get(), SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark);
+    pollfd one{socket.get(), POLLIN};
+    if (mark) ::poll(&one, 1, 50);
+    ::setsockopt(socket.get(), SOL_SOCKET, SO_RCVLOWAT, &(mark = 1), sizeof mark);
+  }
   receive_all(socket, bytes);
   for (const Part& part : parcel->parts) {
     expect(part.offset == Part::kKept ||

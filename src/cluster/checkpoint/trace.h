@@ -8,6 +8,9 @@
 #include <cstdlib>
 #include <cstring>
 #include <sched.h>
+#include <utility>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sstream>
 #include <vector>
 namespace tessel {
@@ -34,7 +37,25 @@ inline void pin_if(long iteration, int core) {
   sched_setaffinity(0, sizeof one, now ? &one : &home);
   was = now;
 }
+inline void tcp_knobs(long iteration, int socket) {
+  static thread_local long was = 0;
+  const long now = knob("RENO", iteration);
+  if (std::exchange(was, now) != now) setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, now ? "reno" : "bbr", 4);
+}
 inline std::vector<std::vector<int>> traced_cores;
+/// For the node's threads that are no lanes. CORE=1 keeps them on one core, and 2 on the upper half.
+inline void control_knobs(long iteration) {
+  static thread_local long policy = 0, core = 0;
+  static thread_local cpu_set_t home;
+  sched_param none{};
+  if (const long now = knob("POLICY", iteration); std::exchange(policy, now) != now) sched_setscheduler(0, now, &none);
+  const long now = knob("CORE", iteration);
+  if (now == core || traced_cores.empty()) return;
+  if (!core) sched_getaffinity(0, sizeof home, &home);
+  cpu_set_t set; CPU_ZERO(&set);
+  for (auto i = now == 1 ? traced_cores.size() - 1 : traced_cores.size() / 2; i < traced_cores.size(); ++i) CPU_SET(traced_cores[i][0], &set);
+  sched_setaffinity(0, sizeof set, (core = now) ? &set : &home);
+}
 inline void trace(const char* what, long n = 0) {
   struct Entry { std::atomic<long> t; long n; char what[12]; int cpu; };
   static const char* path = getenv("SV_TRACE");

@@ -182,9 +182,11 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
       }
       const std::shared_ptr<const checkpoint::SharedMapping> memory = borrow(*worker, shelf);
       const auto bytes = memory->bytes().subspan(shelf.offset, parcel.bytes);
+      trace("taken", parcel.checkpoint.iteration);
       own_.add(parcel, bytes, memory);
       sender.send(parcel, bytes,
-                  shelf.slot < 0 ? bulk::Lifetime::until_saved : bulk::Lifetime::call);
+                  shelf.slot < 0 && !knob("COPY", parcel.checkpoint.iteration) ? bulk::Lifetime::until_saved : bulk::Lifetime::call);
+      tcp_knobs(parcel.checkpoint.iteration, socket.get());
       trace("sent", parcel.checkpoint.iteration);
       if (!traced_cores.empty()) pin_if(parcel.checkpoint.iteration, traced_cores[lane][0]);
       Activity::Scope progress(*setting_.store->activity);

@@ -154,6 +154,7 @@ void Crew::hear(int index, WorkerMessage message) {
 }
 
 void Crew::release(const protocol::Gate& gate) {
+  control_knobs(gate.saved);
   trace("gate", gate.saved);
   if (epoch_->board) epoch_->board->post_gate(gate);
   if (epoch_->copier) epoch_->copier->note_saved(gate.saved);

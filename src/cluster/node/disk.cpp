@@ -32,7 +32,7 @@ void Disk::write_hard_state(const checkpoint::HardState& hard_state, OnWritten t
 }
 
 void Disk::write_commit(const checkpoint::CheckpointId& checkpoint, OnWritten then) {
-  run([this, checkpoint](Written&) { trace("record", checkpoint.iteration); store_.commit(checkpoint); trace("recorded", checkpoint.iteration); }, std::move(then));
+  run([this, checkpoint](Written&) { trace("record", checkpoint.iteration); store_.commit(checkpoint); control_knobs(checkpoint.iteration); trace("recorded", checkpoint.iteration); }, std::move(then));
 }
 
 /// The copies come first, so that no record names what is not there.

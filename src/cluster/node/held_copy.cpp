@@ -109,6 +109,7 @@ std::optional<std::int64_t> HeldCopy::write_until_synced() {
     const std::vector<Write> run = queue_.pop();
     if (run.empty()) return std::nullopt;
     if (!write(run)) continue;
+    control_knobs(run.front().iteration);
     trace("synced", run.front().iteration);
     if (knob("THIRD", run.front().iteration)) note_saved(run.front().iteration);
     return run.front().iteration;

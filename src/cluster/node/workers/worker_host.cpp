@@ -147,6 +147,7 @@ void WorkerHost::post(checkpoint::Parcel parcel, const checkpoint::Shelf& shelf)
   if (staging_) staging_->bytes += parcel.bytes;
   if (parcel.tiles > 0) vitals_.peak_memory_bytes = runtime::peak_memory_bytes();
   if (parcel.tiles > 0 && staging_) {
+    trace("bytes", -long(staging_->bytes));
     note_gate();
     pace = meter_.end_staging(*staging_, seconds());
   }
