@@ -128,7 +128,7 @@ void add_predictions(const job::SavedImage& image, const SavedArrays& arrays) {
     throw WorldError(
         fmt::format("tile {} was restored wrongly from an intact checkpoint, so this machine's "
                     "processor or memory may be faulty",
-                    image.tile.value));
+                    int(image.tile)));
   }
 }
 
