@@ -36,7 +36,7 @@ Box predicted_part(Box box) {
   return box;
 }
 
-/// The stars of so many arrays, without the target.
+/// The stars of so many arrays, without the target. The first term is the centre of its star.
 std::vector<Relation::Term> star_terms(std::size_t arrays, int rank) {
   std::vector<Relation::Term> terms;
   for (std::uint32_t array = 0; array < arrays; ++array) {
@@ -71,12 +71,13 @@ void predict(const Relation& relation, std::span<const Patch> arrays, const Poin
   for (double& sum : sums) sum = std::isfinite(sum) ? sum : 0;
 }
 
-/// As checkpoint/packing.h would store differences of these sizes, relative to their elements.
-double mean_bits(std::span<const double> misses) {
+/// As checkpoint/packing.h would store differences of `factor` times these shares of their
+/// elements.
+double mean_bits(std::span<const double> misses, double factor) {
   constexpr int kMantissaBits = 52, kWidestNarrow = 32, kOverhead = 4;
   double bits = 0;
   for (const double miss : misses) {
-    const int width = std::bit_width(Word(std::ldexp(miss, kMantissaBits)));
+    const int width = std::bit_width(Word(std::ldexp(std::fmin(miss * factor, 1), kMantissaBits)));
     bits += kOverhead + (width < kWidestNarrow ? width : 64);
   }
   return bits / double(misses.size());
@@ -123,7 +124,7 @@ bool suits_relations(const Box& box) {
 
 std::optional<Relation> find_relation(std::span<const Patch> arrays, const Box& box,
                                       RobustFit& fit) {
-  constexpr std::size_t kSamples = 192;
+  constexpr std::size_t kSamples = 256;
   constexpr double kMostBits = 48;  // Packing takes 57 without a prediction.
   const DefaultArithmetic arithmetic;
   const Box predicted = predicted_part(box);
@@ -146,9 +147,14 @@ std::optional<Relation> find_relation(std::span<const Patch> arrays, const Box& 
     for (RobustFit::Column& column : columns) column[row] = is_of_use ? column[row] * factor : 0;
     target[row] = is_of_use ? target[row] * factor : 1;
   }
+  // The fit finds its way far more often if it solves for the centre, which weighs most in a
+  // stencil.
+  std::swap(columns.front(), target);
   const std::vector<double> coefficients = fit.coefficients(columns, target);
-  if (mean_bits(fit.misses()) > kMostBits) return std::nullopt;
-  for (std::size_t i = 0; i < columns.size(); ++i) relation.terms[i].coefficient = coefficients[i];
+  const double factor = 1 / coefficients.front();
+  if (mean_bits(fit.misses(), std::abs(factor)) > kMostBits) return std::nullopt;
+  for (std::size_t i = 0; i < columns.size(); ++i)
+    relation.terms[i].coefficient = i == 0 ? factor : -coefficients[i] * factor;
   return relation;
 }
 

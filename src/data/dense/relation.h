@@ -47,7 +47,7 @@ struct Relation {
 bool suits_relations(const Box& box);
 
 /// Nothing unless the sample shows that it pays. A `fit` that has found one for these arrays before
-/// takes about 0.1 ms, and a new one up to 16 times as long.
+/// takes about 0.1 ms, and a new one up to 20 times as long.
 std::optional<Relation> find_relation(std::span<const Patch> arrays, const Box& box,
                                       RobustFit& fit);
 
