@@ -7,6 +7,7 @@
 #include <map>
 #include <mutex>
 #include <new>
+#include <span>
 #include <utility>
 
 #include "base/rounding.h"
@@ -18,6 +19,15 @@ std::size_t past_huge_page(const char* address) {
   return reinterpret_cast<std::uintptr_t>(address) % kHugePageBytes;
 }
 
+bool move_huge_page(char* from, char* to) {
+  if (mremap(from, kHugePageBytes, kHugePageBytes, MREMAP_MAYMOVE | MREMAP_FIXED, to) == to)
+    return true;
+  // Linux may have unmapped the destination before it failed.
+  static_cast<void>(mmap(to, kHugePageBytes, PROT_READ | PROT_WRITE,
+                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0));
+  return false;
+}
+
 /// Best fit, with neighbours joined. Linux maps each new range just below the last, so ranges are
 /// cut from their upper ends: what is left over then joins the next mapping.
 class FreeList {
@@ -27,9 +37,8 @@ class FreeList {
     auto range = best_fit(length);
     char* zeros_end = nullptr;  // Below this, the memory that is taken is new.
     if (range == ranges_.end()) {
-      unmap_whole_huge_pages();
       const std::size_t mapped = round_up(length, kHugePageBytes);
-      char* const start = map_huge_pages(mapped);
+      char* const start = map_anew(mapped, contents);
       zeros_end = start + mapped;
       range = add(start, zeros_end);
     }
@@ -72,17 +81,37 @@ class FreeList {
     return ranges_.insert_or_assign(start, end).first;
   }
 
+  /// Moving a free page there is far quicker than having Linux clear a new one.
+  char* map_anew(std::size_t bytes, Contents contents) {
+    if (contents == Contents::anything) {
+      try {
+        char* const start = map_huge_pages(bytes);
+        unmap_whole_huge_pages({start, bytes});
+        return start;
+      } catch (const std::bad_alloc&) {  // A limit on addresses may leave no room for both.
+      }
+    }
+    unmap_whole_huge_pages();
+    return map_huge_pages(bytes);
+  }
+
+  /// Those that fit go to the start of `heir`, where a vector that grows is sure to use them.
   /// Unmapping part of a huge page would leave the rest of it on small ones.
-  void unmap_whole_huge_pages() {
+  void unmap_whole_huge_pages(std::span<char> heir = {}) {
     for (const auto& [start, end] : std::exchange(ranges_, {})) {
       char* const first = start + (kHugePageBytes - past_huge_page(start)) % kHugePageBytes;
       char* const last = end - past_huge_page(end);
-      if (first >= last || munmap(first, last - first) != 0) {
+      char* gone = first;  // Up to here.
+      for (; gone < last && !heir.empty() && move_huge_page(gone, heir.data());
+           gone += kHugePageBytes)
+        heir = heir.subspan(kHugePageBytes);
+      if (gone < last && munmap(gone, last - gone) == 0) gone = last;
+      if (gone == first) {
         ranges_.emplace(start, end);
         continue;
       }
       if (start < first) ranges_.emplace(start, first);
-      if (last < end) ranges_.emplace(last, end);
+      if (gone < end) ranges_.emplace(gone, end);
     }
   }
 

@@ -3,8 +3,8 @@
 //
 // With malloc, faulting in an array's pages costs as much as filling them, and its holes raise the
 // peak of memory. Here arrays lie side by side on huge pages, and what one has freed the next uses
-// again, so an array that is declared in a loop is cheap. Before more is mapped, all free huge
-// pages go back to the system, so keeping them does not raise the peak.
+// again, so an array that is declared in a loop is cheap. When more is mapped, all free huge
+// pages move there or go back to the system, so keeping them does not raise the peak.
 #pragma once
 
 #include <cstddef>
