@@ -5,6 +5,7 @@
 // A slab cuts no line that runs along rows, and a line across rows takes its elements one by one
 // anyway. So no bit depends on whether a pass is shared, and each worker decides for itself.
 #include <algorithm>
+#include <set>
 
 #include "base/thresholds.h"
 #include "runtime/line_sweeper.h"
@@ -75,9 +76,13 @@ void LineSweeper::run_slabs(std::span<const Member> members, std::size_t number)
   const Box all = box_of(members[0].binding.shares()[number]);
   worker.note_trap();
   std::vector<Pass> passes;
+  std::set<plan::ArrayId> read;
   for (const Member& member : members) {
     Pass& pass = passes.emplace_back(*member.pass_for(member.binding.shares()[number]));
     LineSweeper& own = member.sweeper;
+    pass.is_cached = true;
+    for (const plan::Operand& operand : own.sweep_.operands)
+      if (read.insert(operand.access.array).second) pass.is_cached = false;
     if (pass.states || std::ranges::count(pass.keys, 0) > 0) continue;
     const std::int64_t count = projection(all, pass.keys).size();
     own.lasting_states_.reserve(count * own.operation_.state_bytes());

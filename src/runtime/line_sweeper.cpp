@@ -360,7 +360,7 @@ void LineSweeper::run_lines(Workspace& workspace, const Binding& binding,
       pass.states ? pass.states : workspace.memory.data(), keys, operation.state_bytes());
   const kernel::View view = view_of(states, pass.keys);
 
-  kernel::Block block{.operands = share.views, .states = &view};
+  kernel::Block block{.operands = share.views, .states = &view, .is_cached = pass.is_cached};
   const Cutting calls(lines, limited(shape_of_call(lines, pass), binding.expands()));
   bool has_failed = false;
   for (std::int64_t number = 0; number < calls.count(); ++number) {

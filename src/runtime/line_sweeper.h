@@ -46,6 +46,7 @@ class LineSweeper {
     char* states = nullptr;
     dense::Array* results = nullptr;  // Where to finalize the lines, if anywhere.
     bool goes_on = false;             // In a later slab, so the lines are not yet to be finalized.
+    bool is_cached = false;  // Another reduction has just read the slab.
   };
   using PassFor = std::function<std::optional<Pass>(const Binding::Share&)>;
 

@@ -29,12 +29,15 @@ Box box_of(const kernel::Block& block, int rank) {
   return box;
 }
 
-reductions::Elements elements_of(const std::vector<plan::ColumnId>& inputs, Workspace& workspace,
-                                 const Box& box) {
+/// Those of the block that its taker, if it has one, leaves.
+reductions::Elements elements_of(const plan::Sweep& sweep, const std::vector<plan::ColumnId>& inputs, Workspace& workspace,
+                                 const Box& box, std::int64_t taken) {
   workspace.inputs.clear();
-  for (plan::ColumnId column : inputs) workspace.inputs.push_back(workspace.columns[column.value]);
-  return {workspace.inputs.data(), box.size()};
+  for (plan::ColumnId column : inputs) workspace.inputs.push_back(workspace.columns[column.value] + taken * sweep.columns[column]);
+  return {workspace.inputs.data(), box.size() - taken};
 }
+
+void decline(const kernel::Context*, kernel::Taker*, std::int64_t) {}
 
 /// Moves a block of `tile` ahead, within `box`. Those at the tile's edges stretch to the box's, so
 /// that together they cover it. Returns whether anything is left.
@@ -84,10 +87,15 @@ void Stages::add(const plan::Action& planned, Stage& stage) {
   Action& action = actions_.emplace_back(Action{&planned});
   if (const auto* compute = std::get_if<plan::Compute>(&planned))
     action.kernel = worker_.kernels.block_kernel(compute->kernel);
-  if (const auto* accumulate = std::get_if<plan::Accumulate>(&planned))
+  if (const auto* accumulate = std::get_if<plan::Accumulate>(&planned)) {
     action.whole = &worker_.whole(accumulate->reduction);
-  if (const auto* group = std::get_if<plan::Group>(&planned))
+    action.reducer = &worker_.kernels.reducer(accumulate->reduction);
+  }
+  if (const auto* group = std::get_if<plan::Group>(&planned)) {
     action.keyed = &worker_.keyed(group->reduction);
+    action.reducer = &worker_.kernels.reducer(group->reduction);
+  }
+  if (action.reducer) action.taker = stage.takers++;
   if (const auto* append = std::get_if<plan::Append>(&planned))
     appender_ = std::make_unique<Appender>(worker_, *append);
   if (!action.kernel && !std::holds_alternative<plan::Emit>(planned)) stage.in_any_order = false;
@@ -348,9 +356,33 @@ void Stages::append_states(Pass pass, TileId tile, const char* states) const {
       in_lanes_[i].whole->append(worker_.context(), tile, states + in_lanes_[i].state_offset);
 }
 
+/// There is one for each Accumulate and Group, in order.
+void Stages::find_takers(Workspace& workspace, const Stage& stage, TileId tile, kernel::Block& block) const {
+  workspace.takers.clear();
+  for (std::size_t i = stage.first_action; i < stage.end_action; ++i) {
+    const Action& action = actions_[i];
+    if (!action.whole && !action.keyed) continue;
+    kernel::Taker& taker = workspace.takers.emplace_back(kernel::Taker{decline});
+    const auto* group = std::get_if<plan::Group>(action.planned);
+    const auto& inputs = group ? group->inputs : std::get<plan::Accumulate>(*action.planned).inputs;
+    if (!action.reducer->take_strips || inputs.size() > kernel::Taker::kMostInputs ||
+        (group && !action.keyed->lend(tile, taker)))
+      continue;
+    if (group)
+      taker.slots = reinterpret_cast<const std::int64_t*>(workspace.columns[group->key->value]);
+    else
+      taker.states = action.whole->state(tile);
+    std::ranges::transform(inputs, taker.inputs, [&](plan::ColumnId id) { return workspace.columns[id.value]; });
+    taker.take = action.reducer->take_strips;
+  }
+  block.takers = workspace.takers.data();
+  block.takers_end = block.takers + workspace.takers.size();
+}
+
 void Stages::run_actions(Workspace& workspace, const Binding& binding, const Stage& stage,
                          TileId tile, std::int64_t number, kernel::Block& block) const {
   if (binding.expands()) binding.expand(workspace, tile, &stage - stages_.data(), block);
+  if (stage.takers > 0) find_takers(workspace, stage, tile, block);
   for (std::size_t i = stage.first_action; i < stage.end_action; ++i) {
     const Action& action = actions_[i];
     workspace.run(workspace.first_trap && workspace.first_trap.stage < std::int64_t(i), [&] {
@@ -366,22 +398,29 @@ void Stages::run_actions(Workspace& workspace, const Binding& binding, const Sta
 void Stages::run_action(Workspace& workspace, const Action& action, TileId tile,
                         std::int64_t number, const kernel::Block& block) const {
   const int own_tile = tile - worker_.team.own_tiles().begin;
+  const Box box = box_of(block, sweep_.rank);
+  std::int64_t taken = 0;
+  if (action.reducer) {
+    kernel::Taker& taker = block.takers[action.taker];
+    taker.take(&workspace.context, &taker, box.size());
+    taken = taker.taken;
+  }
   match(
       *action.planned, [](const plan::Compute&) {}, [](const plan::Lines&) {},
       [&](const plan::Accumulate& accumulate) {
         action.whole->add(workspace.context, tile,
-                          elements_of(accumulate.inputs, workspace, box_of(block, sweep_.rank)));
+                          elements_of(sweep_, accumulate.inputs, workspace, box, taken));
       },
       [&](const plan::Group& group) {
         // If the target is empty then every key is outside it, and the kernel has recorded a trap.
         if (worker_.instances.name(group.target)->region.box().empty()) return;
         const char* const keys = group.key ? workspace.columns[group.key->value] : nullptr;
         action.keyed->add(workspace.context, tile,
-                          elements_of(group.inputs, workspace, box_of(block, sweep_.rank)),
-                          reinterpret_cast<const std::int64_t*>(keys));
+                          elements_of(sweep_, group.inputs, workspace, box, taken),
+                          reinterpret_cast<const std::int64_t*>(keys) + taken);
       },
       [&](const plan::Append&) {
-        appender_->add(own_tile, box_of(block, sweep_.rank), workspace.columns.data());
+        appender_->add(own_tile, box, workspace.columns.data());
       },
       [&](const plan::Feed& feed) {
         action.product->feed(own_tile, number, workspace.columns[feed.column.value]);

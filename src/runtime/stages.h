@@ -35,6 +35,8 @@ class Stages {
     kernel::BlockKernel kernel = nullptr;
     reductions::WholeReduction* whole = nullptr;
     reductions::KeyedReduction* keyed = nullptr;
+    const kernel::Reducer* reducer = nullptr;  // Of either.
+    std::size_t taker = 0;  // Its place among those of the stage.
     BoundProduct* product = nullptr;  // For the current run.
   };
   /// A reduction that kernels accumulate.
@@ -50,7 +52,7 @@ class Stages {
     bool follows_blocks = true, in_any_order = true;
     std::optional<plan::Slot> when;
     bool runs = true;  // This time.
-    std::size_t first_action = 0, end_action = 0, first_lanes = 0, end_lanes = 0;
+    std::size_t first_action = 0, end_action = 0, first_lanes = 0, end_lanes = 0, takers = 0;
   };
   /// Stages that go through the blocks together.
   using Pass = std::span<const Stage>;
@@ -71,6 +73,7 @@ class Stages {
   void open_lanes(Workspace& workspace, Pass pass) const;
   void close_lanes(Workspace& workspace, Pass pass, char* states) const;
   void append_states(Pass pass, TileId tile, const char* states) const;
+  void find_takers(Workspace& workspace, const Stage& stage, TileId tile, kernel::Block& block) const;
   void run_actions(Workspace& workspace, const Binding& binding, const Stage& stage, TileId tile,
                    std::int64_t number, kernel::Block& block) const;
   void run_action(Workspace& workspace, const Action& action, TileId tile, std::int64_t number,

@@ -30,6 +30,7 @@ struct alignas(64) Workspace {
   Buffer memory;    // Columns and lanes.
   std::vector<char*> columns, lanes;
   std::vector<const char*> inputs;
+  std::vector<kernel::Taker> takers;
   std::vector<kernel::View> views;  // Of a block, if some operands are expanded into these:
   std::vector<Buffer> expanded;
   std::vector<dense::Box> boxes;  // What each stage runs on in the tile in hand.

@@ -18,6 +18,8 @@ constexpr long long kMostBytesOfCalls = 900'000'000;
 constexpr int kLanes = 8;
 /// A table of states is set up this many at a time.
 constexpr int kKeysPerGroup = 64;
+/// A loop runs in strips of this many indices, and hands each to its takers.
+constexpr int kStrip = 64;
 
 /// One dimension of a region: the indices first + position * stride, for 0 <= position < count.
 /// `stride` is positive and `count` is not negative.
@@ -67,6 +69,21 @@ struct View {
   int64_t array_step[kMaxRank];  // To the next element along each of the array's own dimensions.
 };
 
+/// A reduction that takes its elements one by one, from columns that are still being filled. Its
+/// scalar steps then overlap the vector work on the next strip, and the waits for memory.
+struct Taker {
+  static constexpr int kMostInputs = 8;
+
+  /// Takes whole strips from `taken` on, up to `filled` at most. It may decline any.
+  void (*take)(const Context*, Taker*, int64_t filled);
+  char* states;
+  /// If the reduction only counts: the low bits of what is yet to be added to each word of `states`.
+  uint16_t* counts;
+  const int64_t* slots;  // Unless there is one state.
+  const char* inputs[kMostInputs];
+  int64_t taken;
+};
+
 /// One call's share of a sweep: the positions low[d] <= p[d] < high[d], which is never empty.
 struct Block {
   int64_t low[kMaxRank], high[kMaxRank];
@@ -78,6 +95,7 @@ struct Block {
   /// If the sweep's first stage runs on ghosts: from this block to the one that it will take next.
   int64_t to_lead[kMaxRank];
   bool is_cached;  // The sweep is so small that prefetching would only cost instructions.
+  Taker *takers, *takers_end;  // For the kernel that completes the columns.
 };
 
 /// One tile's share of a traversal (plan/traversal.h).
@@ -121,6 +139,9 @@ struct Reducer {
   /// left[slots[i]] = left[slots[i]] followed by right[i].
   void (*combine_at)(const Context*, char* left, const uint16_t* slots, const char* right,
                      int64_t count);
+
+  /// For a Taker, if that gives the bits that `accumulate` or `accumulate_while_ready` would.
+  void (*take_strips)(const Context*, Taker*, int64_t filled);
 };
 
 // A program's shared object exports these, numbered as in its plan:

@@ -13,6 +13,16 @@ extern "C" [[gnu::const]] float sqrtf(float) noexcept;
 namespace tessel::kernel {
 
 namespace detail {
+/// Keeps GCC from following a constant into what comes next, which turns a select into a branch.
+template <Float T>
+inline T opaque(T x) {
+#if __has_builtin(__builtin_assoc_barrier)
+  return __builtin_assoc_barrier(x);
+#else
+  return x;
+#endif
+}
+
 /// The barriers keep this one instruction and a blend. Without them GCC follows a NaN from each
 /// call into the next, and the vectorised loop has a mask for every path.
 template <Real T>

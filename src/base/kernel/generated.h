@@ -142,11 +142,35 @@ inline bool any_lane(const int64_t (&flags)[kLanes]) {
 #endif
 }
 
+/// A bool from a column, which then needs no work to become an int again.
+inline bool as_flag(int64_t wide) {
+  if (uint64_t(wide) > 1) __builtin_unreachable();
+  return wide;
+}
+
+inline void hand_over(const Context* context, const Block& block, int64_t filled) {
+  for (Taker* taker = block.takers; taker != block.takers_end; ++taker)
+    taker->take(context, taker, filled);
+}
+
+/// `count += step`, for a step of 0 or 1. Only a carry touches the state, so a table of counts
+/// needs a quarter of the cache. `low_bits` has a place for each word of the state.
+template <class State>
+inline void add_to_count(State& state, uint16_t* low_bits, int64_t& count, int64_t step) {
+  uint16_t& low = low_bits[&count - (int64_t*)&state];
+  if (__builtin_expect(__builtin_add_overflow(low, uint16_t(step), &low), false)) count += 1 << 16;
+}
+
+/// Whether a strip's keys may all be one.
+inline bool may_be_run(const int64_t* keys) {
+  return ((keys[kStrip / 4] ^ keys[0]) | (keys[kStrip / 2] ^ keys[0]) |
+          (keys[3 * kStrip / 4] ^ keys[0]) | (keys[kStrip - 1] ^ keys[0])) == 0;
+}
+
 /// How many keys in a row are the first one, in whole vectors; or 0 if not about kLeast are.
 template <int kLeast>
 inline int64_t length_of_run(const int64_t* keys, int64_t count) {
-  if (count < kLeast || ((keys[kLeast - 1] ^ keys[0]) | (keys[kLeast / 2] ^ keys[0])) != 0)
-    return 0;
+  if (count < kStrip || !may_be_run(keys)) return 0;
   int64_t length = 0;
   for (; length + kLanes <= count; length += kLanes) {
     int64_t differences[kLanes];
@@ -160,7 +184,29 @@ inline int64_t length_of_run(const int64_t* keys, int64_t count) {
 /// tile[j][l] = from[l * share + j]: the next few elements of each lane's share of a column.
 template <class T>
 [[gnu::always_inline]] inline void deal(T (&tile)[kLanes][kLanes], const T* from, int64_t share) {
-#if defined(__AVX2__) && __has_builtin(__builtin_shufflevector)
+#if defined(__AVX512F__) && __has_builtin(__builtin_shufflevector)
+  // Whole vectors are stored, since one that is loaded from two stores waits for the cache.
+  if constexpr (sizeof(T) == 8) {
+    typedef int64_t Four __attribute__((vector_size(32), aligned(8), may_alias));
+    typedef int64_t Eight __attribute__((vector_size(64), aligned(8), may_alias));
+    for (int j = 0; j < kLanes; j += 4) {
+      Eight rows[4], pairs[4];
+      for (int l = 0; l < 4; ++l)
+        rows[l] = __builtin_shufflevector(*(const Four*)(from + l * share + j),
+                                          *(const Four*)(from + (l + 4) * share + j), 0, 1, 2, 3, 4, 5, 6, 7);
+      for (int l = 0; l < 4; l += 2) {
+        pairs[l] = __builtin_shufflevector(rows[l], rows[l + 1], 0, 8, 2, 10, 4, 12, 6, 14);
+        pairs[l + 1] = __builtin_shufflevector(rows[l], rows[l + 1], 1, 9, 3, 11, 5, 13, 7, 15);
+      }
+      for (int odd = 0; odd < 2; ++odd) {
+        const Eight low = pairs[odd], high = pairs[odd + 2];
+        *(Eight*)tile[j + odd] = __builtin_shufflevector(low, high, 0, 1, 8, 9, 4, 5, 12, 13);
+        *(Eight*)tile[j + odd + 2] = __builtin_shufflevector(low, high, 2, 3, 10, 11, 6, 7, 14, 15);
+      }
+    }
+    return;
+  }
+#elif defined(__AVX2__) && __has_builtin(__builtin_shufflevector)
   if constexpr (sizeof(T) == 8) {
     typedef int64_t Four __attribute__((vector_size(32), aligned(8), may_alias));
     for (int l = 0; l < kLanes; l += 4) {
@@ -317,6 +363,69 @@ inline To float_to_integer(SpeculativeStores& checker, From x) {
   checker.failures |= !is_small;
   const uint64_t whole = word_of(__builtin_trunc(double(x)) + kShift) - uint64_t(word_of(kShift));
   return To(whole & -uint64_t(is_small));
+}
+
+/// `clamp(int(x), low, high)`, as for a histogram's bin. Between small bounds it is the float that
+/// is clamped, which then needs no saturation.
+template <class Checker, Float From, Integer To>
+inline To clamp_truncated(Checker& checker, From x, To low, To high) {
+  constexpr To kExact = 1 << 24;
+  const bool is_small = -kExact <= low && low <= high && high <= kExact;
+  if (!__builtin_constant_p(is_small) || !is_small)
+    return clamp(float_to_integer<To>(checker, x), low, high);
+  const From number = low >= 0 || x == x ? x : From(0);
+  const From above = detail::opaque(number > From(low) ? number : From(low));
+  return int32_t(detail::opaque(above < From(high) ? above : From(high)));
+}
+
+template <class Checker, Float T>
+inline T remainder(Checker&, T x, T y) {
+  return remainder(x, y);
+}
+
+#if defined(__FMA__) || defined(__ARM_FEATURE_FMA)
+/// A remainder towards zero is always a float, so a fused product gives it exactly. If rounding
+/// has made the quotient one too large, the difference is still exact, and has the other sign.
+/// Either way, it or it plus y is the answer.
+template <Float T>
+inline T remainder(SpeculativeStores& checker, T x, T y) {
+  const double quotient = trunc(double(x) / double(y));
+  checker.failures |= !((abs(quotient) < (sizeof(T) == 8 ? 0x1p51 : 0x1p28)) & is_finite(y));
+#ifdef TESSEL_FLUSH_SUBNORMALS
+  // The difference might be flushed.
+  checker.failures |= abs(y) < T(sizeof(T) == 8 ? 0x1p-900 : 0x1p-70);
+#endif
+  const T rest = T(__builtin_fma(-quotient, double(y), double(x)));
+  const T moved = rest + (rest * copysign(T(1), y) < 0 ? y : T(0));
+  return copysign(moved, y);
+}
+#endif
+
+template <class Checker>
+inline int64_t wrap_position(Checker&, Range range, int64_t index) {
+  return wrap_position(range, index);
+}
+template <class Checker>
+inline int64_t reflect_position(Checker&, Range range, int64_t index) {
+  return reflect_position(range, index);
+}
+
+// These two serve indices within one length of the range, and need no division.
+
+inline int64_t position_or_failure(SpeculativeStores& checker, Range range, int64_t position) {
+  const bool is_inside = uint64_t(position) < uint64_t(range.count);
+  // A distance from the first index can wrap round only if that is vast.
+  checker.failures |= !is_inside | (uint64_t(abs(range.first)) >= uint64_t(1) << 61);
+  return position & -int64_t(is_inside);
+}
+inline int64_t wrap_position(SpeculativeStores& checker, Range range, int64_t index) {
+  const int64_t at = range_position(range, index);
+  return position_or_failure(
+      checker, range, at + (range.count & (at >> 63)) - (range.count & -int64_t(at >= range.count)));
+}
+inline int64_t reflect_position(SpeculativeStores& checker, Range range, int64_t index) {
+  const int64_t at = range_position(range, index), turned = at ^ (at >> 63);
+  return position_or_failure(checker, range, min(turned, 2 * range.count - 1 - turned));
 }
 
 template <Integer T>

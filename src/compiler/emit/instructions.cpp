@@ -102,13 +102,14 @@ class Speller {
       text_.lanes[accumulate.lanes] = sifter.type;
       return sifter.test;
     }
-    const Lanes lanes(writer_, accumulate.reduction);
+    const Lanes lanes(writer_, accumulate.reduction, use.lanes);
     text_.lanes[accumulate.lanes] = lanes.type();
     // A lane that is stored only under the mask cannot stay in a register.
     const std::string held = "held_" + state;
     before_branch_ +=
         fmt::format("auto {} = [&] {{\n{}return state;\n}}();\n", held, lanes.get(state));
     after_branch_ += fmt::format("{{\nconst auto& state = {};\n{}}}\n", held, lanes.put(state));
+    if (use.lanes > kernel::kLanes) after_branch_ += lanes.take_turns(state);
     inputs.insert(inputs.begin(), held);
     return call_step(writer_, accumulate.reduction, "accumulate",
                      fmt::format("{}", fmt::join(inputs, ", "))) +

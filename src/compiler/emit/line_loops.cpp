@@ -61,7 +61,7 @@ class LineWriter {
     const std::string body = fmt::format(
         "using InputChecker = tk::{};\nusing State = {};\nconst tk::View states = "
         "*block->states;\nint64_t failures = 0;\n"
-        "InputChecker k{{context}};\n{}{}{}"
+        "const bool is_cached = block->is_cached;\nInputChecker k{{context}};\n{}{}{}"
         "if (failures | k.failures) context->trap->check = tk::kSomeInputFailed;\n",
         effects.may_do_harm() ? "SpeculativeAloud" : "Speculative",
         writer_.type(writer_.type_of(steps_.state)),
@@ -147,8 +147,9 @@ class LineWriter {
       const Type& type = writer_.type_of(steps_.inputs[i]);
       all.declarations +=
           fmt::format("alignas(64) {} in{}[{}];\n", writer_.type(column_type(type)), i, lanes);
-      all.stores +=
-          writer_.copy(all.at_lane.emplace_back(fmt::format("in{}[l]", i)), text_.inputs[i], type);
+      const std::string place = fmt::format("in{}[l]", i);
+      all.stores += writer_.copy(place, text_.inputs[i], type);
+      all.at_lane.push_back(type == Type::boolean() ? "tk::as_flag(" + place + ")" : place);
     }
     return all;
   }
@@ -184,8 +185,7 @@ class LineWriter {
     const bool are_adjacent =
         lines_.kept.back() == last_ && (!use_.is_scan() || lines_.reduced.size() == 1);
     const std::string step = are_adjacent ? "1" : fmt::format("states.step[{}]", last_);
-    const auto is_scalar = [&](VariableId input) { return writer_.type_of(input).is_scalar(); };
-    if (!is_flat_ && !target_ && std::ranges::all_of(steps_.inputs, is_scalar))
+    if (!is_flat_ && !target_ && has_scalar_inputs())
       return across_large_states(fmt::format("first[(start + l) * {}]", step));
     if (!is_flat_)
       return skip_idle_lines(1) +
@@ -260,7 +260,7 @@ class LineWriter {
           std::ranges::all_of(std::views::iota(0, last_),
                               [&](int d) { return operands_.moves_along(i, d); }))
         code += fmt::format(
-            "tk::prefetch<{0}>(a{1} + start + (high{2} - low{2}) * view{1}.step[{2}]);\n", width, i,
+            "if (!is_cached) tk::prefetch<{0}>(a{1} + start + (high{2} - low{2}) * view{1}.step[{2}]);\n", width, i,
             lines_.reduced.back());
     return code;
   }
@@ -288,28 +288,29 @@ class LineWriter {
                        fmt::format("if ({}) {{\n{}}}\n", target_ ? "true" : is_short, one_by_one());
     if (!target_)
       line += fmt::format("else {{\n{}}}\n",
-                          is_flat_ && steps_.commutative ? along_in_lanes() : along_in_columns());
+                          along_long_line());
     if (!is_flat_ || lines_.kept.empty()) return loops(lines_.kept, line);
 
     std::vector<int> others = lines_.kept;
     const int d = std::ranges::max(others);
     std::erase(others, d);
+    const int width = steps_.commutative || use_.is_scan() ? kernel::kLanes : std::min(2 * kernel::kLanes, lanes_for_line(writer_.program.source, steps_));
     // The last group overlaps the one before it. The lines in both start again from their old
     // states, and give what they gave before.
     return loops(
         others,
         fmt::format(
-            "if (const int64_t last = high{d} - tk::kLanes; {is_short} && last >= low{d}) {{\n"
-            "const int64_t twice = (low{d} - high{d}) & (tk::kLanes - 1);\nState old[tk::kLanes];\n"
+            "if (const int64_t last = high{d} - {width}; {is_short} && last >= low{d}) {{\n"
+            "const int64_t twice = (low{d} - high{d}) & ({width} - 1);\nState old[{width}];\n"
             "for (int64_t l = 0, p{d} = last; l < twice; ++l, ++p{d}) {{\n{find}old[l] = "
             "*first;\n}}\n"
-            "for (int64_t next = low{d}; next < high{d}; next += tk::kLanes) {{\n"
+            "for (int64_t next = low{d}; next < high{d}; next += {width}) {{\n"
             "const int64_t line = tk::min(next, last), p{d} = line;\n{find}"
             "for (int64_t l = 0; l < next - line; ++l) first[l * states.step[{d}]] = old[l];\n"
             "{several}}}\n}}\n"
             "else for (int64_t p{d} = low{d}; p{d} < high{d}; ++p{d}) {{\n{index}{one}}}\n",
-            "d"_a = d, "is_short"_a = is_short, "find"_a = find_states(),
-            "several"_a = side_by_side(d),
+            "d"_a = d, "width"_a = width, "is_short"_a = is_short, "find"_a = find_states(),
+            "several"_a = side_by_side(d, width),
             "index"_a = index_at(writer_, region_, d, fmt::format("p{}", d)), "one"_a = line));
   }
 
@@ -320,9 +321,9 @@ class LineWriter {
   }
 
   /// Lanes are neighbours in dimension `d`. Each line gets the same bits as it does `one_by_one`.
-  std::string side_by_side(int d) const {
-    const Lanes lanes(writer_, lines_.reduction);
-    const std::string each = each_lane("tk::kLanes");
+  std::string side_by_side(int d, int width) const {
+    const Lanes lanes(writer_, lines_.reduction, width);
+    const std::string each = each_lane(std::to_string(width));
     const std::string trips = fmt::format(
         "for (int64_t trip = 0; trip < length; ++trip)\n{}{{\nconst int64_t p{} = line + l;\n"
         "InputChecker k{{context}};\n{}{}failures |= k.failures;\n{}}}\n",
@@ -332,20 +333,44 @@ class LineWriter {
                       loops(lines_.reduced, trips));
   }
 
+  /// A row goes into all the lanes while it can, then into the first vector, and then one by one.
   std::string along_in_lanes() const {
-    const Lanes lanes(writer_, lines_.reduction);
+    const int width = lanes_for_line(writer_.program.source, steps_);
+    const Lanes lanes(writer_, lines_.reduction, width);
+    const auto strips = [&](int from, int count) {
+      return fmt::format(
+          "for (int64_t start = tk::max(length & -{0}, wanted.begin & -{1}), end = tk::min(length & -{1}, wanted.end); "
+          "start < end; start += {1}) {{\nif (!is_cached) {{\n{2}}}\n{3}{4}}}\n",
+          from, count, prefetches(std::to_string(count)), each_lane(std::to_string(count), std::max(4, count / 4)),
+          at("start + l", take_in_lane(lanes)));
+    };
     const std::string row = fmt::format(
-        "const auto wanted = {};\nconst int64_t whole = length & -tk::kLanes, end = tk::min(whole, "
-        "wanted.end);\n"
-        "for (int64_t start = wanted.begin & -tk::kLanes; start < end; start += tk::kLanes) "
-        "{{\n{}{}{}}}\n"
-        "for (int64_t start = whole; start < length; ++start)\n{}",
-        wanted(), prefetches("tk::kLanes"), each_lane("tk::kLanes"),
-        at("start + l", take_in_lane(lanes)), at("start", take("total")));
+        "const auto wanted = {};\n{}{}for (int64_t start = length & -tk::kLanes; start < length; ++start)\n{}",
+        wanted(), strips(0, width), width > kernel::kLanes ? strips(width, kernel::kLanes) : "", at("start", take("total")));
     return fmt::format(
         "State total = *first;\n{} lanes;\n{{\ntk::Checked k{{context}};\n{}}}\n{}"
         "{{\ntk::Checked k{{context}};\n{}}}\n*first = total;\n",
-        writer_.type(lanes.type()), lanes.open(), each_row(row), lanes.close(0));
+        writer_.type(lanes.type()), lanes.open(), each_row(row), lanes.close_by_halves());
+  }
+
+  std::string along_long_line() const {
+    if (is_flat_ && steps_.commutative) return along_in_lanes();
+    const bool picks = !is_flat_ && !sifting_test(steps_) && !updates_densely(writer_.program.source, steps_);
+    return picks && has_scalar_inputs() ? along_in_strips() : along_in_columns();
+  }
+
+  bool has_scalar_inputs() const {
+    return std::ranges::all_of(steps_.inputs, [&](VariableId input) { return writer_.type_of(input).is_scalar(); });
+  }
+
+  /// As with a kernel::Taker, a strip's steps overlap the next one's vector work.
+  std::string along_in_strips() const {
+    const Buffers inputs = buffers(kernel::kStrip);
+    return each_row(fmt::format(
+        "for (int64_t start = 0; start < length; start += tk::kStrip) {{\n"
+        "const int64_t count = tk::min<int64_t>(tk::kStrip, length - start);\n{}{}{}{}"
+        "#pragma GCC unroll 4\nfor (int64_t l = 0; l < count; ++l)\n{}}}\n",
+        prefetches("tk::kStrip"), inputs.declarations, each_lane("count", 1), at("start + l", inputs.stores), take("*first", inputs.at_lane)));
   }
 
   /// The reducer knows how best to take a column of elements in order.

@@ -22,7 +22,7 @@ class NestWriter {
         operands_(operands),
         pipeline_(pipeline),
         nest_(spell(writer, operands, pipeline, nest)),
-        last_(region.rank() - 1) {
+        last_(region.rank() - 1), has_takers_(nest.has_takers) {
     if (last_ > 0 && nest_.columns.empty()) find_leaders();
     nest_.variables.insert(region.variable);
   }
@@ -35,6 +35,7 @@ class NestWriter {
     std::string code = open_loops(last_, checks == Checks::as_they_come ? "" : join_rows());
     code += "{\n" + start_row() + nest_.per_row + "{\n" + narrow_row() + row(checks) + "}\n";
     for (std::uint32_t i : nest_.columns) code += fmt::format("c{} += length;\n", i);
+    code += "filled += length;\n";
     for (int d = 0; d <= last_; ++d) code += "}\n";
     return code;
   }
@@ -131,7 +132,7 @@ class NestWriter {
 
   std::string set_up() const {
     std::string code = bounds_and_views(operands_, region_, nest_.operands) +
-                       "const bool is_cached = block->is_cached;\n";
+                       "const bool is_cached = block->is_cached;\nint64_t filled = 0;\n";
     for (std::uint32_t i : streams())
       if (operands_.follows_lead(i))
         code += fmt::format("const int64_t to_lead{} = {};\n", i, elements_to_lead(i));
@@ -216,18 +217,19 @@ class NestWriter {
     const std::string body = index(last_, fmt::format("low{} + x", last_)) + nest_.per_index;
     if (const auto& call = nest_.call)
       return call_in_lanes(writer_, call->value, body, fmt::format("c{}", call->column.value));
-    if (checks == Checks::as_they_come) return row(body);
-    if (checks == Checks::outside_rows) return row("tk::Speculative k{context};\n" + body);
+    if (checks == Checks::as_they_come) return row(body, "k.failed()");
+    if (checks == Checks::outside_rows) return row("tk::Speculative k{context};\n" + body, "k.failed()");
     // GCC vectorises the noting of failures only if it is done once for each index.
     return "int64_t failures = 0;\n" +
            row((checks == Checks::by_row ? "tk::Speculative k{context};\n"
                                          : "tk::SpeculativeStores k{{context}};\n") +
-               body + "failures |= k.failures;\n") +
+               body + "failures |= k.failures;\n", "(failures | k.failures)") +
            "k.failures |= failures;\n";
   }
 
-  std::string row(const std::string& body) const {
-    if (nest_.lanes.empty() && !streams().empty()) return row_in_strips(body);
+  /// `has_failed` is C++ for whether some value so far may be wrong.
+  std::string row(const std::string& body, const char* has_failed) const {
+    if (nest_.lanes.empty() && !streams().empty()) return row_in_strips(body, has_failed);
     if (nest_.lanes.empty())
       return fmt::format("#pragma GCC ivdep\nfor (int64_t x = start; x < length; ++x) {{\n{}}}\n",
                          body);
@@ -252,14 +254,16 @@ class NestWriter {
   }
 
   /// Strips are short enough to spread the prefetches out, and long enough for any vector.
-  std::string row_in_strips(const std::string& body) const {
+  std::string row_in_strips(const std::string& body, const char* has_failed) const {
+    static_assert(kernel::kStrip == 64);
+    const std::string hand_over = !has_takers_ ? "" : fmt::format("if (!{}) tk::hand_over(context, *block, filled + start + 64);\n", has_failed);
     return fmt::format(
         "for (; !is_cached && start + 64 <= length; start += 64) {{\n{prefetches}"
         "#pragma GCC ivdep\n#pragma GCC unroll 1\nfor (int64_t j = 0; j < 64; ++j) {{\n"
-        "const int64_t x = start + j;\n{body}}}\n}}\n"
+        "const int64_t x = start + j;\n{body}}}\n{hand_over}}}\n"
         "if (!is_cached && length - start >= 32) {{\n{prefetches}}}\n"
         "#pragma GCC ivdep\nfor (int64_t x = start; x < length; ++x) {{\n{body}}}\n",
-        "prefetches"_a = prefetches("64"), "body"_a = body);
+        "prefetches"_a = prefetches("64"), "body"_a = body, "hand_over"_a = hand_over);
   }
 
   std::string sift(const char* count) const {
@@ -280,19 +284,29 @@ class NestWriter {
   const loops::Pipeline& pipeline_;
   NestText nest_;
   int last_;
+  bool has_takers_;
   std::map<std::uint32_t, std::uint32_t> leaders_;  // By follower.
 };
 
-/// Whether to run the nest with kernel::SpeculativeStores: it has an `int(x)`, and a checked second
+/// Whether to run the nest with kernel::SpeculativeStores: it has a shortcut, and a checked second
 /// run would overwrite all that the first got wrong.
 bool may_speculate_stores(Writer& writer, const loops::Nest& nest) {
-  bool truncates = false, is_masked = false;
+  bool has_shortcut = false, is_masked = false;
   for (const loops::Instruction& instruction : nest.per_index) {
     for (const Expr* value : values_of(instruction))
-      truncates |= writer.effects.of(*value).truncates;
+      has_shortcut |= writer.effects.of(*value).has_shortcut;
     is_masked |= instruction.mask && instruction.as<loops::Store>();
   }
-  return truncates && !is_masked;
+  return has_shortcut && !is_masked;
+}
+
+/// Whether a sound program may miss a shortcut in every block, so that the second run must be quick.
+bool may_often_run_twice(const loops::Nest& nest) {
+  return std::ranges::any_of(nest.per_index, [](const loops::Instruction& instruction) {
+    return std::ranges::any_of(values_of(instruction), [](const Expr* value) {
+      return contains(*value, is_scalar_without_shortcut);
+    });
+  });
 }
 
 bool may_do_harm(Writer& writer, const loops::Nest& nest) {
@@ -400,8 +414,8 @@ plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Opera
                                              : NestWriter::Checks::by_row),
                   again, store),
       fmt::format(
-          "[[gnu::cold, gnu::noinline]] static void {}({}) {{\ntk::Checked k{{context}};\n{}}}\n",
-          again, parameters_of(KernelKind::block), loops));
+          "[[gnu::{}, gnu::noinline]] static void {}({}) {{\ntk::Checked k{{context}};\n{}}}\n",
+          may_often_run_twice(nest) ? "flatten" : "cold", again, parameters_of(KernelKind::block), loops));
 }
 
 }  // namespace tessel::emit

@@ -90,6 +90,9 @@ void write_steps(Writer& writer, tree::ReductionId id) {
   if (std::ranges::any_of(writer.program.reductions, is_keyed))
     define("void", "accumulate_alone", self + inputs,
            writer.block_with_blends(reduction.accumulate, is_erratic));
+  if (std::ranges::any_of(writer.program.reductions, is_keyed) && only_counts(writer.program.source, reduction))
+    define("void", "count_in_low_bits", "uint16_t* __restrict low_bits, " + self + inputs,
+           writer.block_with_low_bits(reduction.accumulate, reduction.state));
   if (!sifting_test(reduction)) return;
   // Elements are tried ahead of their turn, on a state that they might never have met.
   const tree::Block trial = trial_of(reduction);
@@ -125,6 +128,7 @@ class ReducerWriter {
     if (use_.form != Reduction::Form::whole)
       add("combine_at", "char* left, const uint16_t* slots, const char* right, int64_t count",
           each(step("combine", "((State*)left)[slots[i]], ((const State*)right)[i]")));
+    if (!info.can_fail && !use_.at_owners) add_taker(info);
 
     writer_.add_piece(
         fmt::format("tessel_reducer_{}", id_.value),
@@ -197,7 +201,7 @@ class ReducerWriter {
   std::string inputs(const std::string& at) const {
     std::string code;
     for (std::size_t i = 0; i < reduction_.inputs.size(); ++i)
-      code += fmt::format(", in{}[{}]", i, at);
+      code += fmt::format(writer_.type_of(reduction_.inputs[i]) == Type::boolean() && !flat_ ? fmt::runtime(", tk::as_flag(in{}[{}])") : fmt::runtime(", in{}[{}]"), i, at);
     return code;
   }
 
@@ -219,13 +223,12 @@ class ReducerWriter {
     if (!flat_ && size_of(state) <= kLargestCopied &&
         updates_densely(writer_.program.source, reduction_))
       return aligned_copy(state) + "int64_t i = 0;\n" + rest + "*(State*)states = total;\n";
-    const bool updates_little = reduction_.accumulate.size() <= 2 && !sifting_test(reduction_);
     const auto is_large = [&](VariableId input) {
       return size_of(writer_.type_of(input)) > kLargestDealt;
     };
     if (!flat_ || sifting_test(reduction_) || std::ranges::any_of(reduction_.inputs, is_large))
       return "State& total = *(State*)states;\nint64_t i = 0;\n" + sift() +
-             (updates_little ? "#pragma GCC unroll 4\n" : "") + rest;
+             (updates_little() ? "#pragma GCC unroll 4\n" : "") + rest;
     const Lanes lanes(writer_, id_);
     return fmt::format(
         "State total = *(State*)states;\nint64_t i = 0;\n"
@@ -268,7 +271,7 @@ class ReducerWriter {
   }
 
   void add_lanes(plan::Reduction& info) {
-    const Lanes lanes(writer_, id_);
+    const Lanes lanes(writer_, id_, use_.lanes);
     info.lanes_bytes = size_of(lanes.type());
     const std::string named =
         fmt::format("auto& lanes = tk::at<{}>(memory);\n", writer_.type(lanes.type()));
@@ -311,13 +314,13 @@ class ReducerWriter {
           "if (!ready[slot / tk::kKeysPerGroup]) [[unlikely]] return i;\n{}}}\n",
           flat_ ? 4 : 1, end, take_at("slot"));
     };
-    if (!flat_ || !reduction_.commutative || sifting_test(reduction_))
+    if (!takes_runs())
       return "int64_t i = first;\n" + one_by_one("count") + "return count;\n";
     const Lanes lanes(writer_, id_);
     return fmt::format(
         "for (int64_t i = first; i < count;) {{\n"
         "const int64_t run = tk::length_of_run<{least}>(slots + i, count - i), end = "
-        "tk::min<int64_t>(i + {least}, count);\n"
+        "tk::min<int64_t>(i + tk::kStrip, count);\n"
         "if (run == 0 || !ready[slots[i] / tk::kKeysPerGroup]) {{\n{one_by_one}continue;\n}}\n"
         "State& total = ((State*)states)[slots[i]];\n{type} lanes;\n{{\n{open}}}\n"
         "for (const int64_t stop = i + run; i < stop; i += tk::kLanes)\n{fill}{close}}}\nreturn "
@@ -325,8 +328,32 @@ class ReducerWriter {
         "least"_a = shortest_line_for_lanes(writer_.program.source, reduction_),
         "one_by_one"_a = one_by_one("end"), "type"_a = writer_.type(lanes.type()),
         "open"_a = lanes.open(), "fill"_a = each_lane(lanes.accumulate("lanes", inputs("i + l"))),
-        "close"_a = lanes.close(0));
+        "close"_a = lanes.close_by_halves());
   }
+
+  bool takes_runs() const { return flat_ && reduction_.commutative && !sifting_test(reduction_); }
+
+  void add_taker(plan::Reduction& info) {
+    const bool is_keyed = use_.form == Reduction::Form::keyed && use_.strands.empty();
+    if (!is_keyed && (use_.form != Reduction::Form::whole || flat_ || sifting_test(reduction_) ||
+                      updates_densely(writer_.program.source, reduction_)))
+      return;
+    info.only_counts = is_keyed && only_counts(writer_.program.source, reduction_);
+    std::string take = is_keyed ? take_at("slots[i]") : step("accumulate", "*(State*)states" + inputs("i"));
+    if (info.only_counts)
+      take = step("count_in_low_bits", "counts + slots[i] * (sizeof(State) / 8), ((State*)states)[slots[i]]" + inputs("i"));
+    add("take_strips", "tk::Taker* taker, int64_t filled",
+        fmt::format("char* const states = taker->states;\nuint16_t* const counts = taker->counts;\n"
+                    "const int64_t* const slots = taker->slots;\nconst Inputs inputs = taker->inputs;\n{}"
+                    "int64_t first = taker->taken;\n"
+                    "for (; first + tk::kStrip <= filled{}; first += tk::kStrip)\n"
+                    "#pragma GCC unroll {}\nfor (int64_t j = 0; j < tk::kStrip; ++j) {{\n"
+                    "const int64_t i = first + j;\n{}}}\ntaker->taken = first;\n",
+                    columns(), takes_runs() ? " && !tk::may_be_run(slots + first)" : "",
+                    flat_ || updates_little() ? 4 : 1, take));
+  }
+
+  bool updates_little() const { return reduction_.accumulate.size() <= 2 && !sifting_test(reduction_); }
 
   void add_keyed() {
     add("accumulate_at", "char* states, const int64_t* slots, Inputs inputs, int64_t count",
@@ -426,6 +453,25 @@ std::string Lanes::close(int first_lane) const {
   return fmt::format("#pragma GCC unroll 1\nfor (int l = {}; l < {}; ++l) {{\n{}{};\n}}\n",
                      first_lane, width_, get("lanes"),
                      call_step(writer_, id_, "combine", "total, state"));
+}
+
+std::string Lanes::close_by_halves() const {
+  std::string code;
+  for (int half = width_ / 2; half > 0; half /= 2)
+    code += fmt::format(
+        "#pragma GCC ivdep\n#pragma GCC unroll {4}\nfor (int l = 0; l < {0}; ++l) {{\n"
+        "const State right = [&](int l) {{\n{1}return state;\n}}(l + {0});\n{1}{2};\n{3}}}\n",
+        half, get("lanes"), call_step(writer_, id_, "combine", "state, right"), put("lanes"), std::max(1, half / 4));
+  return code + fmt::format("{{\nconst int l = 0;\n{}{};\n}}\n", get("lanes"),
+                            call_step(writer_, id_, "combine", "total, state"));
+}
+
+std::string Lanes::take_turns(const std::string& lanes) const {
+  std::string code;
+  for (std::size_t i = 0; i < paths_.size(); ++i)
+    code += fmt::format("{{\nauto& at = {}.f{}.at;\nconst auto own = at[l];\nat[l] = at[l + tk::kLanes];\n"
+                        "at[l + tk::kLanes] = own;\n}}\n", lanes, i);
+  return code;
 }
 
 Sifter::Sifter(Writer& writer, ReductionId id, const std::string& state,

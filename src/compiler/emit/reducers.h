@@ -34,6 +34,10 @@ class Lanes {
   std::string open() const;
   /// Combines `lanes`, from one of them on, into `total`.
   std::string close(int first_lane) const;
+  /// Combines them all into `total` in any order: half with half, in vectors.
+  std::string close_by_halves() const;
+  /// Exchanges lane `l` of the first vector with that of the second.
+  std::string take_turns(const std::string& lanes) const;
 
  private:
   Lanes(Writer& writer, ReductionId id, int width, const Scalars& scalars);

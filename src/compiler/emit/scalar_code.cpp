@@ -172,9 +172,11 @@ std::string Writer::expression(const Expr& expr, const ElementName& element) {
     case Op::builtin:
       calls_library_ |= calls_library(expr);
       if (expr.builtin == Builtin::remainder && divides_in_lanes) return division("remainder");
+      if (expr.builtin == Builtin::clamp && is_truncation(expr.operands[0]))
+        return fmt::format("tk::clamp_truncated(k, {})", list({expr.operands[0].operands[0], expr.operands[1], expr.operands[2]}, element));
       if (expr.builtin == Builtin::tile_count) return "k.context->tiles";
       if (expr.builtin == Builtin::fetched) return fmt::format("tk::fetched<{}>(k.context, {})", type(expr.type), operands());
-      if (expr.builtin == Builtin::look_up || expr.builtin == Builtin::look_up_or)
+      if (expr.builtin == Builtin::look_up || expr.builtin == Builtin::look_up_or || is_scalar_without_shortcut(expr))
         return fmt::format("tk::{}(k, {})", tree::name_of(expr.builtin), operands());
       return function(tree::name_of(expr.builtin));
     case Op::call:
@@ -323,6 +325,13 @@ std::string Writer::block_with_blends(const tree::Block& step,
   return code;
 }
 
+std::string Writer::block_with_low_bits(const tree::Block& step, VariableId state) {
+  counted_ = state;
+  const std::string code = block(step, "");
+  counted_.reset();
+  return code;
+}
+
 std::string Writer::copy(const std::string& target, const std::string& value, const Type& of) {
   constexpr std::size_t kMostBytes = 128;
   if (size_of(of) > kMostBytes || (of.fields.empty() && !of.is_complex()))
@@ -336,6 +345,9 @@ std::string Writer::copy(const std::string& target, const std::string& value, co
 std::string Writer::assignment(const tree::Assign& assign) {
   const auto& [target, value] = assign;
   if (target.op == Op::variable && same(target, value)) return "";
+  if (counted_ == root_of(target))
+    return fmt::format("tk::add_to_count({}, low_bits, {}, {});\n", name(*counted_),
+                       expression(target), expression(value.operands[1]));
   if (value.op == Op::fill_small)
     return fmt::format("tk::fill_into({}, {});\n", expression(target),
                        expression(value.operands[0]));

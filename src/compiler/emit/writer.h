@@ -45,6 +45,8 @@ class Writer {
   /// both ways are computed and blended without a branch.
   std::string block_with_blends(const tree::Block& step,
                                 const std::function<bool(const Expr&)>& is_erratic);
+  /// The same for a step that ir::only_counts. It adds to the C++ variable `low_bits`.
+  std::string block_with_low_bits(const tree::Block& step, VariableId state);
 
   plan::Slot slot(VariableId variable) const { return slots_.at(variable); }
   std::pair<plan::Slot, plan::Slot> slots_of(ProcedureId id) const { return frames_.at(id); }
@@ -101,6 +103,7 @@ class Writer {
   std::string give_up_ = "return;";
   std::vector<KernelSource::Named> definitions_, pieces_;
   std::function<bool(const Expr&)> is_erratic_;
+  std::optional<VariableId> counted_;
   int loop_depth_ = 0;
   bool calls_library_ = false;
 };

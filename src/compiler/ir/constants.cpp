@@ -33,6 +33,16 @@ std::optional<Expr> of_integers(const Expr& expr, std::int64_t x, std::int64_t y
 }
 
 std::optional<Expr> folded(const Expr& expr) {
+  if (expr.op == Op::small_element && is_constant_table(expr.operands[0])) {
+    const std::vector<Expr>& elements = expr.operands[0].operands;
+    const auto at = constant_of(expr.operands[1]);
+    if (at && std::uint64_t(*at) < elements.size())
+      return elements[*at];
+  }
+  if (expr.op == Op::within) {
+    const auto at = constant_of(expr.operands[0]), low = constant_of(expr.operands[1]), high = constant_of(expr.operands[2]);
+    if (at && low && high && *low <= *at && *at < *high) return integer(*at);
+  }
   if (expr.operands.empty() || !is_whole_constant(expr.operands[0])) return std::nullopt;
   const Expr& first = expr.operands[0];
   if (expr.op == Op::field && first.op == Op::make_tuple) return first.operands[expr.id];
@@ -45,6 +55,31 @@ std::optional<Expr> folded(const Expr& expr) {
 bool is_whole_constant(const Expr& expr) {
   return expr.op == Op::make_tuple ? std::ranges::all_of(expr.operands, is_whole_constant)
                                    : constant_of(expr).has_value();
+}
+
+bool is_constant_table(const Expr& expr) {
+  return expr.op == Op::make_small && std::ranges::all_of(expr.operands, [](const Expr& element) {
+    return is_whole_constant(element) || is_constant_table(element);
+  });
+}
+
+std::optional<Expr> in_literals(const Program& program, Expr value) {
+  constexpr std::size_t kMostBytes = 256, kMostNodes = 2000;
+  constexpr Op kPlain[] = {Op::literal, Op::negate, Op::add, Op::subtract, Op::multiply, Op::convert,
+                           Op::make_tuple, Op::field, Op::make_small, Op::fill_small};
+  if (is_whole_constant(value)) return value;
+  if (size_of(value.type) > kMostBytes) return std::nullopt;
+  rewrite(value, [&](Expr& part) {
+    if (part.op == Op::variable && program.constants.contains(VariableId(part.id)))
+      part = program.constants.at(VariableId(part.id));
+    fold_constants(part);
+  });
+  const bool needs_more = contains(value, [&](const Expr& part) {
+    if (part.op == Op::divide) return part.type.is_integer();
+    return !std::ranges::count(kPlain, part.op) || is_truncation(part);
+  });
+  if (needs_more || node_count(value) > kMostNodes) return std::nullopt;
+  return value;
 }
 
 void fold_constants(Expr& expr) {

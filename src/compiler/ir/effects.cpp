@@ -103,7 +103,7 @@ void add_operation(Effects& effects, const Program& program, const Expr& part) {
   effects.can_fail |= part.op == Op::nonzero || part.op == Op::within ||
                       (part.op == Op::range && may_be_too_long(program, part)) ||
                       (part.op == Op::extern_call && program.source.externs[part.id].entry);
-  effects.truncates |= is_truncation(part);
+  effects.has_shortcut |= is_truncation(part) || is_scalar_without_shortcut(part);
   effects.calls_extern |= part.op == Op::extern_call;
   effects.trusts_subscripts |= part.builtin == Builtin::look_up ||
                                (part.op == Op::small_element && part.operands[1].op != Op::within &&
@@ -168,7 +168,7 @@ void Effects::merge(const Effects& other) {
   merge_into(layouts, other.layouts);
   settles |= other.settles;
   can_fail |= other.can_fail;
-  truncates |= other.truncates;
+  has_shortcut |= other.has_shortcut;
   calls_extern |= other.calls_extern;
   has_open_loop |= other.has_open_loop;
   may_not_end |= other.may_not_end;

@@ -23,7 +23,7 @@ struct Effects {
   Touched<Axes> layouts;        // Written by what settles them.
   bool settles = false;         // May settle a layout, which depends on those settled before.
   bool can_fail = false;
-  bool truncates = false;  // Converts a float to an integer; see kernel::SpeculativeStores.
+  bool has_shortcut = false;  // For kernel::SpeculativeStores to take.
   bool calls_extern = false;
   bool has_open_loop = false;  // One whose trips are not counted beforehand.
   bool may_not_end = false;    // Recurses, or has a loop whose trips are not evidently few.

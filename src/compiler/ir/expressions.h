@@ -63,6 +63,12 @@ inline bool is_truncation(const Expr& expr) {
   return expr.op == Op::convert && expr.type.is_integer() && expr.operands[0].type.is_float();
 }
 
+/// Whether it has a vector form only for its usual operands (kernel::SpeculativeStores).
+inline bool is_scalar_without_shortcut(const Expr& expr) {
+  return expr.builtin == Builtin::wrap_position || expr.builtin == Builtin::reflect_position ||
+         (expr.builtin == Builtin::remainder && expr.type.is_float());
+}
+
 /// Whether it is a builtin that calls SLEEF. GCC vectorises no such call that is under a condition.
 bool calls_library(const Expr& expr);
 

@@ -77,6 +77,7 @@ struct Reduction {
   std::vector<plan::Strand> strands;
   std::optional<ReductionId> at_owners;  // As in plan::Reduction.
   Span span;
+  int lanes = kernel::kLanes;  // If it `runs_in_lanes`. Two vectors of them take turns.
   bool inputs_can_fail = false;
   bool picks_element = false;   // It only tells every process the value of one.
   bool is_conditional = false;  // It begins under the program's own `if`, and ends outside that.

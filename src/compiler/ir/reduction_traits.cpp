@@ -93,6 +93,29 @@ bool has_fixed_subscripts(const tree::Program& source, const tree::Block& block,
   return is_fixed;
 }
 
+/// Also those of the functions that it calls, and those that they call.
+int count_nodes(const tree::Program& source, const tree::Block& block, int depth = 0) {
+  constexpr int kDeepest = 2, kVeryMany = 1000;
+  int nodes = 0;
+  walk(block, [&](const Expr& part) {
+    if (part.op != Op::call) ++nodes;
+    else if (depth == kDeepest) nodes += kVeryMany;
+    else nodes += count_nodes(source, source.functions[tree::FunctionId(part.id)].body, depth + 1);
+    nodes = std::min(nodes, kVeryMany);
+  });
+  return nodes;
+}
+
+bool is_all_ints(const Type& type) {
+  return type.is_composite() ? std::ranges::all_of(type.fields, is_all_ints) : type == Type::integer();
+}
+
+bool is_zero_or_one(const Expr& step) {
+  if (step.op == Op::select) return is_zero_or_one(step.operands[1]) && is_zero_or_one(step.operands[2]);
+  if (step.op == Op::convert) return step.operands[0].type == Type::boolean();
+  return constant_of(step) == 0 || constant_of(step) == 1;
+}
+
 }  // namespace
 
 bool is_sum(const tree::Reduction& reduction) {
@@ -178,12 +201,35 @@ const tree::Assign* counting_statement(const tree::Reduction& reduction) {
   return nullptr;
 }
 
+bool only_counts(const tree::Program& source, const tree::Reduction& reduction) {
+  int other_uses = 0;
+  walk(reduction.accumulate, [&](const Expr& part) { other_uses += is_variable(part, reduction.state); });
+  for_each_statement(reduction.accumulate, [&](const tree::Stmt& stmt) {
+    const auto* count = std::get_if<tree::Assign>(&stmt.node);
+    if (count && root_of(count->target) == reduction.state && count->value.op == Op::add &&
+        same(count->value.operands[0], count->target) && is_zero_or_one(count->value.operands[1]))
+      other_uses -= 2;
+  });
+  const Type& state = source.variables[reduction.state].type;
+  return other_uses == 0 && size_of(state) > 0 && is_all_ints(state);
+}
+
+int lanes_for_line(const tree::Program& source, const tree::Reduction& reduction) {
+  const int scalars = count_scalars(source.variables[reduction.state].type);
+  return kernel::kLanes * (scalars <= 2 ? 4 : scalars <= 6 ? 2 : 1);
+}
+
+int lanes_for_whole(const tree::Program& source, const tree::Reduction& reduction) {
+  constexpr int kLongStep = 40;
+  return count_nodes(source, reduction.accumulate) < kLongStep
+             ? kernel::kLanes : std::min(2 * kernel::kLanes, lanes_for_line(source, reduction));
+}
+
 int shortest_line_for_lanes(const tree::Program& source, const tree::Reduction& reduction) {
-  constexpr int kElementsPerNode = 4, kLeast = 48, kMost = 512;
-  int nodes = 0;
-  walk(reduction.combine, [&](const Expr& part) { nodes += part.op == Op::call ? kMost : 1; });
-  return has_flat_state(source, reduction) ? std::clamp(kElementsPerNode * nodes, kLeast, kMost)
-                                           : kLeast;
+  constexpr int kLeast = 48, kMost = 512;
+  if (!has_flat_state(source, reduction)) return kLeast;
+  // Lanes that must keep their order combine one by one, and others in vectors.
+  return reduction.commutative ? std::clamp(count_nodes(source, reduction.combine), kLeast, kMost) : kMost;
 }
 
 const tree::If* sifting_test(const tree::Block& body) {

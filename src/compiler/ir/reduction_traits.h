@@ -32,6 +32,16 @@ bool updates_densely(const tree::Program& source, const tree::Reduction& reducti
 /// no other way. Lines that have taken equally many elements then have one `n`.
 const tree::Assign* counting_statement(const tree::Reduction& reduction);
 
+/// Whether the state is all ints, and `accumulate` does nothing with them but add 0 or 1.
+bool only_counts(const tree::Program& source, const tree::Reduction& reduction);
+
+/// How many copies of a flat state a long line goes into. Each step waits for the one before it in
+/// its lane, so one vector of them would leave the processor idle.
+int lanes_for_line(const tree::Program& source, const tree::Reduction& reduction);
+/// The same for a whole reduction without a mask. It shares its registers with the rest of its loop,
+/// so it has a second vector only if its step is long.
+int lanes_for_whole(const tree::Program& source, const tree::Reduction& reduction);
+
 /// From this many elements, a line repays dealing it out to lanes and combining those.
 int shortest_line_for_lanes(const tree::Program& source, const tree::Reduction& reduction);
 

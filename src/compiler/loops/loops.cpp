@@ -1,5 +1,7 @@
 #include "compiler/loops/loops.h"
 
+#include <algorithm>
+
 #include "compiler/ir/walk.h"
 
 namespace tessel::loops {
@@ -8,6 +10,9 @@ Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep, IndexO
   Pipeline pipeline = translate(program, sweep);
   auto stage = pipeline.stages.begin();
   for (const std::span<const ir::Task> tasks : stages_of(sweep)) {
+    const bool has_takers = std::ranges::any_of(stage->after, [](const plan::Action& action) {
+      return std::holds_alternative<plan::Accumulate>(action) || std::holds_alternative<plan::Group>(action);
+    });
     std::vector<Nest>& nests = stage++->nests;
     share_subexpressions(pipeline, nests.front());
     // Sharing takes an operation out of a condition only if it is sure to run outside it too.
@@ -19,6 +24,7 @@ Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep, IndexO
       nests = split_loop(program, sweep.region.rank(), pipeline, nests.front());
     verify_guards(program, shared, nests, "splitting");
     for (Nest& nest : nests) narrow_rows(program, sweep.region, nest);
+    nests.back().has_takers = has_takers;
   }
   return pipeline;
 }

@@ -80,6 +80,8 @@ std::optional<Expr> common_mask(const ir::Program& program, const Nest& nest) {
       return ir::needs_guard(program, *value);
     });
     if (instruction.result && !matters) continue;
+    const auto* fold = instruction.as<Accumulate>();
+    if (fold && program.reductions[fold->reduction].lanes > kernel::kLanes) return std::nullopt;
     if (!instruction.mask || (mask && !ir::same(*mask, *instruction.mask))) return std::nullopt;
     mask = instruction.mask;
   }

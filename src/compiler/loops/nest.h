@@ -80,6 +80,7 @@ struct Nest {
   Code per_call, per_row, per_index;
   std::vector<Limit> limits;
   std::optional<Expr> true_within_limits;  // The mask that they came from, if they say all of it.
+  bool has_takers = false;  // It completes columns that a kernel::Taker may be waiting for.
 };
 
 /// The expressions that an instruction evaluates, without its mask and its subscripts.

@@ -1,5 +1,5 @@
 // Loop fission. One operation that has no vector form makes its whole loop scalar, and so does a
-// check in a loop that overwrites its own input, since that cannot be run again to find what
+// check or a shortcut in a loop that overwrites its own input, since that cannot be run again to find what
 // failed. Such a nest is cut into several, which hand values on in columns. A call of a
 // function with an open loop gets a nest of its own, where several run side by side. And long
 // calls are kept apart from a reduction's lanes, whose loop ends each row one index at a time.
@@ -63,7 +63,6 @@ class Splitter {
  private:
   /// Whether the operation itself, whatever its operands, runs one index at a time.
   bool is_scalar_operation(const Expr& expr) {
-    if (expr.builtin == ir::Builtin::remainder && expr.type.is_float()) return true;
     if (divides_ints(expr)) return true;
     if (expr.op != Op::call) return expr.op == Op::extern_call;
     const ir::Effects& callee = effects_.of(tree::FunctionId(expr.id));
@@ -73,14 +72,17 @@ class Splitter {
   bool is_scalar(const Expr& expr) {
     return ir::contains(expr, [&](const Expr& part) { return is_scalar_operation(part); });
   }
-  bool has_long_call(const Expr& expr) const {
-    const auto is_long = [](const Expr& part) {
-      return ir::calls_library(part) || part.builtin == ir::Builtin::exp;
-    };
+  /// Whether it has such an operation, or a function that it calls does.
+  bool reaches(const Expr& expr, bool (*is_wanted)(const Expr&)) const {
     return ir::contains(expr, [&](const Expr& part) {
       return part.op == Op::call
-                 ? ir::contains(program_.source.functions[tree::FunctionId(part.id)].body, is_long)
-                 : is_long(part);
+                 ? ir::contains(program_.source.functions[tree::FunctionId(part.id)].body, is_wanted)
+                 : is_wanted(part);
+    });
+  }
+  bool has_long_call(const Expr& expr) const {
+    return reaches(expr, [](const Expr& part) {
+      return ir::calls_library(part) || part.builtin == ir::Builtin::exp;
     });
   }
   static std::size_t work_of(const Expr& expr) {
@@ -131,7 +133,7 @@ class Splitter {
       const bool overwrites = store && loaded.contains(ir::array_of(store->element));
       bool checks = false, scalar = false, computes = false, is_long = false;
       for (const Expr* value : values_of(instruction)) {
-        checks |= effects_.of(*value).can_fail;
+        checks |= effects_.of(*value).can_fail || reaches(*value, ir::is_scalar_without_shortcut);
         scalar |= is_scalar(*value);
         is_long |= has_long_call(*value);
         computes |= !value->operands.empty();

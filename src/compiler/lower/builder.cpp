@@ -82,7 +82,7 @@ void Builder::declare(VariableId variable, std::optional<Expr> value, bool const
     definitions_.insert_or_assign(variable, *value);
   }
   if (constant) constants_.insert(variable);
-  if (constant && value && is_whole_constant(*value)) program.constants.emplace(variable, *value);
+  if (auto known = constant && value ? in_literals(program, *value) : std::nullopt) program.constants.emplace(variable, std::move(*known));
   emit(Scalar{{tree::Declare{variable, std::move(value)}, span}});
 }
 

@@ -63,7 +63,9 @@ class InputFinder {
 
   /// Looks only at what is evaluated for every element.
   void search(Expr& expr) {
-    if (is_worth_moving(expr)) return move(expr);
+    // What is counted stays a bool, for ir::only_counts to see.
+    const bool is_flag = expr.op == Op::convert && expr.operands[0].type == Type::boolean() && expr.type.is_integer();
+    if (is_worth_moving(expr)) return move(is_flag ? expr.operands[0] : expr);
     for (std::size_t i = 0; i < (is_lazy(expr) ? 1 : expr.operands.size()); ++i)
       search(expr.operands[i]);
   }
@@ -185,6 +187,20 @@ void move_work_into_inputs(Builder& builder, Reduction& use, std::vector<Expr>& 
     finder.values.erase(finder.values.begin() + i);
   }
   inputs = std::move(finder.values);
+  redeclare(builder, use, std::move(steps));
+}
+
+void put_constants_in_step(Builder& builder, Reduction& use, std::vector<Expr>& inputs) {
+  if (!std::ranges::count(inputs, Op::literal, &Expr::op)) return;
+  tree::Reduction steps = builder.program.source.reductions[use.declaration];
+  for (std::size_t i = inputs.size(); i-- > 0;) {
+    if (inputs[i].op != Op::literal) continue;
+    rewrite(steps.accumulate, [&](Expr& part) {
+      if (is_variable(part, steps.inputs[i])) part = inputs[i];
+    });
+    steps.inputs.erase(steps.inputs.begin() + i);
+    inputs.erase(inputs.begin() + i);
+  }
   redeclare(builder, use, std::move(steps));
 }
 

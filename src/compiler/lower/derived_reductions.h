@@ -30,6 +30,9 @@ void unify_sums(tree::Program& program);
 /// vectors.
 void move_work_into_inputs(Builder& builder, Reduction& use, std::vector<Expr>& inputs);
 
+/// An input that is a literal, as in `count[R per key](true)`, needs no column.
+void put_constants_in_step(Builder& builder, Reduction& use, std::vector<Expr>& inputs);
+
 /// Makes the mask one more input, so that nothing after lowering need know of it.
 void make_mask_an_input(Builder& builder, Reduction& use, std::vector<Expr>& inputs,
                         const Expr& mask);

@@ -2,6 +2,8 @@
 // its elements, whichever are the fewest bytes.
 
 #include "base/thresholds.h"
+#include "compiler/ir/reduction_traits.h"
+#include "compiler/lower/patterns.h"
 #include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/inner_reductions.h"
 #include "compiler/lower/loop_order.h"
@@ -152,6 +154,26 @@ std::optional<Expr> lower_moving_rows(Builder& builder, const Expr& expr, const 
   });
 }
 
+/// A key that is fixed along each row is applied once, to the row's state.
+std::optional<Expr> lower_keying_rows(Builder& builder, const Expr& expr, const Site& site) {
+  const std::int64_t kShortestRow = threshold<std::int64_t>(32, 2);
+  const tree::Reduce& reduce = expr.reduce[0];
+  const tree::Reduction& steps = builder.program.source.reductions[reduce.reduction];
+  const std::vector<VariableId>& indices = reduce.domain.indices;
+  if (reduce.form != Form::keyed || indices.size() < 2 || !steps.commutative ||
+      !has_flat_state(builder.program.source, steps) || reads_sparse(builder, expr))
+    return std::nullopt;
+  // The rows' states take memory, which must stay a fraction of some array's.
+  const std::span rows(indices.data(), indices.size() - 1);
+  if (!can_key_rows(reduce, rows) || !find_anchor(reduce.inputs, indices, indices.size())) return std::nullopt;
+  // Otherwise a further pass would have to find the rows that have no element.
+  for (const Expr& mask : reduce.domain.mask)
+    if (uses(mask, {&indices.back(), 1})) return std::nullopt;
+  const Axis along = lower_space(builder, reduce.domain).region.axes.back();
+  if (builder.known_count(along).value_or(kShortestRow) < kShortestRow) return std::nullopt;
+  return lower_reduce(builder, by_rows(builder, expr, rows), site);
+}
+
 }  // namespace
 
 Expr lower_dense_reduce(Builder& builder, const Expr& expr, const Site& site) {
@@ -161,6 +183,7 @@ Expr lower_dense_reduce(Builder& builder, const Expr& expr, const Site& site) {
     return lower_reduce(builder, by_rows(builder, expr, own.first(own.size() - 1)), site);
   if (expr.reduce[0].form <= Form::keyed) {
     if (auto result = lower_moving_elements(builder, expr, site)) return std::move(*result);
+    if (auto result = lower_keying_rows(builder, expr, site)) return std::move(*result);
     if (auto result = lower_moving_rows(builder, expr, site)) return std::move(*result);
   }
   return lower_as_one_sweep(builder, expr, site);

@@ -79,6 +79,7 @@ class ReduceLowering {
   /// For all but a whole reduction in lanes, whose loop applies the mask itself.
   void prepare_inputs() {
     const bool is_flat = has_flat_state(builder_.program.source, declaration());
+    if (reduce_.form == Form::keyed) put_constants_in_step(builder_, use(), inputs_);
     if ((!is_flat && !sifting_test(declaration())) || reduce_.form == Form::keyed)
       move_work_into_inputs(builder_, use(), inputs_);
     make_mask_an_input(builder_, use(), inputs_, site_.guard);
@@ -203,6 +204,8 @@ class ReduceLowering {
     const VariableId result = use().result = builder_.new_variable(declaration().name, expr_.type);
     const bool is_in_lanes = runs_in_lanes(builder_.program, id_);
     if (!is_in_lanes) prepare_inputs();
+    // A mask may or may not make the loop skip vectors, which would change whose turn it is.
+    if (is_in_lanes && !site_.is_guarded()) use().lanes = lanes_for_whole(builder_.program.source, declaration());
     emit_sweep({Fold{id_, inputs_}, is_in_lanes ? site_.guard : boolean(true)}, inputs_);
     builder_.emit(Round{{id_}});
     return builder_.read(result);
@@ -411,6 +414,7 @@ Expr lower_reduce(Builder& builder, const Expr& written, const Site& outer) {
   if (auto guarded = lower_with_guarded_finalize(builder, expr, site)) return std::move(*guarded);
   if (auto product = lower_plain_product(builder, expr, site)) return std::move(*product);
   if (auto terms = written_out(builder, expr, site)) return lower_value(builder, *terms, site);
+  if (auto calls = short_fold_as_calls(builder, expr, site)) return lower_value(builder, *calls, site);
   if (auto query = lower_reduce_query(builder, expr, site)) return std::move(*query);
   return lower_dense_reduce(builder, expr, site);
 }

@@ -5,18 +5,21 @@
 #include "base/overloaded.h"
 #include "compiler/ir/constants.h"
 #include "compiler/ir/guards.h"
+#include "compiler/lower/components.h"
 #include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/lower.h"
 #include "compiler/lower/row_bounds.h"
 #include "compiler/lower/scalings.h"
 #include "compiler/lower/sparse_zeros.h"
 #include "compiler/lower/strands.h"
+#include "compiler/lower/versions.h"
 
 namespace tessel::lower {
 
 ir::Program lower(tree::Program program, const FileFormats& formats, const SizeChoices& sizes) {
   unify_sums(program);
   spread_large_results(program);
+  split_into_components(program, choose_storage(program, formats, sizes).may_be_sparse);
   return StatementLowering(program, formats, sizes).run();
 }
 
@@ -42,6 +45,7 @@ Program StatementLowering::run() && {
     store_row_bounds(builder_, builder_.program.procedures[id].body);
     lower_computed_reads(builder_, builder_.program.procedures[id].body);
     lower_large_tables(builder_, builder_.program.procedures[id].body);
+    join_versions(builder_, builder_.program.procedures[id].body);
   }
   // Until now `is_operator` has said only that an array could be one.
   Program& program = builder_.program;

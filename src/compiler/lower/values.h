@@ -150,6 +150,8 @@ void lower_sibling_reductions(Builder& builder, Expr& expr, const Site& site);
 // windows.cpp
 /// A short sum over a window or over layers, term by term. It is not yet lowered.
 std::optional<Expr> written_out(const Builder& builder, const Expr& expr, const Site& site);
+/// The same for another small reduction of dense arrays, as nested calls of its steps.
+std::optional<Expr> short_fold_as_calls(Builder& builder, const Expr& expr, const Site& site);
 /// Writes out all short windows over sparse arrays, so that their shifts make a pattern. Any but a
 /// sum becomes nested calls of its steps; trying that on zeros shows whether it keeps them.
 void write_out_sparse_windows(Builder& builder, Expr& expr, const Site& site);

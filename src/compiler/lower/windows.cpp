@@ -6,10 +6,12 @@
 #include <algorithm>
 
 #include "compiler/ir/affine.h"
+#include "compiler/ir/effects.h"
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/gaps.h"
 #include "compiler/lower/patterns.h"
+#include "compiler/lower/unrolling.h"
 #include "compiler/lower/values.h"
 
 namespace tessel::lower {
@@ -83,8 +85,9 @@ std::vector<std::vector<std::int64_t>> window_of(const Builder& builder, const E
                                                  const tree::Domain& domain, const Site& site) {
   std::vector<std::vector<std::int64_t>> indices(1);
   const bool is_window = reads_window(terms, domain, site);
-  if ((!is_window && !reads_layers(builder, terms, domain, site)) || has_reduction(terms) ||
-      !enumerate(builder, domain.region, indices) || (!is_window && indices.size() > kMostLayers) ||
+  if (has_reduction(terms) || !enumerate(builder, domain.region, indices)) return {};
+  const bool is_one = indices.size() == 1 && uses(terms, site.space.indices) && !reads_sparse(builder, terms);
+  if (!(is_window || is_one || (indices.size() <= kMostLayers && reads_layers(builder, terms, domain, site))) ||
       indices.size() * node_count(terms) > kMostNodes)
     return {};
   return indices;
@@ -148,6 +151,17 @@ std::optional<Expr> written_out(const Builder& builder, const Expr& expr, const 
     total = apply(Op::add, type,
                   {std::move(total), converted(at(term, reduce.domain.indices, index), type)});
   return converted(std::move(total), expr.type);
+}
+
+std::optional<Expr> short_fold_as_calls(Builder& builder, const Expr& expr, const Site& site) {
+  const tree::Reduce& reduce = expr.reduce[0];
+  std::vector<std::vector<std::int64_t>> indices(1);
+  if (!enumerate(builder, reduce.domain.region, indices) || std::ssize(indices) > kMostUnrolled ||
+      reads_sparse(builder, expr) || !reduce.parameters.empty() ||
+      !has_flat_state(builder.program.source, builder.program.source.reductions[reduce.reduction]) ||
+      EffectAnalysis(builder.program).of(reduce.reduction).needs_guard())
+    return std::nullopt;
+  return written_as_calls(builder, expr, site);
 }
 
 void write_out_sparse_windows(Builder& builder, Expr& expr, const Site& site) {

@@ -55,7 +55,7 @@ TESSEL_MEMBERS(Array, name, element, rank, factors, storage, is_operator, below,
                is_sparse_by_size)
 TESSEL_MEMBERS(Strand, offset, parts, part)
 TESSEL_MEMBERS(Reduction, name, commutative, state_bytes, result_bytes, input_bytes, lanes_bytes,
-               strands, at_owners, exact, result_is_state, can_fail, result, span)
+               strands, at_owners, exact, only_counts, result_is_state, can_fail, result, span)
 TESSEL_MEMBERS(Product::Fusion, back, operands, kernel)
 TESSEL_MEMBERS(Product, matrix, transposed, reduction, lanes, vector_bytes, along, across, scales,
                sums_doubles, fusion, inspected, factors, repeats, meets_zeros, span)

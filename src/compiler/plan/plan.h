@@ -76,6 +76,7 @@ struct Reduction {
   /// inputs, and the keys' owners run this one, whose only input is such a record.
   std::optional<ReductionId> at_owners;
   bool exact = false;  // Whether states combine to the same bits in any order and grouping.
+  bool only_counts = false;  // Its kernel::Taker needs `counts`.
   bool result_is_state = false;  // Whether `finalize` only copies.
   bool can_fail = false;         // Whether a step may record a trap.
   Slot result;                   // Of a whole reduction.

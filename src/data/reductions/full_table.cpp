@@ -114,7 +114,27 @@ class DirectTable : public FullTable {
 
   void begin(const Operation& operation, const Shape& shape) override {
     memory_.reserve(shape.bins->keys() * operation.state_bytes());
-    use(operation, *shape.bins, memory_.data(), false);
+    // With so many elements, setting up every state costs less than asking if each is ready.
+    constexpr std::int64_t kElementsPerKey = 8, kBytesPerElement = 4;
+    const std::int64_t keys = shape.bins->keys(), bytes = keys * operation.state_bytes();
+    is_crowded_ = operation.reducer->take_strips && keys > 0 &&
+                  shape.elements.size() >= std::max(kElementsPerKey * keys, bytes / kBytesPerElement);
+    use(operation, *shape.bins, memory_.data(), is_crowded_);
+    if (is_crowded_) operation.identity(memory_.data(), keys);
+    low_bits_.assign(is_crowded_ && operation.plan->only_counts ? bytes / sizeof(std::int64_t) : 0, 0);
+  }
+
+  bool lend(kernel::Taker& taker) override {
+    taker.states = memory_.data();
+    taker.counts = low_bits_.data();
+    return is_crowded_;
+  }
+
+  void cut(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) override {
+    auto* count = reinterpret_cast<std::uint64_t*>(memory_.data());
+    for (const std::uint16_t low : low_bits_) *count++ += low;
+    low_bits_.clear();
+    FullTable::cut(operation, arena, pieces);
   }
 
   void add(const Operation& operation, const Elements& elements,
@@ -128,6 +148,8 @@ class DirectTable : public FullTable {
 
  private:
   Buffer memory_;
+  bool is_crowded_ = false;
+  std::vector<std::uint16_t> low_bits_;  // As in kernel::Taker.
 };
 
 class StrandTable : public FullTable {

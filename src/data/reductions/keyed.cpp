@@ -86,6 +86,10 @@ void KeyedReduction::add(const kernel::Context& context, TileId tile, const Elem
                                                 elements, keys);
 }
 
+bool KeyedReduction::lend(TileId tile, kernel::Taker& taker) {
+  return tables_[tile - team_->own_tiles().begin]->lend(taker);
+}
+
 char* KeyedReduction::states(TileId tile) {
   return tables_[tile - team_->own_tiles().begin]->states();
 }

@@ -33,6 +33,8 @@ class StateTable {
   virtual void begin(const Operation& operation, const Shape& shape) = 0;
   /// Not for a box, whose `states` a kernel updates in place.
   virtual void add(const Operation&, const Elements&, const std::int64_t* /*keys*/) {}
+  /// Gives the taker its states, if there is one for every key. Returns whether it did.
+  virtual bool lend(kernel::Taker&) { return false; }
   virtual char* states() { return nullptr; }
   /// Appends its states as pieces with no source or reduction yet, at most one for each bin. They
   /// point into the table or the arena.
