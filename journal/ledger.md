@@ -15,7 +15,8 @@ so it was lost with a keeper, and three more mechanisms made up for that. The si
 | The fact is the file's name: rename the last, sync the folder | 1 | 1.2 ms | 0.10 ms |
 
 The third was chosen. One listing then reads all the facts, with no race against their removal. Only a text, such as a message or the list of outputs, takes the second way.
-Workers do not wait for the submitter's sync of a save. Syncing a folder commits ext4's journal, which could slow the machines' syncs on the same disk; that has not been measured.
+Workers do not wait for the submitter's sync of a save. Syncing a folder commits ext4's journal, which could slow the machines' syncs on the same disk.
+A job that does little but save (161 saves, two simulated machines, one disk) took 1.97 s before and 2.04 s after: medians of eight alternate runs on a busy machine, which ranged over 1.47 to 2.41 s and 1.84 to 2.28 s.
 
 ## Which run a stop names
 A command holds the keeper's lock before it may write anything, since it may yet be refused. A fact that claims a run would leave a gap, so the length of the locked range is the run's number.
@@ -30,3 +31,9 @@ It runs the real `step`, `Book` and `fold`. The commands, the client, the machin
 
 ## Not done
 Running a finished job again still computes a deleted output again, as the released manual promises. So `judge_rerun` and `renaming` stay, and a `reopened` fact undoes `finished`.
+
+Restart points on one machine are not built. This design has not been tried:
+- Leave `Host::saves` false, so that outputs appear at once and inputs may change. Only sparse arrays need to know that snapshots may come (`keep_sorted`).
+- The command holds a gate in shared memory, and names the iteration after the furthest. Each worker writes its own copy with `Stager`, `Planner` and `CopyWriter`. A fact follows once those, the log and the staged files are synced.
+- Publish as `publish_unsaved` does, with a log and a stage whose name outlasts the process, so that a file which is read back outlasts the restart point.
+- A changed command starts afresh, since the manual lets such a directory be reused.
