@@ -103,7 +103,7 @@ def test_a_job_without_a_name_outlasts_an_input_that_is_away(held, tessel):
     inputs = held.directory / "in"
     inputs.mkdir()
     np.save(inputs / "c.npy", np.arange(100))
-    command = ["run", *held.arguments(*SIMULATED, "--input", "in", "--pause-limit", 1)]
+    command = ["run", *held.arguments(*SIMULATED, "--input", "in", "--pause-limit", 1, "--keep-inputs", "off")]
     run = tessel.start(*command)
     held.run_to(120)
     (job,) = held.out.glob("tessel-job-*")
