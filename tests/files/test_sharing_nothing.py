@@ -229,3 +229,22 @@ def test_a_piece_gets_its_tiles_from_a_machine_that_cannot_see_it(apart):
         shutil.copytree(folder / "u.h5.pieces", apart.data / "u.h5.pieces", dirs_exist_ok=True)
     with h5py.File(apart.data / "u.h5") as file:
         np.testing.assert_array_equal(file["u"][:], VALUES)
+
+
+@pytest.mark.parametrize("checkpoint", ["on", "off"])
+def test_members_read_their_inputs_from_the_submitter(apart, checkpoint):
+    shots = numbers(8, 30000)
+    with h5py.File(apart.data / "all.h5", "w") as file:
+        for s, shot in enumerate(shots):
+            np.save(apart.data / f"shot{s}.npy", shot)
+            file[f"shot{s}"] = 2 * shot
+    np.save(apart.data / "image.npy", shots[0])
+    apart.run("""input image: [0..30000] f64
+each s in 0..8 {
+  var u, v: [0..30000] f64
+  read u from "shot{s}.npy"
+  read v from "all.h5:shot{s}"
+  image += u + v
+}
+output stack = image""", "--checkpoint", checkpoint)
+    np.testing.assert_array_equal(np.load(apart.data / "stack.npy"), shots[0] + 3 * shots.sum(axis=0))
