@@ -63,7 +63,13 @@ auto unless_one_machine_lacks(Worker& worker, const plan::File& file, Step step)
                           : files::find_input(file.name, job.input_directory, job.bindings);
     return files::stamp_of(location.path).value != 0;
   };
-  return unless_one_machine_is_unable(worker, has_it, step);
+  try {
+    return unless_one_machine_is_unable(worker, has_it, step);
+  } catch (const dense::SharedMistake&) {
+    // A member cannot ask the other machines, so the job does when the member's turn comes.
+    if (worker.member_files) worker.member_files->unread_input = worker.frame.format(file.path);
+    throw;
+  }
 }
 
 /// Calls `reading` with where an input lies, and again if a writer got in its way.
@@ -439,6 +445,16 @@ void write_to(Worker& worker, Instance& instance, const files::Location& locatio
   const auto can_write = [&] { return !files::PrivateFolder(location.path).path().empty(); };
   unless_one_machine_is_unable(worker, can_write,
                                [&] { write_file(worker, instance, location, declared); });
+}
+
+void blame_if_only_it_lacks(Worker& worker, Rank runner, const std::string& path,
+                            const std::string& error) {
+  try {
+    unless_one_machine_lacks(worker, {"", {{path}}},
+                             [&] { throw dense::SharedMistake(error, runner); });
+  } catch (const dense::SharedMistake&) {
+    return;  // It is the program's, and the caller reports it.
+  }
 }
 
 }  // namespace tessel::runtime

@@ -23,7 +23,7 @@ void read_into(Worker& worker, Instance& instance, const files::Location& locati
 void read_input(Worker& worker, Instance& instance, const files::Location& location,
                 const std::string& called = "");
 
-// For the members of an `each`. Only `write_to` is collective.
+// For the members of an `each`. Only the last two are collective.
 
 struct FileToRead {
   files::Location location;
@@ -40,5 +40,10 @@ FileToRead choose_file(Worker& worker, const plan::File& file);
 files::Declared describe(const plan::Array& array, files::Shape shape);
 void write_to(Worker& worker, Instance& instance, const files::Location& location,
               const files::Declared& declared);
+
+/// A member on `runner` could not read the input at `path`. Throws a WorldError if the job can
+/// recover and most other machines have the file.
+void blame_if_only_it_lacks(Worker& worker, Rank runner, const std::string& path,
+                            const std::string& error);
 
 }  // namespace tessel::runtime

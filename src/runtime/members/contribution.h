@@ -57,7 +57,8 @@ struct Wrote {
 };
 struct Failed {
   std::string error;
-  TESSEL_FIELDS(error)
+  std::string unread_input;  // If that was the trouble: the path that the program gave.
+  TESSEL_FIELDS(error, unread_input)
 };
 using Event = std::variant<Printed, Opened, job::Input, Wrote, Failed>;
 
@@ -72,6 +73,10 @@ struct Report {
   std::int64_t iterations = 0;  // The most that any of the members made.
   std::int64_t entries = 0;     // That they store in sparse arrays.
   TESSEL_FIELDS(batch, runner, first_owner, end_owner, totals, events, iterations, entries)
+
+  bool has_failed() const {
+    return !events.empty() && std::holds_alternative<Failed>(events.back());
+  }
 };
 
 /// The part for one tile.

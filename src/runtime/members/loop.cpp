@@ -109,7 +109,12 @@ void Loop::apply(Contribution contribution) {
         [&](Opened& opened) { refuse_other_members_file(opened); },
         [&](job::Input& input) { worker_.inputs.adopt(input); },
         [&](Wrote& wrote) { write(std::move(wrote)); },
-        [](Failed& failed) { throw Trapped(failed.error); });
+        [&](Failed& failed) {
+          if (!failed.unread_input.empty())
+            blame_if_only_it_lacks(worker_, Rank(contribution.report.runner), failed.unread_input,
+                                   failed.error);
+          throw Trapped(failed.error);
+        });
   }
   apply_to_values(contribution.report);
   apply_changes(worker_, *terms_, contribution);

@@ -25,6 +25,8 @@ class MemberFiles {
   std::int64_t events() const { return std::ssize(events_); }
   bool has_written(const files::Location& location, std::int64_t earlier_events) const;
 
+  std::string unread_input;  // As in Failed.
+
  private:
   const Wrote* own_write(const files::Location& location) const;
   FileToRead read_back(const Wrote& write, files::Location location);

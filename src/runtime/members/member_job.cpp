@@ -98,7 +98,8 @@ void MemberJob::run(const Task& task) {
     has_failed_ = true;
     events_.emplace_back(
         Failed{tree::in_member(error.what(), engine_->worker.plan.boundary.index_name,
-                               kernel::range_index(task.terms->range, done.end++))});
+                               kernel::range_index(task.terms->range, done.end++)),
+               engine_->files.unread_input});
     std::ranges::move(std::exchange(events_, {}), std::back_inserter(contribution_.report.events));
   }
   hand_over(/*ends_task=*/true);

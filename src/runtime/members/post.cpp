@@ -172,10 +172,8 @@ void Post::on(Rank /*from*/, Answer answer) { runner_.give(std::move(answer)); }
 // Rank 0's side.
 
 void Post::on(Rank from, Reported reported) {
-  const std::vector<Event>& events = reported.report.events;
-  const bool has_failed = !events.empty() && std::holds_alternative<Failed>(events.back());
-  dealer_->note_result(from, {reported.report.batch, reported.ends_task, has_failed,
-                              reported.seconds, reported.bytes});
+  dealer_->note_result(from, {reported.report.batch, reported.ends_task,
+                              reported.report.has_failed(), reported.seconds, reported.bytes});
   next_bulletin_.reports.push_back(std::move(reported.report));
 }
 

@@ -61,6 +61,7 @@ void add_loop(job::Snapshot& snapshot, const Worker& worker, const Loop& loop) {
     pieces_of(0).push_back(
         piece_of(kPosition, 0, worker.progress.moment, {plain(loop.position())}));
   for (const auto& [first, contribution] : loop.waiting()) {
+    if (contribution.report.has_failed()) continue;  // The fault may be its machine's.
     if (worker.team.rank() == 0) {
       const auto report = std::make_shared<std::string>(encoding::encode(contribution.report));
       pieces_of(0).push_back(piece_of(kReport, first, run, {bytes_of(*report)}, report));
