@@ -18,6 +18,9 @@ fn both() = (a, b)
     [
         ("print sum(p)", "7"),
         ("print sum(2 * both())", "14"),
+        ("print p[0..2]", "([1, 1], [2, 2])"),
+        ("fn zero<Q, T>(x: [Q] T) { var t: T; print t }; zero(p)", "0"),
+        ("fn cells<Q, T>(x: [Q] T) { var z: [Q] bool = true; return count(z) }; print cells((a, b))", "5"),
         ("print size(p)", "5"),
         ("print p", "([1 1 1], [2 2])"),
         ("print count(p == p)", "5"),
@@ -38,6 +41,7 @@ def test_a_use_with_two_meanings_is_refused(tessel, use, if_unequal):
     [
         ("let (x, y) = both(); print x, y", "[1 1 1] [2 2 2]"),
         ("let q = 2 * p + p; print q[1], sum(q.1)", "(3, 6) 18"),
+        ("fn squared<Q, T>(x: [Q] T) = dot(x, x); print squared(p)", "15"),
         ("print dot(p, p), max(abs(p))", "15 2"),
         ("let q: [R] (f64, f64) = (a, b); print sum(q)", "(3, 6)"),
         ("let q: ([R] f64, [S] f64) = (a, b); print sum(q), sum(q + p)", "9 18"),

@@ -49,9 +49,11 @@ bool suits_arrays_of_tuples(Context& context, Span span, const std::function<voi
   return suits;
 }
 
-/// Whether the expression would see a tuple as a whole. A function that is given whole arrays is
-/// judged by its body.
-bool takes_tuples_whole(const Context& context, const Syntax& written, bool goes_by_field) {
+/// Whether the expression would see a tuple as a whole.
+bool takes_tuples_whole(const Context& context, const Syntax& written, const Entity& result,
+                        bool goes_by_field) {
+  if (const Expr* slice = std::get_if<Expr>(&result); slice && written.kind == Kind::subscript)
+    return goes_by_field && slice->type.kind == Type::Kind::small;
   if (written.kind == Kind::call)
     return goes_by_field || is_reduction_use(context, written) ||
            is_builtin(context, written.operands[0].text);
@@ -95,15 +97,20 @@ void require_unstretched(Context& context, const Group& group, const ArrayExpr& 
     require_separate_arrays(context, group, use);
 }
 
+void require_one_meaning(Context& context, const Group& group, Span use,
+                         const std::function<void()>& check) {
+  if (group.shape.may_be_one_array && suits_arrays_of_tuples(context, use, check))
+    require_separate_arrays(context, group, use);
+}
+
 Entity check_unambiguous(Context& context, const Syntax& written,
                          Entity (*check)(Context&, const Syntax&)) {
   const std::size_t turns = turns_taken(context);
   const std::shared_ptr<const Group> earlier = context.tuple_in_doubt;
   Entity entity = check(context, written);
   if (const auto used = context.tuple_in_doubt;
-      used != earlier && takes_tuples_whole(context, written, turns_taken(context) > turns) &&
-      suits_arrays_of_tuples(context, written.span, [&] { check(context, written); }))
-    require_separate_arrays(context, *used, written.span);
+      used != earlier && takes_tuples_whole(context, written, entity, turns_taken(context) > turns))
+    require_one_meaning(context, *used, written.span, [&] { check(context, written); });
   if (turns_taken(context) == turns) context.tuple_in_doubt = earlier;
 
   auto* group = std::get_if<Group>(&entity);

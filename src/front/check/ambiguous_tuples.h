@@ -13,6 +13,10 @@ void require_separate_arrays(Context& context, const Group& group, Span use);
 /// The same if `field` would be stretched in that array, as a number or a narrower array would.
 void require_unstretched(Context& context, const Group& group, const ArrayExpr& field, Span use);
 
+/// The same if `check` finds no mistake in the use when each such group is one array.
+void require_one_meaning(Context& context, const Group& group, Span use,
+                         const std::function<void()>& check);
+
 /// What `check` makes of the expression, which must not have another meaning for arrays of tuples.
 Entity check_unambiguous(Context& context, const Syntax& written,
                          Entity (*check)(Context&, const Syntax&));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "front/check/ambiguous_tuples.h"
 #include "front/check/builtins.h"
 #include "front/check/conversions.h"
 #include "front/check/expressions.h"
@@ -244,11 +245,16 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
   const Entity named = look_up(context, name_of(callee), NameKind::callable).entity;
   if (const auto* function = std::get_if<FunctionName>(&named)) {
     if (gives_row(*function->syntax)) misplace_row(function->syntax->name.text, call.span);
-    return call_with(
-        context, *function,
-        check_arguments(context, function->syntax->name, parameters_of(context, *function),
-                        arguments_of(call), call.span),
-        call.span, stands);
+    const std::vector<syntax::Parameter> parameters = parameters_of(context, *function);
+    Arguments arguments =
+        check_arguments(context, function->syntax->name, parameters, arguments_of(call), call.span);
+    // For `x: [R] T`, either R stands for several regions, or T for a tuple.
+    for (std::size_t i = 0; i < arguments.size() && !function->module->is_library; ++i)
+      if (arguments[i] && group_in(*arguments[i]) &&
+          parameters[i].type.kind == syntax::TypeExpr::Kind::array)
+        require_one_meaning(context, *group_in(*arguments[i]), call.span,
+                            [&] { call_anything(context, call, stands); });
+    return call_with(context, *function, std::move(arguments), call.span, stands);
   }
   if (const auto* record = std::get_if<RecordName>(&named))
     return construct(context, *record, call);
