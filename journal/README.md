@@ -94,6 +94,7 @@ Start with [where the main job stands](the-main-job.md).
 | [Putting an update off](deferred-updates.md) | `m` is touched in every second sweep, and its log comes a trip late: 0.90 on `grid` |
 | [What crosses between machines](crossings.md) | Bundles, lanes, scatters that advance in any wait, and cheaper moves. One crossing a round was not reached |
 | [When other programs take the cores](giving-way.md) | A machine's workers come unpinned and sleep early, together: 0.2 of MPI's time |
+| [Rival epochs](rival-epochs.md) | An old disk can begin one. It waits for machines within reach, and leaps in number |
 | [When to save](pacing-saves.md) | By a save's measured length and work, and by the time between failures |
 | [The steps of a save](the-steps-of-a-save.md) | A trace, six variants and five predictors; none gained |
 | [Two saves under way](two-saves-under-way.md) | No gain: a small save costs the workers their cores, and not a wait |

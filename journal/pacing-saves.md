@@ -49,8 +49,7 @@ With the interval forced in turn within one run, `grid` took 11.97 ms every 50 a
 
 After a single failure the interval is now Young's too, with the job's age as the time between failures, and at least 10. Where saves are cheap a recovery is mostly repeated iterations. Its gain was not measured.
 
-One of 100,000 fresh schedules of the simulator failed, seed 73019322, and it is not mended. Three machines of four had begun an epoch without a client. One of them came back with an old disk, and began
-another from the same checkpoint, with the fourth machine and a new client, while the other two were still waiting for it. That epoch had the lesser tag, and saved. The pacer has no part in that choice.
+One of 100,000 fresh schedules of the simulator failed, seed 73019322. The pacer had no part in it: [an old disk let a rival epoch begin](rival-epochs.md).
 
 ## Wrong guesses
 - **The median length.** In the simulator, one save in seven met a disk's stall of up to 300 ms, and a job that planned for the median ran at 445 iterations in 10 s in place of 496. The cost is now averaged over the last 15 saves, which a swap forgets.

@@ -244,7 +244,7 @@ def test_no_schedule_breaks_a_promise(first):
     assert done.returncode == 0, f"{done.stdout}{done.stderr}Replay one with: {SIMULATOR} SEED"
 
 
-@pytest.mark.parametrize("seed", [1235, 20619, 86366, 174005, 200099, 401354, 412112, 512333, 516153, 872577, 874919, 965267, 1241779, 1703770, 3512861, 10005308, 10019926, 10059502, 10062597, 30124886])
+@pytest.mark.parametrize("seed", [1235, 20619, 86366, 174005, 200099, 401354, 412112, 512333, 516153, 872577, 874919, 965267, 1241779, 1703770, 3512861, 10005308, 10019926, 10059502, 10062597, 30124886, 73019322])
 def test_a_seed_that_once_broke_one(seed):
     assert simulate(SIMULATOR, seed, 1).returncode == 0
 
@@ -263,8 +263,8 @@ def test_a_seed_replays_exactly():
     assert b"FAULT" in first.stdout and first.stdout == second.stdout
 
 
-def build_with(directory, name, text, folder="protocol"):
-    """The simulator with one file of that folder replaced. Its object goes before the library's."""
+def build_with(directory, name, text, folder="protocol", scenes=()):
+    """The simulator with one file of that folder replaced. Its object goes before the library's, and `scenes` replace its `main`."""
     commands = json.loads((BUILD / "compile_commands.json").read_text())
     compiler, *flags = shlex.split(next(one for one in commands if one["file"].endswith(f"{folder}/{name}"))["command"])
     flags = [flag for flag in flags[: flags.index("-o")] if flag != "-Werror"]
@@ -272,7 +272,7 @@ def build_with(directory, name, text, folder="protocol"):
     main = BUILD / "src/cluster/simulator/CMakeFiles/tessel-simulator.dir/main.cpp.o"
     components = "cluster/simulator", "cluster/life", "cluster/protocol", "cluster/checkpoint", "comm/collectives", "base"
     libraries = [BUILD / "src" / one / f"libtessel_{one.split('/')[-1]}.a" for one in components]
-    words = [compiler, *flags, "-O1", directory / name, main, *libraries, "-lfmt", "-lxxhash"]
+    words = [compiler, *flags, "-O1", directory / name, *(scenes or [main]), *libraries, "-lfmt", "-lxxhash"]
     subprocess.run([*words, "-o", directory / "planted"], check=True, cwd=BUILD)
     return directory / "planted"
 

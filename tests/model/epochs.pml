@@ -42,6 +42,7 @@
 #define HALF_HALT 13
 #define CLIENT_ONLY_PROMISES 14
 #define CLIENT_BREAKS_ITS_PROMISE 15
+#define NO_LEAP 16
 #ifndef BUG
 #define BUG 0
 #endif
@@ -81,11 +82,12 @@ Node node[N];
 Epoch epoch[EPOCHS + 1];
 byte restarts, disks_lost, witnessed, halt_answers;
 byte client_promised, client_accepted;  /* Its `Vote`. */
-bit excused;  /* A client has vouched for an old disk: see docs/guarantees.md. */
+byte excused;  /* The epochs in which a client has vouched for an old disk: see docs/guarantees.md. */
+byte leapt;    /* The last of them whose number had to leap. */
 
 /* Scratch, which is no part of the state. */
 hidden int configurations;
-hidden byte k, set, present, counted, trusted, ok, pair;
+hidden byte k, set, present, counted, trusted, ok, pair, leaps;
 
 inline configurations_of(v) {
   configurations = (REVISION(v) == 0 -> epoch[EPOCH(v)].earlier : 0) |
@@ -112,6 +114,7 @@ inline is_chosen(e, committed, revision) {
 /* quorum_lacking in choice.cpp. */
 inline may_lead(e, watched) {
   configurations_of(epoch[e].latest);
+  leaps = 0;
   ok = !watched || BUG == IGNORES_THE_WITNESS || ITERATION(CHECKPOINT(epoch[e].latest)) >= witnessed;
   ok = ok && (watched || epoch[e].halted == 0);
   ok = ok && (!watched || (e > client_promised && EPOCH(epoch[e].latest) >= client_accepted));
@@ -120,8 +123,16 @@ inline may_lead(e, watched) {
     counted = (watched || BUG == OLD_DISKS_VOTE -> present : SIZE(epoch[e].current & set));
     ok = ok && (!HAS(configurations, set) || 2 * counted + watched > SIZE(set) ||
                 (present == SIZE(set) && ((epoch[e].informed & set) != 0 || 2 * counted >= SIZE(set))) ||
-                (BUG == NO_MAJORITY && counted > 0))
+                (BUG == NO_MAJORITY && counted > 0));
+    leaps = leaps || (HAS(configurations, set) && watched && present < SIZE(set) &&
+                      2 * SIZE(epoch[e].current & set) < SIZE(set))
   }
+#ifdef OLD
+  /* may_have_a_rival. An epoch that leaps is above all that no client has voted for and that know nothing of it. */
+  for (k : e + 1 .. EPOCHS) { ok = ok && (!leaps || epoch[k].issued == 0 || BUG == NO_LEAP) }
+  ok = ok && (e < leapt || watched || EPOCH(epoch[e].latest) >= leapt || BUG == NO_LEAP);
+#endif
+  skip
 }
 
 inline promise(e, i) {
@@ -148,7 +159,8 @@ inline lead(e, watched) {
      client_promised = (watched -> e : client_promised);
      epoch[e].needs_client = watched;
 #ifdef OLD
-     excused = excused || (watched && restarts > 0);
+     excused = excused | ((watched && restarts > 0) << e);
+     leapt = (leaps -> e : leapt);
 #endif
      epoch[e].voters = epoch[e].promisers;
      epoch[e].holders = pair;
@@ -163,11 +175,12 @@ inline lead(e, watched) {
   fi
 }
 
-/* No epoch that has begun may have gone back behind what an earlier one announces, then or later. */
+/* No epoch that has begun may have gone back behind what an earlier one announces, then or later.
+ * An excuse covers only the epochs before its own. */
 inline check_order() {
   for (k : 2 .. EPOCHS) {
     for (set : 1 .. k - 1) {
-      assert(excused || REVISION(epoch[k].issued) == 0 || !epoch[set].announced ||
+      assert((excused & (ONE(k + 1) - ONE(set + 1))) != 0 || REVISION(epoch[k].issued) == 0 || !epoch[set].announced ||
              ITERATION(epoch[k].origin) >= ITERATION(set))
     }
   }

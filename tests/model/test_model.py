@@ -36,6 +36,7 @@ PLANTED = {
     "ONE_COPY": "an empty disk",
     "PRUNES_EARLY": "an empty disk",
     "IGNORES_THE_WITNESS": "a client, and an old disk",
+    "NO_LEAP": "a client, and an old disk",
     "CLIENT_ONLY_PROMISES": "a client that changes sides",
     "CLIENT_BREAKS_ITS_PROMISE": "a client that changes sides",
     "SPARES_HALT_FOR_HOLDERS": "the end, and two restarts",

@@ -13,6 +13,9 @@ namespace {
 using Candidates = std::span<const Candidate>;
 using checkpoint::Configuration;
 
+/// More epochs than a rival gets through in a day, if it begins one every second.
+constexpr std::uint32_t kLeap = 100'000;
+
 /// The latest record, passing over those of a side that fell behind during an even split. It is
 /// behind too if the other side has saved the same iteration again, and removed the older copies.
 /// Those of a generation that was given up count for nothing.
@@ -48,8 +51,9 @@ std::string quorum_lacking(const Configuration& configuration, Candidates fit,
     informed |= votes && promise->holder;
   }
   informed |= 2 * current >= configuration.size();
-  if (present == configuration.size() && (informed || now.watched)) return {};
-  std::size_t counted = now.watched && now.all_have_arrived ? present : current;
+  const bool vouched = now.watched && !now.is_contested;
+  if (present == configuration.size() && (informed || vouched)) return {};
+  std::size_t counted = vouched && now.all_have_arrived ? present : current;
   if (2 * counted + now.watched > configuration.size()) return {};
   return fmt::format(
       "only {} of the {} machines that hold the job's record can vote, and a majority is needed; "
@@ -70,6 +74,12 @@ std::string quorum_lacking(const Record& record, Candidates fit, Circumstances n
     if (std::string lack = quorum_lacking(configuration, fit, now); !lack.empty()) return lack;
   }
   return {};
+}
+
+/// Whether missing voters may have gone on, with a node that has since got an old disk.
+bool may_have_a_rival(const Record& record, Candidates fit, Circumstances now) {
+  now.all_have_arrived = false;  // So a restarted node counts only if no voter is missing.
+  return !quorum_lacking(record, fit, now).empty();
 }
 
 std::vector<CopySource> sources_of(const CheckpointId& checkpoint, Candidates candidates) {
@@ -172,6 +182,7 @@ bool nobody_is_missing(const JobTerms& job, Candidates candidates) {
 /// late.
 std::optional<CheckpointId> fallback(const JobTerms& job, std::int64_t latest,
                                      Candidates candidates, const Circumstances& now) {
+  if (now.is_contested) return std::nullopt;
   const bool complete = nobody_is_missing(job, candidates);
   if (!now.watched || !now.all_have_arrived || !(complete || now.absentees_are_overdue))
     return std::nullopt;
@@ -290,6 +301,8 @@ std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates
           record->checkpoint.epoch != record->epoch)
         choice.record.first_attempt = record->first_attempt;
       choice.record.configurations = record->configurations;
+      if (may_have_a_rival(*record, fit.all, now))
+        choice.least_number = record->epoch.number + kLeap;
     }
     choice.record.generation =
         record && !start ? record->generation

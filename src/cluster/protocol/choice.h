@@ -8,6 +8,10 @@
 //
 // An epoch that begins without a record's voters founds a new generation, and the client must
 // accept it. It needs the client's proof that nothing later was saved, or else the user's consent.
+//
+// One that needs the votes of restarted nodes, while voters are missing, may have a rival that an
+// old disk has forgotten. Its number leaps past the rival's, so that all who see both know which
+// one the client chose.
 #pragma once
 
 #include <set>
@@ -41,6 +45,8 @@ struct Circumstances {
   /// They have had much longer, so those that are missing are not merely late.
   bool absentees_are_overdue = false;
   std::set<CheckpointId> damaged;
+  /// Nodes within reach still follow another coordinator, and may know what old disks do not.
+  bool is_contested = false;
 };
 
 struct Voter {
@@ -56,6 +62,8 @@ struct Choice {
   bool accept_older = false;
   bool resumes = false;  // It is not the job's first epoch.
   std::string caveat;    // Something that the user should be told.
+  /// If the epoch's number is less, it must not begin, and this one is to be prepared.
+  std::uint32_t least_number = 0;
 };
 
 /// A sentence that says what is lacking and what to do.

@@ -107,7 +107,7 @@ void Coordinator::receive(const Peer& from, Message message) {
       [&](Redirect& hint) {
         if (!hint.coordinator.empty()) contacts_.insert(hint.coordinator);
         // The sender may soon find its own coordinator dead, and know more than these disks do.
-        if (occasion_ == Occasion::restart && now_ < ticks::silence) arrivals_.last = now_;
+        arrivals_.refusals[from] = now_;
         clients_.detach(from);
         drop(from, "has left");
       },
@@ -133,6 +133,7 @@ void Coordinator::enrol(const Peer& peer, Join join) {
   if (leading()) leading()->followers_changed = true;
   messenger_.send(peer, make_heartbeat());
   arrivals_.last = now_;
+  arrivals_.refusals.erase(peer);
   if (occasion_ != Occasion::recovery && !pause_) arrivals_.last_of_first_wave = now_;
   highest_promised_ = std::max(highest_promised_, join.promised.number);
   if (!preparing()) return;
@@ -168,19 +169,24 @@ bool Coordinator::is_overtaken(const Memory& memory) const {
   const bool has_promised_another = memory.vote.promised > epoch_;
   const Witness& witnessed = memory.witnessed;
   return std::visit(
-      Overloaded{[&](const Preparing&) { return has_promised_another; },
-                 [&](const Leading& phase) {
-                   const bool knows_later_save = witnessed.generation == clients_.generation() &&
-                                                 witnessed.iteration > clients_.saved();
-                   return witnessed.generation > phase.leader.record().generation ||
-                          (phase.leader.awaits_client() &&
-                           (has_promised_another || knows_later_save));
-                 },
-                 // A client that missed the end may have let others go on.
-                 [&](const auto& phase) {
-                   return witnessed.generation > phase.outcome.saved.generation ||
-                          (has_promised_another && phase.outcome.status == ExitStatus::done);
-                 }},
+      Overloaded{
+          [&](const Preparing&) { return has_promised_another; },
+          [&](const Leading& phase) {
+            const bool knows_later_save = witnessed.generation == clients_.generation() &&
+                                          witnessed.iteration > clients_.saved();
+            // An old disk has let a rival begin, and the client has sided with that.
+            const Record& record = phase.leader.record();
+            const bool has_rival = memory.vote.accepted > epoch_ ||
+                                   (knows_later_save && witnessed.generation == record.generation &&
+                                    witnessed.iteration > record.checkpoint.iteration);
+            return witnessed.generation > record.generation || has_rival ||
+                   (phase.leader.awaits_client() && (has_promised_another || knows_later_save));
+          },
+          // A client that missed the end may have let others go on.
+          [&](const auto& phase) {
+            return witnessed.generation > phase.outcome.saved.generation ||
+                   (has_promised_another && phase.outcome.status == ExitStatus::done);
+          }},
       phase_);
 }
 
@@ -192,6 +198,7 @@ void Coordinator::note_archive(std::vector<CheckpointId> archived) {
 
 void Coordinator::attach(const Peer& client, const Attach& attach) {
   contacts_.insert(client);
+  arrivals_.refusals.erase(client);
   if (attach.archived) note_archive(*attach.archived);
   note(attach.memory);
   // Rank 0 must hear of it before any later save, from which on the client trusts its outputs.

@@ -154,6 +154,7 @@ class Coordinator {
     int expected = 0;
     Ticks last = 0;
     Ticks last_of_first_wave = 0;  // Before any epoch or pause. It shows how slowly machines start.
+    std::map<Peer, Ticks> refusals;  // When each node last said that it follows another.
   };
   /// It lasts through attempts to go on, until the workers compute.
   struct Pause {

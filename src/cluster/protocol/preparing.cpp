@@ -79,6 +79,7 @@ bool Coordinator::expects_absentees() const {
 
 Circumstances Coordinator::circumstances() const {
   const Ticks quiet = now_ - arrivals_.last;
+  const auto is_recent = [&](auto& refusal) { return now_ - refusal.second < ticks::recent; };
   return {.epoch = epoch_,
           .coordinator = self_,
           .watched = !clients_.empty(),
@@ -89,7 +90,9 @@ Circumstances Coordinator::circumstances() const {
           .all_have_arrived = occasion_ <= Occasion::restart || quiet >= ticks::recent,
           .absentees_are_overdue = std::min(quiet, now_ - consent_since_) >=
                                    ticks::first_arrivals(arrivals_.last_of_first_wave),
-          .damaged = damaged_};
+          .damaged = damaged_,
+          .is_contested =
+              quiet < ticks::refusals && std::ranges::any_of(arrivals_.refusals, is_recent)};
 }
 
 /// A slow machine is better than one that may stop the job altogether. A first trouble may be
@@ -117,6 +120,11 @@ void Coordinator::try_to_lead(Preparing& phase, bool client_agrees) {
     if (!choice->caveat.empty() && expects_absentees()) {
       phase.shortage = {};
       return;
+    }
+    if (epoch_.number < choice->least_number) {
+      phase.shortage = {};
+      highest_promised_ = std::max(highest_promised_, choice->least_number - 1);
+      return prepare();
     }
     if (!choice->record.awaits_client || client_agrees) return lead(std::move(*choice));
     phase.shortage = {};

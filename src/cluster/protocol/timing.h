@@ -23,7 +23,8 @@ inline constexpr int turn = 10;        // For a successor to call, before the ne
 inline constexpr int latecomers = 10;  // For machines that would be welcome but are not needed.
 inline constexpr int returns = 30;     // The same, when all the machines have just been restarted.
 inline constexpr int absentees =
-    70;  // The same, if one domain would have both copies without them.
+    70;                              // The same, if one domain would have both copies without them.
+inline constexpr int refusals = 70;  // For nodes that follow a dead coordinator to give it up.
 inline constexpr int before_pause = 20;  // A shortage that lasts this long is called a pause.
 // The same, if machines may be starting or electing. It outlasts one connection that times out.
 inline constexpr int before_unsure_pause = 130;

@@ -1,0 +1,38 @@
+# An old disk lets a rival epoch begin
+
+**Problem.** One of 100,000 fresh schedules failed, seed 73019322. Three machines of four began epoch 2 without a client. Their coordinator lost power and came back with a disk of epoch 1.
+With the fourth machine and a new client it began another epoch 2, of a lesser tag, and saved. The other two were within reach, but still waited for their dead coordinator.
+
+The fault was the protocol's. The pacer and the adoption of copies have no part in it, and the manual excludes only saves that nobody has heard of. No save was lost in that seed, but staged scenes showed three faults.
+
+1. **The old disk voted although machines within reach knew better.** [Seed 86366](the-end-of-a-job.md) was the same, and its fix covered only the first 5 s of a restarted coordinator. This one was a successor.
+   Staged, the job resumed from 25 with 1,238 saved.
+2. **Epochs' numbers no longer followed time.** Paxos orders them because majorities overlap, and the overlap was the disk that forgot. So the forgotten side could outrank the one whose saves the client had announced.
+3. **A working leader ignored its client.** One that came with a later save, or a vote for a rival, simply followed it. So the job went on behind an announced save. Or the client announced that leader's saves,
+   and after a restart refused its machines.
+
+## Options
+| | |
+|---|---|
+| A restarted node never votes while a voter is missing | Safe, but a power cut that one machine does not survive would pause every job. Not built |
+| Only the tie is forbidden: half, with a restarted node | Mends this seed alone. Three of five with one old disk do the same, as the scenes show. Not built |
+| Such an epoch founds a generation | Orders the sides, but gives up for good the saves of machines that were merely away, without consent. Not built |
+| **Wait for those that refuse, leap, and heed the client** | Chosen |
+
+## What was built
+- While any node answers that it follows another, no client vouches for a restarted node, and nothing is given up. That lasts at most 7 s after the last arrival, and nodes give a dead coordinator up after 5.
+  It replaces the special case for restarts.
+- An epoch that needs restarted nodes while voters are missing takes a number 100,000 above its record's. That costs one more round of promises, and only then. The numbers have room for 42,000 such restarts.
+- A leader prepares anew if a client has accepted a later epoch, or knows a later save. The usual choice then goes on, or pauses for the machines that have the save.
+
+Each rule has a scene that fails without it (`tests/unit/simulator/rivals_test.cpp`, `tests/faults/test_simulated_rivals.py`). The scenes passed on 400 seeds, of which 8 are kept. The referee is unchanged.
+
+**Why Spin missed it.** Once a client had vouched for an old disk, the model excused everything, also the saves of that very epoch. Now an excuse covers only earlier epochs, as the referee's does, and without the leap Spin finds the fault.
+The model takes the leap to be long enough.
+
+## What is left
+If the forgotten side is out of reach, its unheard saves are [still forgotten](bugs/unheard_save_is_forgotten.md), and it may compute on by itself. It can also learn the new number without the record, from a node or a client that it meets briefly, and so outrank the other again.
+The referee would object to that. A client then pauses the job if it is behind an announced save.
+
+## A wrong guess
+The first scene passed without the leap. A paused minority prepares every 12 s, so its number was the higher one by chance. The forgotten side now goes through up to three more epochs.

@@ -1,0 +1,30 @@
+"""Each rule about rival epochs is needed: without it, a scene of tests/unit/simulator/rivals_test.cpp goes wrong."""
+
+import subprocess
+
+import pytest
+
+from faults.test_simulator import BUILD, build_with
+from support import ROOT
+
+SCENES = BUILD / "src/cluster/simulator/CMakeFiles/simulator_test.dir/__/__/__/tests/unit/simulator/rivals_test.cpp.o"
+
+# The file, its right text, the wrong text, and what a scene must say.
+PLANTED = {
+    "an old disk votes although others are within reach": (
+        "coordinator.cpp", "arrivals_.refusals[from] = now_;", "", "a save within reach was forgotten"),
+    "its epoch takes the next number": ("choice.cpp", "kLeap = 100'000;", "kLeap = 1;", "resumed from"),
+    "a leader ignores a later save": (
+        "coordinator.cpp", "witnessed.iteration > record.checkpoint.iteration", "false", "an announced save was given up"),
+    "a leader ignores the client's vote for a rival": (
+        "coordinator.cpp", "memory.vote.accepted > epoch_", "false", "the client disowns the machines"),
+}
+
+
+@pytest.mark.parametrize("bug", PLANTED)
+def test_a_planted_bug_is_caught(tmp_path, bug):
+    name, right, wrong, complaint = PLANTED[bug]
+    text = (ROOT / "src/cluster/protocol" / name).read_text()
+    assert text.count(right) == 1
+    planted = build_with(tmp_path, name, text.replace(right, wrong), scenes=[SCENES, "-lgtest_main", "-lgtest"])
+    assert complaint in subprocess.run([planted], capture_output=True, text=True, check=False).stdout
