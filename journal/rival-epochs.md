@@ -23,6 +23,7 @@ The fault was the protocol's. The pacer and the adoption of copies have no part 
 - While any node answers that it follows another, no client vouches for a restarted node, and nothing is given up. That lasts at most 7 s after the last arrival, and nodes give a dead coordinator up after 5.
   It replaces the special case for restarts.
 - An epoch that needs restarted nodes while voters are missing takes a number 100,000 above its record's. That costs one more round of promises, and only then. The numbers have room for 42,000 such restarts.
+- Only a client lets an epoch leap, also if it has merely learnt the number from another. If the client changes to a side that has got further, that side leaps in turn.
 - A leader prepares anew if a client has accepted a later epoch, or knows a later save. The usual choice then goes on, or pauses for the machines that have the save.
 
 Each rule has a scene that fails without it (`tests/unit/simulator/rivals_test.cpp`, `tests/faults/test_simulated_rivals.py`). The scenes passed on 400 seeds, of which 8 are kept. The referee is unchanged.
@@ -31,8 +32,10 @@ Each rule has a scene that fails without it (`tests/unit/simulator/rivals_test.c
 The model takes the leap to be long enough.
 
 ## What is left
-If the forgotten side is out of reach, its unheard saves are [still forgotten](bugs/unheard_save_is_forgotten.md), and it may compute on by itself. It can also learn the new number without the record, from a node or a client that it meets briefly, and so outrank the other again.
-The referee would object to that. A client then pauses the job if it is behind an announced save.
+If the forgotten side is out of reach, its unheard saves are [still forgotten](bugs/unheard_save_is_forgotten.md), and it may compute on by itself.
+No epoch leaps if all its record's voters are there, since that is every ordinary restart. So if all of those have old disks, and newcomers that only they knew of go on alone, the newcomers may outrank them. That was not staged.
+A client then pauses the job if it is behind an announced save.
 
-## A wrong guess
-The first scene passed without the leap. A paused minority prepares every 12 s, so its number was the higher one by chance. The forgotten side now goes through up to three more epochs.
+## Wrong guesses
+- **That the leap is enough.** A node of the chosen side joined the forgotten one for 0.3 s, which thus learnt the number without the record. Its epoch 100,002 resumed from 973, with 5,980 announced.
+- The first scene passed without the leap. A paused minority prepares every 12 s, so its number was the higher one by chance. The forgotten side now goes through up to three more epochs.

@@ -4,7 +4,7 @@
 
 **Cause.** Beside a client, a successor counted the old disk at once, and gave its epoch the next number. A working leader ignored what a client knew of a rival.
 
-**Fix.** [Three rules](../rival-epochs.md): wait for nodes that still follow another, leap in number, and prepare anew for such a client.
+**Fix.** [Three rules](../rival-epochs.md): wait for nodes that still follow another, leap in number (only beside a client), and prepare anew for such a client.
 
 **Cost.** Up to 7 s and one round of promises, in a recovery that needs a restarted node's vote.
 

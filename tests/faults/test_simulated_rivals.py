@@ -13,7 +13,9 @@ SCENES = BUILD / "src/cluster/simulator/CMakeFiles/simulator_test.dir/__/__/__/t
 PLANTED = {
     "an old disk votes although others are within reach": (
         "coordinator.cpp", "arrivals_.refusals[from] = now_;", "", "a save within reach was forgotten"),
-    "its epoch takes the next number": ("choice.cpp", "kLeap = 100'000;", "kLeap = 1;", "resumed from"),
+    "its epoch takes the next number": ("choice.cpp", " || may_have_a_rival(*record, fit.all, now)", "", "resumed from"),
+    "so does one to which the client changes": ("choice.cpp", "changes_sides || ", "", "resumed from"),
+    "an epoch leaps without a client": ("choice.cpp", "kLeap / 2", "kLeap * 100", "resumed from"),
     "a leader ignores a later save": (
         "coordinator.cpp", "witnessed.iteration > record.checkpoint.iteration", "false", "an announced save was given up"),
     "a leader ignores the client's vote for a rival": (

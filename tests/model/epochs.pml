@@ -128,7 +128,7 @@ inline may_lead(e, watched) {
                       2 * SIZE(epoch[e].current & set) < SIZE(set))
   }
 #ifdef OLD
-  /* may_have_a_rival. An epoch that leaps is above all that no client has voted for and that know nothing of it. */
+  /* may_have_a_rival. An epoch that leaps is above all that have been led, and only a client lets another follow it there. */
   for (k : e + 1 .. EPOCHS) { ok = ok && (!leaps || epoch[k].issued == 0 || BUG == NO_LEAP) }
   ok = ok && (e < leapt || watched || EPOCH(epoch[e].latest) >= leapt || BUG == NO_LEAP);
 #endif

@@ -13,7 +13,7 @@ namespace {
 using Candidates = std::span<const Candidate>;
 using checkpoint::Configuration;
 
-/// More epochs than a rival gets through in a day, if it begins one every second.
+/// Twice as many epochs as a rival gets through in a day, if it begins one every 2 s.
 constexpr std::uint32_t kLeap = 100'000;
 
 /// The latest record, passing over those of a side that fell behind during an even split. It is
@@ -151,6 +151,9 @@ std::string record_lacking(const JobTerms& job, const std::optional<Record>& rec
     return "the job was ending when its coordinator was lost; attach with the same `tessel run`";
   // A minority's record may be stale, so nothing is said of its checkpoint.
   if (std::string lack = quorum_lacking(*record, fit, now); !lack.empty()) return lack;
+  // Whoever has heard of a leap would outrank the epoch that made it, whose saves a client knows.
+  if (!now.watched && now.epoch.number > record->epoch.number + kLeap / 2)
+    return "the job may have gone on without these machines; attach with the same `tessel run`";
   return tiles_lacking(job, checkpoint, candidates, now);
 }
 
@@ -301,8 +304,9 @@ std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates
           record->checkpoint.epoch != record->epoch)
         choice.record.first_attempt = record->first_attempt;
       choice.record.configurations = record->configurations;
-      if (may_have_a_rival(*record, fit.all, now))
-        choice.least_number = record->epoch.number + kLeap;
+      const bool changes_sides = now.watched && now.accepted_by_client > record->epoch;
+      if (changes_sides || may_have_a_rival(*record, fit.all, now))
+        choice.least_number = std::max(record->epoch, now.accepted_by_client).number + kLeap;
     }
     choice.record.generation =
         record && !start ? record->generation

@@ -11,7 +11,7 @@
 //
 // One that needs the votes of restarted nodes, while voters are missing, may have a rival that an
 // old disk has forgotten. Its number leaps past the rival's, so that all who see both know which
-// one the client chose.
+// one the client chose. No epoch leaps without a client.
 #pragma once
 
 #include <set>

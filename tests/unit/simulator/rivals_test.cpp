@@ -135,6 +135,49 @@ TEST_P(Rivals, TheSideThatTheClientHasChangedToOutlivesARestart) {
   EXPECT_GE(cluster.last[Kind::resumed].iteration, announced);
 }
 
+TEST_P(Rivals, AGlimpseOfTheChosenSideDoesNotHelpTheForgotten) {
+  ASSERT_NO_FATAL_FAILURE(begin_a_rival());
+  run_for(120s);
+  cluster.client->kill(false);
+  kill_all(chosen);
+  thaw(forgotten);
+  run_for(15s);
+
+  cluster.network.mend_all();
+  cluster.start_node(chosen[0]);
+  run_for(300ms);
+  kill(chosen[0]);
+  cluster.hosts[forgotten[0]].node->crew.kill_a_worker();
+  run_for(15s);
+  const std::int64_t announced = cluster.told_saved;
+  start(chosen);
+  cluster.start_client();
+  ASSERT_TRUE(await(Kind::resumed));
+  EXPECT_GE(cluster.last[Kind::resumed].iteration, announced);
+}
+
+TEST_P(Rivals, TheSideThatTheClientHasLeftCannotOutrankTheOther) {
+  ASSERT_NO_FATAL_FAILURE(begin_a_rival());
+  ASSERT_NO_FATAL_FAILURE(change_sides());
+  cut(chosen, {Cluster::kClientHost});
+  thaw(chosen);
+  for (int epoch = 0; epoch < 3; ++epoch) {
+    run_for(6s);
+    cluster.hosts[chosen[0]].node->crew.kill_a_worker();
+  }
+  cluster.network.mend_all();
+  run_for(15s);
+  EXPECT_TRUE(cluster.all_are_listed());
+}
+
+TEST_P(Rivals, TheChosenSideDoesNotGoOnBehindASaveThatStatusHasShown) {
+  ASSERT_NO_FATAL_FAILURE(begin_a_rival());
+  cluster.client->kill(false);
+  cluster.memory.shown = {unheard, 0, cluster.memory.witnessed.generation};
+  cluster.start_client();
+  expect_a_pause_for(unheard);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Rivals, testing::Range(0, 8));
 
 }  // namespace
