@@ -26,13 +26,16 @@ The fault was the protocol's. The pacer and the adoption of copies have no part 
 - Only a client lets an epoch leap, also if it has merely learnt the number from another. If the client changes to a side that has got further, that side leaps in turn.
 - A leader prepares anew if a client has accepted a later epoch, or knows a later save. The usual choice then goes on, or pauses for the machines that have the save.
 
-Each rule has a scene that fails without it (`tests/unit/simulator/rivals_test.cpp`, `tests/faults/test_simulated_rivals.py`). The scenes passed on 400 seeds, of which 8 are kept. The referee is unchanged.
+Each rule has a scene that fails without it (`tests/unit/simulator/rivals_test.cpp`, `tests/faults/test_simulated_rivals.py`). The referee is unchanged, and 51,000 fresh schedules passed.
+The seven scenes run on seeds 0 to 7. On seeds 0 to 199, one run of the 1,400 failed, as told below.
 
 **Why Spin missed it.** Once a client had vouched for an old disk, the model excused everything, also the saves of that very epoch. Now an excuse covers only earlier epochs, as the referee's does, and without the leap Spin finds the fault.
 The model takes the leap to be long enough.
 
 ## What is left
 If the forgotten side is out of reach, its unheard saves are [still forgotten](bugs/unheard_save_is_forgotten.md), and it may compute on by itself.
+So may a side that the client has left, as the manual says. The referee has no excuse for that, and objects once such a side saves beyond the other's origin, however far the other has got since.
+`TheSideThatTheClientHasLeftCannotOutrankTheOther` ends before then on all seeds but 168. Nothing announced is lost there.
 No epoch leaps if all its record's voters are there, since that is every ordinary restart. So if all of those have old disks, and newcomers that only they knew of go on alone, the newcomers may outrank them. That was not staged.
 A client then pauses the job if it is behind an announced save.
 
