@@ -16,6 +16,7 @@ class Borrowers {
   /// Finds who they are for that input, and returns this worker's loan if it is one. Collective.
   std::shared_ptr<files::Loan> find(const files::Location& location);
 
+  bool has_lender() const { return has_lender_; }
   /// Nothing if there are none.
   std::optional<Rank> speaker() const { return speaker_; }
   bool includes_this_worker() const { return speaker_ && lacks_; }

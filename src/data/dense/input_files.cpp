@@ -210,9 +210,26 @@ void InputFiles::compare(const job::Input& input, const std::string& path, const
   });
   job::Input seen = input;
   seen.hash = stamps.common ? hash_as_one(input, path) : hash_each_copy(input, path);
+  if (!stamps.common && !inputs_.contains(input.name())) compare_with_submitters(seen);
   if (!host_.saves()) return;
   if (const job::Input* earlier = job::contradiction(inputs_, seen)) throw files::Changed(*earlier);
   if (inputs_.emplace(input.name(), seen).second && team_.rank() == 0) host_.read_input(seen);
+}
+
+/// Copies that are all alike may all be old, as when the last job's output went to the submitter.
+void InputFiles::compare_with_submitters(const job::Input& seen) {
+  if (!borrowers_.has_lender() || borrowers_.speaker() || seen.kind == Kind::library ||
+      seen.kind == Kind::linked_dataset)
+    return;
+  together(team_, [&] {
+    if (team_.rank() != 0) return;
+    const std::uint64_t hash = host_.lender()->hash_of_other_copy(seen, acquaintance_with(seen));
+    if (hash != 0 && hash != seen.hash)
+      throw UserError(fmt::format(
+          "{} differs from the submitter's on every machine. Copy it again, or remove the copies "
+          "that you do not mean",
+          seen.description()));
+  });
 }
 
 std::uint64_t InputFiles::hash_as_one(const job::Input& input, const std::string& path) {

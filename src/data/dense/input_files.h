@@ -68,6 +68,7 @@ class InputFiles {
   files::Acquaintance acquaintance_with(const job::Input& input) const;
   void check(const job::Input& input, double bytes);
   void compare(const job::Input& input, const std::string& path, const Stamps& stamps);
+  void compare_with_submitters(const job::Input& seen);
   std::uint64_t hash_as_one(const job::Input& input, const std::string& path);
   std::uint64_t hash_each_copy(const job::Input& input, const std::string& path);
 

@@ -36,10 +36,22 @@ void expect_lent(const job::Job& job, const std::string& path) {
 std::uint64_t identity_here(const std::string& path) { return hash_text(files::entry_of(path)); }
 
 template <class Result>
-Result ask(SubmitterLine& line, const Heading& heading) {
-  std::optional<Result> result = encoding::decode<Result>(line.keep_trying(heading).text);
+Result result_in(const Answer& answer) {
+  std::optional<Result> result = encoding::decode<Result>(answer.text);
   if (!result) throw WorldError("the submitter's answer is malformed");
   return std::move(*result);
+}
+
+template <class Result>
+Result ask(SubmitterLine& line, const Heading& heading) {
+  return result_in<Result>(line.keep_trying(heading));
+}
+
+Heading request_for_hash(const job::Input& input, files::Acquaintance acquaintance) {
+  return {.verb = Verb::hash_of,
+          .location = {input.path},
+          .input = input,
+          .acquaintance = acquaintance};
 }
 
 template <class Result>
@@ -112,11 +124,21 @@ job::Input Borrower::input_at(const files::Location& location, files::Acquaintan
 }
 
 std::uint64_t Borrower::hash_of(const job::Input& input, files::Acquaintance acquaintance) {
-  const Heading heading{.verb = Verb::hash_of,
-                        .location = {input.path},
-                        .input = input,
-                        .acquaintance = acquaintance};
-  return ask<std::uint64_t>(line_, heading);
+  return ask<std::uint64_t>(line_, request_for_hash(input, acquaintance));
+}
+
+std::uint64_t Borrower::hash_of_other_copy(const job::Input& input,
+                                           files::Acquaintance acquaintance) {
+  constexpr std::chrono::seconds kPatience{10};
+  const std::string& path = input.path;
+  if (!is_lent(job_, path) || shares(directory_of(path)) || line_.is_silent()) return 0;
+  const auto stamp = line_.try_once({.verb = Verb::stamp_of, .location = {path}},
+                                    SubmitterLine::just_answer, kPatience);
+  const std::uint64_t theirs = stamp ? result_in<files::Stamp>(*stamp).value : 0;
+  if (theirs == 0 || theirs == files::stamp_of(path).value) return 0;
+  const auto hash =
+      line_.try_once(request_for_hash(input, acquaintance), SubmitterLine::just_answer);
+  return hash ? result_in<std::uint64_t>(*hash) : 0;
 }
 
 std::vector<std::string> Borrower::aliases_among(const files::Location& location,

@@ -19,6 +19,8 @@ class Borrower final : public files::Lender {
   files::Stamp stamp_of(const std::string& path) override;
   job::Input input_at(const files::Location& location, files::Acquaintance acquaintance) override;
   std::uint64_t hash_of(const job::Input& input, files::Acquaintance acquaintance) override;
+  std::uint64_t hash_of_other_copy(const job::Input& input,
+                                   files::Acquaintance acquaintance) override;
   std::vector<std::string> aliases_among(const files::Location& location,
                                          std::vector<std::string> names) override;
   std::uint64_t identity_of(const std::string& path) override;
