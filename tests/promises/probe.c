@@ -247,3 +247,9 @@ int64_t inside_reduction(int64_t index) {
   if (index % 1021 == 500) ambush("ambush-reduction");
   return 0;
 }
+
+// For a member of an `each` to call. Members run ahead of the count, so they leave no trace.
+int64_t dawdle(int64_t unused) {
+  usleep(atol(setting("PROBE_PACE")));
+  return 0;
+}

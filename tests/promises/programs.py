@@ -18,6 +18,7 @@ PROGRAMS = [*EXACT_PROGRAMS, "main", "main-traced"]  # `main` is the main job, u
 WIDER_PROGRAMS = ["solving", "patching", "in-pieces", "looping", "replacing", "main-swept"]
 NEWEST_PROGRAMS = ["routing"]
 GROWN_PROGRAMS = ["crowding", "deferring", "sharing"]
+KEEPING_PROGRAMS = ["keeping", "members", "predicting"]
 LOW_THRESHOLDS = {"TESSEL_LOW_THRESHOLDS": "1"}  # Small arrays take the paths of large ones, and memory is short.
 GRAPH = "graph-"  # And a seed: a random call graph, which rewrites the files that it reads.
 GRAPH_PARAMETERS = "param n = 700\nparam salt = 1\nparam warm_up = 7\nparam length = 600\n"
@@ -31,7 +32,7 @@ class Program:
     printed: str
     iterations: int
     status: int
-    traced: int  # The last number in the trace. A call graph has more iterations, which it does not trace.
+    traced: int  # The last number in the trace. Call graphs and `members` have more iterations, which they do not trace.
 
 
 def _call_graphs():
@@ -71,6 +72,12 @@ def lay_out_inputs(name, directory):
         np.save(directory / "in" / "start.npy", np.arange(2500) ** 2)
         with h5py.File(directory / "in" / "survey.h5", "w") as file:
             file["weights"] = np.arange(2500) % 77
+    if name == "keeping":
+        from scipy import io, sparse
+
+        (directory / "in").mkdir(exist_ok=True)
+        np.save(directory / "in" / "weights.npy", np.arange(2500) % 77)
+        io.mmwrite(directory / "in" / "A.mtx", sparse.random(900, 2500, 0.005, random_state=1))
     if name.startswith(GRAPH):
         for number in range(_call_graphs().FILES):
             np.save(directory / "out" / f"state{number}.npy", np.arange(700) * (number + 2))
@@ -90,7 +97,7 @@ def _run_in_peace(name, arguments, directory, environment):
             assert interpreted.stdout == printed
             assert files_in(directory / "interpreted") == files
     iterations = printed.count("\n") - 1 if status else events_in(directory / "events", "finished")[0]["iterations"]
-    traced = steps_in(trace)[-1].iteration if name.startswith(GRAPH) else iterations
+    traced = steps_in(trace)[-1].iteration if name.startswith(GRAPH) or name == "members" else iterations
     return [files, printed, iterations, status, traced]
 
 
@@ -108,7 +115,7 @@ def prepare(shelf, name, tiles, low_thresholds=False):
             source.write_text(_source(name.replace("in-pieces", "patching")).replace("PROBE", str(probe)))
 
     arguments = [source, "--tiles", tiles, *{"in-pieces": ["--pieces"], "replacing": ["--input", "out"]}.get(name, [])]
-    arguments += ["--input", "out"] * name.startswith(GRAPH) + ["--input", "in"] * (name == "sharing")
+    arguments += ["--input", "out"] * name.startswith(GRAPH) + ["--input", "in"] * (name in ("sharing", "keeping"))
     if name.startswith("main"):
         lengths = ["--set", "outer=3", "--set", f"inner={210 if tiles < 1000 else 70}"]
         arguments += ["--input", inputs, "--params", inputs / "params.json", *lengths]

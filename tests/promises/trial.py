@@ -6,8 +6,9 @@ from dataclasses import asdict
 from random import Random
 
 from promises import checks, publishing
+from promises.keeping import FIRST_KEEPING_SEED, Keeping, keep
 from promises.programs import prepare
-from promises.routine import FIRST_GROWN_SEED, Routine, grow
+from promises.routine import FIRST_GROWN_SEED, grow
 from promises.weather import (FIRST_GRAPH_SEED, FIRST_NEWEST_SEED, FIRST_WIDER_SEED, choose_setup, draw_a_graph, widen,
                               widen_again)
 from promises.world import World
@@ -35,7 +36,7 @@ def _await_departure(world):
         world.collect(machine)
 
 
-def run_trial(seed, directory, large=False, script=Routine, **changes):
+def run_trial(seed, directory, large=False, script=Keeping, **changes):
     """Returns a summary. The record is kept in `directory`/`seed` only if there are findings.
 
     `script` and `changes` to the setup pin down a case that a campaign has found.
@@ -50,6 +51,8 @@ def run_trial(seed, directory, large=False, script=Routine, **changes):
         draw_a_graph(setup, random)
     if seed >= FIRST_GROWN_SEED and not large:
         grow(setup, random)
+    if seed >= FIRST_KEEPING_SEED and not large:
+        keep(setup, random)
     vars(setup).update(changes)
     program = prepare(directory / "shelf", setup.program, setup.tiles, setup.low_thresholds)
     shutil.rmtree(directory / str(seed), ignore_errors=True)

@@ -55,6 +55,7 @@ class Setup:
     two_disks: bool = False
     save_period: int = 0  # Seconds, if not the default.
     low_thresholds: bool = False
+    lent: bool = False  # The machines cannot see the inputs.
     more_faults: tuple = ()  # Besides those that every seed draws.
 
 

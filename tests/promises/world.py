@@ -67,6 +67,8 @@ class World:
             machine.set_dial("lag", lag)
             if setup.streamed:
                 self.network.hide(machine.name, directory / "out")
+            if setup.lent:
+                self.network.hide(machine.name, directory / program.arguments[program.arguments.index("--input") + 1])
 
     def close(self):
         for host in [self.client, *self.machines]:
