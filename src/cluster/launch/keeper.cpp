@@ -99,7 +99,8 @@ class Keeper {
     reception_.emplace(request_);
     client_.emplace(loop_, request_, reception_->submitter(), name_of(writer_.begun().keeper),
                     told(), handlers(), std::bind_front(&Keeper::follow_restart, this));
-    if (live && !live->machines.empty()) say("attached to the running job");
+    if (live && !(live->machines.empty() && live->joining.empty()))
+      say("attached to the running job");
     hears::Start start{writer_.found(), live.has_value()};
     if (launcher != Launcher::slurm)
       for (const NodeCommand& each : node_commands(request_)) start.machines.insert(each.name);
