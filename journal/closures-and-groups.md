@@ -63,3 +63,7 @@ The median iteration of LSQR on the same machine, one run each:
 | 100,000 rays, 256² | 9.1 ms | 60 ms | 0.41 |
 
 The aim was a third. Nine tenths of the time is on the products' lines: they take the sides in batches, and copy each batch in and out.
+
+## A pair that had two meanings
+Release 0.1.0 read `(a, b)` as one array of pairs. Our first version read it as two arrays whenever their regions were declared apart. If those turned out equal, `sum` of it silently gave one number where it had given two.
+Such a use is now an error that asks for the type. It comes at run time, and only if the regions are equal. It also refuses a few uses on which both readings agree, such as `sum[R](p)`.

@@ -4,6 +4,22 @@ Every figure is Tessel's wall time over the rival's, from runs made in turn on a
 median first and the range after. Their load comes and goes, so only such ratios mean anything.
 
 ## Now
+`versus.py --checkpoints` on 32 processes of a Zen 3 EPYC, with 3fed95f2 and 1ec273e9 in turn, on seeds 280110 to 280112. Runs had 2,000 iterations (`skew` 4,000, `latency` 8,000), and their answers were checked.
+The processors waited for their host 5 to 20 s in each run of 1ec273e9, and 10 to 35 s in those of 3fed95f2, out of about 3,800.
+
+| | `grid` | `rays` | `latency` | `skew` |
+|---|---|---|---|---|
+| 3fed95f2, over MPI | 0.88, 0.85, 0.84 | 0.75, 0.77, 0.76 | 0.75, 0.68, 0.70 | 0.85, 0.97, 1.03 |
+| **1ec273e9** | 0.70, 0.72, 0.71 | **0.73, 0.78, 0.77** | 0.69, 0.71, 0.71 | 0.76, 0.76, 0.76 |
+| Its seconds over those of 3fed95f2 | 0.86, 0.82, 0.88 | 0.98, 1.02, 0.95 | 0.97, 0.99, 1.03 | 0.82, 0.79, 0.73 |
+
+The worst shape is at 0.77 and the geometric mean at 0.74. **The targets of 0.68 and 0.60 are missed.** `skew` gained from [smaller blocks](fine-blocks.md), and `grid` from [smaller saves](related-arrays.md) and [their pacing](pacing-saves.md).
+**`rays` was 0.71 at ea91ba6a,** on other seeds and another host, so it may have lost what it gained there.
+
+Hosts still differ more than our changes do. On one where MPI took 0.267 ms an iteration on `latency` and 4.2 on `skew` (one run each), nearly the same code took 0.27 to 0.30 and 3.7 to 4.3, with answers unchecked.
+The textbook form took 5.5 on `skew` there.
+
+## At ea91ba6a
 `versus.py --checkpoints` on 32 processes of a Zen 3 EPYC, with 3fed95f2 and ea91ba6a in turn, on seeds 270108 to 270110. Runs had 2,400 iterations (`latency` 8,000), and their answers were checked.
 The processors waited for their host 2 to 5 s in each run of ea91ba6a, and 3 to 11 s in those of 3fed95f2, out of about 6,000.
 
@@ -19,7 +35,8 @@ On another host MPI's `latency` took only 2.2 to 2.5 s. There, in two quiet runs
 **0.96-1.00 on `latency` and 0.92-0.95 on `skew`**; 3fed95f2 took 0.90-0.92, 0.77, 1.04 and 0.99-1.06. So the host moves the ratio by more than this work did.
 
 **3fed95f2 failed the checker on `grid` with seed 270110.** The variance of `m` in the first row was off by 1.3e-10, against a limit of 6.4e-11. The example's `moments` takes its sums about a lane's first value, and
-in the first iteration `m` is nearly all zeros, so a first value on a ray would cancel; we did not trace that. ea91ba6a is within 6e-13 there, but only because its lanes begin elsewhere, so another seed may fail it too.
+in the first iteration `m` is nearly all zeros, so a first value on a ray would cancel; we did not trace that. ea91ba6a is within 6e-13 there, but only because its lanes begin elsewhere, so another seed could fail it too.
+A spike in the first cell later reproduced it, and the example now sums about the mean that `m` had when the pass began.
 
 | What gained | By itself |
 |---|---|
