@@ -25,8 +25,10 @@ def _link_stripes(scratch, names):
 
 
 @lru_cache(maxsize=100_000)
-def _parse(version):
+def _parse(directory, version):
     _, ended, name, *change = version.replace("~", "/").split(" ")
+    if change in (["was"], ["is"]):
+        change.append((directory / version).read_text())
     return version, int(ended), name, change
 
 
@@ -59,7 +61,8 @@ class History:
         """The file that each name led to, as programs saw it and as its directory was last synced.
         A file is the list of its synced versions."""
         seen, folders = {}, {}
-        for version, ended, name, change in map(_parse, sorted(name for name in os.listdir(self.directory) if name[0] != ".")):
+        versions = sorted(name for name in os.listdir(self.directory) if name[0] != ".")
+        for version, ended, name, change in (_parse(self.directory, version) for version in versions):
             if ended > moment * 1e9:
                 continue
             if not change:
@@ -133,7 +136,7 @@ class Disk:
             if first == name:
                 self.histories[-1].add(name, (self.scratch / name).read_bytes())
             else:
-                self.histories[-1].add(name, b"", f" is {first.replace('/', '~')}")
+                self.histories[-1].add(name, first.encode(), " is")
         self._record_names()
 
     def _record_names(self):
@@ -165,10 +168,14 @@ class Disk:
         synced = history.at_best(time.time())
         for name in self._files():
             path = self.scratch / name
-            old, new = synced[name].read_bytes() if name in synced else b"", path.read_bytes()
+            old = synced[name].read_bytes() if name in synced else b""
+            try:
+                new = path.read_bytes()
+            except FileNotFoundError:  # Living nodes share the submitter's directory.
+                continue
             kept = random.choice([0, 0, 0.5, 0.9])
             if name not in synced and not kept:
-                path.unlink()
+                path.unlink(missing_ok=True)
             elif old != new:
                 torn = bytearray(old.ljust(len(new), b"\0") if kept else old)
                 for at in range(0, len(new), PAGE):

@@ -7,7 +7,7 @@
 //   PROBE_SCRATCH  the machine's scratch directory
 //   PROBE_HISTORY  a directory that gets a copy of each scratch file as it is synced, named
 //                  "BEGAN ENDED PATH"; an empty "BEGAN ENDED PATH gone" when one is removed;
-//                  an empty "BEGAN ENDED PATH was OTHER" when one is renamed, or "is OTHER" when
+//                  the old name in "BEGAN ENDED PATH was" when one is renamed, or in "... is" when
 //                  it gets a second name; and the names in a directory as it is synced, in
 //                  "BEGAN ENDED PATH names". Scratch itself is "." there, and its parent ".."
 //   PROBE_DIALS    a directory of files that hold one number each:
@@ -97,11 +97,15 @@ static int write_fails(int file) {
   return errno = dial("error", path);
 }
 
-static void name_version(Path version, long began, const char* name, const char* what,
-                         const char* other) {
+static void name_version(Path version, long began, const char* name, const char* what) {
   int folder = snprintf(version, PATH_MAX, "%s/", setting("PROBE_HISTORY"));
-  snprintf(version + folder, PATH_MAX - folder, "%ld %ld %s%s%s", began, now(), name, what, other);
+  snprintf(version + folder, PATH_MAX - folder, "%ld %ld %s%s", began, now(), name, what);
   for (char* slash; (slash = strchr(version + folder, '/'));) *slash = '~';
+}
+
+static int open_draft(Path draft) {
+  snprintf(draft, PATH_MAX, "%s/.%d", setting("PROBE_HISTORY"), gettid());
+  return open(draft, O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
 }
 
 // The names that are in the directory when the sync begins count as durable when it ends.
@@ -115,8 +119,7 @@ static int sync_names(int file, int (*sync)(int), const char* path) {
   DIR* directory = name ? opendir(path) : NULL;
   if (!directory) return sync(file);
 
-  snprintf(copy, sizeof copy, "%s/.%d", setting("PROBE_HISTORY"), gettid());
-  int to = open(copy, O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
+  int to = open_draft(copy);
   for (struct dirent* entry; (entry = readdir(directory));) {
     if (strcmp(name, "..") == 0) {
       if (strcmp(entry->d_name, scratch + length + 1) == 0) dprintf(to, ".\n");
@@ -127,7 +130,7 @@ static int sync_names(int file, int (*sync)(int), const char* path) {
   close(to);
   closedir(directory);
   if (sync(file) != 0) return -1;
-  name_version(version, began, name, " names", "");
+  name_version(version, began, name, " names");
   REAL(rename)(copy, version);
   return 0;
 }
@@ -144,25 +147,28 @@ static int sync_and_record(int file, int (*sync)(int)) {
   if ((errno = dial("error", version))) return -1;
 
   long began = now();
-  snprintf(copy, sizeof copy, "%s/.%d", setting("PROBE_HISTORY"), gettid());
   int from = open(path, O_RDONLY | O_CLOEXEC);
-  int to = open(copy, O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
+  int to = open_draft(copy);
   while (sendfile(to, from, NULL, 1 << 30) > 0) continue;
   close(from);
   close(to);
   usleep(dial("lag", version));
   if (sync(file) != 0) return -1;
-  name_version(version, began, name, "", "");
+  name_version(version, began, name, "");
   if (from >= 0) REAL(rename)(copy, version);
   ambush("ambush-synced");
   return 0;
 }
 
+// The other name is the record's contents, since two may not fit in one file's name.
 static void record_change(const char* path, const char* what, const char* other) {
-  Path version;
+  Path copy, version;
   if (!in_scratch(path) || !other) return;
-  name_version(version, now(), in_scratch(path), what, other);
-  close(open(version, O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  name_version(version, now(), in_scratch(path), what);
+  int to = open_draft(copy);
+  dprintf(to, "%s", other);
+  close(to);
+  REAL(rename)(copy, version);
 }
 
 int fsync(int file) { return sync_and_record(file, REAL(fsync)); }
@@ -197,7 +203,7 @@ int renameat(int from_folder, const char* from, int to_folder, const char* to) {
   if (is_output) ambush("ambush-rename");
   int result = REAL(renameat)(from_folder, from, to_folder, to), error = errno;
   if (result == 0)
-    record_change(path_at(to_folder, to, new_path), " was ",
+    record_change(path_at(to_folder, to, new_path), " was",
                   in_scratch(path_at(from_folder, from, old_path)));
   if (is_output) ambush("ambush-renamed");
   errno = error;
@@ -210,7 +216,7 @@ int linkat(int from_folder, const char* from, int to_folder, const char* to, int
   Path old_path, new_path;
   if (REAL(linkat)(from_folder, from, to_folder, to, flags) != 0) return -1;
   const char* name = path_at(to_folder, to, new_path);
-  record_change(name, " is ", in_scratch(path_at(from_folder, from, old_path)));
+  record_change(name, " is", in_scratch(path_at(from_folder, from, old_path)));
   if (in_scratch(name)) ambush("ambush-linked");
   return 0;
 }
