@@ -54,6 +54,7 @@ A square matrix keeps large blocks, since its solvers take one product at a time
 
 The order of those runs was fixed, and all the later ones were faster, so the last rows show only that the constants matter little. Small blocks do nothing for two rounds (3,648 for 3,709).
 We had tried the k-d order before, and found nothing, because large blocks hid it. The example now takes its loop of one sweep on `skew`.
+Two banded least-squares problems over vectors of rank 1, which were not tuned for, took 0.98 to 1.14 of their former time, on 1 and 8 processes.
 
 ## What lost
 The switches are in commit 7935dc76.

@@ -14,10 +14,10 @@ The processors waited for their host 5 to 20 s in each run of 1ec273e9, and 10 t
 | Its seconds over those of 3fed95f2 | 0.86, 0.82, 0.88 | 0.98, 1.02, 0.95 | 0.97, 0.99, 1.03 | 0.82, 0.79, 0.73 |
 
 The worst shape is at 0.77 and the geometric mean at 0.74. **The targets of 0.68 and 0.60 are missed.** `skew` gained from [smaller blocks](fine-blocks.md), and `grid` from [smaller saves](related-arrays.md) and [their pacing](pacing-saves.md).
-**`rays` was 0.71 at ea91ba6a,** on other seeds and another host, so it may have lost what it gained there.
+**`rays` was 0.71 at ea91ba6a,** on other seeds and another host. That seems to be no regression: run in turn on one seed, that code took 5.03 to 5.60 ms an iteration, and this 5.06 to 5.37, in four runs each.
 
 Hosts still differ more than our changes do. On one where MPI took 0.267 ms an iteration on `latency` and 4.2 on `skew` (one run each), nearly the same code took 0.27 to 0.30 and 3.7 to 4.3, with answers unchecked.
-The textbook form took 5.5 on `skew` there.
+The textbook form took 5.5 on `skew` there. On a third host, in two short runs, it took 1.12 and 1.13 of MPI's time on `grid`, and 1.17 and 1.41 on `skew`: **it misses 0.9.**
 
 ## At ea91ba6a
 `versus.py --checkpoints` on 32 processes of a Zen 3 EPYC, with 3fed95f2 and ea91ba6a in turn, on seeds 270108 to 270110. Runs had 2,400 iterations (`latency` 8,000), and their answers were checked.
