@@ -14,7 +14,7 @@ directory or the command line, and their checkers excused what the manual admitt
 | Nothing said whose it was | `cluster/launch/identity`, `base/job/tenure.h` | [attaching ignores output and archive](attaching_ignores_output_and_archive.md), [attaching ignores periods and machines](attaching_ignores_periods_and_machines.md), [checkpoint of other parameters is resumed](checkpoint_of_other_parameters_is_resumed.md), [copy of keys dies without checkpoints](copy_of_keys_dies_without_checkpoints.md), [dead keeper undoes a nodes stop](dead_keeper_undoes_a_nodes_stop.md), [dead keeper undoes a stop](dead_keeper_undoes_a_stop.md), [dead keeper undoes an unshared nodes stop](dead_keeper_undoes_an_unshared_nodes_stop.md), [fence misses a machine that shares](fence_misses_a_machine_that_shares.md), [given up machines overwrite an output](given_up_machines_overwrite_an_output.md), [interrupted rerun unfinishes a job](interrupted_rerun_unfinishes_a_job.md), [job directory overwrites user files](job_directory_overwrites_user_files.md), [job without checkpoints is run twice](job_without_checkpoints_is_run_twice.md), [joined nodes ignore the jobs ports](joined_nodes_ignore_the_jobs_ports.md), [killed resize locks the job](killed_resize_locks_the_job.md), [last word of a stop ends the next run](last_word_of_a_stop_ends_the_next_run.md), [lingering stop ends the next run](lingering_stop_ends_the_next_run.md), [new build says an old job saved nothing](new_build_says_an_old_job_saved_nothing.md), [old coordinator ends a later run](old_coordinator_ends_a_later_run.md), [old coordinator overwrites the note](old_coordinator_overwrites_the_note.md), [old directory misses a restart](old_directory_misses_a_restart.md), [other hosts are silently ignored](other_hosts_are_silently_ignored.md), [read only keys cannot follow a restart](read_only_keys_cannot_follow_a_restart.md), [removed job goes on and spoils the new one](removed_job_goes_on_and_spoils_the_new_one.md), [rerun ignores pieces](rerun_ignores_pieces.md), [rerun leaves a sign](rerun_leaves_a_sign.md), [resized job keeps its old layout](resized_job_keeps_its_old_layout.md), [resume with another output directory splits the results](resume_with_another_output_directory_splits_the_results.md), [running job runs the newly installed build](running_job_runs_the_newly_installed_build.md) **(open)**, [sign outlasts the keys](sign_outlasts_the_keys.md), [sleeper delivers to a new run](sleeper_delivers_to_a_new_run.md), [slow viewer shows the next jobs answer](slow_viewer_shows_the_next_jobs_answer.md), [two commands after a crash end one](two_commands_after_a_crash_end_one.md), [waiting nodes run another builds job](waiting_nodes_run_another_builds_job.md), [woken machine leaves a draft of a piece](woken_machine_leaves_a_draft_of_a_piece.md), [woken machine sends an old output](woken_machine_sends_an_old_output.md) |
 | Silence was taken for death, or an error for absence | `cluster/launch/keeper`, `base/own_folder.h` | [attaching hides a pause](attaching_hides_a_pause.md), [clean takes a moved job for gone](clean_takes_a_moved_job_for_gone.md), [moved running job loses its saves](moved_running_job_loses_its_saves.md), [closed terminal ends a local job](closed_terminal_ends_a_local_job.md), [command waits for ever on a frozen keeper](command_waits_for_ever_on_a_frozen_keeper.md), [cut off submitter ends a healthy job](cut_off_submitter_ends_a_healthy_job.md), [disk error is called a mistake](disk_error_is_called_a_mistake.md), [earlier save cancels the restart of hosts](earlier_save_cancels_the_restart_of_hosts.md), [erased machines confirm a stop](erased_machines_confirm_a_stop.md), [error cuts off an earlier output](error_cuts_off_an_earlier_output.md), [failed look at a link reads the input](failed_look_at_a_link_reads_the_input.md), [failed look removes a copys pieces](failed_look_removes_a_copys_pieces.md), [job that takes long to send never starts](job_that_takes_long_to_send_never_starts.md), [keeper misses a confirmed stop](keeper_misses_a_confirmed_stop.md), [leads ruled out](leads_ruled_out.md), [lines before an error are lost](lines_before_an_error_are_lost.md), [long exchange is taken for a dead network](long_exchange_is_taken_for_a_dead_network.md), [machines left behind confirm a stop](machines_left_behind_confirm_a_stop.md), [minority confirms a stop](minority_confirms_a_stop.md), [new machines confirm a stop](new_machines_confirm_a_stop.md), [one failed open forgets the job](one_failed_open_forgets_the_job.md), [power cut before any node called keeps loopback](power_cut_before_any_node_called_keeps_loopback.md), [power cut defeats the wait for the network](power_cut_defeats_the_wait_for_the_network.md), [rebooted ssh host is not restarted](rebooted_ssh_host_is_not_restarted.md), [root cannot verify its own job](root_cannot_verify_its_own_job.md), [second command kills a job it cannot reach](second_command_kills_a_job_it_cannot_reach.md), [silent node is called a mistake](silent_node_is_called_a_mistake.md), [stalling disk restarts a delivery](stalling_disk_restarts_a_delivery.md), [start before the network keeps loopback](start_before_the_network_keeps_loopback.md), [stop abandons a slow save](stop_abandons_a_slow_save.md), [stop is dropped by a command that awaits the network](stop_is_dropped_by_a_command_that_awaits_the_network.md), [stop is lost with the coordinator](stop_is_lost_with_the_coordinator.md), [stop waits for a stuck save](stop_waits_for_a_stuck_save.md), [stopped job runs on](stopped_job_runs_on.md), [unanswered stop succeeds](unanswered_stop_succeeds.md), [unnamed job is deleted over a missing file](unnamed_job_is_deleted_over_a_missing_file.md), [verify overlooks saved checkpoints](verify_overlooks_saved_checkpoints.md), [woken coordinator lists every machine](woken_coordinator_lists_every_machine.md) |
 | Status 0 did not mean that the submitter had the outputs and the lines | `cluster/launch/reception`, `cluster/launch/job_files` | [copied directory is taken for shared](copied_directory_is_taken_for_shared.md), [killed run loses put off datasets](killed_run_loses_put_off_datasets.md), [crash cuts off earlier lines](crash_cuts_off_earlier_lines.md), [dataset added beside pieces fails the job](dataset_added_beside_pieces_fails_the_job.md), [dataset with two names is called overwritten](dataset_with_two_names_is_called_overwritten.md), [deleted datasets come back](deleted_datasets_come_back.md), [delivered file lacks the inputs datasets](delivered_file_lacks_the_inputs_datasets.md), [delivery misses a write of the same bytes](delivery_misses_a_write_of_the_same_bytes.md), [error hides an overwritten output](error_hides_an_overwritten_output.md), [events and printed lines overwrite each other](events_and_printed_lines_overwrite_each_other.md), [events are appended through a strangers link](events_are_appended_through_a_strangers_link.md), [events to stdout vanish](events_to_stdout_vanish.md), [finished job vouches for anothers output](finished_job_vouches_for_anothers_output.md), [folder made anew is taken for a backup](folder_made_anew_is_taken_for_a_backup.md), [killed check fails a finished job](killed_check_fails_a_finished_job.md), [long printed line crashes](long_printed_line_crashes.md), [lost piece is not written again](lost_piece_is_not_written_again.md), [moved log swallows the printed lines](moved_log_swallows_the_printed_lines.md), [moved output directory is read from the start](moved_output_directory_is_read_from_the_start.md), [moved output directory is taken for a backup](moved_output_directory_is_taken_for_a_backup.md), [moved output is taken for lost](moved_output_is_taken_for_lost.md), [new submitter inherits the proof of sharing](new_submitter_inherits_the_proof_of_sharing.md), [old submitter disk loses an output](old_submitter_disk_loses_an_output.md), [output left on a machine](output_left_on_a_machine.md), [output moved from a computed folder](output_moved_from_a_computed_folder.md), [outputs go to the submitters old address](outputs_go_to_the_submitters_old_address.md), [outputs restored during a stop are trusted](outputs_restored_during_a_stop_are_trusted.md), [outputs restored on a file server are trusted](outputs_restored_on_a_file_server_are_trusted.md), [overwritten output is not noticed](overwritten_output_is_not_noticed.md), [receipt vouches for a replaced folder](receipt_vouches_for_a_replaced_folder.md), [slow delivery never finishes](slow_delivery_never_finishes.md), [slow rank loses lines to a crash](slow_rank_loses_lines_to_a_crash.md), [touched file is never delivered](touched_file_is_never_delivered.md), [unsaved job takes an old file for its output](unsaved_job_takes_an_old_file_for_its_output.md) |
-| An input was known by less than its contents | `base/files/fingerprint` | [attaching ignores a changed input](attaching_ignores_a_changed_input.md), [attaching to an unsaved job misjudges inputs](attaching_to_an_unsaved_job_misjudges_inputs.md), [changed input mixes two answers](changed_input_mixes_two_answers.md), [chmod makes the job forget its originals](chmod_makes_the_job_forget_its_originals.md), [differing copies of an input are mixed](differing_copies_of_an_input_are_mixed.md), [input changed through a mapping](input_changed_through_a_mapping.md), [libraries with one file name](libraries_with_one_file_name.md), [mapped write between small readings](mapped_write_between_small_readings.md), [new file over a replaced input is ignored](new_file_over_a_replaced_input_is_ignored.md), [new input in another format is ignored](new_input_in_another_format_is_ignored.md), [new job is not told of a replaced input](new_job_is_not_told_of_a_replaced_input.md), [resume is refused when a file comes or goes](resume_is_refused_when_a_file_comes_or_goes.md), [small readings from memory hash the whole file](small_readings_from_memory_hash_the_whole_file.md), [submitter without an input is refused](submitter_without_an_input_is_refused.md), [old copies of an input are used](old_copies_of_an_input_are_used.md) **(open)** |
+| An input was known by less than its contents | `base/files/fingerprint` | [attaching ignores a changed input](attaching_ignores_a_changed_input.md), [attaching to an unsaved job misjudges inputs](attaching_to_an_unsaved_job_misjudges_inputs.md), [changed input mixes two answers](changed_input_mixes_two_answers.md), [chmod makes the job forget its originals](chmod_makes_the_job_forget_its_originals.md), [differing copies of an input are mixed](differing_copies_of_an_input_are_mixed.md), [input changed through a mapping](input_changed_through_a_mapping.md), [libraries with one file name](libraries_with_one_file_name.md), [mapped write between small readings](mapped_write_between_small_readings.md), [new file over a replaced input is ignored](new_file_over_a_replaced_input_is_ignored.md), [new input in another format is ignored](new_input_in_another_format_is_ignored.md), [new job is not told of a replaced input](new_job_is_not_told_of_a_replaced_input.md), [resume is refused when a file comes or goes](resume_is_refused_when_a_file_comes_or_goes.md), [small readings from memory hash the whole file](small_readings_from_memory_hash_the_whole_file.md), [submitter without an input is refused](submitter_without_an_input_is_refused.md), [old copies of an input are used](old_copies_of_an_input_are_used.md) |
 | A save was not two sound copies on two disks | `cluster/checkpoint/medium`, `cluster/checkpoint/store` | [archive on local disks is called complete](archive_on_local_disks_is_called_complete.md), [cleaned copy is lost with its epoch](cleaned_copy_is_lost_with_its_epoch.md), [copied archive passes for shared](copied_archive_passes_for_shared.md), [copied scratch deletes the originals stripes](copied_scratch_deletes_the_originals_stripes.md), [leaving a disk out damages the checkpoint](leaving_a_disk_out_damages_the_checkpoint.md), [memory under an overlay passes for a disk](memory_under_an_overlay_passes_for_a_disk.md), [nan makes a checkpoint unreadable elsewhere](nan_makes_a_checkpoint_unreadable_elsewhere.md), [scratch on a file server counts twice](scratch_on_a_file_server_counts_twice.md), [shared scratch holds one copy](shared_scratch_holds_one_copy.md), [verify calls a ruined copy undamaged](verify_calls_a_ruined_copy_undamaged.md) |
 | One machine's trouble, or the archive's, cost the job | `cluster/protocol`, `examples/slurm` | [changing coordinators outlast the pause limit](changing_coordinators_outlast_the_pause_limit.md), [coordinator with a wrong mtu drops healthy machines](coordinator_with_a_wrong_mtu_drops_healthy_machines.md), [emptied archive is never used again](emptied_archive_is_never_used_again.md), [firewalled machine pauses the job](firewalled_machine_pauses_the_job.md), [hung archive holds a resume for ever](hung_archive_holds_a_resume_for_ever.md), [hung archive stops the job for good](hung_archive_stops_the_job_for_good.md), [hung disk under an output is never noticed](hung_disk_under_an_output_is_never_noticed.md), [later input missing on one machine ends the job](later_input_missing_on_one_machine_ends_the_job.md), [machine that drops incoming packets is never named](machine_that_drops_incoming_packets_is_never_named.md), [node dies of its last message](node_dies_of_its_last_message.md), [one bad disk prevents every resume](one_bad_disk_prevents_every_resume.md), [one machine that kills workers ends the job](one_machine_that_kills_workers_ends_the_job.md), [one machine without the input pauses the job](one_machine_without_the_input_pauses_the_job.md), [read only disk is called a mistake](read_only_disk_is_called_a_mistake.md), [recoveries put off the archive](recoveries_put_off_the_archive.md), [returning machines cost a retry](returning_machines_cost_a_retry.md), [sbatch overrides job and archive](sbatch_overrides_job_and_archive.md), [sbatch repeats consent](sbatch_repeats_consent.md), [sbatch requeues an unsaved job for ever](sbatch_requeues_an_unsaved_job_for_ever.md), [second warning ends sbatch in mid save](second_warning_ends_sbatch_in_mid_save.md), [small spare ends the job as a mistake](small_spare_ends_the_job_as_a_mistake.md), [status hangs nodes whose directory hangs](status_hangs_nodes_whose_directory_hangs.md) |
 | A loop was not counted | `compiler/lower/statements` | [loop of reads and writes is never saved](loop_of_reads_and_writes_is_never_saved.md), [recurrence in one pass is never saved](recurrence_in_one_pass_is_never_saved.md), [trip left by return is no iteration](trip_left_by_return_is_no_iteration.md) |

@@ -1,15 +1,19 @@
-# Old copies of an input are used, if they are all alike (partly open)
+# Old copies of an input were used, if they were all alike
 
-**Showed.** On machines that share no directory, a job's output `m.npy` goes to the submitter. The next job read the machines' own `m.npy`, which were the old ones, and ended with 0.
+**Showed.** On machines that share no directory with the submitter, a job's output `m.npy` goes to the submitter. The next job read the machines' own `m.npy`, which were the old ones, and ended with 0.
 
 **Cause.** The copies were compared with one another, and with the submitter's only if some machine lacked one.
+A first fix asked the submitter only if the machines had separate copies of a file that it would lend. That left a copy that the machines share, a single machine, the members of an `each`,
+a path outside `--input`, a link out of a shared directory, a dataset in other files, and an input that the submitter now has in another format.
 
-**Fix.** If the machines have separate copies, rank 0 asks for the hash of the submitter's at the first reading. It does without if the submitter has none or is away for 10 s, since such a job does not need it.
+**Fix.** At the first reading of any input, rank 0 sends the submitter the stamps of its files, unless a sign shows that their directories are shared. If the submitter has the input in other files, both sides hash it.
+The submitter answers only yes or no, so the questions need not be limited to the files that it lends.
 
-**Cost.** The submitter hashes its copy once, after the machines have hashed theirs.
+**Options that lost.**
+- Listing sizes and dates in the job misses every name that is computed at run time.
+- Equal sizes and dates do not prove equal contents: Lustre dates files by the second, and `cp -p` keeps a date. A stamp also has the inode and the time of the last change, which no copy keeps.
+  It has the disk too, so a submitter that is the file server would have hashed every input. So a stamp now also says what it is on a machine that mounts the disk.
 
-**Open.** If all the working machines see one file, nobody asks whether the submitter sees it too. That is the usual case, of a shared file system. To ask would cost it a call for each new input,
-and a wait if the submitter is cut off. Nor may different stamps mean a different file: the submitter may be the file server, and would then hash every input alone.
-The cure is for the submitter to put the size and date of each input that it can foresee in the job, and for rank 0 to ask only if its own differ.
+**Cost.** One round trip for each new input outside a signed directory. A new call for each took 9 ms on a busy host, four times as long as reading a small input, so the call is kept. A submitter that is cut off costs 10 to 20 s, once in an epoch, and the job then trusts its machines' copies, as the manual says.
 
 **Test.** `tests/files/test_old_copies.py`.

@@ -95,8 +95,9 @@ Stamp stamp_of(const std::string& path) {
   const std::int64_t facts[] = {std::int64_t(status.st_ino), status.st_size,
                                 status.st_mtim.tv_sec,       status.st_mtim.tv_nsec,
                                 status.st_ctim.tv_sec,       status.st_ctim.tv_nsec};
-  return {hash_bytes(std::as_bytes(std::span(facts)), disk_of(file, status)), status.st_size,
-          is_in_memory(file)};
+  const auto bytes = std::as_bytes(std::span(facts));
+  return {hash_bytes(bytes, disk_of(file, status)), status.st_size, is_in_memory(file),
+          hash_bytes(bytes)};
 }
 
 void watch_mappings(const std::string& path) {

@@ -31,10 +31,15 @@ struct Stamp {
   /// file, but not with those made through a mapping or within one tick of the clock.
   std::uint64_t value = 0;
   std::int64_t bytes = 0;
-  bool is_in_memory = false;  // Then no write through a mapping can be made to change it.
-  TESSEL_FIELDS(value, bytes, is_in_memory)
+  bool is_in_memory = false;       // Then no write through a mapping can be made to change it.
+  std::uint64_t when_mounted = 0;  // The value on a machine that mounts this one's disk.
+  TESSEL_FIELDS(value, bytes, is_in_memory, when_mounted)
 };
 Stamp stamp_of(const std::string& path);
+/// Whether two machines see one file, even if one of them is the other's file server.
+inline bool is_one_file(const Stamp& a, const Stamp& b) {
+  return a.value == b.value || a.when_mounted == b.value || a.value == b.when_mounted;
+}
 /// Makes the next write through a mapping on this machine change the stamp, unless the file system
 /// is in memory: Linux dates only the first write to a page since that was written back.
 void watch_mappings(const std::string& path);

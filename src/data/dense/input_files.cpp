@@ -199,32 +199,41 @@ void InputFiles::check(const job::Input& input, double bytes) {
   last.bytes_read_since += bytes;
   if (last.stamps == stamps.sum && !is_due) return;
   last = {stamps.sum, bytes};
-  // Whoever needs a file that is gone will say so.
-  if (stamps.sum != 0 && (host_.saves() || stamps.common == 0)) compare(input, path, stamps);
+  if (stamps.sum == 0) return;  // Whoever needs a file that is gone will say so.
+  const Against against =
+      submitter_has_other_copy(input) ? Against::submitter_too : Against::machines;
+  if (host_.saves() || stamps.common == 0 || against == Against::submitter_too)
+    compare(input, path, stamps, against);
 }
 
 /// Hashes the input, which must be as the job first found it.
-void InputFiles::compare(const job::Input& input, const std::string& path, const Stamps& stamps) {
+void InputFiles::compare(const job::Input& input, const std::string& path, const Stamps& stamps,
+                         Against against) {
   together(team_, [&] {
     if (host_.saves() && team_.endpoint().seat() == 0) files::watch_mappings(path);
   });
   job::Input seen = input;
   seen.hash = stamps.common ? hash_as_one(input, path) : hash_each_copy(input, path);
-  if (!stamps.common && !inputs_.contains(input.name())) compare_with_submitters(seen);
+  if (against == Against::submitter_too) compare_with_submitters(seen);
   if (!host_.saves()) return;
   if (const job::Input* earlier = job::contradiction(inputs_, seen)) throw files::Changed(*earlier);
   if (inputs_.emplace(input.name(), seen).second && team_.rank() == 0) host_.read_input(seen);
 }
 
-/// Copies that are all alike may all be old, as when the last job's output went to the submitter.
+/// What all the machines see may be old, as when the last job's output went to the submitter. An
+/// input that is lent to some machine is compared by `hash_each_copy`.
+bool InputFiles::submitter_has_other_copy(const job::Input& input) {
+  if (input.kind == Kind::library || !borrowers_.has_lender() || borrowers_.speaker() ||
+      inputs_.contains(input.name()))
+    return false;
+  bool has_one = false;
+  together(team_, [&] { has_one = team_.rank() == 0 && host_.lender()->has_other_copy(input); });
+  return first_rank_with(team_, has_one).has_value();
+}
+
 void InputFiles::compare_with_submitters(const job::Input& seen) {
-  if (!borrowers_.has_lender() || borrowers_.speaker() || seen.kind == Kind::library ||
-      seen.kind == Kind::linked_dataset)
-    return;
   together(team_, [&] {
-    if (team_.rank() != 0) return;
-    const std::uint64_t hash = host_.lender()->hash_of_other_copy(seen, acquaintance_with(seen));
-    if (hash != 0 && hash != seen.hash)
+    if (team_.rank() == 0 && !host_.lender()->is_alike(seen, acquaintance_with(seen)))
       throw UserError(fmt::format(
           "{} differs from the submitter's on every machine. Copy it again, or remove the copies "
           "that you do not mean",

@@ -55,6 +55,8 @@ class InputFiles {
 
  private:
   struct Stamps;
+  /// Whose copies are compared.
+  enum class Against : std::uint8_t { machines, submitter_too };
   /// An input's last check.
   struct Check {
     std::uint64_t stamps = 0;
@@ -67,7 +69,9 @@ class InputFiles {
   job::Input identify(const files::Location& location, const std::string& path);
   files::Acquaintance acquaintance_with(const job::Input& input) const;
   void check(const job::Input& input, double bytes);
-  void compare(const job::Input& input, const std::string& path, const Stamps& stamps);
+  void compare(const job::Input& input, const std::string& path, const Stamps& stamps,
+               Against against = Against::machines);
+  bool submitter_has_other_copy(const job::Input& input);
   void compare_with_submitters(const job::Input& seen);
   std::uint64_t hash_as_one(const job::Input& input, const std::string& path);
   std::uint64_t hash_each_copy(const job::Input& input, const std::string& path);

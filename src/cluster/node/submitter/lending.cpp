@@ -13,6 +13,7 @@
 #include "base/files/signs.h"
 #include "base/hash.h"
 #include "cluster/node/submitter/in_shares.h"
+#include "cluster/node/submitter/own_copies.h"
 
 namespace tessel::node {
 namespace {
@@ -45,13 +46,6 @@ Result result_in(const Answer& answer) {
 template <class Result>
 Result ask(SubmitterLine& line, const Heading& heading) {
   return result_in<Result>(line.keep_trying(heading));
-}
-
-Heading request_for_hash(const job::Input& input, files::Acquaintance acquaintance) {
-  return {.verb = Verb::hash_of,
-          .location = {input.path},
-          .input = input,
-          .acquaintance = acquaintance};
 }
 
 template <class Result>
@@ -124,21 +118,52 @@ job::Input Borrower::input_at(const files::Location& location, files::Acquaintan
 }
 
 std::uint64_t Borrower::hash_of(const job::Input& input, files::Acquaintance acquaintance) {
-  return ask<std::uint64_t>(line_, request_for_hash(input, acquaintance));
+  return ask<std::uint64_t>(line_, {.verb = Verb::hash_of,
+                                    .location = {input.path},
+                                    .input = input,
+                                    .acquaintance = acquaintance});
 }
 
-std::uint64_t Borrower::hash_of_other_copy(const job::Input& input,
-                                           files::Acquaintance acquaintance) {
+/// The call is kept, since a handshake takes longer than reading a small input.
+std::optional<Answer> Borrower::ask_about_copy(const Heading& question) {
   constexpr std::chrono::seconds kPatience{10};
-  const std::string& path = input.path;
-  if (!is_lent(job_, path) || shares(directory_of(path)) || line_.is_silent()) return 0;
-  const auto stamp = line_.try_once({.verb = Verb::stamp_of, .location = {path}},
-                                    SubmitterLine::just_answer, kPatience);
-  const std::uint64_t theirs = stamp ? result_in<files::Stamp>(*stamp).value : 0;
-  if (theirs == 0 || theirs == files::stamp_of(path).value) return 0;
-  const auto hash =
-      line_.try_once(request_for_hash(input, acquaintance), SubmitterLine::just_answer);
-  return hash ? result_in<std::uint64_t>(*hash) : 0;
+  const auto hear = [this](std::unique_ptr<Call>& call) {
+    Answer answer = call->answer();
+    if (!answer.is_crowded) call_about_copies_ = std::move(call);
+    return answer;
+  };
+  if (std::unique_ptr<Call> call = std::move(call_about_copies_)) {
+    try {
+      call->send(encoding::encode(question));
+      return hear(call);
+    } catch (const NoAnswer&) {  // Another submitter may have taken over.
+    }
+  }
+  return line_.try_once(question, hear, kPatience);
+}
+
+bool Borrower::has_other_copy(const job::Input& input) {
+  const Heading question = question_about_copy(Verb::has_other_copy, input);
+  // A link may lead out of a shared directory.
+  const auto is_shared = [&](const std::string& path) {
+    return shares(directory_of(path)) && shares(directory_of(files::entry_of(path)));
+  };
+  if (line_.is_silent() || std::ranges::all_of(question.names, is_shared)) return false;
+  const std::string key = encoding::encode(question);
+  if (settled_.contains(key)) return false;
+  const auto answer = ask_about_copy(question);
+  if (!answer) return false;
+  if (answer->kind == Answer::Kind::no) settled_.insert(key);
+  return answer->kind == Answer::Kind::yes;
+}
+
+bool Borrower::is_alike(const job::Input& input, files::Acquaintance acquaintance) {
+  const auto ask_about = [&](const job::Input& what) {
+    return ask<std::optional<bool>>(line_, question_about_copy(Verb::is_alike, what, acquaintance));
+  };
+  if (const std::optional<bool> answer = ask_about(input)) return *answer;
+  // The submitter has only the file of links.
+  return ask_about({.path = input.path, .hash = files::hash_of(input.path)}).value_or(false);
 }
 
 std::vector<std::string> Borrower::aliases_among(const files::Location& location,
@@ -178,12 +203,7 @@ Answer answer_about_input(const job::Job& job, const Heading& heading) {
   if (heading.verb == Verb::checksum)
     return answer_with(
         in_shares(stamp.bytes, std::bind_front(files::checksum_share, location), std::bit_xor()));
-  files::watch_mappings(path);
-  const auto hash = [&](files::Share share) {
-    return files::hash_share(heading.input, path, heading.acquaintance, share);
-  };
-  return answer_with(
-      in_shares(stamp.bytes, hash, std::bind_front(files::join_shares, heading.input)));
+  return answer_with(hash_here(heading.input, path, heading.acquaintance));
 }
 
 FileDescriptor open_to_lend(const job::Job& job, const std::string& path) {

@@ -5,6 +5,8 @@
 // keys cannot read the user's other files there.
 #pragma once
 
+#include <set>
+
 #include "base/files/lender.h"
 #include "cluster/node/submitter/line.h"
 
@@ -19,8 +21,8 @@ class Borrower final : public files::Lender {
   files::Stamp stamp_of(const std::string& path) override;
   job::Input input_at(const files::Location& location, files::Acquaintance acquaintance) override;
   std::uint64_t hash_of(const job::Input& input, files::Acquaintance acquaintance) override;
-  std::uint64_t hash_of_other_copy(const job::Input& input,
-                                   files::Acquaintance acquaintance) override;
+  bool has_other_copy(const job::Input& input) override;
+  bool is_alike(const job::Input& input, files::Acquaintance acquaintance) override;
   std::vector<std::string> aliases_among(const files::Location& location,
                                          std::vector<std::string> names) override;
   std::uint64_t identity_of(const std::string& path) override;
@@ -28,14 +30,17 @@ class Borrower final : public files::Lender {
 
  private:
   bool shares(const std::string& directory) const;
+  std::optional<Answer> ask_about_copy(const Heading& question);
 
   const job::Job& job_;
   SubmitterLine line_;
+  std::unique_ptr<Call> call_about_copies_;
+  std::set<std::string> settled_;  // Questions about copies that need not be asked again.
 };
 
 // The submitter's end. These throw what the worker is to be told.
 
-/// For any heading about an input but `read`.
+/// For any heading about an input but `read`, and those of own_copies.h.
 Answer answer_about_input(const job::Job& job, const Heading& heading);
 FileDescriptor open_to_lend(const job::Job& job, const std::string& path);
 /// `request` is an encoded files::Runs.

@@ -21,6 +21,8 @@ struct Heading {
     stamp_of,
     input_at,
     hash_of,
+    has_other_copy,  // Another heading may follow its answer.
+    is_alike,
     aliases_among,
     identity_of,
     checksum,
@@ -34,7 +36,8 @@ struct Heading {
   job::Input input;
   files::Acquaintance acquaintance = files::Acquaintance::none;
   std::vector<std::string> names;
-  TESSEL_FIELDS(verb, file, obsolete, location, input, acquaintance, names)
+  std::vector<files::Stamp> stamps;  // Of the files in `names`, on the asker's machine.
+  TESSEL_FIELDS(verb, file, obsolete, location, input, acquaintance, names, stamps)
 
   bool is_about_input() const { return verb >= Verb::files_named; }
 };

@@ -60,11 +60,20 @@ class Receiver::Transfer final : public net::Server::Session {
     next_ = nullptr;
   }
 
+  void answer_and_stay(Kind kind) {
+    connection_->send(encoding::encode(
+        Answer{.kind = kind, .is_crowded = receiver_.callers_ > net::most_strangers()}));
+  }
+
   void take_heading(const std::string& frame) {
     const std::optional<Heading> heading = encoding::decode<Heading>(frame);
     if (!heading) throw WorldError("the heading is malformed");
     heading_ = *heading;
     if (!heading_.is_about_input()) return begin_output();
+    if (heading_.verb == Verb::has_other_copy)
+      return answer_and_stay(has_other_copy(heading_) ? Kind::yes : Kind::no);
+    if (heading_.verb == Verb::is_alike)
+      return end_with({.text = encoding::encode(receiver_.copies_.is_alike(heading_))});
     if (heading_.verb != Verb::read) return end_with(answer_about_input(receiver_.job_, heading_));
     outgoing_ = open_to_lend(receiver_.job_, heading_.location.path);
     next_ = &Transfer::send_runs;
@@ -143,8 +152,7 @@ class Receiver::Transfer final : public net::Server::Session {
 
   void send_runs(const std::string& request) {
     const std::string bytes = read_runs(outgoing_, request);
-    connection_->send(
-        encoding::encode(Answer{.is_crowded = receiver_.callers_ > net::most_strangers()}));
+    answer_and_stay(Kind::yes);
     connection_->send(bytes);
   }
 

@@ -7,6 +7,7 @@
 #include "cluster/net/server.h"
 #include "cluster/node/job_directory.h"
 #include "cluster/node/output_places.h"
+#include "cluster/node/submitter/own_copies.h"
 
 namespace tessel::node {
 
@@ -27,6 +28,7 @@ class Receiver {
   std::mutex mutex_;  // For the next two, and for making stages and signs.
   OutputPlaces places_;
   std::map<std::string, std::weak_ptr<ArrivingFile>> arriving_;  // By their staged names.
+  OwnCopies copies_;
   net::Server server_;
 };
 
