@@ -267,8 +267,7 @@ class Explainer {
          {"if the inner results would outgrow their data", "else"}},
         {If::Asks::if_updates_are_few, {"if the updates are few beside their target", "else"}},
         {If::Asks::if_rows_are_long, {"if the rows are long enough to store their bounds", "else"}},
-        {If::Asks::if_rows_are_whole,
-         {"", "or, if there are too few rows to keep each on one tile"}},
+        {If::Asks::if_rows_are_at_hand, {"", "or, if moving its arrays would cost too much"}},
         {If::Asks::if_fetching_pays, {"", "or, if that would cost more than whole copies"}},
         {If::Asks::if_first_trip, {"on the first trip only", ""}}};
     nested(span, kHeadings.at(branch.asks).first, branch.then);
@@ -297,6 +296,22 @@ class Explainer {
       if (combine != Combine::none) total(combine, "`" + program_.source.variables[id].name + "`");
   }
 
+  void describe(const PrivateLoop& loop, Span span) {
+    const bool is_alone = std::ranges::none_of(loop.operands, &PrivateLoop::Rows::count_followed);
+    say(span, is_alone ? "private loop: one process runs it from start to end"
+              : loop.strip == 1
+                  ? "private loop: each index runs it from start to end"
+                  : fmt::format("private loop: {} indices at a time run it from start to end",
+                                loop.strip));
+    for (const PrivateLoop::Rows& rows : loop.operands)
+      say(span,
+          rows.writes ? "store " + name(rows.array) + " in place, or move it there and back"
+          : is_alone || rows.count_followed() > 0
+              ? "read " + name(rows.array) + " in place, or fetch it"
+              : "read " + name(rows.array) + ", of which each process gets a copy",
+          1);
+  }
+
   void describe(const Members& members, Span span) {
     say(span, "each: members are dealt to processes as they come free, and send no messages");
     Explainer body(bodies_[members.body], is_brief_ ? Detail::brief : Detail::all);
@@ -312,11 +327,7 @@ class Explainer {
     const std::string why = statement.remark.empty() ? "" : "; it ends because " + statement.remark;
     match(
         statement.node, [&](const Sweep& s) { describe(s, statement.span); },
-        [&](const Recurrence& s) {
-          tell("the loop moves inside one pass, which takes each row from end to end");
-          for (const Task& task : s.sweep.tasks)
-            if (std::get<Store>(task.work).kept) say(task.span, describe(task), 1);
-        },
+        [&](const PrivateLoop& s) { describe(s, statement.span); },
         [&](const Fetching& s) {
           std::vector<std::string> arrays;
           for (ArrayId array : s.arrays) arrays.push_back(name(array));

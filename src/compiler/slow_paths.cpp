@@ -176,7 +176,11 @@ class Pricer {
   }
 
   void price(const Fetching& fetching, Span span) { price(fetching.sweep, span); }
-  void price(const Recurrence& recurrence, Span span) { price(recurrence.sweep, span); }
+
+  void price(const PrivateLoop& loop, Span) {
+    price_step();
+    for (const PrivateLoop::Rows& rows : loop.operands) pay(traffic(program_.arrays[rows.array]));
+  }
 
   void price(const Sweep& sweep, Span) {
     price_step();

@@ -21,12 +21,11 @@ std::vector<const Block*> distinct_blocks(const Statement& statement) {
 
 bool makes_checks(const Program& program, const Statement& statement) {
   EffectAnalysis effects(program);
-  const auto* sweep =
-      statement.as<Recurrence>() ? &statement.as<Recurrence>()->sweep : statement.as<Sweep>();
+  const auto* sweep = statement.as<Sweep>();
   for (const Task& task : sweep ? std::span(sweep->tasks) : std::span<const Task>())
     for (const Expr* value : values_of(task))
       if (effects.of(*value).can_fail) return true;
-  return statement.as<Deliver>() && effects.of(statement).can_fail;
+  return (statement.as<Deliver>() || statement.as<PrivateLoop>()) && effects.of(statement).can_fail;
 }
 
 void add_cost(const Program& program, const Block& block, TripCost& cost) {
@@ -42,7 +41,8 @@ void add_cost(const Program& program, const Block& block, TripCost& cost) {
     if (const auto* sweep = statement.as<Sweep>())
       if (const auto* lines = std::get_if<Lines>(&sweep->tasks[0].work))
         cost.rounds += program.reductions[lines->reduction].is_scan();
-    cost.passes += statement.as<Sweep>() || statement.as<Recurrence>() || statement.as<Traversal>();
+    cost.passes +=
+        statement.as<Sweep>() || statement.as<PrivateLoop>() || statement.as<Traversal>();
     const auto* branch = statement.as<If>();
     if (!branch ||
         (branch->asks != If::Asks::the_program && branch->asks != If::Asks::if_first_trip))

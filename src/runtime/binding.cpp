@@ -41,33 +41,12 @@ Binding::Binding(Worker& worker, const plan::Sweep& sweep, std::span<Instance* c
 
   for (std::uint32_t i = 0; i < operands_.size(); ++i)
     if (sweep.operands[i].writes) written_.push_back(i);
-  if (sweep.recurrence)
-    splits_rows_ =
-        collectives::combine_all(worker.team, splits_own_rows(arrays), std::logical_or());
   for (std::uint32_t i = 0; i < operands_.size(); ++i) {
     const plan::Operand& operand = sweep.operands[i];
     if (const auto producer = producer_of(i); producer && !skew_of(*producer).on_ghosts)
       if (operand.before + operand.after > 0 || operand.access != sweep.operands[*producer].access)
         awaited_.push_back(i);
   }
-}
-
-bool Binding::splits_own_rows(std::span<Instance* const> arrays) const {
-  const int last = region_.rank - 1;
-  const auto rows_of = [&](const Instance& array, const dense::Box& tile) {
-    dense::Box rows{last};
-    std::copy_n(tile.low.begin(), last, rows.low.begin());
-    std::copy_n(tile.high.begin(), last, rows.high.begin());
-    const bool is_whole = tile.rank == last || tile.extent(last) == array.region.ranges[last].count;
-    return rows.empty() ? dense::Box{last} : is_whole ? std::optional(rows) : std::nullopt;
-  };
-  const Instance& anchor = *arrays.back();
-  for (std::size_t t = 0; t < anchor.dense->tiles().size(); ++t) {
-    const auto rows = rows_of(anchor, anchor.dense->tiles()[t].box);
-    for (std::uint32_t i : written_)
-      if (!rows || rows != rows_of(*arrays[i], arrays[i]->dense->tiles()[t].box)) return true;
-  }
-  return false;
 }
 
 std::optional<std::uint32_t> Binding::producer_of(std::uint32_t operand) const {
@@ -211,9 +190,9 @@ void Binding::bind_operands(std::span<Instance* const> arrays) {
       expanded_.insert_or_assign(i, Expansion(sweep_.operands[i], indices_[i], *arrays[i]));
   std::erase_if(moved_, [&](std::uint32_t i) { return !is_dense(i, arrays); });
   for (std::uint32_t i : moved_) {
-    const bool is_produced = producer_of(i) || (sweep_.recurrence && is_written(arrays[i], arrays));
+    const bool is_produced = producer_of(i).has_value();
     TESSEL_CHECK(!(sweep_.operands[i].writes || is_produced || skew_of(i).on_ghosts) ||
-                     arrays[i]->layout == layout_ || sweep_.recurrence,
+                     arrays[i]->layout == layout_,
                  "an operand that is written, or used on ghosts, must lie with the anchor");
     operands_[i].aim(setting, sweep_.operands[i], indices_[i], *arrays[i]->dense, is_produced);
     // A copy would not show what the sweep itself writes, so a written array's stay apart.

@@ -53,8 +53,6 @@ class Binding {
   std::int64_t slabs() const { return slabs_; }
   std::int64_t elements() const { return elements_; }
   std::int64_t largest_block() const { return largest_block_; }
-  /// Whether a recurrence cannot run on these layouts.
-  bool splits_rows() const { return splits_rows_; }
   bool fetches() const { return !fetched_.empty() || expands(); }
   std::size_t copied_bytes() const {
     std::size_t bytes = 0;
@@ -79,7 +77,6 @@ class Binding {
     return arrays[operand]->dense &&
            (sweep_.operands[operand].reads || sweep_.operands[operand].writes);
   }
-  bool splits_own_rows(std::span<Instance* const> arrays) const;
   bool slide(std::uint32_t operand, const dense::Affine& indices, const Instance& array);
   void find_moved_operands(bool all, std::span<Instance* const> arrays);
   void refuse_strays(std::span<Instance* const> arrays) const;
@@ -99,7 +96,6 @@ class Binding {
   std::vector<Shape> shapes_;
   dense::SharedLayout layout_;
 
-  bool splits_rows_ = false;
   bool is_bound_ = false;
   std::vector<std::int64_t> values_;
   std::vector<dense::Affine> indices_;

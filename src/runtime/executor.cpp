@@ -252,6 +252,14 @@ void Executor::execute(const plan::Traversal& traversal) {
   if (traversal.reduction) after_combining({&*traversal.reduction, 1});
 }
 
+void Executor::execute(const plan::PrivateLoop& loop) {
+  Kept& kept = kept_[current_];
+  if (!kept.private_loop) kept.private_loop = std::make_unique<PrivateLoopStep>(worker_, loop);
+  worker_.frame.set(loop.done, kept.private_loop->run());
+  // Its copies can be as large as its arrays, so they are kept only once the step runs again.
+  if (!std::exchange(kept.has_run, true)) kept.private_loop.reset();
+}
+
 void Executor::execute(const plan::StartHalo& start) {
   // Others wait for a worker to join a round, so a short halo is better sent just after it has.
   const std::int64_t kMostElementsToDelay = threshold<std::int64_t>(1 << 17, 8);

@@ -9,6 +9,7 @@
 #include "runtime/fourier_step.h"
 #include "runtime/line_sweeper.h"
 #include "runtime/meter.h"
+#include "runtime/private_loop.h"
 #include "runtime/query_steps.h"
 #include "runtime/sweeper.h"
 #include "runtime/traverser.h"
@@ -31,6 +32,7 @@ class Executor {
     std::unique_ptr<FetchingSweeper> fetching_sweeper;
     std::unique_ptr<LineSweeper> line_sweeper;
     std::unique_ptr<Traverser> traverser;
+    std::unique_ptr<PrivateLoopStep> private_loop;
     KeptList list;
     std::unique_ptr<FourierStep> fourier;
     std::unique_ptr<dense::Gather> gather;
@@ -63,6 +65,7 @@ class Executor {
   void execute(const plan::Fail& fail);
   void execute(const plan::ListPattern& list);
   void execute(const plan::Traversal& traversal);
+  void execute(const plan::PrivateLoop& loop);
   void execute(const plan::Members& members) { worker_.loops.run_step(members); }
   /// The other kinds keep nothing from one time to the next.
   void execute(const auto& step) { run_step(worker_, step); }

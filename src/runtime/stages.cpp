@@ -110,9 +110,7 @@ void Stages::run(const Binding& binding) {
   for (std::size_t i = 0; i < workspaces_used_; ++i) lay_out(worker_.workspaces[i], binding);
   if (appender_ && appender_->is_hopeless()) return;
   if (appender_ && appender_->support()) return run_supported(binding);
-  if (sweep_.recurrence) {
-    run_recurrence(binding);
-  } else if (workspaces_used_ == 1) {
+  if (workspaces_used_ == 1) {
     run_alone(binding, stages_);
   } else if (binding.shares().size() >= workspaces_used_ || in_any_order(stages_)) {
     run_together(binding, stages_);
@@ -227,20 +225,6 @@ void Stages::run_together(const Binding& binding, Pass pass) {
         run_slab(worker_.workspaces[thread], binding, pass, shares[i], slab);
     });
   }
-}
-
-/// Blocks would cut the rows, so each thread takes some rows of each tile, whole.
-void Stages::run_recurrence(const Binding& binding) {
-  const auto parts = std::int64_t(workspaces_used_);
-  worker_.threads.run(parts, [&](int thread, std::int64_t part) {
-    for (const Binding::Share& share : binding.shares()) {
-      Box box = share.blocks.box();
-      box.high[0] = box.low[0] + box.extent(0) * (part + 1) / parts;
-      box.low[0] += share.blocks.box().extent(0) * part / parts;
-      if (!box.empty())
-        run_on(box, worker_.workspaces[parts > 1 ? thread : 0], binding, stages_[0], share);
-    }
-  });
 }
 
 /// Stores carry their turns, so the order in which they are listed changes nothing.

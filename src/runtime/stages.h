@@ -63,7 +63,6 @@ class Stages {
   void lay_out(Workspace& workspace, const Binding& binding) const;
   void run_alone(const Binding& binding, Pass pass);
   void run_together(const Binding& binding, Pass pass);
-  void run_recurrence(const Binding& binding);
   void run_supported(const Binding& binding);
   /// If the stage has columns, the box may be no larger than a block.
   void run_on(const dense::Box& box, Workspace& workspace, const Binding& binding,

@@ -43,8 +43,6 @@ void Sweeper::run_instead(const std::function<void(const Binding&)>& work,
     values_[i] = worker_.frame.get<std::int64_t>(slots_[i]);
 
   Binding& binding = current_binding();
-  if (sweep_.recurrence) worker_.frame.set(sweep_.recurrence->done, !binding.splits_rows());
-  if (binding.splits_rows()) return;
   binding.update(arrays_, values_);
   binding.open(arrays_);
   work(binding);
@@ -84,8 +82,7 @@ bool Sweeper::is_better_expanded(std::size_t access) {
   const auto visits = dense::checked_size(worker_.frame.region(sweep_.region, sweep_.rank));
   const auto* append = std::get_if<plan::Append>(&sweep_.stages.back().actions.back());
   const bool visits_all = !append || !append->support;
-  if (sweep_.recurrence || size / tiles < kSmallTile || !visits ||
-      (visits_all && *visits / tiles > plan::kMostVisits))
+  if (size / tiles < kSmallTile || !visits || (visits_all && *visits / tiles > plan::kMostVisits))
     return false;
   if (access < sweep_.operands.size()) {
     const plan::Operand& operand = sweep_.operands[access];

@@ -290,7 +290,7 @@ def warnings_of(tessel, body, n):
         ("a = b@(k, 0) + a", "is not known beforehand"),
         ("a = b@(lag, 0) + b@(1, 0) + a", "is not known beforehand"),
         ("a = b@(lag * n div 5, 0) + a", "is not known beforehand"),
-        ("for t in 0..n * n { a[0, t % n] += a[1, 2] }", "does so little"),
+        ("for t in 0..n * n { [i in 0..2] a[i, t % n] += a[1, 2] }", "does so little"),
         ("for t in 0..n { [r in 0..n] a[r, t] = a[r - 1, t - 1] }", "down the columns"),
         ("var p: [0..n * n, 0..3] f64 = 1; p[0, k % 3] = k; total += sum(p)", "whole vectors"),
         ("var p: [0..n * n, 0..12] f64 = 1; for t in 0..50 { p[0, t % 12] = t; total += sum(p * p) }", "whole vectors"),

@@ -127,6 +127,22 @@ def test_eikonal_times_bend_round_a_slow_body(tessel, way):
     np.testing.assert_allclose(out["picks"], [expected[0, 36], expected[22, 5], 0], atol=1e-8)
 
 
+def test_travel_times_find_a_smooth_earth(tessel):
+    def earth(x, y):
+        return 1 + 0.05 * np.sin(x / 5) * np.cos(y / 6)
+
+    stations = np.random.default_rng(1).uniform(2, 28, (24, 2))
+    a, b = np.nonzero(np.linalg.norm(stations[:, None] - stations, axis=2) > 5)
+    path = np.linspace(stations[a], stations[b], 50)
+    picks = earth(path[..., 0], path[..., 1]).mean(0) * np.linalg.norm(stations[a] - stations[b], axis=1)
+    for name, values in dict(sources=stations, source_of=a, receivers=stations[b], picks=picks).items():
+        np.save(tessel.directory / name, values)
+    _, out = run(tessel, "travel_times", "-n 3", n=31, passes=3, inner=40, smoothing=5, samples=2)
+    x, y = np.mgrid[9:22, 9:22]
+    assert np.abs(out["slowness"][x, y] - earth(x, y)).max() < 0.015
+    assert out["coverage"].sum() == pytest.approx(picks.sum(), rel=0.05)
+
+
 def test_eikonal_ends_when_the_front_can_reach_no_more(tessel):
     velocity = np.full((23, 37), 1500, np.float32)
     velocity[:, 30] = 0

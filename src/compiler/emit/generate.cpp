@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "compiler/emit/operands.h"
+#include "compiler/emit/private_loops.h"
 #include "compiler/emit/products.h"
 #include "compiler/emit/reducers.h"
 #include "compiler/emit/sweeps.h"
@@ -175,9 +176,7 @@ class PlanWriter {
                      settle.prefer_order, settle.layer_rank, settle.free_rank});
   }
 
-  void write(const Recurrence& recurrence) {
-    write(recurrence.sweep, plan::Recurrence{recurrence.downward, writer_.slot(recurrence.done)});
-  }
+  void write(const PrivateLoop& loop) { add(write_private_loop(writer_, loop)); }
 
   void write(const Fetching& fetching) {
     const StepId step = here();
@@ -185,8 +184,8 @@ class PlanWriter {
     action<plan::Sweep>(step).fetching = {fetching.arrays, writer_.slot(fetching.done)};
   }
 
-  void write(const Sweep& sweep, std::optional<plan::Recurrence> recurrence = {}) {
-    auto& spans = plan_.steps[add(write_sweep(writer_, sweep, recurrence))].spans;
+  void write(const Sweep& sweep) {
+    auto& spans = plan_.steps[add(write_sweep(writer_, sweep))].spans;
     spans.clear();
     for (const Task& task : sweep.tasks) {
       if (!std::ranges::count(spans, task.span)) spans.push_back(task.span);

@@ -41,28 +41,6 @@ class NestWriter {
     return code;
   }
 
-  /// A few rows go side by side: each step of one waits for the step before, but not for the
-  /// others.
-  std::string write_recurrence(bool downward, bool checks) const {
-    const std::string step = fmt::format(
-        "const int64_t p{0} = first + l;\n{1}{{\nconst int64_t x = {2};\n{3}{4}}}\n", last_ - 1,
-        index(last_ - 1, "first + l") + start_row() + nest_.per_row,
-        downward ? "length - 1 - trip" : "trip", checks ? "" : "tk::Speculative k{context};\n",
-        index(last_, fmt::format("low{} + x", last_)) + nest_.per_index);
-    const auto rows = [&](const std::string& count) {
-      return fmt::format(
-          "for (int64_t trip = 0; trip < length; ++trip)\n#pragma GCC ivdep\n#pragma GCC unroll 1\n"
-          "for (int64_t l = 0; l < {}; ++l) {{\n{}}}\n",
-          count, step);
-    };
-    return fmt::format(
-        "{0}int64_t first = low{1};\nfor (; first + tk::kLanes <= high{1}; first += "
-        "tk::kLanes)\n{2}"
-        "if (first < high{1})\n{3}{4}",
-        open_loops(last_ - 1), last_ - 1, rows("tk::kLanes"),
-        rows(fmt::format("high{} - first", last_ - 1)), std::string(last_ - 1, '}'));
-  }
-
   /// An operand can be addressed from its leader's pointer (see `find_leaders`) only if both have
   /// the same steps, which a fetched copy may not. This emits the test, and a fallback that runs
   /// the block row by row.
@@ -392,16 +370,11 @@ bool can_fail(Writer& writer, const loops::Nest& nest) {
 }
 
 plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Operands& operands,
-                               const loops::Pipeline& pipeline, const loops::Nest& nest,
-                               const std::optional<plan::Recurrence>& recurrence) {
+                               const loops::Pipeline& pipeline, const loops::Nest& nest) {
   const NestWriter nest_writer(writer, region, operands, pipeline, nest);
   const std::string store = nest_writer.store_lanes();
   const std::string guard = nest_writer.fall_back_to_rows();
   const bool checks = can_fail(writer, {.per_index = nest.per_index});
-  if (recurrence)
-    return writer.add_kernel(KernelKind::block,
-                             guard + "tk::Checked k{context};\n" +
-                                 nest_writer.write_recurrence(recurrence->downward, checks));
   const bool may_speculate = is_repeatable(nest) && !may_do_harm(writer, nest);
   const bool is_hasty = may_speculate && may_speculate_stores(writer, nest);
   if (!checks && !is_hasty)

@@ -21,7 +21,6 @@ bool can_fail(Writer& writer, const loops::Nest& nest);
 
 /// Spells one of the pipeline's nests as loops over a block, and adds it as a kernel::BlockKernel.
 plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Operands& operands,
-                               const loops::Pipeline& pipeline, const loops::Nest& nest,
-                               const std::optional<plan::Recurrence>& recurrence = {});
+                               const loops::Pipeline& pipeline, const loops::Nest& nest);
 
 }  // namespace tessel::emit

@@ -205,7 +205,7 @@ std::string Writer::expression(const Expr& expr, const ElementName& element) {
       return fmt::format("tk::checked_range(k, {}, {})", add_check({tree::kRangeIsTooLong, false, expr.span}), operands());
     case Op::product: return generic("product");
     case Op::axis: return fmt::format("tk::axis({}, {})", operand(0), expr.id);
-    case Op::element: return element(expr);
+    case Op::element: return element ? element(expr) : element_(expr);
     case Op::extern_call: return fmt::format("{}(k{}{})", extern_caller(expr), expr.operands.empty() ? "" : ", ", operands());
     // clang-format on
     case Op::region_of:
@@ -342,6 +342,16 @@ std::string Writer::block_with_counts(const tree::Block& step, VariableId state)
   return code;
 }
 
+std::string Writer::block_with_arrays(const tree::Block& code, ElementName element,
+                                      OwnStatement own) {
+  element_ = std::move(element);
+  own_statement_ = std::move(own);
+  const std::string written = block(code, "");
+  element_ = {};
+  own_statement_ = {};
+  return written;
+}
+
 std::string Writer::copy(const std::string& target, const std::string& value, const Type& of) {
   constexpr std::size_t kMostBytes = 128;
   if (size_of(of) > kMostBytes || (of.fields.empty() && !of.is_complex()))
@@ -439,6 +449,8 @@ std::string Writer::failure(const tree::Fail& fail, Span span) {
 }
 
 std::string Writer::statement(const tree::Stmt& stmt) {
+  if (own_statement_)
+    if (const auto code = own_statement_(stmt)) return *code;
   return match(
       stmt.node,
       [&](const tree::Declare& s) {

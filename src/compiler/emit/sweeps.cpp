@@ -12,9 +12,7 @@ namespace tessel::emit {
 namespace {
 
 void write_stages(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
-  const loops::Pipeline pipeline =
-      loops::pipeline_for(writer.program, sweep,
-                          out.recurrence ? loops::IndexOrder::along_rows : loops::IndexOrder::any);
+  const loops::Pipeline pipeline = loops::pipeline_for(writer.program, sweep);
   for (const Type& column : pipeline.columns) out.columns.add(size_of(column));
 
   auto stage = pipeline.stages.begin();
@@ -23,8 +21,8 @@ void write_stages(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
     plan::Stage written{skew_of(sweep, tasks.front()), stage->before, stage->in_lanes};
     if (const auto when = tasks.front().when) written.when = writer.slot(*when);
     for (const loops::Nest& nest : stage->nests) {
-      written.actions.push_back(plan::Compute{
-          write_loop_nest(writer, sweep.region, operands, pipeline, nest, out.recurrence)});
+      written.actions.push_back(
+          plan::Compute{write_loop_nest(writer, sweep.region, operands, pipeline, nest)});
       out.can_fail |= can_fail(writer, nest);
     }
     std::ranges::copy(stage++->after, std::back_inserter(written.actions));
@@ -39,12 +37,10 @@ void write_stages(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
 
 }  // namespace
 
-plan::Sweep write_sweep(Writer& writer, const Sweep& sweep,
-                        std::optional<plan::Recurrence> recurrence) {
+plan::Sweep write_sweep(Writer& writer, const Sweep& sweep) {
   plan::Sweep out{.region = writer.slot(sweep.region.variable),
                   .rank = sweep.region.rank(),
                   .sharing = sweep.sharing,
-                  .recurrence = recurrence,
                   .ordered = sweep.ordered};
   if (std::holds_alternative<Lines>(sweep.tasks[0].work))
     write_lines(writer, sweep, out);
@@ -52,12 +48,12 @@ plan::Sweep write_sweep(Writer& writer, const Sweep& sweep,
     write_stages(writer, sweep, out);
 
   const auto written = std::ranges::find(out.operands, true, &plan::Operand::writes);
-  if (written != out.operands.end() && !recurrence)
+  if (written != out.operands.end())
     out.anchor = written->access;
   else if (sweep.anchor)
     out.anchor = access_of(writer, *sweep.anchor, out.rank);
   for (plan::Operand& read : out.operands)
-    read.is_snapshot = !recurrence && std::ranges::any_of(out.operands, [&](const auto& other) {
+    read.is_snapshot = std::ranges::any_of(out.operands, [&](const auto& other) {
       return other.writes && other.stage == read.stage && other.access.array == read.access.array &&
              other.access != read.access;
     });

@@ -27,6 +27,8 @@ class Writer {
  public:
   /// How a sweep's kernel spells an element.
   using ElementName = std::function<std::string(const Expr&)>;
+  /// The code of a statement, unless it is plain scalar code.
+  using OwnStatement = std::function<std::optional<std::string>(const tree::Stmt&)>;
 
   explicit Writer(const Program& program);
 
@@ -47,6 +49,8 @@ class Writer {
                                 const std::function<bool(const Expr&)>& is_erratic);
   /// The same for a step that ir::only_counts. It adds to the C++ variable `counts`.
   std::string block_with_counts(const tree::Block& step, VariableId state);
+  /// The same for the code of a PrivateLoop.
+  std::string block_with_arrays(const tree::Block& code, ElementName element, OwnStatement own);
 
   plan::Slot slot(VariableId variable) const { return slots_.at(variable); }
   std::pair<plan::Slot, plan::Slot> slots_of(ProcedureId id) const { return frames_.at(id); }
@@ -104,6 +108,8 @@ class Writer {
   std::vector<KernelSource::Named> definitions_, pieces_;
   std::function<bool(const Expr&)> is_erratic_;
   std::optional<VariableId> counted_;
+  ElementName element_;
+  OwnStatement own_statement_;
   int loop_depth_ = 0;
   bool calls_library_ = false;
 };

@@ -60,6 +60,9 @@ class Printer {
           line(name(s.variable) + " := " + (s.value ? show(*s.value) : "zeros"));
         },
         [&](const tree::Assign& s) { line(show(s.target) + " = " + show(s.value)); },
+        [&](const tree::Parallel& s) {
+          line(name(ArrayId(s.array.value)) + "[" + show(s.subscripts) + "] = " + show(s.value));
+        },
         [&](const tree::If& s) {
           nested("if " + show(s.condition), s.then);
           if (!s.otherwise.empty()) nested("else", s.otherwise);
@@ -125,7 +128,11 @@ class Printer {
   void add(const Statement& statement) {
     match(
         statement.node, [&](const Scalar& s) { add(s.code); }, [&](const Sweep& s) { add(s); },
-        [&](const Recurrence& s) { nested("in order along rows", std::vector{s.sweep}); },
+        [&](const PrivateLoop& s) {
+          nested(
+              fmt::format("private loop over {}, {} at a time", name(s.region.variable), s.strip),
+              s.code);
+        },
         [&](const Fetching& s) { nested("fetching what it reads", std::vector{s.sweep}); },
         [&](const If& s) {
           nested("if " + name(s.condition), s.then);

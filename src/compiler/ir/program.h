@@ -1,9 +1,9 @@
 // The intermediate representation: a program as sweeps, scalar code and communication.
 //
 // Expressions are those of the checked tree, with three restrictions. They hold no reduction and
-// no `region_of`. They name arrays only inside sweeps, and only at subscripts in the normal form of
-// ir/affine.h. And a sweep's index in dimension d is always the variable Program::indices[d], so
-// that sweeps join without renaming.
+// no `region_of`. Outside a PrivateLoop, they name arrays only inside sweeps, and only at
+// subscripts in the normal form of ir/affine.h. And a sweep's index in dimension d is always the
+// variable Program::indices[d], so that sweeps join without renaming.
 #pragma once
 
 #include <array>
@@ -180,12 +180,21 @@ struct Sweep {
   std::vector<int> ordered;       // If it is shared `in_order`; as in plan::Sweep.
 };
 
-/// A sweep that takes its last dimension in order, as plan::Recurrence says. A task sees what all
-/// tasks stored at earlier indices of its row, so the passes leave it as it is.
-struct Recurrence {
-  Sweep sweep;
-  bool downward = false;
-  VariableId done;
+/// See plan/private_loop.h. The passes leave it as it is.
+struct PrivateLoop {
+  using Rows = plan::RowsOf<VariableId>;
+  Region region;
+  /// What one index does: scalar code that also names elements, each of which is inside its array
+  /// wherever it is reached. A store is a tree::Parallel without indices or a mask.
+  tree::Block code;
+  std::vector<Rows> operands;
+  /// If over 1, so many indices of the last dimension go through the code side by side. It then has
+  /// loops across them, whose counter is that index.
+  int strip = 1;
+  /// Whether, within each outermost loop, the subscripts of a stored array differ only by
+  /// constants.
+  bool has_evident_overlaps = false;
+  VariableId trips, done;
 };
 
 /// As plan::Fetching. Its one task stores to an array of its own, and the passes leave it as it is.
@@ -214,11 +223,11 @@ struct If {
     if_inner_results_are_many,
     if_updates_are_few,
     if_rows_are_long,
-    if_rows_are_whole,  // Has only an `otherwise`, which does what a Recurrence could not.
-    if_fetching_pays,   // Likewise for a Fetching.
-    if_first_trip,      // Has only a `then`, whose results a loop keeps.
-    if_deferred,        // Its `then` puts work off, or does what was put off (`defer_updates`).
-    if_inside,          // Has only an `otherwise`, which reports a read outside an array.
+    if_rows_are_at_hand,  // Has only an `otherwise`, which does what a PrivateLoop could not.
+    if_fetching_pays,     // Likewise for a Fetching.
+    if_first_trip,        // Has only a `then`, whose results a loop keeps.
+    if_deferred,          // Its `then` puts work off, or does what was put off (`defer_updates`).
+    if_inside,            // Has only an `otherwise`, which reports a read outside an array.
   };
   Asks asks = Asks::the_program;
 };
@@ -351,7 +360,7 @@ using plan::Swap;
 
 struct Statement {
   std::variant<Scalar, If, Repeat, Scope, Exit, Call, Return, Iteration, Declare, Release, Alias,
-               Swap, Settle, Prepare, Sweep, Recurrence, Fetching, StartHalo, Round, Deliver,
+               Swap, Settle, Prepare, Sweep, PrivateLoop, Fetching, StartHalo, Round, Deliver,
                Fourier, Gather, Scatter, Multiply, Print, Fail, Measure, Read, Write, TestPattern,
                TestRoom, ListPattern, Assemble, Clear, Traversal, MultiplyMatrices, Members,
                Contribute>

@@ -28,6 +28,40 @@ bool is_over_one_of(const Program& program, const Region& region, const Touched<
   return std::ranges::any_of(arrays.read, is_over) || std::ranges::any_of(arrays.written, is_over);
 }
 
+Effects effects_of(const Program& program, EffectAnalysis& analysis, const PrivateLoop& loop) {
+  Effects effects = analysis.of(loop.code);
+  // Indices that go side by side share their loops. If no element steers those, no value that
+  // stands in after a trap can, so only the functions that they call might not end.
+  bool is_steered = loop.strip == 1, calls_may_not_end = false;
+  for_each_statement(loop.code, [&](const tree::Stmt& stmt) {
+    for_each_expression(
+        stmt, [&](const Expr& expr) { calls_may_not_end |= analysis.of(expr).may_not_end; });
+  });
+  tree::Block shared = loop.code;
+  for_each_statement(shared, [&](tree::Stmt& stmt) {
+    auto* inner = std::get_if<tree::Loop>(&stmt.node);
+    if (inner && inner->counter && std::ranges::count(program.indices, inner->counter->variable))
+      inner->body.clear();
+    for_each_expression(stmt, [&](const Expr& expr) { is_steered |= names_array(expr); });
+  });
+  if (!is_steered) effects.may_not_end = calls_may_not_end;
+
+  for (const VariableId index : program.indices) effects.forget(index);
+  std::set<VariableId>& read = effects.variables.read;
+  read.insert(effects.variables.written.begin(), effects.variables.written.end());
+  read.insert({loop.region.variable, loop.trips});
+  effects.variables.written.insert(loop.done);
+  effects.trusts_sizes = true;
+  for (const PrivateLoop::Rows& rows : loop.operands) {
+    effects.arrays.read.insert(rows.array);
+    if (rows.writes) effects.arrays.written.insert(rows.array);
+    read.insert(program.arrays[rows.array].region.variable);
+    for (const auto& dimension : rows.dimensions)
+      for (const auto& [first, last] : dimension.bounds) read.insert({first, last});
+  }
+  return effects;
+}
+
 }  // namespace
 
 std::vector<Region> regions_laid_out(const Program& program, const Statement& statement,
@@ -217,11 +251,7 @@ Effects EffectAnalysis::of(const Statement& statement) {
           effects.arrays.read.insert(listed->indices.begin(), listed->indices.end());
         for (VariableId index : program_.indices) effects.forget(index);
       },
-      [&](const Recurrence& s) {
-        effects = of(Statement{s.sweep});
-        effects.variables.written.insert(s.done);
-        effects.arrays.read.insert(effects.arrays.written.begin(), effects.arrays.written.end());
-      },
+      [&](const PrivateLoop& s) { effects = effects_of(program_, *this, s); },
       [&](const Fetching& s) {
         effects = of(Statement{s.sweep});
         effects.variables.written.insert(s.done);

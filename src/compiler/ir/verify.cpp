@@ -50,8 +50,8 @@ class Verifier {
           require(under_way.erase(id), "a reduction ends before it begins");
       }
       if (const auto* fetching = statement.as<Fetching>()) check(fetching->sweep);
-      if (const auto* recurrence = statement.as<Recurrence>())
-        for (const Task& task : recurrence->sweep.tasks) check_types(task);
+      if (const auto* loop = statement.as<PrivateLoop>())
+        for_each_statement(loop->code, [&](const tree::Stmt& stmt) { check_types(stmt); });
       if (const auto* traversal = statement.as<Traversal>()) {
         check_types(*traversal);
         if (traversal->reduction) under_way.insert(*traversal->reduction);

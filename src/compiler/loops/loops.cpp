@@ -6,7 +6,7 @@
 
 namespace tessel::loops {
 
-Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep, IndexOrder order) {
+Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep) {
   Pipeline pipeline = translate(program, sweep);
   auto stage = pipeline.stages.begin();
   for (const std::span<const ir::Task> tasks : stages_of(sweep)) {
@@ -21,8 +21,7 @@ Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep, IndexO
     hoist_invariants(program, sweep.region.rank(), pipeline, nests.front());
     verify_guards(program, shared, nests, "hoisting");
     const bool has_columns = skew_of(sweep, tasks[0]) == plan::Skew{} && !runs_alone(tasks[0]);
-    if (has_columns && order == IndexOrder::any)
-      nests = split_loop(program, sweep.region.rank(), pipeline, nests.front());
+    if (has_columns) nests = split_loop(program, sweep.region.rank(), pipeline, nests.front());
     verify_guards(program, shared, nests, "splitting");
     for (Nest& nest : nests) narrow_rows(program, sweep.region, nest);
     nests.back().has_takers = has_takers;

@@ -8,11 +8,8 @@
 
 namespace tessel::loops {
 
-enum class IndexOrder { any, along_rows };
-
 /// Translates the sweep and runs the passes.
-Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep,
-                      IndexOrder order = IndexOrder::any);
+Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep);
 
 /// Gives each stage one nest, with everything done at each index. An element is loaded once, and
 /// one that the stage has stored is taken from the local that was stored.

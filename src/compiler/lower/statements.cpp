@@ -182,7 +182,11 @@ void StatementLowering::bind(VariableId source, std::optional<Expr> value) {
 }
 
 void StatementLowering::lower(const tree::Block& block) {
-  for (const tree::Stmt& stmt : block) lower(stmt);
+  for (std::size_t next = 0; next < block.size();) {
+    const std::size_t taken = lower_private_loops(block, next);
+    if (taken == 0) lower(block[next]);
+    next += std::max<std::size_t>(taken, 1);
+  }
 }
 
 void StatementLowering::lower(const tree::Stmt& stmt) {
@@ -319,11 +323,7 @@ void StatementLowering::lower_loop(const tree::Stmt& stmt, const tree::Loop& loo
   if (loop.members) return lower_each(loop);
   const Expr range =
       loop.counter ? builder_.read(builder_.hold(value(loop.counter->range))) : Expr();
-  const auto trips = [&] { lower_trips(stmt, loop, range); };
-  if (marks_of(stmt, loop)) return trips();  // One pass would have no trip to save after.
-  if (const std::optional<VariableId> done = lower_recurrence(loop, range))
-    return builder_.emit(If{*done, {}, builder_.collect(trips), If::Asks::if_rows_are_whole});
-  trips();
+  lower_trips(stmt, loop, range);
 }
 
 void StatementLowering::lower_trips(const tree::Stmt& stmt, const tree::Loop& loop,

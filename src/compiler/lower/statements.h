@@ -79,10 +79,12 @@ class StatementLowering {
   Program lower_body(const tree::Loop& loop);
   Boundary boundary_of(const tree::Members& members);
 
-  // recurrences.cpp
-  /// If the loop can move inside its sweeps, emits that, and gives the bool that says whether it
-  /// ran.
-  std::optional<VariableId> lower_recurrence(const tree::Loop& loop, const Expr& range);
+  // private_loops.cpp
+  /// Lowers as many statements from `first` on as make one PrivateLoop, and says how many.
+  std::size_t lower_private_loops(std::span<const tree::Stmt> block, std::size_t first);
+  std::set<ArrayId> arrays_cleared_by(std::span<const tree::Stmt> statements);
+  bool may_be_private(const tree::Stmt& stmt) const;
+  std::optional<PrivateLoop> as_private_loop(tree::Block loops, const std::set<ArrayId>& cleared);
 
   // calls.cpp
   void lower(const tree::Call& call);
@@ -106,7 +108,8 @@ class StatementLowering {
   std::set<tree::ArrayId> changing_;
   std::set<Label> exited_;
   std::set<VariableId>
-      outer_variables_;  // In the body of an `each`: those of the frames around it.
+      outer_variables_;             // In the body of an `each`: those of the frames around it.
+  bool is_second_version_ = false;  // Of a private loop.
   CountedLoop counted_loop_ = CountedLoop::none;
 };
 

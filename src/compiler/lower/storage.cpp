@@ -56,7 +56,7 @@ struct Uses {
   std::vector<const Call*> calls;
   std::vector<std::pair<const Function*, ArrayId>> returned;
   std::set<const Parallel*> top_stores, loop_stores;  // Outside all braces; in loops.
-  Arrays read, named_in_loops, parameters;
+  Arrays read, named_in_loops, declared_in_loops, parameters;
   Arrays reread;          // One loop both stores and reads them, other than to add to them.
   Arrays read_in_pieces;  // A loop reads another row or window of them on each trip.
   Arrays declared,
@@ -148,6 +148,8 @@ struct Uses {
     };
     for_each_statement(body, [&](const Stmt& stmt) {
       if (const auto* store = std::get_if<Parallel>(&stmt.node)) loop_stores.insert(store);
+      if (const auto* declare = std::get_if<DeclareArray>(&stmt.node))
+        declared_in_loops.insert(declare->array);
       for_each_expression(stmt, [&](const Expr& expr) { ir::walk(expr, note_named); });
       const auto* call = std::get_if<Call>(&stmt.node);
       if (call && !std::ranges::count(called_in_loops, call->function))
@@ -346,13 +348,29 @@ class Chooser {
     return stores;
   }
 
+  /// Whether a loop stores one diagonal after another, each from those before, as dynamic
+  /// programming does. The table ends up full.
+  bool fills_in_a_table(const Parallel& store) const {
+    const auto is_neighbour = [&](const Expr* element) {
+      return element->id == store.array.value && !is_target_of(store, *element);
+    };
+    const auto is_from_data = [&](const Expr& part) {
+      return part.op == Op::element && !uses_.declared_in_loops.contains(ArrayId(part.id));
+    };
+    return uses_.loop_stores.contains(&store) && cover_of(store) == Cover::entries &&
+           !added_by_key(store) &&
+           std::ranges::none_of(store.subscripts,
+                                [&](const Expr& e) { return ir::contains(e, is_from_data); }) &&
+           std::ranges::any_of(find(Op::element, store.value, store.domain), is_neighbour);
+  }
+
   /// Whether no store covers much of the array, and some store is not to a box.
   bool is_built_by_entries(ArrayId array) const {
     bool scattered = false;
     for (const Parallel* store : stores_to(array)) {
       if (rescales(*store) || (is_zero(store->value) && uses_.top_stores.contains(store))) continue;
       const Cover cover = cover_of(*store);
-      if (cover == Cover::much) return false;
+      if (cover == Cover::much || fills_in_a_table(*store)) return false;
       scattered |= cover == Cover::entries;
     }
     return scattered;

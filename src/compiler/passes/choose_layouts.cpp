@@ -71,14 +71,17 @@ std::set<Axes> regions_of_keys(const Program& program) {
   return keyed;
 }
 
-/// The regions that recurrences run over. These are best cut in row-major order, which keeps each
-/// row whole, and on the same tile in every array.
-std::set<Axes> regions_of_recurrences(const Program& program) {
+/// The regions whose rows private loops work on. These are best cut in row-major order, which keeps
+/// each row whole, and on the same tile in every array.
+std::set<Axes> regions_of_private_loops(const Program& program) {
   std::set<Axes> regions;
   for_each_statement(program, [&](const Statement& statement) {
-    if (!statement.as<Recurrence>()) return;
-    for (ArrayId array : EffectAnalysis(program).of(statement).arrays.read)
-      regions.insert(program.arrays[array].region.axes);
+    const auto* loop = statement.as<PrivateLoop>();
+    if (!loop) return;
+    for (const PrivateLoop::Rows& rows : loop->operands)
+      if (rows.dimensions[0].follows == 0 &&
+          (loop->region.rank() == 1 || rows.dimensions.back().follows < 0))
+        regions.insert(program.arrays[rows.array].region.axes);
   });
   return regions;
 }
@@ -248,7 +251,7 @@ class Settler {
         in_order_(regions_of_keys(program)),
         layer_ranks_(regions_used_in_layers(program)),
         free_ranks_(regions_under_stencils(program)) {
-    in_order_.merge(regions_of_recurrences(program));
+    in_order_.merge(regions_of_private_loops(program));
     for (const auto& [axes, free_rank] : free_ranks_) {
       in_order_.erase(axes);
       layer_ranks_.erase(axes);

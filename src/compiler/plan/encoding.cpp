@@ -46,10 +46,12 @@ TESSEL_MEMBERS(Emit, product, column)
 TESSEL_MEMBERS(Skew, ahead, on_ghosts, seam_below, seam_above, at_edges)
 TESSEL_MEMBERS(Stage, skew, actions, in_lanes, when)
 TESSEL_MEMBERS(Listed, dimension, indices)
-TESSEL_MEMBERS(Recurrence, downward, done)
+TESSEL_MEMBERS(Rows::Dimension, follows, least_shift, most_shift, bounds)
+TESSEL_MEMBERS(Rows, array, writes, dimensions)
+TESSEL_MEMBERS(PrivateLoop, region, rank, kernel, operands, results, trips, done, can_fail)
 TESSEL_MEMBERS(Fetching, arrays, done)
 TESSEL_MEMBERS(Sweep, region, rank, anchor, sharing, operands, columns, stages, can_fail, listed,
-               recurrence, ordered, fetching)
+               ordered, fetching)
 TESSEL_MEMBERS(Array, name, element, rank, factors, storage, is_operator, below, above, corners,
                span, is_queried, size_origins, keeps_zero_signs, is_temporary, far_shifts,
                is_sparse_by_size)

@@ -10,6 +10,7 @@
 #include "base/types/subnormals.h"
 #include "base/types/type.h"
 #include "compiler/plan/members.h"
+#include "compiler/plan/private_loop.h"
 #include "compiler/plan/query.h"
 #include "compiler/plan/sweep.h"
 #include "compiler/plan/traversal.h"
@@ -296,7 +297,7 @@ struct Step {
   std::variant<Scalars, Jump, Call, Return, Iteration, Declare, Release, Alias, Swap, Settle,
                Prepare, Sweep, StartHalo, Round, Deliver, Fourier, Gather, Scatter, Multiply, Print,
                Fail, Measure, Read, Write, TestPattern, TestRoom, ListPattern, Assemble, Clear,
-               Traversal, MultiplyMatrices, Members>
+               Traversal, MultiplyMatrices, Members, PrivateLoop>
       action;
   std::vector<Span> spans;     // The statements whose work it does.
   bool settles_traps = false;  // It could hang or call out on the values that stand in after one.

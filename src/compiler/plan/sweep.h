@@ -182,14 +182,6 @@ struct Listed {
   std::vector<ArrayId> indices;
 };
 
-/// The kernel takes each row from end to end, and reads in place what it has just stored there. It
-/// may also write arrays over the other dimensions alone. So each row must lie in one tile, the
-/// same in all that is written. If they do not, nothing runs. The bool `done` says which.
-struct Recurrence {
-  bool downward = false;
-  Slot done;
-};
-
 /// The kernel's functions read these arrays at subscripts of their own, through kernel::Fetcher,
 /// and only what they read travels. The sweep may run several times, so it reads nothing that it
 /// stores. The bool `done` is false if whole copies would be better: nothing of use is then stored.
@@ -220,7 +212,6 @@ struct Sweep {
   std::vector<Stage> stages;
   bool can_fail = false;  // Whether a kernel may record a trap.
   std::optional<Listed> listed;
-  std::optional<Recurrence> recurrence;
   std::vector<int> ordered;  // The dimensions along which one result takes its elements.
   std::optional<Fetching> fetching;
 };

@@ -90,6 +90,12 @@ bool does_more_than_store(const tree::Stmt& loop, const Domain& domain) {
   return found;
 }
 
+Expr is_any_index_left(Context& context, const Domain& domain, Span span) {
+  Expr any = fold_with_library(context, "any", domain, {boolean(true)}, span);
+  for (tree::Reduce& use : any.reduce) use.asks_who_is_left = true;
+  return any;
+}
+
 /// A loop that ends only by what its stores do would never end if no index made them.
 void skip_last_loop_if_no_index_is_left(Context& context, Span span) {
   const auto* loop = std::get_if<tree::Loop>(&context.out->back().node);
@@ -100,7 +106,7 @@ void skip_last_loop_if_no_index_is_left(Context& context, Span span) {
   context.out->pop_back();
   Expr anywhere = domain.mask.empty()
                       ? compare(Op::not_equal, volume(domain.region->box), integer(0))
-                      : fold_with_library(context, "any", domain, {boolean(true)}, span);
+                      : is_any_index_left(context, domain, span);
   emit(context, tree::If{std::move(anywhere), std::move(last)}, span);
 }
 
@@ -150,7 +156,7 @@ void check_divergent_loop(Context& context, const syntax::Loop& written, Span sp
       if (has_condition(written))
         store(context, domain, in_loop, check_condition(context, *written.condition), span);
     });
-    loop.condition = fold_with_library(context, "any", domain, {boolean(true)}, span);
+    loop.condition = is_any_index_left(context, domain, span);
     Temporarily innermost(context.routine.loop, &facts);
     loop.body = collect(context, [&] {
       if (continues(written.body))

@@ -124,6 +124,8 @@ struct Reduce {
   std::vector<Expr> keys;        // Ints. A key outside `key_region` is an error.
   std::vector<Expr> key_region;  // None, or one: the enclosing statement's region.
   std::vector<Expr> at;          // Indices of enclosing domains.
+  /// The checker's own `any`, as the condition of code that does nothing where the mask is false.
+  bool asks_who_is_left = false;
 };
 
 }  // namespace tessel::tree

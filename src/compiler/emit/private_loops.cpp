@@ -1,0 +1,148 @@
+// In a private loop's kernel `pD` is the position in dimension D of the region. `aN` is where array
+// N would have the element whose subscripts are all 0, and `aN_D` its step along dimension D.
+
+#include "compiler/emit/private_loops.h"
+
+#include <fmt/format.h>
+
+#include "compiler/ir/expressions.h"
+
+namespace tessel::emit {
+namespace {
+
+class PrivateLoopWriter {
+ public:
+  PrivateLoopWriter(Writer& writer, const PrivateLoop& loop)
+      : writer_(writer), program_(writer.program), loop_(loop), last_(loop.region.rank() - 1) {}
+
+  plan::PrivateLoop write() {
+    Effects effects = writer_.effects.of(Statement{loop_});
+    plan::PrivateLoop step{.region = writer_.slot(loop_.region.variable),
+                           .rank = loop_.region.rank(),
+                           .trips = writer_.slot(loop_.trips),
+                           .done = writer_.slot(loop_.done),
+                           .can_fail = effects.can_fail};
+    std::string before = "tk::Checked k{context};\n", after;
+    effects.forget(loop_.done);
+    for (const VariableId result : effects.variables.written) {
+      const Type& type = writer_.type_of(result);
+      const std::string place = fmt::format("tk::at<{}>(context->frame, {})", writer_.type(type),
+                                            writer_.slot(result).value);
+      before +=
+          fmt::format("auto{} {} = {};\n", is_small(type) ? "" : "&", Writer::name(result), place);
+      if (is_small(type)) after += fmt::format("{} = {};\n", place, Writer::name(result));
+      effects.variables.read.erase(result);
+      step.results.emplace_back(writer_.slot(result), size_of(type));
+    }
+    before += writer_.load(effects.variables.read);
+    for (const PrivateLoop::Rows& rows : loop_.operands) {
+      before += find_array(rows.array, step.operands.size());
+      step.operands.push_back(with_slots(rows));
+    }
+    step.kernel = writer_.add_kernel(KernelKind::block, before + each_index() + after);
+    return step;
+  }
+
+ private:
+  plan::Rows with_slots(const PrivateLoop::Rows& rows) const {
+    plan::Rows out{rows.array, rows.writes};
+    for (const auto& [follows, least_shift, most_shift, bounds] : rows.dimensions) {
+      out.dimensions.push_back({follows, least_shift, most_shift});
+      for (const auto& [first, last] : bounds)
+        out.dimensions.back().bounds.emplace_back(writer_.slot(first), writer_.slot(last));
+    }
+    return out;
+  }
+
+  bool is_built(ArrayId id) const {
+    return program_.arrays[id].info.storage == Storage::sparse &&
+           std::ranges::find(loop_.operands, id, &PrivateLoop::Rows::array)->writes;
+  }
+
+  std::string find_array(ArrayId id, std::size_t operand) const {
+    const Array& array = program_.arrays[id];
+    std::string code, offset = "0";
+    for (int d = 0; d < array.region.rank(); ++d) {
+      const std::string step = fmt::format("block->operands[{}].array_step[{}]", operand, d);
+      code += fmt::format("const int64_t a{}_{} = {};\n", id.value, d,
+                          d + 1 == array.region.rank() ? "1" : step);
+      offset += fmt::format(" + tk::axis({0}, {1}).first * a{2}_{1}",
+                            Writer::name(array.region.variable), d, id.value);
+    }
+    if (is_built(id))
+      return code + fmt::format(
+                        "auto* const a{0} = (tk::Fetcher*)block->operands[{1}].origin;\nconst "
+                        "int64_t a{0}_first = {2};\n",
+                        id.value, operand, offset);
+    return code + fmt::format("auto* const a{} = ({}*)block->operands[{}].origin - ({});\n",
+                              id.value, writer_.type(array.info.element), operand, offset);
+  }
+
+  std::string element(ArrayId array, const std::vector<Expr>& subscripts) const {
+    std::vector<std::string> terms;
+    for (const Expr& subscript : subscripts)
+      terms.push_back(
+          fmt::format("{} * a{}_{}", writer_.expression(subscript), array.value, terms.size()));
+    if (is_built(array))
+      return fmt::format("(*({0}*)a{1}->find(a{1}, {2} - a{1}_first))",
+                         writer_.type(program_.arrays[array].info.element), array.value,
+                         fmt::join(terms, " + "));
+    return fmt::format("a{}[{}]", array.value, fmt::join(terms, " + "));
+  }
+
+  std::string index(int d, const std::string& position, bool can_fail) const {
+    return (can_fail ? fmt::format("k.move_to({}, {});\n", d, position) : "") +
+           fmt::format("const int64_t {} = tk::axis({}, {}).first + {};\n",
+                       Writer::name(program_.indices[d]), Writer::name(loop_.region.variable), d,
+                       position);
+  }
+
+  /// Stores, and the loops across a strip.
+  std::optional<std::string> own_statement(const tree::Stmt& stmt) const {
+    if (const auto* store = std::get_if<tree::Parallel>(&stmt.node))
+      return writer_.copy(element(ArrayId(store->array.value), store->subscripts),
+                          writer_.expression(store->value), store->value.type);
+    const auto* across = std::get_if<tree::Loop>(&stmt.node);
+    if (!across || !across->counter || across->counter->variable != program_.indices[last_])
+      return std::nullopt;
+    return fmt::format(
+        "{}#pragma GCC unroll 1\nfor (int64_t l = 0; l < width; ++l) {{\n{}{}}}\n",
+        loop_.has_evident_overlaps ? "#pragma GCC ivdep\n" : "",
+        index(last_, fmt::format("p{} + l", last_), writer_.effects.of(across->body).can_fail),
+        writer_.block(across->body, ""));
+  }
+
+  /// A strip of just one vector gets a version with no loop around that.
+  std::string one_strip(const std::string& code) const {
+    const std::string left = fmt::format("block->high[{0}] - p{0}", last_);
+    const std::string any = fmt::format("const int64_t width = tk::min<int64_t>({}, {});\n{}", loop_.strip, left, code);
+    if (loop_.strip > kernel::kLanes) return any;
+    return fmt::format("if ({0} >= {1}) {{\nconstexpr int64_t width = {1};\n{2}}} else {{\n{3}}}\n", left, loop_.strip, code, any);
+  }
+
+  std::string each_index() const {
+    std::string code = writer_.block_with_arrays(
+        loop_.code, [&](const Expr& read) { return element(array_of(read), read.operands); },
+        [&](const tree::Stmt& stmt) { return own_statement(stmt); });
+    for (int d = last_; d >= 0; --d) {
+      const int width = d == last_ ? loop_.strip : 1;
+      code = fmt::format(
+          "for (int64_t p{0} = block->low[{0}]; p{0} < block->high[{0}]; p{0} += {1}) {{\n{2}}}\n",
+          d, width, width == 1 ? index(d, fmt::format("p{}", d), true) + code : one_strip(code));
+    }
+    return code;
+  }
+
+  Writer& writer_;
+  const Program& program_;
+  const PrivateLoop& loop_;
+  const int last_;
+};
+
+}  // namespace
+
+plan::PrivateLoop write_private_loop(Writer& writer, const PrivateLoop& loop) {
+  return PrivateLoopWriter(writer, loop).write();
+}
+
+}  // namespace tessel::emit

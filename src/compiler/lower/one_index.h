@@ -1,0 +1,37 @@
+// Turns loops around parallel statements inside out, into the code that one index runs. The arrays
+// that the loops declare become its variables, and masks become branches.
+//
+// Both functions take loops whose names, of arrays too, are already those of the IR.
+#pragma once
+
+#include "compiler/lower/builder.h"
+
+namespace tessel::lower {
+
+struct OneIndex {
+  std::optional<Expr> region;   // None if the code runs once.
+  tree::Block code;             // As in ir::PrivateLoop, but an element may be outside its array.
+  std::set<VariableId> locals;  // Those that stand for arrays.
+  bool diverges = false;        // Whether indices may make different trips.
+};
+
+/// For loops whose statements all run over one region. The code means what they do only if no index
+/// names what another stores, which the caller must see to.
+std::optional<OneIndex> for_each_index(Builder& builder, tree::Block loops);
+
+/// For loops that store single elements, or one diagonal of a table from the diagonals before.
+std::optional<OneIndex> as_serial_code(Builder& builder, tree::Block loops);
+
+/// The variables that the code declares, counts with or assigns.
+std::vector<VariableId> variables_set_by(const tree::Block& code);
+
+struct Access {
+  Expr element;
+  bool writes = false;
+};
+std::vector<Access> accesses_of(const Program& program, const tree::Block& code);
+
+/// `left - right`, if that is evidently a small constant.
+std::optional<std::int64_t> distance_between(const Expr& left, const Expr& right);
+
+}  // namespace tessel::lower

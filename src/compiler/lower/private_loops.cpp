@@ -1,0 +1,322 @@
+// Finds the loops that can run as one kernel (plan/private_loop.h), and emits them so.
+
+#include "base/thresholds.h"
+#include "compiler/ir/effects.h"
+#include "compiler/lower/one_index.h"
+#include "compiler/lower/statements.h"
+#include "compiler/lower/strips.h"
+
+namespace tessel::lower {
+namespace {
+
+using Rows = PrivateLoop::Rows;
+
+class PrivateLoopLowering {
+ public:
+  PrivateLoopLowering(Builder& builder, OneIndex one, const std::set<ArrayId>& cleared)
+      : builder_(builder),
+        cleared_(cleared),
+        program_(builder.program),
+        one_(std::move(one)),
+        rank_(one_.region ? int(one_.region->type.length) : 0),
+        accesses_(accesses_of(program_, one_.code)),
+        changing_(variables_set_by(one_.code)) {}
+
+  /// Emits what the step needs to know beforehand.
+  std::optional<PrivateLoop> run() && {
+    const Effects effects = EffectAnalysis(program_).of(one_.code);
+    if (effects.calls_extern || (one_.region && !effects.variables.written.empty()))
+      return std::nullopt;
+    for (const Access& access : accesses_)
+      if (!std::ranges::count(loop_.operands, array_of(access.element), &Rows::array))
+        loop_.operands.push_back(rows_of(array_of(access.element)));
+    if (!std::ranges::all_of(loop_.operands, [&](const Rows& rows) { return suits(rows); }))
+      return std::nullopt;
+    // Without an array to walk along, the loop steps in time, which sweeps do as well.
+    const auto walked =
+        std::ranges::find_if(loop_.operands, [&](const Rows& rows) { return is_walked(rows); });
+    if (walked == loop_.operands.end()) return std::nullopt;
+
+    loop_.region = one_.region ? builder_.region(*one_.region) : builder_.space_of_one().region;
+    if (!write_code(one_.region && walked->dimensions.back().follows == rank_ - 1))
+      return std::nullopt;
+    loop_.has_evident_overlaps = has_evident_overlaps();
+    loop_.trips = builder_.hold(trips_of(one_.code));
+    loop_.done = builder_.new_variable("", Type::boolean());
+    return std::move(loop_);
+  }
+
+ private:
+  /// Whether it can be evaluated before the loop, once and for all.
+  bool is_invariant(const Expr& expr) const {
+    const Effects effects = EffectAnalysis(program_).of(expr);
+    const auto is_read = [&](VariableId id) { return effects.variables.has(id); };
+    return !names_array(expr) && !effects.needs_guard() &&
+           std::ranges::none_of(changing_, is_read) &&
+           std::ranges::none_of(program_.indices, is_read);
+  }
+
+  std::vector<Expr> subscripts_of(ArrayId array, int dimension) const {
+    std::vector<Expr> found;
+    for (const auto& [element, writes] : accesses_) {
+      if (array_of(element) != array) continue;
+      const Expr& subscript = element.operands[dimension];
+      if (std::ranges::none_of(found, [&](const Expr& other) { return same(other, subscript); }))
+        found.push_back(subscript);
+    }
+    return found;
+  }
+
+  Rows rows_of(ArrayId id) {
+    Rows rows{id};
+    for (const auto& [element, writes] : accesses_)
+      rows.writes |= writes && array_of(element) == id;
+    const auto border = constant_of(program_.arrays[id].border);
+    const bool may_shift =
+        !rows.writes && (border == int(Border::none) || border == int(Border::constant));
+    for (int a = 0; a < program_.arrays[id].region.rank(); ++a) {
+      const std::vector<Expr> subscripts = subscripts_of(id, a);
+      std::optional<Rows::Dimension> found;
+      for (int d = 0; d < rank_; ++d)
+        if (const auto along = following(d, subscripts);
+            along && (may_shift || along->is_own()) &&
+            !std::ranges::count(rows.dimensions, d, &Rows::Dimension::follows))
+          found = along;
+      rows.dimensions.push_back(found ? *found : bounded(subscripts));
+    }
+    return rows;
+  }
+
+  std::optional<Rows::Dimension> following(int d, const std::vector<Expr>& subscripts) const {
+    Rows::Dimension dimension{d, INT64_MAX, INT64_MIN};
+    for (const Expr& subscript : subscripts) {
+      const auto shift = distance_between(subscript, builder_.read(program_.indices[d]));
+      if (!shift) return std::nullopt;
+      dimension.least_shift = std::min(dimension.least_shift, *shift);
+      dimension.most_shift = std::max(dimension.most_shift, *shift);
+    }
+    return dimension;
+  }
+
+  Rows::Dimension bounded(const std::vector<Expr>& subscripts) {
+    Rows::Dimension dimension;
+    for (const Expr& subscript : subscripts) {
+      const auto bounds = bounds_of(subscript);
+      if (!bounds) return {};
+      const VariableId first = builder_.hold(bounds->first);
+      dimension.bounds.emplace_back(first, builder_.hold(bounds->second));
+    }
+    return dimension;
+  }
+
+  /// The least and the greatest value of an invariant, or of a counter plus a constant.
+  std::optional<std::pair<Expr, Expr>> bounds_of(const Expr& subscript) const {
+    if (is_invariant(subscript)) return {{subscript, subscript}};
+    std::optional<std::pair<Expr, Expr>> bounds;
+    for_each_statement(one_.code, [&](const tree::Stmt& stmt) {
+      const auto* loop = std::get_if<tree::Loop>(&stmt.node);
+      if (!loop || !loop->counter || !is_invariant(loop->counter->range)) return;
+      const auto shift = distance_between(subscript, builder_.read(loop->counter->variable));
+      if (!shift) return;
+      const auto of_range = [&](Builtin end, std::int64_t more) {
+        return add(builtin(end, Type::integer(), {loop->counter->range}), integer(more));
+      };
+      bounds = {of_range(Builtin::range_first, *shift), of_range(Builtin::range_end, *shift - 1)};
+    });
+    return bounds;
+  }
+
+  bool suits(const Rows& rows) const {
+    const Array& array = program_.arrays[rows.array];
+    if (!constant_of(array.border) || !std::ranges::all_of(array.region.axes, &Axis::unit_stride))
+      return false;
+    return !rows.writes || (rows.count_followed() == rank_ &&
+                            (is_built(rows) ? cleared_.contains(rows.array)
+                                            : !builder_.may_be_sparse.contains(rows.array)));
+  }
+
+  bool is_built(const Rows& rows) const {
+    return rows.writes && program_.arrays[rows.array].info.storage == Storage::sparse;
+  }
+
+  bool is_walked(const Rows& rows) const {
+    return rows.count_followed() == rank_ &&
+           std::ranges::any_of(accesses_, [&](const Access& access) {
+             return array_of(access.element) == rows.array && uses(access.element, changing_);
+           });
+  }
+
+  /// If neighbouring indices have neighbouring elements, a strip is long enough to stream.
+  bool write_code(bool are_neighbours) {
+    loop_.strip = are_neighbours ? threshold(512, 3) : threshold(kernel::kLanes, 2);
+    const bool builds =
+        std::ranges::any_of(loop_.operands, [&](const Rows& rows) { return is_built(rows); });
+    if (auto strips = one_.region && !builds ? in_strips(builder_, loop_, one_) : std::nullopt) {
+      loop_.code = std::move(*strips);
+      return true;
+    }
+    loop_.strip = 1;
+    loop_.code = with_borders(builder_, loop_, one_.code);
+    // Trips in step do better than one index that goes against the grain, or through a hash table.
+    return one_.diverges || !(are_neighbours || builds);
+  }
+
+  bool has_evident_overlaps() const {
+    const std::vector<VariableId> locals(one_.locals.begin(), one_.locals.end());
+    const auto is_evident = [&](const Expr& one, const Expr& other) {
+      return distance_between(one, other) && !uses(one, locals);
+    };
+    for (const auto& [stored, writes] : accesses_)
+      for (const Access& other : accesses_)
+        if (writes && other.element.id == stored.id &&
+            !std::ranges::equal(stored.operands, other.element.operands, is_evident))
+          return false;
+    return true;
+  }
+
+  Expr trips_of(const tree::Block& code) const {
+    constexpr std::int64_t kGuess = 32;  // For a loop whose range is not known beforehand.
+    Expr total = as_real(integer(1));
+    const auto count = [&](Expr more) {
+      total = apply(Op::add, total.type, {total, std::move(more)});
+    };
+    for (const tree::Stmt& stmt : code) {
+      if (const auto* branch = std::get_if<tree::If>(&stmt.node))
+        for (const tree::Block* arm : {&branch->then, &branch->otherwise})
+          if (Expr inside = trips_of(*arm); inside.op == Op::add) count(std::move(inside));
+      const auto* loop = std::get_if<tree::Loop>(&stmt.node);
+      if (!loop) continue;
+      const bool is_known = loop->counter && !loop->condition && is_invariant(loop->counter->range);
+      const Expr trips =
+          is_known ? builtin(Builtin::range_count, Type::integer(), {loop->counter->range})
+                   : integer(kGuess);
+      count(apply(Op::multiply, total.type, {as_real(trips), trips_of(loop->body)}));
+    }
+    return total;
+  }
+
+  Builder& builder_;
+  const std::set<ArrayId>& cleared_;
+  const Program& program_;
+  const OneIndex one_;
+  const int rank_;
+  const std::vector<Access> accesses_;
+  const std::vector<VariableId> changing_;
+  PrivateLoop loop_;
+};
+
+/// Whether the code can be renamed before it is lowered: no array comes from a call or a file in
+/// it, and it asks for the region of none that it declares. A true reduction rules it out too.
+bool is_plain(const tree::Block& code) {
+  std::set<std::uint32_t> declared;
+  bool is_plain = true;
+  for_each_statement(code, [&](const tree::Stmt& stmt) {
+    if (const auto* declare = std::get_if<tree::DeclareArray>(&stmt.node))
+      declared.insert(declare->array.value);
+    is_plain &= !std::holds_alternative<tree::Call>(stmt.node) &&
+                !std::holds_alternative<tree::Read>(stmt.node);
+    if (const auto* loop = std::get_if<tree::Loop>(&stmt.node)) is_plain &= !loop->iterate;
+  });
+  return is_plain && !any_expr(code, [&](const Expr& part) {
+           return (part.op == Op::region_of && declared.contains(part.id)) ||
+                  (part.op == Op::reduce && !part.reduce[0].asks_who_is_left);
+         });
+}
+
+}  // namespace
+
+/// A kernel has no trip to save after. So a loop whose every trip is an iteration stays as it is,
+/// unless it is a block's, and its indices each make their own trips.
+bool StatementLowering::may_be_private(const tree::Stmt& stmt) const {
+  const auto* loop = std::get_if<tree::Loop>(&stmt.node);
+  if (!loop || loop->iterate || is_second_version_ || is_scalar_code(stmt)) return false;
+  const auto marks = marks_of(stmt, *loop);
+  return !marks || marks == Iteration::Marks::inner_trip ||
+         (loop->condition && loop->condition->op == Op::reduce &&
+          loop->condition->reduce[0].asks_who_is_left);
+}
+
+std::optional<PrivateLoop> StatementLowering::as_private_loop(tree::Block loops,
+                                                              const std::set<ArrayId>& cleared) {
+  if (!is_plain(loops)) return std::nullopt;
+  for (tree::Stmt& loop : loops) rename(loop);
+  for_each_statement(loops, [&](tree::Stmt& stmt) {
+    if (current_ != &main_ && source_.sources[stmt.span.file].library) stmt.span = builder_.span;
+    if (auto* store = std::get_if<tree::Parallel>(&stmt.node))
+      store->array = tree::ArrayId(array_named(store->array, stmt.span).value);
+    if (auto* declare = std::get_if<tree::DeclareArray>(&stmt.node))
+      declare->array = tree::ArrayId(array(declare->array).value);
+  });
+
+  if (auto one = for_each_index(builder_, loops))
+    if (auto loop = PrivateLoopLowering(builder_, std::move(*one), cleared).run()) return loop;
+  auto one = as_serial_code(builder_, std::move(loops));
+  return one ? PrivateLoopLowering(builder_, std::move(*one), cleared).run() : std::nullopt;
+}
+
+/// Only a guess, which the runtime checks. That check would sort an array that is still being
+/// built.
+std::set<ArrayId> StatementLowering::arrays_cleared_by(std::span<const tree::Stmt> statements) {
+  std::set<tree::ArrayId> sources;
+  for (const tree::Stmt& stmt : statements) {
+    for (const tree::ArrayId stored : facts_.arrays_stored_by(stmt)) sources.erase(stored);
+    if (const auto* declare = std::get_if<tree::DeclareArray>(&stmt.node))
+      sources.insert(declare->array);
+    const auto* store = std::get_if<tree::Parallel>(&stmt.node);
+    if (store && store->domain.mask.empty() && real_constant(store->value) == 0.0)
+      sources.insert(store->array);
+  }
+  std::set<ArrayId> cleared;
+  for (const tree::ArrayId source : sources) cleared.insert(array(source));
+  return cleared;
+}
+
+std::size_t StatementLowering::lower_private_loops(std::span<const tree::Stmt> block,
+                                                   std::size_t first) {
+  const auto statements = block.subspan(first);
+  if (!may_be_private(statements[0])) return 0;
+  const std::set<ArrayId> cleared = arrays_cleared_by(block.first(first));
+  const Span outer = builder_.span;
+  if (current_ == &main_ || !source_.sources[statements[0].span.file].library)
+    builder_.span = statements[0].span;
+  struct Attempt {
+    std::optional<PrivateLoop> loop;
+    Block before;
+  };
+  const auto attempt = [&](std::span<const tree::Stmt> loops) {
+    Attempt made;
+    made.before = builder_.collect([&] {
+      made.loop = as_private_loop({loops.begin(), loops.end()}, cleared);
+    });
+    return made;
+  };
+  // Neighbours, such as an elimination and its back substitution, move their rows only once.
+  Attempt best = attempt(statements.first(1));
+  std::size_t count = best.loop ? 1 : 0;
+  for (; best.loop && count < statements.size() && may_be_private(statements[count]); ++count) {
+    const auto is_alike = [&](const Attempt& other) {
+      return other.loop && other.loop->strip == best.loop->strip &&
+             other.loop->region.axes == best.loop->region.axes &&
+             other.loop->has_evident_overlaps == best.loop->has_evident_overlaps;
+    };
+    if (!is_alike(attempt(statements.subspan(count, 1)))) break;
+    Attempt joined = attempt(statements.first(count + 1));
+    if (joined.loop) joined.loop->has_evident_overlaps = best.loop->has_evident_overlaps;
+    if (!is_alike(joined)) break;
+    best = std::move(joined);
+  }
+  if (best.loop) {
+    builder_.append(std::move(best.before));
+    builder_.emit(*best.loop);
+    is_second_version_ = true;
+    Block trips = builder_.collect([&] {
+      for (const tree::Stmt& stmt : statements.first(count)) lower(stmt);
+    });
+    is_second_version_ = false;
+    builder_.emit(If{best.loop->done, {}, std::move(trips), If::Asks::if_rows_are_at_hand});
+  }
+  builder_.span = outer;
+  return count;
+}
+
+}  // namespace tessel::lower

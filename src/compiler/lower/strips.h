@@ -1,0 +1,18 @@
+// The last steps in making the code of an ir::PrivateLoop: borders, checks, and strips.
+#pragma once
+
+#include "compiler/lower/one_index.h"
+
+namespace tessel::lower {
+
+/// Makes each read outside an array give its border or fail, and each store there fail.
+tree::Block with_borders(Builder& builder, const PrivateLoop& loop, tree::Block code);
+
+/// The same, for a strip of indices that share their loops. A step of one index waits for its step
+/// before, but not for the others', so they fill the processor's pipeline or its vectors.
+/// Subscripts that they share are tested once for all. Nothing if a local would outlive a loop
+/// across the strip.
+std::optional<tree::Block> in_strips(Builder& builder, const PrivateLoop& loop,
+                                     const OneIndex& one);
+
+}  // namespace tessel::lower

@@ -1,0 +1,60 @@
+// A private loop is a nest of the program's loops that runs as one kernel, since no index of its
+// region sees what another stores:
+//
+//   [s in Sources] { while ... { for i in ... { T[s, i] = min(T[s, i], T[s, i - 1] + cost[i]) } } }
+//
+// A tile runs the whole nest for each of its indices, in place if it has their rows. Otherwise the
+// rows are brought to it, and taken back afterwards. A nest that stores single elements is the case
+// of a region with one index.
+//
+// An array that is declared `sparse` may be stored too, if it starts as all zeros. The kernel then
+// takes one index at a time, and the `origin` of its view is a kernel::Fetcher for that index's
+// row.
+#pragma once
+
+#include "compiler/plan/sweep.h"
+
+namespace tessel::plan {
+
+/// How a private loop uses one array. `Value` names an int that is known before the loop starts.
+template <class Value>
+struct RowsOf {
+  struct Dimension {
+    /// The dimension of the region whose index every subscript here is, plus a constant from
+    /// `least_shift` to `most_shift`; or else -1.
+    int follows = -1;
+    std::int64_t least_shift = 0, most_shift = 0;
+    /// If it follows none: each subscript is within one of these pairs of a first and a last index.
+    /// With no pairs, it may be anything.
+    std::vector<std::pair<Value, Value>> bounds;
+
+    /// The runtime checks such a subscript, and the kernel all others.
+    bool is_own() const { return follows >= 0 && least_shift == 0 && most_shift == 0; }
+  };
+  ArrayId array;
+  bool writes = false;  // If so, each dimension of the region is followed by one that `is_own`.
+  std::vector<Dimension> dimensions;
+
+  int count_followed() const {
+    int count = 0;
+    for (const Dimension& dimension : dimensions) count += dimension.follows >= 0;
+    return count;
+  }
+};
+using Rows = RowsOf<Slot>;
+
+struct PrivateLoop {
+  Slot region;
+  int rank = 0;
+  KernelId kernel;  // A kernel::BlockKernel. It finds elements by View::array_step alone.
+  std::vector<Rows> operands;
+  /// The variables that it assigns, with their sizes in bytes. The region then has one index.
+  std::vector<std::pair<Slot, std::uint64_t>> results;
+  Slot trips;  // An f64: about how many its loops make, in all.
+  /// A bool. It is false, and nothing has run, if moving the rows would cost too much time or
+  /// memory, or an index is outside an array. That depends on the tiles, and not on the workers.
+  Slot done;
+  bool can_fail = false;
+};
+
+}  // namespace tessel::plan

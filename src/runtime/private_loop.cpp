@@ -1,0 +1,312 @@
+#include "runtime/private_loop.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/thresholds.h"
+#include "comm/collectives/setup.h"
+#include "runtime/sparse_row.h"
+
+namespace tessel::runtime {
+
+using dense::Box;
+using dense::Layout;
+
+PrivateLoopStep::PrivateLoopStep(Worker& worker, const plan::PrivateLoop& step)
+    : worker_(worker), step_(step), kernel_(worker.kernels.block_kernel(step.kernel)) {}
+
+bool PrivateLoopStep::run() {
+  std::optional<Shapes> shapes = find_shapes();
+  if (!shapes) return false;
+  if (*shapes != shapes_) {
+    shapes_ = std::move(*shapes);
+    place();
+  }
+  if (!copies_fit_ || !repays_moving()) return false;
+
+  for (std::size_t i = 0; i < moves_.size(); ++i) {
+    if (!moves_[i]) continue;
+    if (!excerpts_[i]) excerpts_[i] = plan_excerpt(i);
+    excerpts_[i]->bring(worker_.instances.for_reading(step_.operands[i].array));
+  }
+  for (const plan::Rows& rows : step_.operands)
+    if (rows.writes && !is_built(rows)) worker_.instances.for_writing(rows.array);
+  for (int t = 0; t < worker_.team.own_tiles().size(); ++t)
+    run_tile(worker_.team.own_tiles().begin + t);
+  for (std::size_t i = 0; i < moves_.size(); ++i)
+    if (step_.operands[i].writes) finish_writing(i);
+  built_.clear();
+  if (step_.can_fail) worker_.traps.suspect();
+  if (!step_.results.empty()) share_results();
+  return true;
+}
+
+/// Whether it is a sparse array whose rows the indices build.
+bool PrivateLoopStep::is_built(const plan::Rows& rows) const {
+  return rows.writes && worker_.plan.arrays[rows.array].storage == Storage::sparse;
+}
+
+std::optional<PrivateLoopStep::Shapes> PrivateLoopStep::find_shapes() {
+  constexpr std::int64_t kMostToExpand = 1 << 20;  // Of a sparse array's elements, for each tile.
+  Shapes shapes{worker_.frame.region(step_.region, step_.rank)};
+  if (shapes.region.box().empty()) return std::nullopt;
+  for (const plan::Rows& rows : step_.operands) {
+    Instance& array = worker_.instances[rows.array];
+    const auto is_written_alias = [&](const plan::Rows& other) {
+      return &other != &rows && other.writes && &worker_.instances[other.array] == &array;
+    };
+    const std::optional<Box> window = window_of(rows, shapes.region);
+    if (!window || std::ranges::any_of(step_.operands, is_written_alias)) return std::nullopt;
+    const bool suits =
+        is_built(rows)
+            ? array.is_sparse() && array.sparse->nonzeros(worker_.team) == 0
+            : !array.is_sparse() || array.region.size() / worker_.team.tiles() <= kMostToExpand;
+    if (!suits) return std::nullopt;
+    shapes.layouts.push_back(is_built(rows) ? nullptr
+                                            : worker_.instances.dense(array).shared_layout());
+    shapes.windows.push_back(*window);
+  }
+  return shapes;
+}
+
+/// Nothing if one of the region's indices is outside the array.
+std::optional<Box> PrivateLoopStep::window_of(const plan::Rows& rows, const dense::Region& region) {
+  using Wide = __int128;
+  const Instance& array = worker_.instances[rows.array];
+  Box window = array.region.box();
+  for (int a = 0; a < window.rank; ++a) {
+    const plan::Rows::Dimension& dimension = rows.dimensions[a];
+    const kernel::Range& all = array.region.ranges[a];
+    Wide first = INT64_MAX, last = INT64_MIN;
+    bool is_known = dimension.follows >= 0 || !dimension.bounds.empty();
+    if (dimension.follows >= 0) {
+      const kernel::Range& indices = region.ranges[dimension.follows];
+      first = Wide{indices.first} + dimension.least_shift;
+      last = Wide{indices.first} + indices.count - 1 + dimension.most_shift;
+      if (first < INT64_MIN || last > INT64_MAX) return std::nullopt;
+    }
+    for (const auto& [from, to] : dimension.bounds) {
+      const auto low = worker_.frame.get<std::int64_t>(from);
+      const auto high = worker_.frame.get<std::int64_t>(to);
+      is_known &= low <= high;  // Otherwise a sum may have wrapped.
+      first = std::min<Wide>(first, low);
+      last = std::max<Wide>(last, high);
+    }
+    const bool strays = first < all.first || last - all.first >= all.count;
+    if (strays && dimension.is_own()) return std::nullopt;
+    if (!is_known || (strays && dense::echoes(array.format.border))) continue;
+    window.low[a] = std::int64_t(std::clamp<Wide>(first - all.first, 0, all.count));
+    window.high[a] = std::int64_t(std::clamp<Wide>(last + 1 - all.first, 0, all.count));
+  }
+  return window;
+}
+
+/// Where the largest array lies that has a whole row for each index, if there is one.
+Layout PrivateLoopStep::share_out_indices() const {
+  std::optional<std::size_t> largest;
+  for (std::size_t i = 0; i < step_.operands.size(); ++i) {
+    const auto own =
+        std::ranges::count_if(step_.operands[i].dimensions, &plan::Rows::Dimension::is_own);
+    if (shapes_.layouts[i] && (own == step_.rank || shapes_.region.size() == 1) &&
+        (!largest || shapes_.windows[i].size() > shapes_.windows[*largest].size()))
+      largest = i;
+  }
+  if (largest && !shapes_.windows[*largest].empty()) {
+    const Layout& layout = *shapes_.layouts[*largest];
+    std::vector<int> followed;
+    bool has_whole_rows = !layout.is_replicated();
+    for (const plan::Rows::Dimension& dimension : step_.operands[*largest].dimensions) {
+      has_whole_rows &= dimension.is_own() || !layout.cuts(int(followed.size()));
+      followed.push_back(dimension.follows);
+    }
+    if (has_whole_rows) return cut_alike(layout, shapes_.region, followed);
+  }
+  return Layout::in_order(shapes_.region, worker_.team.tiles());
+}
+
+Box PrivateLoopStep::needed_by(TileId tile, std::size_t operand) const {
+  const Box own = indices_->box(tile);
+  Box box = shapes_.windows[operand];
+  if (own.empty() || box.empty()) return {box.rank};
+  for (int a = 0; a < box.rank; ++a) {
+    const plan::Rows::Dimension& dimension = step_.operands[operand].dimensions[a];
+    const int d = dimension.follows;
+    if (d < 0) continue;
+    const std::int64_t offset =
+        shapes_.region.ranges[d].first - shapes_.layouts[operand]->region().ranges[a].first;
+    box.low[a] = std::max(box.low[a], own.low[d] + offset + dimension.least_shift);
+    box.high[a] = std::min(box.high[a], own.high[d] + offset + dimension.most_shift);
+  }
+  return box;
+}
+
+void PrivateLoopStep::place() {
+  // A tile may get copies of twice its share of the arrays, and so many bytes more.
+  const double kSpareBytes = shapes_.region.size() == 1 ? 1 << 30 : 1 << 28;
+  const std::size_t count = step_.operands.size();
+  indices_ = share_out_indices();
+  moves_.assign(count, false);
+  excerpts_.clear();
+  excerpts_.resize(count);
+  moved_bytes_ = 0;
+  double held_bytes = 0;
+  for (std::size_t i = 0; i < count; ++i) {
+    if (!shapes_.layouts[i]) continue;
+    const Layout& layout = *shapes_.layouts[i];
+    const auto element = double(size_of(worker_.plan.arrays[step_.operands[i].array].element));
+    std::int64_t most = 0;
+    for (int t = 0; t < worker_.team.tiles(); ++t) {
+      const Box needed = needed_by(TileId(t), i);
+      most = std::max(most, needed.size());
+      if (!layout.box(TileId(t)).contains(needed)) moves_[i] = true;
+    }
+    if (layout.is_replicated()) moves_[i] = step_.operands[i].writes && most > 0;
+    if (moves_[i]) moved_bytes_ += double(most) * element;
+    held_bytes += double(layout.fullest()) * element;
+  }
+  copies_fit_ = moved_bytes_ <= 2 * held_bytes + kSpareBytes;
+}
+
+/// The other way is to take each trip as steps of its own.
+bool PrivateLoopStep::repays_moving() const {
+  // So many bytes move in the time that a trip's steps take to start, and to visit one element.
+  const double kBytesPerTrip = threshold<double>(4096, 64), kBytesPerElement = 32;
+  const double elements = double(indices_->fullest()) * double(step_.operands.size());
+  return moved_bytes_ <=
+         worker_.frame.get<double>(step_.trips) * (kBytesPerTrip + kBytesPerElement * elements);
+}
+
+std::unique_ptr<dense::Excerpt> PrivateLoopStep::plan_excerpt(std::size_t operand) {
+  const plan::Rows& rows = step_.operands[operand];
+  const dense::Array& array = worker_.instances.for_reading(rows.array);
+  const Box& window = shapes_.windows[operand];
+  if (!rows.writes && rows.count_followed() == 0 && shapes_.region.size() > 1)
+    return std::make_unique<dense::Excerpt>(worker_.team, array, window);
+  if (!rows.writes)
+    return std::make_unique<dense::Excerpt>(worker_.team, array,
+                                            [&](TileId tile) { return needed_by(tile, operand); });
+  dense::Region part = array.region();
+  std::vector<int> followers(step_.rank, -1);
+  for (int a = 0; a < part.rank; ++a) {
+    part.ranges[a] = {part.ranges[a].first + window.low[a], window.extent(a), 1};
+    if (rows.dimensions[a].is_own()) followers[rows.dimensions[a].follows] = a;
+  }
+  return std::make_unique<dense::Excerpt>(worker_.team, array, window,
+                                          cut_alike(*indices_, part, followers));
+}
+
+void PrivateLoopStep::run_tile(TileId tile) {
+  constexpr std::int64_t kPartsPerThread = 4;  // Indices may differ in their work.
+  const Box box = indices_->box(tile);
+  if (box.empty()) return;
+  std::vector<kernel::View> views(step_.operands.size());
+  for (std::size_t i = 0; i < views.size(); ++i) {
+    if (is_built(step_.operands[i])) {
+      const Box all = worker_.instances[step_.operands[i].array].region.box();
+      std::ranges::copy(dense::Patch::packed(nullptr, all, 1).step, views[i].array_step);
+      continue;
+    }
+    const dense::Array& array = worker_.instances.for_reading(step_.operands[i].array);
+    const TileId holder = array.layout().is_replicated() ? array.owned().begin : tile;
+    const dense::Patch& patch = moves_[i] ? excerpts_[i]->patch(tile) : array.tile(holder).patch;
+    views[i].origin = patch.at({});
+    std::ranges::copy(patch.step, views[i].array_step);
+  }
+  const int d = dense::first_long_dimension(box), threads = worker_.threads.count();
+  const std::int64_t parts = threads == 1 ? 1 : std::min(box.extent(d), kPartsPerThread * threads);
+  std::vector<Entries>& entries = built_[tile];
+  entries.resize(parts);
+  worker_.threads.run(parts, [&](int thread, std::int64_t part) {
+    Box share = box;
+    share.low[d] = box.low[d] + box.extent(d) * part / parts;
+    share.high[d] = box.low[d] + box.extent(d) * (part + 1) / parts;
+    run_part(worker_.workspaces[thread], share, views, entries[part]);
+  });
+  for (Workspace& workspace : worker_.workspaces)
+    if (workspace.first_trap) worker_.traps.note(std::exchange(workspace.first_trap, {}));
+}
+
+void PrivateLoopStep::run_part(Workspace& workspace, const Box& box,
+                               std::vector<kernel::View> views, Entries& entries) const {
+  const auto run_on = [&](const Box& some) {
+    kernel::Block block{.operands = views.data()};
+    std::ranges::copy(some.low, block.low);
+    std::ranges::copy(some.high, block.high);
+    kernel_(&workspace.context, &block);
+  };
+  std::map<std::size_t, SparseRow> rows;
+  for (std::size_t i = 0; i < views.size(); ++i) {
+    if (!is_built(step_.operands[i])) continue;
+    const std::size_t bytes = size_of(worker_.plan.arrays[step_.operands[i].array].element);
+    kernel::Fetcher& row = rows.try_emplace(i, bytes).first->second;
+    views[i].origin = reinterpret_cast<char*>(&row);
+    entries.resize(views.size());
+  }
+  if (rows.empty()) run_on(box);
+  for (std::int64_t n = 0; !rows.empty() && n < box.size() && workspace.trap.check == 0; ++n) {
+    Box one{box.rank, box.position_at(n)};
+    for (int d = 0; d < box.rank; ++d) one.high[d] = one.low[d] + 1;
+    run_on(one);
+    for (auto& [i, row] : rows) row.move_to(entries[i]);
+  }
+  if (workspace.trap.check != 0)
+    workspace.first_trap.keep_first({.moment = worker_.progress.moment,
+                                     .details = std::exchange(workspace.trap, {}),
+                                     .region = shapes_.region});
+}
+
+/// No two of the stores meet, so their turns need only differ.
+void PrivateLoopStep::finish_building(std::size_t operand) {
+  const plan::ArrayId array = step_.operands[operand].array;
+  const TileRun own = worker_.team.own_tiles();
+  sparse::Updates updates{.tiles = std::vector<sparse::UpdateList>(own.size())};
+  std::int64_t most = 0;
+  for (auto& [tile, parts] : built_) {
+    sparse::UpdateList& list = updates.tiles[tile - own.begin];
+    list = std::move(parts[0][operand]);
+    for (const Entries& part : std::span(parts).subspan(1)) {
+      const auto& [positions, values, runs] = part[operand];
+      list.positions.insert(list.positions.end(), positions.begin(), positions.end());
+      list.values.insert(list.values.end(), values.begin(), values.end());
+    }
+    most = std::max(most, std::ssize(list.positions));
+  }
+  most = collectives::max_of_all(worker_.team, most);
+  updates.turns = most * worker_.team.tiles();
+  for (int t = 0; t < own.size(); ++t) {
+    sparse::UpdateList& list = updates.tiles[t];
+    const std::int64_t first = most * ((own.begin + t) - TileId(0));
+    if (!list.positions.empty())
+      list.runs.push_back({first, first + std::ssize(list.positions), list.positions.size()});
+  }
+  worker_.instances.update_sparse(worker_.instances[array], std::move(updates));
+}
+
+void PrivateLoopStep::finish_writing(std::size_t operand) {
+  if (is_built(step_.operands[operand])) return finish_building(operand);
+  dense::Array& array = worker_.instances.for_writing(step_.operands[operand].array);
+  const Box& window = shapes_.windows[operand];
+  if (window == array.region().box()) {
+    array.mark_written();
+  } else {
+    array.mark_partly_written();
+    for (const dense::Tile& tile : array.tiles())
+      if (const Box box = intersection(tile.box, window); !box.empty())
+        array.mark_box_written(tile.number, box);
+  }
+  if (moves_[operand]) excerpts_[operand]->take_back(array);
+}
+
+void PrivateLoopStep::share_results() {
+  worker_.traps.settle();  // The frame must never hold the values that stand in after a trap.
+  Bytes values;
+  for (const auto& [slot, bytes] : step_.results)
+    values.insert(values.end(), worker_.frame.at(slot), worker_.frame.at(slot) + bytes);
+  values = collectives::broadcast(worker_.team, worker_.team.owner_of(indices_->owner({})), values);
+  for (const std::byte* next = values.data(); const auto& [slot, bytes] : step_.results) {
+    std::copy_n(next, bytes, worker_.frame.at(slot));
+    next += bytes;
+  }
+}
+
+}  // namespace tessel::runtime

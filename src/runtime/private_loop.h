@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "data/dense/excerpt.h"
+#include "runtime/worker.h"
+
+namespace tessel::runtime {
+
+/// Runs one plan::PrivateLoop. What it keeps from one time to the next only spares work.
+class PrivateLoopStep {
+ public:
+  PrivateLoopStep(Worker& worker, const plan::PrivateLoop& step);
+
+  /// Returns what plan::PrivateLoop::done says. Collective.
+  bool run();
+
+ private:
+  /// For each operand that `is_built`, what some indices have stored.
+  using Entries = std::vector<sparse::UpdateList>;
+
+  /// All that a placement depends on.
+  struct Shapes {
+    dense::Region region;
+    std::vector<dense::SharedLayout> layouts;  // By operand. Null if it `is_built`.
+    std::vector<dense::Box> windows;           // The positions that any index may name.
+    bool operator==(const Shapes&) const = default;
+  };
+
+  bool is_built(const plan::Rows& rows) const;
+  std::optional<Shapes> find_shapes();
+  std::optional<dense::Box> window_of(const plan::Rows& rows, const dense::Region& region);
+  dense::Layout share_out_indices() const;
+  dense::Box needed_by(TileId tile, std::size_t operand) const;
+  void place();
+  bool repays_moving() const;
+  std::unique_ptr<dense::Excerpt> plan_excerpt(std::size_t operand);
+  void run_tile(TileId tile);
+  void run_part(Workspace& workspace, const dense::Box& box, std::vector<kernel::View> views,
+                Entries& entries) const;
+  void finish_building(std::size_t operand);
+  void finish_writing(std::size_t operand);
+  void share_results();
+
+  Worker& worker_;
+  const plan::PrivateLoop& step_;
+  kernel::BlockKernel kernel_;
+
+  Shapes shapes_;
+  std::optional<dense::Layout> indices_;  // Which tile runs which.
+  std::vector<bool> moves_;               // By operand.
+  double moved_bytes_ = 0;                // To the tile that gets most.
+  bool copies_fit_ = true;
+  std::vector<std::unique_ptr<dense::Excerpt>> excerpts_;  // Of the operands that move.
+  std::map<TileId, std::vector<Entries>>
+      built_;  // By the current run, in the order of its indices.
+};
+
+}  // namespace tessel::runtime

@@ -1,0 +1,98 @@
+"""Which loops run as one kernel, and that they then mean what they did."""
+
+import re
+
+import pytest
+
+LAYOUTS = [("-n", 1), ("-n", 3), ("-n", 2, "--tiles", 7, "--threads", 2)]
+
+SWEEPING = """var T: [0..5, 0..9, 0..9] int border 999
+var cost: [0..9, 0..9] int
+[(i, j) in [0..9, 0..9]] cost = 1 + (i * 7 + j * j) % 5
+[(s, i, j) in [0..5, 0..9, 0..9]] T = if i == s and j == 4 then 0 else 999
+[s in 0..5] {
+  var changed = true
+  while changed {
+    changed = false
+    for way in 0..2 { for a in 0..9 { for j in 0..9 {
+      let i = if way == 0 then a else 8 - a
+      let t = cost[i, j] + min(T[s, i - 1, j], T[s, i + 1, j], T[s, i, j - 1], T[s, i, j + 1])
+      if t < T[s, i, j] { changed = true; T[s, i, j] = t }
+    } } }
+  }
+}
+print sum(T)"""
+
+RAYS = """var A: sparse [0..11, -2..40, 0..50] f64
+iterate pass in 0..2 {
+  A = 0
+  [r in 0..11] {
+    var far = r + pass
+    while far < 300 * r {
+      A[r, far % 41 - 2, far % 47] += 0.1 * far
+      A[r, 3, 49] = max(A[r, 3, 49], far % 9)
+      A[r, 39, 48] = 0
+      far += 1
+    }
+  }
+  print count(A != 0), sum[(r, i, j) in [0..11, -2..40, 0..50]](int(A * 1e12) % 1009 * (r + i + j))
+}"""
+
+DIAGONALS = """var cost: [0..12, 0..12] int border 0
+iterate pass in 0..2 {
+  for d in 0..23 {
+    [i in max(0, d - 11)..min(12, d + 1)] cost[i, d - i] = pass + i + max(cost[i - 1, d - i], cost[i, d - i - 1])
+  }
+}
+print sum(cost)"""
+
+SCALARS = """var u: [0..9, 0..9] int border wrap
+var change = 0
+var last = (0, 0)
+for pass in 0..3 {
+  for i in 0..9 { for j in 0..9 {
+    let new = (u[i - 1, j] + u[i, j + 1] + i) % 17
+    if new != u[i, j] { change += 1; last = (i, j) }
+    u[i, j] = new
+  } }
+  print change, last, sum(u)
+}"""
+
+ROW_BY_ROW = """var paths: [0..12, 0..12] int border 0
+for i in 0..12 { for j in 0..12 { paths[i, j] = max(1, paths[i - 1, j] + paths[i, j - 1]) } }
+print sum(paths)"""
+
+
+@pytest.mark.parametrize("text", [SWEEPING, RAYS, DIAGONALS, SCALARS, ROW_BY_ROW], ids=["sweeping", "rays", "diagonals", "scalars", "row by row"])
+def test_it_runs_as_one_kernel_with_the_interpreters_values(tessel, text):
+    program = tessel.write(text)
+    assert "private loop" in tessel("explain", program).stdout
+    expected = tessel("run", program, "--interpret").stdout
+    for layout in LAYOUTS:
+        assert tessel("run", program, *layout).stdout == expected
+
+
+@pytest.mark.parametrize("loop", [
+    "for t in 1..9 { [r in 0..9] y[r, t] = y[r - 1, t - 1] + 1 }",
+    "for d in 0..9 { [i in 0..d] y[i, d - i] = y[i - 1, d - i + 1] + 1 }",
+    "for t in 1..9 { [r in 0..9] y[r, t] = y[0, t - 1] + 1 }",
+], ids=["another's row", "its own diagonal", "one row for all"])
+def test_indices_that_see_one_another_stay_in_step(tessel, loop):
+    program = tessel.write(f"var y: [0..9, 0..9] int border 0\niterate pass in 0..2 {{ {loop} }}\nprint sum(y)")
+    assert "private loop" not in tessel("explain", program).stdout
+
+
+@pytest.mark.parametrize("loop", [
+    "for t in 0..9 { [r in 0..9] y[r, t] = y[r, t + 1] + 1 }",
+    "for t in 0..10 { [r in 0..9 where r > 6] y[r, t] = t }",
+    "for t in 0..9 { [r in 0..10] y[r, t] = t }",
+    "var i = 0; while y[i, 2] == 0 { i += 1 }; print i",
+], ids=["a read", "a store", "an index", "a search"])
+def test_leaving_an_array_is_an_error(tessel, loop):
+    program = tessel.write(f"var y: [0..9, 0..9] int\niterate pass in 0..2 {{ {loop} }}\nprint sum(y)")
+    assert "private loop" in tessel("explain", program).stdout
+    place = re.findall("at index .*", tessel("run", program, "--interpret", status=1).stderr)
+    for layout in LAYOUTS:
+        result = tessel("run", program, *layout, status=1)
+        assert "outside `y`" in result.stderr and result.stdout == ""
+        assert re.findall("at index .*", result.stderr) == place
