@@ -5,6 +5,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "compiler/ir/expressions.h"
 
 namespace tessel::emit {
@@ -115,9 +117,11 @@ class PrivateLoopWriter {
   /// A strip of just one vector gets a version with no loop around that.
   std::string one_strip(const std::string& code) const {
     const std::string left = fmt::format("block->high[{0}] - p{0}", last_);
-    const std::string any = fmt::format("const int64_t width = tk::min<int64_t>({}, {});\n{}", loop_.strip, left, code);
+    const std::string any =
+        fmt::format("const int64_t width = tk::min<int64_t>({}, {});\n{}", loop_.strip, left, code);
     if (loop_.strip > kernel::kLanes) return any;
-    return fmt::format("if ({0} >= {1}) {{\nconstexpr int64_t width = {1};\n{2}}} else {{\n{3}}}\n", left, loop_.strip, code, any);
+    return fmt::format("if ({0} >= {1}) {{\nconstexpr int64_t width = {1};\n{2}}} else {{\n{3}}}\n",
+                       left, loop_.strip, code, any);
   }
 
   std::string each_index() const {

@@ -140,9 +140,17 @@ class PrivateLoopLowering {
   }
 
   bool is_walked(const Rows& rows) const {
+    const auto is_stored = [&](const Expr& part) {
+      return part.op == Op::element &&
+             std::ranges::find(loop_.operands, array_of(part), &Rows::array)->writes;
+    };
+    const auto moves = [&](const Expr& subscript) {
+      return uses(subscript, changing_) || contains(subscript, is_stored);
+    };
     return rows.count_followed() == rank_ &&
            std::ranges::any_of(accesses_, [&](const Access& access) {
-             return array_of(access.element) == rows.array && uses(access.element, changing_);
+             return array_of(access.element) == rows.array &&
+                    std::ranges::any_of(access.element.operands, moves);
            });
   }
 
@@ -156,7 +164,7 @@ class PrivateLoopLowering {
       return true;
     }
     loop_.strip = 1;
-    loop_.code = with_borders(builder_, loop_, one_.code);
+    loop_.code = one_at_a_time(builder_, loop_, one_.code);
     // Trips in step do better than one index that goes against the grain, or through a hash table.
     return one_.diverges || !(are_neighbours || builds);
   }

@@ -12,8 +12,11 @@ const PrivateLoop::Rows& rows_of(const PrivateLoop& loop, const Expr& element) {
 
 Expr is_in_axis(const Builder& builder, const Expr& element, int d) {
   const Region& region = builder.program.arrays[array_of(element)].region;
-  return builtin(Builtin::range_contains, Type::boolean(),
-                 {axis(builder.program, region, d), element.operands[d]});
+  const Expr first = builder.first_of(region, d);
+  const Expr range = constant_of(first) == 0
+                         ? apply(Op::range, Type::region(1), {first, builder.count_of(region, d)})
+                         : axis(builder.program, region, d);
+  return builtin(Builtin::range_contains, Type::boolean(), {range, element.operands[d]});
 }
 
 class BorderWriter {
@@ -83,6 +86,106 @@ class BorderWriter {
   Tested is_tested_;
 };
 
+tree::Block with_borders(Builder& builder, const PrivateLoop& loop, tree::Block code) {
+  return BorderWriter(builder, loop, [](const Expr&) { return false; }).write(std::move(code));
+}
+
+/// Tests at once all subscripts that the code does not change and that use none of `varying`. If
+/// they are inside their arrays, a version without those tests runs.
+tree::If with_tests_first(Builder& builder, const PrivateLoop& loop, const tree::Block& code,
+                          std::span<const VariableId> varying) {
+  std::vector<VariableId> changing = variables_set_by(code);
+  changing.insert(changing.end(), varying.begin(), varying.end());
+  const auto is_fixed = [&](const Expr& subscript) {
+    const Effects needs = EffectAnalysis(builder.program).of(subscript);
+    return !names_array(subscript) && !needs.needs_guard() &&
+           std::ranges::none_of(changing, [&](VariableId id) { return needs.variables.has(id); });
+  };
+  const std::vector<Access> accesses = accesses_of(builder.program, code);
+  const auto has_one_beyond = [&](const Expr& element, int d, int direction) {
+    return std::ranges::any_of(accesses, [&](const Access& other) {
+      return other.element.id == element.id && is_fixed(other.element.operands[d]) &&
+             distance_between(other.element.operands[d], element.operands[d]).value_or(0) *
+                     direction >
+                 0;
+    });
+  };
+  Expr inside = boolean(true);
+  std::vector<Expr> tests;
+  for (int d = 0; d < kernel::kMaxRank; ++d)
+    for (const auto& [element, writes] : accesses) {
+      if (d >= std::ssize(element.operands) || !is_fixed(element.operands[d]) ||
+          rows_of(loop, element).dimensions[d].is_own() ||
+          (has_one_beyond(element, d, -1) && has_one_beyond(element, d, 1)))
+        continue;
+      const Expr test = is_in_axis(builder, element, d);
+      if (std::ranges::none_of(tests, [&](const Expr& made) { return same(made, test); }))
+        inside = both(inside, tests.emplace_back(test));
+    }
+  return {inside, BorderWriter(builder, loop, is_fixed).write(code),
+          with_borders(builder, loop, code)};
+}
+
+bool has_loop(const tree::Block& code) {
+  bool found = false;
+  for_each_statement(code, [&](const tree::Stmt& stmt) {
+    found |= std::holds_alternative<tree::Loop>(stmt.node);
+  });
+  return found;
+}
+
+/// The tests come after the statements that compute subscripts, as far as those read no array.
+tree::Block innermost_body(Builder& builder, const PrivateLoop& loop, const tree::Block& body) {
+  const auto rest = std::ranges::find_if(
+      body, [&](const tree::Stmt& stmt) { return !accesses_of(builder.program, {stmt}).empty(); });
+  tree::Block code(body.begin(), rest);
+  if (rest != body.end())
+    code.push_back({with_tests_first(builder, loop, {rest, body.end()}, {}), rest->span});
+  return code;
+}
+
+tree::Block with_borders_by_trip(Builder& builder, const PrivateLoop& loop, tree::Block code) {
+  for (tree::Stmt& stmt : code) {
+    const auto blocks_of = [&]() -> std::vector<tree::Block*> {
+      if (auto* inner = std::get_if<tree::Loop>(&stmt.node)) return {&inner->body};
+      if (auto* branch = std::get_if<tree::If>(&stmt.node))
+        return {&branch->then, &branch->otherwise};
+      return {};
+    };
+    std::vector<tree::Block> inside;
+    for (tree::Block* block : blocks_of()) {
+      const bool is_innermost = std::holds_alternative<tree::Loop>(stmt.node) && !has_loop(*block);
+      inside.push_back(is_innermost ? innermost_body(builder, loop, *block)
+                                    : with_borders_by_trip(builder, loop, *block));
+      block->clear();
+    }
+    stmt = with_borders(builder, loop, {stmt})[0];
+    for (std::size_t b = 0; b < inside.size(); ++b) *blocks_of()[b] = std::move(inside[b]);
+  }
+  return code;
+}
+
+void keep_in_variable(Builder& builder, const PrivateLoop::Rows& rows, tree::Block& code) {
+  const Span span = code[0].span;
+  Expr own = element(builder.program, rows.array, {}, span);
+  for (const auto& dimension : rows.dimensions)
+    own.operands.push_back(builder.read(builder.program.indices[dimension.follows]));
+  const VariableId local = builder.new_local("", own.type);
+  rewrite(code, [&](Expr& part) {
+    if (part.op == Op::element && part.id == own.id) part = builder.read(local);
+  });
+  for_each_statement(code, [&](tree::Stmt& stmt) {
+    if (auto* store = std::get_if<tree::Parallel>(&stmt.node);
+        store && store->array.value == own.id)
+      stmt.node = tree::Assign{builder.read(local), store->value};
+  });
+  code.insert(code.begin(), {tree::Declare{local, own}, span});
+  if (rows.writes)
+    code.push_back(
+        {tree::Parallel{{{}, integer(0)}, tree::ArrayId(own.id), own.operands, builder.read(local)},
+         span});
+}
+
 class StripWriter {
  public:
   StripWriter(Builder& builder, const PrivateLoop& loop, const OneIndex& one)
@@ -137,23 +240,6 @@ class StripWriter {
     is_possible_ &=
         std::ranges::none_of(locals_, [&](VariableId id) { return effects.variables.has(id); });
 
-    std::vector<VariableId> own = variables_set_by(run);
-    own.insert(own.end(), program.indices.begin(), program.indices.end());
-    const auto is_common = [&](const Expr& subscript) {
-      const Effects needs = EffectAnalysis(program).of(subscript);
-      return !names_array(subscript) && !needs.needs_guard() &&
-             std::ranges::none_of(own, [&](VariableId id) { return needs.variables.has(id); });
-    };
-    Expr inside = boolean(true);
-    std::vector<Expr> tests;
-    for (const auto& [element, writes] : accesses_of(program, run))
-      for (int d = 0; d < std::ssize(element.operands); ++d) {
-        const Expr test = is_in_axis(builder_, element, d);
-        if (is_common(element.operands[d]) &&
-            std::ranges::none_of(tests, [&](const Expr& made) { return same(made, test); }))
-          inside = both(inside, tests.emplace_back(test));
-      }
-
     const Span span = run[0].span;
     const auto across = [&](tree::Block body) -> tree::Block {
       const tree::Loop::Counter index{
@@ -161,8 +247,9 @@ class StripWriter {
           apply(Op::range, Type::region(1), {integer(0), integer(loop_.strip)})};
       return {{tree::Loop{.counter = index, .body = std::move(body)}, span}};
     };
-    code.push_back({tree::If{inside, across(BorderWriter(builder_, loop_, is_common).write(run)),
-                             across(with_borders(builder_, loop_, run))},
+    tree::If versions = with_tests_first(builder_, loop_, run, program.indices);
+    code.push_back({tree::If{versions.condition, across(std::move(versions.then)),
+                             across(std::move(versions.otherwise))},
                     span});
   }
 
@@ -174,8 +261,12 @@ class StripWriter {
 
 }  // namespace
 
-tree::Block with_borders(Builder& builder, const PrivateLoop& loop, tree::Block code) {
-  return BorderWriter(builder, loop, [](const Expr&) { return false; }).write(std::move(code));
+tree::Block one_at_a_time(Builder& builder, const PrivateLoop& loop, tree::Block code) {
+  for (const PrivateLoop::Rows& rows : loop.operands)
+    if (std::ranges::all_of(rows.dimensions, &PrivateLoop::Rows::Dimension::is_own) &&
+        is_small(builder.program.arrays[rows.array].info.element))
+      keep_in_variable(builder, rows, code);
+  return with_borders_by_trip(builder, loop, std::move(code));
 }
 
 std::optional<tree::Block> in_strips(Builder& builder, const PrivateLoop& loop,

@@ -5,8 +5,10 @@
 
 namespace tessel::lower {
 
-/// Makes each read outside an array give its border or fail, and each store there fail.
-tree::Block with_borders(Builder& builder, const PrivateLoop& loop, tree::Block code);
+/// The code for one index at a time, in which a read outside an array gives its border or fails,
+/// and a store there fails. An innermost loop tests its subscripts once in each trip. The index's
+/// one element of an array over the region is kept in a variable.
+tree::Block one_at_a_time(Builder& builder, const PrivateLoop& loop, tree::Block code);
 
 /// The same, for a strip of indices that share their loops. A step of one index waits for its step
 /// before, but not for the others', so they fill the processor's pipeline or its vectors.
