@@ -327,6 +327,21 @@ struct Checked {
   }
 };
 
+/// `min` and `max` for a loop that cannot vectorise. A branch that is never taken costs it nothing,
+/// but the blend that GCC would make of it adds a dozen cycles to a chain of dependences.
+template <Float T>
+inline T min_by_branch(T x, T y) {
+  if (__builtin_expect(y == y, true)) return y < x ? y : x;
+  asm volatile("");
+  return y;
+}
+template <Float T>
+inline T max_by_branch(T x, T y) {
+  if (__builtin_expect(y == y, true)) return x < y ? y : x;
+  asm volatile("");
+  return y;
+}
+
 /// Only notes that some check failed. The block is then run again with `Checked`.
 struct Speculative {
   const Context* context;

@@ -126,7 +126,7 @@ class PrivateLoopWriter {
 
   std::string each_index() const {
     std::string code = writer_.block_with_arrays(
-        loop_.code, [&](const Expr& read) { return element(array_of(read), read.operands); },
+        loop_, [&](const Expr& read) { return element(array_of(read), read.operands); },
         [&](const tree::Stmt& stmt) { return own_statement(stmt); });
     for (int d = last_; d >= 0; --d) {
       const int width = d == last_ ? loop_.strip : 1;

@@ -184,6 +184,8 @@ std::string Writer::expression(const Expr& expr, const ElementName& element) {
       if (expr.builtin == Builtin::remainder && divides_in_lanes) return division("remainder");
       if (expr.builtin == Builtin::clamp && is_truncation(expr.operands[0]))
         return fmt::format("tk::clamp_truncated(k, {})", list({expr.operands[0].operands[0], expr.operands[1], expr.operands[2]}, element));
+      if (is_serial_ && expr.type.is_float() && (expr.builtin == Builtin::min || expr.builtin == Builtin::max))
+        return function(fmt::format("{}_by_branch", tree::name_of(expr.builtin)));
       if (expr.builtin == Builtin::tile_count) return "k.context->tiles";
       if (expr.builtin == Builtin::fetched) return fmt::format("tk::fetched<{}>(k.context, {})", type(expr.type), operands());
       if (expr.builtin == Builtin::look_up || expr.builtin == Builtin::look_up_or || is_scalar_without_shortcut(expr))
@@ -285,8 +287,12 @@ std::string Writer::call(tree::FunctionId id, const std::string& values,
                          std::optional<std::size_t> in_place) {
   const auto& read = effects.of(id).variables.read;
   const std::vector<VariableId> globals(read.begin(), read.end());
-  const std::string callee =
-      in_place ? fmt::format("f{}_in_place{}", id.value, *in_place) : fmt::format("f{}", id.value);
+  const bool is_caller_serial = is_serial_;
+  for_each_statement(program.source.functions[id].body, [&](const tree::Stmt& stmt) {
+    is_serial_ &= !std::holds_alternative<tree::Loop>(stmt.node);
+  });
+  const std::string callee = fmt::format("f{}{}{}", id.value, is_serial_ ? "_serial" : "",
+                                         in_place ? fmt::format("_in_place{}", *in_place) : "");
   if (written_.insert(callee).second) {
     const tree::Function& function = program.source.functions[id];
     std::string head = fmt::format("template <class K> {} {} {}(K& k",
@@ -316,6 +322,7 @@ std::string Writer::call(tree::FunctionId id, const std::string& values,
     }
     define(callee, fmt::format("// {}\n{} {{\n{}}}\n", function.name, head, body));
   }
+  is_serial_ = is_caller_serial;
   return fmt::format("{}(k{}{}{})", callee, values.empty() ? "" : ", ", values, arguments(globals));
 }
 
@@ -342,11 +349,13 @@ std::string Writer::block_with_counts(const tree::Block& step, VariableId state)
   return code;
 }
 
-std::string Writer::block_with_arrays(const tree::Block& code, ElementName element,
+std::string Writer::block_with_arrays(const PrivateLoop& loop, ElementName element,
                                       OwnStatement own) {
   element_ = std::move(element);
   own_statement_ = std::move(own);
-  const std::string written = block(code, "");
+  is_serial_ = loop.strip == 1;
+  const std::string written = block(loop.code, "");
+  is_serial_ = false;
   element_ = {};
   own_statement_ = {};
   return written;

@@ -50,7 +50,7 @@ class Writer {
   /// The same for a step that ir::only_counts. It adds to the C++ variable `counts`.
   std::string block_with_counts(const tree::Block& step, VariableId state);
   /// The same for the code of a PrivateLoop.
-  std::string block_with_arrays(const tree::Block& code, ElementName element, OwnStatement own);
+  std::string block_with_arrays(const PrivateLoop& loop, ElementName element, OwnStatement own);
 
   plan::Slot slot(VariableId variable) const { return slots_.at(variable); }
   std::pair<plan::Slot, plan::Slot> slots_of(ProcedureId id) const { return frames_.at(id); }
@@ -110,6 +110,7 @@ class Writer {
   std::optional<VariableId> counted_;
   ElementName element_;
   OwnStatement own_statement_;
+  bool is_serial_ = false;  // Whether the code in hand has no chance of vectorising.
   int loop_depth_ = 0;
   bool calls_library_ = false;
 };
