@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/thresholds.h"
+
 namespace tessel::dense {
 namespace {
 
@@ -51,8 +53,19 @@ Layout cut_alike(const Layout& model, const Region& region, std::span<const int>
 
 Excerpt::Excerpt(collectives::Team& team, const Array& array, const Box& box)
     : team_(team), box_(box) {
-  Census census;
-  broadcast_.emplace(team, array.layout(), array.format(), box, census);
+  // Among few workers, each owner sends straight to all, which spares the copies of a tree.
+  const int kMostWorkers = threshold(32, 2);
+  if (team.size() > kMostWorkers) {
+    Census census;
+    broadcast_.emplace(team, array.layout(), array.format(), box, census);
+    return;
+  }
+  there_.emplace(plan_transfer(array, [&](TileId tile) {
+    return tile == team.ownership().tiles_of(team.owner_of(tile)).begin ? box : Box{box.rank};
+  }));
+  buffers_.emplace_back().reserve(box.size() * array.element_bytes());
+  patches_.assign(array.tiles().size(),
+                  Patch::packed(buffers_[0].data(), box, array.element_bytes()));
 }
 
 Excerpt::Excerpt(collectives::Team& team, const Array& array,
