@@ -171,6 +171,10 @@ void Executor::execute(const plan::Swap& swap) {
 
 void Executor::execute(const plan::Settle& settle) {
   const dense::Region region = worker_.frame.region(settle.region, settle.rank);
+  constexpr std::int64_t kMostOnOneTile = 1 << 26;
+  if (settle.prefer_one_tile && dense::checked_size(region).value_or(INT64_MAX) <= kMostOnOneTile)
+    instances_.registry().offer(
+        dense::Layout::by_rule(region, worker_.team.tiles(), {dense::CutRule::Kind::undivided}));
   if (settle.layer_rank > 0) instances_.registry().settle_in_layers(region, settle.layer_rank);
   if (settle.free_rank > 0) instances_.registry().settle_in_members(region, settle.free_rank);
   instances_.registry().settle(region, settle.prefer_order);

@@ -173,7 +173,8 @@ class PlanWriter {
 
   void write(const Settle& settle) {
     add(plan::Settle{writer_.slot(settle.region.variable), settle.region.rank(),
-                     settle.prefer_order, settle.layer_rank, settle.free_rank});
+                     settle.prefer_order, settle.layer_rank, settle.free_rank,
+                     settle.prefer_one_tile});
   }
 
   void write(const PrivateLoop& loop) { add(write_private_loop(writer_, loop)); }

@@ -259,6 +259,7 @@ struct Settle {
   Region region;
   bool prefer_order = false;
   int layer_rank = 0, free_rank = 0;
+  bool prefer_one_tile = false;
 };
 
 // The values in texts are variables.

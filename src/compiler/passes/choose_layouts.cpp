@@ -86,6 +86,60 @@ std::set<Axes> regions_of_private_loops(const Program& program) {
   return regions;
 }
 
+/// The regions that serial private loops store. They are best left on one tile, unless that would
+/// slow other work down. A region may get the layout of any other of its rank, so no array of that
+/// rank may be under parallel work, but for plain passes outside all loops.
+std::set<Axes> regions_for_one_tile(const Program& program) {
+  std::set<Axes> serial;
+  std::set<std::size_t> busy_ranks;
+  EffectAnalysis analysis(program);
+  const auto is_light = [&](const Statement& statement, const Region& region, bool repeats) {
+    const auto* sweep = statement.as<Sweep>();
+    if (!sweep) return statement.as<Read>() || statement.as<Write>();
+    const auto is_call = [](const Expr& part) {
+      return part.op == Op::call || part.op == Op::extern_call;
+    };
+    for (const Task& task : sweep->tasks) {
+      std::vector<const Expr*> named = elements_read(task);
+      if (target_of(task)) named.push_back(target_of(task));
+      const bool is_single =
+          sweep->region.rank() == 1 &&
+          std::ranges::none_of(named, [&](const Expr* one) { return uses(*one, program.indices); });
+      const bool is_plain = !repeats && sweep->region.rank() <= region.rank() &&
+                            std::ranges::none_of(values_of(task), [&](const Expr* one) {
+                              return contains(*one, is_call);
+                            });
+      if ((!is_single && !is_plain) ||
+          !(target_of(task) || std::holds_alternative<Fold>(task.work)))
+        return false;
+    }
+    return true;
+  };
+  const auto search = [&](const auto& self, const Block& block, bool repeats) -> void {
+    for (const Statement& statement : block) {
+      const auto* branch = statement.as<If>();
+      if (branch && branch->asks == If::Asks::if_rows_are_at_hand) continue;
+      for (const Block* inner : blocks_of(statement))
+        self(self, *inner, repeats || statement.as<Repeat>());
+      if (!blocks_of(statement).empty()) continue;
+      const auto* loop = statement.as<PrivateLoop>();
+      const Touched<ArrayId> arrays = analysis.of(statement).arrays;
+      if (loop && std::ranges::none_of(loop->operands, &PrivateLoop::Rows::count_followed)) {
+        for (const ArrayId array : arrays.written) serial.insert(program.arrays[array].region.axes);
+        continue;
+      }
+      for (const Region& region : regions_laid_out(program, statement, arrays))
+        if (!is_light(statement, region, repeats)) busy_ranks.insert(region.axes.size());
+    }
+  };
+  for (const ProcedureId id : program.procedures.ids())
+    search(search, program.procedures[id].body, id != kMain);
+  // A sweep over a line that names single elements cannot be told from one over a single index.
+  busy_ranks.insert(1);
+  std::erase_if(serial, [&](const Axes& axes) { return busy_ranks.contains(axes.size()); });
+  return serial;
+}
+
 /// Whether the element is like `history[t, i, j]` in a sweep over (i, j), with a `t` that changes.
 bool is_in_moving_layer(const Program& program, const Expr& element, int rank,
                         const std::set<VariableId>& changing) {
@@ -249,6 +303,7 @@ class Settler {
       : program_(program),
         effects_(program),
         in_order_(regions_of_keys(program)),
+        on_one_tile_(regions_for_one_tile(program)),
         layer_ranks_(regions_used_in_layers(program)),
         free_ranks_(regions_under_stencils(program)) {
     in_order_.merge(regions_of_private_loops(program));
@@ -286,7 +341,7 @@ class Settler {
     for (const Region& region : regions_laid_out(program_, statement, effects.arrays))
       if (done.regions.insert(region.axes).second)
         block.push_back({Settle{region, in_order_.contains(region.axes), layer_ranks_[region.axes],
-                                free_ranks_[region.axes]},
+                                free_ranks_[region.axes], on_one_tile_.contains(region.axes)},
                          statement.span});
   }
 
@@ -307,7 +362,7 @@ class Settler {
 
   const Program& program_;
   EffectAnalysis effects_;
-  std::set<Axes> in_order_;
+  std::set<Axes> in_order_, on_one_tile_;
   std::map<Axes, int> layer_ranks_, free_ranks_;
 };
 

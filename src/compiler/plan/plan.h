@@ -213,9 +213,10 @@ struct Swap {
 struct Settle {
   Slot region;
   int rank = 0;
-  bool prefer_order = false;  // Tiles that follow row-major order would serve best.
-  int layer_rank = 0;         // If not 0, it is used a layer at a time: so many last dimensions.
-  int free_rank = 0;          // No stencil reaches along so many first dimensions.
+  bool prefer_order = false;     // Tiles that follow row-major order would serve best.
+  int layer_rank = 0;            // If not 0, it is used a layer at a time: so many last dimensions.
+  int free_rank = 0;             // No stencil reaches along so many first dimensions.
+  bool prefer_one_tile = false;  // Nearly all the work on it is a serial loop.
 };
 /// Makes the operator for products with an array, which chooses its sides' layouts if it still can.
 struct Prepare {
