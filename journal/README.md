@@ -43,6 +43,7 @@ Start with [where the main job stands](the-main-job.md).
 ## Then: general mechanisms
 | Entry | Outcome |
 |---|---|
+| [Loops that carry a dependence](private-loops.md) | One kernel for the whole nest; fast sweeping goes from 1,300 times its twin to 1.1 to 1.6 |
 | [A loop IR](loop-ir.md) | Passes over instructions, in place of strings |
 | [Pipelines](pipelines.md) | Any number of stages in a sweep, so `grid` takes one pass and one round |
 | [Tables](tables.md) | Code that runs for each element may loop and read arrays |

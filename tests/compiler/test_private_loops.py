@@ -58,18 +58,36 @@ for pass in 0..3 {
   print change, last, sum(u)
 }"""
 
+IN_MEMBERS = """var ends: [0..5] int
+var total = 0
+each s in 0..5 {
+  var paths: [0..8, 0..8] int border 0
+  for i in 0..8 { for j in 0..8 { paths[i, j] = s + paths[i - 1, j] + paths[i, j - 1]; total += paths[i, j] } }
+  ends[s] = paths[7, 7]
+}
+print ends, total"""
+
 ROW_BY_ROW = """var paths: [0..12, 0..12] int border 0
 for i in 0..12 { for j in 0..12 { paths[i, j] = max(1, paths[i - 1, j] + paths[i, j - 1]) } }
 print sum(paths)"""
 
 
-@pytest.mark.parametrize("text", [SWEEPING, RAYS, DIAGONALS, SCALARS, ROW_BY_ROW], ids=["sweeping", "rays", "diagonals", "scalars", "row by row"])
+@pytest.mark.parametrize("text", [SWEEPING, RAYS, DIAGONALS, SCALARS, IN_MEMBERS, ROW_BY_ROW], ids=["sweeping", "rays", "diagonals", "scalars", "in members", "row by row"])
 def test_it_runs_as_one_kernel_with_the_interpreters_values(tessel, text):
     program = tessel.write(text)
     assert "private loop" in tessel("explain", program).stdout
     expected = tessel("run", program, "--interpret").stdout
     for layout in LAYOUTS:
         assert tessel("run", program, *layout).stdout == expected
+
+
+def test_a_table_that_only_a_serial_loop_works_on_is_never_moved(tessel):
+    def messages(text):
+        result = tessel("run", tessel.write(text.replace("pass in 0..2", "pass in 0..1")), "-n", 3, "--profile")  # A second asks after traps.
+        return re.search(r"(\S+) +\S+ loop ", result.stdout + result.stderr)[1]
+
+    assert messages(DIAGONALS) == "-"
+    assert messages(DIAGONALS + "\niterate pass in 0..2 { cost = cost@(1, 0) }\nprint sum(cost)") != "-"
 
 
 @pytest.mark.parametrize("loop", [

@@ -1,5 +1,9 @@
-"""Loops that carry a dependence, against the interpreter. Most can run as one kernel; some only look as if they could."""
+"""Loops that carry a dependence, against the interpreter. Most can run as one kernel; some only look as if they could.
 
+TESSEL_LOOP_SEEDS=100:400 tries other seeds.
+"""
+
+import os
 import random
 
 import pytest
@@ -68,19 +72,21 @@ class Nests:
 
     def program(self):
         nests = "\n".join([self.along_rows() for _ in range(7)] + [self.by_diagonals()])
-        return f"""region Box = [{', '.join(AXES)}]
+        return f"""param trips = 3
+region Box = [{', '.join(AXES)}]
 {DECLARED}
 var line: [-3..8] int
 var total = 0
 [j in -3..8] line = j * j
 [(i, j, k) in Box] {{ a = i * j + k; b = i - j * k; c = j * j + i; d = k * k - i; e = i + 5 * j + k }}
-iterate t in 0..3 {{
+iterate trip in 0..trips {{
+let t = trip % 3
 {nests}
 }}
 print total, sum[(i, j, k) in Box]((a + 3 * b + 7 * c + 11 * d + 13 * e) * (400 * i + 20 * j + k))"""
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", range(*map(int, os.environ.get("TESSEL_LOOP_SEEDS", "0:6").split(":"))))
 def test_against_the_interpreter(tessel, seed, monkeypatch):
     if seed % 2:
         monkeypatch.setenv("TESSEL_LOW_THRESHOLDS", "1")
