@@ -35,10 +35,16 @@ The 2-D twin's time includes its starting values and its sum, and ours does not.
   of `min`, which GCC made into a move through an integer register and the stack.
 - Gathering a serial loop's table looked cheap beside the loop. For 288 MB it took longer than the loop.
 
+## What a second look found
+- **A loop of any length ran as one kernel.** A time loop over a ring of three layers, inside a plain loop over shots, would have run for hours with no save; 0.1.0 saved it. Now a loop of over 2^32 visits
+  for a tile takes its outermost trips as steps, and the loops inside those are private in their turn. Running the outermost loop in stretches would also cover very many tiny trips, but not a long inner loop, nor a `while`; it was not built.
+- **The index that was blamed depended on the tiles:** 7, 34 and 35 for one program. Kernels that can fail now count their trips, and the earliest wins, as in the interpreter.
+- Random programs with the whole language in their loops (`compare.py --recurring`), kills, and resuming on other processes showed no wrong value.
+- The example's test had only a loose bound. It now agrees with a twin in NumPy and SciPy to 1e-5.
+
 ## Left open
 - A serial nest has no pipeline over tiles, so more processes never speed it up.
 - Alternating lines transposes two arrays there and back in each step, one of which is only scratch.
 - A loop whose every trip is an iteration stays a loop ([why](bugs/recurrence_in_one_pass_is_never_saved.md)). The inner loops of a plain loop now run whole, so their hundredth trips no longer count.
 - A short reduction in the body, such as `sum[k in 0..3]`, keeps a loop in step.
-- If several indices fail, which one is named can depend on the tiles and threads.
 - Only a table that is filled by diagonals is seen to become dense, and by its spelling.

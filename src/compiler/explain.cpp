@@ -267,7 +267,8 @@ class Explainer {
          {"if the inner results would outgrow their data", "else"}},
         {If::Asks::if_updates_are_few, {"if the updates are few beside their target", "else"}},
         {If::Asks::if_rows_are_long, {"if the rows are long enough to store their bounds", "else"}},
-        {If::Asks::if_rows_are_at_hand, {"", "or, if moving its arrays would cost too much"}},
+        {If::Asks::if_rows_are_at_hand,
+         {"", "or, if moving its arrays would cost too much, or it is too long to go unsaved"}},
         {If::Asks::if_fetching_pays, {"", "or, if that would cost more than whole copies"}},
         {If::Asks::if_first_trip, {"on the first trip only", ""}}};
     nested(span, kHeadings.at(branch.asks).first, branch.then);
@@ -297,7 +298,7 @@ class Explainer {
   }
 
   void describe(const PrivateLoop& loop, Span span) {
-    const bool is_alone = std::ranges::none_of(loop.operands, &PrivateLoop::Rows::count_followed);
+    const bool is_alone = loop.is_serial();
     say(span, is_alone ? "private loop: one process runs it from start to end"
               : loop.strip == 1
                   ? "private loop: each index runs it from start to end"

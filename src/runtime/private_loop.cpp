@@ -22,7 +22,7 @@ bool PrivateLoopStep::run() {
     shapes_ = std::move(*shapes);
     place();
   }
-  if (!copies_fit_ || !repays_moving()) return false;
+  if (!copies_fit_ || !repays_moving() || is_too_long()) return false;
 
   for (std::size_t i = 0; i < moves_.size(); ++i) {
     if (!moves_[i]) continue;
@@ -176,6 +176,25 @@ bool PrivateLoopStep::repays_moving() const {
          worker_.frame.get<double>(step_.trips) * (kBytesPerTrip + kBytesPerElement * elements);
 }
 
+/// Nothing can be saved while the kernel runs. So a loop that goes over its arrays many times takes
+/// its outermost trips as steps, unless those are so short that the steps would slow it greatly.
+bool PrivateLoopStep::is_too_long() const {
+  const double kMostVisits = threshold(0x1p32, 300.0), kShortTrip = threshold(0x1p10, 4.0),
+               kLongTrip = threshold(0x1p16, 16.0);
+  constexpr double kMostPasses = 4;
+  const auto indices = double(indices_->fullest());
+  const double visits = worker_.frame.get<double>(step_.trips) * indices;
+  double elements = 0;  // That a tile may store.
+  for (std::size_t i = 0; i < step_.operands.size(); ++i)
+    if (step_.operands[i].writes)
+      elements = std::max(
+          elements, double(shapes_.windows[i].size()) * indices / double(shapes_.region.size()));
+  const auto outer_trips = worker_.frame.get<double>(step_.outer_trips);
+  if (outer_trips == plan::PrivateLoop::kOpenEnded)
+    return visits / plan::PrivateLoop::kGuessedTrips > std::max(kLongTrip, elements / kMostPasses);
+  return visits > std::max({kMostVisits, kMostPasses * elements, kShortTrip * outer_trips});
+}
+
 std::unique_ptr<dense::Excerpt> PrivateLoopStep::plan_excerpt(std::size_t operand) {
   const plan::Rows& rows = step_.operands[operand];
   const dense::Array& array = worker_.instances.for_reading(rows.array);
@@ -249,10 +268,12 @@ void PrivateLoopStep::run_part(Workspace& workspace, const Box& box,
     run_on(one);
     for (auto& [i, row] : rows) row.move_to(entries[i]);
   }
-  if (workspace.trap.check != 0)
-    workspace.first_trap.keep_first({.moment = worker_.progress.moment,
-                                     .details = std::exchange(workspace.trap, {}),
-                                     .region = shapes_.region});
+  if (workspace.trap.check == 0) return;
+  const std::int64_t trip = std::exchange(workspace.trap.position[step_.rank], 0);
+  workspace.first_trap.keep_first({.moment = worker_.progress.moment,
+                                   .stage = trip,
+                                   .details = std::exchange(workspace.trap, {}),
+                                   .region = shapes_.region});
 }
 
 /// No two of the stores meet, so their turns need only differ.

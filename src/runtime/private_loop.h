@@ -37,6 +37,7 @@ class PrivateLoopStep {
   dense::Box needed_by(TileId tile, std::size_t operand) const;
   void place();
   bool repays_moving() const;
+  bool is_too_long() const;
   std::unique_ptr<dense::Excerpt> plan_excerpt(std::size_t operand);
   void run_tile(TileId tile);
   void run_part(Workspace& workspace, const dense::Box& box, std::vector<kernel::View> views,

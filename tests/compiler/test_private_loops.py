@@ -4,6 +4,8 @@ import re
 
 import pytest
 
+from support import events_in
+
 LAYOUTS = [("-n", 1), ("-n", 3), ("-n", 2, "--tiles", 7, "--threads", 2)]
 
 SWEEPING = """var T: [0..5, 0..9, 0..9] int border 999
@@ -114,3 +116,28 @@ def test_leaving_an_array_is_an_error(tessel, loop):
         result = tessel("run", program, *layout, status=1)
         assert "outside `y`" in result.stderr and result.stdout == ""
         assert re.findall("at index .*", result.stderr) == place
+
+
+@pytest.mark.parametrize("loop", [
+    "for t in 0..30 { [r in 0..40] y[r, t] = y[r, t - 1] + 9 div ((r + t) % 37 - 35) }",
+    "for t in 0..30 { [r in 0..40] y[t, r] = y[t - 1, r] + 9 div ((r + t) % 37 - 35) }",
+    "[r in 0..40] { var v = r; for t in 0..30 { v += 9 div ((r + t) % 37 - 35); y[r, t] = v } }",
+], ids=["along rows", "down columns", "one index at a time"])
+def test_the_index_that_fails_on_the_earliest_trip_is_blamed(tessel, loop):
+    program = tessel.write(f"var y: [0..40, 0..40] int border 0\niterate pass in 0..2 {{ {loop} }}\nprint sum(y)")
+    assert "private loop" in tessel("explain", program).stdout
+    for layout in [("--interpret",), *LAYOUTS]:
+        assert re.findall("at index .*", tessel("run", program, *layout, status=1).stderr) == ["at index 35"]
+
+
+@pytest.mark.parametrize("loop", [
+    "for t in 0..1000 { [r in 0..40] y[r, t % 3] = (y[r, (t + 2) % 3] + t) % 1009 }",
+    "for pass in 0..1000 { for t in 0..3 { [r in 0..40] y[r, t] = (y[r, t - 1] + pass) % 1009 } }",
+    "while y[0, 0] < 1000 { for r in 0..40 { for t in 0..3 { y[r, t] += y[r - 1, t] % 7 + 1 } } }",
+], ids=["a ring", "many passes", "until it converges"])
+def test_a_long_one_keeps_its_iterations(tessel, loop):
+    program = tessel.write(f"var y: [0..40, 0..3] int border 0\nfor shot in 0..1 {{ {loop} }}\nprint sum(y)")
+    assert "private loop" in tessel("explain", program).stdout
+    result = tessel("run", program, "-n", 2, "--events", "events", env={"TESSEL_LOW_THRESHOLDS": "1"})
+    assert result.stdout == tessel("run", program, "--interpret").stdout
+    assert events_in(tessel.directory / "events", "finished")[0]["iterations"] >= 11

@@ -13,6 +13,7 @@ import scipy.ndimage
 import scipy.sparse
 import scipy.sparse.linalg
 
+import travel_times_twin
 from support import ROOT
 
 EXAMPLES = ROOT / "examples"
@@ -137,7 +138,10 @@ def test_travel_times_find_a_smooth_earth(tessel):
     picks = earth(path[..., 0], path[..., 1]).mean(0) * np.linalg.norm(stations[a] - stations[b], axis=1)
     for name, values in dict(sources=stations, source_of=a, receivers=stations[b], picks=picks).items():
         np.save(tessel.directory / name, values)
-    _, out = run(tessel, "travel_times", "-n 3", n=31, passes=3, inner=40, smoothing=5, samples=2)
+    _, out = run(tessel, "travel_times", "-n 3", n=31, passes=3, inner=400, smoothing=5, samples=2)
+    slowness, coverage = travel_times_twin.invert(stations, a, stations[b], picks, n=31, passes=3, smoothing=5)
+    np.testing.assert_allclose(out["slowness"], slowness, atol=1e-5)
+    np.testing.assert_allclose(out["coverage"], coverage, atol=1e-3)
     x, y = np.mgrid[9:22, 9:22]
     assert np.linalg.norm(out["slowness"][x, y] - earth(x, y)) < 0.5 * np.linalg.norm(earth(x, y) - 1)
     assert out["coverage"].sum() == pytest.approx(picks.sum(), rel=0.05)

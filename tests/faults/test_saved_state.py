@@ -118,6 +118,29 @@ def test_every_loop_is_saved_and_counts_once(tessel, name):
     assert events_in(tessel.directory / "events", "finished")[0]["iterations"] == iterations
 
 
+def test_private_loops_come_back_from_a_kill(tessel):
+    """Each stores another window on each trip: in place, moved there and back, or as a sparse array's rows."""
+    text = """
+        var rows, columns: [0..200, 0..3000] int border 1
+        var table: [0..200, 0..40, 0..40] int border 1
+        var A: sparse [0..9, 0..500] f64
+        var total = 0.0
+        iterate k in 0..200 {
+          total += sum(A)
+          for t in 0..3000 { [r in k..k + 1] rows[r, t] = (3 * rows[r, t - 1] + k) % 1009 }
+          for t in 0..200 { [c in 15 * k..15 * k + 15] columns[t, c] = (columns[t - 1, c] + rows[k, c]) % 1009 }
+          for i in 0..40 { for j in 0..40 { table[k, i, j] = (table[k - 1, i, j] + table[k, i - 1, j] + table[k, i, j - 1]) % 1009 } }
+          A = 0
+          [r in 0..9] { var c = r + k; while c < 500 { A[r, c] += k; c += r + 1 } }
+          step()
+        }
+        print sum(rows), sum(columns), sum(table), total"""
+    printed = kill_at_step_130(tessel, text)
+    program, hold = write_held(tessel, text)
+    hold.unlink()
+    assert printed == tessel("run", program, "-n", 1).stdout
+
+
 def test_long_iterations_are_saved_by_the_clock(tessel):
     """A trip lasts until the test allows the next, so no count of iterations can cause these saves."""
     program, hold = write_held(tessel, """

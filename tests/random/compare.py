@@ -5,6 +5,7 @@
     tests/random/compare.py 1234 --keep DIR    replay one; shrink it and leave it in DIR if it fails
     tests/random/compare.py 0 100 --as-large   with the statements of hazards.py, and low thresholds
     tests/random/compare.py 0 100 --each       with the statements inside an `each`
+    tests/random/compare.py 0 100 --recurring  with loops that carry a dependence
 """
 
 import argparse
@@ -242,10 +243,13 @@ def program_for(seed, without=(), looped=False, hazardous=False):
     return generate_solver(seed) if seed % 4 == 2 else generate_sparse(seed, looped)
 
 
-def try_seed(tessel, seed, directory, without=(), shrinking=False, each=False):
+def try_seed(tessel, seed, directory, without=(), shrinking=False, each=False, recurring=False):
     """Gives None if all is well, and otherwise what went wrong."""
     hazardous = LOW_THRESHOLDS in os.environ
-    program = generate(seed, without, hazardous=hazardous, each=True) if each else program_for(seed, without, hazardous=hazardous)
+    if each or recurring:
+        program = generate(seed, without, hazardous=hazardous, each=each, recurring=recurring)
+    else:
+        program = program_for(seed, without, hazardous=hazardous)
     for trial in draw_trials(seed, program):
         if difference := find_difference(tessel, program, trial, directory):
             if shrinking and not difference.startswith("refused"):
@@ -266,6 +270,7 @@ def main():
     parser.add_argument("--quick", action="store_true", help="optimise one program in five")
     parser.add_argument("--as-large", action="store_true")
     parser.add_argument("--each", action="store_true")
+    parser.add_argument("--recurring", action="store_true")
     parser.add_argument("--no-shrink", action="store_true")
     parser.add_argument("--without", nargs="*", default=[], choices=FEATURES)
     parser.add_argument(
@@ -293,7 +298,7 @@ def attempt(arguments, seed):
         os.environ["TESSEL_CXX"] = QUICK_COMPILER if arguments.quick and seed % 5 else "g++"
         shrinking = arguments.keep and not arguments.no_shrink
         failure = try_seed(
-            arguments.tessel.resolve(), seed, Path(directory), arguments.without, shrinking, arguments.each
+            arguments.tessel.resolve(), seed, Path(directory), arguments.without, shrinking, arguments.each, arguments.recurring
         )
         if failure and arguments.keep:
             Path(directory, "failure.txt").write_text(failure)

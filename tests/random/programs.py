@@ -7,6 +7,7 @@ import twins
 from expressions import PRELUDE
 from functions import Functions
 from members import Members
+from recurrences import Recurrences
 from scope import Axis, Program, Scalar, Scope
 from sparse_statements import SparseStatements
 from statements import Statements, indented
@@ -16,7 +17,7 @@ FEATURES = """along blocks calls control elements folds gathers inputs keyed mas
     rounding scans scatters shifts sparse strides structures""".split()
 
 
-class Maker(Members, Statements, SparseStatements, Functions, hazards.Hazards, twins.Twins):
+class Maker(Members, Recurrences, Statements, SparseStatements, Functions, hazards.Hazards, twins.Twins):
     pass
 
 
@@ -55,11 +56,12 @@ HAZARDS = [
     (None, 1, Maker.loop_after_a_check),
     (None, 2, Maker.short_table),
 ]
+RECURRENCES = [(None, 25, Maker.recurrence)]
 TWINS = [(None, 12, Maker.closures), (None, 8, Maker.tuple_of_arrays)]
 
 
-def generate(seed, without=(), looped=False, hazardous=False, twinned=False, each=False):
-    """If `looped`, the statements run `trips` times, for tests that interrupt them. For `twinned`, see twins.py; for `each`, members.py."""
+def generate(seed, without=(), looped=False, hazardous=False, twinned=False, each=False, recurring=False):
+    """If `looped`, the statements run `trips` times, for tests that interrupt them. For `twinned`, see twins.py; for `each`, members.py; for `recurring`, recurrences.py."""
     random = randomness.Random(seed)
     share = random.choice([0.3, 0.6, 0.9])
     features = {f for f in FEATURES if random.random() < share} - set(without)
@@ -68,7 +70,7 @@ def generate(seed, without=(), looped=False, hazardous=False, twinned=False, eac
         for name in "XYZ"
         for stride in [random.choice([1, 1, 2, 3]) if "strides" in features else 1]
     ]
-    maker = Maker(random, axes, features, MAKERS + HAZARDS * hazardous + TWINS * twinned)
+    maker = Maker(random, axes, features, MAKERS + HAZARDS * hazardous + TWINS * twinned + RECURRENCES * recurring)
     for _ in range(random.randint(0, 2) * ("calls" in features)):
         maker.declare_pure_function()
     lines, scope = [], Scope()
@@ -90,4 +92,4 @@ def generate(seed, without=(), looped=False, hazardous=False, twinned=False, eac
         lines = ["if true {", *indented(lines), "}"]
     body = maker.declarations + lines
     text = PRELUDE + hazards.PRELUDE * hazardous + twins.PRELUDE * twinned + "\n".join(head + body) + "\n"
-    return Program(text, axes, maker.inputs, may_fail=maker.may_fail, sizes="small" if each else "narrow")
+    return Program(text, axes, maker.inputs, may_fail=maker.may_fail, sizes="small" if each or recurring else "narrow")

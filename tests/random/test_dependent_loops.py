@@ -5,9 +5,13 @@ TESSEL_LOOP_SEEDS=100:400 tries other seeds.
 
 import os
 import random
+import shutil
 
 import pytest
 
+from support import events_in, files_in
+
+SEEDS = range(*map(int, os.environ.get("TESSEL_LOOP_SEEDS", "0:6").split(":")))
 BORDERS = {"a": "", "b": "border wrap", "c": "border 3", "d": "border clamp", "e": "border reflect"}
 DECLARED = "\n".join(f"var {name}: [Box] int {border}" for name, border in BORDERS.items())
 AXES = ["0..7", "-3..8", "2..15"]
@@ -86,7 +90,7 @@ let t = trip % 3
 print total, sum[(i, j, k) in Box]((a + 3 * b + 7 * c + 11 * d + 13 * e) * (400 * i + 20 * j + k))"""
 
 
-@pytest.mark.parametrize("seed", range(*map(int, os.environ.get("TESSEL_LOOP_SEEDS", "0:6").split(":"))))
+@pytest.mark.parametrize("seed", SEEDS)
 def test_against_the_interpreter(tessel, seed, monkeypatch):
     if seed % 2:
         monkeypatch.setenv("TESSEL_LOW_THRESHOLDS", "1")
@@ -95,3 +99,17 @@ def test_against_the_interpreter(tessel, seed, monkeypatch):
     expected = tessel("run", program, "--interpret").stdout
     for layout in [("-n", 1), ("-n", 3), ("-n", 3, "--tiles", 14), ("-n", 2, "--threads", 2)]:
         assert tessel("run", program, *layout).stdout == expected
+
+
+@pytest.mark.parametrize("seed", SEEDS[::2])
+def test_resuming_on_other_processes(tessel, seed):
+    """No job may run 60 iterations without a save, and the second command starts from that."""
+    command = ["run", tessel.write(Nests(seed).program() + "\noutput a, b, c, d, e"), "--set=trips=60", "--output", "out"]
+    job = ["--tiles", 5, "--simulate-machines", 2, "--job", "job", "--scratch", "disks", "--events", "events"]
+    tessel(*command, "-n", 1)
+    expected = files_in(tessel.directory / "out")
+    for processes in (3, 2):
+        shutil.rmtree(tessel.directory / "out")
+        tessel(*command, *job, "-n", processes, "--allow-resize")
+        assert files_in(tessel.directory / "out") == expected
+    assert events_in(tessel.directory / "events", "resumed")[-1]["iteration"] > 0

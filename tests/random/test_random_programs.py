@@ -25,3 +25,11 @@ def test_random_program_with_each(seed, tmp_path, monkeypatch):
         monkeypatch.setenv(LOW_THRESHOLDS, "1")
     failure = try_seed(TESSEL, seed, tmp_path, each=True)
     assert not failure, f"{failure}\nTo shrink it: tests/random/compare.py {seed} --each {'--as-large ' * (seed % 2)}--keep DIRECTORY"
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_random_program_with_recurrences(seed, tmp_path, monkeypatch):
+    if seed % 2:
+        monkeypatch.setenv(LOW_THRESHOLDS, "1")
+    failure = try_seed(TESSEL, seed, tmp_path, recurring=True)
+    assert not failure, f"{failure}\nTo shrink it: tests/random/compare.py {seed} --recurring {'--as-large ' * (seed % 2)}--keep DIRECTORY"

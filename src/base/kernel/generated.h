@@ -327,6 +327,20 @@ struct Checked {
   }
 };
 
+/// In a private loop, one strip of indices makes all its trips before the next begins. This keeps
+/// the trap of the earliest trip, so that the cuts between strips and tiles do not decide the
+/// blame.
+struct EarliestTrap {
+  int rank;  // Of the region. The position after its last counts the trips.
+  Trap kept = {};
+
+  void set_aside(Trap& trap) {
+    if (__builtin_expect(trap.check == 0, true)) return;
+    if (kept.check == 0 || trap.position[rank] < kept.position[rank]) kept = trap;
+    trap = {};
+  }
+};
+
 /// `min` and `max` for a loop that cannot vectorise. A branch that is never taken costs it nothing,
 /// but the blend that GCC would make of it adds a dozen cycles to a chain of dependences.
 template <Float T>

@@ -22,9 +22,16 @@ class PrivateLoopWriter {
     plan::PrivateLoop step{.region = writer_.slot(loop_.region.variable),
                            .rank = loop_.region.rank(),
                            .trips = writer_.slot(loop_.trips),
+                           .outer_trips = writer_.slot(loop_.outer_trips),
                            .done = writer_.slot(loop_.done),
                            .can_fail = effects.can_fail};
     std::string before = "tk::Checked k{context};\n", after;
+    counts_trips_ = effects.can_fail && !loop_.diverges && !loop_.is_serial();
+    if (counts_trips_) {
+      before += fmt::format("tk::EarliestTrap earliest{{{}}};\n", step.rank);
+      after += "*context->trap = earliest.kept;\n";
+      if (loop_.strip == 1) find_starts_of_trips();
+    }
     effects.forget(loop_.done);
     for (const VariableId result : effects.variables.written) {
       const Type& type = writer_.type_of(result);
@@ -99,19 +106,38 @@ class PrivateLoopWriter {
                        position);
   }
 
+  void find_starts_of_trips() {
+    for_each_statement(loop_.code, [&](const tree::Stmt& stmt) {
+      if (const auto* inner = std::get_if<tree::Loop>(&stmt.node))
+        starts_of_trips_.insert(inner->body.data());
+    });
+  }
+
+  /// What fails between the loops across a strip does so for all its indices.
+  std::string back_to_first() const {
+    return counts_trips_ ? fmt::format("k.move_to({0}, p{0});\n", last_) + count_trip() : "";
+  }
+
+  std::string count_trip() const {
+    return counts_trips_ ? fmt::format("++k.position[{}];\n", last_ + 1) : "";
+  }
+
   /// Stores, and the loops across a strip.
-  std::optional<std::string> own_statement(const tree::Stmt& stmt) const {
+  std::optional<std::string> own_statement(const tree::Stmt& stmt) {
+    if (starts_of_trips_.erase(&stmt)) return count_trip() + writer_.statement(stmt);
     if (const auto* store = std::get_if<tree::Parallel>(&stmt.node))
       return writer_.copy(element(ArrayId(store->array.value), store->subscripts),
                           writer_.expression(store->value), store->value.type);
     const auto* across = std::get_if<tree::Loop>(&stmt.node);
     if (!across || !across->counter || across->counter->variable != program_.indices[last_])
       return std::nullopt;
-    return fmt::format(
-        "{}#pragma GCC unroll 1\nfor (int64_t l = 0; l < width; ++l) {{\n{}{}}}\n",
-        loop_.has_evident_overlaps ? "#pragma GCC ivdep\n" : "",
-        index(last_, fmt::format("p{} + l", last_), writer_.effects.of(across->body).can_fail),
-        writer_.block(across->body, ""));
+    return count_trip() +
+           fmt::format("{}#pragma GCC unroll 1\nfor (int64_t l = 0; l < width; ++l) {{\n{}{}}}\n",
+                       loop_.has_evident_overlaps ? "#pragma GCC ivdep\n" : "",
+                       index(last_, fmt::format("p{} + l", last_),
+                             writer_.effects.of(across->body).can_fail),
+                       writer_.block(across->body, "")) +
+           back_to_first();
   }
 
   /// A strip of just one vector gets a version with no loop around that.
@@ -124,10 +150,16 @@ class PrivateLoopWriter {
                        left, loop_.strip, code, any);
   }
 
-  std::string each_index() const {
+  std::string each_index() {
     std::string code = writer_.block_with_arrays(
         loop_, [&](const Expr& read) { return element(array_of(read), read.operands); },
         [&](const tree::Stmt& stmt) { return own_statement(stmt); });
+    if (counts_trips_)
+      code = fmt::format("k.move_to({0}, p{0});\nk.move_to({1}, 0);\n", last_, last_ + 1) +
+             fmt::format(
+                 "[&]() __attribute__((always_inline)) "
+                 "{{\n{}}}();\nearliest.set_aside(*context->trap);\n",
+                 code);
     for (int d = last_; d >= 0; --d) {
       const int width = d == last_ ? loop_.strip : 1;
       code = fmt::format(
@@ -141,6 +173,8 @@ class PrivateLoopWriter {
   const Program& program_;
   const PrivateLoop& loop_;
   const int last_;
+  bool counts_trips_ = false;  // For kernel::EarliestTrap.
+  std::set<const tree::Stmt*> starts_of_trips_;
 };
 
 }  // namespace

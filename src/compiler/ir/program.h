@@ -6,6 +6,7 @@
 // variable Program::indices[d], so that sweeps join without renaming.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <optional>
@@ -194,7 +195,10 @@ struct PrivateLoop {
   /// Whether, within each outermost loop, the subscripts of a stored array differ only by
   /// constants.
   bool has_evident_overlaps = false;
-  VariableId trips, done;
+  bool diverges = false;  // Whether indices may make different trips.
+  VariableId trips, outer_trips, done;
+
+  bool is_serial() const { return std::ranges::none_of(operands, &Rows::count_followed); }
 };
 
 /// As plan::Fetching. Its one task stores to an array of its own, and the passes leave it as it is.

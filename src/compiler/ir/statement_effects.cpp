@@ -49,7 +49,7 @@ Effects effects_of(const Program& program, EffectAnalysis& analysis, const Priva
   for (const VariableId index : program.indices) effects.forget(index);
   std::set<VariableId>& read = effects.variables.read;
   read.insert(effects.variables.written.begin(), effects.variables.written.end());
-  read.insert({loop.region.variable, loop.trips});
+  read.insert({loop.region.variable, loop.trips, loop.outer_trips});
   effects.variables.written.insert(loop.done);
   effects.trusts_sizes = true;
   for (const PrivateLoop::Rows& rows : loop.operands) {

@@ -44,6 +44,7 @@ class Inverter {
   }
 
   std::optional<OneIndex> run(tree::Block loops) && {
+    result_.outermost_diverges = std::ranges::any_of(loops, diverges);
     result_.code = invert(std::move(loops));
     if (!is_possible_ || (!is_serial_ && !result_.region)) return std::nullopt;
     return std::move(result_);
@@ -251,6 +252,11 @@ class Inverter {
 };
 
 }  // namespace
+
+bool diverges(const tree::Stmt& loop) {
+  const std::optional<Expr>& condition = std::get<tree::Loop>(loop.node).condition;
+  return condition && condition->op == Op::reduce && condition->reduce[0].asks_who_is_left;
+}
 
 std::optional<OneIndex> for_each_index(Builder& builder, tree::Block loops) {
   Inverter inverter(builder, loops, false);

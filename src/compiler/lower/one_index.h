@@ -13,7 +13,11 @@ struct OneIndex {
   tree::Block code;             // As in ir::PrivateLoop, but an element may be outside its array.
   std::set<VariableId> locals;  // Those that stand for arrays.
   bool diverges = false;        // Whether indices may make different trips.
+  bool outermost_diverges = false;
 };
+
+/// Whether it is a block's loop whose indices make their own trips.
+bool diverges(const tree::Stmt& loop);
 
 /// For loops whose statements all run over one region. The code means what they do only if no index
 /// names what another stores, which the caller must see to.

@@ -25,7 +25,8 @@ class PrivateLoopLowering {
   /// Emits what the step needs to know beforehand.
   std::optional<PrivateLoop> run() && {
     const Effects effects = EffectAnalysis(program_).of(one_.code);
-    if (effects.calls_extern || (one_.region && !effects.variables.written.empty()))
+    if (effects.calls_extern || rank_ == kernel::kMaxRank ||
+        (one_.region && !effects.variables.written.empty()))
       return std::nullopt;
     for (const Access& access : accesses_)
       if (!std::ranges::count(loop_.operands, array_of(access.element), &Rows::array))
@@ -42,6 +43,8 @@ class PrivateLoopLowering {
       return std::nullopt;
     loop_.has_evident_overlaps = has_evident_overlaps();
     loop_.trips = builder_.hold(trips_of(one_.code));
+    loop_.outer_trips = builder_.hold(outer_trips());
+    loop_.diverges = one_.diverges;
     loop_.done = builder_.new_variable("", Type::boolean());
     return std::move(loop_);
   }
@@ -182,8 +185,23 @@ class PrivateLoopLowering {
     return true;
   }
 
+  std::optional<Expr> known_trips(const tree::Loop& loop) const {
+    if (!loop.counter || loop.condition || !is_invariant(loop.counter->range)) return std::nullopt;
+    return builtin(Builtin::range_count, Type::integer(), {loop.counter->range});
+  }
+
+  Expr outer_trips() const {
+    if (one_.outermost_diverges) return as_real(integer(INT64_MAX));
+    Expr total = as_real(integer(0));
+    for (const tree::Stmt& stmt : one_.code) {
+      const std::optional<Expr> trips = known_trips(std::get<tree::Loop>(stmt.node));
+      if (!trips) return as_real(integer(plan::PrivateLoop::kOpenEnded));
+      total = apply(Op::add, total.type, {total, as_real(*trips)});
+    }
+    return total;
+  }
+
   Expr trips_of(const tree::Block& code) const {
-    constexpr std::int64_t kGuess = 32;  // For a loop whose range is not known beforehand.
     Expr total = as_real(integer(1));
     const auto count = [&](Expr more) {
       total = apply(Op::add, total.type, {total, std::move(more)});
@@ -194,10 +212,7 @@ class PrivateLoopLowering {
           if (Expr inside = trips_of(*arm); inside.op == Op::add) count(std::move(inside));
       const auto* loop = std::get_if<tree::Loop>(&stmt.node);
       if (!loop) continue;
-      const bool is_known = loop->counter && !loop->condition && is_invariant(loop->counter->range);
-      const Expr trips =
-          is_known ? builtin(Builtin::range_count, Type::integer(), {loop->counter->range})
-                   : integer(kGuess);
+      const Expr trips = known_trips(*loop).value_or(integer(plan::PrivateLoop::kGuessedTrips));
       count(apply(Op::multiply, total.type, {as_real(trips), trips_of(loop->body)}));
     }
     return total;
@@ -239,9 +254,7 @@ bool StatementLowering::may_be_private(const tree::Stmt& stmt) const {
   const auto* loop = std::get_if<tree::Loop>(&stmt.node);
   if (!loop || loop->iterate || is_second_version_ || is_scalar_code(stmt)) return false;
   const auto marks = marks_of(stmt, *loop);
-  return !marks || marks == Iteration::Marks::inner_trip ||
-         (loop->condition && loop->condition->op == Op::reduce &&
-          loop->condition->reduce[0].asks_who_is_left);
+  return !marks || marks == Iteration::Marks::inner_trip || diverges(stmt);
 }
 
 std::optional<PrivateLoop> StatementLowering::as_private_loop(tree::Block loops,
@@ -304,6 +317,7 @@ std::size_t StatementLowering::lower_private_loops(std::span<const tree::Stmt> b
   for (; best.loop && count < statements.size() && may_be_private(statements[count]); ++count) {
     const auto is_alike = [&](const Attempt& other) {
       return other.loop && other.loop->strip == best.loop->strip &&
+             diverges(statements[count]) == diverges(statements[0]) &&
              other.loop->region.axes == best.loop->region.axes &&
              other.loop->has_evident_overlaps == best.loop->has_evident_overlaps;
     };
@@ -316,7 +330,8 @@ std::size_t StatementLowering::lower_private_loops(std::span<const tree::Stmt> b
   if (best.loop) {
     builder_.append(std::move(best.before));
     builder_.emit(*best.loop);
-    is_second_version_ = true;
+    // If it is declined only for its length, the loops inside it can still be private.
+    is_second_version_ = std::ranges::any_of(statements.first(count), diverges);
     Block trips = builder_.collect([&] {
       for (const tree::Stmt& stmt : statements.first(count)) lower(stmt);
     });

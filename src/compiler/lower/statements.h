@@ -109,7 +109,7 @@ class StatementLowering {
   std::set<Label> exited_;
   std::set<VariableId>
       outer_variables_;             // In the body of an `each`: those of the frames around it.
-  bool is_second_version_ = false;  // Of a private loop.
+  bool is_second_version_ = false;  // Of a private loop whose indices make their own trips.
   CountedLoop counted_loop_ = CountedLoop::none;
 };
 

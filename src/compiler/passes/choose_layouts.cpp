@@ -124,7 +124,7 @@ std::set<Axes> regions_for_one_tile(const Program& program) {
       if (!blocks_of(statement).empty()) continue;
       const auto* loop = statement.as<PrivateLoop>();
       const Touched<ArrayId> arrays = analysis.of(statement).arrays;
-      if (loop && std::ranges::none_of(loop->operands, &PrivateLoop::Rows::count_followed)) {
+      if (loop && loop->is_serial()) {
         for (const ArrayId array : arrays.written) serial.insert(program.arrays[array].region.axes);
         continue;
       }

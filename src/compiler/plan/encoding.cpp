@@ -48,7 +48,8 @@ TESSEL_MEMBERS(Stage, skew, actions, in_lanes, when)
 TESSEL_MEMBERS(Listed, dimension, indices)
 TESSEL_MEMBERS(Rows::Dimension, follows, least_shift, most_shift, bounds)
 TESSEL_MEMBERS(Rows, array, writes, dimensions)
-TESSEL_MEMBERS(PrivateLoop, region, rank, kernel, operands, results, trips, done, can_fail)
+TESSEL_MEMBERS(PrivateLoop, region, rank, kernel, operands, results, trips, outer_trips, done,
+               can_fail)
 TESSEL_MEMBERS(Fetching, arrays, done)
 TESSEL_MEMBERS(Sweep, region, rank, anchor, sharing, operands, columns, stages, can_fail, listed,
                ordered, fetching)

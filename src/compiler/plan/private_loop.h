@@ -44,6 +44,9 @@ struct RowsOf {
 using Rows = RowsOf<Slot>;
 
 struct PrivateLoop {
+  static constexpr std::int64_t kOpenEnded = -1;
+  static constexpr std::int64_t kGuessedTrips = 32;  // Of such a loop.
+
   Slot region;
   int rank = 0;
   KernelId kernel;  // A kernel::BlockKernel. It finds elements by View::array_step alone.
@@ -51,8 +54,12 @@ struct PrivateLoop {
   /// The variables that it assigns, with their sizes in bytes. The region then has one index.
   std::vector<std::pair<Slot, std::uint64_t>> results;
   Slot trips;  // An f64: about how many its loops make, in all.
+  /// An f64: those of the outermost loop. It is kOpenEnded if they are not known beforehand, and
+  /// vast if the indices make their own, so that there would be no common trip to save after.
+  Slot outer_trips;
   /// A bool. It is false, and nothing has run, if moving the rows would cost too much time or
-  /// memory, or an index is outside an array. That depends on the tiles, and not on the workers.
+  /// memory, the loop is too long to go unsaved, or an index is outside an array. That depends on
+  /// the tiles, and not on the workers.
   Slot done;
   bool can_fail = false;
 };
