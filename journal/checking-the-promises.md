@@ -6,6 +6,19 @@ commands. Its checks came from the documents. The code was read later, only to a
 
 ## The latest result
 
+### With kept inputs, the ledger and `each`
+540 `tp` runs on seeds from 800000, at a load of 80 to 290: 400 on `321b7118` and later builds, and 140 on `3744f3d5`, two of those at 1,000 processes. They had 1,891 faults, and the disks were verified at 20,563 events.
+No byte or line was wrong, no save was lost, and at most 50 iterations were. Eight `pc` runs on `3744f3d5` had no finding. Runs that were under way when a campaign was cut short are not counted.
+
+- 34 runs were in `bereft` weather, 35 had lent inputs, and 15 ran `members.tsl`.
+- Nothing outside shows whether an array was saved as differences. A build that logged it restored 672 such tiles in six more runs of `predicting.tsl` and the main job, all rightly.
+- Seed 800263 announced save 261 after 384, and then resumed from 384. The probe could not record a rename between two long names, so its power cut removed a synced vote (mended in `6a68a395`).
+  A disk that really loses the vote and `state.json` would give the same stale event.
+- Seeds 800005 and 800101 were silent for their first 90 s, at a load of up to 250 on a new build. They were probably compiling kernels, but that was not shown.
+- Seed 811019 was slow because `members.tsl` slept for each element. Fourteen more seeds ended in errors of the harness, eleven of them from an old probe on the shelf.
+- In seed 790123 of another campaign, a node that got SIGTERM just as the job ended died of it. Nothing was lost. That is not mended.
+
+### After release 0.1.0
 A checker who wrote none of the work since release 0.1.0 ran beside it, on fresh seeds (from 700000) and at a load of 100 to 260. `pc` is the reviewers' harness, and `tp` is ours.
 `tp` first learnt [a cluster's daily routine](../tests/promises/routine.py) and [when outputs may appear](../tests/promises/publishing.py). *Aimed* is `aimed.py routine` and `unnamed`.
 
