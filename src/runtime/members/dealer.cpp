@@ -17,6 +17,7 @@ Dealer::Dealer(Limits limits, std::int64_t applied, const std::vector<Batch>& fi
                const std::vector<Deal>& under_way)
     : limits_(limits),
       deals_(limits.workers),
+      to_resume_(limits.workers),
       applied_(applied),
       finished_before_(applied),
       wanted_end_(limits.members) {
@@ -25,12 +26,11 @@ Dealer::Dealer(Limits limits, std::int64_t applied, const std::vector<Batch>& fi
     take_out(batch);
     note_finished(batch, 0);
   }
-  for (Rank worker; worker < limits.workers; ++worker) idle_.insert(worker);
-  for (const auto& [worker, batch] : under_way) {
-    take_out(batch);
-    deals_[worker].push_back(batch);
-    idle_.erase(worker);
+  for (const Deal& deal : under_way) {
+    take_out(deal.batch);
+    to_resume_[deal.worker].push_back(deal.batch);
   }
+  for (Rank worker; worker < limits.workers; ++worker) note_free(worker);
 }
 
 void Dealer::take_out(Batch batch) {
@@ -53,19 +53,43 @@ std::int64_t Dealer::batch_size() const {
 }
 
 std::optional<Dealer::Deal> Dealer::next_deal() {
-  if (undealt_.empty() || undealt_.begin()->first >= wanted_end_) return std::nullopt;
-  const std::int64_t first = undealt_.begin()->first;
-  if (waiting_bytes_ > limits_.window_bytes && first != applied_) return std::nullopt;
+  const std::int64_t first = undealt_.empty() ? limits_.members : undealt_.begin()->first;
+  const auto deal_lowest = [&](std::set<Rank>& workers) {
+    const Batch batch{first, first + batch_size()};
+    take_out(batch);
+    return give(workers.extract(workers.begin()).value(), batch);
+  };
+  const bool is_wanted =
+      first < wanted_end_ && (waiting_bytes_ <= limits_.window_bytes || first == applied_);
+  if (is_wanted && !idle_.empty()) return deal_lowest(idle_);
+
+  if (!free_to_resume_.empty()) {
+    const Rank worker = *free_to_resume_.begin();
+    const Batch own = to_resume_[worker].front();
+    if (first < own.first) return deal_lowest(free_to_resume_);
+    free_to_resume_.erase(worker);
+    to_resume_[worker].pop_front();
+    return give(worker, own);
+  }
+
   // A second deal hides the wait for the next. Behind a long member it would only lose its turn.
   const bool are_short = largest_result_ > 0 && seconds_a_member_ < kBatchSeconds;
-  std::set<Rank>& free = idle_.empty() && are_short ? with_one_deal_ : idle_;
-  if (free.empty()) return std::nullopt;
+  if (!is_wanted || !are_short) return std::nullopt;
+  while (!with_one_deal_.empty() && deals_[*with_one_deal_.begin()].front().first > first)
+    with_one_deal_.erase(with_one_deal_.begin());
+  if (with_one_deal_.empty()) return std::nullopt;
+  return deal_lowest(with_one_deal_);
+}
 
-  const Deal deal{free.extract(free.begin()).value(), {first, first + batch_size()}};
-  take_out(deal.batch);
-  deals_[deal.worker].push_back(deal.batch);
-  if (deals_[deal.worker].size() == 1) with_one_deal_.insert(deal.worker);
-  return deal;
+Dealer::Deal Dealer::give(Rank worker, Batch batch) {
+  const bool is_second = !deals_[worker].empty();
+  deals_[worker].push_back(batch);
+  if (!is_second && to_resume_[worker].empty()) with_one_deal_.insert(worker);
+  return {worker, batch, is_second};
+}
+
+void Dealer::note_free(Rank worker) {
+  (to_resume_[worker].empty() ? idle_ : free_to_resume_).insert(worker);
 }
 
 void Dealer::note_result(Rank worker, const Result& result) {
@@ -73,18 +97,24 @@ void Dealer::note_result(Rank worker, const Result& result) {
   TESSEL_CHECK(!deals.empty() && deals.front().first == result.batch.first,
                "a worker has run members that it was not dealt");
   deals.front().first = result.batch.end;
-  note_finished(result.batch, result.bytes);
-  if (result.has_failed) wanted_end_ = std::min(wanted_end_, result.batch.end);
-  largest_result_ = std::max(largest_result_, result.batch.size());
-  // The estimate rises at once and falls slowly, since too small a batch is the cheaper mistake.
-  seconds_a_member_ =
-      std::max(result.seconds / double(result.batch.size()), seconds_a_member_ * 0.8);
+  if (result.batch.size() > 0) {
+    note_finished(result.batch, result.bytes);
+    if (result.has_failed) wanted_end_ = std::min(wanted_end_, result.batch.end);
+    largest_result_ = std::max(largest_result_, result.batch.size());
+    // The estimate rises at once and falls slowly, since too small a batch is the cheaper mistake.
+    seconds_a_member_ =
+        std::max(result.seconds / double(result.batch.size()), seconds_a_member_ * 0.8);
+  }
   if (!result.ends_deal) return;
 
-  if (deals.front().size() > 0) undealt_.insert(deals.front());
+  const bool gives_back = deals.front().size() > 0;
+  if (gives_back) undealt_.insert(deals.front());
   deals.pop_front();
   with_one_deal_.erase(worker);
-  if (deals.size() <= 1) (deals.empty() ? idle_ : with_one_deal_).insert(worker);
+  if (deals.empty())
+    note_free(worker);
+  else if (!gives_back)
+    with_one_deal_.insert(worker);
 }
 
 void Dealer::note_finished(Batch batch, std::int64_t bytes) {

@@ -14,6 +14,9 @@ namespace tessel::runtime::members {
 ///
 /// This is guided self-scheduling. A worker that comes free gets the lowest members that are left:
 /// one if they are long, and otherwise enough to fill some milliseconds.
+///
+/// No member ever waits for a later one, which might never end and so hide the earlier one's error.
+/// For that, a worker that gives back part of a deal gives back its second deal too, unbegun.
 class Dealer {
  public:
   struct Limits {
@@ -27,9 +30,10 @@ class Dealer {
   struct Deal {
     Rank worker;
     Batch batch;
+    bool is_second = false;  // The worker had not yet reported the end of the one before.
   };
   struct Result {
-    Batch batch;            // The start of what is left of the worker's oldest deal.
+    Batch batch;            // The start of what is left of the worker's oldest deal, or empty.
     bool ends_deal = true;  // The rest of that is given back.
     bool has_failed = false;
     double seconds = 0;
@@ -37,6 +41,7 @@ class Dealer {
   };
 
   /// A job that resumes has `applied` some members, and has others `finished` or `under_way`.
+  /// Those are dealt again, each to its own worker, whose members must be given in order.
   explicit Dealer(Limits limits, std::int64_t applied = 0, const std::vector<Batch>& finished = {},
                   const std::vector<Deal>& under_way = {});
 
@@ -52,14 +57,18 @@ class Dealer {
   }
 
  private:
+  Deal give(Rank worker, Batch batch);
+  void note_free(Rank worker);
   void take_out(Batch batch);
   void note_finished(Batch batch, std::int64_t bytes);
   std::int64_t batch_size() const;
 
   Limits limits_;
   std::set<Batch> undealt_;
-  std::vector<std::deque<Batch>> deals_;  // By worker, oldest first.
-  std::set<Rank> idle_, with_one_deal_;
+  std::vector<std::deque<Batch>> deals_;      // By worker, oldest first.
+  std::vector<std::deque<Batch>> to_resume_;  // By worker, which has their states.
+  std::set<Rank> idle_, with_one_deal_;       // None of these has a member to resume.
+  std::set<Rank> free_to_resume_;
   struct Waiting {
     std::int64_t end, bytes;
   };

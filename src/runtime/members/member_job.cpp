@@ -42,6 +42,14 @@ job::SavedImage image_of(const State& state) {
   return image;
 }
 
+bool writes_files(const plan::Plan& plan) {
+  return std::ranges::any_of(plan.steps,
+                             [](const plan::Step& step) {
+                               return std::holds_alternative<plan::Write>(step.action);
+                             }) ||
+         std::ranges::any_of(plan.bodies, writes_files);
+}
+
 }  // namespace
 
 struct MemberJob::Engine {
@@ -82,6 +90,7 @@ MemberJob::~MemberJob() = default;
 void MemberJob::run(const Task& task) {
   Batch& done = contribution_.report.batch;
   done = {task.batch.first, task.batch.first};
+  if (task.is_second && has_given_back_) return hand_over(/*ends_task=*/true);
   prepare(task);
   began_ = Clock::now();
   try {
@@ -102,6 +111,7 @@ void MemberJob::run(const Task& task) {
                engine_->files.unread_input});
     std::ranges::move(std::exchange(events_, {}), std::back_inserter(contribution_.report.events));
   }
+  has_given_back_ = done.end < task.batch.end;
   hand_over(/*ends_task=*/true);
 }
 
@@ -165,15 +175,17 @@ bool MemberJob::end_member() {
     if (combine != Combine::none)
       report.totals.append(worker.frame.data() + slot.value, size_of(type));
   for (OuterArray& array : arrays_) array.end_member(contribution_, setting_.own_tile);
-  const bool has_written = std::ranges::any_of(
-      events_, [](const Event& event) { return std::holds_alternative<Wrote>(event); });
+  const auto is_of_a_file = [](const Event& event) {
+    return std::holds_alternative<Wrote>(event) || std::holds_alternative<Opened>(event);
+  };
+  may_be_refused_ = std::ranges::any_of(events_, is_of_a_file) && writes_files(worker.plan);
   std::ranges::move(std::exchange(events_, {}), std::back_inserter(report.events));
   report.iterations = std::max(report.iterations, worker.progress.iterations);
   ++report.batch.end;
 
   std::size_t bytes = report.totals.size();
   for (const auto& [tile, parcel] : contribution_.parcels) bytes += parcel.changes.size();
-  return !has_written && bytes < kLargestBatchBytes && Clock::now() - began_ < kLongestBatch;
+  return !may_be_refused_ && bytes < kLargestBatchBytes && Clock::now() - began_ < kLongestBatch;
 }
 
 void MemberJob::hand_over(bool ends_task) {
@@ -183,7 +195,8 @@ void MemberJob::hand_over(bool ends_task) {
   const std::int64_t next = contribution_.report.batch.end;
   const std::chrono::duration<double> time = Clock::now() - began_;
   began_ = Clock::now();
-  handlers_.on_finished({std::exchange(contribution_, {{{next, next}}}), ends_task, time.count()});
+  handlers_.on_finished({std::exchange(contribution_, {{{next, next}}}), ends_task, time.count(),
+                         std::exchange(may_be_refused_, false)});
 }
 
 void MemberJob::end_iteration(std::int64_t iteration,

@@ -12,6 +12,7 @@ struct Task {
   Batch batch;
   std::vector<Rows> rows;
   std::shared_ptr<const std::string> state;  // If the first member resumes: from a `Paused`.
+  bool is_second = false;  // So it is given back whole if part of the one before was.
 };
 
 /// The first members of a task, or the next ones.
@@ -19,6 +20,8 @@ struct Finished {
   Contribution contribution;
   bool ends_task = true;  // Any members that are left go back to the dealer.
   double seconds = 0;
+  /// Its last member wrote a file, or read one that an earlier member may have written.
+  bool may_be_refused = false;
 };
 
 /// A member as it was after one of its own iterations.
@@ -83,11 +86,13 @@ class MemberJob final : job::Host {
   Handlers handlers_;
   std::shared_ptr<const Terms> terms_;
   std::unique_ptr<Engine> engine_;
-  bool has_failed_ = false;  // So the engine was left in mid-step.
+  bool has_failed_ = false;      // So the engine was left in mid-step.
+  bool has_given_back_ = false;  // Some of the last task.
   std::vector<OuterArray> arrays_;
 
   Contribution contribution_;  // The member that is running is the one after its batch.
-  Clock::time_point began_;    // The contribution's first member.
+  bool may_be_refused_ = false;
+  Clock::time_point began_;  // The contribution's first member.
   std::vector<Event> events_;
   std::optional<Clock::time_point> last_pause_;  // Or the end of the member's first iteration.
   Clock::duration pause_period_{};

@@ -20,10 +20,7 @@ Post::Post(Worker& worker, Runner& runner, std::shared_ptr<const Terms> terms, s
       group_(group),
       dealer_(std::move(dealer)) {
   if (dealer_) announced_before_ = dealer_->finished_before();
-  for (const Paused& one : paused) {
-    paused_[one.member] = one;
-    fetch_rows({terms_, {one.member, one.member + 1}, {}, one.state});
-  }
+  for (const Paused& one : paused) paused_[one.member] = one;
   endpoint_.share_core(&runner.is_computing());
   endpoint_.begin_errand(*this);
 }
@@ -86,7 +83,12 @@ bool Post::advance() {
 
 // A worker's side.
 
-void Post::on(Rank /*from*/, Dealt dealt) { fetch_rows({terms_, dealt.batch}); }
+void Post::on(Rank /*from*/, Dealt dealt) {
+  Task task{.terms = terms_, .batch = dealt.batch, .is_second = dealt.is_second};
+  if (const auto own = paused_.find(dealt.batch.first); own != paused_.end())
+    task.state = own->second.state;
+  fetch_rows(std::move(task));
+}
 
 void Post::fetch_rows(Task task) {
   const Batch batch = task.batch;
@@ -141,8 +143,8 @@ void Post::on(Finished finished) {
     bytes = std::max(bytes, send(owner, std::move(sent)));
   }
   bytes += sizeof report + report.totals.size() + report.events.size() * sizeof(Event);
-  send(kDealer,
-       Reported{std::move(report), finished.ends_task, finished.seconds, std::int64_t(bytes)});
+  send(kDealer, Reported{std::move(report), finished.ends_task, finished.seconds,
+                         std::int64_t(bytes), finished.may_be_refused});
 }
 
 void Post::on(Rank /*from*/, ParcelsSent sent) { parcels_[sent.first] = std::move(sent.parcels); }
@@ -174,7 +176,9 @@ void Post::on(Rank /*from*/, Answer answer) { runner_.give(std::move(answer)); }
 void Post::on(Rank from, Reported reported) {
   dealer_->note_result(from, {reported.report.batch, reported.ends_task,
                               reported.report.has_failed(), reported.seconds, reported.bytes});
-  next_bulletin_.reports.push_back(std::move(reported.report));
+  if (reported.may_be_refused) refusable_.insert(reported.report.batch.end - 1);
+  if (reported.report.batch.size() > 0)
+    next_bulletin_.reports.push_back(std::move(reported.report));
 }
 
 void Post::on(Rank /*from*/, Reached reached) {
@@ -183,15 +187,18 @@ void Post::on(Rank /*from*/, Reached reached) {
   next_bulletin_.iterations = reached.iterations;
 }
 
-/// A bulletin wakes every worker, so reports wait until they end an iteration or hold up the
-/// dealer.
+/// A bulletin wakes every worker, so reports wait until they end an iteration, hold up the
+/// dealer, or may end the job.
 void Post::deal() {
-  while (const auto deal = dealer_->next_deal()) send(deal->worker, Dealt{deal->batch});
+  while (const auto deal = dealer_->next_deal())
+    send(deal->worker, Dealt{deal->batch, deal->is_second});
   const std::int64_t finished = dealer_->finished_before();
-  const bool is_due = finished / group_ > announced_before_ / group_ ||
+  const bool may_fail = !refusable_.empty() && *refusable_.begin() < finished;
+  const bool is_due = may_fail || finished / group_ > announced_before_ / group_ ||
                       (finished > announced_before_ && dealer_->awaits_applying());
   if (!is_due && next_bulletin_.member < 0) return;
   announced_before_ = finished;
+  refusable_.erase(refusable_.begin(), refusable_.lower_bound(finished));
   on(kDealer, std::exchange(next_bulletin_, {}));
 }
 

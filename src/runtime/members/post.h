@@ -38,7 +38,8 @@ class Post final : transport::Errand {
  private:
   struct Dealt {
     Batch batch;
-    TESSEL_FIELDS(batch)
+    bool is_second = false;
+    TESSEL_FIELDS(batch, is_second)
   };
   struct RowsWanted {
     std::int64_t first = 0;  // Of the batch.
@@ -61,7 +62,8 @@ class Post final : transport::Errand {
     bool ends_task = true;
     double seconds = 0;
     std::int64_t bytes = 0;
-    TESSEL_FIELDS(report, ends_task, seconds, bytes)
+    bool may_be_refused = false;
+    TESSEL_FIELDS(report, ends_task, seconds, bytes, may_be_refused)
   };
   struct Reached {
     std::int64_t member = 0, iterations = 0;
@@ -119,6 +121,7 @@ class Post final : transport::Errand {
   std::optional<Dealer> dealer_;
   Bulletin next_bulletin_;
   std::int64_t announced_before_ = 0;  // All these members are in bulletins.
+  std::set<std::int64_t> refusable_;   // Later ones that may fail when they are applied.
   std::vector<std::pair<Rank, Question>> questions_;
   bool is_writing_ = false;
 };

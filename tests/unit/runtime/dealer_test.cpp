@@ -84,11 +84,46 @@ TEST(Dealer, NoneIsDealtAgainOnResumingOrAfterAFailure) {
   const Dealer::Deal deal = dealer.next_deal().value_or(Dealer::Deal());
   EXPECT_EQ(deal.worker, 1);
   EXPECT_EQ(deal.batch, (Batch{5, 6}));
+  const Dealer::Deal resumed = dealer.next_deal().value_or(Dealer::Deal());
+  EXPECT_EQ(resumed.worker, 0);
+  EXPECT_EQ(resumed.batch, (Batch{2, 3}));
   dealer.note_result(Rank(1), {.batch = {5, 6}, .has_failed = true, .seconds = 1});
   EXPECT_FALSE(dealer.next_deal());
   dealer.note_result(Rank(0), {.batch = {2, 3}, .seconds = 1});
   EXPECT_EQ(dealer.finished_before(), 6);
   EXPECT_TRUE(dealer.awaits_applying());
+}
+
+/// Workers report in any order and cut their batches anywhere. Some members were under way.
+TEST(Dealer, NoMemberWaitsForALaterOneThatNeverEnds) {
+  for (int seed = 0; seed < 3000; ++seed) {
+    std::mt19937 random(seed);
+    const auto below = [&](std::int64_t end) { return int(random() % end); };
+    const int workers = 1 + below(4), endless = 1 + below(300);  // And all after it.
+    std::vector<Dealer::Deal> under_way;
+    for (int member = below(600); member < 300; member += 1 + below(40))
+      under_way.push_back({Rank(below(workers)), {member, member + 1}});
+    Dealer dealer({300, workers, 1 + below(50), 300, 1 + below(20)}, 0, {}, under_way);
+
+    std::vector<std::deque<Dealer::Deal>> tasks(workers);
+    std::vector<bool> has_given_back(workers);
+    for (int turn = 0; turn < 20'000 && dealer.finished_before() < endless; ++turn) {
+      while (const auto deal = dealer.next_deal()) tasks[deal->worker].push_back(*deal);
+      const Rank worker(below(workers));
+      if (tasks[worker].empty()) continue;
+      const Dealer::Deal task = tasks[worker].front();
+      Batch done{task.batch.first, task.batch.first};
+      if (!task.is_second || !has_given_back[worker]) {
+        if (done.first >= endless) continue;
+        done.end = std::min<std::int64_t>({done.first + 1 + below(12), task.batch.end, endless});
+      }
+      has_given_back[worker] = done.end < task.batch.end;
+      tasks[worker].pop_front();
+      dealer.note_result(worker, {.batch = done, .bytes = 1});
+      dealer.note_applied(dealer.finished_before());
+    }
+    ASSERT_EQ(dealer.finished_before(), endless) << "seed " << seed;
+  }
 }
 
 }  // namespace
