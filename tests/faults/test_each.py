@@ -10,6 +10,7 @@ from support import events_in, files_in
 
 # `visit` notes a number in the file `visits`, and `await_visit` waits until somebody has.
 # `hold` lasts while that file exists. The first process to `strike` a number kills itself or its machine.
+# Members that another waits for take a `nap`, since one of under 5 ms may be dealt to a worker that is busy.
 LIBRARY = """
 #include <fcntl.h>
 #include <signal.h>
@@ -78,7 +79,7 @@ def test_a_long_member_resumes_and_those_that_wait_for_it_are_kept(tessel):
         var rows: [0..10, 0..50] int
         var model: [0..50] int = 3
         each s in 0..10 {
-          print s + visit(s) + (if s == 0 then await_visit(9) else 0)
+          print s + visit(s) + (if s == 0 then await_visit(9) else nap(6000))
           var own: [0..50] int
           iterate k in 0..(if s == 0 then 200 else 1) {
             if s == 0 { assert visit(1000 + k) + (if k == 129 then nap(100000) else if k == 130 then hold(0) else 0) == 0 }
@@ -90,6 +91,19 @@ def test_a_long_member_resumes_and_those_that_wait_for_it_are_kept(tessel):
         print max(total), min(total), rows[0, 7], sum(rows)""")
     assert printed.splitlines() == [*map(str, range(10)), f"209 209 {3 * 20100} {50 * 3 * (20100 + 9)}"]
     assert {visits[number] for number in [*range(8), *range(1000, 1080)]} == {1}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/finished_members_are_run_again.md")
+def test_a_failure_costs_at_most_fifty_finished_members(tessel):
+    """The first member lasts until the last has begun, and then kills its worker."""
+    program = write(tessel, """
+        var total = 0
+        each s in 0..200 { total += s + visit(s) + (if s == 0 then strike(1000 + await_visit(199)) else nap(6000)) }
+        print total""")
+    result = tessel("run", program, "-n", 2, *SAVED, env={"STRIKE": "1"}, status=None)
+    if result.stdout != f"{sum(range(200))}\n":
+        pytest.fail(f"a failure that is not expected: {result}")
+    assert len((tessel.directory / "visits").read_text().split()) <= 200 + 50 + 2
 
 
 UNEVEN = """
