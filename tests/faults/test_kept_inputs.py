@@ -40,13 +40,14 @@ long pace(long step) {
 }
 """
 NONZEROS, ELEMENTS = 180_000, 1_000_000
-MACHINES = ["-n", 2, "--simulate-machines", 2, "--spares", 1, "--allow-memory-scratch", "--scratch", "disks"]
+SCRATCH = ["--allow-memory-scratch", "--scratch", "disks"]
 
 
 class Run:
     """A machine's two copies of the inputs take 9 MB."""
 
-    def __init__(self, tessel, late=1, prefix=()):
+    def __init__(self, tessel, late=1, prefix=(), working=2):
+        self.machines = ["-n", working, "--simulate-machines", working, "--spares", 3 - working, *SCRATCH]
         self.tessel, self.prefix, self.inputs = tessel, prefix, tessel.directory / "inputs"
         self.inputs.mkdir()
         sparse.save_npz(self.inputs / "A.npz", sparse.random(3000, 3000, NONZEROS / 9e6, "csr", random_state=1))
@@ -55,8 +56,11 @@ class Run:
         self.command = ["run", tessel.write(source), "--input", "inputs", "--tiles", 4]
         self.expected = tessel(*self.command, "-n", 1).stdout
         self.slow = tessel.write("", "slow")
-        self.job = tessel.start(*self.command, *MACHINES, "--job", "job", "--events", "events", prefix=prefix)
+        self.job = self.start()
         self.wait_for("saved", 1)
+
+    def start(self):
+        return self.tessel.start(*self.command, *self.machines, "--job", "job", "--events", "events", prefix=self.prefix)
 
     def events(self, kind):
         return events_in(self.tessel.directory / "events", kind)
@@ -130,3 +134,21 @@ def test_they_give_way_when_the_state_needs_their_room(tessel, namespaces):
     run.wait_until_kept()
     run.finish()
     assert len(run.events("failed")) == 1
+
+
+def test_an_input_that_changes_while_only_part_of_it_is_kept_is_refused(tessel, namespaces):
+    """Only one disk of three has room, so some tiles of the input are kept and others never are."""
+    for number, megabytes in enumerate([100, 3, 3]):
+        namespaces.small_disk("all", tessel.directory / "disks" / f"machine{number}", megabytes)
+    run = Run(tessel, prefix=namespaces.enter(namespaces.machine("all")), working=3)
+    run.kill("worker")
+    wait_until(lambda: max(run.kept_bytes()) >= 4 * ELEMENTS, "some of `c` to be kept")
+    old = np.load(run.inputs / "c.npy")
+    np.save(run.inputs / "c.npy", old + 1)
+    os.kill(run.working()[-1]["workers"][0]["pid"], signal.SIGKILL)
+    run.slow.unlink()
+    refusal = run.job.wait(75)
+    assert refusal.stdout == "" and "c.npy" in refusal.stderr and "changed" in refusal.stderr
+    np.save(run.inputs / "c.npy", old)
+    assert run.start().wait().stdout == run.expected
+    assert run.events("resumed")[-1]["time"] >= run.events("started")[-1]["time"]
