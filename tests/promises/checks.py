@@ -102,10 +102,10 @@ def _places(world, moment):
 
 def held_twice(world, moment, new_since=0):
     """The (epoch, iteration) of each checkpoint that had been synced whole on two machines (or racks), in
-    files made after `new_since`. A disk that the harness spoiled is credited with what it held until then."""
+    files first named after `new_since`. A disk that the harness spoiled is credited with what it held until then."""
     holders = defaultdict(set)
     for place, machine in zip(_places(world, moment), world.machines):
-        old = {name for history in machine.disk.histories for name in history.at_best(new_since)} if new_since else ()
+        old = {name for history in machine.disk.histories for name in history.ever_named(new_since)} if new_since else ()
         for history in machine.disk.histories:
             for held in history.verify(moment, without=old)["checkpoints"]:
                 for tile in held["tiles"]:

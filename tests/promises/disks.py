@@ -84,6 +84,11 @@ class History:
     def _latest(self, files):
         return {name: self.directory / versions[-1] for name, versions in files.items() if versions}
 
+    def ever_named(self, moment):
+        """Every name that a file had had by this Unix time, though it may be gone."""
+        changes = (_parse(self.directory, version) for version in os.listdir(self.directory) if version[0] != ".")
+        return {name for _, ended, name, change in changes if ended <= moment * 1e9 and change != ["names"]}
+
     def at_best(self, moment):
         """The synced version of each file, if a power cut at this Unix time left every name as it was."""
         return self._latest(self._replay(moment)[0])

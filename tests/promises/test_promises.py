@@ -3,11 +3,13 @@
 import errno
 import signal
 import time
+from types import SimpleNamespace
 
 import pytest
 
 from faults.namespaces import Namespaces
-from promises.checks import stays_finished
+from promises.checks import held_twice, stays_finished
+from promises.disks import History
 from promises.programs import prepare
 from promises.records import submitters_clock
 from promises.routine import Routine
@@ -208,6 +210,20 @@ class NamesNeverSynced(Peace):
 
 def test_a_copy_whose_name_was_not_synced_does_not_count(trial):
     trial(21, finds=["two copies"], script=NamesNeverSynced, weather="calm", program="ordered")
+
+
+class EachFileIsACopy(History):
+    def verify(self, moment, without=()):
+        return {"checkpoints": [dict(epoch=1, iteration=7, tiles=[0]) for name in self.at_best(moment) if name not in without]}
+
+
+@pytest.mark.parametrize("name, new", [("old.copy", set()), ("new.copy", {(1, 7)})])
+def test_a_copy_that_comes_back_under_its_old_name_is_not_a_new_one(tmp_path, name, new):
+    for second, change in (1, "old.copy"), (2, "old.copy gone"), (4, name):
+        (tmp_path / f"{second * 10**9} {second * 10**9} {change}").touch()
+    machines = [SimpleNamespace(name=one, disk=SimpleNamespace(histories=[EachFileIsACopy(tmp_path)])) for one in "ab"]
+    world = SimpleNamespace(machines=machines, setup=SimpleNamespace(racks="", tiles=1))
+    assert held_twice(world, 5, new_since=3) == new
 
 
 def test_times_follow_a_drifting_clock_and_ignore_slow_readings():
