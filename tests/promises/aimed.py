@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""Campaigns aimed at what a seed rarely draws: saves of one layer, relayed messages, even splits, the daily routine
-and jobs without a name."""
+"""Campaigns aimed at what a seed rarely draws: saves of one layer, relayed messages, even splits, the daily routine,
+inputs that change, `each`, and jobs without a name."""
 
 import argparse
 import sys
@@ -82,7 +82,17 @@ def routine(random):
                 **{"streamed": False} if program in ("rereading", "replacing") else {})
 
 
-AIMS = {aim.__name__: aim for aim in (layers, relays, splits, routine)}
+def fickle(random):
+    return dict(weather="fickle", program="hoarding", machines=3, spares=1, processes=random.randint(3, 5), lags=[0] * 4,
+                lent=random.random() < 0.4)
+
+
+def members(random):
+    return dict(weather=random.choice(["hail", "storm", "calm"]), program="members", machines=2, spares=1,
+                processes=random.randint(2, 5), lags=[0] * 3, lent=False)
+
+
+AIMS = {aim.__name__: aim for aim in (layers, relays, splits, routine, fickle, members)}
 
 
 def aimed_trial(aim, seed, directory):

@@ -57,8 +57,8 @@ def _source(name):
     return declaration + text + "assert grid_outweighs_rays\n" * (name == "main-swept")
 
 
-def lay_out_inputs(name, directory):
-    """`replacing` and the call graphs find their inputs among their outputs."""
+def lay_out_inputs(name, directory, variant=0):
+    """`replacing` and the call graphs find their inputs among their outputs. A `variant` of `hoarding` has other values."""
     import numpy as np  # Not on separate machines.
 
     (directory / "out").mkdir(parents=True, exist_ok=True)
@@ -78,6 +78,12 @@ def lay_out_inputs(name, directory):
         (directory / "in").mkdir(exist_ok=True)
         np.save(directory / "in" / "weights.npy", np.arange(2500) % 77)
         io.mmwrite(directory / "in" / "A.mtx", sparse.random(900, 2500, 0.005, random_state=1))
+    if name == "hoarding":
+        from scipy import sparse
+
+        (directory / "in").mkdir(exist_ok=True)
+        np.save(directory / "in" / "samples.npy", np.random.default_rng(variant).integers(2**62, size=(2500, 200)))
+        sparse.save_npz(directory / "in" / "A.npz", sparse.random(900, 2500, 0.05, "csr", random_state=1) * (1 + variant))
     if name.startswith(GRAPH):
         for number in range(_call_graphs().FILES):
             np.save(directory / "out" / f"state{number}.npy", np.arange(700) * (number + 2))
@@ -115,7 +121,7 @@ def prepare(shelf, name, tiles, low_thresholds=False):
             source.write_text(_source(name.replace("in-pieces", "patching")).replace("PROBE", str(probe)))
 
     arguments = [source, "--tiles", tiles, *{"in-pieces": ["--pieces"], "replacing": ["--input", "out"]}.get(name, [])]
-    arguments += ["--input", "out"] * name.startswith(GRAPH) + ["--input", "in"] * (name in ("sharing", "keeping"))
+    arguments += ["--input", "out"] * name.startswith(GRAPH) + ["--input", "in"] * (name in ("sharing", "keeping", "hoarding"))
     if name.startswith("main"):
         lengths = ["--set", "outer=3", "--set", f"inner={210 if tiles < 1000 else 70}"]
         arguments += ["--input", inputs, "--params", inputs / "params.json", *lengths]

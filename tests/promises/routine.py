@@ -166,6 +166,7 @@ class Routine(Weather):
         stopping.hold(world)
         command = world.command.running
         self.faults.kill_worker()
+        world.leash.unlink(missing_ok=True)  # There was no worker if the job had just ended.
         if not world.wait(lambda: command.process.poll() is not None, self.patience) or \
                 (not world.finished() and "weights" not in command.stderr):
             world.find("refusal", f"a changed dataset gave {command.process.poll()}: {command.stderr[-300:]}")

@@ -6,7 +6,7 @@ from dataclasses import asdict
 from random import Random
 
 from promises import checks, publishing
-from promises.keeping import FIRST_KEEPING_SEED, Keeping, keep
+from promises.keeping import FIRST_FICKLE_SEED, FIRST_KEEPING_SEED, Keeping, draw_fickle_or_recurring, keep
 from promises.programs import prepare
 from promises.routine import FIRST_GROWN_SEED, grow
 from promises.weather import (FIRST_GRAPH_SEED, FIRST_NEWEST_SEED, FIRST_WIDER_SEED, choose_setup, draw_a_graph, widen,
@@ -53,6 +53,8 @@ def run_trial(seed, directory, large=False, script=Keeping, **changes):
         grow(setup, random)
     if seed >= FIRST_KEEPING_SEED and not large:
         keep(setup, random)
+    if seed >= FIRST_FICKLE_SEED and not large:
+        draw_fickle_or_recurring(setup, random)
     vars(setup).update(changes)
     program = prepare(directory / "shelf", setup.program, setup.tiles, setup.low_thresholds)
     shutil.rmtree(directory / str(seed), ignore_errors=True)
