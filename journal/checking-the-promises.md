@@ -6,6 +6,24 @@ commands. Its checks came from the documents. The code was read later, only to a
 
 ## The latest result
 
+### With half-kept inputs and private loops
+320 `tp` runs on seeds from 900000, at a load of up to 580: 244 on `af255362`, and 76 on builds just before `714df8cf`, two of those at 1,000 processes. They had 1,331 faults, and the disks were verified at 13,070 events.
+No byte or line was wrong, no save was lost, and at most 50 iterations were. Nine runs were in `fickle` weather, 60 ran `members.tsl` and three `recurring.tsl`. There were also 48 `pc` runs. Runs that were cut short are not counted.
+
+| Seeds | Alarm | Cause |
+|---|---|---|
+| 900017, 900063 | Both copies in one rack | Finding 31 again, which the manual allows. The check is unchanged |
+| 900055 | A second run stood still | The harness had left its leash on. Mended |
+| 900125 | A second run without checkpoints paused | One node had joined at once, and the command never said that it waited for the others, which is the harness's sign to start them. A user would hear of it only after a minute. Not mended |
+| 900160 | A changed input was refused | Two drains overlapped, so the job stopped, and a command that resumes checks every input. Both are documented. The check is unchanged |
+| 910029 | No progress | With low thresholds the first `recurring.tsl` had no private loop, and took a second an iteration. Its table is now smaller |
+| `pc` 900009, 900015, 900035 | `all.replaced-*.h5` was seen among the outputs | The old file has that second name during each rename |
+
+- Hiding that name until the file is kept (`e95624c2`) was a mistake. If the publisher is killed just then, what a late writer adds has no visible name, as two tests in `test_replacing.py` showed. So whoever lists `*.h5` may still see it.
+- `members.tsl` gives the same bytes as when it slept for each element, and recoveries still begin inside both kinds of `each`.
+- `two_copies` took a copy for new if its name had been removed and made again. It now remembers every name.
+- No campaign sees how many members a failure costs, since members leave no trace. [A test shows that it can be all of them](bugs/finished_members_are_run_again.md).
+
 ### With kept inputs, the ledger and `each`
 540 `tp` runs on seeds from 800000, at a load of 80 to 290: 400 on `321b7118` and later builds, and 140 on `3744f3d5`, two of those at 1,000 processes. They had 1,891 faults, and the disks were verified at 20,563 events.
 No byte or line was wrong, no save was lost, and at most 50 iterations were. Eight `pc` runs on `3744f3d5` had no finding. Runs that were under way when a campaign was cut short are not counted.
