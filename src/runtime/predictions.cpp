@@ -63,23 +63,30 @@ std::optional<dense::Relation> Predictor::Search::find(Keys& keys, std::size_t c
     return find_relation(patches_of(keys, arrays, tile), box, fit);
   };
   bytes_since += changed * box.size() * sizeof(double);
+  ++saves;
   if (target && *target < changed) {
     if (auto relation = try_target()) return relation;
     ++failures;
   }
   target.reset();
 
-  // A search takes milliseconds, so after each failure it waits for four times as many bytes.
+  // A search takes milliseconds, so after each failure it waits for four times as many bytes. All
+  // workers wait for one that searches, so those that keep failing try again at the same saves.
   constexpr int kMostFailures = 6;
   const auto first_bytes = threshold<std::uint64_t>(512 << 10, 1 << 10);
   if (bytes_since < first_bytes << 2 * std::min(failures, kMostFailures)) return std::nullopt;
+  if (saves % (1 << 2 * std::min(vain_searches, kMostFailures)) != 0) return std::nullopt;
   bytes_since = 0;
   for (target = 0; *target < changed; ++*target) {
     fit = {};
-    if (auto relation = try_target()) return relation;
+    if (auto relation = try_target()) {
+      vain_searches = 0;
+      return relation;
+    }
   }
   target.reset();
   ++failures;
+  ++vain_searches;
   return std::nullopt;
 }
 

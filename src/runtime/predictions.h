@@ -29,6 +29,8 @@ class Predictor {
     std::optional<std::size_t> target;
     RobustFit fit;
     std::uint64_t bytes_since = 0;  // That have been saved since the last search.
+    std::int64_t saves = 0;
+    int vain_searches = 0;  // In a row.
     int failures = 0;
 
     /// Puts the array that it predicts first in `keys`.
