@@ -4,6 +4,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/processor.h"
+
 namespace tessel {
 namespace {
 
@@ -11,11 +13,17 @@ using Column = RobustFit::Column;
 
 constexpr double kRounding = 0x1p-50;
 
-double dot(const Column& a, const Column& b) {
-  return std::transform_reduce(a.begin(), a.end(), b.begin(), 0.0);
+TESSEL_WIDEST_VECTORS double dot(const Column& a, const Column& b) {
+  constexpr std::size_t kLanes = 16;
+  double sums[kLanes] = {};
+  std::size_t row = 0;
+  for (; row + kLanes <= a.size(); row += kLanes)
+    for (std::size_t k = 0; k < kLanes; ++k) sums[k] += a[row + k] * b[row + k];
+  for (; row < a.size(); ++row) sums[0] += a[row] * b[row];
+  return std::reduce(sums, sums + kLanes);
 }
 
-void subtract(Column& from, double factor, const Column& column) {
+TESSEL_WIDEST_VECTORS void subtract(Column& from, double factor, const Column& column) {
   for (std::size_t row = 0; row < from.size(); ++row) from[row] -= factor * column[row];
 }
 
