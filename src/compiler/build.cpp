@@ -47,6 +47,10 @@ const Words kOptionalFlags = {"-fno-loop-unroll-and-jam",
                               "-mmove-max=512",
                               "-mstore-max=512",
                               "-fdump-tree-vect",
+                              "-fopt-info-vec",
+                              "-fno-ipa-icf",
+                              "-Rpass",
+                              "--param",
                               "-dP",
                               "-fno-thread-jumps",
                               "-fstack-reuse=none",
@@ -77,7 +81,9 @@ Words flags_for(const emit::KernelSource& source, const std::string& level) {
   flags.push_back("-fno-loop-unroll-and-jam");
   // This would move a reduction's step into the branches of a clamp, where it cannot be vectorised.
   flags.push_back("-fno-tree-pre");
-  // Nor can branches that have been threaded through one another, as those of `bin_of` would be.
+  // Without that pass, cheap work on a bool that never changes would stay in a loop, and spoil it.
+  flags.push_back("--param=lim-expensive=1");
+  // So do branches that have been threaded through one another, as those of `bin_of` would be.
   flags.push_back("-fno-thread-jumps");
   // This would move a call of `sin` into the branch that uses its result. But it speeds up wide
   // stencils.
@@ -202,6 +208,15 @@ class BuildFolder {
     return stem + ".o";
   }
 
+  /// What the compiler says of the loops that it has vectorised.
+  std::string remarks_on(const std::string& unit, Words words) const {
+    const std::string stem = folder_ / cache_name(words, unit);
+    write_file_atomically(stem + ".cpp", unit, Durability::cached);
+    words.insert(words.end(), {"-fopt-info-vec", "-fno-ipa-icf", "-Rpass=loop-vectorize", "-I",
+                               folder_, "-S", stem + ".cpp", "-o", stem + ".s"});
+    return run(words);
+  }
+
   std::string link(Words objects, const std::string& level) const {
     const fs::path library = folder_ / (level + ".so");
     // The worker itself supplies libc and SLEEF.
@@ -239,11 +254,11 @@ class BuildFolder {
     return std::nullopt;
   }
 
-  /// The compiler's words go to a file: they would mean nothing to a user.
-  void run(Words words) const {
+  /// Gives the compiler's words. If it fails they go to a file: they would mean nothing to a user.
+  std::string run(Words words) const {
     words.insert(words.begin(), compiler_);
     const CommandResult result = run_command({.words = words});
-    if (result.end.succeeded()) return;
+    if (result.end.succeeded()) return result.output;
     if (result.end.signal != 0) throw WorldError("the C++ compiler " + result.end.describe());
     const auto is_unknown = [&](const std::string& word) {
       const auto is_like = [&](const std::string& flag) { return word.starts_with(flag); };
@@ -336,6 +351,15 @@ void list_kernel_files(const Compiled& compiled, const Words& levels, const std:
 
 job::Executable build(const Compiled& compiled, Processors processors) {
   return build(compiled, processors, KernelCache());
+}
+
+std::string remarks_on_vectors(const emit::KernelSource& source) {
+  const BuildFolder folder;
+  Words texts = make_units(source, usable_cores());
+  in_parallel(texts.size(), usable_cores(), [&](std::size_t i) {
+    texts[i] = folder.remarks_on(texts[i], flags_for(source, processor_levels().front()));
+  });
+  return fmt::format("{}", fmt::join(texts, ""));
 }
 
 job::Executable compile_and_build(const tree::Program& program, Options options,

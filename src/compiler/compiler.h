@@ -37,6 +37,9 @@ job::Executable build(const Compiled& compiled, Processors processors);
 job::Executable compile_and_build(const tree::Program& program, Options options,
                                   Processors processors);
 
+/// Compiles the kernels for this machine, and gives the C++ compiler's list of vectorised loops.
+std::string remarks_on_vectors(const emit::KernelSource& source);
+
 /// `brief` leaves out the compiler's own arrays, the passes inside a sparse query, and the version
 /// of each query that visits the zeros too.
 enum class Detail { brief, all };
@@ -44,6 +47,11 @@ enum class Detail { brief, all };
 /// What was fused, what is stored how, and what communicates, by source line.
 std::string explain(const Compiled& compiled, Detail detail, const Settings& settings = {});
 std::string explain_json(const Compiled& compiled, const Settings& settings = {});
+
+/// `evident` goes by the loop IR alone. `all` also asks the C++ compiler, which takes seconds.
+enum class ScalarLoops { evident, all };
+/// The last part of `tessel explain`: the loops that take one index at a time, and why.
+std::string explain_scalar_loops(const Compiled& compiled, ScalarLoops which);
 
 /// The IR after lowering and after each pass that changes it, and then the loop nests.
 std::string dump_ir(const tree::Program& program, Options options);

@@ -191,8 +191,6 @@ class Pricer {
       for (const Expr* value : values_of(task)) work += operations(*value);
       pay(work * kVectorOperation * sizes_.size(sweep.region));
       price_mask(sweep, task, work * kVectorOperation);
-      price_scalar_loop(task,
-                        work * (kScalarOperation - kVectorOperation) * sizes_.size(sweep.region));
       std::vector<const Expr*> elements = elements_read(task);
       if (const auto* store = std::get_if<Store>(&task.work); store && store->kept)
         elements.push_back(&store->target);
@@ -248,21 +246,6 @@ class Pricer {
     if (only_counts)
       waste(count, task.span, "the mask or the key is evaluated at every index, to count the zeros",
             "if they need not count, reduce over `nonzero(...)`");
-  }
-
-  void price_scalar_loop(const Task& task, double price) {
-    const auto is_scalar = [&](const Expr* value) { return reaches_library(*value); };
-    if (task.mask && std::ranges::any_of(values_of(task), is_scalar))
-      waste(price, task.span, "under a mask, functions such as `sin` take one element at a time",
-            "if the mask is often true, write `if ... then ... else` in its place");
-  }
-
-  /// Whether it calls the maths library, itself or in a function that it calls directly.
-  bool reaches_library(const Expr& expr) const {
-    return contains(expr, [&](const Expr& part) {
-      if (part.op != Op::call) return calls_library(part);
-      return contains(program_.source.functions[tree::FunctionId(part.id)].body, calls_library);
-    });
   }
 
   /// A mask that reads no array could have been the region's bounds. Half is taken to be false.

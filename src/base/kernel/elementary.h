@@ -4,6 +4,7 @@
 // commonest are in series.h, most others in sleef.h, and the rest are made of those here.
 #pragma once
 
+#include "base/kernel/branchless.h"
 #include "base/kernel/series.h"
 
 namespace tessel::kernel {
@@ -18,15 +19,25 @@ template <Float T>
 constexpr T kLargeExponent = sizeof(T) == 4 ? 88 : 709;
 }  // namespace detail
 
-inline float power(float x, float y) { return sleef_pow(x, y); }
+inline float any_power(float x, float y) { return sleef_pow(x, y); }
 /// SLEEF overflows within 2e-6 of the largest double, so an infinity is checked as a square.
-inline double power(double x, double y) {
+inline double any_power(double x, double y) {
   using namespace detail;
   const double plain = sleef_pow(x, y);
   const uint64_t is_doubtful = 0 - uint64_t(is_inf(plain) & is_finite(x) & (x != 0));
   const double root = pow_of_large(from_bits<double>(bits_of(abs(x)) & is_doubtful), y / 2);
   return from_bits<double>((bits_of(copysign(y == 1 ? x : root * root, plain)) & is_doubtful) |
                            (bits_of(plain) & ~is_doubtful));
+}
+/// As in NumPy, a square, a square root and a reciprocal are rounded correctly. If the C++ compiler
+/// knows `y`, only one of these ways is left.
+template <Float T>
+inline T power(T x, T y) {
+  const T root = is_inf(x) ? abs(x) : abs(sqrt(x));
+  const T simple = choose(y == 2, multiply(x, x), choose(y == -1, divide(T(1), x), root));
+  const bool is_simple = (y == 2) | (y == -1) | (y == T(0.5));
+  if (__builtin_constant_p(is_simple) && is_simple) return simple;
+  return choose(is_simple, simple, any_power(x, y));
 }
 template <Float T>
 inline T log1p(T x) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/kernel/arithmetic_mode.h"
+#include "base/kernel/branchless.h"
 #include "base/kernel/builtins.h"
 #include "base/kernel/division.h"
 #include "base/kernel/rows.h"
@@ -281,9 +282,6 @@ inline bool flag_at(const bool& flag, int64_t lane) {
   __builtin_memcpy(&word, &flag - lane, sizeof word);
   return (word & kBytes[lane]) != 0;
 }
-
-/// This many calls of a function with an open loop run side by side.
-constexpr int kLoopLanes = 16;
 
 /// `mask` is all ones or all zeros. From `?:` GCC would make a branch, and move into it the calls
 /// that compute `chosen`.

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "compiler/ir/program.h"
+#include "compiler/loops/obstacles.h"
 #include "compiler/plan/plan.h"
 
 namespace tessel::emit {
@@ -14,11 +15,20 @@ struct KernelSource {
   struct Named {
     std::string name, code;
   };
+  /// The loops over a sweep's indices in one piece. Each follows a line that is `kLoopMark`.
+  struct Loop {
+    std::size_t piece = 0;
+    Span span;
+    std::optional<loops::Obstacle> obstacle;
+  };
+  static constexpr char kLoopMark[] = "// each index\n";
+
   std::string prelude;
   std::vector<Named> definitions;  // Of functions. A declaration has the same name.
   std::vector<Named> pieces;       // Each exports the one symbol that it is named after.
   Subnormals subnormals = Subnormals::kept;
   bool calls_library = false;  // As ir::calls_library, anywhere.
+  std::vector<Loop> loops;
 };
 
 struct Generated {

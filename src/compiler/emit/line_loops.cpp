@@ -192,8 +192,9 @@ class LineWriter {
       return across_large_states(fmt::format("first[(start + l) * {}]", step));
     if (!is_flat_)
       return skip_idle_lines(1) +
-             each_row("#pragma GCC ivdep\nfor (int64_t l = start; l < length; ++l)\n" +
-                      at("l", take(fmt::format("first[l * {}]", step)))) +
+             each_row(fmt::format(
+                 "{}#pragma GCC ivdep\nfor (int64_t l = start; l < length; ++l)\n{}",
+                 KernelSource::kLoopMark, at("l", take(fmt::format("first[l * {}]", step))))) +
              "}\n";
     const int width = Lanes(writer_, lines_.reduction).type().fields.size() <= 2 ? 32 : 16;
     const Lanes lanes(writer_, lines_.reduction, width);
@@ -282,6 +283,11 @@ class LineWriter {
         most_vectors, count);
   }
 
+  /// The same, for a loop that computes inputs.
+  static std::string each_index(const std::string& count, int most_vectors = 4) {
+    return KernelSource::kLoopMark + each_lane(count, most_vectors);
+  }
+
   /// Computes the inputs of `count` lanes from `start` on, and does `rest` for each. Bools are
   /// loaded a vector's worth at a time, as kernel::flag_at needs.
   std::string along_strip(const std::string& count, int most_vectors,
@@ -292,14 +298,14 @@ class LineWriter {
              operands_.known_step(i) == 1;
     };
     if (target_ || std::ranges::none_of(text_.operands, is_flags))
-      return each_lane(count, most_vectors) + at("start + l", rest);
+      return each_index(count, most_vectors) + at("start + l", rest);
     return fmt::format(
         "#pragma GCC unroll {2}\nfor (int64_t group = 0; group < ({0}) / tk::kLanes; ++group)\n"
-        "#pragma GCC ivdep\n#pragma GCC unroll 1\n"
+        "{3}#pragma GCC ivdep\n#pragma GCC unroll 1\n"
         "for (int64_t lane = 0; lane < tk::kLanes; ++lane) {{\n"
         "const int64_t l = group * tk::kLanes + lane;\n{1}}}\n#pragma GCC unroll 1\n"
         "for (int64_t l = ({0}) & -tk::kLanes; l < {0}; ++l)\n{1}",
-        count, at("start + l", rest), most_vectors);
+        count, at("start + l", rest), most_vectors, KernelSource::kLoopMark);
   }
 
   /// Opens a loop over the lanes of the buffers that the mask keeps.
@@ -356,8 +362,8 @@ class LineWriter {
     const std::string trips = fmt::format(
         "for (int64_t trip = 0; trip < length; ++trip)\n{}{{\nconst int64_t p{} = line + l;\n"
         "InputChecker k{{context}};\n{}{}failures |= k.failures;\n{}}}\n",
-        each, d, index_at(writer_, region_, d, "line + l"), start_row(),
-        at("trip", take_in_lane(lanes)));
+        each_index(std::to_string(width)), d, index_at(writer_, region_, d, "line + l"),
+        start_row(), at("trip", take_in_lane(lanes)));
     return with_lanes(lanes, each, fmt::format("first[l * states.step[{}]]", d),
                       loops(lines_.reduced, trips));
   }
@@ -423,7 +429,7 @@ class LineWriter {
                "for (int64_t start = 0; start < length; start += {0}) {{\n"
                "const int64_t count = tk::min<int64_t>({0}, length - start);\n{1}{2}"
                "tessel_reducer_{3}.accumulate(context, (char*)first, inputs, count);\n}}\n",
-               most, each_lane("count"), at("start + l", inputs.stores), lines_.reduction.value));
+               most, each_index("count"), at("start + l", inputs.stores), lines_.reduction.value));
   }
 
   Writer& writer_;
@@ -454,8 +460,8 @@ void write_lines(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
 
   std::vector<plan::Action>& actions = out.stages.emplace_back().actions;
   const auto add_action = [&](const Lines& work) {
-    const loops::Pipeline pipeline =
-        loops::pipeline_for(program, {.region = sweep.region, .tasks = {{work}}});
+    const loops::Pipeline pipeline = loops::pipeline_for(
+        program, {.region = sweep.region, .tasks = {{work, {}, sweep.tasks[0].span}}});
     const loops::Nest& nest = pipeline.stages[0].nests[0];
     const auto kernel = [&](std::optional<std::uint32_t> target) {
       return LineWriter(writer, sweep.region, operands, work,
@@ -465,6 +471,7 @@ void write_lines(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
     plan::Lines action{work.reduction, use.target,         work.kept,
                        work.reduced,   work.element_bytes, kernel(std::nullopt)};
     if (use.is_scan()) action.scan = kernel(operands.find(stored).operand);
+    writer.note_loop(nest);
     if (std::ranges::any_of(work.inputs,
                             [&](const Expr& e) { return writer.effects.of(e).can_fail; }))
       action.check = write_loop_nest(writer, sweep.region, operands, pipeline, nest);

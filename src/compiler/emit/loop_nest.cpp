@@ -208,30 +208,47 @@ class NestWriter {
            "k.failures |= failures;\n";
   }
 
-  /// `has_failed` is C++ for whether some value so far may be wrong.
+  /// `has_failed` is C++ for whether some value so far may be wrong. Limits are inexact only for
+  /// vast indices, and `volatile` spares the C++ compiler vectorising that case.
   std::string row(const std::string& body, const char* has_failed) const {
+    if (nest_.lanes.empty() && nest_.limits_suffice)
+      return fmt::format(
+          "if (wanted.is_exact) {{\nconstexpr bool is_within_limits = true;\nstart = "
+          "wanted.begin;\n"
+          "{}}}\nelse for (volatile int64_t next = start; next < length; next = next + 1) {{\n"
+          "const int64_t x = next;\n{}}}\n",
+          row_in_strips(body, has_failed), body);
     if (nest_.lanes.empty() && !streams().empty()) return row_in_strips(body, has_failed);
     if (nest_.lanes.empty())
-      return fmt::format("#pragma GCC ivdep\nfor (int64_t x = start; x < length; ++x) {{\n{}}}\n",
-                         body);
+      return fmt::format("{}#pragma GCC ivdep\nfor (int64_t x = start; x < length; ++x) {{\n{}}}\n",
+                         KernelSource::kLoopMark, body);
     std::string before;
     for (const Sifter& sifter : nest_.sifters) before += sifter.before;
     std::string vector =
         "#pragma GCC ivdep\n#pragma GCC unroll 1\nfor (int64_t l = 0; l < tk::kLanes; ++l) {\n"
         "const int64_t x = start + l, lane = l;\n" +
         body + "}\n";
+    vector.insert(0, KernelSource::kLoopMark);
     if (nest_.limits_suffice)
       vector = fmt::format(
           "if (wanted.has_vector(start)) {{\nconstexpr bool is_within_limits = true;\n{0}}}\nelse "
           "{{\n{0}}}\n",
           vector);
+    const std::string step = prefetches("tk::kLanes") + before + vector + sift("tk::kLanes");
+    std::string vectors =
+        fmt::format("for (; start + tk::kLanes <= {}; start += tk::kLanes) {{\n{}}}\n",
+                    has_takers_ ? "stop" : "length", step);
+    // A call takes the lanes out of their registers, so two strips are handed over at once.
+    if (has_takers_)
+      vectors = fmt::format(
+          "while (start + tk::kLanes <= length) {{\n"
+          "const int64_t stop = is_cached ? length : tk::min(length, start + 2 * tk::kStrip);\n"
+          "{}if (!is_cached && !{}) tk::hand_over(context, *block, filled + start);\n}}\n",
+          vectors, has_failed);
     return fmt::format(
-        "for (; start + tk::kLanes <= length; start += tk::kLanes) "
-        "{{\n{prefetches}{before}{vector}{sift}}}\n{before}"
-        "#pragma GCC unroll 1\nfor (int64_t l = 0, x = start; x < length; ++l, ++x) "
-        "{{\n{body}}}\n{sift_rest}",
-        "prefetches"_a = prefetches("tk::kLanes"), "body"_a = body, "before"_a = before,
-        "vector"_a = vector, "sift"_a = sift("tk::kLanes"), "sift_rest"_a = sift("length - start"));
+        "{}{}#pragma GCC unroll 1\nfor (int64_t l = 0, x = start; x < length; ++l, ++x) "
+        "{{\n{}}}\n{}",
+        vectors, before, body, sift("length - start"));
   }
 
   /// Strips are short enough to spread the prefetches out, and long enough for any vector.
@@ -247,8 +264,9 @@ class NestWriter {
         "#pragma GCC ivdep\n#pragma GCC unroll 1\nfor (int64_t j = 0; j < 64; ++j) {{\n"
         "const int64_t x = start + j;\n{body}}}\n{hand_over}}}\n"
         "if (!is_cached && length - start >= 32) {{\n{prefetches}}}\n"
-        "#pragma GCC ivdep\nfor (int64_t x = start; x < length; ++x) {{\n{body}}}\n",
-        "prefetches"_a = prefetches("64"), "body"_a = body, "hand_over"_a = hand_over);
+        "{mark}#pragma GCC ivdep\nfor (int64_t x = start; x < length; ++x) {{\n{body}}}\n",
+        "mark"_a = KernelSource::kLoopMark, "prefetches"_a = prefetches("64"), "body"_a = body,
+        "hand_over"_a = hand_over);
   }
 
   std::string sift(const char* count) const {
@@ -305,16 +323,6 @@ bool may_do_harm(Writer& writer, const loops::Nest& nest) {
                    .may_do_harm();
   });
   return found;
-}
-
-/// Whether running it again gives what running it once does.
-bool is_repeatable(const loops::Nest& nest) {
-  std::set<ArrayId> loaded, stored;
-  for_each_instruction(nest, [&](const loops::Instruction& instruction) {
-    if (const auto* load = instruction.as<loops::Load>()) loaded.insert(array_of(load->element));
-    if (const auto* store = instruction.as<loops::Store>()) stored.insert(array_of(store->element));
-  });
-  return std::ranges::none_of(stored, [&](ArrayId array) { return loaded.contains(array); });
 }
 
 }  // namespace

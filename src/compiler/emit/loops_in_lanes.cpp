@@ -2,9 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "compiler/ir/columns.h"
 #include "compiler/ir/expressions.h"
 #include "compiler/ir/open_loops.h"
+#include "compiler/loops/straight_code.h"
 
 namespace tessel::emit {
 namespace {
@@ -25,7 +28,7 @@ class LaneWriter {
     carried_.emplace_back("has_returned", Type::integer());
   }
 
-  /// A last group that is short repeats its last index.
+  /// The spare lanes of a short group are idle copies of its first.
   std::string write(const Expr& call, const std::string& arguments, const std::string& results) {
     std::string arrays, bound;
     for (const auto& [name, type] : carried_)
@@ -35,19 +38,25 @@ class LaneWriter {
       bound += fmt::format("auto {} = {};\n", Writer::name(function_.parameters[i]),
                            writer_.expression(call.operands[i]));
     return fmt::format(
-        "for (; start < length; start += tk::kLoopLanes) {{\n"
-        "constexpr int kWidth = tk::kLoopLanes;\ntk::Speculative k{{context}};\n"
+        "for (constexpr int kWidth = {width}; start < length; start += kWidth) {{\n"
+        "const int64_t count = tk::min<int64_t>(kWidth, length - start);\ntk::Speculative "
+        "k{{context}};\n"
         "alignas(64) int64_t all_active[kWidth];\n{arrays}"
-        "{each}const int64_t x = tk::min(start + l, length - 1);\n{arguments}{bound}{before}{put}"
+        "{used}const int64_t x = start + l;\n{arguments}{bound}{before}{put}"
         "all_active[l] = -1;\n}}\n"
-        "for (int64_t any = !k.must_stop(); any;) {{\nany = 0;\n{each}{get}int64_t active = "
+        "#pragma GCC unroll 1\nfor (int64_t l = count; l < kWidth; ++l) {{\n{repeat}all_active[l] "
+        "= 0;\n}}\n"
+        "for (int64_t any = !k.must_stop(); any;) {{\nany = 0;\n{mark}{each}{get}int64_t active = "
         "all_active[l];\n"
         "{trip}any |= all_active[l] = active;\n}}\n}}\n"
-        "for (int64_t l = 0; l < kWidth && start + l < length; ++l) {{\n{get}"
+        "{used}{get}"
         "{results}[start + l] = has_returned ? result : [&]() -> {type} {{\n{after}return "
         "{{}};\n}}();\n"
         "}}\n}}\n",
-        "arrays"_a = arrays, "arguments"_a = arguments, "bound"_a = bound, "before"_a = before(),
+        "width"_a = width(), "repeat"_a = each_carried("all_{0}[l] = all_{0}[0];\n"),
+        "used"_a = "#pragma GCC ivdep\nfor (int64_t l = 0; l < count; ++l) {\n",
+        "mark"_a = KernelSource::kLoopMark, "arrays"_a = arrays, "arguments"_a = arguments,
+        "bound"_a = bound, "before"_a = before(),
         "each"_a =
             "#pragma GCC ivdep\n#pragma GCC unroll 1\nfor (int64_t l = 0; l < kWidth; ++l) {\n",
         "put"_a = each_carried("all_{0}[l] = {0};\n"),
@@ -56,6 +65,22 @@ class LaneWriter {
   }
 
  private:
+  /// Each trip waits for the one before, so lanes should be many. But all wait for the slowest.
+  int width() const {
+    constexpr int kIfCounted = 64, kIfOpen = 16;
+    return shape_.loop.condition || std::ranges::any_of(shape_.loop.body, as_exit) ? kIfOpen
+                                                                                   : kIfCounted;
+  }
+
+  std::string in_lanes(const tree::Stmt& stmt) {
+    const auto* declare = std::get_if<tree::Declare>(&stmt.node);
+    if (!declare) return straight_block(writer_, {stmt});
+    if (!declare->value) return writer_.statement(stmt);
+    const Expr target = variable(writer_.program, declare->variable);
+    return writer_.statement({tree::Declare{declare->variable}}) +
+           straight_block(writer_, {{tree::Assign{target, *declare->value}}});
+  }
+
   std::string each_carried(const char* pattern) {
     std::string code;
     for (const auto& [name, type] : carried_)
@@ -82,12 +107,14 @@ class LaneWriter {
     const std::string counter = loop.counter ? Writer::name(loop.counter->variable) : "";
     std::string code;
     if (loop.counter) code += fmt::format("active &= -int64_t({} < stop);\n", counter);
+    for (const tree::Stmt& stmt : loop.prelude) code += in_lanes(stmt);
+    if (!loop.prelude.empty()) code += keep;
     if (loop.condition)
       code += fmt::format("active &= -int64_t({});\n", writer_.expression(*loop.condition));
     for (const tree::Stmt& stmt : loop.body) {
       const tree::If* exit = as_exit(stmt);
       if (!exit) {
-        code += writer_.statement(stmt);
+        code += in_lanes(stmt);
         continue;
       }
       std::string last_words = writer_.block({exit->then.begin(), exit->then.end() - 1}, "");
@@ -108,6 +135,30 @@ class LaneWriter {
 };
 
 }  // namespace
+
+std::string straight_block(Writer& writer, const tree::Block& code) {
+  const Program& program = writer.program;
+  const std::set<VariableId> changed = writer.effects.of(code).variables.written;
+  const auto is_flag = [&](VariableId id) { return writer.type_of(id) == Type::boolean(); };
+  // Its locals have a scope of their own, in which nothing else with such a number is named.
+  std::uint32_t next_local = program.source.variables.size();
+  loops::StraightCode straight(program, next_local);
+  const auto results =
+      loops::Knots(program).are_in(code, 0) || std::ranges::any_of(changed, is_flag)
+          ? straight.add(code, changed)
+          : std::nullopt;
+  if (!results) return writer.block(code, "");
+  std::string text, stores;
+  for (const auto& [local, value] : straight.take_definitions())
+    text +=
+        fmt::format("const auto {} = {};\n", writer.expression(local), writer.expression(value));
+  for (const auto& [target, value] : *results) {
+    const std::string name = writer.expression(target);
+    text += fmt::format("const auto new_{} = {};\n", name, writer.expression(value));
+    stores += writer.copy(name, "new_" + name, value.type);
+  }
+  return "{\n" + text + stores + "}\n";
+}
 
 std::string call_in_lanes(Writer& writer, const Expr& call, const std::string& arguments,
                           const std::string& results) {

@@ -17,4 +17,7 @@ namespace tessel::emit {
 std::string call_in_lanes(Writer& writer, const Expr& call, const std::string& arguments,
                           const std::string& results);
 
+/// Scalar code that runs in lanes. It is made straight, if GCC would not vectorise it as it is.
+std::string straight_block(Writer& writer, const tree::Block& code);
+
 }  // namespace tessel::emit

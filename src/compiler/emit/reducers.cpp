@@ -13,6 +13,7 @@
 
 #include <algorithm>
 
+#include "compiler/emit/loops_in_lanes.h"
 #include "compiler/ir/columns.h"
 #include "compiler/ir/constants.h"
 #include "compiler/ir/reduction_traits.h"
@@ -70,7 +71,10 @@ void write_steps(Writer& writer, tree::ReductionId id) {
   define("void", "identity", self,
          fmt::format("__builtin_memset(&{0}, 0, sizeof {0});\n", Writer::name(reduction.state)) +
              writer.block(reduction.identity, ""));
-  define("void", "accumulate", self + inputs, writer.block(reduction.accumulate, ""));
+  define("void", "accumulate", self + inputs,
+         has_flat_state(writer.program.source, reduction)
+             ? straight_block(writer, reduction.accumulate)
+             : writer.block(reduction.accumulate, ""));
   define("void", "combine", self + writer.parameters({reduction.right}),
          writer.block(reduction.combine, ""));
   // `finalize` may change the state, but a scan goes on using it.
@@ -232,7 +236,7 @@ class ReducerWriter {
       return size_of(writer_.type_of(input)) > kLargestDealt;
     };
     if (!flat_ || sifting_test(reduction_) || std::ranges::any_of(reduction_.inputs, is_large))
-      return "State& total = *(State*)states;\nint64_t i = 0;\n" + sift() +
+      return "State& total = *(State*)states;\nint64_t i = 0;\n" + sift() + skip_masked() +
              (updates_little() ? "#pragma GCC unroll 4\n" : "") + rest;
     const Lanes lanes(writer_, id_);
     return fmt::format(
@@ -261,6 +265,23 @@ class ReducerWriter {
         "for (; j < share; ++j)\n{}i = share * tk::kLanes;\n",
         tiles, each_lane(lanes.accumulate("lanes", dealt)),
         each_lane(lanes.accumulate("lanes", inputs("l * share + j"))));
+  }
+
+  std::string skip_masked() const {
+    const auto mask = mask_of(reduction_);
+    if (!mask) return "";
+    return fmt::format(
+        "for (; i + tk::kStrip <= count; i += tk::kStrip) {{\nconst int64_t first = "
+        "i;\n{}{}}}\n}}\n",
+        each_kept(*mask), step("accumulate", "total" + inputs("i")));
+  }
+
+  /// Opens a loop over the elements that the mask keeps, of the strip from `first` on.
+  static std::string each_kept(std::size_t mask) {
+    return fmt::format(
+        "for (uint64_t left = tk::bits_of(in{} + first); left != 0; left &= left - 1) {{\n"
+        "const int64_t i = first + __builtin_ctzll(left);\n",
+        mask);
   }
 
   /// If no element of a chunk passes the test then none changes the state, so all can be skipped.
@@ -349,11 +370,7 @@ class ReducerWriter {
       take = step("count", "counts + slots[i] * (sizeof(State) / 8)" + inputs("i"));
     const auto mask = mask_of(reduction_);
     const std::string each_element =
-        mask ? fmt::format(
-                   "for (uint64_t left = tk::bits_of(in{} + first); left != 0; left &= left "
-                   "- 1) {{\n"
-                   "const int64_t i = first + __builtin_ctzll(left);\n",
-                   *mask)
+        mask ? each_kept(*mask)
              : fmt::format(
                    "#pragma GCC unroll {}\nfor (int64_t j = 0; j < tk::kStrip; ++j) {{\n"
                    "const int64_t i = first + j;\n",

@@ -22,6 +22,21 @@ bool is_cheap(const Expr& expr) {
                    [](const Expr& part) { return part.op == Op::call || part.op == Op::divide; });
 }
 
+/// Whether it calls a function that makes a few comparisons, and no more.
+bool is_short_test(const Program& program, const Expr& expr) {
+  constexpr int kMostNodes = 100;
+  if (expr.op != Op::call || expr.type != Type::boolean()) return false;
+  const tree::Block& body = program.source.functions[tree::FunctionId(expr.id)].body;
+  const auto is_plain = [](const tree::Stmt& stmt) {
+    return std::holds_alternative<tree::Declare>(stmt.node) ||
+           std::holds_alternative<tree::Return>(stmt.node);
+  };
+  int nodes = 0;
+  return std::ranges::all_of(body, is_plain) && !contains(body, [&](const Expr& part) {
+           return ++nodes > kMostNodes || part.op == Op::call || is_long_call(part);
+         });
+}
+
 /// Whether the loop stores along small arrays, for a vector's length or more. GCC would unroll
 /// a short one before trying to vectorise it, and could then seldom put it together again.
 bool fills_vectors(const tree::Loop& loop) {
@@ -89,7 +104,10 @@ std::string Writer::lazy(const Expr& expr, const ElementName& element) {
   rewrite(rest, [](Expr& part) {  // By now an element is only a name for a value that is at hand.
     if (part.op == Op::element) part = zero(part.type);
   });
-  const bool is_eager = is_cheap(rest) && !effects.of(rest).needs_guard();
+  const bool is_dear = contains(rest, [&](const Expr& part) {
+    return part.op == Op::divide || (part.op == Op::call && !is_short_test(program, part));
+  });
+  const bool is_eager = !is_dear && !effects.of(rest).needs_guard();
   return fmt::format("bool({} {} {})", expression(expr.operands[0], element),
                      std::string(is_eager ? 1 : 2, symbol), expression(expr.operands[1], element));
 }
@@ -186,6 +204,7 @@ std::string Writer::expression(const Expr& expr, const ElementName& element) {
         return fmt::format("tk::clamp_truncated(k, {})", list({expr.operands[0].operands[0], expr.operands[1], expr.operands[2]}, element));
       if (is_serial_ && expr.type.is_float() && (expr.builtin == Builtin::min || expr.builtin == Builtin::max))
         return function(fmt::format("{}_by_branch", tree::name_of(expr.builtin)));
+      if (expr.builtin == Builtin::if_wanted) return call_if_wanted(expr);
       if (expr.builtin == Builtin::tile_count) return "k.context->tiles";
       if (expr.builtin == Builtin::fetched) return fmt::format("tk::fetched<{}>(k.context, {})", type(expr.type), operands());
       if (expr.builtin == Builtin::look_up || expr.builtin == Builtin::look_up_or || is_scalar_without_shortcut(expr))
@@ -215,6 +234,20 @@ std::string Writer::expression(const Expr& expr, const ElementName& element) {
       break;
   }
   TESSEL_UNREACHABLE("an expression was not lowered");
+}
+
+std::string Writer::call_if_wanted(const Expr& expr) {
+  const Expr& call = expr.operands[1];
+  if (call.op == Op::variable) return expression(call);  // It has been hoisted.
+  const std::string real = type(call.type),
+                    name = fmt::format("{}_{}_if_wanted", real, tree::name_of(call.builtin));
+  calls_library_ |= calls_library(call);
+  if (written_.insert(name).second)
+    define(name, fmt::format("TESSEL_IF_WANTED({}, {}, tk::{}({}), {});\n", name, real,
+                             tree::name_of(call.builtin), call.operands.size() == 1 ? "x" : "x, y",
+                             size_of(call.type) == 8 ? "2, 4, 8" : "4, 8, 16"));
+  return fmt::format("{}(tk::choose<{}>({}, 1, 0), {}{})", name, real, expression(expr.operands[0]),
+                     list(call.operands, {}), call.operands.size() == 1 ? ", 0" : "");
 }
 
 /// Defines a function that calls the C function as tree::Extern says, and gives its name.

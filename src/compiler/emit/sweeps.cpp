@@ -24,6 +24,7 @@ void write_stages(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
       written.actions.push_back(
           plan::Compute{write_loop_nest(writer, sweep.region, operands, pipeline, nest)});
       out.can_fail |= can_fail(writer, nest);
+      writer.note_loop(nest);
     }
     std::ranges::copy(stage++->after, std::back_inserter(written.actions));
     if (const auto* append = std::get_if<Append>(&tasks[0].work)) {

@@ -110,8 +110,8 @@ Generated Writer::finish() && {
       "\"base/kernel/tables.h\"\nnamespace tk = "
       "tessel::kernel;\n" +
       types_.definitions();
-  KernelSource source{prelude, std::move(definitions_), std::move(pieces_), plan.subnormals,
-                      calls_library_};
+  KernelSource source{prelude,         std::move(definitions_), std::move(pieces_),
+                      plan.subnormals, calls_library_,          std::move(loops_)};
   return {std::move(plan), std::move(source)};
 }
 

@@ -74,6 +74,10 @@ class Writer {
   void add_piece(std::string symbol, std::string code) {
     pieces_.push_back({std::move(symbol), std::move(code)});
   }
+  /// Says that the last kernel runs this nest.
+  void note_loop(const loops::Nest& nest) {
+    loops_.push_back({pieces_.size() - 1, nest.span, loops::find_obstacle(program, nest)});
+  }
   int add_check(plan::Check check);
   Generated finish() &&;
 
@@ -93,6 +97,7 @@ class Writer {
   bool is_inlined(tree::FunctionId function);
   std::size_t nodes_inlined_into(tree::FunctionId function);
   std::string assignment(const tree::Assign& assign);
+  std::string call_if_wanted(const Expr& expr);
   std::string extern_caller(const Expr& call);
   std::string skip_idle_trips(const tree::Loop& loop);
   std::string loop(const tree::Loop& loop);
@@ -106,6 +111,7 @@ class Writer {
   std::set<std::uint32_t> externs_written_;
   std::string give_up_ = "return;";
   std::vector<KernelSource::Named> definitions_, pieces_;
+  std::vector<KernelSource::Loop> loops_;
   std::function<bool(const Expr&)> is_erratic_;
   std::optional<VariableId> counted_;
   ElementName element_;

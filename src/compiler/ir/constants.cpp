@@ -47,6 +47,8 @@ std::optional<Expr> folded(const Expr& expr) {
   const Expr& first = expr.operands[0];
   if (expr.op == Op::field && first.op == Op::make_tuple) return first.operands[expr.id];
   const auto x = constant_of(first), y = constant_of(expr.operands.back());
+  if (x && y && expr.builtin == Builtin::clamp)
+    if (const auto low = constant_of(expr.operands[1])) return integer(kernel::clamp(*x, *low, *y));
   return x && y && expr.operands.size() <= 2 ? of_integers(expr, *x, *y) : std::nullopt;
 }
 

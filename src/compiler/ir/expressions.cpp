@@ -152,9 +152,12 @@ std::optional<double> real_constant(const Expr& expr) {
 bool calls_library(const Expr& expr) {
   if (expr.op != Op::builtin || expr.operands.empty()) return false;
   const Type& last = expr.operands.back().type;
+  if (expr.builtin == Builtin::power && last.is_float()) {
+    const auto exponent = real_constant(expr.operands[1]);
+    return exponent != 2 && exponent != 0.5 && exponent != -1;
+  }
   return has(expr.builtin, tree::kCallsLibrary) ||
-         (last.is_complex() && has(expr.builtin, tree::kCallsLibraryIfComplex)) ||
-         (last.is_float() && expr.builtin == Builtin::power);
+         (last.is_complex() && has(expr.builtin, tree::kCallsLibraryIfComplex));
 }
 
 std::vector<TableExtent> extents_of(const Expr& element) {

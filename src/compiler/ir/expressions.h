@@ -72,6 +72,11 @@ inline bool is_scalar_without_shortcut(const Expr& expr) {
 /// Whether it is a builtin that calls SLEEF. GCC vectorises no such call that is under a condition.
 bool calls_library(const Expr& expr);
 
+/// Whether it is that, or a series of as many operations.
+inline bool is_long_call(const Expr& expr) {
+  return calls_library(expr) || expr.builtin == Builtin::exp || expr.builtin == Builtin::log;
+}
+
 /// Whether a pass may copy such a value freely, as into a variable of its own.
 inline bool is_small(const Type& type) { return size_of(type) <= 64; }
 

@@ -40,7 +40,7 @@ std::optional<OpenLoop> single_open_loop(const tree::Function& function) {
   const tree::Block& body = function.body;
   const auto found = std::ranges::find_if_not(body, is_straight);
   const auto* loop = found == body.end() ? nullptr : std::get_if<tree::Loop>(&found->node);
-  if (!loop || !loop->prelude.empty() ||
+  if (!loop || !std::ranges::all_of(loop->prelude, is_straight) ||
       (loop->counter && (loop->counter->downward || loop->counter->range.op != Op::range)) ||
       !std::ranges::all_of(loop->body, [](const auto& s) { return is_straight(s) || as_exit(s); }))
     return std::nullopt;
@@ -57,7 +57,8 @@ bool can_loop_in_lanes(const Program& program, const Expr& call) {
   const tree::Function& function = program.source.functions[id];
   EffectAnalysis analysis(program);
   const Effects& effects = analysis.of(id);
-  const auto shape = effects.has_open_loop ? single_open_loop(function) : std::nullopt;
+  const auto shape =
+      effects.has_open_loop || effects.may_not_end ? single_open_loop(function) : std::nullopt;
   const auto is_plain = [](const Type& type) {
     return type.is_integer() || type.is_float() || type == Type::boolean();
   };
@@ -65,6 +66,7 @@ bool can_loop_in_lanes(const Program& program, const Expr& call) {
     return false;
   // A lane that has finished goes on making trips, and discards what they give.
   Effects trip = analysis.of(shape->loop.body);
+  trip.merge(analysis.of(shape->loop.prelude));
   if (shape->loop.condition) trip.merge(analysis.of(*shape->loop.condition));
   return !trip.needs_guard() && std::ranges::all_of(shape->variables, [&](VariableId variable) {
     return is_plain(program.source.variables[variable].type);

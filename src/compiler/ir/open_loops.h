@@ -1,4 +1,4 @@
-// An open loop is one whose number of trips is not known when it starts.
+// An open loop is one whose number of trips is not known when compiling.
 #pragma once
 
 #include "compiler/ir/program.h"

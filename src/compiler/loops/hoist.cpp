@@ -1,6 +1,5 @@
 // Loop-invariant code motion. The C++ compiler does this too, but not for checks, which would keep
-// the loop from vectorising, nor for loads that it cannot tell apart from the stores. Long
-// calls also move out of conditions.
+// the loop from vectorising, nor for loads that it cannot tell apart from the stores.
 #include <algorithm>
 
 #include "compiler/ir/effects.h"
@@ -26,11 +25,8 @@ class Hoister {
   }
 
   void run() {
-    for (Instruction& instruction : std::exchange(nest_.per_index, {})) {
-      if (!instruction.mask)
-        for (Expr* value : values_of(instruction)) speculate(*value, false);
+    for (Instruction& instruction : std::exchange(nest_.per_index, {}))
       place(std::move(instruction));
-    }
   }
 
  private:
@@ -41,17 +37,6 @@ class Hoister {
     if (!instruction.mask)
       for (Expr* value : values_of(instruction)) lift_parts(*value, level);
     code_at(level).push_back(std::move(instruction));
-  }
-
-  /// GCC vectorises no call under a condition. So the `sin(x)` of `if c then sin(x) else 0` is
-  /// computed at every index, where that is harmless.
-  void speculate(Expr& expr, bool is_conditional) {
-    for (std::size_t i = 0; i < expr.operands.size(); ++i)
-      speculate(expr.operands[i], is_conditional || i >= ir::sure_operands(expr).size());
-    const bool is_long = ir::calls_library(expr) || expr.builtin == ir::Builtin::exp;
-    if (!is_conditional || !is_long || effects_.of(expr).needs_guard()) return;
-    const Expr local = pipeline_.new_local(expr.type);
-    place({Let{std::exchange(expr, local)}, local});
   }
 
   Code& code_at(Level level) {
@@ -84,6 +69,11 @@ class Hoister {
     const bool moves = own < level && ir::is_small(expr.type);
     for (Expr& operand : ir::sure_operands(expr)) lift_parts(operand, moves ? own : level);
     if (!moves) return;
+    for (const Instruction& earlier : code_at(own))
+      if (const auto* let = earlier.as<Let>(); let && ir::same(let->value, expr)) {
+        expr = *earlier.result;
+        return;
+      }
     const Expr local = pipeline_.new_local(expr.type);
     levels_[local.id] = own;
     code_at(own).push_back({Let{std::exchange(expr, local)}, local});

@@ -16,7 +16,8 @@ Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep) {
     });
     std::vector<Nest>& nests = stage++->nests;
     share_subexpressions(pipeline, nests.front());
-    // Sharing takes an operation out of a condition only if it is sure to run outside it too.
+    straighten(program, pipeline, nests.front());
+    // Those two change how many conditions an operation is under. The rest must not.
     const Nest shared = nests.front();
     hoist_invariants(program, sweep.region.rank(), pipeline, nests.front());
     verify_guards(program, shared, nests, "hoisting");
@@ -24,6 +25,7 @@ Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep) {
     if (has_columns) nests = split_loop(program, sweep.region.rank(), pipeline, nests.front());
     verify_guards(program, shared, nests, "splitting");
     for (Nest& nest : nests) narrow_rows(program, sweep.region, nest);
+    for (Nest& nest : nests) nest.span = tasks[0].span;
     nests.back().has_takers = has_takers;
   }
   return pipeline;

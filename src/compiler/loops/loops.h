@@ -18,6 +18,9 @@ Pipeline translate(const ir::Program& program, const ir::Sweep& sweep);
 /// Computes once, into a local, each large expression that the nest repeats.
 void share_subexpressions(Pipeline& pipeline, Nest& nest);
 
+/// Writes out the calls, branches and short loops that would keep the nest from vectorising.
+void straighten(const ir::Program& program, Pipeline& pipeline, Nest& nest);
+
 /// Moves what is the same along a row, or throughout a block, out of the loop over indices.
 void hoist_invariants(const ir::Program& program, int rank, Pipeline& pipeline, Nest& nest);
 

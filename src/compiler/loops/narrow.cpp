@@ -82,8 +82,9 @@ std::optional<Expr> common_mask(const ir::Program& program, const Nest& nest) {
     if (instruction.result && !matters) continue;
     const auto* fold = instruction.as<Accumulate>();
     if (fold && program.reductions[fold->reduction].lanes > kernel::kLanes) return std::nullopt;
-    if (!instruction.mask || (mask && !ir::same(*mask, *instruction.mask))) return std::nullopt;
-    mask = instruction.mask;
+    const std::optional<Expr>& own = instruction.mask ? instruction.mask : instruction.idle_unless;
+    if (!own || (mask && !ir::same(*mask, *own))) return std::nullopt;
+    mask = own;
   }
   return mask;
 }

@@ -60,6 +60,8 @@ struct Instruction {
   std::variant<Load, Store, Let, ReadColumn, WriteColumn, CallInLanes, Accumulate> work;
   std::optional<Expr> result;  // A local.
   std::optional<Expr> mask;    // A local. The result may be read only under the same mask.
+  /// The mask that it had before it was straightened. Where that is false, it need not run.
+  std::optional<Expr> idle_unless;
 
   template <class Work>
   const Work* as() const {
@@ -81,6 +83,7 @@ struct Nest {
   std::vector<Limit> limits;
   std::optional<Expr> true_within_limits;  // The mask that they came from, if they say all of it.
   bool has_takers = false;  // It completes columns that a kernel::Taker may be waiting for.
+  Span span;                // Of its first task.
 };
 
 /// The expressions that an instruction evaluates, without its mask and its subscripts.
@@ -88,6 +91,9 @@ std::vector<Expr*> values_of(Instruction& instruction);
 std::vector<const Expr*> values_of(const Instruction& instruction);
 
 void for_each_instruction(const Nest& nest, const std::function<void(const Instruction&)>& visit);
+
+/// Whether running it again gives what running it once does.
+bool is_repeatable(const Nest& nest);
 
 /// One stage of a sweep. On each block, `before` runs, then the nests in turn, then `after`.
 struct Stage {

@@ -45,6 +45,7 @@ class Splitter {
       }
       code_.push_back(std::move(instruction));
     }
+    sink_stores();
     cut(vector_work >= kLeastVectorWork);
     if (parts_.size() < 2) return {nest_};
     placed_.resize(parts_.size());
@@ -66,7 +67,7 @@ class Splitter {
     if (divides_ints(expr)) return true;
     if (expr.op != Op::call) return expr.op == Op::extern_call;
     const ir::Effects& callee = effects_.of(tree::FunctionId(expr.id));
-    return callee.has_open_loop || callee.calls_extern ||
+    return callee.has_open_loop || callee.calls_extern || ir::can_loop_in_lanes(program_, expr) ||
            ir::contains(program_.source.functions[tree::FunctionId(expr.id)].body, divides_ints);
   }
   bool is_scalar(const Expr& expr) {
@@ -116,6 +117,26 @@ class Splitter {
   ColumnId new_column(const Type& type) {
     columns_.push_back(type);
     return ColumnId(pipeline_.columns.size() + columns_.size() - 1);
+  }
+
+  /// Stores that overwrite an input go last where they can, so that one cut parts them from all the
+  /// checks.
+  void sink_stores() {
+    std::set<ir::ArrayId> loaded, stored, pinned;
+    for (const Instruction& instruction : code_) {
+      const auto* load = instruction.as<Load>();
+      if (load) loaded.insert(ir::array_of(load->element));
+      if (load && stored.contains(ir::array_of(load->element)))
+        pinned.insert(ir::array_of(load->element));
+      if (const auto* store = instruction.as<Store>())
+        (instruction.mask || !ir::is_small(store->value.type) ? pinned : stored)
+            .insert(ir::array_of(store->element));
+    }
+    std::ranges::stable_partition(code_, [&](const Instruction& instruction) {
+      const auto* store = instruction.as<Store>();
+      return !store || pinned.contains(ir::array_of(store->element)) ||
+             !loaded.contains(ir::array_of(store->element));
+    });
   }
 
   /// Deals the instructions into parts. Loads are left out: each part makes those that it needs.

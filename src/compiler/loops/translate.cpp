@@ -66,6 +66,16 @@ class StageTranslator {
                                  : masks_.emplace_back(condition, let(source)).second;
   }
 
+  /// What passes::unmask_stores has made of a masked store must not keep the rows from narrowing.
+  Expr let_unless_idle(Expr source) {
+    if (source.op != ir::Op::select || ir::needs_guard(program_, in_locals(source.operands[2])))
+      return let(source);
+    source.operands[0] = mask(source.operands[0]);
+    const Expr local = let(source);
+    code_.back().idle_unless = source.operands[0];
+    return local;
+  }
+
   void load(const Expr& element) {
     if (find(elements_, element) != elements_.end()) return;
     if (const auto product = program_.arrays[ir::array_of(element)].product) {
@@ -93,7 +103,7 @@ class StageTranslator {
   }
 
   void add(const ir::Store& store) {
-    const Expr stored = let(store.value);
+    const Expr stored = store.kept ? let(store.value) : let_unless_idle(store.value);
     if (store.kept) append(Store{store.target, stored});
     if (const auto old = find(elements_, store.target); old != elements_.end())
       elements_.erase(old);

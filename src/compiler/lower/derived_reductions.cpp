@@ -61,7 +61,43 @@ class InputFinder {
       known_[global] = builder.read(global);
   }
 
-  /// Looks only at what is evaluated for every element.
+  /// What is under a test of the state is seldom needed, so it stays there.
+  void search(tree::Block& block) {
+    for (tree::Stmt& stmt : block) {
+      auto* declare = std::get_if<tree::Declare>(&stmt.node);
+      auto* branch = std::get_if<tree::If>(&stmt.node);
+      if (declare && declare->value && is_of_element(*declare->value) &&
+          !is_assigned(declare->variable) && is_small(declare->value->type)) {
+        if (uses(*declare->value, steps.inputs) || uses(*declare->value, lets_))
+          lets_.push_back(declare->variable);
+        known_[declare->variable] = outside(*declare->value);
+        continue;
+      }
+      if (branch ? !is_of_element(branch->condition)
+                 : !declare && !std::holds_alternative<tree::Assign>(stmt.node))
+        break;
+      for_each_expression(stmt, [&](Expr& expr) { search(expr); });
+      if (branch)
+        for (tree::Block* inner : {&branch->then, &branch->otherwise}) search(*inner);
+    }
+    for (std::size_t i = block.size(); i-- > 0;) {
+      const auto* declare = std::get_if<tree::Declare>(&block[i].node);
+      if (declare && known_.contains(declare->variable) && !uses(block, {&declare->variable, 1}))
+        block.erase(block.begin() + i);
+    }
+  }
+
+  /// A test of the element that guards the whole step becomes its mask, which takes no branch.
+  void make_test_a_mask() {
+    const tree::If* test = sifting_test(steps);
+    if (!test || steps.accumulate.size() > 1 || test->condition.op != Op::variable) return;
+    tree::Block body = test->then;
+    body.insert(body.begin(),
+                {tree::If{negation(test->condition), {{tree::Return{}}}}, steps.span});
+    steps.accumulate = std::move(body);
+  }
+
+ private:
   void search(Expr& expr) {
     // What is counted stays a bool, for ir::only_counts to see.
     const bool is_flag = expr.op == Op::convert && expr.operands[0].type == Type::boolean() &&
@@ -71,23 +107,42 @@ class InputFinder {
       search(expr.operands[i]);
   }
 
- private:
-  bool is_worth_moving(const Expr& expr) const {
-    constexpr std::size_t kLeastNodes = 4;
-    if (!expr.type.is_number() || !uses(expr, steps.inputs) ||
-        (expr.op != Op::call && node_count(expr) < kLeastNodes))
-      return false;
+  bool is_assigned(VariableId variable) const {
+    bool found = false;
+    for_each_statement(steps.accumulate, [&](const tree::Stmt& stmt) {
+      const auto* assign = std::get_if<tree::Assign>(&stmt.node);
+      found |= assign && root_of(assign->target) == variable;
+    });
+    return found;
+  }
+
+  /// Whether it needs no state, and is harmless for any element.
+  bool is_of_element(const Expr& expr) const {
+    constexpr std::size_t kMostNodes = 2000;  // A chain of `let`s could double at each link.
     const Effects effects = EffectAnalysis(builder_.program).of(expr);
     return !effects.needs_guard() &&
            std::ranges::all_of(effects.variables.read,
-                               [&](VariableId id) { return known_.contains(id); });
+                               [&](VariableId id) { return known_.contains(id); }) &&
+           node_count(outside(expr)) <= kMostNodes;
+  }
+
+  bool is_worth_moving(const Expr& expr) const {
+    constexpr std::size_t kLeastNodes = 4;
+    const bool is_flag = expr.type == Type::boolean() && !expr.operands.empty();
+    const bool is_long = expr.op == Op::call || is_flag || node_count(expr) >= kLeastNodes;
+    return (expr.type.is_number() || expr.type == Type::boolean()) &&
+           (uses(expr, lets_) || (is_long && uses(expr, steps.inputs))) && is_of_element(expr);
+  }
+
+  Expr outside(Expr expr) const {
+    rewrite(expr, [&](Expr& part) {
+      if (part.op == Op::variable) part = known_.at(VariableId(part.id));
+    });
+    return expr;
   }
 
   void move(Expr& expr) {
-    Expr value = expr;
-    rewrite(value, [&](Expr& part) {
-      if (part.op == Op::variable) part = known_.at(VariableId(part.id));
-    });
+    Expr value = outside(expr);
     // `counts[bin] += 1` names its bin twice.
     const std::size_t place =
         std::ranges::find_if(values, [&](const Expr& known) { return same(known, value); }) -
@@ -101,6 +156,7 @@ class InputFinder {
 
   Builder& builder_;
   std::map<VariableId, Expr> known_;  // What each variable is, outside the step.
+  std::vector<VariableId> lets_;      // Those of the step that follow the element.
 
  public:
   tree::Reduction steps;
@@ -169,13 +225,9 @@ std::size_t element_bytes(const Builder& builder, const tree::Reduce& reduce) {
 void move_work_into_inputs(Builder& builder, Reduction& use, std::vector<Expr>& inputs) {
   InputFinder finder(builder, use, inputs);
   tree::Reduction& steps = finder.steps;
-  for (tree::Stmt& stmt : steps.accumulate) {
-    if (!std::holds_alternative<tree::Declare>(stmt.node) &&
-        !std::holds_alternative<tree::Assign>(stmt.node))
-      break;
-    for_each_expression(stmt, [&](Expr& expr) { finder.search(expr); });
-  }
+  finder.search(steps.accumulate);
   if (finder.values.size() == inputs.size()) return;
+  finder.make_test_a_mask();
   // An input that is now unused is part of a new one, unless it was never used.
   const tree::Block& before = builder.program.source.reductions[use.declaration].accumulate;
   for (std::size_t i = inputs.size(); i-- > 0;) {

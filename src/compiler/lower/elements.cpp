@@ -57,47 +57,74 @@ Expr with_check(const Builder& builder, Expr element, const Space& space) {
   return checked_in_kernel(select(can_stray, position, integer(0)), element);
 }
 
-/// A subscript such as `(i + 1) % n`, where both i and the array run over 0..n, is a shift but at
-/// one end, where it is the other end. Gives the element so, for the first such subscript.
-std::optional<Expr> as_turned_shift(Builder& builder, const Expr& element, const Site& site) {
+/// A subscript that is a shift by one, but at one end of its index's range.
+struct BentShift {
+  int dimension = 0;
+  bool rises = false;
+  Expr at_end;
+  std::optional<Expr> period;  // It is so if the range is 0..period, or else if it starts at 0.
+};
+
+/// Knows `(i + 1) % n` and `min(i + 1, n - 1)`, and the same downwards.
+std::optional<BentShift> as_bent(const Builder& builder, const Expr& subscript,
+                                 const Space& space) {
+  const bool turns = subscript.builtin == Builtin::remainder;
+  if (!turns && subscript.builtin != Builtin::min && subscript.builtin != Builtin::max)
+    return std::nullopt;
+  const bool is_second = !turns && !uses(subscript.operands[0], space.indices);
+  const auto sum = affine_in(subscript.operands[is_second], space.indices);
+  const Expr& other = subscript.operands[!is_second];
+  if (!sum || sum->dimensions().size() != 1 || !sum->factors[sum->dimensions()[0]].is(1))
+    return std::nullopt;
+  BentShift shift{sum->dimensions()[0], sum->offset.constant == 1, other};
+  if (subscript.builtin == Builtin::max)
+    return sum->offset.is(-1) && constant_of(other) == 0 ? std::optional(shift) : std::nullopt;
+  if (turns) {
+    const Expr& period = shift.period.emplace(other.op == Op::nonzero ? other.operands[0] : other);
+    const Expr last = add(period, integer(-1));
+    const bool falls = sum->offset.constant == -1 || constant_of(last) == sum->offset.constant;
+    if ((sum->offset.rest && !same(*sum->offset.rest, period)) || (!shift.rises && !falls))
+      return std::nullopt;
+    shift.at_end = shift.rises ? integer(0) : last;
+  } else {
+    if (!sum->offset.is(1)) return std::nullopt;
+    const bool is_less_one = other.op == Op::subtract && constant_of(other.operands[1]) == 1;
+    shift.period = is_less_one ? other.operands[0] : add(other, integer(1));
+  }
+  return builder.is_constant(*shift.period) ? std::optional(shift) : std::nullopt;
+}
+
+/// Gives the element as a shift and a read of one end, for the first subscript that is bent so.
+/// Both its index and the array must run over the whole range.
+std::optional<Expr> as_bent_shift(Builder& builder, const Expr& element, const Site& site) {
   if (is_table(element) || builder.may_be_sparse.contains(array_of(element))) return std::nullopt;
-  const auto is_turned = [](const Expr& subscript) {
-    return subscript.builtin == Builtin::remainder;
-  };
-  const auto unturned = [&](const Expr& subscript) {
-    return affine_in(is_turned(subscript) ? subscript.operands[0] : subscript, site.space.indices);
-  };
-  const auto turned = std::ranges::find_if(element.operands, is_turned);
-  if (turned == element.operands.end() ||
-      !std::ranges::all_of(element.operands,
-                           [&](const Expr& one) { return unturned(one).has_value(); }))
-    return std::nullopt;
-  const auto a = turned - element.operands.begin();
-  const Expr& divisor = turned->operands[1];
-  const Expr period = divisor.op == Op::nonzero ? divisor.operands[0] : divisor;
-  const Affine sum = *unturned(*turned);
-  if (sum.dimensions().size() != 1 || (sum.offset.rest && !same(*sum.offset.rest, period)) ||
-      !builder.is_constant(period))
-    return std::nullopt;
-  const int d = sum.dimensions()[0];
-  const bool rises = sum.offset.constant == 1;
-  const bool falls =
-      sum.offset.constant == -1 || constant_of(add(period, integer(-1))) == sum.offset.constant;
-  const Expr is_whole = builtin(Builtin::range_equal, Type::boolean(),
-                                {axis(builder.program, site.space.region, d),
-                                 apply(Op::range, Type::region(1), {integer(0), period})});
-  if (!sum.factors[d].is(1) || (!rises && !falls) || !builder.equates_equals(is_whole) ||
-      site.space.region.axes[d] != builder.program.arrays[array_of(element)].region.axes[a])
+  std::optional<BentShift> shift;
+  std::size_t a = 0;
+  for (std::size_t k = element.operands.size(); k-- > 0;) {
+    if (affine_in(element.operands[k], site.space.indices)) continue;
+    shift = as_bent(builder, element.operands[a = k], site.space);
+    if (!shift) break;
+  }
+  if (!shift) return std::nullopt;
+  const auto& [d, rises, at_end, period] = *shift;
+  const Region& region = site.space.region;
+  const bool is_whole =
+      period ? builder.equates_equals(
+                   builtin(Builtin::range_equal, Type::boolean(),
+                           {axis(builder.program, region, d),
+                            apply(Op::range, Type::region(1), {integer(0), *period})}))
+             : constant_of(builder.first_of(region, d)) == 0 && region.axes[d].unit_stride;
+  if (!is_whole || region.axes[d] != builder.program.arrays[array_of(element)].region.axes[a])
     return std::nullopt;
 
-  const Expr index = builder.read(site.space.indices[d]), last = add(period, integer(-1));
-  const Expr is_at_end = equal(index, rises ? last : integer(0));
+  const Expr index = builder.read(site.space.indices[d]);
+  const Expr is_at_end = equal(index, rises ? add(*period, integer(-1)) : integer(0));
   const auto read = [&](const Expr& subscript, const Expr& where) {
     Expr moved = element;
     moved.operands[a] = subscript;
     return lower_element(builder, std::move(moved), {site.space, both(site.guard, where)});
   };
-  const Expr other_end = read(rises ? integer(0) : last, is_at_end);
+  const Expr other_end = read(at_end, is_at_end);
   return select(is_at_end, other_end,
                 read(add(index, integer(rises ? 1 : -1)), negation(is_at_end)));
 }
@@ -194,7 +221,7 @@ bool normalise_subscripts(Builder& builder, Expr& element, const Site& site) {
 }
 
 Expr lower_element(Builder& builder, Expr element, const Site& site) {
-  if (auto shift = as_turned_shift(builder, element, site)) return std::move(*shift);
+  if (auto shift = as_bent_shift(builder, element, site)) return std::move(*shift);
   if (may_stride_far_outside(builder, element, site) ||
       is_sparse_diagonal(builder, element, site.space) ||
       !normalise_subscripts(builder, element, site))

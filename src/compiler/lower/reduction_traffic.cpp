@@ -154,7 +154,7 @@ std::optional<Expr> lower_moving_rows(Builder& builder, const Expr& expr, const 
   });
 }
 
-/// A key that is fixed along each row is applied once, to the row's state.
+/// A key that is fixed along each row, or each column, is applied once, to that line's state.
 std::optional<Expr> lower_keying_rows(Builder& builder, const Expr& expr, const Site& site) {
   const std::int64_t kShortestRow = threshold<std::int64_t>(32, 2);
   const tree::Reduce& reduce = expr.reduce[0];
@@ -163,15 +163,19 @@ std::optional<Expr> lower_keying_rows(Builder& builder, const Expr& expr, const 
   if (reduce.form != Form::keyed || indices.size() < 2 || !steps.commutative ||
       !has_flat_state(builder.program.source, steps) || reads_sparse(builder, expr))
     return std::nullopt;
-  // The rows' states take memory, which must stay a fraction of some array's.
-  const std::span rows(indices.data(), indices.size() - 1);
-  if (!can_key_rows(reduce, rows) || !find_anchor(reduce.inputs, indices, indices.size()))
+  const auto along = std::find_if(indices.rbegin(), indices.rend(), [&](const VariableId& index) {
+    // Under a mask that follows it, a further pass would have to find the lines without elements.
+    const auto follows = [&](const Expr& value) { return uses(value, {&index, 1}); };
+    return std::ranges::none_of(reduce.keys, follows) &&
+           std::ranges::none_of(reduce.domain.mask, follows);
+  });
+  // The lines' states take memory, which must stay a fraction of some array's.
+  if (along == indices.rend() || !find_anchor(reduce.inputs, indices, indices.size()))
     return std::nullopt;
-  // Otherwise a further pass would have to find the rows that have no element.
-  for (const Expr& mask : reduce.domain.mask)
-    if (uses(mask, {&indices.back(), 1})) return std::nullopt;
-  const Axis along = lower_space(builder, reduce.domain).region.axes.back();
-  if (builder.known_count(along).value_or(kShortestRow) < kShortestRow) return std::nullopt;
+  const Axis line = lower_space(builder, reduce.domain).region.axes[indices.rend() - along - 1];
+  if (builder.known_count(line).value_or(kShortestRow) < kShortestRow) return std::nullopt;
+  std::vector<VariableId> rows = indices;
+  std::erase(rows, *along);
   return lower_reduce(builder, by_rows(builder, expr, rows), site);
 }
 

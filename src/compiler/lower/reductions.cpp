@@ -80,8 +80,7 @@ class ReduceLowering {
   void prepare_inputs() {
     const bool is_flat = has_flat_state(builder_.program.source, declaration());
     if (reduce_.form == Form::keyed) put_constants_in_step(builder_, use(), inputs_);
-    if ((!is_flat && !sifting_test(declaration())) || reduce_.form == Form::keyed)
-      move_work_into_inputs(builder_, use(), inputs_);
+    if (!is_flat || reduce_.form == Form::keyed) move_work_into_inputs(builder_, use(), inputs_);
     make_mask_an_input(builder_, use(), inputs_, site_.guard);
   }
 

@@ -321,6 +321,7 @@ std::optional<Iteration::Marks> StatementLowering::marks_of(const tree::Stmt& st
 
 void StatementLowering::lower_loop(const tree::Stmt& stmt, const tree::Loop& loop) {
   if (loop.members) return lower_each(loop);
+  if (!marks_of(stmt, loop) && count_written_out(loop)) return write_out(loop);
   const Expr range =
       loop.counter ? builder_.read(builder_.hold(value(loop.counter->range))) : Expr();
   lower_trips(stmt, loop, range);

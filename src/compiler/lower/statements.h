@@ -74,6 +74,12 @@ class StatementLowering {
   /// Gives main this body, and completes all procedures.
   void finish(Block body);
 
+  // short_loops.cpp
+  std::optional<kernel::Range> known_trips(const tree::Loop& loop);
+  /// How many statements that would make, if the loop is one to write out.
+  std::optional<std::int64_t> count_written_out(const tree::Loop& loop);
+  void write_out(const tree::Loop& loop);
+
   // each.cpp
   void lower_each(const tree::Loop& loop);
   Program lower_body(const tree::Loop& loop);

@@ -22,6 +22,7 @@ void optimise(ir::Program& program, bool fuse, const Observer& observer) {
   // A list that it moves settles a layout, and so decides bits.
   if (fuse || !program.lists.empty()) run(hoist_tests, "hoist_tests");
   if (fuse) {
+    run(widen_versions, "widen_versions");
     // Temporaries go first, or the scheduler would compute them early and have to store them.
     run(substitute_arrays, "substitute_arrays");
     run(drop_dead_stores, "drop_dead_stores");
@@ -31,6 +32,7 @@ void optimise(ir::Program& program, bool fuse, const Observer& observer) {
     run(fuse_normal_products, "fuse_normal_products");
     run(pair_products, "pair_products");
     run(schedule, "schedule");
+    run(unmask_stores, "unmask_stores");
     run(drop_dead_stores, "drop_dead_stores");
     run(overwrite_dying_arrays, "overwrite_dying_arrays");
     run(keep_spare_arrays, "keep_spare_arrays");

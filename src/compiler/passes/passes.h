@@ -29,6 +29,10 @@ void choose_layouts(ir::Program& program);
 /// in that test, so that they can share a round.
 void hoist_tests(ir::Program& program);
 
+/// Copies into both versions of a look-up or a scatter the stores that feed only it, and those that
+/// follow and read its results, so that they can share its pass.
+void widen_versions(ir::Program& program);
+
 /// Computes an array's elements where they are used, if it is used once, or if recomputing it
 /// costs less than a trip to memory; and only those that are used, if that is at a stride. Leaves
 /// the original store for `drop_dead_stores`.
@@ -62,6 +66,9 @@ void pair_products(ir::Program& program);
 /// to memory however little it computes. Leaves a remark on each round that says why it is there.
 /// Rounds first come out of their branches, as branch_rounds.h says.
 void schedule(ir::Program& program);
+
+/// Lets a masked store cover its array, with the old values, if its own stage reads it again.
+void unmask_stores(ir::Program& program);
 
 /// Stores a new array over an input that the same index reads for the last time, as in leapfrog's
 /// `next = 2 * now - before + ...`. The loop then cycles two buffers, and not three.

@@ -217,6 +217,9 @@ void add_options(CLI::App& command, ExplainOptions& explain) {
   // journal/loop-ir.md and journal/kernels-and-plan.md.
   command.add_flag("--all", explain.all, "Also temporaries, and the versions for dense data");
   command.add_flag("--json", explain.json, "For programs to read");
+  command
+      .add_flag("--vectors", explain.vectors, "Compile, to find every loop that is not in vectors")
+      ->excludes("--json");
   command.add_flag("--dump-ir", explain.dump_ir, "Show the IR after each pass, and the loop nests");
   command.add_flag("--kernels", explain.kernels, "Show the generated C++");
   command.footer(kExplainExamples);

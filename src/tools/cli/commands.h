@@ -41,7 +41,7 @@ ExitStatus check_program(const CheckOptions& options);
 struct ExplainOptions {
   ProgramOptions program;
   int tiles = 0, processes = 1;
-  bool all = false, json = false, kernels = false, dump_ir = false;
+  bool all = false, json = false, kernels = false, dump_ir = false, vectors = false;
 };
 ExitStatus explain_program(const ExplainOptions& options);
 

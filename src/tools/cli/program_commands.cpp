@@ -70,6 +70,9 @@ ExitStatus explain_program(const ExplainOptions& options) {
   const auto detail = options.all ? compiler::Detail::all : compiler::Detail::brief;
   show(options.json ? compiler::explain_json(compiled, program.parameters)
                     : compiler::explain(compiled, detail, program.parameters));
+  using compiler::ScalarLoops;
+  if (!options.json)
+    show(explain_scalar_loops(compiled, options.vectors ? ScalarLoops::all : ScalarLoops::evident));
   const bool has_inputs = !options.program.input_directory.empty() || !program.bindings.empty();
   if (has_inputs && !options.json) return survey(options, compiled);
   return ExitStatus::done;
