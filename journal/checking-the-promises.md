@@ -22,7 +22,7 @@ No byte or line was wrong, no save was lost, and at most 50 iterations were. Nin
 - Hiding that name until the file is kept (`e95624c2`) was a mistake. If the publisher is killed just then, what a late writer adds has no visible name, as two tests in `test_replacing.py` showed. So whoever lists `*.h5` may still see it.
 - `members.tsl` gives the same bytes as when it slept for each element, and recoveries still begin inside both kinds of `each`.
 - `two_copies` took a copy for new if its name had been removed and made again. It now remembers every name.
-- No campaign sees how many members a failure costs, since members leave no trace. [A test shows that it can be all of them](bugs/finished_members_are_run_again.md).
+- No campaign sees how many members a failure costs, since members leave no trace. [A test showed that it could be all of them](bugs/finished_members_are_run_again.md).
 
 ### With kept inputs, the ledger and `each`
 540 `tp` runs on seeds from 800000, at a load of 80 to 290: 400 on `321b7118` and later builds, and 140 on `3744f3d5`, two of those at 1,000 processes. They had 1,891 faults, and the disks were verified at 20,563 events.

@@ -15,7 +15,7 @@ in batches, and took 2.2 times as long as a C++ twin that gives each thread a sh
 | How is a long member saved? | It copies its own state, at most 10 MB a second and every 20 ms | Pausing it for each save, which would wait for ever on one that has left its `iterate` |
 
 **The wrong guess** was that iterations could be timed, since only saves count them. They also decide when an operator may lay a region out again, and so bits, and the publisher orders
-a lost epoch's writes among the new ones by them. The price of counting by members is that members run ahead of the count. A failure can lose more than 50 members' work, though never more than 50 iterations.
+a lost epoch's writes among the new ones by them. They then counted only as they were applied, and [a failure could cost any number of them](bugs/finished_members_are_run_again.md). Now they count as they finish.
 
 **A bug that the tests found.** The copy of an outer array was handed over with one run of the loop. A worker that was dealt no member in that run had no copy in the next, or a stale one.
 

@@ -302,7 +302,7 @@ void write_file(Worker& worker, Instance& instance, const files::Location& locat
   files::DraftOptions options;
   on_rank_0(worker, [&] {
     options = worker.written.begin_write(location, declared, readers_of(worker, location),
-                                         worker.progress.iterations);
+                                         worker.progress.iterations, worker.loops.leeway());
   });
   const bool is_in_pieces = goes_in_pieces(worker, location, instance, declared);
   if (!is_in_pieces && was_streamed(worker, instance, location, declared, options)) return;

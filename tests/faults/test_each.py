@@ -93,7 +93,6 @@ def test_a_long_member_resumes_and_those_that_wait_for_it_are_kept(tessel):
     assert {visits[number] for number in [*range(8), *range(1000, 1080)]} == {1}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/finished_members_are_run_again.md")
 def test_a_failure_costs_at_most_fifty_finished_members(tessel):
     """The first member lasts until the last has begun, and then kills its worker."""
     program = write(tessel, """

@@ -36,7 +36,18 @@ void Publisher::hear(std::vector<job::Output> writes) {
     has_gap |= write.number > highest_heard_ + 1;
     highest_heard_ = std::max(highest_heard_, write.number);
     if (has_gap) whole_after_ = std::max(whole_after_, write.iteration);
+    bring_forward_those_before(write);
     unsaved_.emplace(write.iteration, std::move(write));
+  }
+}
+
+/// In an `each`, a replay may make a write at an earlier iteration than the lost epoch did. The
+/// lost writes to that file must still be admitted first, or they would supersede it.
+void Publisher::bring_forward_those_before(const job::Output& write) {
+  for (auto later = unsaved_.upper_bound(write.iteration); later != unsaved_.end();) {
+    const auto other = later++;
+    if (other->second.number <= write.number && other->second.file.path == write.file.path)
+      unsaved_.emplace(write.iteration, std::move(unsaved_.extract(other).mapped()));
   }
 }
 

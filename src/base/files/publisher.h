@@ -176,6 +176,7 @@ class Publisher {
     Clock::duration last_merge{};
   };
 
+  void bring_forward_those_before(const job::Output& write);
   void recover();
   void resolve_doubt();
   void believe(const Entry& entry);

@@ -28,6 +28,9 @@ struct Passes {
   std::int64_t last_end = 0, last_length = 0;  // In iterations; 0 until one has ended.
 };
 
+/// A job with checkpoints never ends more iterations than this beyond its last save.
+inline constexpr std::int64_t kMostUnsavedIterations = 50;
+
 /// A piece with such a key only spares a recovery some work. A checkpoint may lack it, and reading
 /// it may throw a WorldError.
 inline constexpr std::uint64_t kFirstOptionalKey = std::uint64_t{1} << 61;
@@ -128,6 +131,9 @@ class Host {
   /// still arrive.
   virtual void end_iteration(std::int64_t iteration, const std::function<Snapshot()>& snapshot,
                              const std::function<void()>& progress) = 0;
+
+  /// The iteration of the last save that this worker has heard of, if the job waits for its saves.
+  virtual std::optional<std::int64_t> last_saved() const { return std::nullopt; }
 
   /// Rank 0 reports each printed line. Numbers start at 0, and a replay repeats them.
   virtual void print(std::int64_t number, const std::string& line) = 0;

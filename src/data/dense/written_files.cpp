@@ -249,7 +249,7 @@ void WrittenFiles::follow_links() {
 
 files::DraftOptions WrittenFiles::begin_write(const files::Location& location,
                                               const files::Declared& declared, Readers readers,
-                                              std::int64_t iteration) {
+                                              std::int64_t iteration, std::int64_t leeway) {
   files::expect_format_to_hold(location, declared.element, declared.shape.size());
   follow_links();
   if (!inputs_.identities.empty()) identify(location.path);
@@ -278,6 +278,8 @@ files::DraftOptions WrittenFiles::begin_write(const files::Location& location,
     write_.waits =
         (file && file->waits) || read_.contains(entry) || readers.may_search || may_read_the_rest;
     write_.is_kept = write_.waits || readers.may_read;
+    // Publishing it removes the earlier write, which a replay may read until it has come so far.
+    if (file && write_.is_kept) write_.iteration += leeway;
   }
 
   folder_.reset();

@@ -67,8 +67,9 @@ class WrittenFiles {
   void note_input(const files::Location& location);
 
   /// These go round each write.
+  /// A replay might make this write as many as `leeway` iterations later.
   files::DraftOptions begin_write(const files::Location& location, const files::Declared& declared,
-                                  Readers readers, std::int64_t iteration);
+                                  Readers readers, std::int64_t iteration, std::int64_t leeway = 0);
   const job::Output& current() const { return write_; }
   /// Whether it is in the submitter's own stage.
   bool is_shared() const { return !folder_; }

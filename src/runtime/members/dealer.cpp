@@ -25,6 +25,7 @@ Dealer::Dealer(Limits limits, std::int64_t applied, const std::vector<Batch>& fi
   for (const Batch batch : finished) {
     take_out(batch);
     note_finished(batch, 0);
+    finished_ += batch.size();
   }
   for (const Deal& deal : under_way) {
     take_out(deal.batch);
@@ -59,8 +60,8 @@ std::optional<Dealer::Deal> Dealer::next_deal() {
     take_out(batch);
     return give(workers.extract(workers.begin()).value(), batch);
   };
-  const bool is_wanted =
-      first < wanted_end_ && (waiting_bytes_ <= limits_.window_bytes || first == applied_);
+  const bool may_run_ahead = waiting_bytes_ <= limits_.window_bytes && finished_ < most_finished_;
+  const bool is_wanted = first < wanted_end_ && (may_run_ahead || first == applied_);
   if (is_wanted && !idle_.empty()) return deal_lowest(idle_);
 
   if (!free_to_resume_.empty()) {
@@ -99,7 +100,10 @@ void Dealer::note_result(Rank worker, const Result& result) {
   deals.front().first = result.batch.end;
   if (result.batch.size() > 0) {
     note_finished(result.batch, result.bytes);
-    if (result.has_failed) wanted_end_ = std::min(wanted_end_, result.batch.end);
+    if (result.has_failed)
+      wanted_end_ = std::min(wanted_end_, result.batch.end);
+    else
+      finished_ += result.batch.size();
     largest_result_ = std::max(largest_result_, result.batch.size());
     // The estimate rises at once and falls slowly, since too small a batch is the cheaper mistake.
     seconds_a_member_ =

@@ -48,7 +48,11 @@ class Dealer {
   std::optional<Deal> next_deal();
   void note_result(Rank worker, const Result& result);
   void note_applied(std::int64_t members);
+  /// Once so many have finished, only the next in turn is dealt. Each save raises it.
+  void set_most_finished(std::int64_t members) { most_finished_ = members; }
 
+  /// How many members have finished, in any order. A batch that has failed does not count.
+  std::int64_t finished() const { return finished_; }
   /// All members before this one have finished.
   std::int64_t finished_before() const { return finished_before_; }
   /// Whether the window is half full, or all that is wanted has finished.
@@ -75,6 +79,7 @@ class Dealer {
   std::map<std::int64_t, Waiting> waiting_;  // By first member.
   std::int64_t applied_, finished_before_, waiting_bytes_ = 0;
   std::int64_t wanted_end_;  // None is needed after one that has failed.
+  std::int64_t finished_ = applied_, most_finished_ = INT64_MAX;
   std::int64_t largest_result_ = 0;
   double seconds_a_member_ = 0;
 };

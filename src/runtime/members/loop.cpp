@@ -27,6 +27,8 @@ Loop::Loop(Worker& worker, const plan::Members& step, Runner& runner, Copies& co
       wave_(dense::divide_up(worker.team.tiles(), group_) * group_),
       position_(state.position),
       waiting_(std::move(state.waiting)) {
+  finished_ = position_.applied;
+  for (const auto& [first, contribution] : waiting_) finished_ += contribution.report.batch.size();
   post_.emplace(worker, runner, terms_, group_, make_dealer(state.paused), state.paused);
   post_->note_applied(position_.applied);
 }
@@ -59,11 +61,16 @@ std::optional<Dealer> Loop::make_dealer(const std::vector<Paused>& paused) const
 }
 
 bool Loop::run_iteration() {
-  auto& [applied, counted, earlier_writes] = position_;
+  limit_unsaved_members();
+  auto& [applied, groups, counted, earlier_writes] = position_;
   while (applied < terms_->range.count) {
     const auto next = waiting_.find(applied);
     if (counted < (next == waiting_.end() ? reached_ : next->second.report.iterations)) {
       ++counted;
+      return true;
+    }
+    if (next == waiting_.end() && groups < finished_ / group_) {
+      ++groups;
       return true;
     }
     if (next == waiting_.end()) {
@@ -76,16 +83,31 @@ bool Loop::run_iteration() {
     reached_ = 0;
     post_->note_applied(applied);
     if (applied % wave_ == 0) counted = 0;
-    if (applied % group_ == 0) return true;
+    if (groups < applied / group_) {
+      ++groups;
+      return true;
+    }
   }
   finish();
   return false;
+}
+
+/// Members are dealt even while the job waits for a save, so the dealer needs a limit of its own.
+/// The members that reach it also end enough iterations to bring the next save.
+void Loop::limit_unsaved_members() {
+  if (worker_.team.rank() != 0) return;
+  const std::optional<std::int64_t> saved = worker_.host.last_saved();
+  if (!saved) return;
+  finished_by_[worker_.progress.iterations] = finished_;
+  while (finished_by_.begin()->first < *saved) finished_by_.erase(finished_by_.begin());
+  post_->set_most_finished(finished_by_.begin()->second + job::kMostUnsavedIterations * group_);
 }
 
 void Loop::take_bulletin() {
   Bulletin bulletin = post_->await_bulletin();
   if (bulletin.member == position_.applied) reached_ = bulletin.iterations;
   for (Report& report : bulletin.reports) {
+    if (!report.has_failed()) finished_ += report.batch.size();
     Contribution& contribution = waiting_[report.batch.first];
     contribution.parcels = post_->await_parcels(report);
     contribution.report = std::move(report);

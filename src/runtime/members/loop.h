@@ -13,6 +13,7 @@ class Loop {
   /// Plain bytes.
   struct Position {
     std::int64_t applied = 0;
+    std::int64_t groups = 0;   // The iterations that finished members have ended.
     std::int64_t counted = 0;  // Of the iterations of the longest member so far in this wave.
     /// Once a member has written a file: how many writes came before that. Only rank 0 counts them.
     std::int64_t earlier_writes = -1;
@@ -30,12 +31,16 @@ class Loop {
   /// Goes on to the end of an iteration. Returns false, instead, if the loop is over.
   bool run_iteration();
 
+  /// How many more iterations a replay might have ended before it applied the same member.
+  std::int64_t leeway() const { return terms_->range.count / group_ - position_.groups; }
+
   const Position& position() const { return position_; }
   const std::map<std::int64_t, Contribution>& waiting() const { return waiting_; }
   const std::map<std::int64_t, Paused>& paused() const { return post_->paused(); }
 
  private:
   std::optional<Dealer> make_dealer(const std::vector<Paused>& paused) const;
+  void limit_unsaved_members();
   void take_bulletin();
   void apply(Contribution contribution);
   void apply_to_values(const Report& report);
@@ -51,6 +56,8 @@ class Loop {
   Position position_;
   std::int64_t reached_ = 0;  // The iterations that the next member is known to have made.
   std::map<std::int64_t, Contribution> waiting_;
+  std::int64_t finished_ = 0;  // The members that are applied or waiting, but for failed batches.
+  std::map<std::int64_t, std::int64_t> finished_by_;  // By iteration, from the last save on.
   std::optional<Post> post_;
 };
 

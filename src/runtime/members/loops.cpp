@@ -43,6 +43,8 @@ void Loops::run_step(const plan::Members& step) {
   if (!step.repeats) parts_->bodies.erase(step.body);
 }
 
+std::int64_t Loops::leeway() const { return parts_->loop ? parts_->loop->leeway() : 0; }
+
 void Loops::add_to(job::Snapshot& snapshot) const {
   if (parts_->loop) add_loop(snapshot, worker_, *parts_->loop);
 }

@@ -24,6 +24,8 @@ class Loops {
 
   /// Collective.
   void run_step(const plan::Members& step);
+  /// How many more iterations a replay might have ended when it came here. 0 outside a loop.
+  std::int64_t leeway() const;
 
   /// Adds the loop that is under way, if any. Sends nothing.
   void add_to(job::Snapshot& snapshot) const;

@@ -19,7 +19,10 @@ Post::Post(Worker& worker, Runner& runner, std::shared_ptr<const Terms> terms, s
       terms_(std::move(terms)),
       group_(group),
       dealer_(std::move(dealer)) {
-  if (dealer_) announced_before_ = dealer_->finished_before();
+  if (dealer_) {
+    announced_before_ = dealer_->finished_before();
+    announced_ = dealer_->finished();
+  }
   for (const Paused& one : paused) paused_[one.member] = one;
   endpoint_.share_core(&runner.is_computing());
   endpoint_.begin_errand(*this);
@@ -49,6 +52,12 @@ Parcels Post::await_parcels(const Report& report) {
 void Post::note_applied(std::int64_t members) {
   applied_ = members;
   if (dealer_) dealer_->note_applied(members);
+  has_changed_ = true;
+  endpoint_.progress();
+}
+
+void Post::set_most_finished(std::int64_t members) {
+  dealer_->set_most_finished(members);
   has_changed_ = true;
   endpoint_.progress();
 }
@@ -187,17 +196,19 @@ void Post::on(Rank /*from*/, Reached reached) {
   next_bulletin_.iterations = reached.iterations;
 }
 
-/// A bulletin wakes every worker, so reports wait until they end an iteration, hold up the
-/// dealer, or may end the job.
+/// A bulletin wakes every worker, so reports wait until they end an iteration or a group, hold up
+/// the dealer, or may end the job.
 void Post::deal() {
   while (const auto deal = dealer_->next_deal())
     send(deal->worker, Dealt{deal->batch, deal->is_second});
   const std::int64_t finished = dealer_->finished_before();
   const bool may_fail = !refusable_.empty() && *refusable_.begin() < finished;
   const bool is_due = may_fail || finished / group_ > announced_before_ / group_ ||
+                      dealer_->finished() / group_ > announced_ / group_ ||
                       (finished > announced_before_ && dealer_->awaits_applying());
   if (!is_due && next_bulletin_.member < 0) return;
   announced_before_ = finished;
+  announced_ = dealer_->finished();
   refusable_.erase(refusable_.begin(), refusable_.lower_bound(finished));
   on(kDealer, std::exchange(next_bulletin_, {}));
 }

@@ -29,6 +29,8 @@ class Post final : transport::Errand {
   /// Once for each report of each bulletin.
   Parcels await_parcels(const Report& report);
   void note_applied(std::int64_t members);
+  /// As the Dealer's. Only on rank 0.
+  void set_most_finished(std::int64_t members);
   /// Members' questions about files wait while the job writes one.
   void set_writing(bool is_writing) { is_writing_ = is_writing; }
 
@@ -122,6 +124,7 @@ class Post final : transport::Errand {
   Bulletin next_bulletin_;
   std::int64_t announced_before_ = 0;  // All these members are in bulletins.
   std::set<std::int64_t> refusable_;   // Later ones that may fail when they are applied.
+  std::int64_t announced_ = 0;         // How many are in bulletins.
   std::vector<std::pair<Rank, Question>> questions_;
   bool is_writing_ = false;
 };

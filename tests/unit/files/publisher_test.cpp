@@ -290,6 +290,19 @@ TEST_F(Publishing, AJobThatGoesBackPutsNothingOlderInPlace) {
   EXPECT_EQ(world.now.size(), 1);
 }
 
+TEST_F(Publishing, ALostWriteDoesNotSupersedeAReplayThatCameSooner) {
+  for (int i = 0; i < 2; ++i) program.add("u").is_kept = true;
+  std::vector<job::Output> lost = program.run(world, 0, 1);
+  lost[0].iteration = 5;
+  publisher.hear(lost);
+  const std::vector<job::Output> replayed = program.run(world, 0, 2);
+  publisher.hear(replayed);
+  publisher.publish(6);
+  publisher.publish(7);
+  EXPECT_EQ(world.now["u"][""], 2);
+  EXPECT_TRUE(world.now.contains(replayed[1].file.name));
+}
+
 TEST_F(Publishing, AJobThatFailedMayEndWithFewerWritesOnceItsInputIsMended) {
   for (int i = 0; i < 3; ++i) program.add("u");
   publisher.hear(program.run(world, 0, 3));

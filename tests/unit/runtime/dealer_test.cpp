@@ -55,6 +55,20 @@ std::vector<double> tenfold(int members, double shortest) {
   return seconds;
 }
 
+TEST(Dealer, WaitsForASaveOnceEnoughMembersHaveFinished) {
+  Dealer dealer({.members = 100, .workers = 2, .window_bytes = 100});
+  dealer.set_most_finished(5);
+  ASSERT_TRUE(dealer.next_deal());  // The first member does not end.
+  const auto run_the_others = [&] {
+    while (const auto deal = dealer.next_deal())
+      dealer.note_result(deal->worker, {.batch = deal->batch, .seconds = 1});
+    return dealer.finished();
+  };
+  EXPECT_EQ(run_the_others(), 5);
+  dealer.set_most_finished(8);
+  EXPECT_EQ(run_the_others(), 8);
+}
+
 TEST(Dealer, LongMembersGoOneAtATime) {
   const Outcome outcome = play(tenfold(256, 1), 32, 1000);
   EXPECT_EQ(outcome.batches, 256);

@@ -151,6 +151,11 @@ void WorkerHost::stage(std::int64_t iteration, const std::function<job::Snapshot
   staged_ = iteration;
 }
 
+std::optional<std::int64_t> WorkerHost::last_saved() const {
+  static_assert(job::kMostUnsavedIterations == protocol::kMaxUnsavedIterations);
+  return order_.saves ? std::optional(board_.gate().saved) : std::nullopt;
+}
+
 bool WorkerHost::has_room_for(std::uint64_t bytes) {
   return runtime::has_memory_to_spare(bytes, order_.workers_on_host);
 }

@@ -42,6 +42,7 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   void end_iteration(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot,
                      const std::function<void()>& progress) override;
   void print(std::int64_t number, const std::string& line) override;
+  std::optional<std::int64_t> last_saved() const override;
   void passed_line(std::int64_t number) override { last_line_ = number; }
   void finished(const job::Summary& summary) override;
 
