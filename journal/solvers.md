@@ -25,3 +25,22 @@ two loops over the free unknowns and projects the line search. On Rosenbrock's v
 
 *A wrong guess:* near a minimum the value's fall drowns in rounding, so the search also accepts a step whose slope has flattened. At first it accepted any
 step within that noise, and with a gradient of the wrong sign it crept uphill for 2,000 iterations. Now it says that it has stalled.
+
+## One reading of A in LSQR and LSMR
+They are what most seismologists would call, and they got none of the main job's gains. `explain` showed three passes over the model and two readings of `A`: each vector was normalised in a pass of its own,
+and the test for a norm that under- or overflows stood between the pass that takes `A' u` and the one that feeds `A v`.
+
+Now both vectors are stored as they come, divided only by an estimate of `|A|`, and are normalised where they are next read. The solution's update is a trip late. So one pass does it all, and moves 48 bytes a cell for 72.
+A leg costs one more product, and the last bits differ from before.
+
+Milliseconds an iteration on the yardstick's matrices: 200 iterations with checkpoints, 32 processes of a somewhat disturbed Zen 3 EPYC, three runs in turn. These runs' answers were not checked.
+
+| | Before | After |
+|---|---|---|
+| `lsqr` on `grid` | 12.7, 14.3, 15.1 | **8.6, 8.8, 9.7** |
+| `lsqr` on `skew` | 4.4, 4.6, 5.0 | **2.9, 3.3, 3.4** |
+| `lsmr` on `skew` | 4.4, 5.1, 6.3 | 3.4, 3.6, 4.4 |
+| `lsqr` on `rays` | 10.4, 10.9, 12.0 | 9.9, 10.5, 12.9 |
+
+**`rays` still reads `A` twice,** and takes nearly twice as long as the main job does. Its rows lie in clusters, so the pair to share a reading is `A v` and the next `A' u`, and the trip ends between them.
+Ending it elsewhere parts the other pair. Both would need [the fused product](fused-normal-product.md) to reach across a loop's end, which is not built.
