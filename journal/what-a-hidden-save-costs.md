@@ -24,7 +24,7 @@ We had first blamed the hypervisor's disk thread. But stolen time rose by only 3
 ## What was kept
 | | By itself |
 |---|---|
-| Tiles that keep failing search at the same saves | The first iteration still took 9.1 to 9.3 ms more, on a disturbed host. **No gain shows,** since the largest tile is nearly as slow |
+| Tiles that keep failing search at the same saves | The longest search of the median save takes 1.0 ms for 6.4. **But the first iteration still takes 8.7 to 9.8 ms more,** since the largest tile is as slow |
 | The prediction's sums stay in registers, and a block with few wide words is packed once | 13.2 and 15.5 ns a cell for 20.7, in a small program with 32 threads; 7.8 to 12.0 for 21.7 on one thread of a busy Zen 5 |
 | The fit uses the widest vectors | Not resolved: 0.49 ms for 0.46, on a disturbed host |
 | For a few iterations after a snapshot, [a lost core is not blamed on strangers](giving-way.md) | A save of `skew` cost 14.9 ms for 19.1, and 19.6 for 26.6. `grid` and `latency` were level. That host was disturbed |
@@ -40,6 +40,8 @@ The switches are in commit b6b6812c, and the clusters in 93c1715a.
 | Workers sleep in the first iteration after a snapshot, so that the node's threads find idle cores | A save of `skew` cost 25 to 45 ms for 15 to 20, on the disturbed host |
 | Workers always sleep after 0.3 ms | `skew` 1.23 |
 | The node's threads at nice 19, or `SCHED_IDLE` | The first iteration of `skew` took 1 ms less, and a save of `latency` 15 ms for 6 |
+| A thread that sends keeps off its worker's core | That iteration took 7.9 to 8.6 ms more on `skew`, and 1.5 for 1.1 on `latency` |
+| No predictions | It took 5.6 to 7.3 on `skew`, and whole runs were level. `grid` needs them |
 | Slices of 0.1 ms for them, with and without `SCHED_BATCH` | Level |
 | A waiting worker polls 3 to 25 times less often, to leave its core to the other hyperthread | `rays` 0.98 and 0.99; `skew` 0.98 and 1.02; `latency` 1.01 |
 | `rays`: every second product takes its sixteenths backwards | 1.00 (0.98-1.02) |
