@@ -22,22 +22,29 @@ The fault was the protocol's. The pacer and the adoption of copies have no part 
 ## What was built
 - While any node answers that it follows another, no client vouches for a restarted node, and nothing is given up. That lasts at most 7 s after the last arrival, and nodes give a dead coordinator up after 5.
   It replaces the special case for restarts.
-- An epoch that needs restarted nodes while voters are missing takes a number 100,000 above its record's. That costs one more round of promises, and only then. The numbers have room for 42,000 such restarts.
+- An epoch that needs the votes of restarted nodes takes a number 100,000 above its record's. That costs one more round of promises, and only then. The numbers have room for 42,000 such restarts.
 - Only a client lets an epoch leap, also if it has merely learnt the number from another. If the client changes to a side that has got further, that side leaps in turn.
 - A leader prepares anew if a client has accepted a later epoch, or knows a later save. The usual choice then goes on, or pauses for the machines that have the save.
 
-Each rule has a scene that fails without it (`tests/unit/simulator/rivals_test.cpp`, `tests/faults/test_simulated_rivals.py`). The referee is unchanged, and 51,000 fresh schedules passed.
-The seven scenes run on seeds 0 to 7. On seeds 0 to 199, one run of the 1,400 failed, as told below.
+Each rule has a scene that fails without it (`tests/unit/simulator/rivals_test.cpp`, `tests/faults/test_simulated_rivals.py`). The eight scenes run on seeds 0 to 7, and have passed on seeds 0 to 399.
 
 **Why Spin missed it.** Once a client had vouched for an old disk, the model excused everything, also the saves of that very epoch. Now an excuse covers only earlier epochs, as the referee's does, and without the leap Spin finds the fault.
-The model takes the leap to be long enough.
+That model takes the leap to be long enough, and has room for one. `tests/model/rivals.pml` has real numbers, three sides and four epochs, each of which may leap.
+It catches four planted bugs. With five epochs it is clean too, but takes 16 s. We planted a fifth bug, a client that vouches for a side after it has accepted a later one, and Spin showed that the leap alone makes that safe.
+
+## Every voter comes back old
+At first no epoch leapt if all its record's voters were there, since that is every ordinary restart. But newcomers may have taken the job over, of which the old disks know nothing.
+Staged (`OldVoters`), that failed on all eight seeds: the client's side announced saves in epoch 2, under the newcomers' epoch 4. Now every restart leaps, which costs it one round of promises.
+
+## Seed 168
+There the client changed sides, and the side that it had left saved iteration 623, past the 615 from which the other had gone on. The other had by then saved far more.
+The referee was wrong. The sides share no voter and no link, so no protocol could stop that save, and the manual says that such a side may go on. The referee took the other side's origin for its progress.
+It now follows each epoch's line of descent, and passes such a save only if three things hold: the saving side descends from an old disk and the other does not, they share no voter, and the other has already saved as much.
+All the planted bugs are still caught, and the seed stays in the suite.
 
 ## What is left
 If the forgotten side is out of reach, its unheard saves are [still forgotten](bugs/unheard_save_is_forgotten.md), and it may compute on by itself.
-So may a side that the client has left, as the manual says. The referee has no excuse for that, and objects once such a side saves beyond the other's origin, however far the other has got since.
-`TheSideThatTheClientHasLeftCannotOutrankTheOther` ends before then on all seeds but 168. Nothing announced is lost there.
-No epoch leaps if all its record's voters are there, since that is every ordinary restart. So if all of those have old disks, and newcomers that only they knew of go on alone, the newcomers may outrank them. That was not staged.
-A client then pauses the job if it is behind an announced save.
+So may a side that the client has left, as the manual says. The referee would object if such a side overtook the other, although nobody could have heard of those saves.
 
 ## Wrong guesses
 - **That the leap is enough.** A node of the chosen side joined the forgotten one for 0.3 s, which thus learnt the number without the record. Its epoch 100,002 resumed from 973, with 5,980 announced.

@@ -14,6 +14,8 @@ PLANTED = {
     "an old disk votes although others are within reach": (
         "coordinator.cpp", "arrivals_.refusals[from] = now_;", "", "a save within reach was forgotten"),
     "its epoch takes the next number": ("choice.cpp", " || may_have_a_rival(*record, fit.all, now)", "", "resumed from"),
+    "so does one that has all its voters": (
+        "choice.cpp", "now.is_contested = true;", "now.all_have_arrived = false;", "resumed from"),
     "so does one to which the client changes": ("choice.cpp", "changes_sides || ", "", "resumed from"),
     "an epoch leaps without a client": ("choice.cpp", "kLeap / 2", "kLeap * 100", "resumed from"),
     "a leader ignores a later save": (

@@ -124,11 +124,12 @@ inline may_lead(e, watched) {
     ok = ok && (!HAS(configurations, set) || 2 * counted + watched > SIZE(set) ||
                 (present == SIZE(set) && ((epoch[e].informed & set) != 0 || 2 * counted >= SIZE(set))) ||
                 (BUG == NO_MAJORITY && counted > 0));
-    leaps = leaps || (HAS(configurations, set) && watched && present < SIZE(set) &&
-                      2 * SIZE(epoch[e].current & set) < SIZE(set))
+    leaps = leaps || (HAS(configurations, set) && watched && 2 * SIZE(epoch[e].current & set) < SIZE(set) &&
+                      (present < SIZE(set) || (epoch[e].informed & set) == 0))
   }
 #ifdef OLD
-  /* may_have_a_rival. An epoch that leaps is above all that have been led, and only a client lets another follow it there. */
+  /* may_have_a_rival. An epoch that leaps is above all that have been led, and only a client lets another follow it there.
+   * rivals.pml has the numbers themselves. */
   for (k : e + 1 .. EPOCHS) { ok = ok && (!leaps || epoch[k].issued == 0 || BUG == NO_LEAP) }
   ok = ok && (e < leapt || watched || EPOCH(epoch[e].latest) >= leapt || BUG == NO_LEAP);
 #endif

@@ -76,9 +76,10 @@ std::string quorum_lacking(const Record& record, Candidates fit, Circumstances n
   return {};
 }
 
-/// Whether missing voters may have gone on, with a node that has since got an old disk.
+/// Whether other machines may have gone on, with a node that has since got an old disk. They need
+/// not be missing voters: old disks may have forgotten newcomers too.
 bool may_have_a_rival(const Record& record, Candidates fit, Circumstances now) {
-  now.all_have_arrived = false;  // So a restarted node counts only if no voter is missing.
+  now.is_contested = true;  // So the client vouches for no restarted node.
   return !quorum_lacking(record, fit, now).empty();
 }
 

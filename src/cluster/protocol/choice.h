@@ -9,9 +9,9 @@
 // An epoch that begins without a record's voters founds a new generation, and the client must
 // accept it. It needs the client's proof that nothing later was saved, or else the user's consent.
 //
-// One that needs the votes of restarted nodes, while voters are missing, may have a rival that an
-// old disk has forgotten. Its number leaps past the rival's, so that all who see both know which
-// one the client chose. No epoch leaps without a client.
+// One that needs the votes of restarted nodes may have a rival that an old disk has forgotten. Its
+// number leaps past the rival's, so that all who see both know which one the client chose. No epoch
+// leaps without a client.
 #pragma once
 
 #include <set>

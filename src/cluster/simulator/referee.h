@@ -103,10 +103,13 @@ class Referee {
     /// If it has an excuse: it may forget earlier epochs' saves beyond this iteration, unless a
     /// client has heard of them. The excuse does not cover its own saves, or any later ones.
     std::optional<std::int64_t> owes_at_most;
+    /// The last epoch in its line of descent that began with an old disk.
+    Epoch branch;
     bool is_forsaken = false;
   };
   std::optional<std::int64_t> excuse_of(std::span<const Participant> seats) const;
   std::int64_t owed(Epoch earlier, Epoch later) const;
+  bool only_repeats(Epoch earlier, Epoch later) const;
   /// Whether all holders, and a majority of the voters, have its record or a later one.
   bool is_recorded(const CheckpointId& checkpoint) const;
   void require_two_copies(const CheckpointId& checkpoint, const char* deed) const;

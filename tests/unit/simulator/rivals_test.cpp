@@ -179,6 +179,60 @@ TEST_P(Rivals, TheChosenSideDoesNotGoOnBehindASaveThatStatusHasShown) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Rivals, testing::Range(0, 8));
+// The side that the client has left saves past the point at which the other leapt.
+INSTANTIATE_TEST_SUITE_P(Found, Rivals, testing::Values(168));
+
+/// Newcomers take the job over while no client listens. Then every first machine comes back, with
+/// a disk that has never heard of them, so it looks like any restart.
+class OldVoters : public testing::TestWithParam<int>, public Rehearsal {
+ protected:
+  OldVoters() : Rehearsal(2, 0, "", GetParam()) {}
+};
+
+TEST_P(OldVoters, AreNotOutrankedByTheNewcomersThatTheyForgot) {
+  const Hosts voters{0, 1}, newcomers{2, 3, 4};
+  ASSERT_TRUE(await(Kind::saved));
+  cluster.client->kill(false);
+  const std::deque<Cluster::Host> before = cluster.hosts;
+  for (const int host : newcomers) {
+    ASSERT_EQ(cluster.add_host(), host);
+    cluster.start_node(host);
+  }
+  run_for(5s);
+  cluster.hosts[cluster.holders()[0]].node->crew.kill_a_worker();
+  for (const int host : voters) {
+    run_for(10s);
+    cluster.hosts[host].node->kill(true);
+    cluster.hosts[host].drive.contents = before[host].drive.contents;
+    cluster.hosts[host].drive.old = true;
+  }
+  const std::int64_t with_a_voter = cluster.referee.latest_saved();
+  run_for(15s);
+  ASSERT_GT(cluster.referee.latest_saved(), with_a_voter + 50);
+
+  for (const int host : newcomers) {
+    cluster.hosts[host].node->freeze();
+    for (const int voter : voters) cluster.network.cut(host, voter, Network::Cut::drops);
+  }
+  for (const int host : voters) cluster.start_node(host);
+  cluster.start_client();
+  ASSERT_TRUE(await(Kind::resumed));
+  ASSERT_LT(cluster.last[Kind::resumed].iteration, with_a_voter);
+  run_for(120s);
+  cluster.client->kill(false);
+  const std::int64_t announced = cluster.told_saved;
+
+  for (const int host : newcomers) cluster.hosts[host].node->thaw();
+  cluster.network.mend_all();
+  run_for(15s);
+  cluster.hosts[cluster.holders()[0]].node->crew.kill_a_worker();
+  run_for(15s);
+  cluster.start_client();
+  ASSERT_TRUE(await(Kind::saved)) << "the newcomers have outranked an announced save";
+  EXPECT_GT(cluster.last[Kind::saved].iteration, announced);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OldVoters, testing::Range(0, 8));
 
 }  // namespace
 }  // namespace tessel::simulator
