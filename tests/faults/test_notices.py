@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import time
 from contextlib import suppress
 
 import pytest
@@ -58,3 +59,14 @@ def test_the_job_goes_on_when_only_the_submitter_shuts_down(integer_job):
     job.submit()
     job.finish()
     assert not job.events("resumed")
+
+
+def test_notices_that_come_as_a_node_leaves_do_not_kill_it(job):
+    job.start()
+    node = job.nodes[job.followers()[0]]
+    while node.process.poll() is None:
+        os.kill(node.pid, signal.SIGTERM)
+        time.sleep(0.0001)
+    node.wait(75)
+    job.wait_for_recovery()
+    job.finish()

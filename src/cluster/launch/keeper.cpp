@@ -67,6 +67,7 @@ class Keeper {
       hear(hears::Tick{ledger_.book().state_if_readable(), writer_.has_lost_directory()});
     });
     loop_.run();
+    net::ignore_for_good(SIGTERM);
   }
 
  private:

@@ -9,6 +9,7 @@
 #include <asio/signal_set.hpp>
 #include <asio/steady_timer.hpp>
 #include <asio/thread_pool.hpp>
+#include <csignal>
 
 #include "base/errors.h"
 #include "cluster/net/background.h"
@@ -91,6 +92,14 @@ Wait Loop::on_signal(int number, Callback callback) {
   return start_repeating(std::make_unique<asio::signal_set>(state_->context, number),
                          std::move(callback),
                          [](auto& signals, auto handler) { signals->async_wait(handler); });
+}
+
+void ignore_for_good(int signal) {
+  // Neither is destroyed, since that would bring the default back as the process exits.
+  static auto* const context = new asio::io_context;
+  static auto* const held = new asio::signal_set(*context);
+  held->add(signal);
+  std::signal(signal, SIG_IGN);
 }
 
 // Asio closes what it watches, so it gets a copy.

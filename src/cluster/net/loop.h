@@ -46,4 +46,8 @@ class Loop {
   std::unique_ptr<State> state_;
 };
 
+/// The process ignores the signal from now on. Otherwise its default, which may be to kill, comes
+/// back when the last Wait for it is destroyed.
+void ignore_for_good(int signal);
+
 }  // namespace tessel::net

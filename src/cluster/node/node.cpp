@@ -175,6 +175,7 @@ class Node {
         std::max(directory_.restarts_now(), unwritten_restarts_) > directory_.restarts())
       throw KeysReplaced(unwritten_restarts_);
     exit_soon(*status_);
+    for (const int number : {SIGTERM, SIGUSR1}) net::ignore_for_good(number);
     if (const auto stop = machine_.unheard_stop()) keep_stop(locks_.front(), *stop);
     if (!is_over) disk_.mend_before_leaving();
     return *status_;
