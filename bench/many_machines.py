@@ -49,14 +49,12 @@ def network_counts() -> Counter[str]:
 
 
 def roles(tessel: Tessel) -> tuple[int, list[int]]:
-    """The processes of the coordinator and of the other nodes. On a crowded host `tessel status` may get no answer in time."""
-    addresses = {path.stem: path.read_text() for path in (tessel.directory / "job/addresses").iterdir()}
-    nodes = {}
-    for pid in tessel.processes():
-        words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
-        if "--name" in words and os.getpgid(pid) == pid:
-            nodes[addresses.get(words[words.index("--name") + 1])] = pid
-    return nodes.pop(addresses["coordinator"]), list(nodes.values())
+    """The processes of the coordinator and of the other nodes."""
+    began = time.monotonic()
+    machines = tessel.status("job")["machines"]
+    print(f"{'status':22}{time.monotonic() - began:7.1f} s   lists {len(machines)}", flush=True)
+    (coordinator,) = (machine["pid"] for machine in machines if machine["coordinator"])
+    return coordinator, [machine["pid"] for machine in machines if machine["workers"] and not machine["coordinator"]]
 
 
 def rehearse(tessel: Tessel, machines: int, patience: float) -> None:

@@ -31,10 +31,14 @@ class Inquiry {
     awaited_.clear();
     status_.reset();
     coordinator_.clear();
+    named_.clear();
     node_answered_ = has_job_ = false;
     unasked_ = directory_.addresses(std::numeric_limits<std::size_t>::max());
     if (unasked_.empty()) return std::nullopt;
-    deadline_ = loop_.after(3s, [this] { loop_.stop(); });
+    const std::vector<Peer> leading = directory_.leading_addresses();
+    unasked_.insert(unasked_.begin(), leading.begin(), leading.end());
+    deadline_ =
+        loop_.after(3s, [this, machines = std::ssize(unasked_)] { wait_if_busy(machines); });
     net::Wait more = loop_.every(200ms, [this] { ask_more(awaited_.size() + kBatch); });
     ask_more(kBatch);
     loop_.run();
@@ -70,6 +74,12 @@ class Inquiry {
 
  private:
   static constexpr std::size_t kBatch = 8;
+
+  /// A large job's coordinator may be slow to answer, above all if its nodes share a few cores.
+  void wait_if_busy(std::int64_t machines) {
+    const std::chrono::seconds more = std::min<std::int64_t>(machines / 16, 30) * 1s;
+    deadline_ = loop_.after(awaited_.contains(named_) ? more : 0s, [this] { loop_.stop(); });
+  }
 
   void recall() try { memory_ = recall_memory(directory_); } catch (const WorldError&) {
     memory_.reset();  // The machines must still be told.
@@ -128,7 +138,9 @@ class Inquiry {
         [&](protocol::Redirect& hint) {
           node_answered_ |= !hint.from_client;
           has_job_ |= !hint.from_client && hint.has_job;
-          if (!hint.coordinator.empty()) unasked_.insert(unasked_.begin(), hint.coordinator);
+          if (hint.coordinator.empty()) return;
+          named_ = hint.coordinator;
+          unasked_.insert(unasked_.begin(), named_);
         },
         [&](protocol::End& end) {
           note(end.outcome);
@@ -144,7 +156,7 @@ class Inquiry {
       return;
     }
     awaited_.erase(peer);
-    ask_more(kBatch);
+    if (!awaited_.contains(named_)) ask_more(kBatch);
     if (awaited_.empty()) loop_.stop();
   }
 
@@ -156,6 +168,7 @@ class Inquiry {
   net::Wait deadline_;
   std::optional<protocol::Status> status_;
   Peer coordinator_;
+  Peer named_;  // The last that some other has called the coordinator.
   bool node_answered_ = false, has_job_ = false, stopping_ = false;
   std::optional<protocol::Memory> memory_;  // When the stop was given.
   StopAnswer answer_ = StopAnswer::none;

@@ -9,8 +9,9 @@
 namespace tessel::launch {
 
 /// Asks the coordinator. Nothing if no node is alive; at once if every address refuses, and
-/// otherwise after 3 s. While nodes live but none coordinates, the job is `recovering`, or
-/// `waiting` if none of them has been given it.
+/// otherwise after 3 s, or up to 30 s more if a large job's coordinator has been named. While nodes
+/// live but none coordinates, the job is `recovering`, or `waiting` if none of them has been given
+/// it.
 std::optional<protocol::Status> ask_status(const node::JobFolder& folder);
 
 enum class StopAnswer {
