@@ -35,6 +35,7 @@ It catches four planted bugs. With five epochs it is clean too, but takes 16 s. 
 ## Every voter comes back old
 At first no epoch leapt if all its record's voters were there, since that is every ordinary restart. But newcomers may have taken the job over, of which the old disks know nothing.
 Staged (`OldVoters`), that failed on all eight seeds: the client's side announced saves in epoch 2, under the newcomers' epoch 4. Now every restart leaps, which costs it one round of promises.
+Four of that scene's first 400 seeds found another bug. The cost of a wholly hidden save rounded to below 0, the pacer took its root, and the workers' limit was garbage until the stall was noticed.
 
 ## Seed 168
 There the client changed sides, and the side that it had left saved iteration 623, past the 615 from which the other had gone on. The other had by then saved far more.

@@ -113,7 +113,7 @@ double Pacer::cost(std::int64_t interval, double share) const {
   for (const double whole_s : lengths_s.values) {
     const double length_s = share * std::min(whole_s, longest_s);
     const double hidden_s = std::min(lead_s, length_s / speed);
-    sum_s += length_s - (speed - slowing) * hidden_s;
+    sum_s += std::max(0.0, length_s - (speed - slowing) * hidden_s);  // Rounding may go below 0.
   }
   return (share * staging_s_.median() + sum_s / saves_.size()) / iteration_s;
 }

@@ -233,6 +233,8 @@ TEST_P(OldVoters, AreNotOutrankedByTheNewcomersThatTheyForgot) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OldVoters, testing::Range(0, 8));
+// A save is wholly hidden, so its cost rounds to less than nothing.
+INSTANTIATE_TEST_SUITE_P(Found, OldVoters, testing::Values(151, 272, 322, 372));
 
 }  // namespace
 }  // namespace tessel::simulator
