@@ -134,3 +134,4 @@ Start with [where the main job stands](the-main-job.md).
 | Entry | Outcome |
 |---|---|
 | [One ledger of facts](ledger.md) | Numbered runs, facts in file names, and a keeper under the simulator |
+| [Restart points](restart-points.md) | One folder holds all that a job on one machine needs to go on; it is never called saved |

@@ -32,8 +32,4 @@ It runs the real `step`, `Book` and `fold`. The commands, the client, the machin
 ## Not done
 Running a finished job again still computes a deleted output again, as the released manual promises. So `judge_rerun` and `renaming` stay, and a `reopened` fact undoes `finished`.
 
-Restart points on one machine are not built. This design has not been tried:
-- Leave `Host::saves` false, so that outputs appear at once and inputs may change. Only sparse arrays need to know that snapshots may come (`keep_sorted`).
-- The command holds a gate in shared memory, and names the iteration after the furthest. Each worker writes its own copy with `Stager`, `Planner` and `CopyWriter`. A fact follows once those, the log and the staged files are synced.
-- Publish as `publish_unsaved` does, with a log and a stage whose name outlasts the process, so that a file which is read back outlasts the restart point.
-- A changed command starts afresh, since the manual lets such a directory be reused.
+[Restart points](restart-points.md) on one machine were built later, outside the ledger.

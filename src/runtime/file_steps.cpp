@@ -396,6 +396,7 @@ void run_step(Worker& worker, const plan::Measure& measure) {
   worker.frame.set(measure.result,
                    file.is_input ? unless_one_machine_lacks(worker, measure.file, extent_in_input)
                                  : extent_in(file.location));
+  if (worker.host.takes_snapshots()) worker.inputs.report();
   worker.inputs.close();
   worker.written.end_read();
 }

@@ -65,6 +65,18 @@ void Publisher::recover() {
   if (in_doubt_) resolve_doubt();
 }
 
+std::string Publisher::memory() const {
+  Memory memory;
+  for (const auto& [path, file] : files_) memory[path] = {file.published, file.stamp};
+  return encoding::encode(memory);
+}
+
+void Publisher::recall(const std::string& memory) {
+  Memory decoded = encoding::decode<Memory>(memory).value();
+  for (auto& [path, file] : decoded)
+    files_[path] = {.published = std::move(file.published), .stamp = file.stamp};
+}
+
 void Publisher::resolve_doubt() {
   const Candidate& candidate = in_doubt_->candidate;
   destinations_.settle(candidate);

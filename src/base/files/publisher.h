@@ -136,6 +136,10 @@ class Publisher {
   /// After an error that ends the job at that write: neither it nor a later one is tried again.
   void give_up_from(std::int64_t number);
 
+  /// What it has published, for a successor that has no log. That repeats all later writes.
+  std::string memory() const;
+  void recall(const std::string& memory);
+
   bool has_put_off(const std::string& path) const { return put_off_.contains(path); }
   bool has_published(const job::Output& write);
   /// After `finish`: a sentence about the outputs that are gone or overwritten, or nothing.
@@ -155,6 +159,12 @@ class Publisher {
     bool is_copy = false;               // The candidate is none of the staged files.
     TESSEL_FIELDS(candidate, marks, is_copy)
   };
+  struct Remembered {
+    std::map<std::string, Mark> published;
+    std::uint64_t stamp = 0;
+    TESSEL_FIELDS(published, stamp)
+  };
+  using Memory = std::map<std::string, Remembered>;  // By path.
   struct Series {
     job::Output latest;
     /// A worker may remove `latest` before the next is heard of, but never an HDF5 series' first.

@@ -121,6 +121,8 @@ class Host {
 
   /// Whether the job is ever saved.
   virtual bool saves() const = 0;
+  /// Also true of a job that only keeps restart points. That checks its own inputs on resuming.
+  virtual bool takes_snapshots() const { return saves(); }
 
   /// The worker is about to run its first step, with `iteration` iterations complete.
   virtual void running(std::int64_t iteration) = 0;

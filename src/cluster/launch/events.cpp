@@ -39,6 +39,10 @@ Json to_event(const protocol::Event& event, int tiles) {
 
 Json notice_event(const std::string& text) { return make_event("notice", {{"text", text}}); }
 
+Json restart_point_event(std::int64_t iteration) {
+  return make_event("restart_point", {{"iteration", iteration}});
+}
+
 Json finished_event(const job::Summary& summary, std::chrono::duration<double> total) {
   return make_event("finished", {{"iterations", summary.iterations},
                                  {"setup_s", summary.setup_s},

@@ -22,9 +22,10 @@ constexpr char kSources[] = "program.sources";
 
 // What a job writes in its directory. An empty `lock` is never written to.
 constexpr const char* kJobsFiles[] = {
-    "program.tsl", "log",   "log.length", "events.jsonl", "state.json",     "summary.json",
-    "inputs",      "keys",  "addresses",  "nodes",        "client.port",    "output.port",
-    "printed",     "pulse", "places",     "published",    "inputs.workers", "places.workers"};
+    "program.tsl",  "log",   "log.length", "events.jsonl", "state.json",     "summary.json",
+    "inputs",       "keys",  "addresses",  "nodes",        "client.port",    "output.port",
+    "printed",      "pulse", "places",     "published",    "inputs.workers", "places.workers",
+    "restart.point"};
 
 /// By its path, since opening a folder for a job already changes who may write to it.
 bool is_present(const fs::path& path) {

@@ -21,7 +21,14 @@ bool LocalOutputs::tell_heir(const job::Output& write) try {
   return false;
 }
 
-node::Published LocalOutputs::publish(const job::Output& write) try {
+node::Published LocalOutputs::publish(std::vector<job::Output> writes) {
+  std::ranges::sort(writes, {}, &job::Output::number);
+  for (const job::Output& write : writes)
+    if (node::Published answer = publish_one(write); !answer.error.empty()) return answer;
+  return {};
+}
+
+node::Published LocalOutputs::publish_one(const job::Output& write) try {
   publisher_.hear({write});
   // Publishing removes a write that this one supersedes, so that one's note is replaced first.
   const bool is_noted = !write.waits && heirs_.has_notes_for(write.file.path) && tell_heir(write);
@@ -30,6 +37,7 @@ node::Published LocalOutputs::publish(const job::Output& write) try {
   if (publisher_.has_put_off(write.file.path) && !is_noted && !tell_heir(write))
     publisher_.publish(Publisher::kAll, Publisher::Merging::now);
   heirs_.forget_published(publisher_);
+  if (write.is_kept || !publisher_.has_published(write)) staged_[write.series] = write.file;
   if (const auto stage = is_resident_ ? files::Stage::find(write.file) : std::nullopt)
     stage->remove_if_empty();
   return {};
@@ -37,6 +45,14 @@ node::Published LocalOutputs::publish(const job::Output& write) try {
   const auto* refusal = dynamic_cast<const files::RefusedWrite*>(&error);
   publisher_.give_up_from(refusal ? refusal->number : write.number);
   return {error.what(), dynamic_cast<const UserError*>(&error) != nullptr};
+}
+
+std::vector<job::StagedFile> LocalOutputs::needed_files() {
+  std::erase_if(staged_, [this](const auto& entry) { return !files_.has(entry.second); });
+  std::vector<job::StagedFile> needed;
+  needed.reserve(staged_.size());
+  for (const auto& [series, file] : staged_) needed.push_back(file);
+  return needed;
 }
 
 void LocalOutputs::tick() try {

@@ -20,9 +20,15 @@ class LocalOutputs {
   void note_folder(const std::string& folder) { folders_.insert(folder); }
 
   /// Returns the answer for rank 0.
-  node::Published publish(const job::Output& write);
+  node::Published publish(std::vector<job::Output> writes);
   /// Makes the merges that the clock calls for. Trouble is left for the next write, or the end.
   void tick();
+
+  // For restart points.
+  /// The staged files that may be read back, or are not published yet.
+  std::vector<job::StagedFile> needed_files();
+  std::string memory() const { return publisher_.memory(); }
+  void recall(const std::string& memory) { publisher_.recall(memory); }
 
   /// Once the workers are gone. Returns the end as the user is to hear it.
   Outcome conclude(Outcome outcome);
@@ -30,6 +36,7 @@ class LocalOutputs {
   void discard();
 
  private:
+  node::Published publish_one(const job::Output& write);
   /// False if a kill would lose the write.
   bool tell_heir(const job::Output& write);
 
@@ -37,6 +44,7 @@ class LocalOutputs {
   bool is_resident_;
   Display& display_;
   std::set<std::string> folders_;
+  std::map<std::int64_t, job::StagedFile> staged_;  // By series. Some may have gone since.
   files::UserFiles files_;
   files::PublishingLog no_log_;
   files::Publisher publisher_{files_, no_log_};

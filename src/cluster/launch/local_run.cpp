@@ -12,6 +12,8 @@
 #include "cluster/launch/display.h"
 #include "cluster/launch/ledger_writer.h"
 #include "cluster/launch/local_outputs.h"
+#include "cluster/launch/restart/points.h"
+#include "cluster/launch/restart/tiles.h"
 #include "cluster/node/spawning/cores.h"
 #include "cluster/node/spawning/supervisor.h"
 #include "cluster/node/workers/board.h"
@@ -34,17 +36,26 @@ void give_rank_0_time(transport::Endpoint& endpoint) {
     endpoint.progress();
 }
 
-/// One machine cannot save anything, so its workers' host only passes reports on.
+/// One machine cannot save anything, so its workers' host passes reports on, and at most writes
+/// restart points. `points` is the command's, as it was when the workers were forked.
 class LocalHost final : public job::Host {
  public:
-  LocalHost(const node::WorkerStart& start, job::Caller* caller, std::filesystem::path directory)
+  LocalHost(const node::WorkerStart& start, job::Caller* caller, std::filesystem::path directory,
+            const job::Job& job, const RestartPoints* points)
       : rank_(start.index),
         channel_(start.channel.get()),
         last_line_(*start.last_line),
         caller_(caller),
-        directory_(std::move(directory)) {}
+        directory_(std::move(directory)),
+        tiles_(tiles_of_worker(rank_, job.processes, job.tiles)),
+        workers_(job.processes),
+        points_(points) {}
 
-  std::optional<std::vector<job::SavedImage>> restore() override { return std::nullopt; }
+  std::optional<std::vector<job::SavedImage>> restore() override {
+    if (!points_ || points_->latest().iteration == 0) return std::nullopt;
+    return load_tiles(points_->path(), points_->latest(), tiles_);
+  }
+  bool takes_snapshots() const override { return points_ != nullptr; }
   bool saves() const override { return false; }
   void running(std::int64_t) override {}
   job::Caller* caller() override { return caller_; }
@@ -52,9 +63,16 @@ class LocalHost final : public job::Host {
   bool lists_inputs() const override { return !directory_.empty() && !caller_; }
 
   void read_input(const job::Input& input) override try {
+    if (points_) node::tell(channel_, says::Read{{input}});
     Ledger::find(directory_).inputs().add(input);
   } catch (const std::runtime_error&) {
     // The command attends to trouble with its directory.
+  }
+
+  void lacks(const std::string& path) override {
+    node::tell(channel_, says::Failed{protocol::Fault::Kind::unreadable,
+                                      "the restart point lacks " + path + " as it was then"});
+    while (true) ::pause();  // The command ends the run.
   }
 
   void drafts_in(const std::string& folder) override {
@@ -83,8 +101,11 @@ class LocalHost final : public job::Host {
     for (;; std::this_thread::sleep_for(2ms)) endpoint.progress();
   }
 
-  void end_iteration(std::int64_t iteration, const std::function<job::Snapshot()>&,
+  void end_iteration(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot,
                      const std::function<void()>&) override {
+    if (const auto point =
+            points_ ? points_->board().end_iteration(rank_, iteration) : std::nullopt)
+      store(*point, snapshot);
     if (rank_ != 0) return;
     const auto now = std::chrono::steady_clock::now();
     if (now < next_report_) return;
@@ -97,10 +118,31 @@ class LocalHost final : public job::Host {
   }
 
  private:
+  void store(const checkpoint::CheckpointId& point,
+             const std::function<job::Snapshot()>& snapshot) {
+    const auto began = std::chrono::steady_clock::now();
+    const auto on_large_file = std::signal(SIGXFSZ, SIG_IGN);
+    std::string error;
+    try {
+      if (!tile_writer_ || tile_writer_->epoch() != point.epoch)
+        tile_writer_.emplace(points_->path(), checkpoint::CopyName{point.epoch, tiles_}, workers_);
+      tile_writer_->write(point.iteration, snapshot());
+    } catch (const WorldError& trouble) {
+      error = trouble.what();
+      tile_writer_.reset();
+    }
+    std::signal(SIGXFSZ, on_large_file);
+    node::tell(channel_, says::Stored{error, (std::chrono::steady_clock::now() - began) / 1ns});
+  }
+
   int rank_, channel_;
   volatile std::int64_t& last_line_;
   job::Caller* caller_;
   std::filesystem::path directory_;  // The job's, if it has one.
+  checkpoint::TileRun tiles_;
+  int workers_;
+  const RestartPoints* points_;
+  std::optional<TileWriter> tile_writer_;
   std::string last_folder_;
   std::chrono::steady_clock::time_point next_report_;
 };
@@ -137,6 +179,11 @@ job::Job named(job::Job job) {
   return job;
 }
 
+bool keeps_points(const Request& request) {
+  return request.job_folder && request.caller.pid == 0 && request.checkpoints != false &&
+         !request.job.survey;
+}
+
 class LocalRun {
  public:
   LocalRun(const Request& request, LedgerWriter& writer, Display& display)
@@ -146,10 +193,14 @@ class LocalRun {
         writer_(writer),
         display_(display),
         outputs_(job_.name, caller_.pid != 0, display),
+        points_(keeps_points(request)
+                    ? std::make_unique<RestartPoints>(request, job_, outputs_, display)
+                    : nullptr),
         memory_(transport::SharedMemory::create(job_.processes, job_.processes * job_.threads)),
         activities_(job_.processes),
         zygote_([this](node::WorkerStart start) { run_worker(std::move(start)); }) {
-    for (const int number : {SIGINT, SIGTERM, SIGUSR1}) {
+    waits_.push_back(loop_.on_signal(SIGINT, [this] { interrupt(); }));
+    for (const int number : {SIGTERM, SIGUSR1}) {
       waits_.push_back(loop_.on_signal(number, [this] { stop(); }));
     }
     if (!is_ignored(SIGHUP)) waits_.push_back(loop_.on_signal(SIGHUP, [this] { stop(); }));
@@ -165,6 +216,7 @@ class LocalRun {
           if (const auto facts = book.state_if_readable(); facts && facts->is_stop_asked(run))
             stop();
           if (writer_.has_lost_directory()) end({ExitStatus::try_later, kRemoved});
+          if (points_ && !outcome_ && points_->is_due()) points_->order();
         }));
   }
 
@@ -179,12 +231,13 @@ class LocalRun {
             .on_message = [this](int index, auto message) { hear(index, message); },
             .on_gone = [this] { loop_.stop(); }});
     writer_.workers(workers_->pids());
-    tell({.kind = protocol::Event::Kind::started, .processes = job_.processes, .machines = 1});
+    tell_start();
     loop_.run();
     TESSEL_CHECK(outcome_, "the workers ended without finishing the job");
     if (outcome_->status != ExitStatus::done && !failure_.empty())
       tell({protocol::Event::Kind::failed, writer_.state().iteration, failure_});
     zygote_.wait_until_gone();
+    if (points_ && is_point_spent_ && !writer_.has_lost_directory()) points_->remove();
     if (!writer_.has_lost_directory()) return outputs_.conclude(*outcome_);
     outputs_.discard();
     return {ExitStatus::try_later, kRemoved};
@@ -197,7 +250,7 @@ class LocalRun {
     const auto note_wait = [&](double, int) { activities_.note_waiting(start.index); };
     transport::Endpoint endpoint(memory_, transport::Placement::even(job_.processes),
                                  Rank(start.index), {.while_waiting = note_wait});
-    LocalHost host(start, caller.get(), directory_);
+    LocalHost host(start, caller.get(), directory_, job_, points_.get());
     try {
       runtime::run(job_, endpoint, host);
       activities_.note_end(start.index);
@@ -208,6 +261,22 @@ class LocalRun {
       if (start.index != 0) give_rank_0_time(endpoint);
       throw;
     }
+  }
+
+  std::int64_t restart_point() const { return points_ ? points_->latest().iteration : 0; }
+
+  void tell_start() {
+    using enum protocol::Event::Kind;
+    tell({.kind = restart_point() > 0 ? resumed : started,
+          .iteration = restart_point(),
+          .processes = job_.processes,
+          .machines = 1});
+    std::string lines = points_ ? points_->take_earlier_lines() : "";
+    if (lines.empty()) return;
+    display_.print(lines);
+    lines.pop_back();
+    writer_.lines({lines});
+    last_line_ = points_->last_line();
   }
 
   void tell(const protocol::Event& what) {
@@ -224,14 +293,18 @@ class LocalRun {
             writer_.lines({line.text});
             display_.print(line.text + "\n");
           }
+          if (points_) points_->note_line(line);
           last_line_ = line.number;
           idle_seconds_ = 0;
           if (coming_failure_) fail(*std::exchange(coming_failure_, {}));
         },
+        [&](const says::Read& read) { points_->note_input(read.inputs.at(0)); },
+        [&](const says::Stored& stored) { hear_stored(index, stored); },
         [&](const says::Drafting& drafting) { outputs_.note_folder(drafting.folder); },
         [&](const says::Wrote& wrote) {
           if (writer_.has_lost_directory()) return end({ExitStatus::try_later, kRemoved});
-          workers_->answer(index, encoding::encode(outputs_.publish(wrote.writes.at(0))));
+          if (points_) points_->remove_unusable();
+          workers_->answer(index, encoding::encode(outputs_.publish(wrote.writes)));
         },
         [&](const says::Reached& reached) {
           writer_.progress(reached.iteration, 0);
@@ -239,6 +312,7 @@ class LocalRun {
         },
         [&](const says::Finished& finished) {
           outcome_ = {.summary = finished.summary};
+          is_point_spent_ = true;
           waits_.push_back(loop_.after(2s, [this] { workers_->kill(); }));
         },
         [&](const says::Failed& failed) {
@@ -248,6 +322,13 @@ class LocalRun {
           fail(failed);
         },
         [](const auto&) {});
+  }
+
+  void hear_stored(int index, const says::Stored& stored) {
+    const std::int64_t before = restart_point();
+    if (outcome_ || writer_.has_lost_directory() || !points_->hear(index, stored)) return;
+    if (restart_point() > before) writer_.event(restart_point_event(restart_point()));
+    if (last_point_) stop_now();
   }
 
   void fail(const says::Failed& failed) {
@@ -268,20 +349,39 @@ class LocalRun {
     if (outcome_ && outcome_->status != ExitStatus::done) return;
     if (failed.kind == Kind::mistake) return end({ExitStatus::mistake, failed.text});
     failure_ = failed.text;
+    is_point_spent_ |= failed.kind == Kind::unreadable;
     if (failed.kind == Kind::bug) {
       return end({ExitStatus::bug,
                   failure_ + "\nThis is a bug in Tessel, or in an `extern fn` of the program."});
     }
     end({ExitStatus::try_later,
-         failure_ + (caller_.pid
-                         ? "\nA resident job is not saved, so start another."
-                         : "\nNothing was saved, so the same command starts from the beginning.")});
+         failure_ + (caller_.pid ? "\nA resident job is not saved, so start another."
+                                 : "\nNothing was saved, " + way_on())});
   }
 
-  void stop() {
-    end({ExitStatus::try_later,
-         "stopped; nothing was saved, so the same command starts from the beginning", true});
+  std::string way_on() const {
+    if (restart_point() == 0 || is_point_spent_)
+      return "so the same command starts from the beginning";
+    return "but the same command goes on from the restart point at iteration " +
+           std::to_string(restart_point());
   }
+
+  /// The workers have a few seconds to end their iteration, for one more restart point.
+  void stop() {
+    if (last_point_) return;
+    if (outcome_ || !points_ || !points_->order()) return stop_now();
+    last_point_ = loop_.after(5s, [this] {
+      last_point_ = loop_.after(points_->is_being_written() ? 10min : 0min, [this] { stop_now(); });
+    });
+  }
+
+  /// A second Ctrl-C does not wait for that.
+  void interrupt() {
+    if (last_point_) return stop_now();
+    stop();
+  }
+
+  void stop_now() { end({ExitStatus::try_later, "stopped; nothing was saved, " + way_on(), true}); }
 
   void end(Outcome outcome) {
     if (!outcome_) outcome_ = std::move(outcome);
@@ -294,6 +394,8 @@ class LocalRun {
   LedgerWriter& writer_;
   Display& display_;
   LocalOutputs outputs_;
+  std::unique_ptr<RestartPoints> points_;  // Null unless it keeps any.
+  bool is_point_spent_ = false;
   transport::SharedMemory memory_;
   Activities activities_;
   node::CoreClaim cores_;
@@ -306,6 +408,7 @@ class LocalRun {
   std::int64_t last_line_ = -1;
   std::optional<says::Failed> coming_failure_;  // It waits for the lines that come before it.
   net::Wait stall_watch_;
+  net::Wait last_point_;  // Set once a stop waits for one.
   int idle_seconds_ = 0;  // Since the last line.
 };
 

@@ -149,7 +149,7 @@ void Crew::hear(int index, WorkerMessage message) {
           return fail(failed.kind, std::move(failed.text));
         if (!epoch_->mistake) epoch_->mistake = std::move(failed);
       },
-      [](says::Reached&) {});
+      [](says::Reached&) {}, [](says::Stored&) {});
 }
 
 void Crew::release(const protocol::Gate& gate) {

@@ -55,7 +55,12 @@ void WrittenFiles::restore(Inputs inputs, const std::vector<std::string>& pages)
     std::ranges::move(encoding::decode<std::vector<job::Output>>(page).value(),
                       std::back_inserter(list_));
   for (std::size_t place = 0; place < list_.size(); ++place) index(place);
-  writes_in_snapshot_ = writes_;
+  restored_writes_ = writes_in_snapshot_ = writes_;
+  if (!host_.saves()) {
+    // Each run on one machine has stages of its own, to which the files have been brought.
+    for (job::Output& write : list_)
+      write.file.stage = files::stage_name(job_.name, job_.secret, write.file.path);
+  }
   if (!list_.empty()) host_.wrote(list_);
   // Otherwise a file that is missing may never be read.
   if (!host_.may_go_back()) return;
@@ -143,7 +148,9 @@ std::optional<files::Location> WrittenFiles::begin_read(const files::Location& l
   if (!write->dataset.empty()) own.dataset = write->dataset;
   if (write->is_kept) {
     own.path = find_intact(*write);
-  } else if (host_.outlet()) {
+  } else if (host_.outlet() || write->number <= restored_writes_) {
+    // The run that made the restart point may have published a later write since.
+    if (!host_.outlet()) host_.lacks(file.path);
     throw UserError(fmt::format(
         "cannot read {}: it is a link to {}, which the job wrote. Use one name for both, so that "
         "the file is kept for reading back",
@@ -219,14 +226,14 @@ void WrittenFiles::note_input(const files::Location& location) {
   const std::string entry = entry_of(location.path);
   read_.insert(entry);
   if (const auto status = host_.saves() ? std::nullopt : status_if_present(location.path))
-    input_stamps_[{entry, ""}] = input_stamps_[{entry, dataset_meant_by(location)}] =
+    inputs_.stamps[{entry, ""}] = inputs_.stamps[{entry, dataset_meant_by(location)}] =
         files::lasting_stamp(*status);
   inputs_.paths.insert(location.path);
   if (!files::has_known_ending(location.path)) return;
   const std::string text = to_string(location) + ":" + location.name;
   if (hdf5_inputs_.emplace(text, location).second) unfollowed_.push_back(text);
   // That starts a process, which a job that only reads can do without.
-  if (host_.saves() || !files_.empty()) follow_links();
+  if (host_.takes_snapshots() || !files_.empty()) follow_links();
   // The HDF5 library follows a link by itself, and cannot be sent to the stage.
   for (auto [link, end] = linked_.equal_range(text); link != end; ++link)
     if (files_.contains(link->second))
@@ -286,7 +293,8 @@ files::DraftOptions WrittenFiles::begin_write(const files::Location& location,
   if (!host_.outlet() || host_.outlet()->shares_stage(write_.file)) {
     files::expect_allowed_output(location.path);
     if (!file) files::expect_no_netcdf_3(location);
-    if (const auto read = input_stamps_.find({entry, write_.dataset}); read != input_stamps_.end())
+    if (const auto read = inputs_.stamps.find({entry, write_.dataset});
+        read != inputs_.stamps.end())
       write_.input_stamp = read->second;
     if (!host_.outlet()) host_.drafts_in(directory_of(entry));
     path_ = files::Stage::make(write_.file).path(write_.file.name);

@@ -35,7 +35,10 @@ class WrittenFiles {
     /// that had the same.
     std::map<std::string, std::uint64_t> identities;
     std::map<std::uint64_t, std::string> first_paths;
-    TESSEL_FIELDS(paths, identities, first_paths)
+    /// For `job::Output::input_stamp`, by `entry_of` and dataset: others may change the rest of an
+    /// HDF5 file.
+    std::map<std::pair<std::string, std::string>, std::uint64_t> stamps;
+    TESSEL_FIELDS(paths, identities, first_paths, stamps)
   };
   /// A stretch of the list. Its version changes with its bytes, so a save stores only new ones.
   struct Page {
@@ -115,13 +118,11 @@ class WrittenFiles {
   std::vector<job::Output> list_;  // The last write of each series.
   std::vector<Page> pages_;
   std::set<std::size_t> changed_pages_;
-  std::int64_t writes_ = 0, writes_in_snapshot_ = 0;
+  std::int64_t writes_ = 0, writes_in_snapshot_ = 0, restored_writes_ = 0;
 
   // By `entry_of`.
   std::map<std::string, File> files_;
   std::set<std::string> read_;
-  /// As in job::Output, and also by dataset: others may change the rest of an HDF5 file.
-  std::map<std::pair<std::string, std::string>, std::uint64_t> input_stamps_;
 
   std::map<std::string, files::Location> hdf5_inputs_;  // By their text.
   std::vector<std::string> unfollowed_;                 // Those whose links are not known.

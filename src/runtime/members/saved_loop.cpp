@@ -65,6 +65,10 @@ void add_loop(job::Snapshot& snapshot, const Worker& worker, const Loop& loop) {
     if (worker.team.rank() == 0) {
       const auto report = std::make_shared<std::string>(encoding::encode(contribution.report));
       pieces_of(0).push_back(piece_of(kReport, first, run, {bytes_of(*report)}, report));
+      // A restart point must list every input that it rests on. A checkpoint's are checked in turn.
+      for (const Event& event : contribution.report.events)
+        if (const auto* input = std::get_if<job::Input>(&event); input && !worker.host.saves())
+          worker.host.read_input(*input);
     }
     for (const auto& [tile, parcel] : contribution.parcels) {
       Runs runs{bytes_of(parcel.changes)};

@@ -54,6 +54,12 @@ struct Reached {
   std::int64_t iteration = 0;
   TESSEL_FIELDS(iteration)
 };
+/// In a run on one machine: it has written its tiles of a restart point, or says why not.
+struct Stored {
+  std::string error;
+  std::int64_t took_ns = 0;
+  TESSEL_FIELDS(error, took_ns)
+};
 struct Read {
   std::vector<job::Input> inputs;
   TESSEL_FIELDS(inputs)
@@ -86,8 +92,8 @@ struct Failed {
 }  // namespace says
 
 using WorkerMessage =
-    std::variant<says::Listening, says::Seeking, says::Running, says::Reached, says::Read,
-                 says::Drafting, says::Wrote, says::Line, says::Finished, says::Failed>;
+    std::variant<says::Listening, says::Seeking, says::Running, says::Reached, says::Stored,
+                 says::Read, says::Drafting, says::Wrote, says::Line, says::Finished, says::Failed>;
 
 /// The answer to `Wrote` in a run on one machine.
 struct Published {

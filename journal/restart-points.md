@@ -1,0 +1,24 @@
+# Restart points on one machine
+
+**Problem.** A day's run on a workstation was lost to a reboot, because a checkpoint needs two machines. But users of one machine rely on things that a job with checkpoints gives up:
+files appear at once, inputs may change, and the directory may be used for another job.
+
+| Option | Verdict |
+|---|---|
+| Run a node and a keeper, with one copy | The protocol's first rule is two copies. Outputs would wait for saves, and a port would open. Not built |
+| Keep the ledger, the publisher's log and the stage from run to run | The log tells whether a rename was made by looking in the stage, which an heir or another run clears. And writes have no hashes here, so one that a mended input changed would pass for published. Not built |
+| **One folder that holds everything** | Chosen. The command's visit to the directory is unchanged, and still clears the log. A resumed run is a new run that starts with lines, files and tiles |
+
+The folder has its own copy of the printed lines, and a hard link to each staged file that may be read back or is not published yet. The publisher only remembers what it had published at the point, and publishes all later writes again.
+Workers write their own tiles with the checkpoints' `Stager` and `Planner`, through a ring of 8 MB, so unchanged arrays are written once and no second copy is held in memory.
+
+An input's arrays are stored, where a checkpoint would name the file. That costs the first point more, but a run on one machine need not hash its inputs at each reading.
+
+## What it costs
+COSTS
+
+## Limits
+- Points are not hidden behind computing. The period is stretched instead, to ten times the last point's length.
+- The members of an `each` do not copy their state here, so a running one starts again.
+- A file that is read back through a link, which the compiler cannot foresee, may hold a later write. The run then gives the point up.
+- No test cuts the power. The order of the syncs was only read.

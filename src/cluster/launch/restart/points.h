@@ -1,0 +1,112 @@
+// Restart points: what a job on one machine keeps, so that the same command can resume it. One disk
+// is not two, so they are never called saved, and no promise rests on them. Whenever one cannot be
+// used, the job starts from the beginning. All is in one folder of the job's directory:
+//
+//   point      the record of the latest, which is replaced once all that it names is synced
+//   *.copy     each worker's tiles (tiles.h)
+//   lines      the printed lines
+//   N-*        a second name, or else a copy, of each staged file that is still needed
+#pragma once
+
+#include <chrono>
+
+#include "base/hash.h"
+#include "cluster/launch/local_outputs.h"
+#include "cluster/launch/restart/board.h"
+
+namespace tessel::launch {
+
+struct RestartPoint {
+  struct Kept {
+    job::StagedFile file;
+    std::uint64_t hash = 0;
+    TESSEL_FIELDS(file, hash)
+  };
+
+  checkpoint::CheckpointId id;
+  int processes = 0;
+  std::int64_t last_line = -1, line_bytes = 0;
+  std::uint64_t hash_of_lines = 0;
+  job::Inputs inputs;
+  std::map<std::string, Kept> kept;  // By name.
+  std::string published;             // From `files::Publisher::memory`.
+  TESSEL_FIELDS(id, processes, last_line, line_bytes, hash_of_lines, inputs, kept, published)
+};
+
+/// The command's side.
+class RestartPoints {
+ public:
+  static constexpr char kFolder[] = "restart.point";
+
+  /// Takes up the point that an earlier run has left, if it can be used: `outputs` then has its
+  /// files back. Otherwise it tells the user why not. An unusable point stays until this run
+  /// replaces it or writes a file, so a command that was mistyped can be stopped with nothing lost.
+  RestartPoints(const Request& request, const job::Job& job, LocalOutputs& outputs,
+                Display& display);
+
+  const RestartBoard& board() const { return board_; }
+  std::filesystem::path path() const { return job_folder_->path(kFolder); }
+  /// Its iteration is 0 if there is none.
+  const checkpoint::CheckpointId& latest() const { return latest_.id; }
+  /// What was printed before the point that this run resumes. It gives that once.
+  std::string take_earlier_lines() { return std::exchange(earlier_lines_, {}); }
+  std::int64_t last_line() const { return last_line_; }
+
+  void note_line(const node::says::Line& line);
+  void note_input(const job::Input& input) { inputs_.emplace(input.name(), input); }
+
+  bool is_due() const { return Clock::now() >= due_; }
+  /// Asks the workers for a point. False if there is to be none, as when they have ended no
+  /// iteration.
+  bool order();
+  /// Whether some worker has come to the point that is ordered.
+  bool is_being_written() const { return next_ && board_.furthest() >= next_->point.id.iteration; }
+  /// A worker has written its tiles, or failed to. True once all have; `latest` tells the result.
+  bool hear(int rank, const node::says::Stored& stored);
+
+  void remove();
+  void remove_unusable() {
+    if (has_unusable_) remove();
+  }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  struct Attempt {
+    RestartPoint point;
+    int answers = 0;
+    std::string error;
+    Clock::duration took{};
+  };
+
+  OwnFolder folder() const { return job_folder_->make_folder(kFolder); }
+  std::optional<RestartPoint> read() const;
+  /// Returns its lines. Throws a UserError that says why it cannot be used.
+  std::string verify(const RestartPoint& point) const;
+  void resume();
+  void write_lines();
+  void add_files_and_lines(RestartPoint& point);
+  void record(RestartPoint point);
+  void give_up_for_now(const std::string& error);
+  void remove_the_rest() const;
+
+  node::JobFolder job_folder_;
+  const job::Job& job_;
+  LocalOutputs& outputs_;
+  Display& display_;
+  std::uint64_t terms_;
+  Clock::duration period_;
+  RestartBoard board_;
+
+  RestartPoint latest_;
+  checkpoint::Epoch epoch_;  // Of the workers' files.
+  job::Inputs inputs_;
+  std::string earlier_lines_, unwritten_lines_;
+  std::int64_t last_line_ = -1, written_bytes_ = 0;
+  Hasher hash_of_lines_;
+  Clock::time_point due_;
+  std::optional<Attempt> next_;
+  bool has_unusable_ = false;
+  std::int64_t complained_at_ = -1;  // The latest point then.
+};
+
+}  // namespace tessel::launch
