@@ -112,6 +112,18 @@ def test_a_job_resumes_on_disks_that_it_nearly_fills(tessel, namespaces, count):
     assert len(struck.events("failed")) == 1 and not struck.events("paused")
 
 
+def test_a_spare_whose_disk_fills_is_named_and_passed_over(tessel, namespaces):
+    disks = {f"machine{number}": namespaces.small_disk("all", tessel.directory / "disks" / f"machine{number}", 40) for number in range(4)}
+    options = ["-n", 2, "--simulate-machines", 2, "--spares", 2, "--allow-memory-scratch", "--scratch", "disks"]
+    run = Run(tessel, "job", 500_000, *options, prefix=namespaces.enter(namespaces.machine("all")))
+    full = next(one["name"] for one in run.machines() if not one["workers"])
+    with open(disks[full] / "ballast", "wb") as ballast:
+        os.posix_fallocate(ballast.fileno(), 0, 39_000_000)
+    wait_until(lambda: re.search(f"the spare {full} has .* of scratch, and would need", run.job.stderr), "the notice")
+    run.lose_a_machine().finish()
+    assert len(run.events("failed")) == 1
+
+
 def test_no_save_is_announced_without_the_room_to_recover(tessel, namespaces):
     for number in 0, 1:
         namespaces.small_disk("all", tessel.directory / "disks" / f"machine{number}", 44)  # Shares of 14 MB.

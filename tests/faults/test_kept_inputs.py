@@ -111,6 +111,20 @@ def test_a_recovery_reads_no_input(tessel):
     run.finish()
 
 
+def test_a_newcomer_fetches_those_that_it_guards_while_the_job_runs(tessel):
+    run = Run(tessel)
+    run.wait_until_kept()
+    kept, survivor = max(run.kept_bytes()), run.working()[0]
+    shutil.rmtree(run.inputs)
+    run.kill("machine")
+    wait_until(lambda: run.kept_bytes() == [kept, kept], "the newcomer to have them all")
+    wait_until(lambda: len(run.ask("status", "job")["machines"]) == 3, "the lost machine to be a spare")
+    resumptions = len(run.events("resumed"))
+    os.kill(survivor["pid"], signal.SIGKILL)
+    run.wait_for("resumed", resumptions + 1)
+    run.finish()
+
+
 def test_they_are_stored_once_in_each_copy(tessel, namespaces):
     disks, inside = small_disks(tessel, namespaces, 100)
     run = Run(tessel, prefix=inside)

@@ -162,14 +162,26 @@ CopyWriter::CopyWriter(std::filesystem::path file,
     files_.push_back({directory / file.filename()});
 }
 
-void CopyWriter::put(std::span<const Write> run) {
+void CopyWriter::put(std::span<const Write> run, Use use) {
   for (std::uint64_t at = run.front().offset, end = run.back().end(); at < end;) {
     const Stripe stripe = Stripe::at(at, end - at, files_.size());
     File& file = files_[stripe.disk];
     make_room(file, stripe.offset + stripe.bytes);
-    write_vectors(file.descriptor, stripe.offset, bytes_between(run, at, at + stripe.bytes));
+    const std::vector<iovec> vectors = bytes_between(run, at, at + stripe.bytes);
+    if (use == Use::soon) {
+      const FileDescriptor cached = FileDescriptor::open(path_to(file.descriptor), O_WRONLY);
+      write_vectors(cached, stripe.offset, vectors);
+      ::sync_file_range(cached.get(), stripe.offset, stripe.bytes, SYNC_FILE_RANGE_WRITE);
+    } else {
+      write_vectors(file.descriptor, stripe.offset, vectors);
+    }
     at += stripe.bytes;
   }
+}
+
+void CopyWriter::fill_in(const Write& write, Use use) {
+  const std::shared_lock in_use(descriptors_);
+  put({&write, 1}, use);
 }
 
 void CopyWriter::reclaiming_if_full(std::int64_t iteration, Need need,

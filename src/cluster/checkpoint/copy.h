@@ -98,6 +98,11 @@ class CopyWriter {
   /// are now synced. Throws a WorldError if the disk is full or fails.
   bool write(std::span<const Write> run);
 
+  /// For bytes that no checkpoint waits for. The next one syncs them. If they will be read `soon`,
+  /// they go through the page cache.
+  enum class Use : std::uint8_t { soon, later };
+  void fill_in(const Write& write, Use use);
+
   /// Whether a file that it has open is no longer at its path.
   bool is_removed();
   /// A cleaner of old files takes only the name of a file that is open. This writes all its bytes
@@ -117,7 +122,7 @@ class CopyWriter {
 
   void open();
   void reclaiming_if_full(std::int64_t iteration, Need need, const std::function<void()>& work);
-  void put(std::span<const Write> run);
+  void put(std::span<const Write> run, Use use = Use::later);
   FileDescriptor open_on(std::size_t disk) const;
   bool is_removed(std::size_t disk) const;
   void make_room(File& file, std::uint64_t end);

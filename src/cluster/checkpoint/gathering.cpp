@@ -32,10 +32,7 @@ class Readers {
       Opened& copy = copies_[i];
       if (!copy.origin.tiles.contains(tile)) continue;
       try {
-        if (!std::exchange(copy.tried, true)) {
-          copy.reader = copy.origin.open();
-          copy.manifest = copy.reader->manifest(checkpoint_);
-        }
+        open(copy);
         if (copy.manifest && attempt(*copy.reader, copy.manifest->parts_of(tile))) return;
       } catch (const WorldError& error) {
         copy.manifest.reset();
@@ -48,9 +45,12 @@ class Readers {
                               checkpoint_.iteration));
   }
 
-  /// False if it is optional, and none of the nearest origins gives it.
+  void open_all() {
+    for (Opened& copy : copies_) open(copy);
+  }
+
+  /// False if it is optional, and no origin gives it.
   bool read(const Part& part, std::span<std::byte> into) try {
-    if (part.is_optional()) last_resort_ = nullptr;
     try_each(part.tile, [&](CopyReader& reader, std::span<const Part> theirs) {
       const auto name = [](const Part& one) { return std::pair(one.key, one.index); };
       const auto same = std::ranges::lower_bound(theirs, name(part), {}, name);
@@ -71,6 +71,14 @@ class Readers {
     std::optional<Manifest> manifest;
     std::string trouble;
   };
+
+  void open(Opened& copy) const try {
+    if (std::exchange(copy.tried, true)) return;
+    copy.reader = copy.origin.open();
+    copy.manifest = copy.reader->manifest(checkpoint_);
+  } catch (const WorldError& error) {
+    copy.trouble = error.what();
+  }
 
   bool add_last_resort() {
     if (!last_resort_) return false;
@@ -115,6 +123,18 @@ void share_out(std::size_t count, const auto& work) {
     others.push_back(std::async(std::launch::async, run));
   run();
   for (std::future<void>& other : others) other.get();
+}
+
+void fetch(Owed& owed, Readers& readers, ReceiveWindow& window, const Settle& settle) {
+  if (owed.is_settled) return;
+  const std::shared_ptr<std::byte[]> buffer = window.take(Parcel::kMaxBytes);
+  const std::span memory(buffer.get(), owed.parcel.bytes);
+  const auto read = [&](const Part& part) {
+    return readers.read(part, memory.subspan(part.offset));
+  };
+  const auto found = std::ranges::count_if(owed.parcel.parts, read);
+  if (found > 0) settle(owed, memory);
+  if (found == std::ssize(owed.parcel.parts)) owed.is_settled = true;
 }
 
 bool link_in(const std::filesystem::path& directory, const std::string& file,
@@ -180,10 +200,10 @@ bool link_copy(const std::filesystem::path& file, const std::filesystem::path& n
   return is_linked;
 }
 
-Planner gather(const CheckpointId& checkpoint, TileRun tiles, const Origins& origins,
-               const std::function<void(const Write&)>& write,
-               const std::function<void()>& after_each_part,
-               const std::function<bool(std::uint64_t)>& has_room_for) {
+Gathered gather(const CheckpointId& checkpoint, TileRun tiles, const Origins& origins,
+                const std::function<void(const Write&)>& write,
+                const std::function<void()>& after_each_part,
+                const std::function<bool(std::uint64_t)>& has_room_for) {
   std::vector<Part> required, optional;
   {
     Readers readers(checkpoint, origins);
@@ -194,7 +214,8 @@ Planner gather(const CheckpointId& checkpoint, TileRun tiles, const Origins& ori
       });
     }
   }
-  Planner planner(tiles);
+  Gathered gathered{Planner(tiles)};
+  Planner& planner = gathered.planner;
   std::mutex planning;
   ReceiveWindow window;
   const auto store = [&](const Parcel& parcel, std::span<const std::byte> bytes) {
@@ -203,26 +224,48 @@ Planner gather(const CheckpointId& checkpoint, TileRun tiles, const Origins& ori
     lock.unlock();
     for (const Write& one : writes) write(one);
   };
-  for (const std::vector<Part>* parts : {&required, &optional}) {
-    const std::vector<Parcel> parcels = parcels_of(checkpoint, *parts);
-    share_out(parcels.size(), [&](const auto& next) {
-      Readers readers(checkpoint, origins);
-      const std::shared_ptr<std::byte[]> buffer = window.take(Parcel::kMaxBytes);
-      while (const auto item = next()) {
-        Parcel parcel = parcels[*item];
-        if (parcel.is_optional() && !has_room_for(parcel.bytes)) return;
-        const std::span memory(buffer.get(), parcel.bytes);
-        std::erase_if(parcel.parts, [&](const Part& part) {
-          const bool is_read = readers.read(part, memory.subspan(part.offset));
-          after_each_part();
-          return !is_read;
-        });
-        if (!parcel.parts.empty()) store(parcel, memory);
+  const std::vector<Parcel> parcels = parcels_of(checkpoint, required);
+  share_out(parcels.size(), [&](const auto& next) {
+    Readers readers(checkpoint, origins);
+    const std::shared_ptr<std::byte[]> buffer = window.take(Parcel::kMaxBytes);
+    while (const auto item = next()) {
+      const Parcel& parcel = parcels[*item];
+      const std::span memory(buffer.get(), parcel.bytes);
+      for (const Part& part : parcel.parts) {
+        readers.read(part, memory.subspan(part.offset));
+        after_each_part();
       }
-    });
+      store(parcel, memory);
+    }
+  });
+  for (Parcel& parcel : parcels_of(checkpoint, optional)) {
+    if (!has_room_for(parcel.bytes)) break;
+    const std::uint64_t offset = planner.list(parcel);
+    Owed& owed = gathered.backlog->emplace_back();
+    owed.parcel = std::move(parcel);
+    owed.offset = offset;
   }
   store({checkpoint, tiles.end - tiles.begin}, {});
-  return planner;
+  return gathered;
+}
+
+void fetch_now(Backlog& backlog, const CheckpointId& checkpoint, const std::vector<Origin>& origins,
+               const Settle& settle) {
+  ReceiveWindow window;
+  share_out(backlog.size(), [&](const auto& next) {
+    Readers readers(checkpoint, {origins});
+    while (const auto item = next()) fetch(backlog[*item], readers, window, settle);
+  });
+}
+
+std::function<void()> fetch_later(std::shared_ptr<Backlog> backlog, const CheckpointId& checkpoint,
+                                  const std::vector<Origin>& origins, Settle settle) {
+  const auto readers = std::make_shared<Readers>(checkpoint, Origins{origins});
+  readers->open_all();
+  return [readers, backlog = std::move(backlog), settle = std::move(settle)] {
+    ReceiveWindow window;
+    for (Owed& owed : *backlog) fetch(owed, *readers, window, settle);
+  };
 }
 
 }  // namespace tessel::checkpoint

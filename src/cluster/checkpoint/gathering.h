@@ -6,6 +6,8 @@
 // superblock can name the same parts.
 #pragma once
 
+#include <deque>
+
 #include "base/errors.h"
 #include "cluster/checkpoint/planner.h"
 
@@ -43,12 +45,37 @@ std::optional<CopyReader::Found> find_intact(const std::filesystem::path& file,
 bool link_copy(const std::filesystem::path& file, const std::filesystem::path& name,
                std::span<const std::filesystem::path> other_disks);
 
-/// `write` is called from several threads. `after_each_part` likewise, and it may throw. Returns
-/// the planner of the new file. Throws `Damaged`, or a WorldError if a copy was out of reach.
-/// Optional parts come last, as far as the new file `has_room_for` so many more bytes of them.
-Planner gather(
+/// Optional parts that a gathered copy lists, but has not been given yet. Until then they count as
+/// damaged, which does the copy no harm. So no save waits for them.
+struct Owed {
+  Parcel parcel;
+  std::uint64_t offset = 0;
+  std::atomic<bool> is_settled = false;
+};
+using Backlog = std::deque<Owed>;
+
+struct Gathered {
+  Planner planner;  // Of the new file.
+  std::shared_ptr<Backlog> backlog = std::make_shared<Backlog>();
+};
+
+/// `write` is called from several threads. `after_each_part` likewise, and it may throw. Throws
+/// `Damaged`, or a WorldError if a copy was out of reach. Optional parts are only listed, as far as
+/// the new file `has_room_for` so many more bytes of them.
+Gathered gather(
     const CheckpointId& checkpoint, TileRun tiles, const Origins& origins,
     const std::function<void(const Write&)>& write, const std::function<void()>& after_each_part,
     const std::function<bool(std::uint64_t)>& has_room_for = [](std::uint64_t) { return true; });
+
+/// Is given the bytes of what was owed. It may throw to end the work.
+using Settle = std::function<void(const Owed&, std::span<const std::byte>)>;
+
+/// Fetches all of a backlog that the origins have, on several threads.
+void fetch_now(Backlog& backlog, const CheckpointId& checkpoint, const std::vector<Origin>& origins,
+               const Settle& settle);
+/// Returns the same work, for one thread. The origins are opened now, since the next save takes
+/// their names and superblocks.
+std::function<void()> fetch_later(std::shared_ptr<Backlog> backlog, const CheckpointId& checkpoint,
+                                  const std::vector<Origin>& origins, Settle settle);
 
 }  // namespace tessel::checkpoint

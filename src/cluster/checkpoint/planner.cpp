@@ -57,6 +57,20 @@ std::vector<Write> Planner::add(const Parcel& parcel, std::span<const std::byte>
   return writes;
 }
 
+std::uint64_t Planner::list(const Parcel& parcel) {
+  manifest_.checkpoint = parcel.checkpoint;
+  const std::uint64_t start = allocate(parcel.bytes, 0);
+  for (const Part& part : parcel.parts) manifest_.parts.emplace_back(part).offset += start;
+  return start;
+}
+
+bool Planner::still_lists(const Parcel& parcel, std::uint64_t offset) const {
+  return std::ranges::all_of(parcel.parts, [&](const Part& part) {
+    const Part* same = kept(part);
+    return same != nullptr && same->offset == offset + part.offset;
+  });
+}
+
 Gaps Planner::forget_optional() {
   Gaps places;
   for (Manifest* manifest : {&previous_, &manifest_}) {

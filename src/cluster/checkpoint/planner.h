@@ -20,6 +20,11 @@ class Planner {
   std::vector<Write> add(const Parcel& parcel, std::span<const std::byte> bytes,
                          const std::shared_ptr<const void>& owner);
 
+  /// Lists a parcel of optional parts, whose bytes can be written later. Returns their offset.
+  std::uint64_t list(const Parcel& parcel);
+  /// Whether that place is still theirs.
+  bool still_lists(const Parcel& parcel, std::uint64_t offset) const;
+
   /// Takes the optional parts out of this checkpoint, if it is not yet whole, and of all later
   /// ones. Returns where they lay.
   Gaps forget_optional();

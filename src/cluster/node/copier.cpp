@@ -45,7 +45,8 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
     if (guarded_.name().tiles.empty()) return;
     start_writers(guarded_);
     start_thread([this] {
-      guarded_.begin(whereabouts_.from, {sources(), [this] { return wards_copy(); }}, [] {});
+      guarded_.begin(whereabouts_.from, {sources(), [this] { return wards_copy(); }},
+                     HeldCopy::Use::later, [] {});
     });
   }
 
@@ -56,7 +57,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
     is_restoring = true;
     start_thread([this] {
       own_.begin(whereabouts_.from, {sources(), [this] { return archived_copies(); }},
-                 [this] { archive_reads += archive_reads > 0; });
+                 HeldCopy::Use::soon, [this] { archive_reads += archive_reads > 0; });
       archive_reads = 0;
       is_restoring = false;
       board_->post_copy_is_ready();
@@ -193,8 +194,11 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
   void start_writers(HeldCopy& copy) {
     for (std::size_t disk = 0; disk <= setting_.store->other_disks.size(); ++disk) {
       start_thread([this, &copy] {
-        while (const std::optional<std::int64_t> synced = copy.write_until_synced())
+        while (const std::optional<std::int64_t> synced = copy.write_until_synced()) {
           tell([this, &copy, synced] { handlers_.on_synced(copy.name().tiles, *synced, pace()); });
+          if (synced == whereabouts_.from.iteration)
+            start_thread([&copy] { copy.fetch_the_rest(); });
+        }
       });
     }
   }

@@ -37,6 +37,7 @@ class Crew final : public protocol::Crew {
   /// The machines to time a round trip to at this tick: each of a few in turn.
   std::set<protocol::Peer> next_to_time();
   void note_round_trip(const protocol::Peer& other, std::chrono::nanoseconds time);
+  void note_room(std::optional<protocol::Needs> room) { room_ = room; }
   void take_delivery(const checkpoint::CopyName& copy, FileDescriptor socket);
   /// For when the job is over. Workers that were frozen may have woken and begun an output since
   /// the client cleared such files away, so this kills them and does it again.
@@ -54,6 +55,7 @@ class Crew final : public protocol::Crew {
   void close() override { epoch_.reset(); }
   std::int64_t iteration() override;
   protocol::Needs needs() override;
+  std::optional<protocol::Needs> room() override { return room_; }
   bool was_idle() override;
   std::vector<int> awaited_ranks() override;
   int blocked_s() override { return epoch_->blocked_s; }
@@ -98,6 +100,7 @@ class Crew final : public protocol::Crew {
 
   net::Loop& loop_;
   Zygote& zygote_;
+  std::optional<protocol::Needs> room_;
   Setting setting_;
   std::shared_ptr<CopyStore> copy_store_;
   std::string draft_mark_ = setting_.job_name + unique_suffix();

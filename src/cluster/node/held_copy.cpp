@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/show_bytes.h"
 #include "cluster/checkpoint/reclaim.h"
 
@@ -27,13 +29,21 @@ std::uint64_t free_bytes(const CopyStore& store) {
 
 }  // namespace
 
+std::uint64_t room_for_copies(const CopyStore& store) {
+  std::uint64_t held = 0;
+  for (const std::filesystem::path& file : paths_in(store.directory))
+    if (struct stat status{}; ::stat(file.c_str(), &status) == 0)
+      held += status.st_blocks * S_BLKSIZE;
+  return free_bytes(store) + held;
+}
+
 HeldCopy::HeldCopy(std::shared_ptr<CopyStore> store, checkpoint::CopyName name)
     : store_(std::move(store)),
       name_(name),
       writer_(std::make_shared<checkpoint::CopyWriter>(
           file(), store_->other_disks, std::bind_front(&HeldCopy::reclaim, this))) {}
 
-void HeldCopy::begin(const checkpoint::CheckpointId& from, checkpoint::Origins origins,
+void HeldCopy::begin(const checkpoint::CheckpointId& from, checkpoint::Origins origins, Use use,
                      const std::function<void()>& after_each_part) {
   from_ = from;
   // The others are of attempts that failed, or of checkpoints that can no longer be chosen.
@@ -42,10 +52,11 @@ void HeldCopy::begin(const checkpoint::CheckpointId& from, checkpoint::Origins o
   store_->open.mend();
   store_->open.keep(name_.epoch, writer_);
   std::optional<Planner> planner = from.iteration == 0 ? Planner(name_.tiles) : adopt();
+  std::shared_ptr<checkpoint::Backlog> backlog;
   if (!planner) {
     const auto own = checkpoint::origins_in(store_->directory, from.epoch);
     origins.nearest.insert(origins.nearest.begin(), own.begin(), own.end());
-    planner = checkpoint::gather(
+    checkpoint::Gathered gathered = checkpoint::gather(
         from, name_.tiles, origins,
         [this](const Write& one) {
           if (optional_bytes_ == 0) gathered_bytes_ += one.bytes.size();
@@ -56,11 +67,56 @@ void HeldCopy::begin(const checkpoint::CheckpointId& from, checkpoint::Origins o
           after_each_part();
         },
         [this](std::uint64_t bytes) { return admit_optional(bytes, from_.iteration); });
+    planner = std::move(gathered.planner);
+    backlog = gathered.backlog;
   }
-  std::lock_guard lock(planning_);
+  std::unique_lock lock(planning_);
   planner_ = std::move(planner);
+  lock.unlock();
+  fetch(take_over(backlog), std::move(origins.nearest), use);
   is_beginning_ = false;
   is_beginning_.notify_all();
+}
+
+/// Returns this copy's backlog: the one that was `gathered`, or else that of the adopted file.
+std::shared_ptr<checkpoint::Backlog> HeldCopy::take_over(
+    std::shared_ptr<checkpoint::Backlog> gathered) {
+  const std::scoped_lock lock(store_->backlogs_mutex);
+  std::erase_if(store_->backlogs,
+                [this](const auto& entry) { return entry.first.epoch < from_.epoch; });
+  if (!gathered) gathered = store_->backlogs[{from_.epoch, name_.tiles}];
+  return store_->backlogs[name_] = gathered;
+}
+
+void HeldCopy::fetch(const std::shared_ptr<checkpoint::Backlog>& backlog,
+                     std::vector<checkpoint::Origin> origins, Use use) try {
+  const auto is_settled = [](const checkpoint::Owed& owed) { return owed.is_settled.load(); };
+  if (!backlog || std::ranges::all_of(*backlog, is_settled)) return;
+  std::erase_if(origins, [this](const auto& one) { return !one.tiles.overlaps(name_.tiles); });
+  const checkpoint::Settle write = std::bind_front(&HeldCopy::settle, this, use);
+  if (use == Use::soon)
+    checkpoint::fetch_now(*backlog, from_, origins, write);
+  else
+    the_rest_ = checkpoint::fetch_later(backlog, from_, origins, write);
+} catch (const WorldError&) {
+  expect_open();  // If the disk is broken, the next save says so.
+}
+
+void HeldCopy::fetch_the_rest() try {
+  if (the_rest_) std::exchange(the_rest_, nullptr)();
+} catch (const WorldError&) {
+  return;  // Likewise.
+}
+
+/// The planner is held during the write, so that it cannot give the place to another part.
+void HeldCopy::settle(Use use, const checkpoint::Owed& owed, std::span<const std::byte> bytes) {
+  const std::shared_lock writing(store_->writing);
+  expect_open();
+  const Activity::Scope busy(*store_->activity);
+  const std::scoped_lock lock(planning_);
+  if (!planner_->still_lists(owed.parcel, owed.offset)) return;
+  store_->activity->bytes += bytes.size();
+  writer_->fill_in({.offset = owed.offset, .bytes = bytes}, use);
 }
 
 std::optional<Planner> HeldCopy::adopt() try {

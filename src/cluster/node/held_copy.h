@@ -24,7 +24,13 @@ struct CopyStore {
   std::shared_mutex writing;
   std::mutex reclaiming;  // No file is adopted while it is being trimmed.
   checkpoint::OpenCopies open;
+  /// An epoch that adopts a copy takes over what that is still owed.
+  std::map<checkpoint::CopyName, std::shared_ptr<checkpoint::Backlog>> backlogs;
+  std::mutex backlogs_mutex;
 };
+
+/// What is free on the store's disks, with what its old copies take. It may block.
+std::uint64_t room_for_copies(const CopyStore& store);
 
 /// One of a holder's two copies, during one epoch. Any thread may call it. Most calls block.
 ///
@@ -32,6 +38,8 @@ struct CopyStore {
 /// copy finds a disk full.
 class HeldCopy {
  public:
+  using Use = checkpoint::CopyWriter::Use;
+
   HeldCopy(std::shared_ptr<CopyStore> store, checkpoint::CopyName name);
   /// The holder's other copy, which must last as long.
   void share_disks_with(HeldCopy& other) { other_ = &other; }
@@ -43,9 +51,12 @@ class HeldCopy {
   std::uint64_t claimed_bytes() const { return claimed_bytes_; }
 
   /// Adopts or gathers the checkpoint from which the epoch begins, unless that is the job's start.
-  /// `origins` are tried after this machine's own files.
-  void begin(const checkpoint::CheckpointId& from, checkpoint::Origins origins,
+  /// `origins` are tried after this machine's own files. Unless workers will use the copy `soon`,
+  /// its optional parts are left for `fetch_the_rest`.
+  void begin(const checkpoint::CheckpointId& from, checkpoint::Origins origins, Use use,
              const std::function<void()>& after_each_part);
+  /// To be called once, after the epoch's first save.
+  void fetch_the_rest();
   /// Queues a parcel for the disk, once `begin` has returned.
   void add(const checkpoint::Parcel& parcel, std::span<const std::byte> bytes,
            const std::shared_ptr<const void>& owner);
@@ -57,6 +68,10 @@ class HeldCopy {
 
  private:
   std::optional<checkpoint::Planner> adopt();
+  std::shared_ptr<checkpoint::Backlog> take_over(std::shared_ptr<checkpoint::Backlog> gathered);
+  void fetch(const std::shared_ptr<checkpoint::Backlog>& backlog,
+             std::vector<checkpoint::Origin> origins, Use use);
+  void settle(Use use, const checkpoint::Owed& owed, std::span<const std::byte> bytes);
   bool write(std::span<const checkpoint::Write> run);
   void reserve_for(const checkpoint::Write& last);
   std::uint64_t wanted_bytes() const;
@@ -77,6 +92,7 @@ class HeldCopy {
   HeldCopy* other_ = nullptr;
   std::atomic<std::uint64_t> claimed_bytes_ = 0, gathered_bytes_ = 0, optional_bytes_ = 0;
   std::atomic<bool> takes_optional_ = true, has_holes_ = false;
+  std::function<void()> the_rest_;
 
   std::mutex planning_;
   std::optional<checkpoint::Planner> planner_;

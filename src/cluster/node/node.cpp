@@ -26,6 +26,7 @@
 #include "cluster/node/workers/worker.h"
 #include "cluster/protocol/machine.h"
 #include "cluster/protocol/timing.h"
+#include "runtime/memory_limit.h"
 
 namespace tessel::node {
 namespace {
@@ -267,9 +268,24 @@ class Node {
       if (led && !leads) directory_.stop_beating();
       return nullptr;
     });
+    measure_room();
     heed_directory([this] {
       reading_mark_ = false;
       if (!status_) disk_.mend();
+    });
+  }
+
+  void measure_room() {
+    const auto& job = machine_.member().job();
+    if (!job || !job->saves) return;
+    const int workers = (job->processes + job->machines - 1) / job->machines;
+    mark_reader_.run([this, workers]() -> net::Callback {
+      std::int64_t memory = runtime::memory_limit();
+      if (const auto each = runtime::process_memory_limit())
+        memory = std::min(memory / workers, *each) * workers;
+      return [this, room = protocol::Needs{room_for_copies(*copies_), std::uint64_t(memory)}] {
+        crew_.note_room(room);
+      };
     });
   }
 

@@ -21,7 +21,8 @@ Coordinator::Coordinator(Messenger& messenger, Takeover takeover)
       arrivals_{takeover.expected},
       iteration_(takeover.iteration),
       furthest_saved_(takeover.saved.iteration),
-      archiving_(takeover.archiving) {
+      archiving_(takeover.archiving),
+      needs_(takeover.needs) {
   const std::optional<Record>& record = takeover.hard_state.record;
   occasion_ = takeover.predecessor             ? Occasion::succession
               : record && record->revision > 0 ? Occasion::restart
@@ -29,6 +30,7 @@ Coordinator::Coordinator(Messenger& messenger, Takeover takeover)
   record_ = record;
   clients_.note(takeover.saved);
   note_archive(job_.archived);
+  pacer_.recall(takeover.failures_s);
   if (takeover.predecessor && takeover.predecessor->failure) {
     last_loss_ = now_;
     pacer_.note_failure(0);
@@ -295,12 +297,14 @@ Heartbeat Coordinator::make_heartbeat() const {
           .muster = phase ? phase->muster : Muster{},
           .reception = job_.reception,
           .has_crash = phase && phase->crash,
-          .is_stopping = stopping_since_ || last_notice_ || is_over()};
+          .is_stopping = stopping_since_ || last_notice_ || is_over(),
+          .needs = needs_};
 }
 
 void Coordinator::heartbeat() {
   const Heartbeat heartbeat = make_heartbeat();
   Heartbeat for_heirs = heartbeat;
+  for_heirs.failures_s = pacer_.failures(double(now_) / ticks::second);
   std::set<Peer> heirs;
   if (const Leader* epoch = leader()) {
     for (int seat : epoch->roster().heirs()) heirs.insert(epoch->roster().seats.at(seat).peer);

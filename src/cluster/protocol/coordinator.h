@@ -44,6 +44,8 @@ struct Takeover {
   std::int64_t iteration = 0;
   Witness saved;
   Archiving archiving;
+  Needs needs;
+  std::vector<double> failures_s;
 };
 
 /// Watches the nodes that follow it, gathers their promises for an epoch, and does so again after
@@ -179,6 +181,7 @@ class Coordinator {
     int kills = 0;            // Of its workers, in that time.
     int blame = 0;            // How many broken links it has been an end of.
     int suspicion = 0;        // That it is broken, or its link to the workers' network.
+    bool is_named_as_small = false;
   };
 
   // Each is null in the other phases.
@@ -213,6 +216,9 @@ class Coordinator {
   bool has_waited_enough(const Preparing& phase) const;
   bool expects_absentees() const;
   Circumstances circumstances() const;
+  /// What it lacks to take a holder's place, or nothing.
+  std::string shortfall_of(const Follower& follower) const;
+  void watch_spares(const Leading& phase);
   int suspicion_of(const Follower& follower) const;
   void try_to_lead(Preparing& phase, bool client_agrees = false);
   bool pardon(const Preparing& phase);
@@ -302,6 +308,7 @@ class Coordinator {
   // What outlasts an epoch.
   std::int64_t iteration_ = 0, furthest_saved_ = 0;
   Archiving archiving_;
+  Needs needs_;
   Pacer pacer_;
   CrashLoopDetector crash_loops_;
   Stragglers stragglers_;

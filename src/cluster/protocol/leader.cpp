@@ -46,6 +46,7 @@ void Leader::hear(const Peer& child, Report report) {
       return;
     case Milestone::stored:
       pace_ = all->pace;
+      if (all->iteration > origin().iteration) needs_ = all->needs;
       if (!saved_ && origin().iteration == 0) announce(all->needs);
       if (!last_commit_) commit(all->iteration);
       return;

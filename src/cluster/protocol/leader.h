@@ -35,6 +35,8 @@ class Leader {
   void tick(std::int64_t reached, bool disks_work);
   /// Brings the next save forward, to the end of the current iteration. See pacing.h.
   void hasten();
+  /// Nothing until the epoch has made a new save.
+  const std::optional<Needs>& needs() const { return needs_; }
   /// Makes one more save if the workers come to it, archives the latest, and then is `stopped`.
   void stop();
   /// The machines are about to be taken away, so a stop waits less for the workers.
@@ -96,6 +98,7 @@ class Leader {
   std::int64_t reached_ = 0, since_iteration_ = 0, iteration_took_ = 0;
   std::optional<int> stopping_for_;
   int last_save_stuck_for_ = 0, stop_patience_ = ticks::longest_last_save;
+  std::optional<Needs> needs_;
   bool last_commit_ = false, is_archiving_ = false;
 };
 

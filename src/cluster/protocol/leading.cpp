@@ -70,6 +70,7 @@ void Coordinator::tick(Leading& phase) {
   if (leading() && !awaits_client) watch_for_stall(phase);
   if (leading() && now_ % ticks::second == 0) watch_for_hangs(phase);
   if (leading() && now_ % ticks::second == 0) watch_for_stragglers(phase);
+  if (leading()) watch_spares(phase);
 }
 
 void Coordinator::note_iteration(Leading& phase, std::int64_t reached) {

@@ -243,7 +243,9 @@ void Machine::coordinate(JobTerms job, std::uint32_t term) {
                     .predecessor = predecessor_,
                     .iteration = last_heartbeat_.iteration,
                     .saved = {last_heartbeat_.saved, 0, last_heartbeat_.claim.generation},
-                    .archiving = last_heartbeat_.archiving};
+                    .archiving = last_heartbeat_.archiving,
+                    .needs = last_heartbeat_.needs,
+                    .failures_s = last_heartbeat_.failures_s};
   takeover.saved.include(member_.saved());
   takeover.iteration = std::max(takeover.iteration, takeover.saved.iteration);
   takeover.job = std::move(job);

@@ -49,7 +49,7 @@ void Member::leave() {
 
 HeartbeatReply Member::answer(const Heartbeat& heartbeat) {
   world_.crew.note_reception(heartbeat.reception);
-  if (phase_ != Phase::seated) return {};
+  if (phase_ != Phase::seated) return {.room = holder_ ? std::nullopt : world_.crew.room()};
   if (heartbeat.has_crash) doubt_.reset();
   world_.crew.forget_lines(heartbeat.logged_lines);
   world_.crew.note_lines_out(heartbeat.printed_lines);
@@ -60,7 +60,8 @@ HeartbeatReply Member::answer(const Heartbeat& heartbeat) {
           world_.crew.awaited_ranks(),
           world_.crew.health(),
           world_.crew.blocked_s(),
-          world_.crew.lacks_copies()};
+          world_.crew.lacks_copies(),
+          roster_.is_spare(seat_) ? world_.crew.room() : std::nullopt};
 }
 
 void Member::obey(const Order& order) {

@@ -75,6 +75,12 @@ struct Archiving {
   TESSEL_FIELDS(age, proven)
 };
 
+/// What a machine needs for the job, as far as its last save shows. A recovery needs no more.
+struct Needs {
+  std::uint64_t scratch_bytes = 0, memory_bytes = 0;
+  TESSEL_FIELDS(scratch_bytes, memory_bytes)
+};
+
 struct Heartbeat {
   Claim claim;
   std::int64_t iteration = 0, saved = 0, logged_lines = 0, printed_lines = 0;
@@ -87,8 +93,10 @@ struct Heartbeat {
   Recipient reception;     // As in `JobTerms`.
   bool has_crash = false;  // It waits for the lines before that, so trouble must end no worker.
   bool is_stopping = false;
+  Needs needs;
+  std::vector<double> failures_s;  // For the heirs, from `Pacer::failures`.
   TESSEL_FIELDS(claim, iteration, saved, logged_lines, printed_lines, probe, computing, followers,
-                newcomers, archiving, muster, reception, has_crash, is_stopping)
+                newcomers, archiving, muster, reception, has_crash, is_stopping, needs, failures_s)
 };
 /// A node's answer to a heartbeat.
 struct HeartbeatReply {
@@ -99,7 +107,8 @@ struct HeartbeatReply {
   std::optional<Health> health;
   int blocked_s = 0;          // As in `Crew`.
   bool lacks_copies = false;  // Likewise.
-  TESSEL_FIELDS(epoch, iteration, idle, awaited, health, blocked_s, lacks_copies)
+  std::optional<Needs> room;  // What it could give the job. A holder does not say.
+  TESSEL_FIELDS(epoch, iteration, idle, awaited, health, blocked_s, lacks_copies, room)
 };
 /// The sender's machine is about to be taken away. The coordinator sends `End` when it may go.
 struct Leaving {
@@ -227,12 +236,6 @@ struct Locate {
 };
 
 enum class Milestone : std::uint8_t { accepted, listening, running, stored, recorded, held };
-
-/// What a machine needs for the job, as far as its last save shows. A recovery needs no more.
-struct Needs {
-  std::uint64_t scratch_bytes = 0, memory_bytes = 0;
-  TESSEL_FIELDS(scratch_bytes, memory_bytes)
-};
 
 /// The sender and all below it have reached `stage`.
 struct Report {

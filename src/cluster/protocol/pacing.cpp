@@ -49,7 +49,15 @@ double Pacer::Recent::median_with(std::vector<double> more) const {
 
 void Pacer::note_failure(double now_s) {
   remember(failures_s_, now_s);
-  ramp_ = 1;
+  // Once Young's interval is known, and has let an epoch get on, earlier saves would only cost.
+  constexpr int kEnoughSaves = 4;
+  if (std::exchange(saves_since_failure_, 0) < kEnoughSaves || failures_s_.size() < 3) ramp_ = 1;
+}
+
+std::vector<double> Pacer::failures(double now_s) const {
+  std::vector<double> times_s(failures_s_.begin(), failures_s_.end());
+  for (double& time_s : times_s) time_s -= now_s;
+  return times_s;
 }
 
 void Pacer::note_swap() {
@@ -63,6 +71,7 @@ Gate Pacer::first_gate() {
 
 Gate Pacer::next_gate(const Gate& last, std::int64_t saved, const Pace& pace, double now_s) {
   learn(pace);
+  ++saves_since_failure_;
   const std::int64_t safe = longest_safe_interval(saved, now_s);
   const std::int64_t interval = std::min({cheapest_interval(pace), safe, ramp_});
   return gate_for(saved, std::max(interval, last.limit - saved), safe);

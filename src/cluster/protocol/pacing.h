@@ -47,6 +47,11 @@ class Pacer {
  public:
   /// An epoch has failed. `now_s` is on any clock that the caller keeps to.
   void note_failure(double now_s);
+  /// The times of the last few, from `now_s`. A successor starts its clock at 0, and recalls them.
+  std::vector<double> failures(double now_s) const;
+  void recall(const std::vector<double>& failures_s) {
+    failures_s_.assign(failures_s.begin(), failures_s.end());
+  }
   /// A slow machine is being replaced, so saves will not take as long as they did.
   void note_swap();
   /// Before the first save of a job that starts from nothing.
@@ -85,6 +90,7 @@ class Pacer {
   Recent stopped_s_;   // A save for which they stand throughout.
   std::deque<double> failures_s_;
   std::int64_t ramp_ = kMaxUnsavedIterations;  // 1 after a failure, and doubled at each save.
+  int saves_since_failure_ = 0;
 };
 
 }  // namespace tessel::protocol

@@ -101,7 +101,9 @@ Circumstances Coordinator::circumstances() const {
 int Coordinator::suspicion_of(const Follower& follower) const {
   if (follower.profile.is_leaving) return INT_MAX;
   const int repeats = std::max(follower.troubles - 1, 0) + std::max(follower.kills - 2, 0);
-  return 3 * (follower.suspicion + repeats) + stragglers_.suspicion_of(follower.profile.peer, now_);
+  const int smallness = shortfall_of(follower).empty() ? 0 : 5;
+  return 3 * (follower.suspicion + repeats) + smallness +
+         stragglers_.suspicion_of(follower.profile.peer, now_);
 }
 
 void Coordinator::try_to_lead(Preparing& phase, bool client_agrees) {

@@ -93,6 +93,8 @@ class Crew {
   /// Whether a file of its copies was removed and is not written anew yet, as of its last look.
   virtual bool lacks_copies() = 0;
   virtual Needs needs() { return {}; }
+  /// The scratch and memory that the machine has for the job, if that is known. In any phase.
+  virtual std::optional<Needs> room() = 0;
   /// Nothing in the first seconds of an epoch.
   virtual std::optional<Health> health() = 0;
 };

@@ -20,6 +20,7 @@ struct Workshop {
   std::map<std::pair<Epoch, int>, FakeCrew*> seats;
   std::set<std::pair<int, int>> data_cuts;  // Hosts whose nodes can talk, but not their workers.
   std::set<int> walled;                     // Hosts that take no connection for copies.
+  std::set<int> small;                      // Hosts that say that they lack the room for a share.
   std::set<int> unable;                     // Hosts whose workers cannot load, as without an input.
   bool has_wild_pace = false;  // Saves are said to cost anything, so that all intervals are tried.
   std::set<int> sick;          // Hosts whose workers crash soon after they start.
@@ -57,6 +58,10 @@ class FakeCrew final : public protocol::Crew {
   void forget_lines(std::int64_t logged) override;
   void close() override { epoch_.reset(); }
   std::int64_t iteration() override { return epoch_ ? epoch_->image.checkpoint.iteration : 0; }
+  protocol::Needs needs() override { return {2, 2}; }
+  std::optional<protocol::Needs> room() override {
+    return protocol::Needs{2, 2 - workshop_.small.count(process_.host())};
+  }
   bool was_idle() override;
   std::vector<int> awaited_ranks() override;
   int blocked_s() override;

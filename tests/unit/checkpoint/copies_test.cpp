@@ -27,6 +27,13 @@ struct Value {
 };
 using State = std::map<int, std::map<std::uint64_t, Value>>;  // By tile and key.
 
+bool is_optional_and_damaged(const job::SavedImage::Piece& piece) try {
+  if (job::is_optional(piece.key)) piece.read_all();
+  return false;
+} catch (const WorldError&) {
+  return true;
+}
+
 /// A node that copies each parcel at once, so that a ring never waits.
 struct Planning final : Stager::Node {
   bool has_room_for(std::uint64_t) override { return has_room; }
@@ -118,12 +125,16 @@ class Copies : public testing::Test {
     const CheckpointId checkpoint{name_.epoch, iteration};
     const TemporaryDirectory elsewhere;
     CopyWriter writer(elsewhere.path / "gathered");
-    gather(
+    const Gathered gathered = gather(
         checkpoint, name_.tiles, origins,
         [&](const Write& write) {
           writer.write({&write, 1});
         },
         [] {});
+    fetch_now(*gathered.backlog, checkpoint, origins.nearest, [&](const Owed& owed, auto bytes) {
+      EXPECT_TRUE(gathered.planner.still_lists(owed.parcel, owed.offset));
+      writer.fill_in({.offset = owed.offset, .bytes = bytes}, CopyWriter::Use::soon);
+    });
     expect_to_read(checkpoint, expected, elsewhere.path / "gathered");
   }
 
@@ -149,8 +160,10 @@ class Copies : public testing::Test {
   void expect_to_read(const CheckpointId& checkpoint, const State& expected,
                       const std::filesystem::path& copy) {
     for (const auto& image : Stager({}, -1, 0).load(read_copy(copy), checkpoint, {0, 4})) {
-      ASSERT_EQ(image.pieces.size(), expected.at(image.tile).size());
-      for (const auto& [key, bytes, open] : image.pieces) {
+      std::vector<job::SavedImage::Piece> pieces = image.pieces;
+      std::erase_if(pieces, is_optional_and_damaged);
+      ASSERT_EQ(pieces.size(), expected.at(image.tile).size());
+      for (const auto& [key, bytes, open] : pieces) {
         std::string text(bytes, '\0');
         const ByteSource source = open();
         for (std::size_t at = 0, step; at < bytes; at += step) {

@@ -163,5 +163,16 @@ TEST(Pacer, FrequentFailuresShortenTheIntervalUntilTheyCease) {
   EXPECT_EQ(job.settled_interval(), 50);
 }
 
+TEST(Pacer, KeepsToYoungsIntervalAfterAFailureUnlessThatLetsNoEpochSave) {
+  PacedJob job{{0.01, 0.5}};
+  for (int failures = 0; failures < 3; ++failures) {
+    for (const double end_s = job.now_s + 100; job.now_s < end_s;) job.saves(1);
+    job.fail();
+  }
+  EXPECT_GT(job.gate.next_save - job.gate.saved, 5);
+  job.fail();
+  EXPECT_EQ(job.gate.next_save - job.gate.saved, 1);
+}
+
 }  // namespace
 }  // namespace tessel::protocol
