@@ -24,10 +24,15 @@ Executor::Executor(Worker& worker) : worker_(worker), instances_(worker.instance
 
 void Executor::run(Meter& meter) try {
   Progress& progress = worker_.progress;
+  job::Whereabouts* const whereabouts = worker_.host.whereabouts();
   while (progress.next.value < worker_.plan.steps.size() &&
          !(worker_.job.survey && progress.iterations > 0)) {
     const plan::StepId step = progress.next;
     const std::int64_t iterations = progress.iterations;
+    if (whereabouts != nullptr) {
+      whereabouts->step.store(step.value, std::memory_order_relaxed);
+      whereabouts->moment.store(progress.moment + 1, std::memory_order_relaxed);
+    }
     const bool timed = meter.times(step);
     if (timed) meter.start_step();
     if (std::holds_alternative<plan::Sweep>(worker_.plan.steps[step].action))

@@ -58,6 +58,17 @@ void locate(const plan::Plan& plan, const plan::Step& step, job::StepProfile& pr
 
 }  // namespace
 
+std::vector<std::string> lines_of_steps(const plan::Plan& plan) {
+  std::vector<std::string> lines;
+  for (const plan::Step& step : plan.steps) {
+    job::StepProfile place;
+    locate(plan, step, place);
+    lines.push_back(place.lines.empty() ? ""
+                                        : place.file + ":" + std::to_string(place.lines.front()));
+  }
+  return lines;
+}
+
 Meter::Meter(Worker& worker, Clock::time_point start)
     : worker_(worker),
       start_(start),

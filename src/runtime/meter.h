@@ -10,6 +10,9 @@
 
 namespace tessel::runtime {
 
+/// For each step its first line, as "file:12", or nothing if it has none.
+std::vector<std::string> lines_of_steps(const plan::Plan& plan);
+
 /// Measures a worker's run, for the job's summary and profile.
 class Meter {
  public:

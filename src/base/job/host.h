@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -76,6 +77,12 @@ struct SavedImage {
   std::vector<Piece> pieces;
 };
 
+/// The step of the plan that a worker is in, in memory that another process may watch.
+struct Whereabouts {
+  std::atomic<std::int64_t> moment;  // Counts the steps that it has begun.
+  std::atomic<std::uint32_t> step;
+};
+
 /// What a worker asks of whoever started it: the `tessel run` of a local job, or a node.
 class Host {
  public:
@@ -115,6 +122,9 @@ class Host {
 
   /// Only a resident job has one.
   virtual Caller* caller() { return nullptr; }
+
+  /// Null if nobody watches.
+  virtual Whereabouts* whereabouts() { return nullptr; }
 
   /// This worker's machine, for messages.
   virtual std::string machine() const { return "this machine"; }

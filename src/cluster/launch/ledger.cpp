@@ -10,6 +10,12 @@
 #include "base/stored_format.h"
 #include "cluster/net/keys.h"
 
+namespace tessel::protocol {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stall, first_rank, end_rank, line, seconds, waits)
+
+}  // namespace tessel::protocol
+
 namespace tessel::launch {
 namespace {
 
@@ -70,7 +76,7 @@ std::optional<off_t> locked_length(const OwnFolder& folder, off_t byte) {
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunState, state, iteration, saved, at_stake, first_event, events,
-                                   life, host, boot, pid, workers)
+                                   life, host, boot, pid, workers, stalls)
 
 bool is_named(const OwnFolder& folder, const char* name, const FileDescriptor& file) {
   struct stat named, open;

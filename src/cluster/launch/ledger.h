@@ -56,7 +56,8 @@ struct RunState {
   std::string life;              // New whenever the directory is given to another job.
   std::string host, boot;
   int pid = 0;
-  std::vector<int> workers;  // Their process ids, in a local run.
+  std::vector<int> workers;             // Their process ids, in a local run.
+  std::vector<protocol::Stall> stalls;  // Of those.
 };
 
 /// Whether `name` in the folder still leads to this open file.

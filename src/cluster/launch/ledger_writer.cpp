@@ -132,6 +132,10 @@ void LedgerWriter::workers(std::vector<int> pids) {
   write_state();
 }
 
+void LedgerWriter::stalls(const std::vector<protocol::Stall>& stalls) {
+  if (std::exchange(state_.stalls, stalls) != stalls) write_state();
+}
+
 void LedgerWriter::add_end(const Outcome& outcome, Durability durability) const {
   const life::Book& book = ledger_->book();
   if (outcome.status != ExitStatus::done) {

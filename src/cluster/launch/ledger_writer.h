@@ -21,6 +21,7 @@ class LedgerWriter {
   void lost_lines(std::int64_t count);
   void progress(std::int64_t iteration, std::int64_t saved);
   void workers(std::vector<int> pids);
+  void stalls(const std::vector<protocol::Stall>& stalls);
   /// These two make the whole log, and then the end, survive a power cut, or say that they could
   /// not. A job without checkpoints has ended only with `end`.
   bool settle_log();

@@ -16,6 +16,7 @@
 #include "cluster/launch/restart/tiles.h"
 #include "cluster/node/spawning/cores.h"
 #include "cluster/node/spawning/supervisor.h"
+#include "cluster/node/stall_watch.h"
 #include "cluster/node/workers/board.h"
 #include "comm/transport/shared_memory.h"
 #include "runtime/run.h"
@@ -41,7 +42,7 @@ void give_rank_0_time(transport::Endpoint& endpoint) {
 class LocalHost final : public job::Host {
  public:
   LocalHost(const node::WorkerStart& start, job::Caller* caller, std::filesystem::path directory,
-            const job::Job& job, const RestartPoints* points)
+            const job::Job& job, const RestartPoints* points, job::Whereabouts& whereabouts)
       : rank_(start.index),
         channel_(start.channel.get()),
         last_line_(*start.last_line),
@@ -49,7 +50,8 @@ class LocalHost final : public job::Host {
         directory_(std::move(directory)),
         tiles_(tiles_of_worker(rank_, job.processes, job.tiles)),
         workers_(job.processes),
-        points_(points) {}
+        points_(points),
+        whereabouts_(whereabouts) {}
 
   std::optional<std::vector<job::SavedImage>> restore() override {
     if (!points_ || points_->latest().iteration == 0) return std::nullopt;
@@ -58,6 +60,7 @@ class LocalHost final : public job::Host {
   bool takes_snapshots() const override { return points_ != nullptr; }
   bool saves() const override { return false; }
   void running(std::int64_t) override {}
+  job::Whereabouts* whereabouts() override { return caller_ ? nullptr : &whereabouts_; }
   job::Caller* caller() override { return caller_; }
 
   bool lists_inputs() const override { return !directory_.empty() && !caller_; }
@@ -142,6 +145,7 @@ class LocalHost final : public job::Host {
   checkpoint::TileRun tiles_;
   int workers_;
   const RestartPoints* points_;
+  job::Whereabouts& whereabouts_;
   std::optional<TileWriter> tile_writer_;
   std::string last_folder_;
   std::chrono::steady_clock::time_point next_report_;
@@ -164,6 +168,7 @@ class Activities {
   Activities(const Activities&) = delete;
   ~Activities() { ::munmap(all_.data(), all_.size_bytes()); }
 
+  std::span<node::Board::Vitals> all() const { return all_; }
   void note_waiting(int worker) const { all_[worker].note_waiting(); }
   void note_end(int worker) const { all_[worker].note_end(); }
   bool are_all_idle() const { return std::ranges::all_of(all_, &Vitals::is_waiting); }
@@ -211,6 +216,9 @@ class LocalRun {
     }
     waits_.push_back(loop_.every(10s, [this] { outputs_.tick(); }));
     if (!request.job_folder) return;
+    waits_.push_back(loop_.every(1s, [this, watch = node::StallWatch()]() mutable {
+      writer_.stalls(watch.look(0, activities_.all(), [this] { return job_.executable.plan; }));
+    }));
     waits_.push_back(
         loop_.every(200ms, [this, run = request.run, book = node::book_in(request.job_folder)] {
           if (const auto facts = book.state_if_readable(); facts && facts->is_stop_asked(run))
@@ -250,7 +258,8 @@ class LocalRun {
     const auto note_wait = [&](double, int) { activities_.note_waiting(start.index); };
     transport::Endpoint endpoint(memory_, transport::Placement::even(job_.processes),
                                  Rank(start.index), {.while_waiting = note_wait});
-    LocalHost host(start, caller.get(), directory_, job_, points_.get());
+    LocalHost host(start, caller.get(), directory_, job_, points_.get(),
+                   activities_.all()[start.index].whereabouts);
     try {
       runtime::run(job_, endpoint, host);
       activities_.note_end(start.index);

@@ -32,8 +32,8 @@ protocol::Status recorded_status(const Ledger& ledger) {
   if (!ledger.has_keeper()) {
     status.state = JobState::stopped;
   } else if (!run.workers.empty()) {
-    auto& machine = status.machines.emplace_back(
-        protocol::Status::Machine{.name = run.host, .pid = run.pid, .coordinator = true});
+    auto& machine = status.machines.emplace_back(protocol::Status::Machine{
+        .name = run.host, .pid = run.pid, .coordinator = true, .stalls = run.stalls});
     for (const int pid : run.workers) machine.workers.push_back({int(machine.workers.size()), pid});
   } else if (run.state != JobState::starting) {
     status.state = JobState::paused;
@@ -105,6 +105,12 @@ Json health_json(const protocol::Health& health) {
 Json machine_json(const protocol::Status::Machine& machine) {
   Json workers = Json::array();
   for (const auto& [rank, pid] : machine.workers) workers.push_back({{"rank", rank}, {"pid", pid}});
+  for (const protocol::Stall& stall : machine.stalls) {
+    for (Json& worker : workers)
+      if (stall.first_rank <= worker["rank"] && worker["rank"] < stall.end_rank)
+        worker["stalled"] = {
+            {"line", stall.line}, {"seconds", stall.seconds}, {"waits", stall.waits}};
+  }
   return {{"name", machine.name},
           {"pid", machine.pid},
           {"scratch", machine.scratch},
@@ -114,6 +120,26 @@ Json machine_json(const protocol::Status::Machine& machine) {
           {"slow", machine.slowness ? name_of(machine.slowness->resource) : ""},
           {"evidence", machine.slowness ? machine.slowness->evidence : ""},
           {"gauges", machine.health ? health_json(*machine.health) : Json::object()}};
+}
+
+/// A line for each run of workers that are stalled alike.
+std::string stalls_text(const Json& workers) {
+  std::string text;
+  for (auto first = workers.begin(), end = first; first != workers.end(); first = end) {
+    const Json stall = first->value("stalled", Json());
+    end = std::find_if(first, workers.end(),
+                       [&](const Json& one) { return one.value("stalled", Json()) != stall; });
+    if (stall.is_null()) continue;
+    const int rank = first->at("rank");
+    const std::string line = stall["line"];
+    text += fmt::format("    {}: {} for {} s{}\n",
+                        end - first > 1
+                            ? fmt::format("workers {} to {}", rank, rank + (end - first) - 1)
+                            : fmt::format("worker {}", rank),
+                        stall["waits"] ? "waiting" : "busy", stall["seconds"].dump(),
+                        line.empty() ? "" : " at " + line);
+  }
+  return text;
 }
 
 std::string forgetful_stop() {
@@ -194,6 +220,7 @@ std::string status_text(const Json& status) {
         workers ? fmt::format("{} worker{}", workers, workers > 1 ? "s" : "") : "idle",
         machine["coordinator"] ? "coordinator" : "", machine.value("scratch", ""));
     if (machine["slow"] != "") text += fmt::format("    slow: {}\n", machine.value("evidence", ""));
+    text += stalls_text(machine["workers"]);
   }
   for (const std::string name : status["joining"]) text += fmt::format("  {:<16} joining\n", name);
   return text;

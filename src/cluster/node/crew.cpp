@@ -226,6 +226,7 @@ void Crew::tick() {
   if (++epoch_->ticks % protocol::ticks::look_at_copies == 0 && epoch_->copier)
     epoch_->copier->look_at_copies();
   watch_workers();
+  watch_for_stalls();
   watch_disk();
   if (epoch_) watch_archive();
 }
@@ -258,6 +259,13 @@ void Crew::watch_workers() {
   }
   epoch_->blocked_s = kSecondsPerLook * std::max(epoch_->blockage.look(pids),
                                                  epoch_->blockage.look_for_idlers(awaited));
+}
+
+void Crew::watch_for_stalls() {
+  if (!epoch_->workers || epoch_->ticks % protocol::ticks::second != 0) return;
+  epoch_->stalls = epoch_->stall_watch.look(
+      rank_of(0), {&epoch_->board->vitals(0), std::size_t(count())},
+      [this] { return encoding::decode<job::Job>(epoch_->job.payload).value().executable.plan; });
 }
 
 void Crew::watch_disk() {

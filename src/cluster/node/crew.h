@@ -8,6 +8,7 @@
 #include "cluster/node/node.h"
 #include "cluster/node/spawning/cores.h"
 #include "cluster/node/spawning/supervisor.h"
+#include "cluster/node/stall_watch.h"
 #include "cluster/node/workers/board.h"
 #include "cluster/protocol/member.h"
 
@@ -58,6 +59,7 @@ class Crew final : public protocol::Crew {
   std::optional<protocol::Needs> room() override { return room_; }
   bool was_idle() override;
   std::vector<int> awaited_ranks() override;
+  std::vector<protocol::Stall> stalls() override { return epoch_->stalls; }
   int blocked_s() override { return epoch_->blocked_s; }
   bool lacks_copies() override { return epoch_->copier && epoch_->copier->lacks_copies(); }
   std::optional<protocol::Health> health() override { return epoch_->gauges.health(); }
@@ -81,6 +83,8 @@ class Crew final : public protocol::Crew {
     std::uint64_t archive_reads = 0;  // At the last tick.
     int archive_silence = 0;
     Blockage blockage;
+    StallWatch stall_watch;
+    std::vector<protocol::Stall> stalls;
     std::int64_t ticks = 0, iteration_at_look = 0;
     int blocked_s = 0;
   };
@@ -92,6 +96,7 @@ class Crew final : public protocol::Crew {
   void flush_lines();
   void fail(protocol::Fault::Kind kind, std::string text);
   void watch_workers();
+  void watch_for_stalls();
   void watch_disk();
   void watch_archive();
   collectives::Run ranks() const { return epoch_->roster.ranks_of(epoch_->seat); }

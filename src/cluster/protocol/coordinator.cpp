@@ -370,7 +370,8 @@ Status Coordinator::status() const {
          .pid = profile.pid,
          .coordinator = peer == self_,
          .workers = leader() ? leader()->workers_of(peer) : std::vector<Status::Worker>(),
-         .health = follower.reply.health});
+         .health = follower.reply.health,
+         .stalls = follower.reply.stalls});
     if (const Slowness* slowness = stragglers_.slowness_of(peer, now_))
       status.machines.back().slowness = *slowness;
   }

@@ -61,7 +61,8 @@ HeartbeatReply Member::answer(const Heartbeat& heartbeat) {
           world_.crew.health(),
           world_.crew.blocked_s(),
           world_.crew.lacks_copies(),
-          roster_.is_spare(seat_) ? world_.crew.room() : std::nullopt};
+          roster_.is_spare(seat_) ? world_.crew.room() : std::nullopt,
+          world_.crew.stalls()};
 }
 
 void Member::obey(const Order& order) {

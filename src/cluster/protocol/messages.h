@@ -108,7 +108,8 @@ struct HeartbeatReply {
   int blocked_s = 0;          // As in `Crew`.
   bool lacks_copies = false;  // Likewise.
   std::optional<Needs> room;  // What it could give the job. A holder does not say.
-  TESSEL_FIELDS(epoch, iteration, idle, awaited, health, blocked_s, lacks_copies, room)
+  std::vector<Stall> stalls;
+  TESSEL_FIELDS(epoch, iteration, idle, awaited, health, blocked_s, lacks_copies, room, stalls)
 };
 /// The sender's machine is about to be taken away. The coordinator sends `End` when it may go.
 struct Leaving {

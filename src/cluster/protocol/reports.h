@@ -103,6 +103,16 @@ enum class JobState : std::uint8_t {
   failed,
 };
 
+/// Some consecutive workers have been on one line of the program for a while.
+struct Stall {
+  int first_rank = 0, end_rank = 0;
+  std::string line;
+  int seconds = 0;
+  bool waits = false;  // For other workers, or for a save.
+  bool operator==(const Stall&) const = default;
+  TESSEL_FIELDS(first_rank, end_rank, line, seconds, waits)
+};
+
 struct Status {
   struct Worker {
     int rank = 0, pid = 0;
@@ -115,7 +125,8 @@ struct Status {
     std::vector<Worker> workers;  // None on a spare.
     std::optional<Health> health;
     std::optional<Slowness> slowness;
-    TESSEL_FIELDS(name, scratch, address, pid, coordinator, workers, health, slowness)
+    std::vector<Stall> stalls;
+    TESSEL_FIELDS(name, scratch, address, pid, coordinator, workers, health, slowness, stalls)
   };
   JobState state = JobState::starting;
   std::string reason;  // Why it is paused.

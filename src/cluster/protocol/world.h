@@ -92,6 +92,7 @@ class Crew {
   virtual int blocked_s() = 0;
   /// Whether a file of its copies was removed and is not written anew yet, as of its last look.
   virtual bool lacks_copies() = 0;
+  virtual std::vector<Stall> stalls() { return {}; }
   virtual Needs needs() { return {}; }
   /// The scratch and memory that the machine has for the job, if that is known. In any phase.
   virtual std::optional<Needs> room() = 0;

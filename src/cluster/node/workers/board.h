@@ -31,6 +31,7 @@ class Board {
     std::atomic<std::int64_t> iteration;
     std::atomic<std::int64_t> last_waiting_ns;  // When it last found itself in a long wait.
     std::atomic<int> awaited_rank;
+    job::Whereabouts whereabouts;
     std::atomic<std::uint64_t> peak_memory_bytes;  // At its last snapshot.
     std::atomic<std::uint32_t> parcels;  // That it has posted, and the node has not taken.
     std::atomic<std::uint32_t>

@@ -36,6 +36,7 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   bool may_go_back() const override { return order_.accept_older; }
   job::Outlet* outlet() override;
   files::Lender* lender() override;
+  job::Whereabouts* whereabouts() override { return &vitals_.whereabouts; }
   std::string machine() const override { return order_.machine; }
   bool saves() const override { return order_.saves; }
   void running(std::int64_t iteration) override;

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "cluster/node/workers/board.h"
+#include "cluster/protocol/reports.h"
+
+namespace tessel::node {
+
+/// Finds the workers that have been in one step for some seconds, for `tessel status`.
+class StallWatch {
+ public:
+  /// To be called each second, with the same workers in the order of their ranks. `plan` gives the
+  /// job's, encoded, and is called only once, when the first is stalled.
+  std::vector<protocol::Stall> look(int first_rank, std::span<const Board::Vitals> workers,
+                                    const std::function<std::string()>& plan);
+
+ private:
+  struct Seen {
+    std::int64_t moment = 0;
+    int seconds = 0;
+  };
+  std::vector<Seen> seen_;
+  std::vector<std::string> lines_;  // By step.
+};
+
+}  // namespace tessel::node
