@@ -50,6 +50,7 @@ class Step {
     if (state_.ticks % 10 == 0) act(does::SyncLogSoon{});
     if (state_.ticks % 10 == 0) ask_who_is_missing();
     if (state_.ticks % 20 == 0) try_revival();
+    if (state_.ticks == 50) invite_if_short();
     if (state_.vanish_at && now_ >= *state_.vanish_at) {
       state_.vanish_at = now_ + 10s;
       if (!contact_.expects_end) act(does::Vanish{});
@@ -115,6 +116,13 @@ class Step {
   }
 
   // Starting nodes.
+
+  /// The nodes that it found at its start may be only a few that an earlier run has left.
+  void invite_if_short() {
+    if (state_.launcher == Launcher::user && state_.is_attached && is_keeping() &&
+        !contact_.has_worked && contact_.followers < state_.machines)
+      act(does::InviteNodes{});
+  }
 
   void start_again(std::set<std::string> machines) {
     if (machines.empty() || !is_keeping()) return;
