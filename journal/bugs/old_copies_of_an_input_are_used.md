@@ -14,6 +14,9 @@ The submitter answers only yes or no, so the questions need not be limited to th
 - Equal sizes and dates do not prove equal contents: Lustre dates files by the second, and `cp -p` keeps a date. A stamp also has the inode and the time of the last change, which no copy keeps.
   It has the disk too, so a submitter that is the file server would have hashed every input. So a stamp now also says what it is on a machine that mounts the disk.
 
-**Cost.** One round trip for each new input outside a signed directory. A new call for each took 9 ms on a busy host, four times as long as reading a small input, so the call is kept. A submitter that is cut off costs 10 to 20 s, once in an epoch, and the job then trusts its machines' copies, as the manual says.
+**Cost.** One round trip for each new input outside a signed directory. A new call for each took 9 ms on a busy host, four times as long as reading a small input, so the call is kept.
+
+**A submitter that is away.** The job at first trusted its machines after 10 s of silence, so a cut could still give a wrong answer. Now it waits, as it does for an input that is lent.
+To spare the usual job that, the submitter puts in the job the stamps of the bound files, and of 16 in the input directory. A machine that sees one of those sees the same directory, whatever names the program computes.
 
 **Test.** `tests/files/test_old_copies.py`.

@@ -99,3 +99,23 @@ def test_so_is_a_dataset_that_lies_in_another_file(machines, change):  # noqa: F
         save("m.h5", h5py.ExternalLink("newer.h5", "m"))
     result = run(machines, 'var m: [0..100] f64\nread m from "m.h5"\nprint sum(m)')
     assert is_refused(result) if change in ("values", "link") else result.stdout == "100\n", result
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+def test_a_submitter_that_is_away_is_waited_for_unless_the_directory_is_shared(machines, is_old):  # noqa: F811
+    np.save(machines.data / "m.npy", np.zeros(100))
+    if is_old:
+        np.save(common_folder(machines) / "m.npy", np.ones(100))
+    machines.write('var m: [0..100] f64\niterate k in 0..3 {\nassert held(k) == 0\nif k == 1 { read m from "m.npy" }\n}\nprint sum(m)')
+    machines.pace.hold(1)
+    options = ["--output", "out"]
+    machines.submit(*options)
+    machines.join("ab")
+    machines.pace.wait_for(1)
+    machines.kill_submitter()
+    machines.pace.release(1)
+    if not is_old:
+        machines.pace.wait_for(2)
+    machines.start(*options)
+    result = machines.finish(None)
+    assert is_refused(result) if is_old else result.stdout == "0\n", result

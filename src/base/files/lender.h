@@ -57,8 +57,7 @@ class Lender {
   virtual Stamp stamp_of(const std::string& path) = 0;
   virtual job::Input input_at(const Location& location, Acquaintance acquaintance) = 0;
   virtual std::uint64_t hash_of(const job::Input& input, Acquaintance acquaintance) = 0;
-  /// Of an input that this machine has too. The job can do without an answer, so this is false if
-  /// the submitter is away, as it is if that has no copy, or the very same file.
+  /// Of an input that this machine has too: false if the submitter has none, or the very same file.
   virtual bool has_other_copy(const job::Input& input) = 0;
   /// Whether that other copy has the hash that `input` has.
   virtual bool is_alike(const job::Input& input, Acquaintance acquaintance) = 0;

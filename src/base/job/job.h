@@ -21,7 +21,8 @@ struct Executable {
 /// Where the job was submitted, if that may not share a file system with its machines.
 struct Submitter {
   std::vector<std::string> addresses;  // One of them takes output files, most likely the first.
-  TESSEL_FIELDS(addresses)
+  std::string inputs;                  // An encoded node::InputSample.
+  TESSEL_FIELDS(addresses, inputs)
 };
 
 /// For the paths of a job's libraries and inputs, `files::guests_on` as the submitter found them.

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <sstream>
 
+#include "base/encoding.h"
 #include "base/files/audience.h"
 #include "base/files/stage.h"
 #include "base/files/temporary.h"
 #include "cluster/node/job_directory.h"
+#include "cluster/node/submitter/sample.h"
 
 namespace tessel::launch {
 
@@ -63,6 +65,7 @@ Reception::Reception(const Request& request)
   const std::string host = net::own_host(request.machines.interface);
   const std::vector<std::uint16_t> ports = lasting_ports(request, "output");
   for (std::uint16_t port : ports) submitter_.addresses.push_back(net::Address{host, port}.text());
+  submitter_.inputs = encoding::encode(node::InputSample::of(request.job));
 
   // A program that writes nothing needs no directory to write in, so this may fail.
   files::make_output_folder(request.job.output_directory);

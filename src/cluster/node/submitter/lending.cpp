@@ -14,6 +14,7 @@
 #include "base/hash.h"
 #include "cluster/node/submitter/in_shares.h"
 #include "cluster/node/submitter/own_copies.h"
+#include "cluster/node/submitter/sample.h"
 
 namespace tessel::node {
 namespace {
@@ -148,11 +149,16 @@ bool Borrower::has_other_copy(const job::Input& input) {
   const auto is_shared = [&](const std::string& path) {
     return shares(directory_of(path)) && shares(directory_of(files::entry_of(path)));
   };
-  if (line_.is_silent() || std::ranges::all_of(question.names, is_shared)) return false;
+  if (std::ranges::all_of(question.names, is_shared)) return false;
   const std::string key = encoding::encode(question);
   if (settled_.contains(key)) return false;
-  const auto answer = ask_about_copy(question);
-  if (!answer) return false;
+  auto answer = line_.is_silent() ? std::nullopt : ask_about_copy(question);
+  if (!answer) {
+    const auto sample = encoding::decode<InputSample>(job_.submitter.inputs).value();
+    const auto is_proven = std::bind_front(&InputSample::rules_out_other_copy, &sample);
+    if (std::ranges::all_of(question.names, is_proven)) return false;
+    answer = line_.keep_trying(question);
+  }
   if (answer->kind == Answer::Kind::no) settled_.insert(key);
   return answer->kind == Answer::Kind::yes;
 }

@@ -119,7 +119,7 @@ Answer SubmitterLine::keep_trying(const Heading& heading, const Exchange& exchan
     if (const auto answer = try_once(heading, exchange)) return *answer;
     if (was_reached_) give_up += net::Clock::now() - start;  // That was work, and not absence.
   }
-  if (heading.verb == Heading::Verb::is_alike)
+  if (heading.verb == Heading::Verb::has_other_copy || heading.verb == Heading::Verb::is_alike)
     throw WorldError(fmt::format("cannot compare {} with the copy of the submitter at {}: {}",
                                  heading.location.path, addresses().front(), trouble_));
   if (heading.is_about_input())
