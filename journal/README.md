@@ -107,6 +107,7 @@ Start with [where the main job stands](the-main-job.md).
 | [Scaling at 0.1.0](scaling-at-0.1.0.md) | The runs behind the earlier page on scaling |
 | [Recovering only what was lost](recovery-in-proportion.md) | Copies are adopted where they lie; a recovery needs no more memory or scratch than the job |
 | [Keeping operators and inputs](kept-operators.md) | As pieces that any copy may lack, so the protocol is unchanged |
+| [What is left of a recovery](what-is-left-of-a-recovery.md) | Guarded parts follow in the background; survivors are not kept alive; spares are measured beforehand |
 | [A job that nobody watches](unattended-jobs.md) | Mended scratch, notice by SIGTERM, more signs of a bad machine, and a linear start |
 
 ## Growth: files and stored jobs

@@ -1,6 +1,6 @@
 # Keeping operators and inputs with the checkpoint
 
-This does what [recovery-in-proportion.md](recovery-in-proportion.md) left undone.
+This does what [recovery-in-proportion.md](recovery-in-proportion.md) left undone. [What is left of a recovery](what-is-left-of-a-recovery.md) goes on from here.
 
 ## The problem
 A checkpoint named its inputs' files, so every recovery hashed, read, sorted and placed the matrix again. With 109 million nonzeros on four workers that was 2.0 s of 4.0.

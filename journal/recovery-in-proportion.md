@@ -76,5 +76,5 @@ With `grid` on 4 processes under `ulimit -d` of 400 MB, a worker peaked at 163 M
 ## Not done
 - **The placed operator is not saved,** so a recovery still reads, sorts and places its matrix. A matrix that the program has built is also still kept sorted beside its operator, for the saves, and the ring does not help with that.
   Saving each tile's placed entries would cure both. The stager could keep them as a piece that never changes, but it must be able to write any piece again, and an operator gives its entries only to the whole team.
-- A spare's disk and memory are not compared with the job's needs before it is called on.
+- A spare's disk and memory are not compared with the job's needs before it is called on. [Now they are](what-is-left-of-a-recovery.md).
 - The simulator knows the new seating, but not adoption or reclaiming. To it a recovery still writes every copy anew.

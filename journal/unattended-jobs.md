@@ -63,3 +63,9 @@ The keeper starts nodes again only while a coordinator answers. Nodes that have 
 ## A swap whose price outran the loss
 Two of 150,000 fresh schedules (60003426 and 63022458) named a stuttering machine and never replaced it. A swap's price includes the iterations since the last save, and those grew as fast as the time lost.
 Saves every 25 iterations had hidden that. Now, once the loss is twice the cost of starting, the coordinator hastens a save, which takes them out of the price. It does not for a slow disk, where saves are the trouble.
+
+## `status`
+With 250 machines on a few cores it listed none. It went on shaking hands with every node while it waited for the coordinator, and gave up after 3 s. It now asks the coordinator first, calls few others once that has been named,
+and then waits a second more for each 16 machines. On four busy cores it listed 252 in 2.8 s.
+
+A worker stores its step's number in shared memory, and its node looks once a second. So `status` can show the line of a worker that is stuck, without a clock in the worker.
