@@ -76,6 +76,39 @@ sparse::Relation relation_of(Worker& worker, const plan::Pattern& pattern,
   return result ? std::move(*result) : sparse::Relation{shape, {}, sparse::EntryList(1)};
 }
 
+/// Adds the operands of a union of arrays that are only moved. Returns false for any other pattern.
+bool find_operands(Worker& worker, const plan::Pattern& pattern, const sparse::Shape& shape,
+                   std::vector<sparse::MergeOperand>& operands) {
+  if (pattern.kind != Kind::nonzero) {
+    int listed = 0;
+    for (const plan::Pattern& part : pattern.parts) {
+      if (!can_list(worker, part, shape.region)) continue;
+      if (pattern.kind == Kind::both && ++listed > 1) return false;
+      if (!find_operands(worker, part, shape, operands)) return false;
+    }
+    return true;
+  }
+  const Instance& instance = worker.instances[pattern.leaf.array];
+  if (instance.sparse->shape() != shape) return false;
+  const auto positions =
+      to_positions(indices_of(pattern.leaf, shape.region, worker.frame), shape.region);
+  const auto shift = positions ? sparse::KeyShift::of(shape, *positions, -1) : std::nullopt;
+  if (!shift || (shift->moves_any() && dense::echoes(instance.format.border))) return false;
+  sparse::MergeOperand operand{&instance.sparse->sorted(worker.team), *shift};
+  if (std::ranges::count(operands, operand) == 0) operands.push_back(std::move(operand));
+  return true;
+}
+
+/// None, unless the pattern's entries can be found by a merge.
+std::vector<sparse::MergeOperand> operands_to_merge(Worker& worker, const plan::Pattern& pattern,
+                                                    const sparse::Shape& shape) {
+  std::vector<sparse::MergeOperand> operands;
+  if (!find_operands(worker, pattern, shape, operands) ||
+      !can_merge(worker.team, shape, operands.size()))
+    operands.clear();
+  return operands;
+}
+
 /// One of the pattern's arrays whose keys include all its entries, or null.
 SharedArray own_array(Worker& worker, const plan::Pattern& pattern, const dense::Region& region,
                       std::optional<int> row_rank) {
@@ -129,6 +162,9 @@ std::string why_not_listed(Worker& worker, const plan::Pattern& pattern,
 
 sparse::Sorted list_entries(Worker& worker, const plan::Pattern& pattern,
                             const sparse::Shape& shape, bool with_values) {
+  if (pattern.kind == Kind::either)
+    if (const auto operands = operands_to_merge(worker, pattern, shape); !operands.empty())
+      return merge(worker.team, shape, operands, sparse::Carry::keys).keys;
   return enumerate(worker.team, relation_of(worker, pattern, shape, with_values));
 }
 
@@ -156,11 +192,27 @@ SharedArray PatternEntries::find(Worker& worker, const plan::Pattern& pattern,
   });
   if (!listed_ || listed_->shape() != shape || leaves != leaves_) {
     leaves_ = std::move(leaves);
-    const SharedArray earlier = std::exchange(
-        listed_, std::make_shared<sparse::Array>(list_entries(worker, pattern, shape, false)));
+    merged_ = operands_to_merge(worker, pattern, shape);
+    sparse::Union found = merged_.empty()
+                              ? sparse::Union{list_entries(worker, pattern, shape, false)}
+                              : merge(worker.team, shape, merged_, sparse::Carry::keys_and_values);
+    values_ = std::move(found.values);
+    const SharedArray earlier =
+        std::exchange(listed_, std::make_shared<sparse::Array>(std::move(found.keys)));
     if (earlier) listed_->has_keys_of(worker.team, *earlier);  // If so, the plans made for it last.
   }
   return listed_;
+}
+
+std::vector<Buffer> PatternEntries::take_values(const sparse::MergeOperand& operand) {
+  const auto found = std::ranges::find(merged_, operand);
+  if (found == merged_.end()) return {};
+  return std::exchange(values_[found - merged_.begin()], {});
+}
+
+void PatternEntries::drop_values() {
+  merged_.clear();
+  values_.clear();
 }
 
 }  // namespace tessel::runtime

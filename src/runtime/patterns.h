@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "data/sparse/queries/merge.h"
 #include "data/sparse/queries/patterns.h"
 #include "runtime/worker.h"
 
@@ -32,6 +33,12 @@ class PatternEntries {
   std::shared_ptr<sparse::Array> find(Worker& worker, const plan::Pattern& pattern,
                                       const dense::Region& region, std::optional<int> row_rank);
 
+  /// If the last `find` merged this operand, its values at the entries of each tile, once.
+  std::vector<Buffer> take_values(const sparse::MergeOperand& operand);
+  /// How many operands it merged, until their values are dropped.
+  std::size_t operands_merged() const { return merged_.size(); }
+  void drop_values();
+
  private:
   struct Leaf {
     std::shared_ptr<sparse::SparsityPattern> sparsity;
@@ -40,6 +47,8 @@ class PatternEntries {
     bool operator==(const Leaf&) const = default;
   };
 
+  std::vector<sparse::MergeOperand> merged_;
+  std::vector<std::vector<Buffer>> values_;  // Of each of those.
   std::vector<Leaf> leaves_;
   std::shared_ptr<sparse::Array> listed_;
 };

@@ -48,8 +48,10 @@ void Traverser::run() {
                                         step_.reduction.has_value()));
   }
   if (worker_.job.survey)
-    note_method(worker_, "visits " + std::to_string(entries_->count) + " entries where they lie");
+    note_method(worker_, "visits " + std::to_string(entries_->count) + " entries where they lie" +
+                             (pattern_.operands_merged() > 1 ? ", after one merge" : ""));
   for (std::size_t t = 0; t < tables_.size(); ++t) fill(step_.tables[t], tables_[t]);
+  pattern_.drop_values();
 
   if (!step_.reduction)
     store();
@@ -178,7 +180,7 @@ void Traverser::fill_indices(const Table& table, KeptTable& kept) const {
 }
 
 void Traverser::fill_from_sparse(const Table& table, KeptTable& kept, sparse::Array& source,
-                                 Border border) const {
+                                 Border border) {
   const std::size_t bytes = size_of(source.element());
   const sparse::Coordinates coordinates(source.shape());
   const dense::Box inside = source.shape().region.box();
@@ -187,8 +189,14 @@ void Traverser::fill_from_sparse(const Table& table, KeptTable& kept, sparse::Ar
   const auto shift =
       is_by_entry ? sparse::KeyShift::of(source.shape(), kept.positions, 1) : std::nullopt;
   constexpr sparse::Key kOutside{-1, 0};  // Which reads as zero, as a constant border must.
-  kept.buffers.resize(tiles());
   kept.addresses.clear();
+  if (shift) {
+    std::vector<Buffer> merged =
+        pattern_.take_values({&source.sorted(worker_.team), shift->back()});
+    for (const Buffer& values : merged) kept.addresses.push_back(values.data());
+    if (!merged.empty()) return kept.buffers.swap(merged);
+  }
+  kept.buffers.resize(tiles());
   sparse::look_up(worker_.team, source.sorted(worker_.team), [&](const auto& want) {
     for (int tile = 0; tile < tiles(); ++tile) {
       kept.buffers[tile].reserve(size_of_table(table, tile) * bytes);

@@ -53,8 +53,7 @@ class Traverser {
   void fill(const Table& table, KeptTable& kept);
   void start_fetching(const Table& table, KeptTable& kept, const dense::Array& source);
   void fill_indices(const Table& table, KeptTable& kept) const;
-  void fill_from_sparse(const Table& table, KeptTable& kept, sparse::Array& source,
-                        Border border) const;
+  void fill_from_sparse(const Table& table, KeptTable& kept, sparse::Array& source, Border border);
 
   void for_each_tile(const std::function<void(int thread, std::int64_t tile)>& work);
   std::vector<std::vector<std::size_t>> chunks_at_hand() const;

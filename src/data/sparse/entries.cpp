@@ -52,6 +52,12 @@ std::optional<KeyShift> KeyShift::of(const Shape& shape, const dense::Affine& po
   return shift;
 }
 
+KeyShift KeyShift::back() const {
+  KeyShift opposite = *this;
+  for (Move& move : opposite.moves_) move.distance = -move.distance;
+  return opposite;
+}
+
 EntryList::EntryList(std::size_t element_bytes, LargeVector<Run> runs,
                      LargeVector<std::int64_t> columns, LargeVector<std::byte> values)
     : element_bytes_(element_bytes),

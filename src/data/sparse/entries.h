@@ -70,11 +70,15 @@ class KeyShift {
     }
     return true;
   }
+  KeyShift back() const;
+  bool moves_any() const { return !moves_.empty(); }
+  bool operator==(const KeyShift&) const = default;
 
  private:
   struct Move {
     bool of_rows, is_first;  // Of that side's dimensions.
     std::int64_t stride, extent, distance;
+    bool operator==(const Move&) const = default;
   };
   std::vector<Move> moves_;
 };

@@ -63,56 +63,44 @@ EntryList sort_and_merge(const EntryList& list, const Merge& merge) {
   return sorted;
 }
 
-/// Rows are cut into pieces of the longest whole length. A piece goes where its first entry would
-/// if all were dealt out evenly. Calls `visit(piece, tile)`.
-void for_each_piece(const EntryList& list, const Summary& earlier, std::int64_t count,
-                    std::int64_t length, int tiles, auto visit) {
-  for (const Run& run : list.runs()) {
-    const std::int64_t begin = run.begin, end = run.end;
-    const std::int64_t skipped =
-        begin == 0 && earlier.back.row == run.row ? earlier.in_last_row % length : 0;
-    for (std::int64_t first = begin - skipped; first < end; first += length)
-      visit(Run{run.row, std::size_t(std::max(first, begin)),
-                std::size_t(std::min(first + length, end))},
-            TileId((earlier.count + first) * tiles / count));
-  }
+/// The first of the runs that end after this place.
+auto run_around(const EntryList& list, std::size_t place) {
+  return std::ranges::upper_bound(list.runs(), place, {}, &Run::end);
 }
 
 /// A list that was read from its share of a file has nearly the right entries for its worker, if
 /// that has one tile. Those stay in their memory, and only the list's ends travel.
 void deal(Team& team, EntryList list, Sorted& sorted) {
-  const Summary earlier = collectives::combine_earlier(team, summary_of(list), followed_by);
-  sorted.count = collectives::sum_of_all(team, std::ssize(list));
-  const auto for_each = [&](auto visit) {
-    for_each_piece(list, earlier, sorted.count, sorted.longest_whole_row(team.tiles()),
-                   team.tiles(), visit);
-  };
-  const TileId first = team.own_tiles().begin;
-  Run kept;
-  for_each([&](const Run& piece, TileId tile) {
-    if (tile == first) kept = kept.size() == 0 ? piece : Run{kept.row, kept.begin, piece.end};
-  });
-  const bool stays = 8 * (list.size() - kept.size()) < list.size();
+  const std::vector<Stretch> stretches = deal_out(
+      team, sorted, list.size(), [&](std::size_t place) { return *run_around(list, place); });
+  if (team.tiles() == 1) {
+    sorted.tiles.resize(1);
+    sorted.tiles.front() = std::move(list);
+    return;
+  }
+  const auto kept = std::ranges::find(stretches, team.own_tiles().begin, &Stretch::tile);
+  const bool stays =
+      kept != stretches.end() && 8 * (list.size() - (kept->end - kept->begin)) < list.size();
 
   EntryList ends(list.element_bytes());
   Bins bins;
-  bins.reserve(list.size() - (stays ? kept.size() : 0));
-  for_each([&](const Run& piece, TileId tile) {
-    if (stays && tile == first) return;
-    if (stays) ends.append(list, piece);
-    bins.insert(bins.end(), piece.size(), tile);
-  });
+  bins.reserve(list.size() - (stays ? kept->end - kept->begin : 0));
+  for (const auto& [begin, end, tile] : stretches) {
+    if (stays && tile == kept->tile) continue;
+    for (auto run = run_around(list, begin); stays && run != list.runs().end() && run->begin < end;
+         ++run)
+      ends.append(list, {run->row, std::max(run->begin, begin), std::min(run->end, end)});
+    bins.insert(bins.end(), end - begin, tile);
+  }
   sorted.tiles = redistribute(team, std::move(stays ? ends : list), std::move(bins));
   if (stays) {
-    const Key front{kept.row, list.columns()[kept.begin]};
+    const Key front{run_around(list, kept->begin)->row, list.columns()[kept->begin]};
     std::size_t before = 0;
     sorted.tiles.front().for_each([&](Key key, const std::byte*) { before += key < front; });
-    list.splice(kept.begin, kept.end, sorted.tiles.front(), before);
+    list.splice(kept->begin, kept->end, sorted.tiles.front(), before);
     sorted.tiles.front() = std::move(list);
   }
-
-  const std::int64_t held = sorted.held();
-  sorted.before = collectives::exclusive_sums(team, {&held, 1}).front();
+  sorted.count_those_before(team);
 }
 
 }  // namespace
@@ -121,6 +109,11 @@ std::int64_t Sorted::held() const {
   std::int64_t held = 0;
   for (const EntryList& tile : tiles) held += tile.size();
   return held;
+}
+
+void Sorted::count_those_before(Team& team) {
+  const std::int64_t own = held();
+  before = collectives::exclusive_sums(team, {&own, 1}).front();
 }
 
 std::int64_t Sorted::longest_whole_row(int tiles) const {
@@ -152,6 +145,34 @@ Sorted sort_entries(Team& team, const Shape& shape, const Type& element, EntryLi
   Sorted sorted{shape, element};
   deal(team, std::move(entries), sorted);
   return sorted;
+}
+
+/// Rows are cut into pieces of the longest whole length. A piece goes where its first entry would
+/// if all were dealt out evenly.
+std::vector<Stretch> deal_out(Team& team, Sorted& sorted, std::size_t size,
+                              const std::function<Run(std::size_t)>& run_at) {
+  const Run last = size == 0 ? Run() : run_at(size - 1);
+  const Summary own{std::int64_t(size), std::int64_t(last.size()), {}, {last.row, 0}};
+  const Summary earlier = collectives::combine_earlier(team, own, followed_by);
+  const std::int64_t count = sorted.count = collectives::sum_of_all(team, own.count);
+  const std::int64_t tiles = team.tiles(), length = sorted.longest_whole_row(team.tiles());
+  // It may begin on an earlier worker, at a negative place.
+  const auto piece_around = [&](std::int64_t place) {
+    const Run run = run_at(place);
+    const bool goes_on = run.begin == 0 && earlier.back.row == run.row;
+    const std::int64_t in_row =
+        place - std::int64_t(run.begin) + (goes_on ? earlier.in_last_row : 0);
+    const std::int64_t first = place - in_row % length;
+    return std::pair(first, std::min(first + length, std::int64_t(run.end)));
+  };
+  std::vector<Stretch> stretches;
+  for (std::int64_t begin = 0, end = 0; begin < own.count; begin = end) {
+    const std::int64_t tile = (earlier.count + piece_around(begin).first) * tiles / count;
+    const std::int64_t even_end = dense::divide_up((tile + 1) * count, tiles) - earlier.count;
+    end = piece_around(std::clamp(even_end - 1, begin, own.count - 1)).second;
+    stretches.push_back({std::size_t(begin), std::size_t(end), TileId(tile)});
+  }
+  return stretches;
 }
 
 Sorted without_zeros(Team& team, Sorted sorted, Zeros zeros) {

@@ -20,6 +20,8 @@ struct Sorted {
 
   /// The count on this worker.
   std::int64_t held() const;
+  /// Sets `before`. Collective.
+  void count_those_before(collectives::Team& team);
   /// No row this long or shorter is shared between tiles.
   std::int64_t longest_whole_row(int tiles) const;
 
@@ -54,6 +56,16 @@ Merge adding(const Type& element, bool* has_wrapped = nullptr);
 /// and then of the list. Entries that are in order already move only to even out the tiles.
 Sorted sort_entries(collectives::Team& team, const Shape& shape, const Type& element,
                     EntryList entries, const Merge& merge, Zeros zeros = Zeros::drop);
+
+/// Consecutive entries of a worker's list, and the tile that is to hold them.
+struct Stretch {
+  std::size_t begin = 0, end = 0;
+  TileId tile;
+};
+/// Says where entries belong that are in order, within each worker and from one to the next, and
+/// sets the count of `sorted`. `run_at` gives the run around a place in this worker's `size`.
+std::vector<Stretch> deal_out(collectives::Team& team, Sorted& sorted, std::size_t size,
+                              const std::function<EntryList::Run(std::size_t)>& run_at);
 
 Sorted without_zeros(collectives::Team& team, Sorted sorted, Zeros zeros);
 
