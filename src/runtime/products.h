@@ -21,8 +21,8 @@ struct BoundProduct {
     if (non_finite) non_finite->inspect(tile, block, column);
     product.feed(tile, block, column);
   }
-  void emit(int tile, std::int64_t block, char* column) {
-    product.emit(tile, block, column);
+  void emit(int tile, std::int64_t block, char* column, const bool* wanted) {
+    product.emit(tile, block, column, wanted);
     if (non_finite) non_finite->spread(tile, block, column);
   }
 

@@ -416,7 +416,9 @@ void Stages::run_action(Workspace& workspace, const Action& action, TileId tile,
         action.product->feed(own_tile, number, workspace.columns[feed.column.value]);
       },
       [&](const plan::Emit& emit) {
-        action.product->emit(own_tile, number, workspace.columns[emit.column.value]);
+        const char* const wanted = emit.wanted ? workspace.columns[emit.wanted->value] : nullptr;
+        action.product->emit(own_tile, number, workspace.columns[emit.column.value],
+                             reinterpret_cast<const bool*>(wanted));
       });
 }
 

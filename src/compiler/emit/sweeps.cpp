@@ -18,14 +18,17 @@ void write_stages(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
   auto stage = pipeline.stages.begin();
   for (const std::span<const Task> tasks : stages_of(sweep)) {
     const Operands operands(writer, sweep.region, tasks, out);
-    plan::Stage written{skew_of(sweep, tasks.front()), stage->before, stage->in_lanes};
+    plan::Stage written{skew_of(sweep, tasks.front()), {}, stage->in_lanes};
     if (const auto when = tasks.front().when) written.when = writer.slot(*when);
-    for (const loops::Nest& nest : stage->nests) {
+    const auto add_kernel = [&](const loops::Nest& nest) {
       written.actions.push_back(
           plan::Compute{write_loop_nest(writer, sweep.region, operands, pipeline, nest)});
       out.can_fail |= can_fail(writer, nest);
       writer.note_loop(nest);
-    }
+    };
+    std::ranges::for_each(stage->row_masks, add_kernel);
+    std::ranges::copy(stage->before, std::back_inserter(written.actions));
+    std::ranges::for_each(stage->nests, add_kernel);
     std::ranges::copy(stage++->after, std::back_inserter(written.actions));
     if (const auto* append = std::get_if<Append>(&tasks[0].work)) {
       auto& action = std::get<plan::Append>(written.actions.back());

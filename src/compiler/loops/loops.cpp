@@ -14,6 +14,8 @@ Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep) {
       return std::holds_alternative<plan::Accumulate>(action) ||
              std::holds_alternative<plan::Group>(action);
     });
+    for (Nest& nest : stage->row_masks)
+      hoist_invariants(program, sweep.region.rank(), pipeline, nest);
     std::vector<Nest>& nests = stage++->nests;
     share_subexpressions(pipeline, nests.front());
     straighten(program, pipeline, nests.front());

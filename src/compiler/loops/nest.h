@@ -95,8 +95,10 @@ void for_each_instruction(const Nest& nest, const std::function<void(const Instr
 /// Whether running it again gives what running it once does.
 bool is_repeatable(const Nest& nest);
 
-/// One stage of a sweep. On each block, `before` runs, then the nests in turn, then `after`.
+/// One stage of a sweep. On each block the `row_masks` run, then `before`, then the nests in turn,
+/// then `after`.
 struct Stage {
+  std::vector<Nest> row_masks;  // Each says which of a product's results are wanted.
   std::vector<plan::Action> before, after;
   std::vector<Nest> nests;
   std::vector<ir::ReductionId> in_lanes;

@@ -5,6 +5,7 @@
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/ir/walk.h"
 #include "compiler/loops/loops.h"
+#include "compiler/loops/wanted_rows.h"
 
 namespace tessel::loops {
 namespace {
@@ -22,7 +23,16 @@ class StageTranslator {
     mask_.reset();
   }
 
-  Stage finish() && {
+  Stage finish(std::span<const ir::Task> tasks) && {
+    for (plan::Action& action : stage_.before) {
+      auto& emit = std::get<plan::Emit>(action);
+      const std::optional<Expr> wanted = wanted_rows(program_, tasks, emit.product);
+      if (!wanted) continue;
+      StageTranslator own(program_, pipeline_);
+      ir::for_each_read(*wanted, [&](const Expr& element, bool) { own.load(element); });
+      emit.wanted = own.column(*wanted);
+      stage_.row_masks.push_back({.per_index = std::move(own.code_)});
+    }
     stage_.nests = {{.per_index = std::move(code_)}};
     return std::move(stage_);
   }
@@ -170,7 +180,7 @@ Pipeline translate(const ir::Program& program, const ir::Sweep& sweep) {
   for (const std::span<const ir::Task> tasks : stages_of(sweep)) {
     StageTranslator stage(program, pipeline);
     for (const ir::Task& task : tasks) stage.add(task);
-    pipeline.stages.push_back(std::move(stage).finish());
+    pipeline.stages.push_back(std::move(stage).finish(tasks));
   }
   return pipeline;
 }

@@ -42,7 +42,7 @@ TESSEL_MEMBERS(Lines, reduction, target, kept, reduced, element_bytes, fold, sca
 TESSEL_MEMBERS(Feed, product, column)
 TESSEL_MEMBERS(Support, kind, parts, number)
 TESSEL_MEMBERS(Append, array, values, positions, adds, replaces, if_few, support)
-TESSEL_MEMBERS(Emit, product, column)
+TESSEL_MEMBERS(Emit, product, column, wanted)
 TESSEL_MEMBERS(Skew, ahead, on_ghosts, seam_below, seam_above, at_edges)
 TESSEL_MEMBERS(Stage, skew, actions, in_lanes, when)
 TESSEL_MEMBERS(Listed, dimension, indices)

@@ -128,6 +128,7 @@ struct Feed {
 struct Emit {
   ProductId product;
   ColumnId column;
+  std::optional<ColumnId> wanted;  // Of bools. Where one is false, any result will do.
 };
 
 /// Stores a column in an array, which is stored sparsely from then on. Of colliding stores the last

@@ -44,6 +44,7 @@ class Panels {
     return all().subspan(block * strips_, strips_);
   }
   std::span<const Panel> all() const { return panels_; }
+  std::size_t element_bytes() const { return element_bytes_; }
   const FormatCounts& counts() const { return counts_; }
 
   using Visitor = std::function<void(std::uint32_t major, std::uint32_t minor, const char* value)>;

@@ -47,7 +47,9 @@ Product::Product(std::shared_ptr<const Operator> matrix, bool transposed, Arithm
   const bool has_displaced = matrix_->counts().displaced > 0;
   if (!feeds_home_ || has_displaced) fetch_.emplace(fed_side().plan, arithmetic_.vector_bytes);
   if (!emits_home_ || has_displaced) reduce_.emplace(result_side().plan, arithmetic_.states);
-  for (const Shard& shard : matrix_->shards()) tiles_.push_back({shard});
+  for (const Shard& shard : matrix_->shards())
+    tiles_.push_back(
+        {.shard = shard, .prunings = std::vector<Pruning>(emits_home_ ? shard.home.blocks() : 0)});
 }
 
 void Product::run(kernel::ProductKernel kernel, std::span<const Panel> panels, const char* vector,
@@ -208,7 +210,7 @@ char* Product::kept(int tile, std::int64_t block) {
   return tiles_[tile].kept.data() + block * block_bytes;
 }
 
-void Product::compute(int tile, std::int64_t block, char* column) {
+void Product::compute(int tile, std::int64_t block, char* column, const bool* wanted) {
   Tile& own = tiles_[tile];
   const std::size_t count = result_side().owners[tile].sizes[block];
   thread_local Buffer scratch;
@@ -218,18 +220,23 @@ void Product::compute(int tile, std::int64_t block, char* column) {
     reduce_->totals(tile, block, count, states);
   else
     arithmetic_.states.identity(states, count);
-  if (emits_home_ && own.shard.home.blocks() > 0)
-    run(arithmetic_.along, own.shard.home.of_block(block), own.slots, states,
+  if (emits_home_ && own.shard.home.blocks() > 0) {
+    std::span<const Panel> panels = own.shard.home.of_block(block);
+    if (wanted)
+      panels =
+          own.prunings[block].panels_for(panels, own.shard.home.element_bytes(), {wanted, count});
+    run(arithmetic_.along, panels, own.slots, states,
         has_scales_ ? scales_.block(tile, block) : nullptr);
+  }
   if (arithmetic_.finalize) arithmetic_.finalize(states, column, count);
 }
 
-void Product::emit(int tile, std::int64_t block, char* column) {
+void Product::emit(int tile, std::int64_t block, char* column, const bool* wanted) {
   Tile& own = tiles_[tile];
   const std::size_t bytes = result_side().owners[tile].sizes[block] * arithmetic_.result_bytes;
   if (own.is_kept[block]) return void(std::memcpy(column, kept(tile, block), bytes));
-  compute(tile, block, column);
   own.is_kept[block] = keeps(tile);
+  compute(tile, block, column, own.is_kept[block] ? nullptr : wanted);
   if (own.is_kept[block]) std::memcpy(kept(tile, block), column, bytes);
 }
 

@@ -8,6 +8,7 @@
 #include "comm/scatter/scatter.h"
 #include "data/dense/array.h"
 #include "data/sparse/products/operator.h"
+#include "data/sparse/products/pruning.h"
 
 namespace tessel::sparse {
 
@@ -88,7 +89,8 @@ class Product {
   void multiply(const ForEachTile& for_each_tile, const Fusion& fusion);
 
   void begin_emit(const ForEachTile& for_each_tile);
-  void emit(int tile, std::int64_t block, char* column);
+  /// With `wanted`, a bool for each element, the others may get any value.
+  void emit(int tile, std::int64_t block, char* column, const bool* wanted = nullptr);
 
   /// Completes what the team still holds of this product, so that it can be destroyed in mid-job.
   void settle();
@@ -104,6 +106,7 @@ class Product {
     // Blocks of the result that have been computed already.
     Buffer kept;
     std::vector<char> is_kept;
+    std::vector<Pruning> prunings;  // By block, if the result is at home.
   };
 
   void run(kernel::ProductKernel kernel, std::span<const Panel> panels, const char* vector,
@@ -116,7 +119,7 @@ class Product {
   void multiply_displaced(int tile, bool with_whole_rows);
   void multiply_fused(int tile, const Fusion& fusion);
   void work_ahead();
-  void compute(int tile, std::int64_t block, char* column);
+  void compute(int tile, std::int64_t block, char* column, const bool* wanted = nullptr);
   bool keeps(int tile) const;
   char* kept(int tile, std::int64_t block);
   /// Whether the slots of the vector are needed this time.
