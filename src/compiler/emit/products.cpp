@@ -14,6 +14,16 @@
 namespace tessel::emit {
 namespace {
 
+/// Runs the statement for each lane `l`. A loop of more than one vector would keep its states in
+/// memory, so each 8 lanes have their own.
+std::string for_each_lane(int lanes, const std::string& statement) {
+  std::string loops;
+  for (int first = 0; first < lanes; first += kernel::kLanes)
+    loops += fmt::format("TESSEL_IN_VECTOR(lane, {}) {{ const int l = {} + lane; {}; }} ",
+                         std::min<int>(kernel::kLanes, lanes - first), first, statement);
+  return loops;
+}
+
 class ProductWriter {
  public:
   explicit ProductWriter(Writer& writer) : writer_(writer), program_(writer.program) {}
@@ -69,23 +79,24 @@ class ProductWriter {
     const auto step = [&](const char* which, const std::string& more = "") {
       return call_step(writer_, product.info.reduction, which, "s.at[l]" + more);
     };
+    const int lanes = product.info.lanes;
+    const std::string mask = product.mask ? value(*product.mask) : "true";
     std::string inputs;
     for (const Expr& input : product.inputs) inputs += ", " + value(input);
     return fmt::format(
-        "const auto {9} = [&] {{\nusing Value = {0};\nusing Vector = {1};\nusing State = {2};\n"
+        "const auto {7} = [&] {{\nusing Value = {0};\nusing Vector = {1};\nusing State = {2};\n"
         "const auto* const scales = (const {3}*)block->operands[0];\n"
         "return tk::product_steps<Value, Vector, State>(\n"
-        "[&](State& s) {{ {4} {5}; }},\n"
-        "[&](State& s, const State& right) {{ {4} {6}; }},\n"
-        "[&, scales](State& s, Value a, const Vector& x, size_t at) {{ {4} if ({7}) {8}; }});\n"
+        "[&](State& s) {{ {4}}},\n"
+        "[&](State& s, const State& right) {{ {5}}},\n"
+        "[&, scales](State& s, Value a, const Vector& x, size_t at) {{ {6}}});\n"
         "}}();\n",
         writer_.type(writer_.type_of(product.entry)),
         in_lanes(product, writer_.type_of(product.element)),
         in_lanes(product, writer_.type_of(declaration(product).state)),
-        in_lanes(product, writer_.type_of(product.scale)),
-        fmt::format("TESSEL_IN_VECTOR(l, {})", product.info.lanes), step("identity"),
-        step("combine", ", right.at[l]"), product.mask ? value(*product.mask) : "true",
-        step("accumulate", inputs), name);
+        in_lanes(product, writer_.type_of(product.scale)), for_each_lane(lanes, step("identity")),
+        for_each_lane(lanes, step("combine", ", right.at[l]")),
+        for_each_lane(lanes, "if (" + mask + ") " + step("accumulate", inputs)), name);
   }
 
   /// `between` goes from a row's state to the element that the transpose is fed.

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/rounding.h"
 #include "compiler/ir/effects.h"
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/lower/factors.h"
@@ -17,9 +18,10 @@
 namespace tessel::lower {
 namespace {
 
-/// A product takes up to 8 vectors side by side, which fills a cache line. That costs about as much
-/// as three single products, so fewer than three go one by one.
-constexpr int kMostLanes = 8, kLeastForLanes = 3;
+/// A product takes up to 32 vectors side by side, whose states for two rows fit in registers. If
+/// their number is not known it takes 8 at a time, which fills a cache line. That costs about as
+/// much as three single products, so fewer than three go one by one.
+constexpr int kMostLanes = 32, kLanesOfLine = 8, kLeastForLanes = 3;
 
 bool has_reduction(const Expr& expr) {
   return contains(expr, [](const Expr& part) { return part.op == Op::reduce; });
@@ -120,7 +122,7 @@ class ProductLowering {
     if (batch_.empty())
       return lower_value(builder_, result_at(emit_lanes({}), match_.result_subscripts), site_);
     const std::int64_t count = builder_.known_count(site_.space.region.axes[batch_[0]]).value_or(0);
-    if (count < 1 || count > kMostLanes) return emit_in_turns();
+    if (count < 1 || count > kMostLanes) return emit_in_turns(count);
     product_.info.lanes = int(count);
     return lower_value(
         builder_, lane_of(result_at(emit_lanes(integer(0)), match_.result_subscripts), integer(0)),
@@ -266,7 +268,8 @@ class ProductLowering {
   }
 
   /// Any number of vectors, a few at a time, into an array that has a dimension for them.
-  Expr emit_in_turns() {
+  /// `count` is 0 if it is not known.
+  Expr emit_in_turns(std::int64_t count) {
     auto dimensions = side_dimensions_;
     dimensions.emplace_back(site_.space.region, batch_[0]);
     Space all{side_.indices, builder_.product(dimensions)};
@@ -292,11 +295,18 @@ class ProductLowering {
                            builder_.at_index(results, all), lane_of(lanes, first));
       builder_.assign(next, end);
     };
-    for (const int lanes : {kMostLanes, 1}) {
+    const auto take_turns = [&](int lanes, int least) {
       product_.info.lanes = lanes;
       const Label done = builder_.new_label();
-      Block turns = builder_.collect([&] { turn(done, std::min(lanes, kLeastForLanes)); });
+      Block turns = builder_.collect([&] { turn(done, least); });
       builder_.emit(Scope{done, {{Repeat{std::move(turns)}, builder_.span}}});
+    };
+    if (count > 0) {
+      const std::size_t turns = round_up(count, kMostLanes) / kMostLanes;
+      take_turns(int(round_up(count, turns * kLanesOfLine) / turns), 1);
+    } else {
+      take_turns(kLanesOfLine, kLeastForLanes);
+      take_turns(1, 1);
     }
     std::vector<Expr> subscripts = match_.result_subscripts;
     subscripts.push_back(builder_.read(batch_index()));
