@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/thresholds.h"
+#include "compiler/ir/affine.h"
 #include "compiler/ir/effects.h"
 #include "compiler/lower/counts.h"
 #include "compiler/lower/patterns.h"
@@ -91,6 +92,17 @@ class StoreQuery {
 
   bool adds_by_entries() const {
     return added_term() && is_by_entries() && builder_.program.arrays[array_].starts_sparse;
+  }
+
+  /// As a source between a grid's points does. To send the terms is half the work of fetching the
+  /// elements and sending them back. But a term of +0 would then leave a -0 as it is.
+  bool adds_at_computed_places() const {
+    const auto is_from_data = [&](const Expr& subscript) {
+      return uses(subscript, space_.indices) && !affine_in(subscript, space_.indices);
+    };
+    return !builder_.may_be_sparse.contains(array_) && added_term() &&
+           (target_.type.is_integer() || !builder_.program.arrays[array_].info.keeps_zero_signs) &&
+           std::ranges::any_of(target_.operands, is_from_data);
   }
 
   /// The same statement, with its mask as a choice between new values and old, if that has a
@@ -269,7 +281,7 @@ class StoreQuery {
   }
 
   void visit_all() const {
-    if (adds_by_entries())
+    if (adds_by_entries() || adds_at_computed_places())
       return lower_scatter(builder_, domain_, target_, *added_term(), Scattering::add_once);
     if (!builder_.may_be_sparse.contains(array_)) return store_densely();
     if (is_by_entries())

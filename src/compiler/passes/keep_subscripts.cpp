@@ -34,6 +34,7 @@ class LoopAnalysis {
   /// Changes the loop, and returns what must come before it.
   Block keep_subscripts(Block& body) {
     if (has_other_names_) return {};
+    find_steady_arrays(body);
     for_each_block(body, [&](Block& block) {
       for (std::size_t i = 0; i + 1 < block.size(); ++i)
         if (stores_invariant_subscripts(block[i], block[i + 1])) {
@@ -81,6 +82,22 @@ class LoopAnalysis {
     const Effects effects = analysis_.of(writer);
     return !effects.needs_guard() && !effects.variables.read.contains(id) &&
            reads_invariants(effects);
+  }
+
+  /// An array that each trip declares, and then gives the same values, is as good as unchanged. A
+  /// `let` under a prefix is one.
+  void find_steady_arrays(const Block& block) {
+    std::set<ArrayId> declared;
+    for (const Statement& statement : block) {
+      for (const Block* inner : blocks_of(statement)) find_steady_arrays(*inner);
+      const auto* declare = statement.as<Declare>();
+      const auto* sweep = statement.as<Sweep>();
+      if ((!declare && !sweep) || !reads_invariants(analysis_.of(statement))) continue;
+      if (declare && !subscripts_.contains(declare->array)) declared.insert(declare->array);
+      if (!sweep || !target_of(sweep->tasks[0])) continue;
+      const ArrayId target = array_of(*target_of(sweep->tasks[0]));
+      if (declared.erase(target) && array_writes_[target] == 2) array_writes_.erase(target);
+    }
   }
 
   bool stores_invariant_subscripts(const Statement& first, const Statement& second) {
