@@ -15,8 +15,8 @@ struct Options {
   bool fuse = true;  // Changes the speed, and no bit of any result.
   lower::FileFormats formats;
   lower::SizeChoices sizes;
-  TESSEL_FIELDS(fuse, formats.read_whole, formats.written_as_entries, sizes.start_sparse,
-                sizes.have_vast_side)
+  TESSEL_FIELDS(fuse, formats.unknown, formats.read_whole, formats.written_as_entries,
+                sizes.start_sparse, sizes.have_vast_side)
 };
 
 struct Compiled {

@@ -30,9 +30,11 @@ bool names_index(const plan::Support& formula) {
 /// How many stores one statement may list for an array, which then stays sparse.
 std::int64_t most_stores(const Worker& worker, const Instance& array) {
   constexpr std::int64_t kDeclaredShare = 2;
-  const bool is_declared = worker.plan.arrays[array.declared_as].storage == Storage::sparse;
-  return std::min(array.region.size() / (is_declared ? kDeclaredShare : plan::few_share()),
-                  kMostListed * worker.team.tiles());
+  const plan::Array& declared = worker.plan.arrays[array.declared_as];
+  const std::int64_t size = array.region.size();
+  return std::min(
+      declared.storage == Storage::sparse ? size / kDeclaredShare : most_nonzeros(declared, size),
+      kMostListed * worker.team.tiles());
 }
 
 sparse::Updates no_updates(Worker& worker, const dense::Box& swept, bool adds) {
@@ -153,9 +155,10 @@ void Appender::end() {
 bool has_room(Worker& worker, Instance& array, double stores) {
   if (!array.is_sparse() || stores > double(most_stores(worker, array))) return false;
   const std::int64_t size = array.region.size();
-  return worker.plan.arrays[array.declared_as].storage == Storage::sparse ||
-         (size >= plan::least_large() &&
-          !array.sparse->has_more_than(worker.team, size / plan::few_share()));
+  const plan::Array& declared = worker.plan.arrays[array.declared_as];
+  return declared.storage == Storage::sparse ||
+         ((size >= plan::least_large() || declared.watch == plan::Watch::for_filling_up) &&
+          !array.sparse->has_more_than(worker.team, most_nonzeros(declared, size)));
 }
 
 void run_step(Worker& worker, const plan::TestRoom& test) {
@@ -166,7 +169,7 @@ void run_step(Worker& worker, const plan::TestRoom& test) {
 bool scatter_sparse(Worker& worker, const plan::Scatter& scatter) {
   Instance& target = worker.instances[scatter.target];
   if (!target.is_sparse() ||
-      (worker.plan.arrays[target.declared_as].is_sparse_by_size &&
+      (worker.plan.arrays[target.declared_as].watch != plan::Watch::none &&
        !has_room(worker, target, double(worker.instances[scatter.positions].region.size()))))
     return false;
   const dense::Array& values = worker.instances.for_reading(scatter.values);

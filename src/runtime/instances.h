@@ -9,6 +9,7 @@
 
 #include "base/files/location.h"
 #include "compiler/plan/plan.h"
+#include "compiler/plan/sparseness.h"
 #include "data/dense/halo.h"
 #include "data/dense/registry.h"
 #include "data/sparse/array.h"
@@ -75,6 +76,13 @@ inline int row_rank_of(const plan::Array& array) {
 inline sparse::Zeros unstored_zeros(const plan::Array& array) {
   return array.keeps_zero_signs && array.storage != Storage::sparse ? sparse::Zeros::drop_positive
                                                                     : sparse::Zeros::drop;
+}
+
+/// A watched array stays sparse while it has at most this many nonzeros. An operator keeps all the
+/// zeros of a dense array, so it waits longer.
+inline std::int64_t most_nonzeros(const plan::Array& array, std::int64_t size) {
+  const bool waits = array.watch == plan::Watch::for_filling_up && array.is_operator;
+  return size / (waits ? std::min<std::int64_t>(3, plan::few_share()) : plan::few_share());
 }
 
 /// All calls are collective. An instance lasts while it has a name, or is on the call stack.

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "compiler/plan/sparseness.h"
 #include "data/dense/border.h"
 #include "runtime/operand.h"
 
@@ -32,10 +31,11 @@ const char* obstacle(Worker& worker, const plan::Access& leaf, const dense::Regi
   if (!instance.is_sparse()) return "is stored densely";
   const double size = instance.sparse->shape().size();
   const plan::Array& declared = worker.plan.arrays[instance.declared_as];
-  if (declared.is_sparse_by_size &&
-      instance.sparse->has_more_than(worker.team, instance.region.size() / plan::few_share()))
+  const bool is_watched = declared.watch != plan::Watch::none;
+  if (is_watched &&
+      instance.sparse->has_more_than(worker.team, most_nonzeros(declared, instance.region.size())))
     return "is filling up";
-  if (declared.storage != Storage::sparse && !declared.is_sparse_by_size && size < kLargeCopy &&
+  if (declared.storage != Storage::sparse && !is_watched && size < kLargeCopy &&
       kElementsPerEntry * instance.sparse->nonzeros(worker.team) > size)
     return "is over a third full";
   const dense::Format& format = instance.format;

@@ -9,7 +9,8 @@ namespace tessel::lower {
 /// What is known of the program's files before it runs, by tree::ArrayId. It guides storage, and
 /// changes no meaning.
 struct FileFormats {
-  std::set<std::uint32_t> read_whole;          // From a file that has every element.
+  std::set<std::uint32_t> unknown;     // Arguments of a resident job, which may come either way.
+  std::set<std::uint32_t> read_whole;  // From a file that has every element.
   std::set<std::uint32_t> written_as_entries;  // Only to files that list nonzeros.
 };
 

@@ -150,7 +150,7 @@ ArrayId StatementLowering::array_named(tree::ArrayId source, Span place) {
 ArrayId StatementLowering::new_array(tree::ArrayId source, Array array) {
   array.made_by_formula = storage_.made_by_formula.contains(source);
   array.starts_sparse = storage_.starts_sparse.contains(source);
-  array.info.is_sparse_by_size = storage_.sparse_by_size.contains(source);
+  if (storage_.watches.contains(source)) array.info.watch = storage_.watches.at(source);
   array.info.keeps_zero_signs = zero_signs_.arrays.contains(source);
   const ArrayId id = builder_.new_array(std::move(array));
   sources_[id] = source;

@@ -227,12 +227,16 @@ class Chooser {
       if (array.storage == Storage::dense && !is_parameter) continue;
       if (array.storage == Storage::sparse) choices.starts_sparse.insert(id);
       if (uses_.read.contains(id)) {
-        if ((is_matrix || array.rank == 2) && !formats.read_whole.contains(id.value))
+        if ((is_matrix || array.rank == 2) && !formats.read_whole.contains(id.value) &&
+            !(formats.unknown.contains(id.value) && array.storage == Storage::automatic &&
+              feeds_a_stencil(id)))
           choices.may_be_sparse.insert(id);
       } else if (is_parameter) {
         continue;
       } else if (array.storage == Storage::automatic && is_built_by_entries(id)) {
-        if (!becomes_a_field(id)) choices.starts_sparse.insert(id);
+        if (becomes_a_field(id)) continue;
+        choices.starts_sparse.insert(id);
+        if (may_fill_up(id)) choices.watches[id] = plan::Watch::for_filling_up;
       } else if (is_made_by_formula(id)) {
         // A field that a loop reads is a mask or a source term, and serves that loop best if dense.
         const auto is_named = [&](ArrayId child) { return uses_.named_in_loops.contains(child); };
@@ -242,8 +246,10 @@ class Chooser {
           choices.made_by_formula.insert(id);
       }
     }
-    for (const std::uint32_t id : sizes.start_sparse) choices.sparse_by_size.emplace(id);
-    choices.starts_sparse.insert(choices.sparse_by_size.begin(), choices.sparse_by_size.end());
+    for (const std::uint32_t id : sizes.start_sparse) {
+      choices.starts_sparse.emplace(id);
+      choices.watches[ArrayId(id)] = plan::Watch::for_being_thin;
+    }
     for (const Arrays* sources : {&choices.starts_sparse, &choices.made_by_formula})
       choices.may_be_sparse.insert(sources->begin(), sources->end());
     choices.may_be_sparse = descendants_of(std::move(choices.may_be_sparse));
@@ -374,6 +380,38 @@ class Chooser {
       scattered |= cover == Cover::entries;
     }
     return scattered;
+  }
+
+  /// Whether a loop adds to it by key, or reads it as it stores to it. If it filled up, each trip
+  /// would then pay for a sort.
+  bool may_fill_up(ArrayId array) const {
+    return std::ranges::any_of(stores_to(array), [&](const Parallel* store) {
+      return uses_.loop_stores.contains(store) && cover_of(*store) != Cover::much &&
+             (added_by_key(*store) || uses_.reread.contains(store->array));
+    });
+  }
+
+  /// Whether it is a coefficient of a field that a loop spreads by a stencil. That field is dense
+  /// and at least as large, so nothing would be gained by skipping the coefficient's zeros.
+  bool feeds_a_stencil(ArrayId array) const {
+    const Arrays family = descendants_of({array});
+    Arrays changing;
+    for (const Parallel* store : uses_.loop_stores) changing.insert(store->array);
+    changing = descendants_of(std::move(changing));
+    return std::ranges::any_of(uses_.loop_stores, [&](const Parallel* store) {
+      const auto is_shifted = [&](const Expr& subscript) {
+        const auto affine = ir::affine_in(subscript, store->domain.indices);
+        return affine && !affine->dimensions().empty() && !affine->offset.is(0);
+      };
+      const auto is_neighbour = [&](const Expr& part) {
+        return part.op == Op::element && changing.contains(ArrayId(part.id)) &&
+               std::ranges::any_of(part.operands, is_shifted);
+      };
+      return family.contains(store->array) && cover_of(*store) == Cover::much &&
+             program_.arrays[store->array].storage != Storage::sparse &&
+             program_.arrays[store->array].rank >= program_.arrays[array].rank &&
+             ir::contains(store->value, is_neighbour);
+    });
   }
 
   /// Whether a loop fills it in, or something computed from it: as a wave does from a few sources.

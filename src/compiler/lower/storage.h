@@ -5,9 +5,10 @@
 //
 // The form of the stores speaks first. Of the other arrays, sizes choose those that are large and
 // get few stores, and those that are vast and that no statement fills. The runtime makes such an
-// array dense once its nonzeros are no longer few.
+// array dense once its nonzeros are no longer few, and likewise one that a loop fills up.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "compiler/lower/lower.h"
@@ -18,8 +19,9 @@ namespace tessel::lower {
 
 struct StorageChoices {
   /// Declared `sparse`; built entry by entry, as in A[i, i + 1] = -1 or A[row[e], column[e]] =
-  /// v[e]; or chosen by size, which the next set tells.
-  std::set<tree::ArrayId> starts_sparse, sparse_by_size;
+  /// v[e]; or chosen by size.
+  std::set<tree::ArrayId> starts_sparse;
+  std::map<tree::ArrayId, plan::Watch> watches;  // Of those whose nonzeros the runtime counts.
   /// Its one store covers it, and has a branch of zero, or is under a mask and finds only zeros.
   std::set<tree::ArrayId> made_by_formula;
   /// Those, matrices from files that list entries, and all that is computed from any of them.

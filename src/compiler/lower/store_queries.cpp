@@ -81,13 +81,15 @@ class StoreQuery {
            (!domain_.mask.empty() && contains(domain_.mask[0], is_target));
   }
 
-  bool is_sparse_by_size() const { return builder_.program.arrays[array_].info.is_sparse_by_size; }
+  bool is_watched() const {
+    return builder_.program.arrays[array_].info.watch != plan::Watch::none;
+  }
 
   /// Whether its form alone shows that it stores to few of the array's elements.
   bool is_by_entries() const {
-    return !is_sparse_by_size() && (space_.indices.size() < target_.operands.size() ||
-                                    (builder_.program.arrays[array_].starts_sparse &&
-                                     !is_one_to_one(builder_, target_, domain_)));
+    return !is_watched() && (space_.indices.size() < target_.operands.size() ||
+                             (builder_.program.arrays[array_].starts_sparse &&
+                              !is_one_to_one(builder_, target_, domain_)));
   }
 
   bool adds_by_entries() const {
@@ -309,7 +311,7 @@ class StoreQuery {
             store_to_part();
           });
     if (!replaces_all()) return store_to_part();
-    if (is_sparse_by_size() && may_give_zeros(value_))
+    if (is_watched() && may_give_zeros(value_))
       return try_first(has_room(0), [&](VariableId done) { keep_nonzeros(done); });
     store_densely();
   }

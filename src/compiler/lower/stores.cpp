@@ -48,7 +48,7 @@ void emit_scatter(Builder& builder, const Expr& target, Expr value, const Site& 
   }
   position = select(site.guard, std::move(position), integer(-1));
   builder.program.arrays[array_of(target)].info.is_queried |= replaces;
-  if (replaces || if_few || (array.starts_sparse && !array.info.is_sparse_by_size))
+  if (replaces || if_few || (array.starts_sparse && array.info.watch == plan::Watch::none))
     return builder.emit_sweep(
         site.space, {Append{array_of(target), select(site.guard, value, zero(value.type)), position,
                             adds, replaces, if_few}});

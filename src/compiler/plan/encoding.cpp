@@ -54,8 +54,7 @@ TESSEL_MEMBERS(Fetching, arrays, done)
 TESSEL_MEMBERS(Sweep, region, rank, anchor, sharing, operands, columns, stages, can_fail, listed,
                ordered, fetching)
 TESSEL_MEMBERS(Array, name, element, rank, factors, storage, is_operator, below, above, corners,
-               span, is_queried, size_origins, keeps_zero_signs, is_temporary, far_shifts,
-               is_sparse_by_size)
+               span, is_queried, size_origins, keeps_zero_signs, is_temporary, far_shifts, watch)
 TESSEL_MEMBERS(Strand, offset, parts, part)
 TESSEL_MEMBERS(Reduction, name, commutative, state_bytes, result_bytes, input_bytes, lanes_bytes,
                strands, at_owners, exact, only_counts, result_is_state, can_fail, result, span)

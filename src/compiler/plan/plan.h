@@ -19,6 +19,13 @@ namespace tessel::plan {
 
 using StepId = Id<struct StepTag>;
 
+/// Why the runtime counts the nonzeros of an array that starts sparse, and may make it dense.
+enum class Watch {
+  none,
+  for_being_thin,  // Only its size suggests that it is sparse.
+  for_filling_up,  // A loop stores scattered entries to it.
+};
+
 /// A name for a distributed array. Calls can give one array several names.
 struct Array {
   std::string name;  // As a user would know it, for messages.
@@ -37,8 +44,7 @@ struct Array {
   bool is_temporary = true;               // The compiler made it, and `name` is a phrase.
   /// Further ghosts that it may have: a dimension, and the slot of a distance along that.
   std::vector<std::pair<int, Slot>> far_shifts;
-  /// Only its size suggests that it is sparse, so it stays so only while its nonzeros are few.
-  bool is_sparse_by_size = false;
+  Watch watch = Watch::none;
 
   bool has_near_shifts() const {
     return below != std::vector<std::int64_t>(rank) || above != below;

@@ -81,6 +81,8 @@ void expect_formats(const tree::Program& program, const std::set<std::string>& g
       lists_entries = files::describe(files::in_memory(kWireArguments, file.name)).lists_entries;
     else if (!file.name.empty() || !file.path[0].literal.starts_with(job::kCallerPrefix))
       return;
+    else
+      formats.unknown.insert(read->array.value);
     if (lists_entries)
       formats.read_whole.erase(read->array.value);
     else
