@@ -364,9 +364,11 @@ class Explainer {
           tell("assemble " + name(s.target) + ": sort its entries among the tiles");
         },
         [&](const Fourier& s) {
-          tell(fmt::format(
-              "{} of {} along dimension {}: two transposes, if tiles cut that dimension",
-              fourier::name_of(s.kind), name(s.source), s.dimension));
+          tell(fmt::format("{} of {} along dimension {}: {}, if tiles cut that dimension",
+                           fourier::name_of(s.kind), name(s.source), s.dimension,
+                           program_.arrays[s.target].info.stays_transposed
+                               ? "the result stays transposed"
+                               : "two transposes"));
         },
         [&](const Gather& s) {
           tell("gather from " + name(s.source) + ": requests, then replies");

@@ -178,6 +178,10 @@ void Executor::execute(const plan::Swap& swap) {
   dense::Array& first = instances_.for_writing(swap.first);
   dense::Array& second = instances_.for_writing(swap.second);
   if (first.can_swap_with(second)) return first.swap_values(second);
+  if (worker_.plan.arrays[swap.first].stays_transposed) {
+    std::swap(first, second);
+    return std::swap(instances_[swap.first].layout, instances_[swap.second].layout);
+  }
   // One name is a parameter, bound to an array that was declared with other ghosts.
   dense::Array spare(first.shared_layout(), {first.element_bytes()}, first.owned());
   dense::redistribute(worker_.team, first, spare);
@@ -191,8 +195,11 @@ void Executor::execute(const plan::Settle& settle) {
   if (settle.prefer_one_tile && dense::checked_size(region).value_or(INT64_MAX) <= kMostOnOneTile)
     instances_.registry().offer(
         dense::Layout::by_rule(region, worker_.team.tiles(), {dense::CutRule::Kind::undivided}));
+  if (settle.is_coarse_level) instances_.registry().settle_coarse_level(region);
   if (settle.layer_rank > 0) instances_.registry().settle_in_layers(region, settle.layer_rank);
   if (settle.free_rank > 0) instances_.registry().settle_in_members(region, settle.free_rank);
+  if (settle.whole_dimension)
+    instances_.registry().settle_in_lines(region, *settle.whole_dimension);
   instances_.registry().settle(region, settle.prefer_order);
 }
 

@@ -13,11 +13,11 @@ using dense::Layout;
 using fourier::Kind;
 using kernel::Complex;
 
-/// A layout that leaves whole the lines along `dimension`: this one, if it does.
-Layout pencils_of(const Layout& layout, int dimension) {
-  if (!layout.is_replicated() && !layout.cuts(dimension)) return layout;
-  return Layout::by_rule(layout.region(), layout.tiles(),
-                         {dense::CutRule::Kind::pencils, dimension});
+/// A layout that leaves whole the lines along `dimension`: one of these two, if either does.
+Layout pencils_of(const Layout& own, const Layout& usual, int dimension) {
+  for (const Layout* layout : {&own, &usual})
+    if (!layout->is_replicated() && !layout->cuts(dimension)) return *layout;
+  return Layout::by_rule(own.region(), own.tiles(), {dense::CutRule::Kind::pencils, dimension});
 }
 
 dense::Array array_over(Layout layout, const collectives::Team& team, std::size_t bytes) {
@@ -106,7 +106,12 @@ void twiddle(const dense::Tile& rows, std::int64_t length, bool inverse) {
 
 void FourierStep::run() {
   const dense::Array& source = worker_.instances.for_reading(step_.source);
-  dense::Array& target = worker_.instances.for_writing(step_.target);
+  Instance& result = worker_.instances[step_.target];
+  const Layout pencils = pencils_of(
+      source.layout(), *worker_.instances.registry().layout_of(source.region()), step_.dimension);
+  if (worker_.plan.arrays[step_.target].stays_transposed)
+    worker_.instances.lay_out(result, pencils.carried_to(result.region));
+  dense::Array& target = worker_.instances.for_writing(result);
   if (source.region().size() == 0) return;
   const std::int64_t length =
       (step_.kind == Kind::irfft ? target : source).region().ranges[step_.dimension].count;
@@ -118,7 +123,6 @@ void FourierStep::run() {
                      : run_as_matrix<double>(source, target, *rows);
   }
 
-  const Layout pencils = pencils_of(source.layout(), step_.dimension);
   std::optional<dense::Array> from = room_for(source, pencils, worker_.team),
                               to = room_for(target, pencils, worker_.team);
   if (from) dense::redistribute(worker_.team, source, *from);

@@ -170,6 +170,19 @@ void Instances::update_sparse(Instance& instance, sparse::Updates updates) {
   instance.sparse_version = next_sparse_version_++;
 }
 
+void Instances::lay_out(Instance& instance, const dense::Layout& layout) {
+  constexpr std::size_t kMostKept = 32;
+  dense::SharedLayout shared = registry_.layout_of(instance.region);
+  if (*shared != layout) {
+    std::vector<dense::SharedLayout>& kept = transposed_layouts_;
+    if (kept.size() == kMostKept) kept.clear();
+    const auto known = std::ranges::find_if(kept, [&](const auto& one) { return *one == layout; });
+    shared =
+        known != kept.end() ? *known : kept.emplace_back(std::make_shared<dense::Layout>(layout));
+  }
+  if (std::exchange(instance.layout, shared) != shared) instance.dense.reset();
+}
+
 void Instances::follow_registry() {
   spare_halos_.clear();
   for (const auto& [serial, instance] : all_) {

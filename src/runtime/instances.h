@@ -119,6 +119,8 @@ class Instances {
   /// Stores it sparsely from now on, if it is not already.
   void update_sparse(Instance& instance, sparse::Updates updates);
 
+  /// For an array that `stays_transposed`, and is about to be overwritten.
+  void lay_out(Instance& instance, const dense::Layout& layout);
   /// Moves the arrays whose layouts the registry has replaced, one at a time.
   void follow_registry();
 
@@ -165,7 +167,8 @@ class Instances {
   std::uint64_t next_serial_ = 0;
   std::uint64_t next_sparse_version_ = std::uint64_t{1} << 63;  // No dense array gets so far.
   std::vector<SpareHalo> spare_halos_;
-  std::vector<bool> may_be_sparse_, is_traversed_;  // By ArrayId.
+  std::vector<dense::SharedLayout> transposed_layouts_;  // So that equal ones have one pointer.
+  std::vector<bool> may_be_sparse_, is_traversed_;       // By ArrayId.
   std::optional<double> memory_per_worker_;
   IdVector<plan::ArrayId, SharedInstance> names_;
 };

@@ -83,6 +83,8 @@ void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, con
 
   holds_all_ = !is_produced && !is_snapshot_ && is_worth_holding_whole(setting, array);
   is_flood_ = 2 * double(region_.size()) <= double(setting.partition.whole().size());
+  meets_spectrum_ = setting.partition.layout().region() == array.region() &&
+                    setting.partition.layout().recipe().rule.kind == dense::CutRule::Kind::pencils;
 
   if (holds_all_) {
     reach_ = array.layout().tiles() == 1 ? Reach::own : Reach::anywhere;
@@ -346,9 +348,9 @@ void BoundOperand::start_fetch(collectives::Team& team, const Array& array) {
   // Every worker must decide alike, so this goes by the size of the array and not of its copies.
   // A flood, such as one model for many shots, would otherwise be sent to each of them on each
   // trip.
-  const bool keeps =
-      !writes_ && array.version() != 0 &&
-      (holds_all_ || is_flood_ || double(region_.size()) * array.element_bytes() <= most_kept);
+  const bool keeps = !writes_ && array.version() != 0 &&
+                     (holds_all_ || is_flood_ || meets_spectrum_ ||
+                      double(region_.size()) * array.element_bytes() <= most_kept);
   const Values values{keeps ? array.version() : 0, array.format().border_value};
   is_fetching_ = !keeps || values != fetched_;
   fetched_ = values;

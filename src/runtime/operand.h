@@ -118,8 +118,9 @@ class BoundOperand {
   const BoundOperand* lender_ = nullptr;  // Whose copies it uses, if not its own.
 
   bool holds_all_ = false, is_flood_ = false;
-  std::uint64_t version_ = 0;  // Of the array, when this was last aimed,
-  std::int64_t moves_ = 0;     // and how often it has been since that changed.
+  bool meets_spectrum_ = false;  // It is transposed to meet an array that stays so.
+  std::uint64_t version_ = 0;    // Of the array, when this was last aimed,
+  std::int64_t moves_ = 0;       // and how often it has been since that changed.
 
   Reach reach_ = Reach::own;
   PickedCells picked_;  // If it is scattered.

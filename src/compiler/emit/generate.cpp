@@ -174,7 +174,7 @@ class PlanWriter {
   void write(const Settle& settle) {
     add(plan::Settle{writer_.slot(settle.region.variable), settle.region.rank(),
                      settle.prefer_order, settle.layer_rank, settle.free_rank,
-                     settle.prefer_one_tile});
+                     settle.prefer_one_tile, settle.is_coarse_level, settle.whole_dimension});
   }
 
   void write(const PrivateLoop& loop) { add(write_private_loop(writer_, loop)); }

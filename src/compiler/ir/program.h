@@ -264,6 +264,8 @@ struct Settle {
   bool prefer_order = false;
   int layer_rank = 0, free_rank = 0;
   bool prefer_one_tile = false;
+  bool is_coarse_level = false;
+  std::optional<int> whole_dimension;
 };
 
 // The values in texts are variables.

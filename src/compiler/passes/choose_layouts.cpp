@@ -59,6 +59,68 @@ std::map<Axes, int> regions_under_stencils(const Program& program) {
   return shifted;
 }
 
+/// Whether the element is like `fine[2 * i, 2 * j + 1]` in a sweep over (i, j).
+bool is_on_finer_level(const Program& program, const Expr& element, int rank) {
+  if (std::ssize(element.operands) != rank) return false;
+  bool is_finer = false;
+  for (int d = 0; const Affine& subscript : subscripts_of(program, element, rank)) {
+    if (subscript.dimensions() != std::vector{d}) return false;
+    is_finer |= subscript.factors[d++].constant > 1;
+  }
+  return is_finer;
+}
+
+/// The regions to which a grid under a stencil is restricted. Which arrays share their layouts is
+/// not known in a recursion, so no statement of that rank or more may do much for one element.
+std::set<Axes> coarse_levels(const Program& program, const std::map<Axes, int>& under_stencils) {
+  std::set<Axes> levels;
+  std::size_t busy_rank = 0;  // And all below it.
+  EffectAnalysis analysis(program);
+  const auto has_loop = [&](const auto& self, const Expr& expr) -> bool {
+    return contains(expr, [&](const Expr& part) {
+      bool found = false;
+      if (part.op == Op::call)
+        for_each_statement(
+            program.source.functions[tree::FunctionId(part.id)].body, [&](const tree::Stmt& stmt) {
+              found |= std::holds_alternative<tree::Loop>(stmt.node);
+              for_each_expression(stmt,
+                                  [&](const Expr& inner) { found = found || self(self, inner); });
+            });
+      return found;
+    });
+  };
+  const auto is_long = [&](const Expr* value) {
+    return analysis.of(*value).may_do_harm() || has_loop(has_loop, *value);
+  };
+  for_each_statement(program, [&](const Statement& statement) {
+    if (const auto* loop = statement.as<PrivateLoop>())
+      busy_rank = std::max(busy_rank, loop->region.axes.size());
+  });
+  for_each_sweep(program, [&](const Sweep& sweep) {
+    const Axes& axes = sweep.region.axes;
+    const Task& task = sweep.tasks[0];
+    busy_rank = std::max(busy_rank, axes.size() - std::ranges::none_of(values_of(task), is_long));
+    for (const Expr* read : elements_read(task))
+      if (is_on_finer_level(program, *read, sweep.region.rank())) levels.insert(axes);
+  });
+  std::erase_if(levels, [&](const Axes& axes) {
+    return axes.size() <= busy_rank ||
+           !std::ranges::count(under_stencils | std::views::keys, axes.size(), std::ranges::size);
+  });
+  return levels;
+}
+
+/// For each region of Fourier transforms, the dimensions that they run along.
+std::map<Axes, std::set<int>> transformed_dimensions(const Program& program) {
+  std::map<Axes, std::set<int>> dimensions;
+  for_each_statement(program, [&](const Statement& statement) {
+    if (const auto* transform = statement.as<Fourier>())
+      for (const ArrayId array : {transform->source, transform->target})
+        dimensions[program.arrays[array].region.axes].insert(transform->dimension);
+  });
+  return dimensions;
+}
+
 /// The regions that keyed reductions fill. These are best cut in row-major order: a key's owner
 /// then follows from its position alone, and a histogram's busy middle is shared out.
 std::set<Axes> regions_of_keys(const Program& program) {
@@ -307,7 +369,16 @@ class Settler {
         layer_ranks_(regions_used_in_layers(program)),
         free_ranks_(regions_under_stencils(program)) {
     in_order_.merge(regions_of_private_loops(program));
+    coarse_levels_ = coarse_levels(program, free_ranks_);
+    // Slabs need one transpose for all dimensions.
+    for (const auto& [axes, dimensions] : transformed_dimensions(program)) {
+      if (dimensions.size() > 1)
+        in_order_.insert(axes);
+      else if (axes.size() > 1)
+        whole_dimensions_[axes] = *dimensions.begin();
+    }
     for (const auto& [axes, free_rank] : free_ranks_) {
+      whole_dimensions_.erase(axes);
       in_order_.erase(axes);
       layer_ranks_.erase(axes);
     }
@@ -340,9 +411,11 @@ class Settler {
     done.regions.insert(effects.layouts.written.begin(), effects.layouts.written.end());
     for (const Region& region : regions_laid_out(program_, statement, effects.arrays))
       if (done.regions.insert(region.axes).second)
-        block.push_back({Settle{region, in_order_.contains(region.axes), layer_ranks_[region.axes],
-                                free_ranks_[region.axes], on_one_tile_.contains(region.axes)},
-                         statement.span});
+        block.push_back(
+            {Settle{region, in_order_.contains(region.axes), layer_ranks_[region.axes],
+                    free_ranks_[region.axes], on_one_tile_.contains(region.axes),
+                    coarse_levels_.contains(region.axes), whole_dimensions_[region.axes]},
+             statement.span});
   }
 
   /// Takes out of a loop the first of its Settles, as far as they are the same on every trip.
@@ -362,7 +435,8 @@ class Settler {
 
   const Program& program_;
   EffectAnalysis effects_;
-  std::set<Axes> in_order_, on_one_tile_;
+  std::set<Axes> in_order_, on_one_tile_, coarse_levels_;
+  std::map<Axes, std::optional<int>> whole_dimensions_;
   std::map<Axes, int> layer_ranks_, free_ranks_;
 };
 

@@ -42,6 +42,7 @@ void optimise(ir::Program& program, bool fuse, const Observer& observer) {
   if (fuse) run(start_halos_early, "start_halos_early");
   run(mark_lifetimes, "mark_lifetimes");
   run(plan_saves, "plan_saves");
+  if (fuse) run(stay_transposed, "stay_transposed");
 }
 
 }  // namespace tessel::passes

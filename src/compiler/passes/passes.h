@@ -100,4 +100,8 @@ void mark_lifetimes(ir::Program& program);
 /// loop's last. Expects lifetimes to be marked.
 void plan_saves(ir::Program& program);
 
+/// Finds the arrays between Fourier transforms that need not be transposed back. It comes last,
+/// since the other passes take equal regions to have one layout.
+void stay_transposed(ir::Program& program);
+
 }  // namespace tessel::passes

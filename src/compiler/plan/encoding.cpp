@@ -54,7 +54,8 @@ TESSEL_MEMBERS(Fetching, arrays, done)
 TESSEL_MEMBERS(Sweep, region, rank, anchor, sharing, operands, columns, stages, can_fail, listed,
                ordered, fetching)
 TESSEL_MEMBERS(Array, name, element, rank, factors, storage, is_operator, below, above, corners,
-               span, is_queried, size_origins, keeps_zero_signs, is_temporary, far_shifts, watch)
+               span, is_queried, size_origins, keeps_zero_signs, is_temporary, far_shifts, watch,
+               stays_transposed)
 TESSEL_MEMBERS(Strand, offset, parts, part)
 TESSEL_MEMBERS(Reduction, name, commutative, state_bytes, result_bytes, input_bytes, lanes_bytes,
                strands, at_owners, exact, only_counts, result_is_state, can_fail, result, span)
@@ -74,7 +75,8 @@ TESSEL_MEMBERS(Declare, array, region, border, border_value, overwritten)
 TESSEL_MEMBERS(Release, array)
 TESSEL_MEMBERS(Alias, from, to)
 TESSEL_MEMBERS(Swap, first, second)
-TESSEL_MEMBERS(Settle, region, rank, prefer_order, layer_rank, free_rank, prefer_one_tile)
+TESSEL_MEMBERS(Settle, region, rank, prefer_order, layer_rank, free_rank, prefer_one_tile,
+               is_coarse_level, whole_dimension)
 TESSEL_MEMBERS(Prepare, matrix, may_lay_out_again)
 TESSEL_MEMBERS(StartHalo, array, before_round)
 TESSEL_MEMBERS(Round, reductions)

@@ -45,6 +45,8 @@ struct Array {
   /// Further ghosts that it may have: a dimension, and the slot of a distance along that.
   std::vector<std::pair<int, Slot>> far_shifts;
   Watch watch = Watch::none;
+  /// It lies between Fourier transforms, and keeps the layout in which one of them leaves it.
+  bool stays_transposed = false;
 
   bool has_near_shifts() const {
     return below != std::vector<std::int64_t>(rank) || above != below;
@@ -223,6 +225,8 @@ struct Settle {
   int layer_rank = 0;            // If not 0, it is used a layer at a time: so many last dimensions.
   int free_rank = 0;             // No stencil reaches along so many first dimensions.
   bool prefer_one_tile = false;  // Nearly all the work on it is a serial loop.
+  bool is_coarse_level = false;  // Of a multigrid, with little work for each element.
+  std::optional<int> whole_dimension;  // All its Fourier transforms run along this one.
 };
 /// Makes the operator for products with an array, which chooses its sides' layouts if it still can.
 struct Prepare {

@@ -70,6 +70,9 @@ Cut CutRule::operator()(const Box& box, int tiles) const {
       return leading_cut(box, tiles, dimension);
     case Kind::pencils:
       return pencil_cut(box, tiles, dimension);
+    case Kind::coarse:
+      if (box.size() > dimension) return balanced_cut(box, tiles);
+      [[fallthrough]];
     default:
       return {box.high[0], 0, tiles / 2};
   }

@@ -30,6 +30,8 @@ struct CutRule {
     /// As balanced, but long rows are cut as readily as any other dimension. Their ends are slow to
     /// pack, which is worth the smaller surfaces if those cross a network.
     compact,
+    /// As balanced, but a box of at most `dimension` positions goes to its first tile.
+    coarse,
   } kind = Kind::balanced;
   std::int32_t dimension = 0;
 

@@ -74,6 +74,29 @@ void Registry::settle_in_members(const Region& region, int free_rank) {
     offer(Layout::by_rule(region, tiles_, {CutRule::Kind::leading_first, free_rank}));
 }
 
+void Registry::settle_in_lines(const Region& region, int dimension) {
+  constexpr double kMostImbalance = 1.25;
+  if (is_settled(region) || !checked_size(region)) return;
+  const SharedLayout usual = make(decide(region, false));
+  Layout pencils = Layout::by_rule(region, tiles_, {CutRule::Kind::pencils, dimension});
+  if (usual->cuts(dimension) && double(pencils.fullest()) <= kMostImbalance * usual->fullest())
+    offer(std::move(pencils));
+}
+
+void Registry::settle_coarse_level(const Region& region) {
+  // A stencil over so many cells takes about as long as a halo exchange.
+  constexpr std::int64_t kCellsLikeOneHalo = 4096;
+  // To change owners between two levels costs a transfer, which only a large step down repays.
+  constexpr std::int64_t kLeastStep = 4;
+  if (is_settled(region) || !checked_size(region)) return;
+  std::int64_t finest = 0;
+  for (const Entry& entry : entries_)
+    if (entry.region.rank == region.rank) finest = std::max(finest, entry.region.size());
+  const std::int64_t most = std::min(kCellsLikeOneHalo, finest / tiles_ / 2);
+  if (region.size() <= most * std::max<std::int64_t>(1, tiles_ / kLeastStep))
+    offer(Layout::by_rule(region, tiles_, {CutRule::Kind::coarse, std::int32_t(most)}));
+}
+
 SharedLayout Registry::layout_of(const Region& region) {
   settle(region);
   return find(region);

@@ -47,6 +47,13 @@ class Registry {
   /// Cuts the first `free_rank` dimensions first, such as shots or models, which needs no messages.
   void settle_in_members(const Region& region, int free_rank);
 
+  /// Leaves the lines along a dimension whole, if there are enough of them to share evenly.
+  void settle_in_lines(const Region& region, int dimension);
+
+  /// Leaves most tiles empty, if all would have so little of a multigrid's level that their halos
+  /// cost more than their work.
+  void settle_coarse_level(const Region& region);
+
   /// Null if the region's layout is not settled.
   SharedLayout find(const Region& region);
 

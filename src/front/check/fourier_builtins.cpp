@@ -113,9 +113,12 @@ Entity check_transform(const BuiltinCall& call, Kind kind) {
   std::vector<int> others =
       dimensions_of(call, kind == Kind::irfft ? 2 : 1, call.context.program.arrays[array.id].rank);
   const int last = others.back();
-  others.pop_back();
-  if (kind != Kind::irfft) array = transform(call, kind, array, last);
+  if (kind == Kind::rfft || kind == Kind::irfft) others.pop_back();
+  if (kind == Kind::rfft) array = transform(call, kind, array, last);
+  // Tiles cut the first dimensions. An inverse starts where its transform ended, in that layout.
   const bool forward = kind == Kind::fft || kind == Kind::rfft;
+  std::ranges::sort(others);
+  if (forward) std::ranges::reverse(others);
   for (const int dimension : others)
     array = transform(call, forward ? Kind::fft : Kind::ifft, array, dimension);
   if (kind == Kind::irfft) array = transform(call, kind, array, last, samples);
