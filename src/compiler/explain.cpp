@@ -370,6 +370,11 @@ class Explainer {
                                ? "the result stays transposed"
                                : "two transposes"));
         },
+        [&](const Renumber& s) {
+          if (s.kind == Renumber::Kind::begin)
+            tell("renumber the mesh of " + name(s.arrays[0].array) + ", if it is in no order");
+          if (s.kind == Renumber::Kind::move_back) tell("return to the mesh's own numbering");
+        },
         [&](const Gather& s) {
           tell("gather from " + name(s.source) + ": requests, then replies");
         },

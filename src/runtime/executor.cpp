@@ -11,6 +11,7 @@
 #include "runtime/appender.h"
 #include "runtime/file_steps.h"
 #include "runtime/new_layouts.h"
+#include "runtime/renumbering.h"
 #include "runtime/snapshot.h"
 #include "runtime/survey.h"
 
@@ -20,6 +21,7 @@ using kernel::kDeepestCalls;
 
 Executor::Executor(Worker& worker) : worker_(worker), instances_(worker.instances) {
   kept_.items.resize(worker.plan.steps.size());
+  worker.traps.hide_indices_if([&worker] { return is_renumbered(worker); });
 }
 
 void Executor::run(Meter& meter) try {

@@ -13,6 +13,8 @@
 namespace tessel::runtime {
 namespace {
 
+constexpr const char* kAtIndex = "at index ";
+
 dense::Point position_of(const Trap& trap) {
   dense::Point position{};
   std::copy_n(trap.details.position, dense::kMaxRank, position.begin());
@@ -45,7 +47,7 @@ Diagnostic describe(const plan::Plan& plan, const Trap& trap) {
 std::vector<std::string> index_note(const dense::Region& region, const dense::Point& position) {
   const kernel::Range& first = region.ranges[0];
   if (region.rank == 0 || (region.rank == 1 && first.first == 0 && first.count == 1)) return {};
-  return {"at index " + dense::to_string(region.index_at(position), region.rank)};
+  return {kAtIndex + dense::to_string(region.index_at(position), region.rank)};
 }
 
 void Trap::keep_first(const Trap& other) {
@@ -87,9 +89,15 @@ void Traps::check_now() {
   suspected_ = false;
 }
 
+std::string Traps::rendered(Diagnostic diagnostic) const {
+  if (hides_indices_())
+    std::erase_if(diagnostic.notes, [](const auto& note) { return note.starts_with(kAtIndex); });
+  return render(plan_.sources, diagnostic);
+}
+
 void Traps::raise(const Diagnostic& diagnostic) {
   settle();
-  throw UserError(render(plan_.sources, diagnostic));
+  throw UserError(rendered(diagnostic));
 }
 
 Trap Traps::first_anywhere() {
@@ -99,8 +107,6 @@ Trap Traps::first_anywhere() {
   });
 }
 
-void Traps::report(const Trap& first) const {
-  throw Trapped(render(plan_.sources, describe(plan_, first)));
-}
+void Traps::report(const Trap& first) const { throw Trapped(rendered(describe(plan_, first))); }
 
 }  // namespace tessel::runtime

@@ -41,6 +41,9 @@ class Traps {
  public:
   Traps(collectives::Team& team, const plan::Plan& plan) : team_(team), plan_(plan) {}
 
+  /// The test says whether a sweep's indices may not be the program's own.
+  void hide_indices_if(std::function<bool()> test) { hides_indices_ = std::move(test); }
+
   /// This worker's alone.
   void note(const Trap& trap);
   const Trap& first_noted() const { return first_; }
@@ -69,10 +72,12 @@ class Traps {
   Trap first_anywhere();
 
  private:
+  std::string rendered(Diagnostic diagnostic) const;
   void read_flag();
 
   collectives::Team& team_;
   const plan::Plan& plan_;
+  std::function<bool()> hides_indices_ = [] { return false; };
   Trap first_;
   bool suspected_ = false;
   std::int64_t any_here_ = 0, any_anywhere_ = 0;

@@ -359,6 +359,7 @@ using plan::Multiply;
 using plan::MultiplyMatrices;
 using plan::Prepare;
 using plan::Release;
+using plan::Renumber;
 using plan::Return;
 using plan::Round;
 using plan::Scatter;
@@ -368,9 +369,9 @@ using plan::Swap;
 struct Statement {
   std::variant<Scalar, If, Repeat, Scope, Exit, Call, Return, Iteration, Declare, Release, Alias,
                Swap, Settle, Prepare, Sweep, PrivateLoop, Fetching, StartHalo, Round, Deliver,
-               Fourier, Gather, Scatter, Multiply, Print, Fail, Measure, Read, Write, TestPattern,
-               TestRoom, ListPattern, Assemble, Clear, Traversal, MultiplyMatrices, Members,
-               Contribute>
+               Fourier, Renumber, Gather, Scatter, Multiply, Print, Fail, Measure, Read, Write,
+               TestPattern, TestRoom, ListPattern, Assemble, Clear, Traversal, MultiplyMatrices,
+               Members, Contribute>
       node;
   Span span;
   std::string remark;      // Only for `tessel explain` to show: why it is as it is.

@@ -14,6 +14,7 @@ namespace {
 bool is_barrier(const Statement& statement, std::set<Label> inside = {}) {
   if (statement.as<Call>() || statement.as<Return>() || statement.as<Iteration>()) return true;
   if (statement.as<Members>() || statement.as<Contribute>()) return true;
+  if (statement.as<Renumber>()) return true;
   if (const auto* prepare = statement.as<Prepare>()) return prepare->may_lay_out_again;
   if (const auto* exit = statement.as<Exit>()) return !inside.contains(exit->label);
   if (const auto* scope = statement.as<Scope>()) inside.insert(scope->label);
@@ -275,6 +276,15 @@ Effects EffectAnalysis::of(const Statement& statement) {
         reads(s.source);
         writes(s.target);
         effects.trusts_sizes = true;
+      },
+      [&](const Renumber& s) {
+        reads(s.elements, s.nodes);
+        const bool begins = s.kind == Renumber::Kind::begin;
+        if (begins) effects.arrays.written = {s.elements, s.nodes};
+        for (const Renumber::Along& along : s.arrays) {
+          reads(along.array);
+          if (!begins) writes(along.array);
+        }
       },
       [&](const Gather& s) {
         reads(s.source, s.positions);

@@ -24,7 +24,8 @@ ir::Program lower(tree::Program program, const FileFormats& formats, const SizeC
       choose_storage(program, formats, sizes).may_be_sparse;
   split_into_components(program, may_be_sparse);
   gather_siblings(program, may_be_sparse);
-  return StatementLowering(program, formats, sizes).run();
+  const MeshSteps mesh_steps = renumber_meshes(program, may_be_sparse);
+  return StatementLowering(program, formats, sizes).run(mesh_steps);
 }
 
 StatementLowering::StatementLowering(const tree::Program& source, const FileFormats& formats,
@@ -38,9 +39,13 @@ StatementLowering::StatementLowering(const tree::Program& source, const FileForm
   builder_.shows_zero_sign = zero_signs_.variables;
 }
 
-Program StatementLowering::run() && {
+Program StatementLowering::run(const MeshSteps& mesh_steps) && {
   Block body = builder_.collect([&] {
-    lower(source_.main);
+    for (std::size_t place = 0; place <= source_.main.size(); ++place) {
+      if (mesh_steps.contains(place))
+        for (const MeshStep& step : mesh_steps.at(place)) lower_mesh_step(step);
+      if (place < source_.main.size()) lower(source_.main[place]);
+    }
     builder_.emit(Return{});
   });
   finish(std::move(body));
@@ -237,7 +242,10 @@ void StatementLowering::lower(const tree::Stmt& stmt) {
         builder_.emit(Read{array(s.array), file(s.file)});
       },
       [&](const tree::Write& s) {
-        builder_.emit(Write{array(s.array), file(s.file)});
+        const Write write{array(s.array), file(s.file)};
+        move_if_renumbered(write.array, Renumber::Kind::move_back);
+        builder_.emit(write);
+        move_if_renumbered(write.array, Renumber::Kind::move);
       },
       [&](const tree::Return& s) {
         if (&stmt != current_->only_return) return lower(s);
@@ -246,6 +254,31 @@ void StatementLowering::lower(const tree::Stmt& stmt) {
       },
       [&](const auto& s) { lower(s); });
   builder_.span = outer;
+}
+
+void StatementLowering::lower_mesh_step(const MeshStep& source) {
+  const auto renamed = [&](const auto& list) {
+    std::vector<Renumber::Along> arrays;
+    for (const auto& [id, dimension, is_of_nodes] : list)
+      arrays.push_back({array(id), dimension, is_of_nodes});
+    return arrays;
+  };
+  const auto& [kind, elements, nodes, arrays, in_new_order] = source.step;
+  const Renumber step{Renumber::Kind(kind), array(elements), array(nodes), renamed(arrays),
+                      renamed(in_new_order)};
+  if (step.kind == Renumber::Kind::begin || step.kind == Renumber::Kind::end) renumbering_ = step;
+  const Span outer = std::exchange(builder_.span, source.span);
+  if (source.condition)
+    builder_.emit(If{builder_.hold(value(*source.condition)), {{step, source.span}}, {}});
+  else
+    builder_.emit(step);
+  builder_.span = outer;
+}
+
+void StatementLowering::move_if_renumbered(ArrayId id, Renumber::Kind kind) {
+  Renumber step{kind, renumbering_.elements, renumbering_.nodes, renumbering_.in_new_order};
+  std::erase_if(step.arrays, [&](const Renumber::Along& along) { return along.array != id; });
+  if (!step.arrays.empty()) builder_.emit(std::move(step));
 }
 
 void StatementLowering::lower(const tree::Declare& declare) {

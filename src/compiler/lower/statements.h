@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "compiler/lower/meshes.h"
 #include "compiler/lower/program_facts.h"
 #include "compiler/lower/storage.h"
 #include "compiler/lower/values.h"
@@ -14,7 +15,7 @@ class StatementLowering {
  public:
   StatementLowering(const tree::Program& source, const FileFormats& formats,
                     const SizeChoices& sizes);
-  Program run() &&;
+  Program run(const MeshSteps& mesh_steps) &&;
 
  private:
   /// A calling convention: where a recursive function's caller leaves its arguments and finds its
@@ -63,6 +64,8 @@ class StatementLowering {
   void bind(VariableId source, std::optional<Expr> value);
   void lower(const tree::Block& block);
   void lower(const tree::Stmt& stmt);
+  void lower_mesh_step(const MeshStep& source);
+  void move_if_renumbered(ArrayId id, Renumber::Kind kind);
   void lower(const tree::Declare& declare);
   void lower(const tree::DeclareArray& declare);
   void lower(const tree::Parallel& parallel);
@@ -108,6 +111,7 @@ class StatementLowering {
   StorageChoices storage_;
   ZeroSigns zero_signs_;
   Builder builder_;
+  Renumber renumbering_;  // The latest step that began or ended one.
   Activation main_, *current_ = &main_;
   std::map<std::pair<tree::FunctionId, CountedLoop>, Linkage> linkages_;
   std::map<ArrayId, tree::ArrayId> sources_;

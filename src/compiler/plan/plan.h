@@ -12,6 +12,7 @@
 #include "compiler/plan/members.h"
 #include "compiler/plan/private_loop.h"
 #include "compiler/plan/query.h"
+#include "compiler/plan/renumber.h"
 #include "compiler/plan/sweep.h"
 #include "compiler/plan/traversal.h"
 
@@ -304,11 +305,13 @@ struct Write {
   File file;
 };
 
+using Renumber = RenumberOf<ArrayId>;
+
 struct Step {
   std::variant<Scalars, Jump, Call, Return, Iteration, Declare, Release, Alias, Swap, Settle,
-               Prepare, Sweep, StartHalo, Round, Deliver, Fourier, Gather, Scatter, Multiply, Print,
-               Fail, Measure, Read, Write, TestPattern, TestRoom, ListPattern, Assemble, Clear,
-               Traversal, MultiplyMatrices, Members, PrivateLoop>
+               Prepare, Sweep, StartHalo, Round, Deliver, Fourier, Renumber, Gather, Scatter,
+               Multiply, Print, Fail, Measure, Read, Write, TestPattern, TestRoom, ListPattern,
+               Assemble, Clear, Traversal, MultiplyMatrices, Members, PrivateLoop>
       action;
   std::vector<Span> spans;     // The statements whose work it does.
   bool settles_traps = false;  // It could hang or call out on the values that stand in after one.
