@@ -126,6 +126,8 @@ Start with [where the main job stands](the-main-job.md).
 | [A verifier that sees guards](guards.md) | Marks on what can fail; errors only at the indices that are visited |
 | [Users' reductions in four forms](four-forms.md) | Strips, sifting across columns, runs of keys and shared passes, against MPI twins |
 | [Strips, components and shortcuts](strips-and-components.md) | Keyed steps strip by strip, an array for each component, periodic borders, and cliffs found by one-liners |
+| [Merges, masks and arrays that fill up](measured-density.md) | One k-way merge; copies of the wanted rows; counted nonzeros. Tall products gained little |
+| [Layouts that suit the work](layouts-for-the-work.md) | A mesh is renumbered around its loop; a spectrum stays transposed; coarse levels lie on few tiles |
 | [A quick edit](quick-edit.md) | Kernels are built once each, and cached in units |
 | [Calls from outside](outside-calls.md) | The checker binds them, and says which defaults cannot be copied |
 | [Closures, and arrays in tuples](closures-and-groups.md) | The checker resolves both; a stacked LSQR has 8 passes in place of 12 |

@@ -503,3 +503,17 @@ def test_c_never_gets_another_calls_result(tessel):
           tessel_free(job);
         }
         """) == "1 0 1 1".split()
+
+
+def test_the_coefficient_of_a_stencil_is_dense_however_it_comes(tessel):
+    program = tessel.write("""region X = [0..40]
+fn spread(c: [X, X] f64) -> [X, X] f64 {
+  var u: [X, X] f64 border 0
+  for t in 0..2 { u = c + u@(1, 0) }
+  return u
+}""")
+    c = np.eye(40)
+    with package.Job(program, processes=2) as job:
+        for given in c, sp.csr_matrix(c):
+            result = job.spread(given)
+            assert isinstance(result, np.ndarray) and np.array_equal(result, c + np.eye(40, k=1))

@@ -39,6 +39,12 @@ std::string print(const ir::Program& program, const Pipeline& pipeline) {
       text += "      " + print(program, instruction) + "\n";
   };
   for (int number = 0; const Stage& stage : pipeline.stages) {
+    for (const Nest& nest : stage.row_masks) {
+      text += fmt::format("  rows wanted by stage {}\n", number);
+      add("once", nest.per_call);
+      add("for each row", nest.per_row);
+      add("for each index", nest.per_index);
+    }
     for (const Nest& nest : stage.nests) {
       text += fmt::format("  nest of stage {}\n", number);
       add("once", nest.per_call);
