@@ -103,8 +103,8 @@ def tall_products(rng):
 region Columns = [0..90]
 region K = [0..{width}]
 input A: sparse [Rows, Columns] f64
-var y: [Rows, K] f64
-var x: [Columns, K] f64
+var y: dense [Rows, K] f64
+var x: dense [Columns, K] f64
 [j in Columns, k in K] x = sin(j + 2 * k)
 iterate t in 0..trips {{
   [i in Rows, k in K] y = sum[j in Columns](A[i, j] * x[j, k])
@@ -233,9 +233,9 @@ region K = [0..4]
 input nodes: {declaration}
 input stiffness: [E] f64
 input stations: [0..5] int
-var u, force: [N] f64
-var strain: [E] f64
-var traces: [0..trips, 0..5] f64
+var u, force: dense [N] f64
+var strain: dense [E] f64
+var traces: dense [0..trips, 0..5] f64
 fn corners(e: int) -> f64 {{
   var total = 0.0
   for k in 0..4 {{ let node = {corner}; total += u[node] * (k + 1) }}

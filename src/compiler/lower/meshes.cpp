@@ -86,6 +86,12 @@ std::vector<Mesh> meshes_in(const Stmt& loop, const NamedRanges& ranges) {
       for (int d = 0; !reduce.key_region.empty() && d < std::ssize(reduce.keys); ++d)
         note(reduce.keys[d], ranges.of(reduce.key_region[0], d));
   });
+  // A function that is given all of an array may go the other way.
+  ir::walk(Block{loop}, [&](const Expr& part) {
+    for (int d = 0; is_table(part) && d < std::ssize(part.operands); ++d)
+      if (const std::optional<Expr> range = ranges.of(ArrayId(part.id), d))
+        for (auto& [mesh, count] : links) count += ir::same(mesh.nodes, *range);
+  });
   std::ranges::stable_sort(links, std::greater(), &std::pair<Mesh, int>::second);
   std::vector<Mesh> meshes;
   for (const auto& [mesh, count] : links)
