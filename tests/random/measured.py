@@ -127,10 +127,12 @@ def filling(rng):
     """A table that is sparse for the first trips, and then dense."""
     n, hits = pick(rng, (11, 30), (13, 40))
     adds = pick(rng, True, False)
-    place = f"e % {n}, (e * e + 3 * t + e div {n}) % {n}"
+    place = f"row[e], (e * e + 3 * t + e div {n}) % {n}"
     store = f"[e in 0..{hits}] H[{place}] += sin(e + s)" if adds else f"[e in 0..{hits}] H[{place}] = sin(e + s + H[t % {n}, e % {n}])"
     text = f"""region R = [0..{n}]
 var H: [R, R] f64
+var row: dense [0..{hits}] int
+[e in 0..{hits}] row = e % {n}
 var s = 0.5
 iterate t in 0..trips {{
   {store}
