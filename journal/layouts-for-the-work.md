@@ -16,7 +16,7 @@ Three cores of a crowded machine cannot time messages, so most figures here are 
 The pass only prepares the loop. At run time the share of links that are far apart is counted where they lie, so a mesh in order pays one pass and a copy of its lists. Otherwise the first worker orders
 the mesh by breadth-first bisection, and gives up if the front is a quarter of all, as in a random graph. The numbering is an array, so a checkpoint holds it and a recovery decides nothing again.
 
-The gather now sends 11 KB a step. On a very busy machine, renumbering and moving the arrays took as long as 45 steps, so a loop needs 64 trips and 4 more for each tile.
+The gather now sends 11 KB a step. With the function, a step on a very busy machine takes 8 ms, where it took 230, and 13 in order. Renumbering and moving the arrays took as long as 45 steps, so a loop needs 64 trips and 4 more for each tile.
 
 **Not covered:** a loop inside a function or another loop's function calls, such as a solver's operator; a mesh that is a sparse matrix; and over 2^26 links, which one worker should not hold. An error inside the loop loses its index.
 

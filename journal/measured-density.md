@@ -7,9 +7,10 @@ All times are from a machine with a load of 100 to 500 on 32 cores, and can be o
 
 | Each change by itself | Work | Before | After |
 |---|---|--:|--:|
-| One merge | Totals of dice, small, on 1 and 3 processes (times the twin) | 11.7, 26 | 2.1, 4.5 |
-| | The same, large | 7.6, 48 | 7.7, 6.4 |
+| One merge | Totals of dice, small, on 1 and 3 processes (times the twin) | 11.7, 26 | 2.4, 4.0 |
+| | The same, large | 7.6, 48 | 2.9 to 7.7, 6.4 |
 | Pruned rows | A twelfth of 20,000 rows in turn, 3,000 trips | 0.66 s | 0.20 s |
+| | A million rows, on 1 and 3 processes (times the twin) | 3.1, 2.7 | 1.5, 1.6 |
 | 24 lanes, not 3 x 8 | 90,000 nonzeros there and back, 300 trips | 0.29 s | 0.26 s |
 | Counting nonzeros | `H[x, y] = 1 + H[y, x] / 2` at 2,000 random places of a million, 400 trips | 3.8 s | 0.08 s |
 | | 20,000 hits a trip into a million bins | 0.43 s | 0.35 s |
