@@ -104,3 +104,26 @@ def test_a_key_that_is_fixed_down_a_column_is_applied_to_its_state(tessel, means
     text = in_loop("[0..64] table = sum[(i, j) in Grid where j != 3 per j div 2](a); [k in 0..64] out[0, k] = k * table[k]")
     assert "sum along dimensions" in tessel("explain", tessel.write(text)).stdout
     means_the_same(text)
+
+
+def test_a_mask_that_equates_a_label_with_the_index_is_a_key(tessel, means_the_same):
+    text = in_loop("[k in 1..30 by 2] table = max[Grid where b != 1 and k == int(40 * a)](b); [k in 0..64] out[0, k] = clamp(table[k], -9, 9) * k")
+    assert "max by key" in tessel("explain", tessel.write(text)).stdout
+    means_the_same(text)
+
+
+def test_a_sum_over_components_is_written_out(tessel, means_the_same):
+    text = in_loop("var v: [Grid] f64[3]; [Grid] v = [a, b, 1]; [c in Grid] out = sum[d in 0..3](v[c][d] * d)")
+    assert "along dimensions" not in tessel("explain", tessel.write(text)).stdout
+    means_the_same(text)
+
+
+def test_the_interior_of_a_row_has_no_test_of_its_border(tessel):
+    text = in_loop("[(i, j) in Grid] out += if j == 0 or j == m - 1 then 0 else real(z[i, j - 1] + z[i, j + 1])")
+    nests = tessel("explain", tessel.write(text), "--dump-ir").stdout.partition("== loop nests")[2]
+    interior = nests.partition("in the interior")[2].partition("only where")[0]
+    assert "within" in nests and "load" in interior and "within" not in interior
+
+
+def test_a_wrong_guess_about_the_interior_does_not_reach_the_other_body(means_the_same):
+    means_the_same(in_loop("[j in 0..m] out[0, j] = sum[i in 0..n where i < 2](if j > 0 then a[i, j] else 1)"))

@@ -66,9 +66,8 @@ struct Interval {
   int64_t first, begin, end;
   bool is_exact = true;  // No condition was passed over.
 
-  bool has_vector(int64_t start) const {
-    return is_exact && begin <= start && start + kLanes <= end;
-  }
+  bool covers(int64_t start, int64_t count) const { return begin <= start && start + count <= end; }
+  Interval if_exact() const { return is_exact ? *this : Interval{first, 0, 0}; }
 
   /// Drops those at which slope * index + left < right + slack is false, unless sums could wrap.
   Interval where(int64_t slope, int64_t left, int64_t right, int64_t slack) const {

@@ -95,7 +95,6 @@ TESSEL_SLEEF(erfc, erfc, u15, v);
 TESSEL_SLEEF(gamma, tgamma, u10, v);
 TESSEL_SLEEF(lgamma, lgamma, u10, v);
 TESSEL_SLEEF(atan2, atan2, u10, vv);
-TESSEL_SLEEF(hypot, hypot, u05, vv);
 TESSEL_SLEEF(sleef_pow, pow, u10, vv);
 TESSEL_RARE(pow_of_large, pow, vv);
 

@@ -10,8 +10,8 @@ namespace {
 
 class Speller {
  public:
-  Speller(Writer& writer, const Operands& operands, const loops::Nest& nest, NestText& text)
-      : writer_(writer), operands_(operands), nest_(nest), text_(text) {}
+  Speller(Writer& writer, const Operands& operands, NestText& text)
+      : writer_(writer), operands_(operands), text_(text) {}
 
   /// Neighbours with one mask share a branch, and so a scope for their locals.
   std::string spell(const loops::Code& code) {
@@ -20,10 +20,7 @@ class Speller {
       const std::string mask = mask_of(*next);
       std::string branch;
       for (; next != code.end() && mask_of(*next) == mask; ++next) {
-        std::string work = std::visit([this](const auto& s) { return spell(s); }, next->work);
-        if (next->result && nest_.true_within_limits &&
-            same(*next->result, *nest_.true_within_limits))
-          work = "is_within_limits || " + work;
+        const std::string work = std::visit([this](const auto& s) { return spell(s); }, next->work);
         branch +=
             next->result ? fmt::format("const auto {} = {};\n", value(*next->result), work) : work;
       }
@@ -118,7 +115,6 @@ class Speller {
 
   Writer& writer_;
   const Operands& operands_;
-  const loops::Nest& nest_;
   NestText& text_;
   std::string before_branch_, after_branch_;
 };
@@ -128,12 +124,17 @@ class Speller {
 NestText spell(Writer& writer, const Operands& operands, const loops::Pipeline& pipeline,
                const loops::Nest& nest) {
   NestText text;
-  Speller speller(writer, operands, nest, text);
+  Speller speller(writer, operands, text);
   text.per_call = speller.spell(nest.per_call);
   text.per_row = "constexpr int64_t x = 0;\n" + speller.spell(nest.per_row);
   text.per_index = speller.spell(nest.per_index);
   for (const loops::Limit& limit : nest.limits) text.limits += speller.spell(limit);
-  text.limits_suffice = nest.true_within_limits.has_value();
+  if (const auto& interior = nest.interior) {
+    text.sifters.clear();  // Both bodies have the same.
+    text.interior = speller.spell(interior->per_index);
+    for (const loops::Limit& limit : interior->limits) text.interior_limits += speller.spell(limit);
+    text.interior_spares_gathers = interior->spares_gathers;
+  }
   text.variables.erase(text.variables.lower_bound(VariableId(pipeline.first_local)),
                        text.variables.end());
   for (const loops::Instruction& instruction : nest.per_index)

@@ -17,8 +17,9 @@ struct NestText {
   std::vector<Sifter> sifters;             // Their states are among the lanes.
   std::vector<std::string> inputs;         // Of an ir::Lines, whose loops take them into a state.
   std::optional<loops::CallInLanes> call;  // `per_index` computes only its operands.
-  bool limits_suffice = false;             // The mask is true within them.
-  int last_index_used = -1;                // Other than in a subscript.
+  std::string interior, interior_limits;   // As in loops::Interior, if there is one.
+  bool interior_spares_gathers = false;
+  int last_index_used = -1;  // Other than in a subscript.
 };
 
 NestText spell(Writer& writer, const Operands& operands, const loops::Pipeline& pipeline,

@@ -116,11 +116,13 @@ class LineWriter {
   }
   /// Computes the inputs at `x`, and then does `rest`.
   std::string at(const std::string& x, const std::string& rest) const {
+    return at(x, text_.per_index, rest);
+  }
+  std::string at(const std::string& x, const std::string& inputs, const std::string& rest) const {
     return fmt::format(
         "{{\nconst int64_t x = {};\nInputChecker k{{context}};\n{}{}failures |= "
         "k.failures;\n{}}}\n",
-        x, index_at(writer_, region_, last_, fmt::format("low{} + x", last_)), text_.per_index,
-        rest);
+        x, index_at(writer_, region_, last_, fmt::format("low{} + x", last_)), inputs, rest);
   }
 
   /// Declares `first`, the state at the start of the row. In a scan the states may also differ
@@ -297,8 +299,13 @@ class LineWriter {
                  Type::boolean() &&
              operands_.known_step(i) == 1;
     };
-    if (target_ || std::ranges::none_of(text_.operands, is_flags))
-      return each_index(count, most_vectors) + at("start + l", rest);
+    const bool has_flags = !target_ && std::ranges::any_of(text_.operands, is_flags);
+    if (!has_flags && text_.interior_spares_gathers)
+      return fmt::format(
+          "{{\n{0}if (inner.covers(start, {1})) {{\n{2}{3}}}\nelse {{\n{2}{4}}}\n}}\n",
+          find_interior(region_, text_.interior_limits), count, each_index(count, most_vectors),
+          at("start + l", text_.interior, rest), at("start + l", rest));
+    if (!has_flags) return each_index(count, most_vectors) + at("start + l", rest);
     return fmt::format(
         "#pragma GCC unroll {2}\nfor (int64_t group = 0; group < ({0}) / tk::kLanes; ++group)\n"
         "{3}#pragma GCC ivdep\n#pragma GCC unroll 1\n"

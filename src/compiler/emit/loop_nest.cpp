@@ -193,47 +193,57 @@ class NestWriter {
   /// The IR guarantees that no index depends on another, which is what `ivdep` says. `unroll 1`
   /// keeps the loop over lanes whole until the vectoriser has seen it.
   std::string row(Checks checks) const {
-    const std::string body = index(last_, fmt::format("low{} + x", last_)) + nest_.per_index;
+    const std::string start = index(last_, fmt::format("low{} + x", last_));
     if (const auto& call = nest_.call)
-      return call_in_lanes(writer_, call->value, body, fmt::format("c{}", call->column.value));
-    if (checks == Checks::as_they_come) return row(body, "k.failed()");
+      return call_in_lanes(writer_, call->value, start + nest_.per_index,
+                           fmt::format("c{}", call->column.value));
+    // The first failure must be met first, and the ends of a row run before its interior.
+    if (checks == Checks::as_they_come) return row(start + nest_.per_index, "", "k.failed()");
+    const auto rows = [&](const std::string& before, const char* after, const char* has_failed) {
+      return row(before + start + nest_.per_index + after,
+                 nest_.interior.empty() ? "" : before + start + nest_.interior + after, has_failed);
+    };
     if (checks == Checks::outside_rows)
-      return row("tk::Speculative k{context};\n" + body, "k.failed()");
+      return rows("tk::Speculative k{context};\n", "", "k.failed()");
     // GCC vectorises the noting of failures only if it is done once for each index.
     return "int64_t failures = 0;\n" +
-           row((checks == Checks::by_row ? "tk::Speculative k{context};\n"
-                                         : "tk::SpeculativeStores k{{context}};\n") +
-                   body + "failures |= k.failures;\n",
-               "(failures | k.failures)") +
+           rows(checks == Checks::by_row ? "tk::Speculative k{context};\n"
+                                         : "tk::SpeculativeStores k{{context}};\n",
+                "failures |= k.failures;\n", "(failures | k.failures)") +
            "k.failures |= failures;\n";
   }
 
-  /// `has_failed` is C++ for whether some value so far may be wrong. Limits are inexact only for
-  /// vast indices, and `volatile` spares the C++ compiler vectorising that case.
-  std::string row(const std::string& body, const char* has_failed) const {
-    if (nest_.lanes.empty() && nest_.limits_suffice)
-      return fmt::format(
-          "if (wanted.is_exact) {{\nconstexpr bool is_within_limits = true;\nstart = "
-          "wanted.begin;\n"
-          "{}}}\nelse for (volatile int64_t next = start; next < length; next = next + 1) {{\n"
-          "const int64_t x = next;\n{}}}\n",
-          row_in_strips(body, has_failed), body);
-    if (nest_.lanes.empty() && !streams().empty()) return row_in_strips(body, has_failed);
-    if (nest_.lanes.empty())
-      return fmt::format("{}#pragma GCC ivdep\nfor (int64_t x = start; x < length; ++x) {{\n{}}}\n",
-                         KernelSource::kLoopMark, body);
+  /// `interior` is the body for there, if it has its own. `has_failed` is C++ for whether some
+  /// value so far may be wrong.
+  std::string row(const std::string& body, const std::string& interior,
+                  const char* has_failed) const {
+    const std::string find = interior.empty() ? "" : find_interior(region_, nest_.interior_limits);
+    if (!nest_.lanes.empty()) return find + row_in_lanes(body, interior, has_failed);
+    if (interior.empty()) return row_in_strips(body, has_failed);
+    return fmt::format(
+        "{}const int64_t from = tk::max(start, inner.begin), to = tk::max(from, inner.end);\n"
+        "#pragma GCC unroll 1\nfor (int side = 0; side < 2; ++side) {{\n"
+        "const int64_t stop = side == 0 ? from : length;\n"
+        "#pragma GCC ivdep\nfor (int64_t x = side == 0 ? start : to; x < stop; ++x) {{\n{}}}\n}}\n"
+        "start = from;\n{{\nconst int64_t length = to;\n{}}}\n",
+        find, body, row_in_strips(interior, has_failed));
+  }
+
+  std::string row_in_lanes(const std::string& body, const std::string& interior,
+                           const char* has_failed) const {
     std::string before;
     for (const Sifter& sifter : nest_.sifters) before += sifter.before;
-    std::string vector =
-        "#pragma GCC ivdep\n#pragma GCC unroll 1\nfor (int64_t l = 0; l < tk::kLanes; ++l) {\n"
-        "const int64_t x = start + l, lane = l;\n" +
-        body + "}\n";
-    vector.insert(0, KernelSource::kLoopMark);
-    if (nest_.limits_suffice)
-      vector = fmt::format(
-          "if (wanted.has_vector(start)) {{\nconstexpr bool is_within_limits = true;\n{0}}}\nelse "
-          "{{\n{0}}}\n",
-          vector);
+    const auto each_lane = [](const std::string& work) {
+      return fmt::format(
+          "{}#pragma GCC ivdep\n#pragma GCC unroll 1\nfor (int64_t l = 0; l < tk::kLanes; ++l) {{\n"
+          "const int64_t x = start + l, lane = l;\n{}}}\n",
+          KernelSource::kLoopMark, work);
+    };
+    const std::string vector =
+        interior.empty()
+            ? each_lane(body)
+            : fmt::format("if (inner.covers(start, tk::kLanes)) {{\n{}}}\nelse {{\n{}}}\n",
+                          each_lane(interior), each_lane(body));
     const std::string step = prefetches("tk::kLanes") + before + vector + sift("tk::kLanes");
     std::string vectors =
         fmt::format("for (; start + tk::kLanes <= {}; start += tk::kLanes) {{\n{}}}\n",
@@ -254,6 +264,9 @@ class NestWriter {
   /// Strips are short enough to spread the prefetches out, and long enough for any vector.
   std::string row_in_strips(const std::string& body, const char* has_failed) const {
     static_assert(kernel::kStrip == 64);
+    if (streams().empty())
+      return fmt::format("{}#pragma GCC ivdep\nfor (int64_t x = start; x < length; ++x) {{\n{}}}\n",
+                         KernelSource::kLoopMark, body);
     const std::string hand_over =
         !has_takers_
             ? ""
@@ -333,11 +346,7 @@ std::string bounds_and_views(const Operands& operands, const Region& region,
   std::string code;
   for (int d = 0; d <= last; ++d)
     code += fmt::format("int64_t low{0} = block->low[{0}], high{0} = block->high[{0}];\n", d);
-  code += fmt::format(
-      "int64_t length = high{0} - low{0};\nconst int64_t lane = -1;\nconstexpr bool "
-      "is_within_limits = "
-      "false;\n",
-      last);
+  code += fmt::format("int64_t length = high{0} - low{0};\nconst int64_t lane = -1;\n", last);
   for (std::uint32_t i : used) {
     code += fmt::format("const tk::View view{0} = block->operands[{0}];\n", i);
     const auto step = operands.known_step(i);
@@ -345,6 +354,13 @@ std::string bounds_and_views(const Operands& operands, const Region& region,
                         step ? std::to_string(*step) : fmt::format("view{}.step[{}]", i, last));
   }
   return code;
+}
+
+std::string find_interior(const Region& region, const std::string& limits) {
+  return fmt::format(
+      "const auto inner = tk::Interval{{tk::axis({0}, {1}).first + low{1}, 0, "
+      "length}}{2}.if_exact();\n",
+      Writer::name(region.variable), region.rank() - 1, limits);
 }
 
 std::string index_at(const Writer& writer, const Region& region, int d,

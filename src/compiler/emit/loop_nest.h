@@ -9,6 +9,8 @@ namespace tessel::emit {
 /// `stepN` for these operands.
 std::string bounds_and_views(const Operands& operands, const Region& region,
                              const std::set<std::uint32_t>& used);
+/// Declares `inner`, the kernel::Interval of the row that is surely within these limits.
+std::string find_interior(const Region& region, const std::string& limits);
 /// Declares the sweep's index in dimension `d`.
 std::string index_at(const Writer& writer, const Region& region, int d,
                      const std::string& position);

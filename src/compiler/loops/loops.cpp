@@ -26,7 +26,8 @@ Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep) {
     const bool has_columns = skew_of(sweep, tasks[0]) == plan::Skew{} && !runs_alone(tasks[0]);
     if (has_columns) nests = split_loop(program, sweep.region.rank(), pipeline, nests.front());
     verify_guards(program, shared, nests, "splitting");
-    for (Nest& nest : nests) narrow_rows(program, sweep.region, nest);
+    for (Nest& nest : nests)
+      find_interior(program, sweep.region, nest, narrow_rows(program, sweep.region, nest));
     for (Nest& nest : nests) nest.span = tasks[0].span;
     nests.back().has_takers = has_takers;
   }

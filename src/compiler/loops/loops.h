@@ -28,8 +28,12 @@ void hoist_invariants(const ir::Program& program, int rank, Pipeline& pipeline, 
 std::vector<Nest> split_loop(const ir::Program& program, int rank, Pipeline& pipeline,
                              const Nest& nest);
 
-/// Finds the nest's limits.
-void narrow_rows(const ir::Program& program, const ir::Region& region, Nest& nest);
+/// Finds the nest's limits. Gives the mask that they came from, if they say all of it.
+std::optional<Expr> narrow_rows(const ir::Program& program, const ir::Region& region, Nest& nest);
+
+/// Finds the nest's interior, if it has tests of its last index.
+void find_interior(const ir::Program& program, const ir::Region& region, Nest& nest,
+                   const std::optional<Expr>& true_within_limits);
 
 /// Stops the process if the pass has taken an operation that needs a guard out of a mask or a
 /// condition.

@@ -3,8 +3,7 @@
 //
 //   [i in R, j in R where abs(i - j) <= w]   has the limits   i - j < w + 1,   j - i < w + 1
 //
-// The mask stays, so a limit need only be true wherever the mask is. If the limits are all of
-// the mask, a reduction's vectors that lie wholly within them need not test it.
+// The mask stays, so a limit need only be true wherever the mask is.
 #include <algorithm>
 
 #include "compiler/ir/affine.h"
@@ -91,10 +90,11 @@ std::optional<Expr> common_mask(const ir::Program& program, const Nest& nest) {
 
 }  // namespace
 
-void narrow_rows(const ir::Program& program, const ir::Region& region, Nest& nest) {
+std::optional<Expr> narrow_rows(const ir::Program& program, const ir::Region& region, Nest& nest) {
   const auto mask = common_mask(program, nest);
   if (mask && region.axes.back().unit_stride && Narrower(program, region.rank(), nest).add(*mask))
-    nest.true_within_limits = mask;
+    return mask;
+  return std::nullopt;
 }
 
 }  // namespace tessel::loops

@@ -70,18 +70,25 @@ struct Instruction {
 };
 using Code = std::vector<Instruction>;
 
-/// A row has nothing to do but where  slope * (its index) + left < right + slack.
+/// The part of a row where  slope * (its index) + left < right + slack.
 struct Limit {
   std::int64_t slope = 0;
   Expr left, right;  // Ints that are the same along the row.
   std::int64_t slack = 0;
 };
 
+/// The part of a row that is away from borders, and the shorter code that serves there.
+struct Interior {
+  std::vector<Limit> limits;
+  Code per_index;
+  bool spares_gathers = false;
+};
+
 /// No index depends on another, so they may run in any order, or side by side.
 struct Nest {
   Code per_call, per_row, per_index;
-  std::vector<Limit> limits;
-  std::optional<Expr> true_within_limits;  // The mask that they came from, if they say all of it.
+  std::vector<Limit> limits;  // A row has nothing to do beyond these.
+  std::optional<Interior> interior;
   bool has_takers = false;  // It completes columns that a kernel::Taker may be waiting for.
   Span span;                // Of its first task.
 };

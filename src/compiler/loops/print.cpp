@@ -38,6 +38,11 @@ std::string print(const ir::Program& program, const Pipeline& pipeline) {
     for (const Instruction& instruction : code)
       text += "      " + print(program, instruction) + "\n";
   };
+  const auto add_limits = [&](const std::vector<Limit>& limits) {
+    for (const auto& [slope, left, right, slack] : limits)
+      text += fmt::format("      only where {} * index + {} < {} + {}\n", slope,
+                          ir::print(program, left), ir::print(program, right), slack);
+  };
   for (int number = 0; const Stage& stage : pipeline.stages) {
     for (const Nest& nest : stage.row_masks) {
       text += fmt::format("  rows wanted by stage {}\n", number);
@@ -49,10 +54,11 @@ std::string print(const ir::Program& program, const Pipeline& pipeline) {
       text += fmt::format("  nest of stage {}\n", number);
       add("once", nest.per_call);
       add("for each row", nest.per_row);
-      for (const auto& [slope, left, right, slack] : nest.limits)
-        text += fmt::format("      only where {} * index + {} < {} + {}\n", slope,
-                            ir::print(program, left), ir::print(program, right), slack);
+      add_limits(nest.limits);
       add("for each index", nest.per_index);
+      if (!nest.interior) continue;
+      add("or, in the interior", nest.interior->per_index);
+      add_limits(nest.interior->limits);
     }
     ++number;
   }

@@ -179,9 +179,48 @@ std::optional<Expr> lower_keying_rows(Builder& builder, const Expr& expr, const 
   return lower_reduce(builder, by_rows(builder, expr, rows), site);
 }
 
+/// The test `key == index` among the conditions that make up a mask, if there is one.
+Expr* find_equation(Expr& mask, VariableId index) {
+  if (mask.op == Op::logical_and) {
+    Expr* const first = find_equation(mask.operands[0], index);
+    return first ? first : find_equation(mask.operands[1], index);
+  }
+  if (mask.op != Op::equal) return nullptr;
+  if (is_variable(mask.operands[0], index)) std::swap(mask.operands[0], mask.operands[1]);
+  return is_variable(mask.operands[1], index) ? &mask : nullptr;
+}
+
+/// [k in K] y = sum[R where label == k](x)  would visit R for each k. By key it visits R once.
+std::optional<Expr> lower_mask_as_key(Builder& builder, Expr expr, const Site& site) {
+  const std::int64_t kFewestKeys = threshold<std::int64_t>(8, 1);
+  tree::Reduce& reduce = expr.reduce[0];
+  if (reduce.form != Form::fold || reduce.domain.mask.empty() || site.is_guarded() ||
+      reads_sparse(builder, expr))
+    return std::nullopt;
+  for (int d = 0; d < std::ssize(site.space.indices); ++d) {
+    Expr* const test = find_equation(reduce.domain.mask[0], site.space.indices[d]);
+    if (!test || !names_array(test->operands[0]) ||
+        !uses(test->operands[0], reduce.domain.indices) ||
+        builder.known_count(site.space.region.axes[d]).value_or(kFewestKeys) < kFewestKeys)
+      continue;
+    const Expr key = test->operands[0], at = test->operands[1];
+    const Expr keys = axis(builder.program, site.space.region, d);
+    *test = builtin(Builtin::range_contains, Type::boolean(), {keys, key});
+    const auto is_inner = [&](const Expr& part) { return part.op == Op::reduce && &part != &expr; };
+    if (uses(expr, site.space.indices) || contains(expr, is_inner)) return std::nullopt;
+    reduce.form = Form::keyed;
+    reduce.keys = {key};
+    reduce.at = {at};
+    reduce.key_region = {builder.read(builder.product({{site.space.region, d}}).variable)};
+    return lower_reduce(builder, expr, site);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Expr lower_dense_reduce(Builder& builder, const Expr& expr, const Site& site) {
+  if (auto result = lower_mask_as_key(builder, expr, site)) return std::move(*result);
   // Only a reduction along dimensions can have others inside its loop.
   const std::span<const VariableId> own = expr.reduce[0].domain.indices;
   if (own.size() > 1 && !uses(expr, site.space.indices) && find_inner_reductions(builder, expr, {}))

@@ -67,6 +67,19 @@ bool reads_layers(const Builder& builder, const Expr& term, const tree::Domain& 
          !reads_sparse(builder, term);
 }
 
+/// Whether the indices only pick among the components of elements, as in `v[p][d]`.
+bool reads_components(const Builder& builder, const Expr& term, const tree::Domain& domain,
+                      const Site& site) {
+  const auto is_component = [&](const Expr& part) {
+    return part.op == Op::small_element && uses(part.operands[1], domain.indices) &&
+           uses(part.operands[0], site.space.indices);
+  };
+  const auto moves = [&](const Expr& part) {
+    return part.op == Op::element && uses(part, domain.indices);
+  };
+  return contains(term, is_component) && !contains(term, moves) && !reads_sparse(builder, term);
+}
+
 /// Puts numbers in place of the indices, and drops the checks that they are then seen to pass.
 Expr at(Expr term, const std::vector<VariableId>& names, const std::vector<std::int64_t>& index) {
   rewrite(term, [&](Expr& part) {
@@ -89,7 +102,8 @@ std::vector<std::vector<std::int64_t>> window_of(const Builder& builder, const E
   const bool is_one =
       indices.size() == 1 && uses(terms, site.space.indices) && !reads_sparse(builder, terms);
   if (!(is_window || is_one ||
-        (indices.size() <= kMostLayers && reads_layers(builder, terms, domain, site))) ||
+        (indices.size() <= kMostLayers && (reads_layers(builder, terms, domain, site) ||
+                                           reads_components(builder, terms, domain, site)))) ||
       indices.size() * node_count(terms) > kMostNodes)
     return {};
   return indices;
