@@ -137,11 +137,16 @@ void Stages::begin(const Binding& binding) {
   slab_states_.reserve(binding.slabs() * slab_state_bytes_);
   for (const Action& action : actions_) {
     if (action.whole) action.whole->begin(replicated);
-    if (const auto* group = std::get_if<plan::Group>(action.planned)) {
+    const auto* group = std::get_if<plan::Group>(action.planned);
+    // Merged scatters are neighbours that share a table.
+    if (group && (&action == actions_.data() || (&action)[-1].keyed != action.keyed)) {
       const SharedInstance& target = worker_.instances.name(group->target);
       worker_.groupings[group->reduction] = {target, replicated};
-      action.keyed->begin(worker_.instances.dense(*target).shared_layout(),
-                          {binding.boxes(), replicated});
+      reductions::KeyedReduction::Source source{binding.boxes(), replicated};
+      // It asks only for the boxes' sizes, and needs room for the elements of them all.
+      const std::int64_t sharers = std::ranges::count(actions_, action.keyed, &Action::keyed);
+      for (Box& box : source.boxes) box.high[0] += (sharers - 1) * box.extent(0);
+      action.keyed->begin(worker_.instances.dense(*target).shared_layout(), source);
     }
   }
   if (appender_) appender_->begin(binding);

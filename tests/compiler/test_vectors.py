@@ -127,3 +127,28 @@ def test_the_interior_of_a_row_has_no_test_of_its_border(tessel):
 
 def test_a_wrong_guess_about_the_interior_does_not_reach_the_other_body(means_the_same):
     means_the_same(in_loop("[j in 0..m] out[0, j] = sum[i in 0..n where i < 2](if j > 0 then a[i, j] else 1)"))
+
+
+SCATTERS = "[Grid] {{ let k = int(8 * a) + 9; table[k] += a; table[k + 1] += b; table[2 * k] {} }}; [k in 0..64] out[0, k] = k * table[k]"
+
+
+@pytest.mark.parametrize("last, tables", [("+= a * b", 1), ("-= a", 2), ("+= table[k]", None)])
+def test_scatters_to_one_array_share_a_table(tessel, means_the_same, last, tables):
+    text = in_loop(SCATTERS.format(last))
+    assert not tables or tessel("explain", tessel.write(text)).stdout.count("sum by key") == tables
+    means_the_same(text)
+
+
+def test_a_shared_table_has_the_same_bits_whatever_shares_its_pass(tessel):
+    body = "out = a + step; print sum(out); " + SCATTERS.format("+= sin(a + b)").replace("+= a;", "+= a / 3;")
+    program = tessel.write(in_loop(body) + "print table[9], table[10], table[12], table[16]")
+    run = ["run", program, "--set", "n=300", "--set", "m=500", "--tiles", 2]
+    assert len({tessel(*run, *options).stdout for options in (["-n", 1], ["-n", 2, "--no-fusion"])}) == 1
+
+
+def test_a_shared_table_has_room_if_it_lists_its_elements(tessel):
+    program = tessel.write("""var x: [0..300000] f64
+[i in 0..20000] { let k = i * i % 299990; x[k] += i; x[k + 1] += 2 * i; x[k + 7] += 3 * i }
+print sum[i in 0..300000](x * (i % 11))""".replace("f64", "f64 = 1"))
+    assert tessel("explain", program).stdout.count("sum by key") == 1
+    assert tessel("run", program, "-n", 2, "--tiles", 4).stdout == tessel("run", program, "--interpret").stdout

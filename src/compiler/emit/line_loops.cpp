@@ -198,7 +198,16 @@ class LineWriter {
                  "{}#pragma GCC ivdep\nfor (int64_t l = start; l < length; ++l)\n{}",
                  KernelSource::kLoopMark, at("l", take(fmt::format("first[l * {}]", step))))) +
              "}\n";
-    const int width = Lanes(writer_, lines_.reduction).type().fields.size() <= 2 ? 32 : 16;
+    // The states must fit the registers. The width changes no bit, since each line has one lane.
+    const std::size_t scalars = Lanes(writer_, lines_.reduction).type().fields.size();
+    const int wide = scalars <= 2 ? 32 : 16, narrow = scalars <= 1 ? 32 : scalars <= 3 ? 16 : 8;
+    if (wide == narrow) return across_in_lanes(wide, step);
+    return fmt::format("#ifdef __AVX512F__\n{}#else\n{}#endif\n", across_in_lanes(wide, step),
+                       across_in_lanes(narrow, step));
+  }
+
+  /// `step` leads from one line's state to the next.
+  std::string across_in_lanes(int width, const std::string& step) const {
     const Lanes lanes(writer_, lines_.reduction, width);
     // A count that all lanes share is a scalar, so a running mean divides once for the whole strip.
     std::string first_count, own_count, next_count;

@@ -133,6 +133,13 @@ class Verifier {
         [&](const Append& append) {
           require_type(append.value, program_.arrays[append.array].info.element, "a store");
         },
+        [&](const Group& group) {
+          if (!group.key || group.key->op != Op::make_tuple)
+            return check_inputs(group.reduction, group.inputs);
+          // Merged scatters have a tuple of keys, and one of terms.
+          require(group.inputs[0].op == Op::make_tuple, "merged scatters have lost their terms");
+          for (const Expr& term : group.inputs[0].operands) check_inputs(group.reduction, {term});
+        },
         [](const Feed&) {}, [&](const auto& fold) { check_inputs(fold.reduction, fold.inputs); });
   }
 

@@ -5,15 +5,28 @@
 #include "compiler/ir/walk.h"
 
 namespace tessel::loops {
+namespace {
+
+/// Groups that share a table must take whole blocks in turn, or their order would depend on fusion.
+bool may_hand_over(const Stage& stage) {
+  std::set<ir::ReductionId> takers;
+  for (const plan::Action& action : stage.after) {
+    if (const auto* accumulate = std::get_if<plan::Accumulate>(&action))
+      takers.insert(accumulate->reduction);
+    if (const auto* group = std::get_if<plan::Group>(&action);
+        group && !takers.insert(group->reduction).second)
+      return false;
+  }
+  return !takers.empty();
+}
+
+}  // namespace
 
 Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep) {
   Pipeline pipeline = translate(program, sweep);
   auto stage = pipeline.stages.begin();
   for (const std::span<const ir::Task> tasks : stages_of(sweep)) {
-    const bool has_takers = std::ranges::any_of(stage->after, [](const plan::Action& action) {
-      return std::holds_alternative<plan::Accumulate>(action) ||
-             std::holds_alternative<plan::Group>(action);
-    });
+    const bool has_takers = may_hand_over(*stage);
     for (Nest& nest : stage->row_masks)
       hoist_invariants(program, sweep.region.rank(), pipeline, nest);
     std::vector<Nest>& nests = stage++->nests;

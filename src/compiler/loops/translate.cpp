@@ -134,6 +134,11 @@ class StageTranslator {
   }
 
   void add(const ir::Group& group) {
+    if (group.key && group.key->op == ir::Op::make_tuple) {  // See lower/merged_scatters.cpp.
+      for (std::size_t i = 0; const Expr& key : group.key->operands)
+        add(ir::Group{group.reduction, {group.inputs[0].operands[i++]}, key});
+      return;
+    }
     plan::Group action{group.reduction, columns(group.inputs),
                        program_.reductions[group.reduction].target};
     if (group.key) action.key = column(*group.key);

@@ -66,6 +66,7 @@ class InputFinder {
     for (tree::Stmt& stmt : block) {
       auto* declare = std::get_if<tree::Declare>(&stmt.node);
       auto* branch = std::get_if<tree::If>(&stmt.node);
+      if (declare) known_.erase(declare->variable);  // Copies of a step share their names.
       if (declare && declare->value && is_of_element(*declare->value) &&
           !is_assigned(declare->variable) && is_small(declare->value->type)) {
         if (uses(*declare->value, steps.inputs) || uses(*declare->value, lets_))

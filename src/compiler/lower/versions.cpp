@@ -15,8 +15,11 @@ class Joiner {
       note_test(statement);
       if (!join_last(block, statement)) block.push_back(std::move(statement));
     }
-    for (Statement& statement : block)
+    for (Statement& statement : block) {
       for (Block* inner : blocks_of(statement)) join_in(*inner);
+      if (If* branch = statement.as<If>(); branch && branch->asks == If::Asks::if_updates_are_few)
+        merge_scatters(program_, branch->otherwise);
+    }
   }
 
  private:

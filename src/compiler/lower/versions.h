@@ -11,4 +11,7 @@ namespace tessel::lower {
 ///   if few { A } else { B };  if few { C } else { D }   becomes   if few { A; C } else { B; D }
 void join_versions(Builder& builder, Block& block);
 
+/// For the version of joined `+=` that goes by key. Defined in merged_scatters.cpp.
+void merge_scatters(const Program& program, Block& block);
+
 }  // namespace tessel::lower
