@@ -1,5 +1,7 @@
 # Strips, components and shortcuts
 
+**Since then:** [straight-code.md](straight-code.md), where `explain` names the loops that stay scalar.
+
 ## The problem
 After [four-forms.md](four-forms.md), users' reductions still took 1.5 to 1.7 times as long as their MPI twins on 32 processes, and eight programs that nobody had tuned for
 took 2.6 times as long as their OpenMP twins. Profiles of those, and a file of 23 one-line statements timed in ns an element, gave the causes below.
