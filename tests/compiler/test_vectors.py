@@ -121,7 +121,7 @@ def test_a_sum_over_components_is_written_out(tessel, means_the_same):
 def test_the_interior_of_a_row_has_no_test_of_its_border(tessel):
     text = in_loop("[(i, j) in Grid] out += if j == 0 or j == m - 1 then 0 else real(z[i, j - 1] + z[i, j + 1])")
     nests = tessel("explain", tessel.write(text), "--dump-ir").stdout.partition("== loop nests")[2]
-    interior = nests.partition("in the interior")[2].partition("only where")[0]
+    interior = nests.partition("in the interior")[2].partition("which is where")[0]
     assert "within" in nests and "load" in interior and "within" not in interior
 
 

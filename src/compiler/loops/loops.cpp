@@ -27,8 +27,10 @@ Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep) {
   auto stage = pipeline.stages.begin();
   for (const std::span<const ir::Task> tasks : stages_of(sweep)) {
     const bool has_takers = may_hand_over(*stage);
-    for (Nest& nest : stage->row_masks)
+    for (Nest& nest : stage->row_masks) {
       hoist_invariants(program, sweep.region.rank(), pipeline, nest);
+      nest.span = tasks[0].span;
+    }
     std::vector<Nest>& nests = stage++->nests;
     share_subexpressions(pipeline, nests.front());
     straighten(program, pipeline, nests.front());

@@ -38,9 +38,9 @@ std::string print(const ir::Program& program, const Pipeline& pipeline) {
     for (const Instruction& instruction : code)
       text += "      " + print(program, instruction) + "\n";
   };
-  const auto add_limits = [&](const std::vector<Limit>& limits) {
+  const auto add_limits = [&](const char* heading, const std::vector<Limit>& limits) {
     for (const auto& [slope, left, right, slack] : limits)
-      text += fmt::format("      only where {} * index + {} < {} + {}\n", slope,
+      text += fmt::format("      {} {} * index + {} < {} + {}\n", heading, slope,
                           ir::print(program, left), ir::print(program, right), slack);
   };
   for (int number = 0; const Stage& stage : pipeline.stages) {
@@ -54,11 +54,11 @@ std::string print(const ir::Program& program, const Pipeline& pipeline) {
       text += fmt::format("  nest of stage {}\n", number);
       add("once", nest.per_call);
       add("for each row", nest.per_row);
-      add_limits(nest.limits);
+      add_limits("only where", nest.limits);
       add("for each index", nest.per_index);
       if (!nest.interior) continue;
       add("or, in the interior", nest.interior->per_index);
-      add_limits(nest.interior->limits);
+      add_limits("which is where", nest.interior->limits);
     }
     ++number;
   }
