@@ -104,25 +104,6 @@ std::optional<std::string> given_by_caller(const Worker& worker, const plan::Fil
   return worker.caller ? worker.caller->name_of_input(file) : std::nullopt;
 }
 
-/// Rank 0 chooses for all, since machines may see different directories.
-FileToRead file_to_read(Worker& worker, const plan::File& file) {
-  if (const auto name = given_by_caller(worker, file)) return {worker.caller->location_of(*name)};
-  const std::string bytes = unless_one_machine_lacks(worker, file, [&] {
-    return dense::from_rank_0(worker.team,
-                              [&] { return encoding::encode(choose_file(worker, file)); });
-  });
-  const FileToRead chosen = encoding::decode<FileToRead>(bytes).value();
-  if (chosen.is_input) return chosen;
-  dense::together(worker.team, [&] {
-    if (status_if_present(chosen.location.path)) return;
-    throw UserError(fmt::format(
-        "cannot read back {}, which the job wrote: it is not on {}. A program that reads its own "
-        "files needs an output directory that all the machines share",
-        chosen.asked, worker.host.machine()));
-  });
-  return chosen;
-}
-
 /// How the name of the file ends whatever the values in its path, or nothing if those decide that.
 std::string ending_of(const plan::File& file) {
   std::string pattern;
@@ -323,6 +304,24 @@ void write_file(Worker& worker, Instance& instance, const files::Location& locat
 
 }  // namespace
 
+FileToRead file_to_read(Worker& worker, const plan::File& file) {
+  if (const auto name = given_by_caller(worker, file)) return {worker.caller->location_of(*name)};
+  const std::string bytes = unless_one_machine_lacks(worker, file, [&] {
+    return dense::from_rank_0(worker.team,
+                              [&] { return encoding::encode(choose_file(worker, file)); });
+  });
+  const FileToRead chosen = encoding::decode<FileToRead>(bytes).value();
+  if (chosen.is_input) return chosen;
+  dense::together(worker.team, [&] {
+    if (status_if_present(chosen.location.path)) return;
+    throw UserError(fmt::format(
+        "cannot read back {}, which the job wrote: it is not on {}. A program that reads its own "
+        "files needs an output directory that all the machines share",
+        chosen.asked, worker.host.machine()));
+  });
+  return chosen;
+}
+
 FileToRead choose_file(Worker& worker, const plan::File& file) {
   if (worker.member_files)
     return worker.member_files->choose({worker.frame.format(file.path), file.subject},
@@ -412,6 +411,19 @@ void read_input(Worker& worker, Instance& instance, const files::Location& locat
   if (worker.host.saves()) instance.origin = {location, instance.version()};
 }
 
+files::Names lines_of_input(Worker& worker, const std::string& path) {
+  files::Names lines;
+  unless_one_machine_lacks(worker, {"", {{path}}}, [&] {
+    with_input(worker, files::locate(path, worker.job.input_directory), "", 0,
+               [&](const files::Location& here) {
+                 dense::together(worker.team, [&] { lines = files::lines_of(here); });
+               });
+  });
+  if (!worker.host.saves()) worker.inputs.report();
+  worker.inputs.close();
+  return lines;
+}
+
 void run_step(Worker& worker, const plan::Read& read) {
   worker.traps.settle();
   Instance& instance = worker.instances[read.array];
@@ -419,7 +431,9 @@ void run_step(Worker& worker, const plan::Read& read) {
     return worker.caller->read(
         *name, instance,
         describe(worker.plan.arrays[read.array], dense::shape_of(instance.region)));
-  const FileToRead file = file_to_read(worker, read.file);
+  FileToRead file = file_to_read(worker, read.file);
+  for (const plan::TextPiece& position : read.file.start)
+    file.location.start.push_back(worker.frame.get<std::int64_t>(*position.value));
   if (file.is_input)
     return unless_one_machine_lacks(
         worker, read.file, [&] { read_input(worker, instance, file.location, file.called); });

@@ -23,7 +23,9 @@ void read_into(Worker& worker, Instance& instance, const files::Location& locati
 void read_input(Worker& worker, Instance& instance, const files::Location& location,
                 const std::string& called = "");
 
-// For the members of an `each`. Only the last two are collective.
+files::Names lines_of_input(Worker& worker, const std::string& path);
+
+// For the members of an `each`. The last two are collective.
 
 struct FileToRead {
   files::Location location;
@@ -36,6 +38,9 @@ struct FileToRead {
 /// For rank 0. A path means the file that the program wrote there, if it has, and otherwise an
 /// input.
 FileToRead choose_file(Worker& worker, const plan::File& file);
+
+/// Collective: rank 0 chooses for all, since machines may see different directories.
+FileToRead file_to_read(Worker& worker, const plan::File& file);
 
 files::Declared describe(const plan::Array& array, files::Shape shape);
 void write_to(Worker& worker, Instance& instance, const files::Location& location,

@@ -12,6 +12,7 @@
 #include "data/reductions/keyed.h"
 #include "data/reductions/whole.h"
 #include "runtime/caller_steps.h"
+#include "runtime/folder.h"
 #include "runtime/frame.h"
 #include "runtime/instances.h"
 #include "runtime/loaded_kernels.h"
@@ -104,6 +105,8 @@ struct Worker {
   dense::WrittenFiles written;
   members::Loops loops{*this};
 
+  Folder folder{*this};
+  files::Lists lists{folder_for_lists(*this)};
   Predictor predictor;
   Products products;
   std::optional<CallerSteps> caller;             // In a resident job.

@@ -157,6 +157,10 @@ class Contract {
   void verify_node(const Measure& measure, Visible& visible) {
     visible.variables.insert(measure.variable);
   }
+  void verify_node(const Ask& ask, Visible& visible) {
+    TESSEL_CHECK(!visible.pure, "a pure body has no effects");
+    visible.variables.insert(ask.variable);
+  }
   void verify_node(const Break&, Visible& visible) {
     TESSEL_CHECK(visible.in_loop, "a break is in a loop");
   }

@@ -53,6 +53,11 @@ class Lender {
 
   /// In the job's input directory.
   virtual std::vector<std::string> files_named(const std::string& name) = 0;
+  /// Likewise. Throws a UserError if one that it would not lend is not among those `here`.
+  virtual std::vector<std::string> find_matches(const std::string& pattern,
+                                                const std::vector<std::string>& here) = 0;
+  /// What it has heard that the job saw of folders. Nothing if it is away.
+  virtual job::Inputs known_listings() = 0;
   /// Also 0 for a file that it does not lend.
   virtual Stamp stamp_of(const std::string& path) = 0;
   virtual job::Input input_at(const Location& location, Acquaintance acquaintance) = 0;

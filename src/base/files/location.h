@@ -37,7 +37,9 @@ struct Location {
   bool is_own_file = true;
   int memory = -1;             // If it is an argument of a resident job, the descriptor of those.
   std::shared_ptr<Loan> loan;  // If this machine lacks the file, and reads the submitter's.
-  TESSEL_FIELDS(path, dataset, name, is_own_file)
+  /// If only a part of the file's array is to be read, the position at which that begins.
+  std::vector<std::int64_t> start;
+  TESSEL_FIELDS(path, dataset, name, is_own_file, start)
 };
 
 /// Paths by the name of an input or output. Each may end in `:dataset`. The key `input:m` is for

@@ -129,6 +129,17 @@ std::optional<std::int64_t> offset_in(const Declared& array, const Box& box, con
   return offset;
 }
 
+/// The array of which `part` is to be read, from `start` on.
+Declared whole_around(const Source& source, const Declared& part, const Shape& start) {
+  Declared whole = part;
+  for (int d = 0; d < std::ssize(start); ++d) whole.shape[d] = measure_source(source, part, d);
+  for (int d = 0; d < std::ssize(start); ++d)
+    if (start[d] < 0 || start[d] > whole.shape[d] - part.shape[d])
+      throw Malformed(fmt::format("a part of shape {} at {} reaches outside its shape {}",
+                                  to_string(part.shape), to_string(start), to_string(whole.shape)));
+  return whole;
+}
+
 }  // namespace
 
 /// The file, and how it answers to the declaration.
@@ -137,13 +148,34 @@ struct Reader::Opened {
       : location(where),
         source(open_source(location, array)),
         sparse(dynamic_cast<SparseSource*>(source.get())),
-        match(match_source(*source, array)),
+        whole(whole_around(*source, array, location.start)),
+        match(match_source(*source, whole)),
         converter(source->element, match.item) {}
 
   /// A file of one row may stand for a vector, whose entries make one column.
   EntryVisitor upright(const EntryVisitor& visit) const {
     if (!match.transposed) return visit;
     return [&visit](const Entries& row) { visit({row.columns, row.rows, row.values}); };
+  }
+
+  /// Shows `visit` the entries that lie in `part`, at their places in that.
+  EntryVisitor within(const Declared& part, const EntryVisitor& visit) const {
+    if (location.start.empty()) return visit;
+    return [&part, &visit, start = location.start](const Entries& entries) {
+      const std::size_t bytes = size_of(part.element);
+      const std::int64_t height = part.rows(), width = part.columns();
+      Shape rows, columns;
+      Bytes values;
+      for (std::size_t i = 0; i < entries.size(); ++i) {
+        const std::int64_t row = entries.rows[i] - start[0];
+        const std::int64_t column = entries.columns[i] - (start.size() > 1 ? start[1] : 0);
+        if (row < 0 || row >= height || column < 0 || column >= width) continue;
+        rows.push_back(row);
+        columns.push_back(column);
+        values.insert(values.end(), entries.values + i * bytes, entries.values + (i + 1) * bytes);
+      }
+      if (!rows.empty()) visit({rows, columns, values.data()});
+    };
   }
 
   void read_dense_box(Box box, std::byte* out, Shape strides) {
@@ -183,6 +215,7 @@ struct Reader::Opened {
   Location location;
   std::unique_ptr<Source> source;
   SparseSource* sparse;
+  Declared whole;
   Match match;
   Converter converter;
 };
@@ -204,11 +237,14 @@ void Reader::read_box(const Box& box, std::byte* out, const Shape& strides) {
                  "a box to be read reaches outside its array");
   Shape byte_strides = strides.empty() ? packed_strides(box.count) : strides;
   for (std::int64_t& stride : byte_strides) stride *= size_of(array_.element);
+  Box in_file = box;
+  for (std::size_t d = 0; const std::int64_t start : opened_->location.start)
+    in_file.begin[d++] += start;
   naming(opened_->location, array_, [&] {
     if (opened_->sparse)
-      opened_->read_sparse_box(array_, box, out, byte_strides);
+      opened_->read_sparse_box(opened_->whole, in_file, out, byte_strides);
     else
-      opened_->read_dense_box(box, out, byte_strides);
+      opened_->read_dense_box(in_file, out, byte_strides);
   });
   if (SubnormalMode::current() == Subnormals::flushed)
     for_each_run(box.count, byte_strides.data(), size_of(array_.element), out,
@@ -227,8 +263,9 @@ void Reader::read_run(std::int64_t first, std::int64_t count, std::byte* out) {
 void Reader::read_entries(Share share, const EntryVisitor& visit) {
   if (opened_->sparse)
     return naming(opened_->location, array_, [&] {
-      opened_->sparse->read_entries(share, array_.element,
-                                    opened_->upright(flushing(array_.element, visit)));
+      opened_->sparse->read_entries(
+          share, array_.element,
+          opened_->upright(opened_->within(array_, flushing(array_.element, visit))));
     });
   // Large, because in a column-major file a short run is scattered all over it.
   const std::int64_t step = std::max<std::int64_t>(1, (4 << 20) / size_of(array_.element));
@@ -258,6 +295,10 @@ void refuse_totals(const Location& location, const Declared& array) {
         "expected values that {} holds, but found entries at one place that add up to more",
         to_string(array.element)));
   });
+}
+
+void read_text(const Location& location, const std::function<void(ByteSource&)>& read) {
+  naming(location, {}, [&] { read(*plain_contents(open_file(location))); });
 }
 
 Description describe(const Location& location) {

@@ -57,6 +57,10 @@ class Reader {
 /// of `array.shape` is used, not its values.
 std::int64_t measure(const Location& location, const Declared& array, int dimension);
 
+class ByteSource;
+/// Shows `read` a file's bytes, through gzip if need be. It may throw Malformed.
+void read_text(const Location& location, const std::function<void(ByteSource&)>& read);
+
 /// What a file holds, for a reader with no declaration.
 struct Description {
   Shape shape;

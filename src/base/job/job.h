@@ -36,6 +36,7 @@ struct Input {
     linked_dataset,  // The same, with values in other files.
     members,         // Of an .npz archive: one array, or those of a sparse matrix.
     library,         // Of an `extern fn`, or one that such a library needs.
+    listing,         // Of the directory: the pattern is `dataset`, and its matches are `chosen`.
   };
   Kind kind = Kind::file;
   std::string path;
@@ -59,6 +60,7 @@ struct Input {
   }
   std::string description() const {
     if (kind == Kind::library) return "the library " + path;
+    if (kind == Kind::listing) return "the list of the files " + dataset + " in " + path;
     if (kind == Kind::linked_dataset)
       return "the input " + name() + ", or a file that it links to,";
     if (!is_part_of_file() || chosen.empty()) return "the input " + path;

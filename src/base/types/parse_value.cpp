@@ -24,6 +24,7 @@ class Reader : public Scanner {
   bool read(const Type& type, std::byte* out) {
     if (type.is_scalar()) return with_scalar(type, [&]<class T>(T) { return read_as<T>(out); });
     if (type.kind == Kind::tuple) return read_tuple(type, out);
+    if (type.kind == Kind::string) return read_string(out);
     return read_list(type.length, [&](std::size_t i) {
       return type.kind == Kind::region ? read_as<kernel::Range>(out + i * sizeof(kernel::Range))
                                        : read(type.fields[0], out + i * size_of(type.fields[0]));
@@ -50,6 +51,17 @@ class Reader : public Scanner {
       is_set[field] = true;
       return read(type.fields[field], out + offset_of(type, field));
     });
+  }
+
+  /// One of several, as in `AAK,ANMO` or `["AAK", "ANMO"]`.
+  bool read_string(std::byte* out) {
+    const std::string_view quote = take("\"") ? "\"" : take("'") ? "'" : "";
+    std::string_view text = rest.substr(0, rest.find_first_of(quote.empty() ? ",])" : quote));
+    if (quote.empty()) text = text.substr(0, text.find_last_not_of(' ') + 1);
+    if (text.size() >= Type::kStringBytes || text.find('\\') != text.npos) return false;
+    text.copy(reinterpret_cast<char*>(out), text.size());
+    rest.remove_prefix(text.size());
+    return take(quote);
   }
 
   std::string_view take_field_name() {

@@ -79,7 +79,7 @@ std::string to_string(const Type& type) {
     case Kind::region:
       return fmt::format("region({})", type.length);
     case Kind::string:
-      return "string";
+      return type == Type::strings() ? "strings" : "string";
     case Kind::table:
       return "table of " + to_string(type.fields[0]);
     default:

@@ -23,7 +23,7 @@ struct Type {
     tuple,   // Also a record, which has names. The empty tuple means "no value".
     small,   // `length` copies of `fields[0]`, held whole by every process.
     region,  // `length` kernel::Ranges, one for each dimension.
-    string,  // kStringBytes, ending in a zero. Only parameters and literals are strings.
+    string,  // kStringBytes, padded with zeros. With a `length` of 1, a list (files/lists.h).
     table,   // A view of a distributed array of `fields[0]`. It is only ever an argument.
   };
   static constexpr std::size_t kStringBytes = 512;
@@ -34,6 +34,7 @@ struct Type {
   static Type tuple(std::vector<Type> fields) { return {Kind::tuple, 0, std::move(fields)}; }
   static Type small(Type element, std::int64_t length) { return {Kind::small, length, {element}}; }
   static Type region(int rank) { return {Kind::region, rank}; }
+  static Type strings() { return {Kind::string, 1}; }
   static Type table(Type element) { return {Kind::table, 0, {std::move(element)}}; }
 
   bool is_integer() const { return kind == Kind::i32 || kind == Kind::i64; }

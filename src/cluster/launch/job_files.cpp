@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/files/fingerprint.h"
+#include "base/files/listing.h"
 #include "base/files/paths.h"
 
 namespace tessel::launch {
@@ -44,8 +45,27 @@ void require_unchanged_inputs(const Ledger& ledger, bool has_results) {
   }
 }
 
+void require_no_new_matches(const Ledger& ledger, const job::Summary& summary) {
+  std::optional<files::WrittenNames> outputs;
+  for (const auto& [name, input] : ledger.inputs().read()) {
+    if (input.kind != job::Input::Kind::listing) continue;
+    if (!outputs) {
+      outputs.emplace(input.path);
+      for (const std::string& path : summary.outputs) outputs->add(path, 1);
+    }
+    const files::Names seen = files::united(files::names_in(input), outputs->find(input.dataset));
+    for (const std::string& match : files::find_matches(input.path, input.dataset))
+      if (!std::ranges::binary_search(seen, match))
+        throw Refusal(fmt::format(
+            "the job finished earlier without {}, which was not in {} when it looked. Its outputs "
+            "are left as they are. To take that file in, start afresh with another --job",
+            match, input.path));
+  }
+}
+
 std::optional<job::Input> missing_input(const Ledger& ledger) {
   for (const auto& [name, input] : ledger.inputs().read()) {
+    if (input.kind == job::Input::Kind::listing) continue;
     if (input.kind != job::Input::Kind::library && files::stamp_of(input.path).value == 0)
       return input;
   }

@@ -14,6 +14,9 @@ namespace tessel::launch {
 /// `has_results` that stand, the inputs that those have replaced are left out.
 void require_unchanged_inputs(const Ledger& ledger, bool has_results);
 
+/// Throws a Refusal if a finished job's `glob` or `exists` would now find another input.
+void require_no_new_matches(const Ledger& ledger, const job::Summary& summary);
+
 /// One that the job has read, and that this machine does not have. Only the machines may ever have.
 std::optional<job::Input> missing_input(const Ledger& ledger);
 

@@ -82,6 +82,7 @@ Rerun judge_rerun(const Request& request, const Ledger& ledger, const Json& fini
                                                                       : Rerun::repeat_end;
   // The workers would notice too, but by then the job would no longer count as finished.
   require_unchanged_inputs(ledger, /*has_results=*/rerun == Rerun::show_log);
+  if (!has_just_ended) require_no_new_matches(ledger, summary);
   if (missing && rerun == Rerun::from_the_start) {
     throw Refusal(fmt::format(
         "the job finished earlier, but not all its outputs are as it left them. It would have to "

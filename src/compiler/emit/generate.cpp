@@ -238,13 +238,17 @@ class PlanWriter {
     return out;
   }
   plan::File file(const tree::File& file) const {
-    return {file.name, text(file.path), file.subject};
+    return {file.name, text(file.path), file.subject, text(file.start)};
   }
 
   void write(const Print& print) { add(plan::Print{text(print.text)}); }
   void write(const Fail& fail) { add(plan::Fail{text(fail.text)}); }
   void write(const Read& read) { add(plan::Read{read.array, file(read.file)}); }
   void write(const Write& write) { add(plan::Write{write.array, file(write.file)}); }
+  void write(const Ask& ask) {
+    add(plan::Ask{writer_.slot(ask.result), writer_.type_of(ask.result), ask.verb, text(ask.text),
+                  ask.span});
+  }
   void write(const Measure& measure) {
     add(plan::Measure{writer_.slot(measure.result), file(measure.file), measure.array,
                       measure.dimension});

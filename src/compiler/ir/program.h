@@ -277,6 +277,12 @@ struct Measure {
   ArrayId array;
   int dimension = 0;
 };
+struct Ask {
+  VariableId result;
+  TextVerb verb = TextVerb::keep;
+  tree::Text text;
+  Span span;
+};
 struct Read {
   ArrayId array;
   tree::File file;
@@ -369,7 +375,7 @@ using plan::Swap;
 struct Statement {
   std::variant<Scalar, If, Repeat, Scope, Exit, Call, Return, Iteration, Declare, Release, Alias,
                Swap, Settle, Prepare, Sweep, PrivateLoop, Fetching, StartHalo, Round, Deliver,
-               Fourier, Renumber, Gather, Scatter, Multiply, Print, Fail, Measure, Read, Write,
+               Fourier, Renumber, Gather, Scatter, Multiply, Print, Fail, Measure, Ask, Read, Write,
                TestPattern, TestRoom, ListPattern, Assemble, Clear, Traversal, MultiplyMatrices,
                Members, Contribute>
       node;

@@ -360,7 +360,13 @@ Effects EffectAnalysis::of(const Statement& statement) {
         effects.reads_files = true;
         effects.variables.written.insert(s.result);
       },
+      [&](const Ask& s) {
+        text(s.text);
+        effects.reads_files = true;
+        effects.variables.written.insert(s.result);
+      },
       [&](const Read& s) {
+        text(s.file.start);
         text(s.file.path);
         writes(s.array);
         effects.reads_files = true;

@@ -232,6 +232,11 @@ void StatementLowering::lower(const tree::Stmt& stmt) {
         const VariableId result(current_->variables.at(s.variable).id);
         builder_.emit(Measure{result, file(s.file), array(s.array), s.dimension});
       },
+      [&](const tree::Ask& s) {
+        bind(s.variable, std::nullopt);
+        const VariableId result(current_->variables.at(s.variable).id);
+        builder_.emit(Ask{result, s.verb, text(s.text), stmt.span});
+      },
       [&](const tree::Assemble& s) {
         lower_assembly(builder_, rename(s.domain), array(s.array), rename(s.row));
       },

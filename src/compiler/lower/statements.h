@@ -53,7 +53,7 @@ class StatementLowering {
   Expr value(const Expr& expr) { return lower_value(builder_, rename(expr)); }
   tree::Text text(tree::Text pieces);
   tree::File file(const tree::File& source) {
-    return {source.name, text(source.path), source.subject};
+    return {source.name, text(source.path), source.subject, text(source.start)};
   }
   static plan::Array info_of(const tree::Array& declared);
   ArrayId array(tree::ArrayId source);

@@ -3,11 +3,13 @@
 // prints the plan, and the profile times its steps.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <string_view>
 
 #include "base/fourier/transform.h"
 #include "base/types/subnormals.h"
+#include "base/types/text_verb.h"
 #include "base/types/type.h"
 #include "compiler/plan/members.h"
 #include "compiler/plan/private_loop.h"
@@ -150,6 +152,7 @@ struct File {
   std::string name;
   Text path;
   std::string subject;  // As in tree::File.
+  Text start;           // Likewise.
 };
 
 /// Runs a kernel::ScalarKernel, on every process alike.
@@ -296,6 +299,14 @@ struct Measure {
   ArrayId array;
   int dimension = 0;
 };
+/// As tree::Ask.
+struct Ask {
+  Slot result;
+  Type type;
+  TextVerb verb = TextVerb::keep;
+  Text text;
+  Span span;
+};
 struct Read {
   ArrayId array;
   File file;
@@ -310,7 +321,7 @@ using Renumber = RenumberOf<ArrayId>;
 struct Step {
   std::variant<Scalars, Jump, Call, Return, Iteration, Declare, Release, Alias, Swap, Settle,
                Prepare, Sweep, StartHalo, Round, Deliver, Fourier, Renumber, Gather, Scatter,
-               Multiply, Print, Fail, Measure, Read, Write, TestPattern, TestRoom, ListPattern,
+               Multiply, Print, Fail, Measure, Ask, Read, Write, TestPattern, TestRoom, ListPattern,
                Assemble, Clear, Traversal, MultiplyMatrices, Members, PrivateLoop>
       action;
   std::vector<Span> spans;     // The statements whose work it does.
@@ -357,6 +368,13 @@ inline std::vector<const Read*> reads_of(const Plan& plan) {
   for (const Plan& body : plan.bodies)
     for (const Read* read : reads_of(body)) reads.push_back(read);
   return reads;
+}
+
+inline bool may_read_files(const Plan& plan) {
+  for (const Step& step : plan.steps)
+    if (std::holds_alternative<Read>(step.action) || std::holds_alternative<Ask>(step.action))
+      return true;
+  return std::ranges::any_of(plan.bodies, may_read_files);
 }
 
 /// In a job::Executable, this comes before the levels of a body's kernels.

@@ -60,6 +60,8 @@ class WrittenFiles {
   /// Throws `files::Changed` if a file that may be read back is not as the job left it.
   void restore(Inputs inputs, const std::vector<std::string>& pages);
 
+  /// The last write of each series, in the order in which those began.
+  const std::vector<job::Output>& list() const { return list_; }
   bool has_written(const std::string& path) const;
   /// How many writes there have been, and the number of the last to that file or dataset, or 0.
   std::int64_t writes() const { return writes_; }

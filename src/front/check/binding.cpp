@@ -22,8 +22,11 @@ namespace {
 
 using Kind = syntax::TypeExpr::Kind;
 
-/// Text is bound when the instance is made, like a function, so it never has to be copied.
-bool is_passed_at_run_time(const Expr& value) { return value.type.kind != Type::Kind::string; }
+/// Text in quotes is bound when the instance is made, like a function, so it never has to be
+/// copied.
+bool is_passed_at_run_time(const Expr& value) {
+  return value.type.kind != Type::Kind::string || value.op != Op::literal;
+}
 
 Entity bind_value(Context& context, const syntax::Parameter& parameter,
                   std::optional<ArrayExpr> argument, std::int64_t trial) {
@@ -44,12 +47,8 @@ Entity bind_value(Context& context, const syntax::Parameter& parameter,
                ? zero_of(type)
                : read_variable(context,
                                new_variable(context, parameter.name, type, Origin::variable));
-  Expr value = coerce(context, value_of(context, std::move(argument->entity), argument->span), type,
-                      fmt::format("`{}`", parameter.name.text));
-  if (!is_passed_at_run_time(value) && value.op != Op::literal && value.op != Op::variable)
-    throw Mistake("not-a-value", value.span,
-                  "text that is passed on must be in quotes, or be a `param`");
-  return value;
+  return coerce(context, value_of(context, std::move(argument->entity), argument->span), type,
+                fmt::format("`{}`", parameter.name.text));
 }
 
 void require_in_place(const Context& context, const syntax::Parameter& parameter,

@@ -108,7 +108,7 @@ Expr choose_by_statement(Context& context, Expr condition, Branch first, Branch 
     return choose_in_place(context, std::move(condition), std::move(first), std::move(second),
                            span);
   const auto domain = has_region ? domain_of_choice(context, first, second) : std::nullopt;
-  if ((!uniform && !domain) || first.value.type.kind == Type::Kind::string)
+  if (!uniform && !domain)
     throw Mistake("conditional-call", span,
                   "a call on whole arrays cannot be made conditional here")
         .help("use an `if` statement, or make the call first and name its result with `let`");

@@ -26,5 +26,6 @@ using BuiltinRules = std::map<std::string, BuiltinRule>;
 void add_number_builtins(BuiltinRules& rules);
 void add_region_builtins(BuiltinRules& rules);
 void add_fourier_builtins(BuiltinRules& rules);
+void add_text_builtins(BuiltinRules& rules);
 
 }  // namespace tessel::check

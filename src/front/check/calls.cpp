@@ -17,6 +17,7 @@
 #include "front/check/reduction_uses.h"
 #include "front/check/regions.h"
 #include "front/check/specialise.h"
+#include "front/check/texts.h"
 #include "front/check/types.h"
 #include "front/syntax/parse.h"
 
@@ -36,6 +37,8 @@ Expr convert_explicitly(Context& context, const Type& type, const Syntax& call) 
     throw Mistake("argument-count", call.span, "a conversion takes one value")
         .help("`complex(re, im)` makes a complex number");
   Expr value = check_value(context, call.operands[1]);
+  if (type.is_number() && value.type == Type{Type::Kind::string})
+    return ask(context, TextVerb::parse, {{"", std::move(value)}}, type, call.span);
   if (!type.is_scalar() || !value.type.is_scalar() ||
       (value.type.is_complex() && !type.is_complex()))
     return coerce(context, std::move(value), type, "this");

@@ -91,7 +91,7 @@ class Lifter {
   }
 
   Expr lift(const Capture& capture, const Expr& value) {
-    if (value.type.kind != Type::Kind::string && !is_fixed_at_top(context_, value))
+    if (!is_fixed_at_top(context_, value))
       return std::get<Expr>(
           replace_({capture.name, {value, capture.symbol.span}, capture.is_stored}));
     key_ += fmt::format("{}", fmt::join(value_numbers(context_, value), ","));

@@ -88,6 +88,8 @@ Savepoint::Savepoint(const Context& context)
 
 void Savepoint::roll_back(Context& context) const {
   std::erase_if(context.size_uses, [&](const auto& use) { return use.array.value >= arrays; });
+  std::erase_if(context.unknown_sizes,
+                [&](const auto& size) { return size.first.value >= variables; });
   for (Domain& domain : context.domains)
     std::erase_if(domain.unjudged,
                   [&](const Domain& reduction) { return reduction.indices[0].value >= variables; });

@@ -261,6 +261,7 @@ struct Context {
   std::set<VariableId> top_variables;  // Those that main declares outside any braces.
   /// For each `?`, the input that gives its size, once one does.
   std::map<VariableId, std::optional<tree::Measure>> unknown_sizes;
+  std::map<VariableId, const Scope*> scopes_of_sizes;  // As from `innermost_braces`.
   /// Each dimension of an input that a `?` is the size of.
   std::vector<tree::Measure> size_uses;
   std::optional<Settings> settings;
@@ -291,6 +292,11 @@ struct Context {
   int depth = 0;
   std::size_t work = 0;
 };
+
+/// Null at the top level.
+inline const Scope* innermost_braces(const Context& context) {
+  return context.names.scopes.empty() ? nullptr : &context.names.scopes.back();
+}
 
 template <class Node>
 void emit(Context& context, Node node, Span span) {

@@ -11,6 +11,7 @@
 #include "front/check/names.h"
 #include "front/check/regions.h"
 #include "front/check/statements.h"
+#include "front/check/texts.h"
 #include "front/check/types.h"
 
 namespace tessel::check {
@@ -46,10 +47,9 @@ enum class Placement { anywhere, under_prefix, whole_array };
 void name_value(Context& context, const syntax::Name& name, Expr value, Kind kind,
                 Placement placement) {
   if (value.type.kind == Type::Kind::string) {
-    if (kind != Kind::let || !is_cheap(value))
-      throw Mistake("not-a-value", name.span, "text cannot be kept in a variable")
-          .help("it can be a `param`, or a `let` of text in quotes");
-    return declare(context, name, std::move(value));
+    if (kind == Kind::let && value.op == Op::literal)
+      return declare(context, name, std::move(value));
+    require_uniform(context, value, "a string");
   }
   const bool varies = find_free_index(context, value) || placement == Placement::whole_array ||
                       (placement == Placement::under_prefix && kind == Kind::var);
@@ -129,8 +129,6 @@ void declare_typed_arrays(Context& context, const syntax::Declare& written) {
 
 void declare_zeros(Context& context, const syntax::Name& name, const Type& type, Kind kind,
                    Placement placement) {
-  if (type.kind == Type::Kind::string)
-    return name_value(context, name, zero_of(type), kind, placement);
   if (placement == Placement::under_prefix) {
     const Domain& domain = context.domains.back();
     const ArrayId array = declare_array(context, name, type, *domain.region);
@@ -205,6 +203,9 @@ void declare_parameters(Context& context, const syntax::Declare& written) {
     if (written.value) value = check_value(context, *written.value);
   });
   const Type type = written.type ? check_type(context, *written.type) : value->type;
+  if (type == Type::strings())
+    throw Mistake("type-mismatch", written.pattern.span, "a `param` cannot be a list")
+        .help("make it a `string`, and give that to `split`, `glob` or `lines`");
   if (value)
     value = coerce(context, std::move(*value), type,
                    fmt::format("the default of `{}`", written.pattern.text));
@@ -262,15 +263,18 @@ std::vector<Expr> take_apart(Context& context, const Syntax& pattern, Expr value
 
 void check_declare(Context& context, const syntax::Declare& declare, Span span) {
   const Kind kind = declare.kind;
-  if ((kind == Kind::param || kind == Kind::input) && !at_top_level(context))
+  if ((kind == Kind::param || (kind == Kind::input && !declare.value)) && !at_top_level(context))
     throw Mistake("misplaced", declare.pattern.span,
                   "this can only be declared at the top level of a file")
-        .help(kind == Kind::input ? "elsewhere, declare a `var` and write `read a from \"path\"`"
+        .help(kind == Kind::input ? "elsewhere, an input names its file: add `from \"path\"`"
                                   : "move it out of the braces");
+  if (kind == Kind::input && !context.domains.empty())
+    throw Mistake("misplaced", span, "a file holds a whole array, so it takes no prefix")
+        .help("move this out of the prefix");
   if ((kind == Kind::region || kind == Kind::direction) && declare.type)
     throw Mistake("misplaced", declare.type->span, "this declaration takes no type");
   Temporarily sizes(context.sizes_may_be_unknown,
-                    at_top_level(context) && (kind == Kind::region || kind == Kind::input));
+                    context.domains.empty() && (kind == Kind::region || kind == Kind::input));
   const Placement placement =
       context.domains.empty() ? Placement::anywhere : Placement::under_prefix;
   if (kind == Kind::param) return declare_parameters(context, declare);

@@ -142,6 +142,8 @@ class AccessFinder {
         [&](const tree::Declare& s) {
           declare(frame, s.variable, s.value && is_own_index(*s.value, frame));
         },
+        [&](const tree::Measure& s) { declare(frame, s.variable, false); },
+        [&](const tree::Ask& s) { declare(frame, s.variable, false); },
         [&](const tree::DeclareArray& s) { frame.arrays[s.array] = std::nullopt; },
         [&](const tree::Assign& s) {
           const Expr& root = root_of(s.target);

@@ -24,6 +24,7 @@ std::string effect_of(const Context& context, const tree::Stmt& statement, Varia
       },
       [](const tree::Loop& loop) { return Text(loop.iterate ? "counts iterations" : ""); },
       [](const tree::Parallel&) { return Text("stores to a distributed array"); },
+      [](const tree::Ask&) { return Text("makes strings or looks for files"); },
       [](const tree::Print&) { return Text("prints"); },
       [](const tree::Return& result) { return Text(result.array ? "returns an array" : ""); },
       []<class Node>(const Node&) {

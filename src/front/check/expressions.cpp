@@ -20,6 +20,7 @@
 #include "front/check/reduction_uses.h"
 #include "front/check/regions.h"
 #include "front/check/slices.h"
+#include "front/check/texts.h"
 #include "front/check/types.h"
 
 namespace tessel::check {
@@ -27,12 +28,12 @@ namespace {
 
 using Kind = Syntax::Kind;
 
-Expr check_string(const Syntax& string) {
+Expr check_string(Context& context, const Syntax& string) {
   std::string text;
   for (const Syntax& piece : string.operands) {
     if (piece.kind == Kind::hole)
-      throw Mistake("text-with-values", piece.span, "values cannot be put into this text")
-          .help("they can in `print`, `assert` and the path of a file");
+      return ask(context, TextVerb::keep, check_text(context, string), {Type::Kind::string},
+                 string.span);
     text += piece.text;
   }
   if (text.size() >= Type::kStringBytes)
@@ -94,6 +95,8 @@ Entity check_field(Context& context, const Syntax& written) {
 }
 
 Expr subscript_value(Context& context, Expr value, Expr subscript) {
+  if (value.type == Type::strings())
+    return item_of_strings(context, std::move(value), std::move(subscript));
   if (value.type.kind == Type::Kind::small)
     return subscript_small(context, std::move(value), std::move(subscript));
   if (value.type.kind != Type::Kind::tuple)
@@ -185,6 +188,7 @@ Entity check_binary(Context& context, const Syntax& written) {
     Expr& other = has_group ? right : left;
     other = part_in_turn(context, std::move(other));
   }
+  refuse_list(left, "be an operand");
   return apply_binary(context, op, std::move(left), std::move(right), written.span);
 }
 
@@ -192,7 +196,6 @@ Entity check_literal(const Syntax& written) {
   if (written.kind == Kind::integer) return integer(written.integer);
   if (written.kind == Kind::real) return real(written.real);
   if (written.kind == Kind::boolean) return boolean(written.integer);
-  if (written.kind == Kind::string) return check_string(written);
   return Expr{.type = {Type::Kind::c128}, .value = to_bytes(kernel::c128{0, written.real})};
 }
 
@@ -200,6 +203,8 @@ Entity dispatch(Context& context, const Syntax& written) {
   switch (written.kind) {
     case Kind::name:
       return check_name(context, written);
+    case Kind::string:
+      return check_string(context, written);
     case Kind::unary:
       return apply_unary(context, *written.op, check_value(context, written.operands[0]),
                          written.span);
@@ -397,6 +402,7 @@ tree::Text check_text(Context& context, const Syntax& written, ArraysInText arra
     for (ArrayExpr& field : split(context, std::move(whole), shape)) {
       Expr value = value_to_show(context, std::move(field), arrays);
       require_uniform(context, value, "what is put into text");
+      refuse_list(value, "be put into text");
       if (const auto problem = check_format(value.type, format))
         throw Mistake("bad-format", span, "{}", *problem)
             .help("formats are like `.3f`, `10.2e` and `>6`");

@@ -15,15 +15,37 @@ namespace {
 
 tree::Text check_path(Context& context, const Syntax& written) {
   tree::Text path = check_text(context, written);
-  if (path.empty() ||
-      (written.kind != Syntax::Kind::string && path[0].value->type.kind != Type::Kind::string))
+  if (path.empty() || (written.kind != Syntax::Kind::string &&
+                       (!path[0].value || path[0].value->type.kind != Type::Kind::string)))
     throw Mistake("type-mismatch", written.span, "a path must be text that is not empty")
         .help("as in `\"snapshot{step}.npy\"`");
   return path;
 }
 
+/// `path`, or `path at start`.
+tree::File check_source(Context& context, const Syntax& written, const std::string& subject) {
+  if (written.kind != Syntax::Kind::binary || written.op != Operator::at)
+    return {"", check_path(context, written), subject};
+  tree::File file{"", check_path(context, written.operands[0]), subject};
+  for (Expr& position :
+       to_integers(context, check_value(context, written.operands[1]), "the start of a part")) {
+    require_uniform(context, position, "the start of a part");
+    file.start.push_back({"", std::move(position)});
+  }
+  return file;
+}
+
+void emit_read(Context& context, ArrayId array, const tree::File& file, Span span) {
+  const int rank = context.program.arrays[array].rank;
+  if (!file.start.empty() && std::ssize(file.start) != rank)
+    throw Mistake("rank-mismatch", span, "the array has {}, but the start of its part has {}",
+                  counted(rank, "dimension"), file.start.size())
+        .help("give a position for each, as in `at (100, 0)`");
+  emit(context, tree::Read{array, file}, span);
+}
+
 /// A variable gives a dataset its name, and an expression its text, so that no two share one.
-tree::File file_of(Context& context, const syntax::Transfer& transfer) {
+std::string subject_of(const Context& context, const syntax::Transfer& transfer) {
   constexpr std::size_t kLongest = 200;  // NetCDF allows 256 bytes.
   const Span span = transfer.array.span;
   const std::string_view text = context.program.sources[span.file].text;
@@ -38,7 +60,7 @@ tree::File file_of(Context& context, const syntax::Transfer& transfer) {
     subject = transfer.array.text;
   else if (subject.size() > kLongest)
     subject = fmt::format("{:.{}} {:016x}", subject, kLongest, hash_text(subject));
-  return {"", check_path(context, transfer.path), subject};
+  return subject;
 }
 
 /// A small array is written as an array of its shape, and a scalar as an array of one element.
@@ -72,18 +94,20 @@ bool is_decisive(const Context& context, const tree::Measure& measure) {
 void offer_sizes(Context& context, const Region& region, ArrayId array, const tree::File& file) {
   for (int d = 0; d < region.rank(); ++d) {
     const Expr origin = origin_of_range(context, axis(region.box, d));
+    if (!file.start.empty() && integer_literal(*file.start[d].value) != 0) continue;
     if (origin.op != Op::range || origin.operands[1].op != Op::variable ||
         integer_literal(origin.operands[0]) != 0)
       continue;
-    const tree::Measure measure{VariableId(origin.operands[1].id), file, array, d};
+    const tree::Measure measure{
+        VariableId(origin.operands[1].id), {file.name, file.path, file.subject}, array, d};
     const auto known = context.unknown_sizes.find(measure.variable);
     if (known == context.unknown_sizes.end()) continue;
     context.size_uses.push_back(measure);
-    // The file is measured where the `?` is, so its path must be known there.
+    // The file is measured where the `?` is, so it must be sure to be read, and its path known.
     auto is_later = [&](const Expr& expr) {
       return expr.op == Op::variable && expr.id >= measure.variable.value;
     };
-    bool usable = true;
+    bool usable = context.scopes_of_sizes.at(measure.variable) == innermost_braces(context);
     for (const tree::TextPiece& piece : file.path)
       usable &=
           !piece.value || (is_stable(context, *piece.value) && !find_expr(*piece.value, is_later));
@@ -121,12 +145,14 @@ void check_input(Context& context, const syntax::Declare& input, Span span) {
   if (type.kind != syntax::TypeExpr::Kind::array)
     throw Mistake("bad-file-type", type.span, "an input must be a distributed array")
         .help("write `[0..n] f64`; for one value, use `param`");
-  const tree::File file = input.value ? tree::File{"", check_path(context, *input.value), name.text}
-                                      : tree::File{name.text};
+  tree::File file =
+      input.value ? check_source(context, *input.value, name.text) : tree::File{name.text};
+  for (tree::TextPiece& piece : file.path)
+    if (piece.value) piece.value = hold(context, std::move(*piece.value));
   const Region region = check_extent(context, *type.extent);
   const ArrayId array = declare_array(context, name, type, region);
+  emit_read(context, array, file, span);
   offer_sizes(context, region, array, file);
-  emit(context, tree::Read{array, file}, span);
   declare(context, name, ArrayView{array});
 }
 
@@ -138,20 +164,23 @@ void check_output(Context& context, const syntax::Output& output, Span span) {
 void check_transfer(Context& context, const syntax::Transfer& transfer, Span span) {
   Temporarily domains(context.domains, {});
   if (transfer.write)
-    return emit(context,
-                tree::Write{array_to_write(context, transfer.array), file_of(context, transfer)},
-                span);
+    return emit(
+        context,
+        tree::Write{array_to_write(context, transfer.array),
+                    {"", check_path(context, transfer.path), subject_of(context, transfer)}},
+        span);
   const ArrayView view = check_array_place(context, transfer.array);
   if (view.shape)
     throw Mistake("bad-file-type", transfer.array.span,
                   "a file cannot be read into a reshaped array")
         .help("read it in its own shape, and reshape that");
-  emit(context, tree::Read{view.id, file_of(context, transfer)}, span);
+  emit_read(context, view.id, check_source(context, transfer.path, subject_of(context, transfer)),
+            span);
 }
 
 void resolve_unknown_sizes(Context& context) {
   if (context.failures == 0) note_size_origins(context);
-  for_each_statement(context.program.main, [&](tree::Stmt& statement) {
+  const auto resolve = [&](tree::Stmt& statement) {
     auto* measure = std::get_if<tree::Measure>(&statement.node);
     if (!measure) return;
     if (const auto& known = context.unknown_sizes.at(measure->variable))
@@ -162,9 +191,11 @@ void resolve_unknown_sizes(Context& context) {
           Mistake("unknown-size", statement.span, "no input gives this size")
               .note(
                   "the input's path, if it has one, may use only constants declared before the `?`")
-              .help("declare an `input` over this region"),
+              .help("declare an `input` over this region, in the same braces"),
           statement.span);
-  });
+  };
+  tree::for_each_body(context.program,
+                      [&](tree::Block& body) { for_each_statement(body, resolve); });
 }
 
 }  // namespace tessel::check

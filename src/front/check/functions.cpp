@@ -67,7 +67,7 @@ Entity receive(Context& context, tree::Function& function, const syntax::Paramet
     return region;
   }
   const Expr* value = std::get_if<Expr>(&argument);
-  return value && value->type.kind != Type::Kind::string
+  return value && (value->type.kind != Type::Kind::string || value->op != Op::literal)
              ? receive_value(context, function, parameter.name, *value,
                              parameter.inout ? Origin::variable : Origin::argument)
              : argument;
@@ -267,8 +267,6 @@ void return_value(Context& context, Entity entity, Span span) {
   Expr value =
       region ? with_span(box_of(*region, span), span) : value_of(context, std::move(entity), span);
   require_uniform(context, value, "a result");
-  if (value.type.kind == Type::Kind::string)
-    throw Mistake("not-a-value", span, "text cannot be a result");
   if (!routine.result)
     routine.result = {.type = value.type,
                       .names = region ? region->names : std::vector<DimensionName>()};

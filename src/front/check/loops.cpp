@@ -11,13 +11,13 @@
 #include "front/check/reduction_uses.h"
 #include "front/check/regions.h"
 #include "front/check/statements.h"
+#include "front/check/texts.h"
 
 namespace tessel::check {
 namespace {
 
-Expr check_range(Context& context, const syntax::Loop::Counter& written) {
-  const Span span = written.range.span;
-  Expr range = box_of(check_region(context, written.range), span);
+Expr as_range(Context& context, Entity entity, Span span) {
+  Expr range = box_of(as_region(context, std::move(entity), span), span);
   if (rank_of(range) != 1)
     throw Mistake("rank-mismatch", span, "a loop runs over one dimension, but this has {}",
                   rank_of(range))
@@ -32,6 +32,24 @@ tree::Loop::Counter declare_counter(Context& context, const syntax::Loop::Counte
       new_variable(context, written.name, Type::integer(), Origin::counter, &range);
   declare(context, written.name, read_variable(context, counter));
   return {counter, std::move(range), written.reverse};
+}
+
+/// For a loop over strings. Gives the statements with which each trip takes its own.
+tree::Block count_strings(Context& context, const syntax::Loop::Counter& written, Expr strings,
+                          tree::Loop& loop) {
+  const syntax::Name hidden{"", written.range.span};
+  strings = define(context, hidden, std::move(strings));
+  const Expr positions =
+      with_span(range(integer(0), count_of_strings(context, strings)), hidden.span);
+  const VariableId counter =
+      new_variable(context, {"the position of " + written.name.text, hidden.span}, Type::integer(),
+                   Origin::counter, &positions);
+  loop.counter = {counter, positions, written.reverse};
+  return collect(context, [&] {
+    const Expr position = with_span(read_variable(context, counter), hidden.span);
+    declare(context, written.name,
+            define(context, written.name, item_of_strings(context, strings, position)));
+  });
 }
 
 bool has_condition(const syntax::Loop& written) {
@@ -57,15 +75,22 @@ bool check_uniform_loop(Context& context, const syntax::Loop& written, Span span
     return value;
   };
   tree::Loop loop{.iterate = written.iterate};
+  tree::Block taking;
   if (const auto& counter = written.counter) {
     attempt(context, span, [&] {
-      Expr range = note(check_range(context, *counter), "a loop's range");
+      Entity over = check_entity(context, counter->range);
+      if (const Expr* strings = std::get_if<Expr>(&over); strings && holds_strings(strings->type)) {
+        taking = count_strings(context, *counter, *strings, loop);
+        return;
+      }
+      Expr range = note(as_range(context, std::move(over), counter->range.span), "a loop's range");
       loop.counter = declare_counter(context, *counter, std::move(range));
     });
     scope->try_emplace(counter->name.text);
   }
   if (has_condition(written))
     loop.prelude = collect(context, [&] {
+      append(context, std::exchange(taking, {}));
       attempt(context, span, [&] {
         loop.condition = note(check_condition(context, *written.condition), "a loop's condition");
       });
@@ -73,6 +98,7 @@ bool check_uniform_loop(Context& context, const syntax::Loop& written, Span span
   if (facts.diverges) return false;
   Temporarily innermost(context.routine.loop, &facts);
   loop.body = check_block(context, written.body);
+  loop.body.insert(loop.body.begin(), taking.begin(), taking.end());
   emit(context, std::move(loop), span);
   return !facts.diverges;
 }
@@ -138,7 +164,7 @@ void check_divergent_loop(Context& context, const syntax::Loop& written, Span sp
   tree::Loop loop{.iterate = written.iterate};
   std::optional<Expr> has_trips;
   if (const auto& counter = written.counter) {
-    Expr range = check_range(context, *counter);
+    Expr range = as_range(context, check_entity(context, counter->range), counter->range.span);
     if (find_free_index(context, range))
       has_trips = count_trips(context, *counter, range, loop);
     else

@@ -16,6 +16,7 @@ const Scope& builtin_scope() {
     using enum Type::Kind;
     for (Type::Kind kind : {boolean, i32, i64, f32, f64, c64, c128, string})
       all[to_string(Type{kind})] = {Type{kind}};
+    all["strings"] = {Type::strings()};
     all["inf"] = {real(INFINITY)};
     all["nan"] = {real(NAN)};
     all["pi"] = {real(std::numbers::pi)};

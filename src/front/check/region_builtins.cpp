@@ -6,6 +6,7 @@
 #include "front/check/facts.h"
 #include "front/check/groups.h"
 #include "front/check/regions.h"
+#include "front/check/texts.h"
 
 namespace tessel::check {
 namespace {
@@ -109,6 +110,8 @@ Entity size(const BuiltinCall& call) {
     return total;
   }
   const Expr* value = std::get_if<Expr>(&entity);
+  if (value && value->type == Type::strings() && call.arguments.size() == 1)
+    return count_of_strings(call.context, *value);
   if (value && value->type.kind == Type::Kind::small && call.arguments.size() == 1)
     return integer(value->type.length);
   const Expr box = region_from(call.context, std::move(entity), call.arguments[0].span).box;

@@ -35,9 +35,10 @@ Expr on_range(Builtin function, std::vector<Expr> operands) {
 Expr check_unknown_size(Context& context, const Expr& low, Span span) {
   if (!context.sizes_may_be_unknown || integer_literal(low) != 0)
     throw Mistake("misplaced", span, "`?` has no meaning here")
-        .help("write `0..?` in a `region` or an `input` at the top level of the program");
+        .help("write `0..?` in a `region` or an `input`, outside any prefix");
   const VariableId size = new_variable(context, {"", span}, Type::integer(), Origin::constant);
   context.unknown_sizes[size];
+  context.scopes_of_sizes[size] = innermost_braces(context);
   emit(context, tree::Measure{size}, span);
   return read_variable(context, size);
 }

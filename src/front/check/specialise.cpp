@@ -21,7 +21,8 @@ TypeExpr type_to_take(const Context& context, const ArrayExpr& argument, const s
   const bool is_array = region_of(context, argument).has_value();
   if (std::holds_alternative<Region>(argument.entity)) return {Kind::region, span};
   if (!value && !is_array) return {Kind::function, span};
-  if (value && value->type.kind == Type::Kind::string) return {Kind::name, span, "string"};
+  if (value && value->type.kind == Type::Kind::string)
+    return {Kind::name, span, to_string(value->type)};
   TypeExpr element{Kind::name, span, "the type of " + name.text};
   generics.push_back({element.name, span});
   if (!is_array) return element;

@@ -3,6 +3,7 @@
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/names.h"
+#include "front/check/texts.h"
 
 namespace tessel::check {
 namespace {
@@ -105,7 +106,8 @@ std::int64_t check_length(Context& context, const Syntax& length) {
 void require_storable(Context& context, const Type& type, Span span) {
   if (type.fields.empty()) throw Mistake("not-a-value", span, "a tuple needs at least one field");
   for (const Type& field : type.fields)
-    if (field.kind == Type::Kind::string || field.kind == Type::Kind::region)
+    if (field.kind == Type::Kind::region || holds_strings(field) ||
+        (field.kind == Type::Kind::string && !holds_strings(type)))
       throw Mistake("not-a-value", span, "{} cannot be part of an array or a tuple",
                     a_value_of(field));
   spend(context, count_parts(type), span);

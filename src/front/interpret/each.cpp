@@ -58,7 +58,8 @@ void Interpreter::run_members(const tree::Loop& loop) {
 }
 
 void Interpreter::note_write(const files::Location& location) {
-  if (!members_writes_.empty()) last_writes_[files::place_of(location)] = writes_++;
+  if (!members_writes_.empty()) last_writes_[files::place_of(location)] = writes_;
+  written_.add(location.path, ++writes_);
 }
 
 void Interpreter::refuse_other_members_file(const files::Location& location) const {

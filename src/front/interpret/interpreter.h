@@ -8,6 +8,7 @@
 #include <set>
 #include <span>
 
+#include "base/files/lists.h"
 #include "base/files/shapes.h"
 #include "front/interpret/array.h"
 #include "front/interpret/externs.h"
@@ -126,6 +127,11 @@ class Interpreter {
   files::Location input_location(const tree::File& file);
   files::Declared describe(tree::ArrayId id, files::Shape shape) const;
 
+  // texts.cpp
+  Flow run(const tree::Ask& stmt, Span span);
+  files::Found search(const files::Search& search);
+  files::Lists::Folder folder();
+
   // each.cpp
   void run_members(const tree::Loop& loop);
   void note_write(const files::Location& location);
@@ -150,13 +156,17 @@ class Interpreter {
   /// Those that run over 0..1, as in a statement on a single element. Errors do not mention them.
   std::set<tree::VariableId> lone_indices_;
 
-  /// Writes inside an `each` are numbered. For each that is under way: those of earlier members.
+  /// Writes are numbered. For each `each` that is under way: those of earlier members.
   struct Writes {
     std::int64_t first = 0, end = 0;
   };
   std::vector<Writes> members_writes_;
   std::map<std::string, std::int64_t> last_writes_;  // By `files::place_of`.
   std::int64_t writes_ = 0;
+
+  files::WrittenNames written_{settings_.output_directory};
+  std::map<std::string, files::Names> listings_, lines_;  // By pattern, and by path.
+  files::Lists lists_{folder()};
 };
 
 }  // namespace tessel::interpret

@@ -67,6 +67,7 @@ class MainsVariables {
         declared_.insert(declare->variable);
       if (const auto* measure = std::get_if<tree::Measure>(&stmt.node))
         unknown_.insert(measure->variable);
+      if (const auto* ask = std::get_if<tree::Ask>(&stmt.node)) unknown_.insert(ask->variable);
       if (const auto* call = std::get_if<tree::Call>(&stmt.node); call && call->result)
         unknown_.insert(*call->result);
     }

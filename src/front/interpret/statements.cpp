@@ -231,7 +231,10 @@ Flow Interpreter::run(const tree::Fourier& stmt, Span) {
 Flow Interpreter::run(const tree::Read& stmt, Span) {
   Array& target = *array(stmt.array);
   const files::Shape shape = shape_of(target.region);
-  files::Reader(input_location(stmt.file), describe(stmt.array, shape))
+  files::Location location = input_location(stmt.file);
+  for (const tree::TextPiece& position : stmt.file.start)
+    location.start.push_back(from_bytes<std::int64_t>(evaluate(*position.value).data()));
+  files::Reader(location, describe(stmt.array, shape))
       .read_run(0, files::volume(shape), target.elements.data());
   std::vector<std::int64_t> all(target.storage == Storage::sparse ? files::volume(shape) : 0);
   std::iota(all.begin(), all.end(), 0);

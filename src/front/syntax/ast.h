@@ -95,7 +95,7 @@ struct TypeExpr {
     inferred,  // Left out, so that each call decides it.
     group,     // For the checker alone: a tuple or a record that has arrays.
   };
-  bool is_string() const { return name == "string"; }
+  bool is_string() const { return name == "string" || name == "strings"; }
 
   Kind kind = Kind::name;
   Span span;

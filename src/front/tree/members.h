@@ -17,4 +17,9 @@ inline std::string reads_other_members_file(const std::string& file) {
          ", which another member has written. Read it after the loop, or write `for`";
 }
 
+inline std::string looks_for_other_members_file(const std::string& file) {
+  return "a member of an `each` looks for " + file +
+         ", which another member has made. Look before or after the loop, or write `for`";
+}
+
 }  // namespace tessel::tree

@@ -7,6 +7,7 @@
 
 #include "base/fourier/transform.h"
 #include "base/types/subnormals.h"
+#include "base/types/text_verb.h"
 #include "front/tree/expr.h"
 
 namespace tessel::tree {
@@ -46,6 +47,7 @@ struct File {
   Text path;
   /// With a path, what the statement reads or writes, as it spells that. This names a dataset.
   std::string subject;
+  Text start;  // If a part of the file is read: where that begins, as an int for each dimension.
 };
 
 struct Stmt;
@@ -165,6 +167,12 @@ struct Measure {
   ArrayId array;  // Not yet declared.
   int dimension = 0;
 };
+/// Declares `variable` as what the verb makes of the text.
+struct Ask {
+  VariableId variable;
+  TextVerb verb = TextVerb::keep;
+  Text text;
+};
 struct Read {
   ArrayId array;
   File file;
@@ -176,7 +184,7 @@ struct Write {
 
 struct Stmt {
   std::variant<Declare, Assign, DeclareArray, Parallel, Assemble, Fourier, If, Loop, Break,
-               Continue, Call, Return, Print, Fail, Measure, Read, Write>
+               Continue, Call, Return, Print, Fail, Measure, Ask, Read, Write>
       node;
   Span span;
 };

@@ -76,7 +76,10 @@ void for_each_expression(AnyStmt& statement, Visit&& visit) {
         }
         if constexpr (std::is_same_v<Is, Call>) all(node.values);
         if constexpr (requires { node.text; }) text(node.text);
-        if constexpr (requires { node.file; }) text(node.file.path);
+        if constexpr (requires { node.file; }) {
+          text(node.file.path);
+          text(node.file.start);
+        }
       },
       statement.node);
 }

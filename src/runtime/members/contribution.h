@@ -21,13 +21,15 @@ struct Rows {
 
 /// Only rank 0 knows which file a path means, since the job may have written one there.
 struct Question {
-  std::string path, subject;  // As in plan::File.
-  TESSEL_FIELDS(path, subject)
+  std::string path, subject;            // As in plan::File.
+  std::optional<files::Search> search;  // In their place: which files are there?
+  TESSEL_FIELDS(path, subject, search)
 };
 struct Answer {
   FileToRead file;
   std::string error;
-  TESSEL_FIELDS(file, error)
+  files::Found found;
+  TESSEL_FIELDS(file, error, found)
 };
 
 struct Printed {
@@ -38,6 +40,11 @@ struct Opened {
   std::int64_t member = 0;
   files::Location location;  // As a write would spell it.
   TESSEL_FIELDS(member, location)
+};
+struct Searched {
+  std::int64_t member = 0;
+  std::string pattern;
+  TESSEL_FIELDS(member, pattern)
 };
 struct Wrote {
   files::Location location;
@@ -60,7 +67,7 @@ struct Failed {
   std::string unread_input;  // If that was the trouble: the path that the program gave.
   TESSEL_FIELDS(error, unread_input)
 };
-using Event = std::variant<Printed, Opened, job::Input, Wrote, Failed>;
+using Event = std::variant<Printed, Opened, job::Input, Wrote, Failed, Searched>;
 
 /// The part of a contribution that every worker gets. A batch ends with the first member that
 /// writes a file or fails.

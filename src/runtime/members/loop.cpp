@@ -117,6 +117,7 @@ void Loop::take_bulletin() {
 void Loop::apply(Contribution contribution) {
   const bool is_first = worker_.team.rank() == 0;
   std::size_t files = 0;
+  const std::int64_t writes_before = writes();  // Only a batch's last member writes.
   for (Event& event : contribution.report.events) {
     if (auto* wrote = std::get_if<Wrote>(&event); wrote && is_first)
       wrote->values.bytes = std::move(contribution.parcels.at(0).files.at(files++));
@@ -129,6 +130,7 @@ void Loop::apply(Contribution contribution) {
           worker_.host.passed_line(number);
         },
         [&](Opened& opened) { refuse_other_members_file(opened); },
+        [&](Searched& searched) { refuse_other_members_file(searched, writes_before); },
         [&](job::Input& input) { worker_.inputs.adopt(input); },
         [&](Wrote& wrote) { write(std::move(wrote)); },
         [&](Failed& failed) {
@@ -168,11 +170,26 @@ void Loop::refuse_other_members_file(const Opened& opened) {
                                 kernel::range_index(terms_->range, opened.member)));
 }
 
+void Loop::refuse_other_members_file(const Searched& searched, std::int64_t writes_before) {
+  if (position_.earlier_writes < 0) return;
+  const std::string name = dense::from_rank_0(worker_.team, [&] {
+    const auto names =
+        worker_.folder.written_between(searched.pattern, position_.earlier_writes, writes_before);
+    return names.empty() ? "" : names[0];
+  });
+  if (name.empty()) return;
+  throw Trapped(tree::in_member(tree::looks_for_other_members_file(name), body_.boundary.index_name,
+                                kernel::range_index(terms_->range, searched.member)));
+}
+
+std::int64_t Loop::writes() const {
+  return worker_.member_files ? worker_.member_files->events() : worker_.written.writes();
+}
+
 void Loop::write(Wrote wrote) {
   if (worker_.job.survey) return;
   MemberFiles* const outer = worker_.member_files;
-  if (position_.earlier_writes < 0)
-    position_.earlier_writes = outer ? outer->events() : worker_.written.writes();
+  if (position_.earlier_writes < 0) position_.earlier_writes = writes();
   if (outer) {
     wrote.bodies.push_back(step_.body);
     return outer->write(std::move(wrote));

@@ -45,6 +45,8 @@ class Loop {
   void apply(Contribution contribution);
   void apply_to_values(const Report& report);
   void refuse_other_members_file(const Opened& opened);
+  void refuse_other_members_file(const Searched& searched, std::int64_t writes_before);
+  std::int64_t writes() const;
   void write(Wrote wrote);
   void finish();
 

@@ -23,6 +23,24 @@ FileToRead MemberFiles::choose(Question question, const files::Location& as_outp
   return answer.file;
 }
 
+files::Found MemberFiles::search(const files::Search& search) {
+  Answer answer = ask_({.search = search});
+  if (search.moment.empty()) events_.emplace_back(Searched{member_, search.pattern});
+  if (!answer.error.empty()) throw UserError(answer.error);
+  auto& [names, moment] = answer.found;
+  if (!search.moment.empty() && search.moment.size() <= moment.size())
+    return answer.found;  // It was first made outside the loop.
+  moment.push_back(search.moment.empty() ? events() : search.moment[moment.size()]);
+  return {files::united(names, written().find(search.pattern, 0, moment.back())), moment};
+}
+
+files::WrittenNames MemberFiles::written() const {
+  files::WrittenNames names(worker_.job.output_directory);
+  for (std::int64_t i = 0; i < events(); ++i)
+    if (const auto* write = std::get_if<Wrote>(&events_[i])) names.add(write->location.path, i + 1);
+  return names;
+}
+
 bool MemberFiles::has_written(const files::Location& location, std::int64_t earlier_events) const {
   return std::any_of(events_.begin() + earlier_events, events_.end(), [&](const Event& event) {
     const auto* write = std::get_if<Wrote>(&event);

@@ -19,10 +19,13 @@ class MemberFiles {
 
   /// `as_output` is what the path would mean to a write.
   FileToRead choose(Question question, const files::Location& as_output);
+  /// Among the job's files, and the member's own.
+  files::Found search(const files::Search& search);
   void write(Wrote write) { events_.emplace_back(std::move(write)); }
 
   /// For an `each` inside the member: whether it has written there after so many events.
   std::int64_t events() const { return std::ssize(events_); }
+  files::WrittenNames written() const;
   bool has_written(const files::Location& location, std::int64_t earlier_events) const;
 
   std::string unread_input;  // As in Failed.

@@ -79,7 +79,7 @@ MemberJob::Setting MemberJob::setting_for(const Worker& outer, std::uint32_t bod
   job.profile = job.survey = job.keeps_inputs = false;
   return {std::move(job),       outer.team.own_tiles().begin,
           outer.host.saves(),   outer.host.lists_inputs(),
-          outer.host.machine(), reads_of(plan).empty() ? nullptr : outer.host.lender()};
+          outer.host.machine(), may_read_files(plan) ? outer.host.lender() : nullptr};
 }
 
 MemberJob::MemberJob(Setting setting, Handlers handlers)

@@ -220,7 +220,10 @@ bool Post::answer_questions() {
   for (const auto& [from, question] : std::exchange(questions_, {})) {
     Answer answer;
     try {
-      answer.file = choose_file(worker_, {"", {{question.path}}, question.subject});
+      if (question.search)
+        answer.found = worker_.folder.search(*question.search);
+      else
+        answer.file = choose_file(worker_, {"", {{question.path}}, question.subject});
       worker_.written.end_read();
     } catch (const files::Changed&) {
       throw;

@@ -73,7 +73,7 @@ bool will_list_entries(const tree::File& file, const files::Bindings& bindings) 
   return files::has_known_ending(location.path) && files::lists_entries(files::format_of(location));
 }
 
-/// All that a string may be: it is written in the program, or set.
+/// All that a string is known to be, or to start with: what is written in the program, or set.
 std::set<std::string> strings_of(const tree::Program& program, const job::Job& job) {
   std::set<std::string> strings;
   for (const auto& [name, value] : job.parameters) strings.insert(value);
@@ -83,6 +83,9 @@ std::set<std::string> strings_of(const tree::Program& program, const job::Job& j
         strings.insert(format_value(expr.type, expr.value.data()));
       return false;
     });
+  });
+  tree::for_each_node<tree::Ask>(program, [&](const tree::Ask& ask, Span) {
+    strings.insert(ask.text.empty() ? "" : ask.text[0].literal);
   });
   return strings;
 }

@@ -22,14 +22,6 @@ namespace {
 namespace fs = std::filesystem;
 using Verb = Heading::Verb;
 
-bool is_lent(const job::Job& job, const std::string& path) {
-  for (const auto& [name, bound] : job.bindings)
-    if (!name.starts_with("output:") && files::locate(bound).path == path) return true;
-  const std::string directory = fs::path(job.input_directory) / "";
-  return files::input_format_by_ending(path) && path.starts_with(directory) &&
-         path.find('\0') == path.npos && path.find("/../", directory.size() - 1) == path.npos;
-}
-
 void expect_lent(const job::Job& job, const std::string& path) {
   if (!is_lent(job, path)) throw WorldError(path + " is not among the job's inputs");
   files::expect_known_guests(job.guests, path);
@@ -95,6 +87,14 @@ class BorrowedFile final : public files::Loan {
 };
 
 }  // namespace
+
+bool is_lent(const job::Job& job, const std::string& path) {
+  for (const auto& [name, bound] : job.bindings)
+    if (!name.starts_with("output:") && files::locate(bound).path == path) return true;
+  const std::string directory = fs::path(job.input_directory) / "";
+  return files::input_format_by_ending(path) && path.starts_with(directory) &&
+         path.find('\0') == path.npos && path.find("/../", directory.size() - 1) == path.npos;
+}
 
 /// Then what is missing here is missing there, even if the submitter is away.
 bool Borrower::shares(const std::string& directory) const {

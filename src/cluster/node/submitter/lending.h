@@ -12,12 +12,17 @@
 
 namespace tessel::node {
 
+bool is_lent(const job::Job& job, const std::string& path);
+
 /// A worker's end.
 class Borrower final : public files::Lender {
  public:
   Borrower(const job::Job& job, SubmitterLine line) : job_(job), line_(std::move(line)) {}
 
   std::vector<std::string> files_named(const std::string& name) override;
+  std::vector<std::string> find_matches(const std::string& pattern,
+                                        const std::vector<std::string>& here) override;
+  job::Inputs known_listings() override;
   files::Stamp stamp_of(const std::string& path) override;
   job::Input input_at(const files::Location& location, files::Acquaintance acquaintance) override;
   std::uint64_t hash_of(const job::Input& input, files::Acquaintance acquaintance) override;

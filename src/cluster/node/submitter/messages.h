@@ -18,6 +18,8 @@ struct Heading {
     discard,  // Remove the obsolete one.
     // These are about inputs, as in files::Lender.
     files_named,
+    find_matches,
+    known_listings,
     stamp_of,
     input_at,
     hash_of,

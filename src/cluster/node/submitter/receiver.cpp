@@ -11,6 +11,7 @@
 #include "base/files/stage.h"
 #include "cluster/net/listener.h"
 #include "cluster/node/submitter/lending.h"
+#include "cluster/node/submitter/listings.h"
 #include "cluster/node/submitter/streams.h"
 
 namespace tessel::node {
@@ -74,6 +75,10 @@ class Receiver::Transfer final : public net::Server::Session {
       return answer_and_stay(has_other_copy(heading_) ? Kind::yes : Kind::no);
     if (heading_.verb == Verb::is_alike)
       return end_with({.text = encoding::encode(receiver_.copies_.is_alike(heading_))});
+    if (heading_.verb == Verb::find_matches && heading_.names.size() == 1)
+      return end_with(answer_with_matches(receiver_.job_, heading_.names[0]));
+    if (heading_.verb == Verb::known_listings)
+      return end_with(answer_with_listings(receiver_.folder_));
     if (heading_.verb != Verb::read) return end_with(answer_about_input(receiver_.job_, heading_));
     outgoing_ = open_to_lend(receiver_.job_, heading_.location.path);
     next_ = &Transfer::send_runs;
@@ -171,6 +176,7 @@ Receiver::Receiver(job::Job job, const JobDirectory& directory, const std::strin
                    net::PortRange ports)
     : job_(std::move(job)),
       job_name_(directory.job_name()),
+      folder_(directory.folder()),
       places_(directory.folder()),
       server_(directory.security(), host, ports, kThreads,
               [this] { return std::make_unique<Transfer>(*this); }) {}

@@ -24,6 +24,7 @@ class Receiver {
 
   const job::Job job_;
   const std::string job_name_;
+  const JobFolder folder_;
   std::atomic<std::size_t> callers_ = 0;
   std::mutex mutex_;  // For the next two, and for making stages and signs.
   OutputPlaces places_;

@@ -1,0 +1,44 @@
+// Which files match a pattern with `*`, `?` and `[...]`, as in a shell. Names are relative to the
+// directory unless the pattern is absolute, and come in the order of their bytes.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/job/job.h"
+
+namespace tessel::files {
+
+using Names = std::vector<std::string>;
+
+/// The pattern that only this path matches.
+std::string exact_pattern(const std::string& path);
+
+/// Files and folders. One that cannot be examined is an error, and never just left out.
+Names find_matches(const std::string& directory, const std::string& pattern);
+
+Names united(const Names& some, const Names& others);
+
+/// What a job has seen, in the form in which it remembers that.
+job::Input listing_of(const std::string& directory, const std::string& pattern,
+                      const Names& names = {});
+Names names_in(const job::Input& listing);
+
+/// The files that a job has written. They count as there, whether or not they are published.
+class WrittenNames {
+ public:
+  explicit WrittenNames(const std::string& directory);
+
+  /// Writes are numbered from 1. Only a file's first counts.
+  void add(const std::string& path, std::int64_t number);
+  /// Among the files with after < number <= last, and their folders.
+  Names find(const std::string& pattern, std::int64_t after = 0,
+             std::int64_t last = INT64_MAX) const;
+
+ private:
+  std::string directory_;
+  std::map<std::string, std::int64_t> numbers_;  // By relative name, and by absolute name too.
+};
+
+}  // namespace tessel::files

@@ -1,0 +1,148 @@
+#include "base/files/lists.h"
+
+#include <fmt/format.h>
+
+#include <sstream>
+
+#include "base/files/lines.h"
+#include "base/files/reader.h"
+#include "base/text.h"
+#include "base/types/values.h"
+
+namespace tessel::files {
+namespace {
+
+constexpr std::string_view kSpaces = " \t\r\n";
+
+/// Spelt as the verb's number, the other numbers, a colon, and the text.
+struct Recipe {
+  static Recipe from(const std::string& spelt) {
+    const std::size_t colon = spelt.find(':');
+    std::istringstream head(spelt.substr(0, colon));
+    int verb = int(TextVerb::split);  // A list that was given no value is empty.
+    if (!spelt.empty()) head >> verb;
+    Recipe recipe{TextVerb(verb), {}, spelt.substr(colon + 1)};
+    for (std::int64_t number = 0; head >> number;) recipe.numbers.push_back(number);
+    return recipe;
+  }
+  std::string spelt() const {
+    return fmt::format("{} {}:{}", int(verb), fmt::join(numbers, " "), text);
+  }
+
+  TextVerb verb;
+  std::vector<std::int64_t>
+      numbers;  // A Moment, or the length of the separator that starts `text`.
+  std::string text;
+};
+
+Bytes as_string(const std::string& text) {
+  if (text.size() >= Type::kStringBytes)
+    throw BadText(fmt::format("a `string` holds at most {} bytes, but this needs {}: {:.60}...",
+                              Type::kStringBytes - 1, text.size(), text));
+  return parse_value("", {Type::Kind::string}, text);
+}
+
+Names split(const std::string& text, const std::string& separator) {
+  Names parts;
+  if (separator.empty()) {
+    std::istringstream words(text);
+    for (std::string word; words >> word;) parts.push_back(word);
+    return parts;
+  }
+  for (std::size_t at = 0; at <= text.size(); at += parts.back().size() + separator.size())
+    parts.push_back(text.substr(at, text.find(separator, at) - at));
+  return parts;
+}
+
+Bytes number_in(const std::string& text, const Type& type) try {
+  return parse_value("", type, text);
+} catch (const UserError&) {
+  throw BadText(fmt::format("\"{}\" does not spell a value of type `{}`", text, to_string(type)));
+}
+
+}  // namespace
+
+Bytes Lists::answer(TextVerb verb, const std::string& text, const Type& result) {
+  switch (verb) {
+    case TextVerb::keep:
+      return as_string(text);
+    case TextVerb::parse:
+      return number_in(text, result);
+    case TextVerb::exists:
+      return to_bytes(exists(text));
+    case TextVerb::glob: {
+      Found found = folder_.search({text});
+      const std::string recipe = Recipe{verb, found.moment, text}.spelt();
+      remember(recipe, std::move(found.names));
+      return as_string(recipe);
+    }
+    case TextVerb::lines: {
+      folder_.claim_input(text);
+      const std::string recipe = Recipe{verb, {}, text}.spelt();
+      remember(recipe, folder_.lines_of_input(text));
+      return as_string(recipe);
+    }
+    case TextVerb::split: {
+      const std::size_t length = text.find('\0');
+      return as_string(
+          Recipe{verb, {std::int64_t(length)}, std::string(text).erase(length, 1)}.spelt());
+    }
+    case TextVerb::count:
+      return to_bytes(std::int64_t(items_of(text).size()));
+    case TextVerb::item: {
+      const std::int64_t position = std::stoll(text);
+      const Names& items = items_of(text.substr(text.find(' ') + 1));
+      if (position < 0 || position >= std::ssize(items))
+        throw BadText(fmt::format("a subscript is outside its list: {} is not in 0..{}", position,
+                                  items.size()));
+      return as_string(items[position]);
+    }
+  }
+  TESSEL_UNREACHABLE("unknown verb");
+}
+
+bool Lists::exists(const std::string& path) const {
+  const Location location = locate(path);
+  if (!location.dataset.empty() && input_format_by_ending(location.path) != Format::raw)
+    throw BadText(
+        fmt::format("`exists` asks about a whole file, so leave out `:{}`", location.dataset));
+  return !folder_.search({exact_pattern(location.path)}).names.empty();
+}
+
+const Names& Lists::items_of(const std::string& recipe) {
+  if (const auto known = recent_.find(recipe); known != recent_.end()) return known->second;
+  if (auto known = older_.extract(recipe)) return remember(recipe, std::move(known.mapped()));
+  const auto [verb, numbers, text] = Recipe::from(recipe);
+  if (verb == TextVerb::glob) return remember(recipe, folder_.search({text, numbers}).names);
+  if (verb == TextVerb::lines) return remember(recipe, folder_.lines_of_input(text));
+  const std::size_t length = numbers.empty() ? 0 : numbers[0];
+  return remember(recipe, split(text.substr(length), text.substr(0, length)));
+}
+
+/// Making a list can be collective. Workers ask for the same lists, so they forget the same.
+const Names& Lists::remember(const std::string& recipe, Names items) {
+  constexpr std::size_t kMostRecent = 256;
+  if (recent_.size() == kMostRecent) older_ = std::exchange(recent_, {});
+  return recent_[recipe] = std::move(items);
+}
+
+Names lines_of(const Location& location) {
+  Names lines;
+  read_text(location, [&](ByteSource& contents) {
+    LineReader reader(contents, 0);
+    for (auto line = without_byte_order_mark(reader.next()); !line.empty(); line = reader.next()) {
+      if (line.find('\0') != std::string_view::npos)
+        throw Malformed("expected text in ASCII or UTF-8, but found a zero byte");
+      const std::size_t first = line.find_first_not_of(kSpaces);
+      if (first != std::string_view::npos && line[first] != '#')
+        lines.emplace_back(line.substr(first, line.find_last_not_of(kSpaces) + 1 - first));
+    }
+  });
+  return lines;
+}
+
+void refuse_lines_of_own_file(const std::string& path) {
+  throw BadText(fmt::format("`lines` reads only inputs, but the job has written {}", path));
+}
+
+}  // namespace tessel::files
