@@ -11,12 +11,14 @@ install(DIRECTORY docs editors examples python stdlib DESTINATION share/tessel O
 install(FILES README.md DESTINATION share/tessel OPTIONAL)
 
 find_library(HDF5_RUNTIME ${HDF5_SONAME})
+find_library(MATIO_RUNTIME ${MATIO_SONAME})
+find_library(MSEED_RUNTIME ${MSEED_SONAME})
 find_library(C_LIBRARY libc.so.6)
 find_library(SLEEF_LIBRARY sleef)
 pkg_get_variable(UCX_DIRECTORY ucx libdir)
 install(CODE "
   set(program \"$<TARGET_FILE:tessel>\")
-  set(loaded_later \"${HDF5_RUNTIME};${SLEEF_LIBRARY};${UCX_DIRECTORY}/libucp.so.0\")
+  set(loaded_later \"${HDF5_RUNTIME};${MATIO_RUNTIME};${MSEED_RUNTIME};${SLEEF_LIBRARY};${UCX_DIRECTORY}/libucp.so.0\")
   set(c_library \"${C_LIBRARY}\")
   set(ucx_directory \"${UCX_DIRECTORY}\")
   set(CMAKE_OBJDUMP \"${CMAKE_OBJDUMP}\")

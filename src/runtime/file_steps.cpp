@@ -252,7 +252,10 @@ bool may_be_sparse(Worker& worker, const plan::Array& array, const files::Locati
   if (array.is_operator && !array.keeps_zero_signs) return true;
   if (location.memory >= 0) return files::describe(location).lists_entries;
   const std::string answer = dense::from_rank_0(worker.team, [&] {
-    return files::lists_entries(files::format_of_input(location)) ? "lists" : "";
+    const files::Format format = files::format_of_input(location);
+    const bool lists = format == files::Format::matlab ? files::describe(location).lists_entries
+                                                       : files::lists_entries(format);
+    return lists ? "lists" : "";
   });
   return !answer.empty();
 }

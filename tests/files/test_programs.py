@@ -59,7 +59,7 @@ def test_a_bad_input_gets_one_message(tessel, damage, message):
 
 @pytest.mark.parametrize("options, message", [
     (["--bind", "y=y.npy"], "no input or output `y`; it has x"),
-    (["--bind", "x=x.csv"], "ends in one of .npy"),
+    (["--bind", "x=x.xlsx"], "ends in one of .npy"),
     (["--output", "program.tsl/out"], "Not a directory")])
 def test_a_bad_output_is_refused_before_the_work_is_done(tessel, options, message):
     done = tessel("run", tessel.write('var x: [0..3] f64\nprint "working"\noutput x'), *options, status=1)

@@ -84,7 +84,7 @@ def test_every_trace_header_by_both_its_names(tmp_path, endian):
     assert "such as sx or SourceX, but found `source_x`" in refusal(f"{tmp_path}/x.sgy:source_x", [3])
 
 
-def by_hand(path, lengths, fields={}, lines=None, own_counts=None, before=b"", after=b""):
+def by_hand(path, lengths, fields={}, lines=None, own_counts=None, before=b"", after=b"", places=((189, 4), (193, 4)), extra=None):
     """Trace t has `lengths[t]` samples, all t. `fields` are the binary header's, by their first byte and width."""
     def header(size, values):
         block = bytearray(size)
@@ -95,7 +95,8 @@ def by_hand(path, lengths, fields={}, lines=None, own_counts=None, before=b"", a
     contents = header(3600, {(3221, 2): lengths[0], (3225, 2): 5, (3501, 1): 2} | fields) + before
     for t, length in enumerate(lengths):
         inline, crossline = lines[t] if lines else (1, t)
-        contents += header(240, {(115, 2): (own_counts or lengths)[t], (189, 4): inline, (193, 4): crossline}) + np.full(length, t, ">f4").tobytes()
+        contents += header(240, {(115, 2): (own_counts or lengths)[t], places[0]: inline, places[1]: crossline})
+        contents += (extra[t] if extra else b"") + np.full(length, t, ">f4").tobytes()
     path.write_bytes(contents + after)
     return path
 
@@ -109,10 +110,37 @@ def test_the_headers_say_where_the_traces_are(tmp_path, layout):
 
 
 @pytest.mark.parametrize("lengths, fields, message", [
-    ([100] * 10, {(3507, 4): 1}, "may have more"), ([100] * 10, {(3513, 8): 11}, "the 11 traces"),
+    ([100] * 10, {(3507, 4): 1}, "truncated or its traces differ"), ([100] * 10, {(3513, 8): 11}, "the 11 traces"),
     ([100, 90, 110, 100], {}, "but found one of"), ([260] * 5, {(3221, 2): 100}, "but found one of 260")])
 def test_a_layout_is_never_guessed(tmp_path, lengths, fields, message):
     assert message in refusal(by_hand(tmp_path / "x.sgy", lengths, fields), [None, None])
+
+
+@pytest.mark.parametrize("choice, places", [("iline=9,xline=21", [(9, 4), (21, 4)]), ("xline=nhs,iline=221", [(221, 4), (33, 2)])])
+@pytest.mark.parametrize("step", [1, -1], ids=["by inline", "by crossline"])
+def test_line_numbers_at_named_bytes(tmp_path, choice, places, step):
+    lines = [(7 + t // 4, 20 - 2 * (t % 4))[::step] for t in range(12)]
+    path = by_hand(tmp_path / "x.sgy", [5] * 12, lines=lines, places=places)
+    cube = np.arange(12.0).repeat(5).reshape(3, 4, 5)
+    if places[0][0] == 9:
+        with segyio.open(path, iline=9, xline=21) as file:
+            cube = segyio.tools.cube(file)
+    assert_reads_as(f"{path}:{choice}", cube)
+    assert_reads_as(f"{path}:ns,{choice}", np.full((3, 4), 5))
+    lines[9] = lines[8]
+    assert "traces of a cube" in refusal(f"{by_hand(path, [5] * 12, lines=lines, places=places)}:{choice}", [3, 4, 5])
+    assert "a byte from 1 to 237" in refusal(f"{path}:iline=238", [3, 4, 5])
+
+
+def test_extra_trace_headers_are_passed_over(tmp_path):
+    def extension(count):
+        return bytes(156) + count.to_bytes(2, "big") + bytes(74) + b"SEG00001" + b"\xff" * 240 * (count - 1)
+
+    def file_with(counts):
+        return by_hand(tmp_path / "x.sgy", [5] * 4, {(3507, 4): 2}, [divmod(t, 2) for t in range(4)], extra=[*map(extension, counts)])
+
+    assert_reads_as(file_with([2] * 4), np.arange(4.0).repeat(5).reshape(2, 2, 5))
+    assert "trace 1 differs" in refusal(file_with([2, 1, 3, 2]), [4, 5])
 
 
 @pytest.mark.parametrize("shifts", [[0] * 4 + [1] * 4 + [2] * 4, [0] * 4 + [4] * 4 + [8] * 4, [0] * 9 + [1, -1, 0], [0] * 11 + [5]], ids=str)

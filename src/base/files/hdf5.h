@@ -69,4 +69,7 @@ constexpr char kIndexPrefix[] = "index-";
 
 std::string dataset_to_write(const Location& output, const Declared& array);
 
+struct MatlabVariable;
+MatlabVariable matlab_variable_at(const Location& location);
+
 }  // namespace tessel::files

@@ -5,6 +5,7 @@
 #include "base/files/hdf5.h"
 #include "base/files/hdf5_requests.h"
 #include "base/files/lender.h"
+#include "base/files/matlab.h"
 #include "base/files/strided.h"
 #include "base/hash.h"
 
@@ -78,6 +79,13 @@ class Hdf5Source : public BufferedSource {
 
 std::unique_ptr<DenseSource> open_hdf5(const Location& location, const Type& wanted) {
   return std::make_unique<Hdf5Source>(location, /*unpack=*/!is_whole(wanted));
+}
+
+MatlabVariable matlab_variable_at(const Location& location) {
+  FindMatlabVariable request{{location}};
+  if (location.loan) request.where.borrowed_bytes = location.loan->size();
+  return Hdf5Process(std::bind_front(read_for_library, location.loan))
+      .ask_for<MatlabVariable>(request);
 }
 
 DatasetPlace place_of_dataset(const Location& location) {

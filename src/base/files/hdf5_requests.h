@@ -72,8 +72,14 @@ struct PlaceDataset {
   TESSEL_FIELDS(draft, name, is_netcdf, item, shape, pieces, values, values_offset)
 };
 
-using Hdf5Request =
-    std::variant<OpenDataset, Box, ListLinks, ListPieces, HashSources, ListAliases, PlaceDataset>;
+/// Gives a MatlabVariable.
+struct FindMatlabVariable {
+  OpenDataset where;
+  TESSEL_FIELDS(where)
+};
+
+using Hdf5Request = std::variant<OpenDataset, Box, ListLinks, ListPieces, HashSources, ListAliases,
+                                 PlaceDataset, FindMatlabVariable>;
 
 class Hdf5Process {
  public:

@@ -4,6 +4,7 @@
 #include "base/files/hdf5_gate.h"
 #include "base/files/hdf5_placing.h"
 #include "base/files/hdf5_requests.h"
+#include "base/files/matlab.h"
 
 namespace tessel::files {
 namespace {
@@ -17,6 +18,11 @@ class Server {
     dataset_.emplace(open.location, open.unpack, open.as_written);
     return encoding::encode(
         DatasetHeader{dataset_->shape(), dataset_->element(), dataset_->describe_packing()});
+  }
+  std::string operator()(const FindMatlabVariable& find) {
+    const OpenDataset& open = find.where;
+    if (open.borrowed_bytes) hdf5_gate::borrow(open.location.path, *open.borrowed_bytes);
+    return encoding::encode(find_matlab_variable(open.location));
   }
   std::string operator()(const Box& box) { return dataset_.value().read(box); }
   std::string operator()(const ListLinks& list) {

@@ -23,18 +23,24 @@ constexpr std::pair<std::string_view, Format> kEndings[] = {
     {".nc4", Format::hdf5}, {".sgy", Format::segy},  {".segy", Format::segy},
     {".bin", Format::raw},  {".raw", Format::raw},   {".dat", Format::raw}};
 
-/// These are only read. A file that has one gives way to another of the same name, which has
-/// usually been converted from it.
+/// Of these only the plain tables are written. A file that has one gives way to another of the same
+/// name, which has usually been converted from it.
 constexpr std::pair<std::string_view, Format> kInputEndings[] = {
-    {".csv", Format::table},    {".tsv", Format::table},
-    {".txt", Format::table},    {".su", Format::seismic_unix},
-    {".csv.gz", Format::table}, {".tsv.gz", Format::table},
-    {".txt.gz", Format::table}, {".mtx.gz", Format::matrix_market},
-    {".npy.gz", Format::npy},   {".nc.gz", Format::hdf5}};
+    {".csv", Format::table},      {".tsv", Format::table},
+    {".txt", Format::table},      {".su", Format::seismic_unix},
+    {".csv.gz", Format::table},   {".tsv.gz", Format::table},
+    {".txt.gz", Format::table},   {".mtx.gz", Format::matrix_market},
+    {".npy.gz", Format::npy},     {".nc.gz", Format::hdf5},
+    {".mat", Format::matlab},     {".sac", Format::sac},
+    {".mseed", Format::miniseed}, {".miniseed", Format::miniseed},
+    {".ms", Format::miniseed}};
+
+constexpr auto kTableEndings = std::span(kInputEndings).first<3>();
 
 std::string known_endings() {
   std::vector<std::string_view> endings;
   for (const auto& [ending, format] : kEndings) endings.push_back(ending);
+  for (const auto& [ending, format] : kTableEndings) endings.push_back(ending);
   return fmt::format("{}", fmt::join(endings, " "));
 }
 
@@ -46,6 +52,8 @@ std::string with_case(std::string text, int (*change)(int)) {
 std::optional<Format> format_by_ending(const std::string& path) {
   const std::string lower = with_case(path, std::tolower);
   for (const auto& [ending, format] : kEndings)
+    if (lower.ends_with(ending)) return format;
+  for (const auto& [ending, format] : kTableEndings)
     if (lower.ends_with(ending)) return format;
   return std::nullopt;
 }
@@ -80,7 +88,7 @@ std::vector<std::string> files_ending(const std::string& name, const std::string
 std::vector<std::string> files_named(const std::string& name, const std::string& directory,
                                      const IsWritten& is_written) {
   const std::vector<std::string> found = files_ending(name, directory, kEndings, is_written);
-  return found.empty() ? files_ending(name, directory, kInputEndings) : found;
+  return found.empty() ? files_ending(name, directory, kInputEndings, is_written) : found;
 }
 
 std::optional<Format> input_format_by_ending(const std::string& path) {
@@ -130,8 +138,7 @@ Location find_input(const std::string& name, const std::string& directory, const
     return location;
   }
   const fs::path stem = fs::path(directory) / name;
-  std::vector<std::string> found = files_named(name, directory, is_written);
-  if (found.empty()) found = files_ending(name, directory, kInputEndings);
+  const std::vector<std::string> found = files_named(name, directory, is_written);
   if (found.size() == 1) return {.path = found[0], .name = name};
   if (!found.empty())
     throw UserError(
@@ -140,8 +147,8 @@ Location find_input(const std::string& name, const std::string& directory, const
   std::error_code error;
   const bool has_directory = directory.empty() || fs::is_directory(directory, error);
   throw UserError(
-      fmt::format("the input `{0}` is missing: expected {1}.* with one of the endings {2} .csv "
-                  ".tsv .txt .su, but found no such "
+      fmt::format("the input `{0}` is missing: expected {1}.* with one of the endings {2} .su "
+                  ".mat .sac .mseed, but found no such "
                   "{3}. Name its directory with --input DIR, or the file with --bind {0}=PATH",
                   name, stem.string(), known_endings(), has_directory ? "file" : "directory"));
 }
@@ -162,6 +169,11 @@ Format format_of(const Location& location) {
 }
 
 bool has_known_ending(const std::string& path) { return format_by_ending(path).has_value(); }
+
+char separator_for(const Location& location) {
+  const std::string lower = with_case(location.path, std::tolower);
+  return lower.ends_with(".csv") ? ',' : lower.ends_with(".tsv") ? '\t' : ' ';
+}
 
 bool is_netcdf(const Location& location) {
   const std::string lower = with_case(location.path, std::tolower);

@@ -20,6 +20,9 @@ enum class Format {
   netcdf_3,
   segy,
   seismic_unix,
+  miniseed,
+  sac,
+  matlab,
   table,
   raw,
   memory
@@ -84,6 +87,9 @@ Format format_of(const Location& location);
 std::optional<Format> input_format_by_ending(const std::string& path);
 
 bool has_known_ending(const std::string& path);
+
+/// Between the cells of a table that is written there.
+char separator_for(const Location& location);
 
 /// Whether the ending is NetCDF's, and not just HDF5's.
 bool is_netcdf(const Location& location);

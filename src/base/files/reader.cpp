@@ -11,12 +11,14 @@
 #include "base/files/gzip.h"
 #include "base/files/hdf5.h"
 #include "base/files/matching.h"
+#include "base/files/matlab.h"
 #include "base/files/matrix_market.h"
 #include "base/files/members.h"
 #include "base/files/netcdf_3.h"
 #include "base/files/npy.h"
 #include "base/files/npz.h"
 #include "base/files/raw.h"
+#include "base/files/sac.h"
 #include "base/files/segy.h"
 #include "base/files/signatures.h"
 #include "base/files/table.h"
@@ -90,6 +92,12 @@ std::unique_ptr<Source> open_source(const Location& location, const Declared& ar
       return open_seismic_unix(std::move(file), array, location.dataset);
     case Format::segy:
       return open_segy(std::move(file), array, location.dataset);
+    case Format::miniseed:
+      return std::move(decode(format, file, location)[0]);
+    case Format::sac:
+      return open_sac(std::move(file), location.dataset);
+    case Format::matlab:
+      return open_matlab(file, location);
     case Format::raw:
       return open_raw(std::move(file), RawLayout(location.dataset), array);
   }

@@ -25,6 +25,19 @@ struct Header {
   std::uint64_t bytes;
 };
 
+/// One byte that carries a descriptor.
+struct Envelope {
+  char byte = 0;
+  iovec data{&byte, 1};
+  struct {
+    std::size_t length = CMSG_LEN(sizeof(int));  // As in a cmsghdr.
+    int level = SOL_SOCKET, type = SCM_RIGHTS, descriptor = -1, padding = 0;
+  } rights;
+  static_assert(sizeof rights == CMSG_SPACE(sizeof(int)));
+  msghdr message{
+      .msg_iov = &data, .msg_iovlen = 1, .msg_control = &rights, .msg_controllen = sizeof rights};
+};
+
 /// Repeats `send` or `recv` until all the bytes have gone. False if the other end has.
 template <class Byte>
 bool transfer(auto call, int socket, Byte* bytes, std::size_t count) {
@@ -132,6 +145,26 @@ bool Sandbox::start(const char* word) {
 
 std::string_view Sandbox::ask(std::string_view request, const Server& helper) {
   send_message(socket_.get(), Kind::data, request);
+  return await_answer(helper);
+}
+
+std::string_view Sandbox::ask_about(const FileDescriptor& file, std::string_view request) {
+  send_message(socket_.get(), Kind::data, request);
+  Envelope envelope;
+  envelope.rights.descriptor = file.get();
+  if (TEMP_FAILURE_RETRY(::sendmsg(socket_.get(), &envelope.message, MSG_NOSIGNAL)) < 0 &&
+      errno != EPIPE)
+    throw_errno("cannot give a file to " + library_);
+  return await_answer({});
+}
+
+FileDescriptor Sandbox::take_file() {
+  Envelope envelope;
+  if (TEMP_FAILURE_RETRY(::recvmsg(kChildSocket, &envelope.message, 0)) <= 0) ::_exit(0);
+  return FileDescriptor(envelope.rights.descriptor, "an input");
+}
+
+std::string_view Sandbox::await_answer(const Server& helper) {
   std::optional<Kind> kind;
   while ((kind = receive_message(socket_.get(), answer_)) == Kind::question && helper)
     send_message(socket_.get(), Kind::data, helper(answer_));

@@ -26,14 +26,18 @@ class Sandbox {
   /// WorldError. A crash, or a minute of processor time without progress, is Malformed too.
   /// Meanwhile `helper` answers the server's own questions.
   std::string_view ask(std::string_view request, const Server& helper = {});
+  /// Likewise, for a request after which the server calls `take_file`.
+  std::string_view ask_about(const FileDescriptor& file, std::string_view request);
 
   /// These are for the child.
   [[noreturn]] static void serve(const Server& server) noexcept;
   static void note_progress();
+  static FileDescriptor take_file();
   static std::string ask_parent(std::string_view question);
 
  private:
   bool start(const char* word);
+  std::string_view await_answer(const Server& helper);
   [[noreturn]] void report_death();
 
   std::string library_, answer_;

@@ -78,10 +78,12 @@ struct Traces {
   Traces() = default;
   explicit Traces(const InputFile& file);
 
-  std::int64_t stride() const { return SEGY_TRACE_HEADER_SIZE + samples * sample.bytes; }
+  std::int64_t stride() const { return header_bytes() + samples * sample.bytes; }
+  std::int64_t header_bytes() const { return SEGY_TRACE_HEADER_SIZE * (1 + extra_headers); }
 
   Number sample;
   std::int64_t samples = 0, start = 0, end = 0, count = 0;
+  std::int64_t extra_headers = 0;  // Of each trace.
   bool is_seismic_unix = false;
 };
 
@@ -102,8 +104,7 @@ Traces::Traces(const InputFile& file) : end(file.size()) {
 
   sample = sample_type(std::int16_t(field(SEGY_BIN_FORMAT, 2)), big_endian);
   // Revision 2.1 has given the last two of this field's four bytes to the type of the survey.
-  if (revised(kMoreTraceHeaders, field(3502, 1) == 1 ? 2 : 4) != 0)
-    throw Malformed("expected one header for each trace, but found that they may have more");
+  extra_headers = revised(kMoreTraceHeaders, field(3502, 1) == 1 ? 2 : 4);
   start = kHeaderBytes + SEGY_TEXT_HEADER_SIZE * std::int16_t(field(SEGY_BIN_EXT_HEADERS, 2));
   if (revised(kFirstTrace, 8) != 0) start = revised(kFirstTrace, 8);
   if (start < kHeaderBytes || start > end)
@@ -168,11 +169,38 @@ Traces seismic_unix_traces(const InputFile& file) {
   return readings.begin()->second;
 }
 
+using Lines = std::array<std::int32_t, 2>;  // Inline and crossline.
+
+Lines lines_in(std::span<const std::byte> header, const LinePlaces& places, bool big_endian) {
+  Lines lines;
+  for (int k = 0; k < 2; ++k)
+    lines[k] = std::int32_t(
+        load_real({Kind::integer, places[k].width, big_endian}, &header[places[k].byte - 1]));
+  return lines;
+}
+
+/// As `cube_of_segy`, for bytes at which segyio may know no field. It goes by the first line.
+Shape cube_by(const LinePlaces& places, const InputFile& file, const Traces& traces) {
+  Bytes header(SEGY_TRACE_HEADER_SIZE);
+  const auto lines_of = [&](std::int64_t trace) {
+    file.read_at(traces.start + trace * traces.stride(), header);
+    return lines_in(header, places, traces.sample.big_endian);
+  };
+  const Lines first = lines_of(0);
+  std::int64_t offsets = 1;
+  while (offsets < traces.count && lines_of(offsets) == first) ++offsets;
+  if (offsets == traces.count) return offsets == 1 ? Shape{1, 1, 1} : Shape{};
+  const int slow = lines_of(offsets)[0] == first[0] ? 0 : 1;
+  std::int64_t line = offsets;
+  while (line < traces.count && lines_of(line)[slow] == first[slow]) line += offsets;
+  return traces.count % line == 0 ? Shape{traces.count / line, line / offsets, offsets} : Shape{};
+}
+
 /// The shape rests on a few headers, so each trace's own is tested when the trace is read.
 class SegySource : public StridedSource {
  public:
-  SegySource(const Traces& traces, const Shape& cube, InputFile file)
-      : traces_(traces), cube_(cube), is_tested_(traces.count) {
+  SegySource(const Traces& traces, const Shape& cube, const LinePlaces& places, InputFile file)
+      : traces_(traces), cube_(cube), places_(places), is_tested_(traces.count) {
     contents = contents_of(std::move(file));
     if (!cube.empty()) read_line_numbers();
   }
@@ -186,20 +214,17 @@ class SegySource : public StridedSource {
   std::size_t trace_rank = 0;  // How many of the dimensions count traces.
 
  private:
-  using Lines = std::array<std::int32_t, 2>;
   struct Header {
     std::int64_t samples;
-    Lines lines;  // Inline and crossline.
+    Lines lines;
   };
 
   Header header_at(std::int64_t at) const {
     std::array<std::byte, SEGY_TRACE_HEADER_SIZE> bytes;
     contents->read_at(at, bytes);
-    const auto field = [&](int byte, int width) {
-      return std::int32_t(field_in(bytes, byte, width, traces_.sample.big_endian));
-    };
-    return {field(SEGY_TR_SAMPLE_COUNT, 2),
-            {field(SEGY_TR_INLINE, 4), field(SEGY_TR_CROSSLINE, 4)}};
+    const bool big_endian = traces_.sample.big_endian;
+    return {std::int64_t(field_in(bytes, SEGY_TR_SAMPLE_COUNT, 2, big_endian)),
+            lines_in(bytes, places_, big_endian)};
   }
   Header header_of(std::int64_t trace) const {
     return header_at(traces_.start + trace * traces_.stride());
@@ -225,7 +250,7 @@ class SegySource : public StridedSource {
     if (d == trace_rank) return test(trace);
     if (d + 1 == trace_rank)
       contents->will_read({traces_.start + (trace * shape[d] + box.begin[d]) * traces_.stride(),
-                           SEGY_TRACE_HEADER_SIZE, traces_.stride(), box.count[d]});
+                           traces_.header_bytes(), traces_.stride(), box.count[d]});
     for (std::int64_t i = box.begin[d]; i < box.begin[d] + box.count[d]; ++i)
       test_traces(box, d + 1, trace * shape[d] + i);
   }
@@ -237,6 +262,7 @@ class SegySource : public StridedSource {
       throw Malformed(fmt::format("expected traces of {} samples, but found one of {}",
                                   traces_.samples, header.samples));
     if (header.samples != traces_.samples && !std::exchange(has_walked_, true)) expect_one_layout();
+    if (traces_.extra_headers > 0) test_extension(trace);
     if (!cube_.empty()) {
       const std::int64_t place = trace / cube_[2];
       const Lines &line = edges_[0][place / cube_[1]], &along = edges_[1][place % cube_[1]];
@@ -253,6 +279,23 @@ class SegySource : public StridedSource {
     is_tested_[trace] = true;
   }
 
+  /// The file states only the most headers that a trace has. Extension 1, if that is what follows
+  /// the standard header, has the trace's own counts.
+  void test_extension(std::int64_t trace) const {
+    std::array<std::byte, SEGY_TRACE_HEADER_SIZE> bytes;
+    contents->read_at(traces_.start + trace * traces_.stride() + SEGY_TRACE_HEADER_SIZE, bytes);
+    const std::string_view name(reinterpret_cast<const char*>(&bytes[232]), 8);
+    if (name != "SEG00001" && name != "\xe2\xc5\xc7\xf0\xf0\xf0\xf0\xf1") return;
+    const auto differs = [&](int byte, int width, std::uint64_t expected) {
+      const std::uint64_t own = field_in(bytes, byte, width, traces_.sample.big_endian);
+      return own != 0 && own != expected;
+    };
+    if (differs(157, 2, traces_.extra_headers) || differs(137, 4, traces_.samples))
+      throw Malformed(fmt::format(
+          "expected {} extra headers and {} samples in every trace, but trace {} differs",
+          traces_.extra_headers, traces_.samples, trace));
+  }
+
   /// A trace's own count of samples is often missing or stale, and segyio ignores it. But if those
   /// counts lead from trace to trace up to the very end, they are no accident.
   void expect_one_layout() const {
@@ -262,7 +305,7 @@ class SegySource : public StridedSource {
       const std::int64_t samples = header_at(at).samples;
       if (samples == 0) return;
       if (samples != traces_.samples) other = samples;
-      at += SEGY_TRACE_HEADER_SIZE + samples * traces_.sample.bytes;
+      at += traces_.header_bytes() + samples * traces_.sample.bytes;
     }
     if (other && at == traces_.end)
       throw Malformed(fmt::format("expected traces of {} samples, but found one of {}",
@@ -271,23 +314,27 @@ class SegySource : public StridedSource {
 
   Traces traces_;
   Shape cube_;  // As `geometry` gives it.
+  LinePlaces places_;
   std::vector<Lines> edges_[2];
   std::vector<bool> is_tested_;
   bool has_walked_ = false;
 };
 
 std::unique_ptr<DenseSource> open_traces(InputFile file, const Traces& traces,
-                                         const Declared& array, const std::string& trace_field) {
+                                         const Declared& array, const std::string& choices) {
+  const auto [trace_field, places] = SegyChoices(choices);
   const std::size_t rank = array.shape.size() + !trace_field.empty();  // As if it had samples.
   Shape cube;
   if (rank > 2 && traces.count > 0 && !traces.is_seismic_unix)
-    cube = file.loan() ? file.loan()->cube_of_segy() : cube_of_segy(file);
+    cube = places != kStandardPlaces ? cube_by(places, file, traces)
+           : file.loan()             ? file.loan()->cube_of_segy()
+                                     : cube_of_segy(file);
   // As in `[Shots, Grid]`, each of two regions may have one dimension of the file.
   if (array.factors.size() == 2 && trace_field.empty() && array.rows() == traces.count &&
       array.columns() == traces.samples && array.shape.back() != traces.samples)
     cube.clear();
 
-  auto source = std::make_unique<SegySource>(traces, cube, std::move(file));
+  auto source = std::make_unique<SegySource>(traces, cube, places, std::move(file));
   source->shape = cube;
   if (rank == 3 && !cube.empty() && cube[2] == 1) source->shape.pop_back();
   if (cube.empty() && (rank != 1 || traces.count != 1)) source->shape = {traces.count};
@@ -308,7 +355,7 @@ std::unique_ptr<DenseSource> open_traces(InputFile file, const Traces& traces,
   source->shape.push_back(traces.samples);
   source->strides.push_back(traces.sample.bytes);
   source->element = Element::of(traces.sample);
-  source->offset = traces.start + SEGY_TRACE_HEADER_SIZE;
+  source->offset = traces.start + traces.header_bytes();
   return source;
 }
 
@@ -324,9 +371,9 @@ Shape cube_of_segy(const InputFile& file) {
 }
 
 std::unique_ptr<DenseSource> open_segy(InputFile file, const Declared& array,
-                                       const std::string& trace_field) {
+                                       const std::string& choices) {
   const Traces traces(file);
-  return open_traces(std::move(file), traces, array, trace_field);
+  return open_traces(std::move(file), traces, array, choices);
 }
 
 std::unique_ptr<DenseSource> open_seismic_unix(InputFile file, const Declared& array,

@@ -10,9 +10,9 @@ Shape cube_of_segy(const InputFile& file);
 
 /// Gives the file the array's dimensions if it can: (samples) for a single trace, (traces,
 /// samples), or as segyio.tools.cube does, (lines, traces in a line, samples) with offsets before
-/// the samples. With the name of a `trace_field`, it is that in place of each trace's samples.
+/// the samples. `choices` are SegyChoices.
 std::unique_ptr<DenseSource> open_segy(InputFile file, const Declared& array,
-                                       const std::string& trace_field = "");
+                                       const std::string& choices = "");
 
 /// Seismic Unix has SEG-Y's traces without the file's headers: float32, in either byte order, and
 /// never a cube.

@@ -2,6 +2,12 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <sstream>
+#include <utility>
+
+#include "base/scanner.h"
+
 namespace tessel::files {
 namespace {
 
@@ -60,7 +66,31 @@ constexpr TraceField kFields[] = {
 };
 // clang-format on
 
+/// By its first byte or its name. One that the standard does not have takes four bytes.
+HeaderPlace place_at(std::string_view word) {
+  std::int64_t byte = 0;
+  if (Scanner in{word}; !in.take_number(byte) || !in.at_end()) byte = 0;
+  for (const TraceField* field = kFields; field + 1 != std::end(kFields); ++field)
+    if (field->byte == byte || field->in_seismic_unix == word || field->in_segyio == word)
+      return {field->byte, byte > 180 ? 4 : field[1].byte - field->byte};  // Once free for any use.
+  if (byte < 1 || byte + 3 > kHeaderBytes)
+    throw Malformed(fmt::format(
+        "expected a byte from 1 to 237, or a trace header's name, but found `{}`", word));
+  return {int(byte)};
+}
+
 }  // namespace
+
+SegyChoices::SegyChoices(const std::string& text) {
+  std::istringstream words(text);
+  for (std::string word; std::getline(words, word, ',');) {
+    if (word.starts_with("iline=") || word.starts_with("xline="))
+      lines[word[0] == 'x'] = place_at(word.substr(6));
+    else if (word.find('=') != word.npos || !std::exchange(trace_field, word).empty())
+      throw Malformed(fmt::format(
+          "expected iline=BYTE, xline=BYTE or one trace header's name, but found `{}`", word));
+  }
+}
 
 Element trace_header(const std::string& name, bool big_endian) {
   Element all{.bytes = kHeaderBytes};

@@ -10,7 +10,10 @@
 #include "base/files/audience.h"
 #include "base/files/elements.h"
 #include "base/files/gzip.h"
+#include "base/files/matlab.h"
+#include "base/files/miniseed.h"
 #include "base/files/raw.h"
+#include "base/files/sac.h"
 #include "base/own_folder.h"
 #include "base/text.h"
 
@@ -76,8 +79,13 @@ std::optional<Format> format_by_contents(const Location& location) try {
         ": only tables, Matrix Market, .npy and NetCDF-3 are read through gzip. Run gunzip on it");
   }
   if (found) return found;
+  if (named == Format::matlab && !head.empty() && is_text(head))
+    return Format::table;  // `save -ascii`
   if (named && !may_be_table) return named;
-  // HDF5 may follow a user block, as in MATLAB's files. Its size is a power of two.
+  if (starts_as_matlab(head)) return Format::matlab;
+  if (starts_as_miniseed(head)) return Format::miniseed;
+  if (is_sac(head, file.size())) return Format::sac;
+  // HDF5 may follow a user block. Its size is a power of two.
   for (std::int64_t block = 512; block < file.size(); block *= 2)
     if (bytes_at(file, block, kHdf5.size()) == kHdf5) return Format::hdf5;
   return !head.empty() && is_text(head) ? Format::table : named;

@@ -12,6 +12,7 @@
 #include "base/files/raw.h"
 #include "base/files/segy.h"
 #include "base/files/sparse_draft.h"
+#include "base/files/table_writer.h"
 #include "base/files/temporary.h"
 #include "base/hash.h"
 
@@ -37,6 +38,7 @@ void expect_writable(const Location& location, const Declared& array) {
   if (format == Format::raw) return expect_writable(RawLayout(location.dataset), array);
   if (!location.dataset.empty() && format != Format::hdf5)
     throw Malformed("only an HDF5 file can be given a dataset's name");
+  if (format == Format::table) expect_fit_for_table(array);
   if (format == Format::segy) SegyWriter::expect_writable(array);
   if (lists_entries(format)) SparseDraft::expect_writable(array);
 }
@@ -60,7 +62,7 @@ std::int64_t start_file(const Temporary& draft, const Location& location, const 
                                 to_string(array.shape)));
   if (format == Format::hdf5)
     return start_hdf5(draft.path(), location, array, options.pieces, options.placement);
-  if (format == Format::raw) {
+  if (format == Format::raw || format == Format::table) {
     draft.file().resize(bytes);
     return 0;
   }
@@ -100,14 +102,15 @@ Draft::~Draft() = default;
 
 void Draft::publish() {
   const Format format = format_of(location_);
-  if (!lists_entries(format)) return file_->publish();
-  const SparseDraft list(array_, address_.entries);
+  if (!lists_entries(format) && format != Format::table) return file_->publish();
   const FileDescriptor entries = open_draft(file_->path(), O_RDONLY);
   Temporary finished(options_.instead, temporary_options(location_, options_));
-  if (format == Format::npz)
-    list.copy_to_npz(path_to(entries), finished.path());
+  if (format == Format::table)
+    copy_to_table(array_, separator_for(location_), entries, finished.file());
+  else if (format == Format::npz)
+    SparseDraft(array_, address_.entries).copy_to_npz(path_to(entries), finished.path());
   else
-    list.copy_to_matrix_market(entries, finished.file());
+    SparseDraft(array_, address_.entries).copy_to_matrix_market(entries, finished.file());
   finished.publish();
 }
 

@@ -127,7 +127,7 @@ void declare_typed_arrays(Context& context, const syntax::Declare& written) {
   for (const auto& [name, array] : arrays) name_array(context, name, array, written.kind);
 }
 
-void declare_zeros(Context& context, const syntax::Name& name, const Type& type, Kind kind,
+void declare_zeros(Context& context, const syntax::Name& name, const Type& type,
                    Placement placement) {
   if (placement == Placement::under_prefix) {
     const Domain& domain = context.domains.back();
@@ -149,7 +149,7 @@ void declare_typed_values(Context& context, const syntax::Declare& written, Plac
     if (value)
       bind_pattern(context, *pattern, *value, written.kind, placement);
     else
-      declare_zeros(context, only_name(*pattern), type, written.kind, placement);
+      declare_zeros(context, only_name(*pattern), type, placement);
   }
 }
 

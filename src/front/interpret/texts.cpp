@@ -7,7 +7,7 @@
 
 namespace tessel::interpret {
 
-Flow Interpreter::run(const tree::Ask& stmt, Span span) {
+Interpreter::Flow Interpreter::run(const tree::Ask& stmt, Span span) {
   const std::string text = show(stmt.text);
   try {
     declare(stmt.variable, lists_.answer(stmt.verb, text, program_.variables[stmt.variable].type));

@@ -60,9 +60,9 @@ bool may_list_entries(const tree::File& file, const std::string& directory,
                                               : outcome_of(file);
   const files::Format format =
       is_known ? files::format_of_input(location) : files::format_of(location);
-  // NumPy and SciPy both write .npz files.
-  return format == files::Format::npz && is_known ? files::describe(location).lists_entries
-                                                  : files::lists_entries(format);
+  const bool holds_either = format == files::Format::npz || format == files::Format::matlab;
+  return holds_either && is_known ? files::describe(location).lists_entries
+                                  : files::lists_entries(format);
 } catch (const std::runtime_error&) {
   return true;  // It is not there yet, or not on this machine. Whoever reads it reports any fault.
 }

@@ -1,0 +1,264 @@
+#include "base/files/miniseed.h"
+
+#include <fmt/format.h>
+#include <fnmatch.h>
+#include <libmseed.h>
+
+#include <algorithm>
+#include <chrono>
+#include <cmath>
+#include <sstream>
+
+#include "base/scanner.h"
+
+namespace tessel::files {
+namespace {
+
+using Kind = Number::Kind;
+using Microseconds = std::int64_t;  // Since 1970.
+constexpr double kSecond = HPTMODULUS;
+constexpr double kRateTolerance = 1e-4;  // As in libmseed.
+
+/// 2020-01-15, or by the day of the year 2020-015, perhaps with T12:30:00.5; or seconds since 1970.
+std::optional<Microseconds> time_in(const std::string& text) {
+  double seconds = 0;
+  if (Scanner all{text}; all.take_number(seconds) && all.at_end() && std::abs(seconds) < 1e11)
+    return std::llround(seconds * kSecond);
+  Scanner in{text};
+  std::int64_t year = 0, month = 1, day = 0, hour = 0, minute = 0;
+  seconds = 0;
+  if (!in.take_number(year) || !in.take("-") || !in.take_number(day)) return std::nullopt;
+  const bool has_month = in.take("-");
+  if (has_month) month = day;
+  if (has_month && !in.take_number(day)) return std::nullopt;
+  if (in.take("T") && !(in.take_number(hour) && in.take(":") && in.take_number(minute) &&
+                        (!in.take(":") || in.take_number(seconds))))
+    return std::nullopt;
+  in.take("Z");
+  if (!in.at_end() || std::min({year, month - 1, day - 1, hour, minute}) < 0 || year > 9999 ||
+      month > 12 || day > 366 || hour > 23 || minute > 59 || !(seconds >= 0 && seconds < 61))
+    return std::nullopt;
+  const auto first = std::chrono::year(int(year)) / int(month) / 1;
+  const auto date = std::chrono::sys_days(first) + std::chrono::days(day - 1);
+  const std::chrono::year_month_day reached(date);
+  if (reached.year() != first.year() || (has_month && reached.month() != first.month()))
+    return std::nullopt;
+  return ((date.time_since_epoch().count() * 24 + hour) * 60 + minute) * 60 * HPTMODULUS +
+         std::llround(seconds * kSecond);
+}
+
+struct Options {
+  explicit Options(const std::string& text) {
+    std::istringstream words(text);
+    for (std::string word; std::getline(words, word, ',');)
+      if (!take(word))
+        throw Malformed(fmt::format(
+            "expected a channel such as BHZ, fill=0, from=2020-01-15T00:00:00, seconds=3600 or "
+            "headers after the colon, but found `{}`",
+            word));
+  }
+
+  bool take(const std::string& word) {
+    Scanner in{word};
+    if (in.take("fill=")) return in.take_number(fill.emplace()) && in.at_end();
+    if (in.take("seconds="))
+      return in.take_number(seconds.emplace()) && in.at_end() && *seconds >= 0;
+    if (in.take("from=")) return (from = time_in(std::string(in.rest))).has_value();
+    if (word == "headers") return wants_headers = true;
+    return word.find('=') == std::string::npos && std::exchange(channel, word).empty();
+  }
+
+  bool wants(const std::string& name) const {
+    return channel.empty() || fnmatch(channel.c_str(), name.c_str(), 0) == 0 ||
+           fnmatch(("*." + channel).c_str(), name.c_str(), 0) == 0;
+  }
+
+  std::string channel;
+  std::optional<double> fill, seconds;
+  std::optional<Microseconds> from;
+  bool wants_headers = false;
+};
+
+struct Record {
+  Microseconds start = 0;
+  double rate = 0;
+  std::vector<double> samples;  // Which hold those of any encoding.
+  std::int64_t position = 0;
+};
+using Channels = std::map<std::string, std::vector<Record>>;  // By NET.STA.LOC.CHA.
+
+/// libmseed goes on after samples that fail their check, and only logs it.
+std::string& complaints() {
+  static std::string text;
+  return text;
+}
+
+template <class Sample>
+std::vector<double> samples_as(const MSRecord& record) {
+  const auto* first = static_cast<const Sample*>(record.datasamples);
+  return {first, first + record.numsamples};
+}
+
+bool is_padding(std::string_view block) {
+  return block.find_first_not_of(std::string_view(" \0", 2), 6) == std::string_view::npos &&
+         block.size() == MINRECLEN;
+}
+
+Channels read_channels(const FileDescriptor& file, const Options& options) {
+  TESSEL_LOAD(TESSEL_MSEED_SONAME, ms_loginit);
+  TESSEL_LOAD(TESSEL_MSEED_SONAME, msr_parse);
+  const auto note = [](char* text) { complaints() += text; };
+  ms_loginit(note, "", note, "");
+  std::string bytes(file.size(), '\0');
+  file.read_at(0, std::as_writable_bytes(std::span(bytes)));
+  if (bytes.starts_with("MS\3"))
+    throw Malformed("it is miniSEED 3, which is newer than this libmseed. Convert it to version 2");
+
+  Channels channels;
+  std::string other;
+  MSRecord* record = nullptr;
+  for (std::size_t at = 0, length = 0; at < bytes.size(); at += length) {
+    length = MINRECLEN;
+    if (is_padding(std::string_view(bytes).substr(at, length))) continue;
+    complaints().clear();
+    const int rest = int(std::min<std::size_t>(bytes.size() - at, MAXRECLEN));
+    if (rest < 64 || msr_parse(&bytes[at], rest, &record, 0, /*dataflag=*/1, 0) != 0 ||
+        complaints().find("integrity") != std::string::npos ||
+        record->numsamples != record->samplecnt)
+      throw Malformed(fmt::format(
+          "it is truncated or damaged: expected a sound miniSEED record at byte {}", at));
+    length = record->reclen;
+    if (record->numsamples == 0 || record->sampletype == 'a' || !(record->samprate > 0)) continue;
+    const std::string name = fmt::format("{}.{}.{}.{}", record->network, record->station,
+                                         record->location, record->channel);
+    if (!options.wants(name)) {
+      other = name;
+      continue;
+    }
+    channels[name].push_back({record->starttime, record->samprate,
+                              record->sampletype == 'i'   ? samples_as<std::int32_t>(*record)
+                              : record->sampletype == 'f' ? samples_as<float>(*record)
+                                                          : samples_as<double>(*record)});
+  }
+  if (channels.empty() && other.empty()) throw Malformed("expected samples, but found none");
+  if (channels.empty())
+    throw Malformed(fmt::format("expected a channel {}, but found only others, such as {}",
+                                options.channel, other));
+  return channels;
+}
+
+/// The times of the result's samples.
+struct Grid {
+  Microseconds start = INT64_MAX;
+  double rate = 0;
+  std::int64_t count = 0;
+};
+
+/// As in libmseed, a record that starts within half a sample of the last one's end follows it.
+Grid place_records(Channels& channels, const Options& options) {
+  const auto rounded = [](double samples) {
+    return std::llround(std::clamp(samples, -1e15, 1e15));
+  };
+  Grid grid;
+  for (auto& [name, records] : channels) {
+    std::ranges::stable_sort(records, {}, &Record::start);
+    grid.start = options.from.value_or(std::min(grid.start, records[0].start));
+  }
+  grid.rate = channels.begin()->second[0].rate;
+  for (auto& [name, records] : channels) {
+    for (const Record* last = nullptr; Record & record : records) {
+      if (std::abs(1 - record.rate / grid.rate) >= kRateTolerance)
+        throw Malformed(fmt::format(
+            "expected one sampling rate, but found {} Hz in {} and {} Hz in {}. Choose a channel, "
+            "as in FILE:{}",
+            grid.rate, channels.begin()->first, record.rate, name, name));
+      const auto since = [&](Microseconds time) {
+        return double(record.start - time) / kSecond * grid.rate;
+      };
+      const bool touches = last && since(last->start) <= double(last->samples.size()) + 0.5;
+      record.position = touches
+                            ? last->position + std::min<std::int64_t>(rounded(since(last->start)),
+                                                                      std::ssize(last->samples))
+                            : rounded(since(grid.start));
+      grid.count = std::max(grid.count, record.position + std::ssize(record.samples));
+      last = &record;
+    }
+  }
+  if (options.seconds) grid.count = rounded(*options.seconds * grid.rate);
+  return grid;
+}
+
+void fill_row(const std::string& name, const std::vector<Record>& records, const Options& options,
+              std::span<double> row) {
+  std::vector<char> is_known(row.size());
+  for (const Record& record : records) {
+    const std::int64_t end =
+        std::min(std::ssize(row), record.position + std::ssize(record.samples));
+    for (std::int64_t at = std::max<std::int64_t>(0, record.position); at < end; ++at) {
+      const double sample = record.samples[at - record.position];
+      const bool differs =
+          std::exchange(is_known[at], true) &&
+          std::bit_cast<std::int64_t>(row[at]) != std::bit_cast<std::int64_t>(sample);
+      if (differs && !options.fill)
+        throw Malformed(
+            fmt::format("records of {} overlap and disagree at sample {}. Say what to put there, "
+                        "as in FILE:fill=0",
+                        name, at));
+      row[at] = differs ? *options.fill : sample;
+    }
+  }
+  for (std::size_t at = 0; at < row.size(); ++at) {
+    if (is_known[at]) continue;
+    if (!options.fill)
+      throw Malformed(fmt::format(
+          "{} has a gap at sample {}. Say what to put there, as in FILE:fill=0 or FILE:fill=nan",
+          name, at));
+    row[at] = *options.fill;
+  }
+}
+
+Decoded headers_of(const Grid& grid, std::size_t channels) {
+  const std::pair<const char*, double> fields[] = {{"start", double(grid.start) / kSecond},
+                                                   {"rate", grid.rate},
+                                                   {"delta", 1 / grid.rate},
+                                                   {"npts", double(grid.count)},
+                                                   {"channels", double(channels)}};
+  Decoded headers{{1}};
+  for (const auto& [name, value] : fields) {
+    headers.element.add(name, Element::of({}), headers.bytes.size());
+    headers.bytes.append(reinterpret_cast<const char*>(&value), sizeof value);
+  }
+  headers.element.bytes = headers.bytes.size();
+  return headers;
+}
+
+}  // namespace
+
+bool starts_as_miniseed(std::string_view head) {
+  // A day of the year has a first byte of 0 or 1, in one order or the other, as no text has.
+  return head.starts_with("MS\3") || (head.size() >= MINRECLEN && MS_ISVALIDHEADER(head.data()) &&
+                                      std::min<unsigned char>(head[22], head[23]) <= 1);
+}
+
+std::vector<Decoded> decode_miniseed(const FileDescriptor& file, const Location& location) {
+  constexpr std::int64_t kMostSamples = 1 << 28;
+  const Options options(location.dataset);
+  Channels channels = read_channels(file, options);
+  const Grid grid = place_records(channels, options);
+  if (options.wants_headers) return {headers_of(grid, channels.size())};
+
+  std::vector<Decoded> result{{{std::ssize(channels), grid.count}, Element::of({Kind::real, 8})}};
+  if (volume(result[0].shape) > kMostSamples)
+    throw Malformed(fmt::format(
+        "with its gaps it has the shape {}, which is too large. Choose a channel, or a stretch "
+        "with from= and seconds=",
+        to_string(result[0].shape)));
+  std::vector<double> row(grid.count);
+  for (auto& [name, records] : channels) {
+    fill_row(name, std::exchange(records, {}), options, row);
+    result[0].bytes.append(reinterpret_cast<const char*>(row.data()), row.size() * sizeof(double));
+  }
+  return result;
+}
+
+}  // namespace tessel::files

@@ -1,0 +1,79 @@
+#include "base/files/table_writer.h"
+
+#include <fmt/compile.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+
+#include "base/files/elements.h"
+#include "base/types/values.h"
+
+namespace tessel::files {
+namespace {
+
+using Kind = Number::Kind;
+
+void append(fmt::memory_buffer& text, Number number, const std::byte* stored) {
+  const auto as = [&]<class T>(T) {
+    fmt::format_to(fmt::appender(text), FMT_COMPILE("{}"), from_bytes<T>(stored));
+  };
+  if (number.kind == Kind::boolean) return as(std::uint8_t());
+  // Zeros after its digits would claim an integer that it is not.
+  if (number == Number{Kind::real, 4} && std::abs(from_bytes<float>(stored)) > 0x1p24F) {
+    char digits[16];
+    return text.append(digits, std::to_chars(digits, std::end(digits), from_bytes<float>(stored),
+                                             std::chars_format::scientific)
+                                   .ptr);
+  }
+  if (number.kind == Kind::real) return number.bytes == 4 ? as(float()) : as(double());
+  return number.bytes == 4 ? as(std::int32_t()) : as(std::int64_t());
+}
+
+}  // namespace
+
+void expect_fit_for_table(const Declared& array) {
+  const Element element = element_of(array.element);
+  if (array.shape.size() > (element.is_record() ? 1 : 2))
+    throw Malformed(
+        fmt::format("a table has rows and columns, but this array is {} in {} dimensions. Reshape "
+                    "it, or write .npy",
+                    to_string(array.element), array.shape.size()));
+  for (const Element::Field& field : element.fields)
+    if (field.number.kind == Kind::complex)
+      throw Malformed("a table holds no complex numbers. Write `(re = real(z), im = imag(z))`");
+}
+
+void copy_to_table(const Declared& array, char separator, const FileDescriptor& draft,
+                   const FileDescriptor& out) {
+  const Element element = element_of(array.element);
+  fmt::memory_buffer text;
+  const auto end_line = [&] { text[text.size() - 1] = '\n'; };
+  const auto flush = [&] {
+    out.write(std::string_view(text.data(), text.size()));
+    text.clear();
+  };
+  if (!array.element.field_names.empty()) {
+    for (const Element::Field& field : element.fields) text.append(field.name + separator);
+    end_line();
+    flush();
+  }
+  const auto bytes = std::int64_t(packed_bytes(element));
+  const std::int64_t count = volume(array.shape), columns = array.columns();
+  const std::int64_t step = std::max<std::int64_t>(1, (256 << 10) / bytes);
+  Bytes stored;
+  for (std::int64_t done = 0; done < count; flush()) {
+    stored.resize(std::min(step, count - done) * bytes);
+    draft.read_at(done * bytes, stored);
+    for (const std::byte* next = stored.data(); next != stored.data() + stored.size();) {
+      for (const Element::Field& field : element.fields) {
+        append(text, field.number, next);
+        text.push_back(separator);
+        next += field.number.bytes;
+      }
+      if (++done % columns == 0) end_line();
+    }
+  }
+}
+
+}  // namespace tessel::files
