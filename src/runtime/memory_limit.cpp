@@ -23,6 +23,19 @@ std::int64_t available_memory() {
   return INT64_MAX;
 }
 
+/// Some sites enforce this by killing the job, and not by a control group.
+std::int64_t slurm_allowance() {
+  const auto number = [](const std::string& name) {
+    const char* value = std::getenv(name.c_str());
+    return value ? std::atoll(value) : 0;
+  };
+  const char* const group = std::getenv("TESSEL_HET_GROUP");
+  const std::string part = group ? std::string("_HET_GROUP_") + group : "";
+  std::int64_t mebibytes = number("SLURM_MEM_PER_NODE" + part);
+  if (mebibytes <= 0) mebibytes = number("SLURM_MEM_PER_CPU" + part) * number("SLURM_CPUS_ON_NODE");
+  return mebibytes > 0 ? mebibytes << 20 : INT64_MAX;
+}
+
 }  // namespace
 
 std::int64_t memory_limit() {
@@ -42,7 +55,7 @@ std::int64_t memory_limit() {
     if (line.find(":memory:") != std::string::npos)
       obey("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes");
   }
-  return limit;
+  return std::min(limit, slurm_allowance());
 }
 
 std::optional<std::int64_t> process_memory_limit() {

@@ -6,7 +6,7 @@
 namespace tessel::runtime {
 
 /// The bytes of memory that this machine's workers can have between them: all there is, or less if
-/// a control group says so, as under Slurm.
+/// a control group or Slurm says so.
 std::int64_t memory_limit();
 
 /// What `ulimit -v` or `ulimit -d` allows one process, if either is set.

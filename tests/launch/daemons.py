@@ -58,7 +58,9 @@ def start_sshd(tessel):
 class Slurm:
     """One slurmctld and a slurmd for each node. Under root, jobs are submitted as nobody."""
 
-    def __init__(self, tessel, nodes, kill_wait_s=2):
+    def __init__(self, tessel, nodes, kill_wait_s=2, hardware=None):
+        """`hardware` describes each node, as in slurm.conf."""
+        self.hardware = hardware or ["CPUs=2"] * nodes
         self.tessel, self.home = tessel, tessel.directory / "slurm"
         self.names = [f"n{index}" for index in range(nodes)]
         for folder in "state", *self.names:
@@ -80,11 +82,11 @@ class Slurm:
             SlurmdPidFile={home}/%n.pid SlurmctldLogFile={home}/controller.log SlurmdLogFile={home}/%n.log
             ProctrackType=proctrack/linuxproc TaskPlugin=task/none MpiDefault=none SelectType=select/cons_tres
             ReturnToService=2 KillWait={kill_wait_s} MessageTimeout=30 MailProg=/bin/true
-            SchedulerParameters=batch_sched_delay=0,sched_interval=1
+            SchedulerParameters=batch_sched_delay=0,sched_interval=1,bf_interval=1
         """.split()
         settings += [
-            f"NodeName={name} NodeHostname={host} NodeAddr=127.0.0.1 Port={port} CPUs=2"
-            for name, port in zip(self.names, ports)
+            f"NodeName={name} NodeHostname={host} NodeAddr=127.0.0.1 Port={port} {hardware}"
+            for name, port, hardware in zip(self.names, ports, self.hardware)
         ]
         return "\n".join([*settings, "PartitionName=all Nodes=ALL Default=YES State=UP", ""])
 

@@ -7,6 +7,7 @@
 
 #include <csignal>
 
+#include "cluster/launch/allocation.h"
 #include "cluster/launch/client.h"
 #include "cluster/launch/fleet.h"
 #include "cluster/launch/inquiry.h"
@@ -105,6 +106,9 @@ class Keeper {
     hears::Start start{writer_.found(), live.has_value()};
     if (launcher != Launcher::slurm)
       for (const NodeCommand& each : node_commands(request_)) start.machines.insert(each.name);
+    else
+      for (const AllocatedNode& node : slurm_allocation()) start.machines.insert(node.name);
+    start.machines.erase("");
     hear(std::move(start));
     if (request_.saves()) ledger_.sync();  // While the nodes start. They get no job before it ends.
   }

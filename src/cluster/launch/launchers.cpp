@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <cstdlib>
-#include <sstream>
 
 #include "base/file.h"
+#include "cluster/launch/allocation.h"
 
 namespace tessel::launch {
 namespace {
@@ -89,18 +89,26 @@ NodeCommand ssh_command(const Request& request, std::size_t index) {
            .input = remote_script(request, node_options(request, name, domain))}};
 }
 
-/// For all the machines, unless `name` is given.
-NodeCommand srun_command(const Request& request, const std::string& name = "") {
-  const int nodes = name.empty() ? request.machines.count + request.machines.spares : 1;
+/// For all the machines of one part of the allocation, unless `name` is given.
+NodeCommand srun_command(const Request& request, int part, const std::string& name = "") {
+  const auto nodes =
+      name.empty() ? std::ranges::count(slurm_allocation(), part, &AllocatedNode::part) : 1;
   Words words = {"srun", fmt::format("--nodes={}", nodes), fmt::format("--ntasks={}", nodes),
                  "--ntasks-per-node=1",
                  // The node shares out the machine's cores itself.
                  "--whole", "--overlap", "--cpu-bind=none", "--mpi=none", "--export=ALL",
                  // Tessel, not Slurm, decides what a lost machine means.
                  "--no-kill", "--kill-on-bad-exit=0", "--wait=0"};
+  std::map<std::string, std::string> environment{
+      {kRoomVariable, list_of_room(request.job.threads)}};
+  if (slurm_allocation().back().part > 0) {
+    words.push_back(fmt::format("--het-group={}", part));
+    environment["TESSEL_HET_GROUP"] = std::to_string(part);  // For runtime/memory_limit.cpp.
+  }
   if (!name.empty()) words.insert(words.end(), {"--nodelist=" + name, "--immediate=20"});
   std::ranges::copy(node_words(request, ""), std::back_inserter(words));
-  return {name.empty() ? "srun" : name, {.words = words}};
+  const std::string whole = part == 0 ? "srun" : fmt::format("srun-{}", part);
+  return {name.empty() ? whole : name, {.words = words, .environment = environment}};
 }
 
 }  // namespace
@@ -113,7 +121,9 @@ std::string shell_line(Words words) {
 std::vector<NodeCommand> node_commands(const Request& request) {
   const Machines& machines = request.machines;
   std::vector<NodeCommand> commands;
-  if (machines.launcher == Launcher::slurm) commands.push_back(srun_command(request));
+  if (machines.launcher == Launcher::slurm)
+    for (int part = 0; part <= slurm_allocation().back().part; ++part)
+      commands.push_back(srun_command(request, part));
   for (int index = 0; index < machines.count + machines.spares; ++index) {
     if (machines.launcher == Launcher::ssh) commands.push_back(ssh_command(request, index));
     if (machines.launcher == Launcher::simulated) {
@@ -128,23 +138,16 @@ std::vector<NodeCommand> node_commands(const Request& request, const std::set<st
   std::vector<NodeCommand> commands = node_commands(request);
   std::erase_if(commands, [&](const NodeCommand& each) { return !names.contains(each.name); });
   if (request.machines.launcher != Launcher::slurm) return commands;
-  for (const std::string& name : names) commands.push_back(srun_command(request, name));
+  for (const std::string& name : names) {
+    const auto node = std::ranges::find(slurm_allocation(), name, &AllocatedNode::name);
+    commands.push_back(
+        srun_command(request, node == slurm_allocation().end() ? 0 : node->part, name));
+  }
   return commands;
 }
 
 std::string join_command(const Request& request) {
   return shell_line({"tessel", "node", "--join", request.job_directory, "--scratch", "DIR"});
-}
-
-std::optional<Allocation> slurm_allocation() {
-  const char* machines = std::getenv("SLURM_JOB_NUM_NODES");
-  if (!std::getenv("SLURM_JOB_ID") || !machines) return std::nullopt;
-  const char* listed = std::getenv("SLURM_JOB_CPUS_PER_NODE");  // Such as "32(x7),16".
-  std::istringstream groups(listed ? listed : "");
-  std::vector<int> cpus;
-  for (std::string group; std::getline(groups, group, ',');)
-    cpus.push_back(std::atoi(group.c_str()));
-  return Allocation{std::atoi(machines), cpus.empty() ? 1 : std::max(1, std::ranges::min(cpus))};
 }
 
 std::string slurm_switches() {

@@ -20,13 +20,6 @@ std::vector<NodeCommand> node_commands(const Request& request, const std::set<st
 /// What a user would type on each machine.
 std::string join_command(const Request& request);
 
-struct Allocation {
-  int machines = 0;
-  int cores_each = 1;  // Of the smallest, since every machine gets as many workers.
-};
-
-/// The Slurm allocation that this process is in, if any.
-std::optional<Allocation> slurm_allocation();
 /// The switches above this machine, such as "core.leaf7", if Slurm started it and knows them.
 std::string slurm_switches();
 

@@ -202,6 +202,7 @@ class Node {
         .kernel = options_.simulated ? mesh_.self() : read_file("/proc/sys/kernel/random/boot_id"),
         .pid = ::getpid(),
         .slots = options_.slots,
+        .room = options_.room,
         .dock = dock_.contact(),
         .caveat = caveat_};
   }

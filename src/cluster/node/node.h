@@ -21,6 +21,7 @@ struct NodeOptions {
   net::PortRange ports;
   /// How many workers it may run, if that is more than its even share of the job's.
   int slots = 0;
+  int room = 0;  // As in protocol::NodeProfile.
   /// It counts as a machine of its own, although other nodes share its kernel.
   bool simulated = false;
   /// Accepts scratch that is only memory, which a power cut would lose.

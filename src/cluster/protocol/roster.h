@@ -72,12 +72,13 @@ struct NodeProfile {
   std::string domain;  // Its rack or switch, if that is known. See failure_domains.h.
   std::string kernel;  // Nodes with the same kernel die together, so they are one machine.
   int pid = 0, slots = 0;
+  int room = 0;  // How many workers it has cores for, if the job's machines differ in that.
   DockAddress dock;
   std::string caveat;               // Something that the user should be told about this machine.
   std::optional<Benched> resigned;  // It has just stopped coordinating because it is slow.
   bool is_leaving = false;          // As after `Leaving`.
-  TESSEL_FIELDS(peer, store, name, scratch, domain, kernel, pid, slots, dock, caveat, resigned,
-                is_leaving)
+  TESSEL_FIELDS(peer, store, name, scratch, domain, kernel, pid, slots, room, dock, caveat,
+                resigned, is_leaving)
 };
 
 struct Seat {

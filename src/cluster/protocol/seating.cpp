@@ -11,10 +11,7 @@ namespace tessel::protocol {
 namespace {
 
 /// How many workers each of the first `count` machines gets, or nothing if they have too few slots.
-std::optional<std::vector<int>> deal(const JobTerms& job,
-                                     std::span<const NodeProfile* const> machines, int count) {
-  int even_share = (job.processes + job.machines - 1) / job.machines;
-  auto slots = [&](int seat) { return std::max(even_share, machines[seat]->slots); };
+std::optional<std::vector<int>> deal_within(const JobTerms& job, int count, const auto& slots) {
   std::vector<int> smallest_first(count), workers(count);
   std::iota(smallest_first.begin(), smallest_first.end(), 0);
   std::ranges::stable_sort(smallest_first, {}, slots);
@@ -25,6 +22,16 @@ std::optional<std::vector<int>> deal(const JobTerms& job,
     --count;
   }
   return left == 0 ? std::optional(workers) : std::nullopt;
+}
+
+/// Cores decide only how the workers are spread, and never whether they fit.
+std::optional<std::vector<int>> deal(const JobTerms& job,
+                                     std::span<const NodeProfile* const> machines, int count) {
+  const auto by_cores = deal_within(job, count, [&](int seat) { return machines[seat]->room; });
+  if (by_cores && count == job.machines && std::ranges::count(*by_cores, 0) == 0) return by_cores;
+  const int even_share = (job.processes + job.machines - 1) / job.machines;
+  return deal_within(job, count,
+                     [&](int seat) { return std::max(even_share, machines[seat]->slots); });
 }
 
 /// Orders machines so that seat k goes to a holder of the k-th share of the tiles, as far as that

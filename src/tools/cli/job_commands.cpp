@@ -10,6 +10,7 @@
 #include "base/files/temporary.h"
 #include "base/version.h"
 #include "cluster/checkpoint/verify.h"
+#include "cluster/launch/allocation.h"
 #include "cluster/launch/launchers.h"
 #include "cluster/launch/ledger.h"
 #include "cluster/launch/reception.h"
@@ -82,6 +83,7 @@ ExitStatus run_node(const NodeOptions& options) {
                     .interface = options.interface,
                     .ports = launch::ports_for_nodes(net::PortRange::parse(ports)),
                     .slots = options.slots,
+                    .room = launch::room_of(node_name(options)),
                     .simulated = options.simulated,
                     .allow_memory_scratch = options.allow_memory_scratch,
                     .tidy = options.scratch.empty(),

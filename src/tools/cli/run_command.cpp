@@ -8,6 +8,7 @@
 #include "base/address.h"
 #include "base/hash.h"
 #include "base/text.h"
+#include "cluster/launch/allocation.h"
 #include "cluster/launch/display.h"
 #include "cluster/launch/identity.h"
 #include "cluster/launch/launchers.h"
@@ -58,11 +59,9 @@ void choose_machines(RunOptions& options) {
   } else if (!options.hosts.empty()) {
     machines.hosts = read_hosts(options.hosts);
     choose(Launcher::ssh, std::ssize(machines.hosts) - machines.spares);
-  } else if (const auto allocation = launch::slurm_allocation()) {
-    choose(allocation->machines > 1 ? Launcher::slurm : Launcher::none,
-           allocation->machines - machines.spares);
-    options.request.default_processes =
-        machines.count * std::max(1, allocation->cores_each / job.threads);
+  } else if (const int nodes = int(launch::slurm_allocation().size())) {
+    choose(nodes > 1 ? Launcher::slurm : Launcher::none, nodes - machines.spares);
+    options.request.default_processes = launch::processes_that_fit(machines.count, job.threads);
   } else if (machines.spares > 0) {
     throw UserError("--spares needs --simulate-machines, --hosts, --machines or Slurm");
   }
