@@ -13,7 +13,7 @@ import pytest
 from support import ROOT, TESSEL
 
 UNPACKED = Path(os.environ.get("TESSEL_GUEST", ROOT / "build" / "guest"))  # By scripts/install-packages --tests.
-MODULES = "virtio_pci 9pnet_virtio 9p virtio_blk crc32c_generic ext4 nfsd nfsv3 nfsv4 veth bridge".split()
+MODULES = "virtio_pci 9pnet_virtio 9p virtio_blk crc32c_generic ext4 nfsd nfsv3 nfsv4 veth bridge crc32_generic rdma_rxe".split()
 INIT = """#!/busybox sh
 for kind in proc:/proc sysfs:/sys devtmpfs:/dev tmpfs:/dev/shm; do
   /busybox mkdir -p ${{kind#*:}}; /busybox mount -t ${{kind%:*}} none ${{kind#*:}}
@@ -57,7 +57,7 @@ def make_initramfs(directory, release, shares):
     shutil.copy(shutil.which("busybox"), tree)
     for number, module in enumerate(modules_in_order(UNPACKED / "lib/modules" / release)):
         shutil.copy(module, tree / "modules" / f"{number:02}.ko")
-    settings = [path for name in "passwd group netconfig protocols services rpc ld.so.cache alternatives".split() if (path := Path("/etc", name)).exists()]
+    settings = [path for name in "passwd group netconfig protocols services rpc ld.so.cache alternatives libibverbs.d".split() if (path := Path("/etc", name)).exists()]
     subprocess.run(["cp", "-a", *settings, tree / "etc"], check=True)
     (tree / "init").write_text(INIT.format(shares=" ".join(map(str, shares)), directory=directory, unpacked=UNPACKED, tessel=TESSEL))
     (tree / "init").chmod(0o755)
