@@ -26,7 +26,8 @@ def executable():
     """The `tessel` command: $TESSEL, the one that came with this package, or the one on PATH."""
     if "TESSEL" in os.environ:
         return os.environ["TESSEL"]
-    for built_or_installed in companion(__file__, 3, "build", "bin", "tessel"), companion(__file__, 5, "bin", "tessel"):
+    in_a_target = companion(__file__, 2, "libexec", "tessel", "bin", "tessel")  # By `pip install --target`.
+    for built_or_installed in in_a_target, companion(__file__, 3, "build", "bin", "tessel"), companion(__file__, 5, "bin", "tessel"):
         if built_or_installed and built_or_installed.is_file():
             return str(built_or_installed)
     found = shutil.which("tessel", path=os.pathsep.join(filter(os.path.isabs, os.get_exec_path())))

@@ -8,6 +8,7 @@
 #include <cereal/types/set.hpp>
 #include <filesystem>
 #include <future>
+#include <sstream>
 
 #include "base/embedded.h"
 #include "base/encoding.h"
@@ -176,14 +177,38 @@ fs::path make_private_folder() {
                   why));
 }
 
+bool is_gcc_or_clang(Words words) {
+  if (!find_program(words[0])) return true;  // That gets its own message.
+  words.insert(words.end(), {"-dM", "-E", "-x", "c++", "/dev/null"});
+  const std::string macros = run_command({.words = words}).output;
+  const auto has = [&](const char* name) { return macros.find(name) != std::string::npos; };
+  return has("__GNUC__") && !has("__INTEL_") && !has("__NVCOMPILER") && !has("__cray") &&
+         !has("__FAST_MATH__");
+}
+
+/// As for make, $CXX may have several words, as in `ccache g++`. Its options are left out, since
+/// one such as -ffast-math would change results.
+Words find_compiler() {
+  Words words;
+  const char* general = std::getenv("CXX");
+  std::istringstream all(general ? general : "");
+  for (std::string word; all >> word && !word.starts_with('-');) words.push_back(word);
+  // A site's modules often name Intel's or Cray's there, whose defaults round differently.
+  if (!words.empty() && !is_gcc_or_clang(words)) words.clear();
+  if (const char* own = std::getenv("TESSEL_CXX")) words = {own};
+  if (words.empty()) words = {"g++"};
+  const auto found = find_program(words[0]);
+  if (!found)
+    refuse_compiler("no C++ compiler was found to build the program's kernels: there is no " +
+                    words[0]);
+  words[0] = *found;
+  return words;
+}
+
 /// A folder that holds the kernel headers, and is removed with all that is built in it.
 class BuildFolder {
  public:
   BuildFolder() {
-    const char* named = std::getenv("TESSEL_CXX");
-    const auto found = find_program(named ? named : "g++");
-    if (!found) refuse_compiler("no C++ compiler was found to build the program's kernels");
-    compiler_ = *found;
     folder_ = make_private_folder();
     fs::create_directories(folder_ / "base/kernel");
     for (const EmbeddedFile& header : kernel_headers())
@@ -256,8 +281,7 @@ class BuildFolder {
 
   /// Gives the compiler's words. If it fails they go to a file: they would mean nothing to a user.
   std::string run(Words words) const {
-    words.insert(words.begin(), compiler_);
-    const CommandResult result = run_command({.words = words});
+    const CommandResult result = attempt(words);
     if (result.end.succeeded()) return result.output;
     if (result.end.signal != 0) throw WorldError("the C++ compiler " + result.end.describe());
     const auto is_unknown = [&](const std::string& word) {
@@ -265,23 +289,41 @@ class BuildFolder {
       return std::ranges::any_of(kOptionalFlags, is_like) &&
              result.output.find(word) != std::string::npos;
     };
-    if (std::erase_if(words, is_unknown) > 0) return run({words.begin() + 1, words.end()});
+    if (std::erase_if(words, is_unknown) > 0) return run(words);
     if (!knows_concepts())
-      refuse_compiler(compiler_ + " cannot compile C++20, which the program's kernels are");
+      refuse_compiler(compiler_.back() + " cannot compile C++20, which the program's kernels are");
+    if (std::ranges::count(words, "-S") == 0) expect_assembler_and_linker();
     const std::string log = folder_.string() + ".log";
     write_file_atomically(log, result.output, Durability::cached, 0600);  // It quotes the program.
     throw std::logic_error(
-        fmt::format("{} could not build the kernels; its report is in {}", compiler_, log));
+        fmt::format("{} could not build the kernels; its report is in {}", compiler_.back(), log));
   }
 
   bool knows_concepts() const {
     const std::string source = folder_ / (unique_suffix() + ".cpp");
     write_file_atomically(source, "template <class> concept Any = true;", Durability::cached);
-    return run_command({.words = {compiler_, kFlags[0], "-fsyntax-only", source}}).end.succeeded();
+    return attempt({kFlags[0], "-fsyntax-only", source}).end.succeeded();
+  }
+
+  void expect_assembler_and_linker() const {
+    const std::string stem = folder_ / unique_suffix();
+    write_file_atomically(stem + ".cpp", "int any;", Durability::cached);
+    const CommandResult result =
+        attempt({"-shared", "-nostdlib", stem + ".cpp", "-o", stem + ".so", "-lgcc"});
+    if (!result.end.succeeded())
+      throw UserError(
+          fmt::format("error: {} cannot assemble and link even an empty program: {}\n  = help: "
+                      "install binutils, or put `as` and `ld` on PATH\n",
+                      compiler_.back(), result.output.substr(0, result.output.find('\n'))));
+  }
+
+  CommandResult attempt(Words words) const {
+    words.insert(words.begin(), compiler_.begin(), compiler_.end());
+    return run_command({.words = words});
   }
 
   fs::path folder_;
-  std::string compiler_;
+  Words compiler_ = find_compiler();
 };
 
 /// Does the jobs 0..count, starting them in that order.

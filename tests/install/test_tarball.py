@@ -62,6 +62,20 @@ def install_wheel_beside_an_old_glibc(shell, packages):
     return prefix, prefix / "bin/python"
 
 
+def test_pip_installs_the_root_of_a_clone_into_a_target_and_the_demo_runs(tessel):
+    """The clone's own build is taken, since another would take an hour."""
+    tessel.environment.pop("TESSEL", None)
+    tessel.start_other(sys.executable, "-m", "venv", "environment").wait()
+    tessel.start_other("environment/bin/pip", "install", "--no-index", "--no-deps", "--no-cache-dir", "--config-settings", "build=no", "--target", "lib", ROOT).wait()
+    script = "import tessel; print(tessel.command.executable(), tessel.Job('var x: [0..3] int = 7; fn get() = x').get())"
+    found = tessel.start_other(sys.executable, "-c", script, env={"PYTHONPATH": "lib"}).wait().stdout
+    assert found == f"{tessel.directory}/lib/libexec/tessel/bin/tessel [7 7 7]\n"
+    assert "The answer is right" in tessel.start_other("lib/bin/tessel", "demo").wait().stdout
+    model, truth = (np.load(tessel.directory / "tessel-demo" / name) for name in ("output/model.npy", "input/truth.npy"))
+    assert np.corrcoef(model.ravel(), truth.ravel())[0, 1] > 0.9 and (tessel.directory / "tessel-demo/report.html").exists()
+    assert "is there already" in tessel("demo", status=1).stderr
+
+
 @pytest.mark.parametrize("install, from_the_system", [(unpack_tarball, f"{NOT_BUNDLED}|{GLIBC}"), (install_wheel_beside_an_old_glibc, NOT_BUNDLED)],
                          ids=["tarball", "wheel"])
 def test_it_runs_from_a_home_directory_with_its_own_libraries(home, packages, install, from_the_system):

@@ -270,6 +270,10 @@ void add_options(CLI::App& command, ReportOptions& options) {
       "Example:\n  tessel run solver.tsl -n 8 --job job1 --profile && tessel report job1");
 }
 
+void add_options(CLI::App& command, DemoOptions& options) {
+  option(command, "FOLDER", " ", options.directory, "A new one for its files (tessel-demo)");
+}
+
 template <class Options>
 void add_command(CLI::App& app, ExitStatus& status, const char* name, const char* help,
                  ExitStatus (*action)(Options), std::decay_t<Options> preset = {}) {
@@ -321,6 +325,7 @@ ExitStatus parse_and_run(int count, char** words) {
   run.request.command.assign(words + 1, words + count);
   add_command(app, status, "run", "Run a program, or attach to or resume its job", run_program,
               run);
+  add_command(app, status, "demo", "Make a small tomography problem, and solve it", run_demo);
   add_command(app, status, "serve", "Be a resident job", serve_program);
   add_command(app, status, "check", "Find a program's mistakes", check_program);
   add_command(app, status, "explain", "Show what is fused, stored and sent", explain_program);

@@ -71,6 +71,11 @@ struct CleanOptions {
 };
 ExitStatus clean_scratch(const CleanOptions& options);
 
+struct DemoOptions {
+  std::string directory = "tessel-demo";
+};
+ExitStatus run_demo(const DemoOptions& options);
+
 struct ReportOptions {
   std::string directory, page;
 };
