@@ -115,6 +115,7 @@ Start with [where the main job stands](the-main-job.md).
 |---|---|
 | [Write once, then publish](write-once.md) | No worker touches a user's file |
 | [File servers](file-servers.md) | What one machine may read of another's writes on NFS and Lustre |
+| [Folders](folders.md) | A list is a recipe, and what a job has seen is one of its inputs |
 | [Input formats](input-formats.md) | Contents tell the format. NetCDF-3 and tables are read by our own code |
 | [An input is what was read from it](inputs-by-what-was-read.md) | Datasets and members, not files; a recovery checks only what it reads again |
 | [Sharing nothing](sharing-nothing.md) | Inputs are lent by range; outputs are streamed, and pieces written, by the workers that hold them |

@@ -45,5 +45,24 @@ The papers estimate |A| by adding a term in each iteration, so on a long run the
 The largest |A v| seen is a true lower bound. On the case that showed it (107 unknowns, condition 1e7), `lsmr` no longer claims them, and ends after 39,620 iterations.
 The other solvers compare with |b| or a first gradient, which do not grow.
 
+## MATLAB, miniSEED and SAC
+| Format | Read by | Why |
+|---|---|---|
+| MATLAB before 7.3 | matio, in a sandbox | It loads HDF5, and parses strangers' bytes. We test the variable's length and zlib's checksum ourselves, and do not count on it for that |
+| MATLAB 7.3 | Our HDF5 reader, with the dimensions reversed | Through matio it would pass by the gate on linked files, and each worker would hold all of it |
+| miniSEED | libmseed 2.19, in a sandbox | It decodes records. Placing them in time is ours, since a gap must be an error or a value that the user chose. It only logs a failed Steim check, so we read its log |
+| SAC | 100 lines of ours | Debian has no library |
+
+matio can read a slab, but a compressed variable would be inflated from its start for each. So each worker decodes the whole once. The slab was not built.
+
+They were compared with SciPy (also on the files that MATLAB wrote for its tests), hdf5storage, sac2mseed and mseed2sac. ObsPy could not be installed, and no recorded seismogram was at hand.
+The footer of SAC 7 and SEG-Y's extension 1 are tested only on files that the tests make. hdf5storage 0.1 reverses the shape of an empty array; a file from matio showed that we need not.
+
+A float32 written with the fewest digits, -8180750000, was refused by our own reader as an integer that no float32 equals. Those above 2^24 now get an exponent.
+
 ## Slurm
-Workers are spread evenly, so the default is the smallest node's CPUs on each: 2 for `6,1`, where it was 12. Using all 7 needs uneven placement, which is not built.
+The default was the smallest node's CPUs on each: 2 for `6,1`. The coordinator could already deal unevenly, for `--slots`. Now the submitter asks `sinfo` once whether a CPU is a core or a thread,
+and tells each node its room through the environment. Having each node ask would be 2,000 calls to the controller. Room only spreads workers, and never lets a job go on with fewer machines.
+
+A real Slurm 22.05 showed two things that a stand-in for `srun` could not. A heterogeneous job has `SLURM_MEM_PER_NODE` only with a suffix for each part. And a node that died in the job's first half second was
+never started again, because the keeper learnt names only by seeing them. It now has them from the allocation.
