@@ -14,13 +14,27 @@ using namespace ir;
 
 namespace {
 
+const Lines* lines_of(const Statement& statement) {
+  const Sweep* sweep = statement.as<Sweep>();
+  return sweep ? std::get_if<Lines>(&sweep->tasks[0].work) : nullptr;
+}
+
+/// The versions of a statement share its reduction, and so its target.
+bool has_several_versions(const Program& program, ReductionId reduction) {
+  int versions = 0;
+  for_each_statement(program, [&](const Statement& statement) {
+    versions += lines_of(statement) && lines_of(statement)->reduction == reduction;
+  });
+  return versions > 1;
+}
+
 /// If what comes just before the swap reduces along lines into the dying array, and does not touch
 /// the other, has it put its results straight there.
 bool retarget(Program& program, std::span<const Statement> before, const Swap& swap) {
   if (!before.empty() && before.back().as<Deliver>()) before = before.first(before.size() - 1);
-  const Sweep* sweep = before.empty() ? nullptr : before.back().as<Sweep>();
-  const Lines* lines = sweep ? std::get_if<Lines>(&sweep->tasks[0].work) : nullptr;
+  const Lines* lines = before.empty() ? nullptr : lines_of(before.back());
   if (!lines || program.reductions[lines->reduction].target != swap.second ||
+      has_several_versions(program, lines->reduction) ||
       EffectAnalysis(program).of(before.back()).arrays.has(swap.first))
     return false;
   program.reductions[lines->reduction].target = swap.first;
