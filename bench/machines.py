@@ -8,7 +8,8 @@ meets at, which is also the signal to start, and send it their pieces of the riv
 
 A run is SIDE:SHAPE:OUTER:INNER, where SIDE is `tessel` or `mpi`; or SIDE:reductions:VALUES:REPEATS;
 or tessel:planning:N:1, for the bytes and memory of planning.tsl; or tessel:real:WIDTH:INNER,
-for the job of real_size/, whose printed lines separate_machines.py checks afterwards.
+for the job of real_size/, whose printed lines separate_machines.py checks afterwards;
+or links:faces:BYTES:REPEATS, for the time that the network alone needs for a halo.
 Reductions are timed by printed lines, which arrive up to 0.1 s late, so repeat them for seconds.
 Add :off for no checkpoints. Tessel is timed to its exit, and the rival only to its last line,
 because MPICH may hang after that. The rivals must be built for MPICH; see yardstick/README.md.
@@ -30,6 +31,7 @@ from pathlib import Path
 
 import numpy as np
 
+import links
 from real_size import rays
 from reductions import NUMBER, agree, in_twins_order
 
@@ -146,7 +148,20 @@ class Run:
         if self.shape == "real" and figures["status"] == 0:
             summary = json.loads((job / "summary.json").read_text())
             figures |= {"printed": self.printed, "median_iteration_s": summary["median_iteration_s"]}
+        if (job / "summary.json").exists():
+            shutil.copy(job / "summary.json", events.with_suffix(".summary"))
         return figures | json.loads(events.read_text().splitlines()[-1])
+
+    def links(self, meeting):
+        args = self.args
+        with socket.socket(type=socket.SOCK_DGRAM) as route:
+            route.connect((args.leader, args.port))
+            address = route.getsockname()[0], args.port + 2 + args.index
+        with socket.create_server(address) as listener:
+            own = json.dumps([args.index, *address]).encode()
+            told = meeting.attend(own) if args.index else meeting.announce(json.dumps(sorted(map(json.loads, [own, *meeting.gather()]))))
+            addresses = [(host, port) for _, host, port in json.loads(told)]
+            return {"median_iteration_s": links.median_swap_s(listener, addresses, args.index, int(self.first), int(self.second))}
 
     def time_reductions(self, lines):
         arrivals = defaultdict(list)
@@ -256,7 +271,7 @@ def main():
     parser.add_argument("--spares", type=int, default=0, help="of the machines; only for Tessel's runs")
     parser.add_argument("--each", type=int, default=1, help="processes on a machine")
     parser.add_argument("--leader", required=True, help="machine 0's address")
-    parser.add_argument("--port", type=int, default=11000, help="this and the next are machine 0's")
+    parser.add_argument("--port", type=int, default=11000, help="this and the next are machine 0's; `links` takes one more for each machine")
     parser.add_argument("--interface", required=True)
     parser.add_argument("--ports", default="12000-12999")
     parser.add_argument("--name", required=True, help="the same name resumes Tessel's jobs")
@@ -282,7 +297,7 @@ def main():
             about = {"run": run.text, "processes": run.processes, "machines": args.machines - args.spares}
             print(json.dumps(about | figures | {"files": run.digest()}), flush=True)
     if args.index == 0:
-        check_all(runs)
+        check_all([run for run in runs if run.side != "links"])
 
 
 if __name__ == "__main__":

@@ -33,6 +33,7 @@ sys.path.insert(0, str(HERE.parent / "tests"))
 from support import Tessel  # noqa: E402
 
 SHAPES = ["latency", "skew", "rays", "grid"]
+FACE_BYTES = 8 * 215**2  # Of a cube of 1e7 cells.
 
 
 def call(*words: Any, **options: Any) -> None:
@@ -63,7 +64,7 @@ def measure(args: argparse.Namespace, others: list[str]) -> None:
     else:
         for machines in (count for count in (256, 64, 16, 4) if count <= args.machines):  # The most first, so that none waits for its turn.
             width = round((machines * (1e4 if args.rehearse else 1e7)) ** (1 / 3))
-            run(f"weak-{machines}", machines, *[f"tessel:real:{width}:100:off"] * 3, f"tessel:real:{width}:100")
+            run(f"weak-{machines}", machines, "links:faces:8:200", f"links:faces:{FACE_BYTES}:50", *[f"tessel:real:{width}:100:off"] * 3, f"tessel:real:{width}:100")
 
 
 @cache
@@ -88,6 +89,8 @@ def report(results: Path) -> None:
             wrong = [mistake for run in runs for mistake in rays.mistakes(run.get("printed", ""), exact_sums(int(size)))]
             print(f"{name} on {machines}: the median iteration takes {median(runs, 'median_iteration_s'):.4f} s, and the job",
                   f"{median(runs, 'wall_s'):.1f};", "; ".join(wrong) or "right", flush=True)
+        elif side == "links":
+            print(f"{name} on {machines}: {median(runs, 'median_iteration_s'):.4f} s a swap")
         elif side == "tessel":
             rival = groups[machines, name.replace("tessel", "mpi")]
             print(f"{shape} on {machines}: {median(runs, 'wall_s') / median(rival, 'wall_s'):.2f} of MPI's time")
