@@ -43,7 +43,13 @@ class Binding {
   void close(std::uint32_t stage, std::span<Instance* const> arrays);
   /// Waits for the halos that a stage's seams read.
   void await_halos(std::uint32_t stage, std::span<Instance* const> arrays);
+  /// Whether any stage's seams wait for this array's halo.
+  bool awaits(const Instance* array, std::span<Instance* const> arrays) const {
+    return std::ranges::any_of(awaited_, [&](std::uint32_t i) { return arrays[i] == array; });
+  }
+  bool is_written(const Instance* array, std::span<Instance* const> arrays) const;
 
+  const BoundOperand& operand(std::uint32_t number) const { return operands_[number]; }
   const dense::Region& region() const { return region_; }
   const dense::Layout& layout() const { return *layout_; }
   const dense::Partition& partition() const { return partition_; }
@@ -82,7 +88,6 @@ class Binding {
   void refuse_strays(std::span<Instance* const> arrays) const;
   void share_out();
   void bind_operands(std::span<Instance* const> arrays);
-  bool is_written(const Instance* array, std::span<Instance* const> arrays) const;
   dense::Box between_neighbours(TileId tile) const;
   const plan::Skew& skew_of(std::uint32_t operand) const {
     return sweep_.stages[sweep_.operands[operand].stage].skew;

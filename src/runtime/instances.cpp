@@ -308,8 +308,12 @@ dense::Array& Instances::for_writing(Instance& instance) {
 void Instances::start_halo(Instance& instance) {
   const dense::Array& array = dense(instance);
   if (array.ghosts_are_fresh() || !instance.format.has_ghosts()) return;
+  halo_of(instance).start(array);
+}
+
+dense::Halo& Instances::halo_of(Instance& instance) {
   if (!instance.halo) instance.halo = halo_for(instance);
-  instance.halo->start(array);
+  return *instance.halo;
 }
 
 std::unique_ptr<dense::Halo> Instances::halo_for(const Instance& instance) {

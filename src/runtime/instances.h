@@ -126,6 +126,8 @@ class Instances {
 
   /// Starts to refresh its ghosts, if it has any and they are stale.
   void start_halo(Instance& instance);
+  /// Of a dense array that has ghosts. Collective, if it has to be made.
+  dense::Halo& halo_of(Instance& instance);
   /// Ends the refresh that is under way, if any.
   static void finish_halo(Instance& instance) {
     if (instance.halo) instance.halo->finish(*instance.dense);

@@ -103,7 +103,7 @@ void Stages::add(const plan::Action& planned, Stage& stage) {
   if (!action.kernel && !std::holds_alternative<plan::Emit>(planned)) stage.in_any_order = false;
 }
 
-void Stages::run(const Binding& binding) {
+void Stages::run(const Binding& binding, const AfterSlab& after_slab) {
   begin(binding);
   const bool is_shared = binding.slabs() > 1 && binding.elements() >= kLeastForThreads;
   workspaces_used_ = is_shared ? worker_.workspaces.size() : 1;
@@ -111,7 +111,7 @@ void Stages::run(const Binding& binding) {
   if (appender_ && appender_->is_hopeless()) return;
   if (appender_ && appender_->support()) return run_supported(binding);
   if (workspaces_used_ == 1) {
-    run_alone(binding, stages_);
+    run_alone(binding, stages_, after_slab);
   } else if (binding.shares().size() >= workspaces_used_ || in_any_order(stages_)) {
     run_together(binding, stages_);
   } else {
@@ -203,20 +203,22 @@ bool Stages::in_any_order(Pass pass) {
              pass, [](const Stage& stage) { return stage.follows_blocks && stage.in_any_order; });
 }
 
-void Stages::run_alone(const Binding& binding, Pass pass) {
+void Stages::run_alone(const Binding& binding, Pass pass, const AfterSlab& after_slab) {
   Workspace& workspace = worker_.workspaces.front();
   bool backwards = false;
   if (binding.slabs() > 1) {
     auto& ends = worker_.ended_at_start;
     bool& ended_at_start = ends[reinterpret_cast<std::uintptr_t>(&binding.layout()) % ends.size()];
-    backwards = ended_at_start = in_any_order(pass) && !ended_at_start;
+    backwards = ended_at_start = in_any_order(pass) && !ended_at_start && !after_slab;
   }
   const auto shares = binding.shares();
   for (std::size_t i = 0; i < shares.size(); ++i) {
     const Binding::Share& share = shares[backwards ? shares.size() - 1 - i : i];
     const std::int64_t slabs = share.blocks.slabs();
-    for (std::int64_t slab = 0; slab < slabs; ++slab)
+    for (std::int64_t slab = 0; slab < slabs; ++slab) {
       run_slab(workspace, binding, pass, share, backwards ? slabs - 1 - slab : slab);
+      if (after_slab) after_slab(share, share.blocks.first_of_slab(slab + 1));
+    }
   }
 }
 

@@ -22,9 +22,13 @@ class Stages {
   using BlockChooser = std::function<void(Workspace&, TileId tile, std::int64_t number,
                                           const std::function<void()>& run)>;
 
+  /// Is told how many of a share's blocks have been run, if one thread takes them all. It then
+  /// takes them in order.
+  using AfterSlab = std::function<void(const Binding::Share&, std::int64_t blocks)>;
+
   Stages(Worker& worker, const plan::Sweep& sweep, BlockChooser chooser = {});
 
-  void run(const Binding& binding);
+  void run(const Binding& binding, const AfterSlab& after_slab = {});
   void finish_seams(const Binding& binding, std::uint32_t stage);
   void end();
 
@@ -61,7 +65,7 @@ class Stages {
   void begin(const Binding& binding);
   void begin_products(const Binding& binding);
   void lay_out(Workspace& workspace, const Binding& binding) const;
-  void run_alone(const Binding& binding, Pass pass);
+  void run_alone(const Binding& binding, Pass pass, const AfterSlab& after_slab);
   void run_together(const Binding& binding, Pass pass);
   void run_supported(const Binding& binding);
   /// If the stage has columns, the box may be no larger than a block.

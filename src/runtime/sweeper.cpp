@@ -33,7 +33,13 @@ Sweeper::Sweeper(Worker& worker, const plan::Sweep& sweep, Stages::BlockChooser 
 }
 
 void Sweeper::run(const std::function<void()>& meanwhile) {
-  run_instead([this](const Binding& binding) { stages_.run(binding); }, meanwhile);
+  const auto run_stages = [&](const Binding& binding) {
+    if (!meanwhile || !early_halos_.begin(binding, arrays_)) return stages_.run(binding);
+    stages_.run(binding, [&](const Binding::Share& share, std::int64_t blocks) {
+      early_halos_.advance(binding, share, blocks);
+    });
+  };
+  run_instead(run_stages, meanwhile);
 }
 
 void Sweeper::run_instead(const std::function<void(const Binding&)>& work,

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "runtime/binding.h"
+#include "runtime/early_halos.h"
 #include "runtime/stages.h"
 
 namespace tessel::runtime {
@@ -16,6 +17,7 @@ class Sweeper {
   Sweeper(Worker& worker, const plan::Sweep& sweep, Stages::BlockChooser chooser = {});
 
   /// If its last stages store nothing, it calls `meanwhile` before it waits for their seams' halos.
+  /// Only a sweep that is a whole step has a `meanwhile`, and only that sends halos early.
   void run(const std::function<void()>& meanwhile);
   /// Runs `work` in place of the stages.
   void run_instead(const std::function<void(const Binding&)>& work,
@@ -30,6 +32,7 @@ class Sweeper {
   Worker& worker_;
   const plan::Sweep& sweep_;
   Stages stages_;
+  EarlyHalos early_halos_{worker_, sweep_};
   std::vector<plan::ArrayId> names_;  // Of the operands, then of the anchor.
   std::vector<Instance*> arrays_;
   std::vector<plan::Slot> slots_;  // All that subscripts use.

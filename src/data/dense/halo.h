@@ -11,6 +11,12 @@ class Halo {
  public:
   Halo(collectives::Team& team, const Array& array);
 
+  bool has_instalments() const { return transfer_.has_instalments(); }
+  /// Sends what it can of the next refresh, while the array is still being written. None may be
+  /// under way, and `start` must follow with the final values. Not collective.
+  void send_ahead(const Array& array, const Transfer::IsFinal& is_final) {
+    transfer_.send_ahead(array, is_final);
+  }
   /// Starts a refresh, unless the ghosts are fresh or one is under way.
   void start(const Array& array);
   /// Ends the refresh that is under way, if any. This must come before the array is written.

@@ -6,8 +6,18 @@
 
 #include "comm/collectives/setup.h"
 #include "comm/transport/message_reader.h"
+#include "data/dense/instalments.h"
 
 namespace tessel::dense {
+namespace {
+
+std::vector<collectives::Exchange::Peer> peers_in(const auto& messages) {
+  std::vector<collectives::Exchange::Peer> peers;
+  for (const auto& [rank, message] : messages) peers.push_back({rank, message.bytes});
+  return peers;
+}
+
+}  // namespace
 
 bool Census::finds_many(collectives::Team& team, std::size_t sends, std::size_t receives) {
   // Relaying costs every worker a dozen or two messages, even if only one has anything to say.
@@ -43,6 +53,20 @@ void Transfer::Message::unpack_from(const std::byte* packed, std::span<const Pat
   }
 }
 
+Transfer::Instalment::Instalment(collectives::Team& team, ByRank to_rank, ByRank from_rank)
+    : exchange(team, peers_in(to_rank), peers_in(from_rank)) {
+  for (auto& [rank, message] : to_rank) outgoing.push_back(std::move(message));
+  for (auto& [rank, message] : from_rank) incoming.push_back(std::move(message));
+}
+
+void Transfer::Instalment::send(const Array& source) {
+  exchange.start();
+  for (std::size_t i = 0; i < outgoing.size(); ++i) {
+    outgoing[i].pack_into(exchange.outgoing(i).data(), source);
+    exchange.send(i);
+  }
+}
+
 Transfer::Transfer(collectives::Team& team, const Layout& layout, const Format& format,
                    std::span<const Request> requests, Census* census)
     : endpoint_(&team.endpoint()) {
@@ -75,16 +99,39 @@ Transfer::Transfer(collectives::Team& team, const Layout& layout, const Format& 
     });
   }
   if (census && !layout.is_replicated()) plan_relay(team, *census, to_rank, from_rank);
+  if (!census && endpoint_->placement().machines() > 1)
+    plan_instalments(team, layout, format.element_bytes, to_rank, from_rank);
+  instalments_.emplace_back(team, std::move(to_rank), std::move(from_rank));
+}
 
-  const auto list = [](ByRank& by_rank, std::vector<Message>& messages) {
-    std::vector<collectives::Exchange::Peer> peers;
-    for (auto& [rank, message] : by_rank) {
-      peers.push_back({rank, message.bytes});
-      messages.push_back(std::move(message));
+void Transfer::plan_instalments(collectives::Team& team, const Layout& layout,
+                                std::size_t element_bytes, ByRank& to_rank, ByRank& from_rank) {
+  const auto cut_up = [&](ByRank& messages, auto sender_for) {
+    std::array<ByRank, kInstalments> cut;
+    for (auto& [rank, message] : messages) {
+      std::vector<TileBox> boxes;
+      if (!endpoint_->is_near(rank))
+        for (const Part& part : message.parts)
+          boxes.push_back({part.source_tile, part.echo.source});
+      const std::vector<Portion> portions = cut_into_instalments(
+          layout, team.ownership().tiles_of(sender_for(rank)), boxes, element_bytes);
+      for (const auto& [of, box, instalment] : portions) {
+        const Part& part = message.parts[of];
+        cut[instalment][rank].add({part.echo.from(box), part.source_tile, part.target},
+                                  element_bytes);
+      }
+      if (portions.empty()) cut.back()[rank] = std::move(message);
     }
-    return peers;
+    messages = std::move(cut.back());
+    return cut;
   };
-  exchange_.emplace(team, list(to_rank, outgoing_), list(from_rank, incoming_));
+  auto sent = cut_up(to_rank, [&](Rank) { return team.rank(); });
+  auto received = cut_up(from_rank, std::identity());
+  for (int k = 0; k + 1 < kInstalments; ++k) {
+    Instalment instalment(team, std::move(sent[k]), std::move(received[k]));
+    if (!instalment.outgoing.empty() || !instalment.incoming.empty())
+      instalments_.push_back(std::move(instalment));
+  }
 }
 
 void Transfer::plan_relay(collectives::Team& team, Census& census, ByRank& to_rank,
@@ -120,13 +167,19 @@ void Transfer::plan_relay(collectives::Team& team, Census& census, ByRank& to_ra
   relay_ = std::make_unique<scatter::Relay>(team, std::move(sends), std::move(receives));
 }
 
+void Transfer::send_ahead(const Array& source, const IsFinal& is_final) {
+  for (; sent_ahead_ + 1 < instalments_.size(); ++sent_ahead_) {
+    for (const Message& message : instalments_[sent_ahead_].outgoing)
+      for (const Part& part : message.parts)
+        if (!is_final(part.source_tile, part.echo.source)) return;
+    instalments_[sent_ahead_].send(source);
+  }
+}
+
 void Transfer::start(const Array& source, std::span<const Patch> targets) {
-  exchange_->start();
   endpoint_->send_together([&] {
-    for (std::size_t i = 0; i < outgoing_.size(); ++i) {
-      outgoing_[i].pack_into(exchange_->outgoing(i).data(), source);
-      exchange_->send(i);
-    }
+    for (Instalment& instalment : std::span(instalments_).subspan(std::exchange(sent_ahead_, 0)))
+      instalment.send(source);
     for (std::size_t i = 0; i < relayed_out_.size(); ++i)
       relayed_out_[i].pack_into(relay_->outgoing(i), source);
     if (relay_) relay_->start();
@@ -141,8 +194,9 @@ void Transfer::finish(std::span<const Patch> targets) {
   if (relay_) relay_->finish();
   for (std::size_t i = 0; i < relayed_in_.size(); ++i)
     relayed_in_[i].unpack_from(relay_->incoming(i), targets);
-  for (std::size_t i = 0; i < incoming_.size(); ++i)
-    incoming_[i].unpack_from(exchange_->incoming(i).data(), targets);
+  for (auto& [exchange, outgoing, incoming] : instalments_)
+    for (std::size_t i = 0; i < incoming.size(); ++i)
+      incoming[i].unpack_from(exchange.incoming(i).data(), targets);
 }
 
 BoxBroadcast::BoxBroadcast(collectives::Team& team, const Layout& layout, const Format& format,

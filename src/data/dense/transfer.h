@@ -1,6 +1,7 @@
 // Moving boxes of an array between workers.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -44,10 +45,18 @@ class Transfer {
 
   /// `requests` has all of this worker's, and at least those of others that concern its tiles. Any
   /// two workers list a worker's requests in the same order. Without a `census`, planning sends
-  /// nothing and every message goes straight to its worker, which suits a few neighbours.
+  /// nothing and every message goes straight to its worker, which suits a few neighbours. Long ones
+  /// for other machines then go in instalments (instalments.h).
   Transfer(collectives::Team& team, const Layout& layout, const Format& format,
            std::span<const Request> requests, Census* census = nullptr);
 
+  /// Whether a box of one of this worker's tiles has the values that it will have at `start`.
+  using IsFinal = std::function<bool(TileId, const Box&)>;
+
+  /// Whether this worker sends or receives anything that could go ahead.
+  bool has_instalments() const { return instalments_.size() > 1; }
+  /// Sends those instalments of the next use that are final. Not collective.
+  void send_ahead(const Array& source, const IsFinal& is_final);
   /// Reads the source, which may change afterwards. Fills the parts that need no message.
   void start(const Array& source, std::span<const Patch> targets);
   /// Waits for the rest.
@@ -69,15 +78,27 @@ class Transfer {
     void unpack_from(const std::byte* packed, std::span<const Patch> targets) const;
   };
   using ByRank = std::map<Rank, Message>;
+  struct Instalment {
+    Instalment(collectives::Team& team, ByRank to_rank, ByRank from_rank);
+    void send(const Array& source);
+
+    collectives::Exchange exchange;
+    std::vector<Message> outgoing, incoming;
+  };
+
+  /// Takes all that can go ahead out of these.
+  void plan_instalments(collectives::Team& team, const Layout& layout, std::size_t element_bytes,
+                        ByRank& to_rank, ByRank& from_rank);
 
   /// Takes the messages that are to be relayed, if any, out of these.
   void plan_relay(collectives::Team& team, Census& census, ByRank& to_rank, ByRank& from_rank);
 
   transport::Endpoint* endpoint_;
   std::vector<Part> local_;
-  std::vector<Request> constant_;  // What lies beyond a constant border.
-  std::vector<Message> outgoing_, incoming_, relayed_out_, relayed_in_;
-  std::optional<collectives::Exchange> exchange_;
+  std::vector<Request> constant_;        // What lies beyond a constant border.
+  std::vector<Instalment> instalments_;  // The last has whatever is not cut up.
+  std::size_t sent_ahead_ = 0;
+  std::vector<Message> relayed_out_, relayed_in_;
   std::unique_ptr<scatter::Relay> relay_;
 };
 

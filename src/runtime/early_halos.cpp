@@ -1,0 +1,99 @@
+#include "runtime/early_halos.h"
+
+#include "base/thresholds.h"
+
+namespace tessel::runtime {
+namespace {
+
+/// A worker that has fewer elements has only one slab, and so nothing to overlap.
+const std::int64_t kLeastElements = threshold<std::int64_t>(1 << 16, 0);
+
+/// Whether a sweep goes through its arrays in their own order.
+bool runs_forwards(const dense::Affine& anchor) {
+  for (int a = 0; a < anchor.array_rank; ++a)
+    for (int d = 0; d < anchor.sweep_rank; ++d)
+      if (a == d ? anchor.slope[a][d] < 0 : anchor.slope[a][d] != 0) return false;
+  return anchor.array_rank == anchor.sweep_rank;
+}
+
+/// The last block to store to `box` of an array, if together they store to `written`.
+std::int64_t last_block_for(const dense::Box& box, const dense::Blocks& blocks,
+                            const dense::Box& written, const plan::Offsets& lag) {
+  const dense::Box& swept = blocks.box();
+  dense::Point last{};
+  for (int d = 0; d < box.rank; ++d) {
+    // With a stride this lies too far on, which is safe.
+    const std::int64_t steps = std::max<std::int64_t>(0, box.high[d] - 1 - written.low[d]);
+    last[d] = std::min(swept.low[d] + steps + lag[d], swept.high[d] - 1);
+  }
+  return blocks.locate(last).block;
+}
+
+}  // namespace
+
+Instance* EarlyHalos::started_next(Instance* written) const {
+  const auto named = [&](plan::ArrayId name) { return worker_.instances.name(name).get(); };
+  for (const plan::Step& step :
+       std::span(worker_.plan.steps.items).subspan(worker_.progress.next.value)) {
+    if (const auto* start = std::get_if<plan::StartHalo>(&step.action)) {
+      if (named(start->array) == written) return written;
+    } else if (const auto* swap = std::get_if<plan::Swap>(&step.action)) {
+      // After a halo has started, the other array's might be in use.
+      if (&step != &worker_.plan.steps[worker_.progress.next]) break;
+      Instance *first = named(swap->first), *second = named(swap->second);
+      if (second == written) std::swap(first, second);
+      if (first != written || !second || !second->dense ||
+          first->dense->format() != second->dense->format() ||
+          !first->dense->can_swap_with(*second->dense))
+        break;
+      written = second;
+    } else if (!std::holds_alternative<plan::Multiply>(step.action)) {
+      break;
+    }
+  }
+  return nullptr;
+}
+
+bool EarlyHalos::begin(const Binding& binding, std::span<Instance* const> arrays) {
+  streams_.clear();
+  if (worker_.team.endpoint().placement().machines() == 1 || sweep_.listed ||
+      binding.region().size() / worker_.team.size() < kLeastElements ||
+      !runs_forwards(binding.partition().anchor()))
+    return false;
+  for (std::uint32_t i = 0; i < sweep_.operands.size(); ++i) {
+    if (!sweep_.operands[i].writes || !arrays[i]->format.has_ghosts()) continue;
+    Stream stream{.array = &*arrays[i]->dense, .operand = i};
+    bool is_final_in_order = true;
+    for (std::uint32_t j = 0; j < sweep_.operands.size(); ++j) {
+      if (!sweep_.operands[j].writes || arrays[j] != arrays[i]) continue;
+      const plan::Skew& skew = sweep_.stages[sweep_.operands[j].stage].skew;
+      is_final_in_order &= !skew.on_ghosts && !skew.has_seam() && !binding.operand(j).fetches();
+      for (int d = 0; d < sweep_.rank; ++d) stream.lag[d] = std::max(stream.lag[d], -skew.ahead[d]);
+    }
+    Instance* const owner = binding.awaits(arrays[i], arrays) ? arrays[i] : started_next(arrays[i]);
+    if (!owner || !is_final_in_order || (owner != arrays[i] && binding.is_written(owner, arrays)))
+      continue;
+    Instances::finish_halo(*owner);
+    stream.halo = &worker_.instances.halo_of(*owner);
+    if (stream.halo->has_instalments() &&
+        std::ranges::count(streams_, stream.halo, &Stream::halo) == 0)
+      streams_.push_back(stream);
+  }
+  return !streams_.empty();
+}
+
+void EarlyHalos::advance(const Binding& binding, const Binding::Share& share, std::int64_t blocks) {
+  for (const Stream& stream : streams_) {
+    const dense::Box& written =
+        binding.operand(stream.operand).written(share.tile - worker_.team.own_tiles().begin);
+    stream.halo->send_ahead(*stream.array, [&](TileId tile, const dense::Box& box) {
+      if (tile != share.tile) return tile < share.tile;
+      return last_block_for(box, share.blocks, written, stream.lag) < blocks;
+    });
+  }
+  // Sockets hold only so much. This may also combine a scatter's elements, which can fail.
+  worker_.team.endpoint().progress();
+  worker_.note_trap();
+}
+
+}  // namespace tessel::runtime
