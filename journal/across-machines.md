@@ -4,3 +4,4 @@
 1. Do the scripts work where machines share nothing, also when one is destroyed? Five machines are the fewest: four and a spare.
 2. With 1e7 cells a machine, what makes an iteration on 64 slower than on 4: bytes, dependent hops, or the slowest processor? And where are we against MPI there?
    On loopback a message costs its sender's processor time and has no flight, so one host cannot say. The target names 64 machines.
+3. What does each cure gain by itself: halos in instalments, fewer steps for a long round, one hop for a scatter, sleeping in waits? Routes take two hops only from 48 machines, so this takes 64 again.
