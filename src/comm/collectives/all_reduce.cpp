@@ -5,14 +5,14 @@
 namespace tessel::collectives {
 namespace {
 
-/// Sending this much takes about as long as one more dependent step between machines.
-constexpr std::size_t kStepBytes = 48 << 10;
+/// Sending this much takes about as long as one more dependent step between machines: 45 us at
+/// 3 GB/s. Slower networks have more in flight, not less. See journal/across-machines.md.
+constexpr std::size_t kStepBytes = 128 << 10;
 /// From here on, a field is too much for one leader to carry for its whole machine.
 constexpr std::size_t kLongBytes = 512 << 10;
 /// A long field goes in strips of this size, which bounds the memory that messages take.
 constexpr std::size_t kStripBytes = 2 << 20;
-/// Lanes are no shorter than this, and a machine sends no more messages than that in one step.
-constexpr std::size_t kLaneBytes = 2048, kMostMessages = 16;
+constexpr std::size_t kLeastLaneBytes = 2048, kMostLanes = 16;
 
 Forest forest_of_machines(const transport::Placement& placement, const Ownership& ownership,
                           Run machines) {
@@ -33,13 +33,14 @@ std::size_t most_bytes_to_swap(const transport::Placement& placement, const Owne
   return kStepBytes * routes.stages().size() / nodes;
 }
 
-/// Every machine must have a seat for each lane.
+/// Every machine must have a seat for each lane. Lanes share out the work of two machines that talk
+/// only to each other. Among many they add packets, and a step lasts until the latest has come.
 int most_lanes(const transport::Placement& placement) {
   std::size_t peers = 1;
   const Routes routes = Routes::between_machines(placement, placement.machines() / 2);
   for (const RouteStage& stage : routes.stages())
     peers = std::max(peers, stage.subgroups.size() - 1);
-  int lanes = std::max<int>(1, kMostMessages / peers);
+  int lanes = std::max<int>(1, kMostLanes / (peers * peers));
   for (int machine = 0; machine < placement.machines(); ++machine)
     lanes = std::min(lanes, placement.workers_on(machine));
   return lanes;
@@ -100,7 +101,7 @@ void AllReduce::finish() {
 void AllReduce::finish_short_fields() {
   local_.help(short_);
   if (endpoint_.placement().machines() == 1) return local_.take_results(short_);
-  cut_into_slices(short_, is_worth_slicing(short_) ? most_lanes_ : 1, kLaneBytes, lanes_);
+  cut_into_slices(short_, is_worth_slicing(short_) ? most_lanes_ : 1, kLeastLaneBytes, lanes_);
   if (const std::span lane = slices_of(lanes_, endpoint_.seat()); !lane.empty()) trade_lane(lane);
   local_.take_results(short_, lanes_);
 }

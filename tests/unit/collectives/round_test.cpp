@@ -142,6 +142,12 @@ TEST(Round, CrossesOnceInOneMessageOrIfItIsLongInOneForEachLane) {
   EXPECT_EQ(network_messages({6, 6, 3}, 2000, true), Counts(6, 2));
 }
 
+TEST(Round, OfSomeKilobytesAmongManyMachinesHasOneStepAndOneLane) {
+  std::vector<std::int64_t> expected;
+  for (int machine = 0; machine < 8; ++machine) expected.insert(expected.end(), {7, 0});
+  EXPECT_EQ(network_messages({16, 16, 8}, 1500, true), expected);
+}
+
 TEST(Round, StaysRightBackToBackAndWithLateWorkers) {
   for (const Crew& crew : {Crew{9, 9}, Crew{9, 12, 3}}) {
     run_workers(crew, [](Team& team) {
