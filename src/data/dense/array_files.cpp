@@ -54,26 +54,33 @@ std::optional<Rank> first_rank_with(collectives::Team& team, bool condition) {
   return first == team.size() ? std::nullopt : std::optional(first);
 }
 
-void together(collectives::Team& team, const std::function<void()>& action) {
-  std::string failure;  // A letter for the kind, and then the message.
+/// A letter for the kind, and then the message.
+std::string failure_of(const std::function<void()>& action) {
   try {
     action();
   } catch (const files::Changed& error) {
-    failure = std::string("C") + error.what();
+    return std::string("C") + error.what();
   } catch (const UserError& error) {
-    failure = std::string("U") + error.what();
+    return std::string("U") + error.what();
   } catch (const WorldError& error) {
-    failure = std::string("W") + error.what();
+    return std::string("W") + error.what();
   }
-  const std::optional<Rank> failed = first_rank_with(team, !failure.empty());
-  if (!failed) return;
-  const Rank first = *failed;
-  const Bytes bytes = collectives::broadcast(team, first, std::as_bytes(std::span(failure)));
+  return "";
+}
+
+void share_failure(collectives::Team& team, Rank from, const std::string& failure) {
+  const Bytes bytes = collectives::broadcast(team, from, std::as_bytes(std::span(failure)));
   transport::expect_framed(!bytes.empty(), "a file's error");
-  failure.assign(reinterpret_cast<const char*>(bytes.data()), bytes.size());
-  if (failure[0] == 'C') throw files::Changed(failure.substr(1));
-  if (failure[0] == 'U') throw SharedMistake(failure.substr(1), first);
-  blame(team.rank() == first, failure.substr(1));
+  const std::string shared(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  if (shared[0] == 'C') throw files::Changed(shared.substr(1));
+  if (shared[0] == 'U') throw SharedMistake(shared.substr(1), from);
+  blame(team.rank() == from, shared.substr(1));
+}
+
+void together(collectives::Team& team, const std::function<void()>& action) {
+  const std::string failure = failure_of(action);
+  if (const std::optional<Rank> failed = first_rank_with(team, !failure.empty()))
+    share_failure(team, *failed, failure);
 }
 
 void blame(bool is_here, const std::string& trouble) {
@@ -110,12 +117,12 @@ files::Shape shape_of(const Region& region) { return first_of(region.box().high,
 
 std::int64_t ArrayFiles::measure(const files::Location& location, const files::Declared& declared,
                                  int dimension) {
-  std::int64_t extent = 0;
-  together(team_, [&] {
-    if (team_.rank() == 0) extent = files::measure(location, declared, dimension);
-  });
+  const auto own = [&]() -> std::int64_t {
+    return team_.rank() == 0 ? files::measure(location, declared, dimension) : 0;
+  };
+  const std::int64_t extent = combine_together(team_, own, std::ranges::max);
   test_checksums(location);
-  return collectives::max_of_all(team_, extent);
+  return extent;
 }
 
 void ArrayFiles::read(const files::Location& location, const files::Declared& declared,
@@ -135,14 +142,13 @@ void ArrayFiles::test_checksums(const files::Location& location) {
   const bool is_new =
       location.memory < 0 && collectives::max_of_all(team_, tested_.insert(location.path).second);
   if (!is_new) return;
-  std::uint32_t damage = 0;
   // The submitter tests a file that it lends, or that would cross the network twice.
   const std::optional<Rank> borrower = first_rank_with(team_, location.loan != nullptr);
-  together(team_, [&] {
-    if (!borrower) damage = files::checksum_share(location, {team_.rank(), team_.size()});
-    if (borrower == team_.rank()) damage = location.loan->checksum();
-  });
-  files::expect_intact(location, collectives::combine_all(team_, damage, std::bit_xor()));
+  const auto damage = [&]() -> std::uint32_t {
+    if (!borrower) return files::checksum_share(location, {team_.rank(), team_.size()});
+    return borrower == team_.rank() ? location.loan->checksum() : 0;
+  };
+  files::expect_intact(location, combine_together(team_, damage, std::bit_xor()));
 }
 
 void ArrayFiles::write(const files::Location& location, const files::Declared& declared,

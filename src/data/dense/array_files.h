@@ -8,7 +8,7 @@
 #include "base/errors.h"
 #include "base/files/location.h"
 #include "base/files/writer.h"
-#include "comm/collectives/team.h"
+#include "comm/collectives/setup.h"
 #include "data/dense/array.h"
 
 namespace tessel::dense {
@@ -17,6 +17,26 @@ namespace tessel::dense {
 /// WorldError anywhere, every worker throws that of the lowest such rank, as a `SharedMistake` or
 /// by `blame`.
 void together(collectives::Team& team, const std::function<void()>& action);
+
+/// The two halves of `together`. A failure is empty if `action` has thrown nothing.
+std::string failure_of(const std::function<void()>& action);
+[[noreturn]] void share_failure(collectives::Team& team, Rank from, const std::string& failure);
+
+/// As `together`, and in the same round it combines the values that `action` returns.
+template <class Action, class Combine>
+auto combine_together(collectives::Team& team, Action action, Combine combine) {
+  struct Outcome {
+    decltype(action()) value;
+    Rank first_failed;
+  } own{};
+  const std::string failure = failure_of([&] { own.value = action(); });
+  own.first_failed = failure.empty() ? Rank(team.size()) : team.rank();
+  const Outcome all = collectives::combine_all(team, own, [&](const Outcome& a, const Outcome& b) {
+    return Outcome{combine(a.value, b.value), std::min(a.first_failed, b.first_failed)};
+  });
+  if (all.first_failed < team.size()) share_failure(team, all.first_failed, failure);
+  return all.value;
+}
 
 /// Trouble that another worker has met. It is for that one to report, since the machine that
 /// reports trouble is taken to have it.

@@ -38,20 +38,19 @@ struct InputFiles::Stamps {
 };
 
 InputFiles::Stamps InputFiles::stamps_of(const std::function<std::string()>& path) {
-  files::Stamp own;
-  together(team_, [&] {
+  const auto look = [&] {
+    files::Stamp own;
     const std::string where = path();
     if (files::Lender* lender = borrowers_.lender_if_speaker())
       own = lender->stamp_of(where);
     else if (!borrowers_.includes_this_worker())
       own = files::stamp_of(where);
+    return Stamps{borrowers_.speaker() ? 0 : own.value, own.value, own.bytes, own.is_in_memory};
+  };
+  return combine_together(team_, look, [](Stamps a, Stamps b) {
+    return Stamps{a.common == b.common ? a.common : 0, a.sum + b.sum, std::max(a.bytes, b.bytes),
+                  a.is_in_memory || b.is_in_memory};
   });
-  const std::uint64_t common = borrowers_.speaker() ? 0 : own.value;
-  return collectives::combine_all(
-      team_, Stamps{common, own.value, own.bytes, own.is_in_memory}, [](Stamps a, Stamps b) {
-        return Stamps{a.common == b.common ? a.common : 0, a.sum + b.sum,
-                      std::max(a.bytes, b.bytes), a.is_in_memory || b.is_in_memory};
-      });
 }
 
 void InputFiles::start(job::Inputs saved, Libraries libraries) {
@@ -226,9 +225,8 @@ bool InputFiles::submitter_has_other_copy(const job::Input& input) {
   if (input.kind == Kind::library || !borrowers_.has_lender() || borrowers_.speaker() ||
       inputs_.contains(input.name()))
     return false;
-  bool has_one = false;
-  together(team_, [&] { has_one = team_.rank() == 0 && host_.lender()->has_other_copy(input); });
-  return first_rank_with(team_, has_one).has_value();
+  const auto has_one = [&] { return team_.rank() == 0 && host_.lender()->has_other_copy(input); };
+  return combine_together(team_, has_one, std::logical_or());
 }
 
 void InputFiles::compare_with_submitters(const job::Input& seen) {
@@ -242,11 +240,10 @@ void InputFiles::compare_with_submitters(const job::Input& seen) {
 }
 
 std::uint64_t InputFiles::hash_as_one(const job::Input& input, const std::string& path) {
-  std::uint64_t share = 0;
-  together(team_, [&] {
-    share = files::hash_share(input, path, acquaintance_with(input), {team_.rank(), team_.size()});
-  });
-  return collectives::combine_all(team_, share, std::bind_front(files::join_shares, input));
+  const auto share = [&] {
+    return files::hash_share(input, path, acquaintance_with(input), {team_.rank(), team_.size()});
+  };
+  return combine_together(team_, share, std::bind_front(files::join_shares, input));
 }
 
 /// Throws unless all the copies are alike. A machine without one counts only at the first reading.
