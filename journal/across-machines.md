@@ -5,3 +5,4 @@
 2. With 1e7 cells a machine, what makes an iteration on 64 slower than on 4: bytes, dependent hops, or the slowest processor? And where are we against MPI there?
    On loopback a message costs its sender's processor time and has no flight, so one host cannot say. The target names 64 machines.
 3. What does each cure gain by itself: halos in instalments, fewer steps for a long round, one hop for a scatter, sleeping in waits? Routes take two hops only from 48 machines, so this takes 64 again.
+4. Do instalments gain where the tunnels have cores of their own, and does one halo message for each pair of machines? On loopback packets are too cheap to tell. Sixteen machines have neighbours on most sides.
