@@ -2,8 +2,13 @@
 
 #include <set>
 
+#include "base/thresholds.h"
+
 namespace tessel::dense {
 namespace {
+
+/// One that is used so often will probably be used far more, and repay more planning.
+const std::int64_t kUsesOfALastingHalo = threshold(8, 2);
 
 /// This worker's tiles, and all whose ghosts may overlap them.
 std::set<TileId> neighbourhood(const Array& array) {
@@ -53,11 +58,13 @@ std::vector<Transfer::Request> ghost_requests(const Array& array) {
 }  // namespace
 
 Halo::Halo(collectives::Team& team, const Array& array)
-    : transfer_(team, array.layout(), array.format(), ghost_requests(array)),
+    : team_(team),
+      transfer_(team, array.layout(), array.format(), ghost_requests(array)),
       targets_(array.tiles().size()) {}
 
 void Halo::start(const Array& array) {
   if (under_way_ || array.ghosts_are_fresh()) return;
+  if (++uses_ == kUsesOfALastingHalo) transfer_.join_short_messages(team_);
   std::ranges::transform(array.tiles(), targets_.begin(), &Tile::patch);
   transfer_.start(array, targets_);
   under_way_ = true;

@@ -28,8 +28,10 @@ class Halo {
   }
 
  private:
+  collectives::Team& team_;
   Transfer transfer_;
   std::vector<Patch> targets_;
+  std::int64_t uses_ = 0;
   bool under_way_ = false;
 };
 

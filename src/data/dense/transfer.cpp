@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/thresholds.h"
 #include "comm/collectives/setup.h"
 #include "comm/transport/message_reader.h"
 #include "data/dense/instalments.h"
@@ -98,7 +99,10 @@ Transfer::Transfer(collectives::Team& team, const Layout& layout, const Format& 
       });
     });
   }
-  if (census && !layout.is_replicated()) plan_relay(team, *census, to_rank, from_rank);
+  if (census && !layout.is_replicated() &&
+      census->finds_many(team, count_short_and_far(peers_in(to_rank)),
+                         count_short_and_far(peers_in(from_rank))))
+    plan_relay(team, to_rank, from_rank);
   if (!census && endpoint_->placement().machines() > 1)
     plan_instalments(team, layout, format.element_bytes, to_rank, from_rank);
   instalments_.emplace_back(team, std::move(to_rank), std::move(from_rank));
@@ -134,19 +138,44 @@ void Transfer::plan_instalments(collectives::Team& team, const Layout& layout,
   }
 }
 
-void Transfer::plan_relay(collectives::Team& team, Census& census, ByRank& to_rank,
-                          ByRank& from_rank) {
-  const auto is_short_and_far = [&](const ByRank::value_type& entry) {
-    return entry.second.bytes <= scatter::Relay::kMostBytes &&
-           !team.endpoint().is_near(entry.first);
-  };
-  if (!census.finds_many(team, std::ranges::count_if(to_rank, is_short_and_far),
-                         std::ranges::count_if(from_rank, is_short_and_far)))
-    return;
+bool Transfer::is_short_and_far(collectives::Exchange::Peer peer) const {
+  return peer.bytes <= scatter::Relay::kMostBytes && !endpoint_->is_near(peer.rank);
+}
 
+std::size_t Transfer::count_short_and_far(
+    std::span<const collectives::Exchange::Peer> peers) const {
+  return std::ranges::count_if(peers, std::bind_front(&Transfer::is_short_and_far, this));
+}
+
+void Transfer::join_short_messages(collectives::Team& team) {
+  // With fewer machines each pair has so much to say that one worker would be slow to send it.
+  const int kLeastMachines = threshold(5, 2), kLeastSeats = threshold(4, 1),
+            kLeastForEachMachine = threshold(8, 1);
+  const int machines = endpoint_->placement().machines();
+  if (machines < kLeastMachines || team.size() < kLeastSeats * machines) return;
+  auto& [exchange, outgoing, incoming] = instalments_.back();
+  if (collectives::sum_of_all(team, count_short_and_far(exchange.sends())) <
+      kLeastForEachMachine * machines)
+    return;
+  ByRank to_rank, from_rank;
+  for (std::size_t i = 0; i < outgoing.size(); ++i)
+    to_rank[exchange.sends()[i].rank] = std::move(outgoing[i]);
+  for (std::size_t i = 0; i < incoming.size(); ++i)
+    from_rank[exchange.receives()[i].rank] = std::move(incoming[i]);
+  plan_relay(team, to_rank, from_rank);
+  instalments_.back() = Instalment(team, std::move(to_rank), std::move(from_rank));
+  // A relay's first use communicates only in `finish`, so that is got over with here.
+  relay_->start();
+  relay_->finish();
+}
+
+void Transfer::plan_relay(collectives::Team& team, ByRank& to_rank, ByRank& from_rank) {
+  const auto is_relayed = [&](const ByRank::value_type& entry) {
+    return is_short_and_far({entry.first, entry.second.bytes});
+  };
   std::vector<scatter::Relay::Send> sends;
   std::map<std::vector<std::pair<Point, Point>>, std::size_t> by_contents;
-  for (auto& [rank, message] : to_rank | std::views::filter(is_short_and_far)) {
+  for (auto& [rank, message] : to_rank | std::views::filter(is_relayed)) {
     std::vector<std::pair<Point, Point>> boxes;
     for (const Part& part : message.parts)
       boxes.emplace_back(part.echo.source.low, part.echo.source.high);
@@ -158,12 +187,12 @@ void Transfer::plan_relay(collectives::Team& team, Census& census, ByRank& to_ra
     sends[same->second].ranks.push_back(rank);
   }
   std::vector<scatter::Relay::Receive> receives;
-  for (auto& [rank, message] : from_rank | std::views::filter(is_short_and_far)) {
+  for (auto& [rank, message] : from_rank | std::views::filter(is_relayed)) {
     receives.push_back({rank, message.bytes});
     relayed_in_.push_back(message);
   }
-  std::erase_if(to_rank, is_short_and_far);
-  std::erase_if(from_rank, is_short_and_far);
+  std::erase_if(to_rank, is_relayed);
+  std::erase_if(from_rank, is_relayed);
   relay_ = std::make_unique<scatter::Relay>(team, std::move(sends), std::move(receives));
 }
 

@@ -50,6 +50,10 @@ class Transfer {
   Transfer(collectives::Team& team, const Layout& layout, const Format& format,
            std::span<const Request> requests, Census* census = nullptr);
 
+  /// From now on the short messages between two machines go as one, if that saves many packets. It
+  /// takes a dozen rounds to plan. Only for a transfer without a census, between two uses.
+  void join_short_messages(collectives::Team& team);
+
   /// Whether a box of one of this worker's tiles has the values that it will have at `start`.
   using IsFinal = std::function<bool(TileId, const Box&)>;
 
@@ -90,8 +94,10 @@ class Transfer {
   void plan_instalments(collectives::Team& team, const Layout& layout, std::size_t element_bytes,
                         ByRank& to_rank, ByRank& from_rank);
 
-  /// Takes the messages that are to be relayed, if any, out of these.
-  void plan_relay(collectives::Team& team, Census& census, ByRank& to_rank, ByRank& from_rank);
+  bool is_short_and_far(collectives::Exchange::Peer peer) const;
+  std::size_t count_short_and_far(std::span<const collectives::Exchange::Peer> peers) const;
+  /// Takes those messages out of these.
+  void plan_relay(collectives::Team& team, ByRank& to_rank, ByRank& from_rank);
 
   transport::Endpoint* endpoint_;
   std::vector<Part> local_;

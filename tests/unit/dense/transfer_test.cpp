@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "comm/collectives/setup.h"
+#include "data/dense/blocks.h"
 #include "data/dense/halo.h"
 #include "data/dense/indirect.h"
 #include "samples.h"
@@ -55,6 +56,65 @@ TEST_P(Transfers, HalosOfAnyWidthFollowTheBorder) {
       number(array, start);
       halo.refresh(array);
       expect_fresh_ghosts(array, start);
+    }
+  });
+}
+
+TEST(Halo, SendsMostOfItsBytesWhileTheArrayIsBeingWritten) {
+  testing::run_workers({4, 7, 3}, [](Team& team) {
+    std::int64_t early = 0, all = 0;
+    for (int seed = 0; seed < 12 && !HasFailure(); ++seed) {
+      SCOPED_TRACE(seed);
+      Dice dice(seed);
+      const Region region = Region::of({dice(20, 60), dice(100, 200), dice(100, 200)});
+      Array array = random_array(team, dice, dice.layout(region, team.tiles()), 4);
+      Halo halo(team, array);
+      for (std::int64_t start : {1, 2}) {
+        const std::int64_t& sent = team.endpoint().counters().network_bytes;
+        const std::int64_t before = sent;
+        for (const Tile& tile : array.tiles()) {
+          const Blocks blocks(tile.box);
+          for (std::int64_t done = 0; done < blocks.count(); ++done) {
+            for_each_position(blocks[done], [&](const Point& position) {
+              element(tile.patch, position) = start + region.box().offset_of(position);
+            });
+            halo.send_ahead(array, [&](TileId of, const Box& box) {
+              if (of != tile.number) return of < tile.number;
+              return blocks.locate({box.high[0] - 1, box.high[1] - 1, box.high[2] - 1}).block <=
+                     done;
+            });
+          }
+        }
+        array.mark_written();
+        early += sent - before;
+        halo.refresh(array);
+        all += sent - before;
+        expect_fresh_ghosts(array, start);
+      }
+    }
+    EXPECT_GT(collectives::sum_of_all(team, 3 * early - 2 * all), 0);
+  });
+}
+
+TEST(Halo, ThatLastsSendsOneMessageToEachMachine) {
+  testing::run_workers({24, 50, 6}, [](Team& team) {
+    for (int seed = 0; seed < 6 && !HasFailure(); ++seed) {
+      SCOPED_TRACE(seed);
+      Dice dice(seed);
+      const Region region = Region::of({dice(12, 20), dice(12, 20), dice(2, 9)});
+      const Format format{8, {2, 3, 1}, {2, 3, 1}, true, Border(dice(2, 4))};
+      Array array(std::make_shared<Layout>(Layout::balanced(region, team.tiles())), format,
+                  team.own_tiles());
+      Halo halo(team, array);
+      std::int64_t messages = 0;
+      for (std::int64_t start = 0; start < 10; ++start) {
+        number(array, start);
+        messages = -team.endpoint().counters().network_messages;
+        halo.refresh(array);
+        messages += team.endpoint().counters().network_messages;
+        expect_fresh_ghosts(array, start);
+      }
+      EXPECT_LE(collectives::sum_of_all(team, messages), 6 * 5);
     }
   });
 }
