@@ -54,6 +54,16 @@ Instance* EarlyHalos::started_next(Instance* written) const {
   return nullptr;
 }
 
+bool EarlyHalos::is_shifted_next(const Instance* written) const {
+  const auto* next = std::get_if<plan::Sweep>(&worker_.plan.steps[worker_.progress.next].action);
+  return next && next->anchor &&
+         std::ranges::any_of(next->operands, [&](const plan::Operand& read) {
+           return read.reads && worker_.instances.name(read.access.array).get() == written &&
+                  (read.before + read.after > 0 ||
+                   read.access.subscripts != next->anchor->subscripts);
+         });
+}
+
 bool EarlyHalos::begin(const Binding& binding, std::span<Instance* const> arrays) {
   streams_.clear();
   if (worker_.team.endpoint().placement().machines() == 1 || sweep_.listed ||
@@ -70,9 +80,10 @@ bool EarlyHalos::begin(const Binding& binding, std::span<Instance* const> arrays
       is_final_in_order &= !skew.on_ghosts && !skew.has_seam() && !binding.operand(j).fetches();
       for (int d = 0; d < sweep_.rank; ++d) stream.lag[d] = std::max(stream.lag[d], -skew.ahead[d]);
     }
-    Instance* const owner = binding.awaits(arrays[i], arrays) ? arrays[i] : started_next(arrays[i]);
-    if (!owner || !is_final_in_order || (owner != arrays[i] && binding.is_written(owner, arrays)))
-      continue;
+    if (!is_final_in_order) continue;
+    Instance* owner = binding.awaits(arrays[i], arrays) ? arrays[i] : started_next(arrays[i]);
+    if (!owner && is_shifted_next(arrays[i])) owner = to_start_.emplace_back(arrays[i]);
+    if (!owner || (owner != arrays[i] && binding.is_written(owner, arrays))) continue;
     Instances::finish_halo(*owner);
     stream.halo = &worker_.instances.halo_of(*owner);
     if (stream.halo->has_instalments() &&
@@ -94,6 +105,14 @@ void EarlyHalos::advance(const Binding& binding, const Binding::Share& share, st
   // Sockets hold only so much. This may also combine a scatter's elements, which can fail.
   worker_.team.endpoint().progress();
   worker_.note_trap();
+}
+
+void EarlyHalos::end() {
+  if (to_start_.empty()) return;
+  worker_.team.endpoint().send_together([&] {
+    for (Instance* array : to_start_) worker_.instances.start_halo(*array);
+  });
+  to_start_.clear();
 }
 
 }  // namespace tessel::runtime

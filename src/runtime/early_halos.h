@@ -17,6 +17,8 @@ class EarlyHalos {
   bool begin(const Binding& binding, std::span<Instance* const> arrays);
   /// Sends what is final when the earlier shares, and so many blocks of this one, have been run.
   void advance(const Binding& binding, const Binding::Share& share, std::int64_t blocks);
+  /// Starts the halos that no step would. To be called when the sweep has ended. Collective.
+  void end();
 
  private:
   struct Stream {
@@ -28,10 +30,13 @@ class EarlyHalos {
 
   /// The instance whose halo the next steps start, when it has the values written to this one.
   Instance* started_next(Instance* written) const;
+  /// Whether the next step is a sweep that reads the array at a shift.
+  bool is_shifted_next(const Instance* written) const;
 
   Worker& worker_;
   const plan::Sweep& sweep_;
   std::vector<Stream> streams_;
+  std::vector<Instance*> to_start_;
 };
 
 }  // namespace tessel::runtime

@@ -40,6 +40,7 @@ void Sweeper::run(const std::function<void()>& meanwhile) {
     });
   };
   run_instead(run_stages, meanwhile);
+  early_halos_.end();
 }
 
 void Sweeper::run_instead(const std::function<void(const Binding&)>& work,
