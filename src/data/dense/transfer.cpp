@@ -149,7 +149,8 @@ std::size_t Transfer::count_short_and_far(
 
 void Transfer::join_short_messages(collectives::Team& team) {
   // With fewer machines each pair has so much to say that one worker would be slow to send it.
-  const int kLeastMachines = threshold(5, 2), kLeastSeats = threshold(4, 1),
+  // With 4 workers on each, joining saved two packets, and lost time (journal/across-machines.md).
+  const int kLeastMachines = threshold(5, 2), kLeastSeats = threshold(8, 1),
             kLeastForEachMachine = threshold(8, 1);
   const int machines = endpoint_->placement().machines();
   if (machines < kLeastMachines || team.size() < kLeastSeats * machines) return;

@@ -97,7 +97,7 @@ TEST(Halo, SendsMostOfItsBytesWhileTheArrayIsBeingWritten) {
 }
 
 TEST(Halo, ThatLastsSendsOneMessageToEachMachine) {
-  testing::run_workers({24, 50, 6}, [](Team& team) {
+  testing::run_workers({40, 50, 5}, [](Team& team) {
     for (int seed = 0; seed < 6 && !HasFailure(); ++seed) {
       SCOPED_TRACE(seed);
       Dice dice(seed);
@@ -114,7 +114,7 @@ TEST(Halo, ThatLastsSendsOneMessageToEachMachine) {
         messages += team.endpoint().counters().network_messages;
         expect_fresh_ghosts(array, start);
       }
-      EXPECT_LE(collectives::sum_of_all(team, messages), 6 * 5);
+      EXPECT_LE(collectives::sum_of_all(team, messages), 5 * 4);
     }
   });
 }
