@@ -15,7 +15,9 @@ Workers write their own tiles with the checkpoints' `Stager` and `Planner`, thro
 An input's arrays are stored, where a checkpoint would name the file. That costs the first point more, but a run on one machine need not hash its inputs at each reading.
 
 ## What it costs
-COSTS
+The main job on `rays` with 109 million nonzeros, on 32 processes of an EPYC that was not quiet; one run of each, with the same output bytes.
+The first point is 1.3 GB. With `--save-period 1` the next came 4 s later, so it had taken about 0.4 s. The rest came every 1.2 s, so each took about 0.1 s or less. At the default period that is under 1%.
+A stop took 0.22 s. Resuming took 0.15 s of set-up, where reading and placing the matrix takes 0.7. A worker's peak was 177 MB, for 163 without points.
 
 ## Limits
 - Points are not hidden behind computing. The period is stretched instead, to ten times the last point's length.

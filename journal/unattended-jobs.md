@@ -69,3 +69,9 @@ With 250 machines on a few cores it listed none. It went on shaking hands with e
 and then waits a second more for each 16 machines. On four busy cores it listed 252 in 2.8 s.
 
 A worker stores its step's number in shared memory, and its node looks once a second. So `status` can show the line of a worker that is stuck, without a clock in the worker.
+
+## Long runs
+`bench/failures/hour.py` on `rays` with 3 million nonzeros, on two busy cores, ran for 35 minutes under 34 faults. It gave the undisturbed bytes, at 97% of the speed of a calm run beside it.
+
+Of the fresh schedules that followed, seed 420517448 failed. The news of an input was dropped on its way to the client while the coordinator was frozen, and later lines got through before either end knew of the break.
+The real mesh should report such a break first, but nothing in the protocol said that it must. Lines now carry the count of inputs that were told, and a client that has heard fewer attaches again.

@@ -30,6 +30,17 @@ A part that is listed and not written is only a damaged optional part, so the pr
 The mean of nine fell from 1.42 s to 1.00. **The old build already took less here than its 1.95 s,** so the host has a part in meeting the aim.
 The first two changes halved *copy*, and were not timed apart. The last shows in the coordinator's repeats. The worker's row is luck: the first fault strikes anywhere in an interval of 49 iterations.
 
+With 26 million nonzeros and a worker killed every 10, 4 and 2 s, the aims were 95%, 85% and 70% of the calm speed.
+
+| | Speed kept | The calm iterations a second before each |
+|---|---|---|
+| Before, beside the larger job | 87%, 70%, 80% | 33, 45, 32 |
+| After, likewise | 101%, 91%, 99% | 42, 39, 37 |
+| After, alone, for 40 s each | 98%, 108%, 97% | 45, 48, 59 |
+
+The calm speed drifts by more than the kills cost, so these show only that the cost is small. The events tell more. A kill took 0.11 s until `resumed`, and saves came every 9, 6 and 5 iterations of 25 ms.
+So a kill costs about 0.2 s, or 2%, 5% and 10%, besides what the added saves cost.
+
 ## What was not built
 - **Keeping survivors alive.** They would spare only their loading, 0.3 s, and would then wait for the one worker that must load anyway. So the gain is near 0 on separate machines, for a runtime that must unwind from any step.
 - **Replaying only the lost tiles.** The lost worker would repeat as many iterations, while the others wait. It spares processor time, and no wall time.

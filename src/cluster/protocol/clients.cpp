@@ -100,7 +100,8 @@ void Clients::send_lines(const Peer& client, std::int64_t first) {
   constexpr std::size_t kBatchBytes = 1 << 20;
   std::size_t from = std::max<std::int64_t>(first - first_line_, 0);
   while (from < lines_.size()) {
-    PrintedLines batch{first_line_ + static_cast<std::int64_t>(from)};
+    PrintedLines batch{.first = first_line_ + static_cast<std::int64_t>(from),
+                       .inputs_told = inputs_.size()};
     for (std::size_t bytes = 0; from < lines_.size() && bytes < kBatchBytes; ++from) {
       batch.lines.push_back(lines_[from]);
       bytes += sizeof(std::string) + lines_[from].size();

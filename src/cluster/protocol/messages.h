@@ -285,7 +285,9 @@ struct PrintedLines {
   std::vector<std::string> lines;
   std::vector<job::Input> inputs;    // Newly read. These lines, and later ones, may rest on them.
   std::vector<job::Output> outputs;  // Newly written. They are for the client to publish.
-  TESSEL_FIELDS(first, lines, inputs, outputs)
+  /// From a coordinator: how many inputs it has told this client of since that attached.
+  std::uint64_t inputs_told = 0;
+  TESSEL_FIELDS(first, lines, inputs, outputs, inputs_told)
 };
 /// The log lies on one disk, which may come back old. So the machines keep this much of its end.
 inline constexpr std::size_t kKeptLogBytes = 4 << 20;

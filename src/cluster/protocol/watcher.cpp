@@ -180,14 +180,20 @@ void Watcher::look_at_archive() {
 }
 
 void Watcher::hear(Message message) {
-  if (auto* attached = std::get_if<Attached>(&message))
+  if (auto* attached = std::get_if<Attached>(&message)) {
     attaching_ &= attached->serial != attachments_;
+    inputs_heard_ = 0;
+  }
   if (attaching_) return;
   silence_ = 0;
   match(
       message, [&](const Heartbeat& heartbeat) { hear(heartbeat); },
       [&](const Event& event) { pass_on(event); },
-      [&](PrintedLines& lines) { pass_on(std::move(lines)); },
+      [&](PrintedLines& lines) {
+        inputs_heard_ += lines.inputs.size();
+        if (inputs_heard_ < lines.inputs_told) return attach();  // A message was lost.
+        pass_on(std::move(lines));
+      },
       [&](const RequestVote& request) { vote(request); },
       [&](const End& what) {
         if (!what.dismissal && what.outcome.saved.generation >= generation()) end(what.outcome);

@@ -120,7 +120,8 @@ class Watcher {
   bool attaching_ = false;  // Until the last `Attach` is answered.
   int silence_ = 0, followers_ = 0;
   std::int64_t alone_for_ = 0;
-  std::set<Peer> hinted_;  // Who has been asked in this tick.
+  std::uint64_t inputs_heard_ = 0;  // Since it attached.
+  std::set<Peer> hinted_;           // Who has been asked in this tick.
   bool has_followed_ = false, has_worked_ = false;
   bool is_appointing_ = false;  // Until it attaches. The coordinator knows of no save before.
   bool has_accepted_ = false;   // Any epoch, in this client's life.
