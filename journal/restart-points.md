@@ -19,6 +19,10 @@ The main job on `rays` with 109 million nonzeros, on 32 processes of an EPYC tha
 The first point is 1.3 GB. With `--save-period 1` the next came 4 s later, so it had taken about 0.4 s. The rest came every 1.2 s, so each took about 0.1 s or less. At the default period that is under 1%.
 A stop took 0.22 s. Resuming took 0.15 s of set-up, where reading and placing the matrix takes 0.7. A worker's peak was 177 MB, for 163 without points.
 
+## Trying it
+Sixty programs of `tests/random/call_graphs.py`, which rewrite the files that they read, were stopped and then killed or stopped again, and resumed on other process counts. In 240 runs with 472 resumptions no byte differed.
+One run hung. A stop waited for the writing as soon as any worker had come to the point, and another never came. Now all must have.
+
 ## Limits
 - Points are not hidden behind computing. The period is stretched instead, to ten times the last point's length.
 - The members of an `each` do not copy their state here, so a running one starts again.

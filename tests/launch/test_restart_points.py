@@ -194,3 +194,13 @@ def test_a_point_that_cannot_be_written_does_not_end_the_job(local):
     wait_until(lambda: "going on without a new restart point" in run.stderr, "the notice")
     (local.directory / "slow").unlink()
     assert run.wait().stdout == expected
+
+
+def test_a_stop_does_not_wait_for_a_worker_that_hangs_while_another_goes_on(local):
+    local.write("var u: [0..2] int\niterate k in 0..100000 {\n[i in 0..2] u += if i == 1 then hold(k) else slow(k)\nprint k\n}\nprint sum(u)")
+    for name in "slow", "hold":
+        (local.directory / name).touch()
+    run = local.start("--save-period", 3600)
+    wait_until(lambda: run.stdout.count("\n") > 2, "some iterations")
+    run.signal(signal.SIGTERM)
+    assert "starts from the beginning" in run.wait(75).stderr

@@ -25,6 +25,11 @@ std::int64_t RestartBoard::furthest() const {
   return iteration;
 }
 
+bool RestartBoard::have_all_ended(std::int64_t iteration) const {
+  return std::ranges::all_of(lines_.subspan(1),
+                             [&](const Line& line) { return line.iteration >= iteration; });
+}
+
 checkpoint::CheckpointId RestartBoard::order(checkpoint::Epoch epoch) const {
   Line& order = lines_.front();
   order.iteration = kComing;

@@ -23,7 +23,8 @@ class RestartBoard {
 
   /// The last iteration that any worker has ended, or 0.
   std::int64_t furthest() const;
-  /// Names the one after that. The last order must have been carried out.
+  bool have_all_ended(std::int64_t iteration) const;
+  /// Names the one after the furthest. The last order must have been carried out.
   checkpoint::CheckpointId order(checkpoint::Epoch epoch) const;
 
   /// Returns the restart point that the worker is to make now, if any.

@@ -59,8 +59,10 @@ class RestartPoints {
   /// Asks the workers for a point. False if there is to be none, as when they have ended no
   /// iteration.
   bool order();
-  /// Whether some worker has come to the point that is ordered.
-  bool is_being_written() const { return next_ && board_.furthest() >= next_->point.id.iteration; }
+  /// Whether every worker has come to the point that is ordered.
+  bool is_being_written() const {
+    return next_ && board_.have_all_ended(next_->point.id.iteration);
+  }
   /// A worker has written its tiles, or failed to. True once all have; `latest` tells the result.
   bool hear(int rank, const node::says::Stored& stored);
 
