@@ -7,8 +7,8 @@
     bench/separate_machines.py report RESULTS      here again, on machine 0's results; the full size takes a quarter of an hour
 
 weak  1e7 cells on each of 4, 16, 64... machines, as far as there are any. The aim is 80% of the first speed.
-mpi   the four shapes with checkpoints, three pairs of each. The aim is half of MPI's time.
-full  2e10 cells, with one spare, on 97 machines of 4 cores and 16 GB, and 22 GB of disk. Destroy one of them, not the first or the last,
+mpi   the four shapes with checkpoints, three pairs of each. The aim is half of MPI's time. Machine 0 then checks for some minutes, alone.
+full  2e10 cells, with one spare, on 97 machines of 4 cores and 16 GB, and 24 GB of disk. Destroy one of them, not the first or the last,
       once RESULTS/full-0.events on machine 0 shows a save of iteration 25 or later.
 
 Options that it does not know go to machines.py.

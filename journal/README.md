@@ -95,6 +95,7 @@ Start with [where the main job stands](the-main-job.md).
 | [The everyday programs up to 0.1.0](everyday-programs-at-0.1.0.md) | Each of 89 programs beside its twin |
 | [Putting an update off](deferred-updates.md) | `m` is touched in every second sweep, and its log comes a trip late: 0.90 on `grid` |
 | [What crosses between machines](crossings.md) | Bundles, lanes, scatters that advance in any wait, and cheaper moves. One crossing a round was not reached |
+| [An iteration across many machines](across-machines.md) | Fewer steps for a long round, and halos in instalments or joined. Half of MPI's time on 64, the full size on 96; weak scaling missed |
 | [When other programs take the cores](giving-way.md) | A machine's workers come unpinned and sleep early, together: 0.2 of MPI's time |
 | [Rival epochs](rival-epochs.md) | An old disk can begin one. It waits for machines within reach, and leaps in number |
 | [When to save](pacing-saves.md) | By a save's measured length and work, and by the time between failures |
