@@ -31,13 +31,37 @@ All are from three cores of a machine whose load was 30 to 300, so they are roug
 | A million that also store an element and add to a histogram | 4-5 s | |
 | The gradient, 461 x 161, 16 shots, 1,500 steps, on 3 processes; three pairs | 1.95-2.35 s against the twin's 1.44-1.86 s; 1.5 in processor time | 1.3 |
 
-With eight members a process, the last ones dealt leave about a tenth of the time idle, and nothing knows their lengths beforehand. A loop that runs again could deal the longest first.
+With eight members a process, the last ones dealt leave about a tenth of the time idle, and nothing knows their lengths beforehand.
+A loop that runs again deals its last four members a team longest first, by the lengths that they had. On an idle machine of 32 cores the sleeping members, whose lengths changed by up to 5% between runs,
+kept it 89-92% busy the first time and 98-99% after that (three seeds). One team keeps to the members' order, so that an endless member still cannot hide an earlier error.
 
 A profile of the same shots under `iterate` puts 27% of the gradient in two statements that add 200 terms each to the field. They run as sums by key, with a pass over all of it. Their terms are `f64`s and the field is `f32`.
 With the terms written as `f32`s, the gradient takes 1.10-1.25 of the twin's processor time (two pairs).
 
+## Teams: `on K tiles`
+Members that are fewer than the processes left the rest idle, and one too large for a process could not run. A member was a job already, so it only had to get more tiles and workers.
+
+| Question | Chosen | Dropped unbuilt, and why |
+|---|---|---|
+| How do a team's threads talk on one machine? | Through a shared memory of their own | Through their main threads: two wake-ups and two copies for each message |
+| And between machines? | Through their main threads | Connections of their own: a second port for each worker, and a second way to notice failures |
+| How are bits kept? | Each member starts with no layouts | Keeping the engine: a region borrows the cuts of those before it, so the bits would show which members a team had run |
+| Who holds a long member's state? | Each worker its own tiles; a bulletin says which copy counts | The leader: it would need the memory of the whole team |
+
+Eight shots of 2,000 wave steps on 1,000², on 32 processes of an idle machine; seconds in the loop, median of three:
+
+| | `for` | `each` | `on 4 tiles` | Wider |
+|---|---|---|---|---|
+| One machine | 0.39 | 1.29 | 0.39 | 0.37 on 32 |
+| Four simulated machines, with checkpoints | 1.71 | 1.05 | 0.50 | 1.17 on 16, across two machines |
+
+So on one machine a team is as fast as a job. Starting afresh costs 0.4 ms a member, besides its copies and operators. No team has run on separate hosts.
+
+`tests/random/compare.py 41 --teams` makes 24 MB of kernels, with `on` or without, which GCC had not built after five minutes. The suite's seeds stop before it, and the cause was not looked for.
+
 ## Not built
-- `on K tiles`, for a member that needs several processes. It is refused.
+- A team sets up an outer operator again for each member, and each of its workers holds all of an outer sparse array.
+- Workers that are left over from the teams stay idle.
 - `--profile` shows the loop as one step, and `explain` gives no warnings for its body.
 - Members' files are all written through rank 0.
 - A member whose machine alone cannot read an input ends the job with an error. Outside an `each`, a spare would take over.

@@ -314,7 +314,9 @@ class Explainer {
   }
 
   void describe(const Members& members, Span span) {
-    say(span, "each: members are dealt to processes as they come free, and send no messages");
+    say(span, members.tiles
+                  ? "each: members are dealt to teams of processes as they come free"
+                  : "each: members are dealt to processes as they come free, and send no messages");
     Explainer body(bodies_[members.body], is_brief_ ? Detail::brief : Detail::all);
     body.depth_ = depth_ + 1;
     body.describe(*body.program_.boundary, span);

@@ -149,3 +149,59 @@ def test_uneven_members_give_the_same_bytes_on_any_processes_and_under_kills(tes
     assert len(list(tessel.directory.glob("mark-*"))) == 4
     calm, struck = (events_in(tessel.directory / name, "finished")[0] for name in ("calm", "events"))
     assert calm["iterations"] == struck["iterations"]
+
+
+def test_teams_give_the_same_bytes_on_any_processes_and_under_kills(tessel):
+    """Members declare different regions first. If a team kept their layouts, later members' sums would show it."""
+    text = UNEVEN.replace("0..256", "0..160").replace("each s in Shots {", """each s in Shots on 3 tiles {
+      var wider: [0..12 + s % 4, 0..12 + s % 3] f64
+      [c in [0..12, 0..12]] wider[c] = random_normal(s, c)
+      misfit += sum(wider)""")
+    program = write(tessel, text)
+
+    def run(folder, *options, **environment):
+        return tessel("run", program, "--output", folder, *options, env=environment).stdout, files_in(tessel.directory / folder)
+
+    alone = run("alone", "-n", 1)
+    assert run("seven", "-n", 7) == alone
+    assert run("struck", "-n", 4, "--tiles", 5, "--spares", 1, *SAVED, STRIKE="1") == alone
+    assert len(list(tessel.directory.glob("mark-*"))) == 3
+
+
+LONG_ON_TEAMS = """
+    region Line = [0..3000]
+    var total: [Line] f64
+    var rows: [0..4, Line] f64
+    var model: [Line] f64
+    var A: sparse [Line, Line] f64
+    [i in Line] { model = random_normal(1, i); A[i, 7 * i % 3000] = 0.25; A[i, (i + 5) % 3000] += 0.3 }
+    each s in 0..4 on 3 tiles {
+      print s
+      var u, v: [Line] f64 border wrap
+      iterate k in 0..150 {
+        if s == 0 { assert visit(k) + (if k == 130 then hold(0) else if k == 100 then nap(200000) else 0) == 0 }
+        [i in Line] v = sum[j in Line](A[i, j] * u[j])
+        u = v + 0.3 * u@1 + model / (1 + s + sum(u * u))
+        total += u
+        [i in Line] rows[s, i] += u
+      }
+    }
+    output total, rows
+"""
+
+
+@pytest.mark.parametrize("before, after", [(6, 2), (2, 7)])
+def test_a_long_member_resumes_on_a_team_of_another_size(tessel, before, after):
+    """The nap takes longer than a member goes without copying its state, so 100 iterations are sure to be counted."""
+    program, events = write(tessel, LONG_ON_TEAMS), tessel.directory / "events"
+    printed = tessel("run", program, "-n", 1, "--output", "calm").stdout
+    hold, command = tessel.write("", "hold"), ["run", program, "--tiles", 7, "--output", "out", *SAVED]
+    job = tessel.start(*command, "-n", before)
+    job.wait_for_event(events, "saved", lambda event: event["iteration"] >= 50)
+    tessel("stop", "job")
+    job.wait(status=None)
+    (tessel.directory / "visits").unlink()
+    hold.unlink()
+    assert tessel(*command, "-n", after, "--allow-resize").stdout == printed
+    assert files_in(tessel.directory / "out") == files_in(tessel.directory / "calm")
+    assert min(map(int, (tessel.directory / "visits").read_text().split())) >= 50

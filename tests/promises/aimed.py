@@ -92,7 +92,11 @@ def members(random):
                 processes=random.randint(2, 5), lags=[0] * 3, lent=False)
 
 
-AIMS = {aim.__name__: aim for aim in (layers, relays, splits, routine, fickle, members)}
+def teams(random):
+    return members(random) | dict(program="teams")
+
+
+AIMS = {aim.__name__: aim for aim in (layers, relays, splits, routine, fickle, members, teams)}
 
 
 def aimed_trial(aim, seed, directory):

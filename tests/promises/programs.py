@@ -32,7 +32,7 @@ class Program:
     printed: str
     iterations: int
     status: int
-    traced: int  # The last number in the trace. Call graphs and `members` have more iterations, which they do not trace.
+    traced: int  # The last number in the trace. Call graphs, `members` and `teams` have more iterations, which they do not trace.
 
 
 def _call_graphs():
@@ -103,7 +103,7 @@ def _run_in_peace(name, arguments, directory, environment):
             assert interpreted.stdout == printed
             assert files_in(directory / "interpreted") == files
     iterations = printed.count("\n") - 1 if status else events_in(directory / "events", "finished")[0]["iterations"]
-    traced = steps_in(trace)[-1].iteration if name.startswith(GRAPH) or name == "members" else iterations
+    traced = steps_in(trace)[-1].iteration if name.startswith(GRAPH) or name in ("members", "teams") else iterations
     return [files, printed, iterations, status, traced]
 
 

@@ -37,7 +37,7 @@ def trial(shared_directory):
     [(1, "calm", "main-traced"), (2, "storm", "scattered"), (3, "hail", "stateful"), (4, "dusk", "rereading"),
      (5, "ruin", "nested"), (6, "dawn", "ordered"), (7, "storm", "graph-7"),
      (8, "hail", "layering"), (9, "preempted", "deferring"), (10, "meddled", "sharing"), (22, "drained", "crowding"),
-     (24, "cleaned", "stateful"), (25, "sick", "ordered"), (26, "harried", "deferring")],
+     (24, "cleaned", "stateful"), (25, "sick", "ordered"), (26, "harried", "deferring"), (43, "hail", "teams")],
 )
 def test_a_sample(trial, seed, weather, program):
     assert trial(seed, weather=weather, program=program, leashed=True)["faults"]

@@ -270,6 +270,7 @@ def main():
     parser.add_argument("--quick", action="store_true", help="optimise one program in five")
     parser.add_argument("--as-large", action="store_true")
     parser.add_argument("--each", action="store_true")
+    parser.add_argument("--teams", dest="each", action="store_const", const="teams", help="the same, `on K tiles`")
     parser.add_argument("--recurring", action="store_true")
     parser.add_argument("--no-shrink", action="store_true")
     parser.add_argument("--without", nargs="*", default=[], choices=FEATURES)

@@ -18,6 +18,8 @@ UPDATES = {
 
 
 class Members(Statements):
+    teams = False  # Whether members have several tiles.
+
     def around_each(self, scope: Scope) -> Made:
         """The loop may run several times, with other statements between."""
         before, scope = self.block(scope, self.pick(0, 2, 3), 0)
@@ -54,7 +56,8 @@ class Members(Statements):
             domain, under = self.domain(total.axes, inner, 1)
             body.append(f"[{domain}] " + update.format(total.name, self.make(total.type, under, 2)))
         body.append(self.store_row(rows, place, index, inner))
-        loop = [f"each {index} in {axis.name} {{", *indented(body), "}"]
+        tiles = f" on {self.pick(2, 2, 3, 4, 7)} tiles" if self.teams else ""
+        loop = [f"each {index} in {axis.name}{tiles} {{", *indented(body), "}"]
         return declarations, loop, scope.with_scalar(value).with_array(total).with_array(replace(rows, sparse=bool(word)))
 
     def store_row(self, rows: Array, place: int, index: str, scope: Scope) -> str:

@@ -61,7 +61,7 @@ TWINS = [(None, 12, Maker.closures), (None, 8, Maker.tuple_of_arrays)]
 
 
 def generate(seed, without=(), looped=False, hazardous=False, twinned=False, each=False, recurring=False):
-    """If `looped`, the statements run `trips` times, for tests that interrupt them. For `twinned`, see twins.py; for `each`, members.py; for `recurring`, recurrences.py."""
+    """If `looped`, the statements run `trips` times, for tests that interrupt them. For `twinned`, see twins.py; for `each`, which may be "teams", members.py; for `recurring`, recurrences.py."""
     random = randomness.Random(seed)
     share = random.choice([0.3, 0.6, 0.9])
     features = {f for f in FEATURES if random.random() < share} - set(without)
@@ -83,6 +83,7 @@ def generate(seed, without=(), looped=False, hazardous=False, twinned=False, eac
         made += [f"{name} = 3 * {name} + trip" for name in stirred]
         made = ["param trips: int", "iterate trip in 0..trips {", *indented(made), "}"]
     elif each:
+        maker.teams = each == "teams"
         made, scope = maker.around_each(scope)
     else:
         made, scope = maker.block(scope, random.randint(3, 8), 0)

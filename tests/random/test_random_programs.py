@@ -19,12 +19,12 @@ def test_random_program_on_the_paths_of_large_ones(seed, tmp_path, monkeypatch):
     assert not failure, f"{failure}\nTo shrink it: tests/random/compare.py {seed} --as-large --keep DIRECTORY"
 
 
-@pytest.mark.parametrize("seed", range(30))
-def test_random_program_with_each(seed, tmp_path, monkeypatch):
+@pytest.mark.parametrize("form, seed", [("each", seed) for seed in range(30)] + [("teams", seed) for seed in range(30, 41)])
+def test_random_program_with_each(form, seed, tmp_path, monkeypatch):
     if seed % 2:
         monkeypatch.setenv(LOW_THRESHOLDS, "1")
-    failure = try_seed(TESSEL, seed, tmp_path, each=True)
-    assert not failure, f"{failure}\nTo shrink it: tests/random/compare.py {seed} --each {'--as-large ' * (seed % 2)}--keep DIRECTORY"
+    failure = try_seed(TESSEL, seed, tmp_path, each=form)
+    assert not failure, f"{failure}\nTo shrink it: tests/random/compare.py {seed} --{form} {'--as-large ' * (seed % 2)}--keep DIRECTORY"
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -62,6 +62,7 @@ void yield(const WaitPolicy& policy, Wariness& wariness) {
 }
 
 std::unique_ptr<Network> open_network(Heap& heap, Rank rank, const Options& options) {
+  if (options.network) return options.network(heap);
   if (options.rdma.empty()) return std::make_unique<TcpNetwork>(heap, rank, options);
   return std::make_unique<RdmaNetwork>(heap, rank, options);
 }
@@ -300,6 +301,11 @@ void Endpoint::progress() {
 void Endpoint::flush() {
   send_held();
   if (parts_->network) wait_until([&] { return !parts_->network->is_sending(); });
+}
+
+void Endpoint::report_wait(double seconds, Rank rank) {
+  if (rank >= 0 && !is_near(rank)) parts_->network->expect_alive(rank);
+  if (parts_->options.while_waiting) parts_->options.while_waiting(seconds, rank);
 }
 
 void Endpoint::wake(Rank rank) { transport::wake(parts_->shared_header, seat_of(rank)); }

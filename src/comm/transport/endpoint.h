@@ -159,6 +159,8 @@ class Endpoint {
   /// While the flag is true, another thread of this worker computes on its core. Waits then sleep
   /// at once, and are not reported as such. Null takes the flag away.
   void share_core(const std::atomic<bool>* is_computing) { is_computing_ = is_computing; }
+  /// Treats a long wait of that thread as one of its own. See Options::while_waiting.
+  void report_wait(double seconds, Rank rank);
   /// Wakes a worker of this machine, or all of them. Cheap unless they are asleep.
   void wake(Rank rank);
   void wake_machine();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "base/address.h"
@@ -8,6 +9,9 @@
 #include "base/ids.h"
 
 namespace tessel::transport {
+
+class Heap;
+class Network;
 
 /// The connection to a worker on another machine has broken, or could not be made.
 struct LostContact : WorldError {
@@ -21,6 +25,8 @@ struct Options {
   net::PortRange ports;
   /// UCX's names for RDMA transports, such as "rc", to use instead of TCP.
   std::string rdma;
+  /// If given, it makes the network, in place of either.
+  std::function<std::unique_ptr<Network>(Heap&)> network;
   /// The same for all workers of an epoch, and known to nobody else.
   std::string secret;
   /// Called about ten times a second during a long wait, with the seconds for which none of this

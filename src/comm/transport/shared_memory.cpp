@@ -49,7 +49,9 @@ SharedMemory SharedMemory::create(int workers, int busy_threads) {
   return of_size(address_space(), workers, busy_threads);
 }
 
-SharedMemory SharedMemory::create_private() { return of_size(address_space() / 8, 1, 0); }
+SharedMemory SharedMemory::create_private(int workers) {
+  return of_size(address_space() / 8, workers, 0);
+}
 
 SharedMemory SharedMemory::of_size(std::size_t size, int workers, int busy_threads) {
   FileDescriptor file(memfd_create("tessel", MFD_CLOEXEC));

@@ -14,8 +14,8 @@ class SharedMemory {
   /// included; 0 means `workers`. Waits spin only if each of them can have a core.
   static SharedMemory create(int workers, int busy_threads = 0);
 
-  /// For a team of one inside a worker. Under `ulimit -v` it takes few of the addresses.
-  static SharedMemory create_private();
+  /// For a team inside the job. Under `ulimit -v` it takes few of the addresses.
+  static SharedMemory create_private(int workers = 1);
 
   /// For a worker that was started by exec: maps and takes over the parent's `descriptor()`.
   static SharedMemory adopt(int descriptor);

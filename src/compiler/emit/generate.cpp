@@ -258,6 +258,7 @@ class PlanWriter {
     for (const auto& [id, combine] : program_.bodies[members.body].boundary->variables)
       step.values.push_back(writer_.slot(id));
     step.repeats = members.repeats;
+    if (members.tiles) step.tiles = writer_.slot(*members.tiles);
     add(std::move(step));
   }
   void write(const Contribute&) {}

@@ -344,6 +344,7 @@ struct Members {
   std::uint32_t body = 0;
   VariableId range, done;
   bool repeats = false;
+  std::optional<VariableId> tiles;
 };
 /// Ends the body of an `each`. It is no step, but keeps all of the Boundary live until then.
 struct Contribute {};

@@ -339,6 +339,7 @@ Effects EffectAnalysis::of(const Statement& statement) {
         const Boundary& boundary = *program_.bodies[s.body].boundary;
         gives(boundary);
         effects.variables.read.insert(s.range);
+        if (s.tiles) effects.variables.read.insert(*s.tiles);
         effects.variables.written.insert(s.done);
         for (const auto& [id, combine] : boundary.variables)
           if (combine != Combine::none) effects.variables.written.insert(id);

@@ -99,12 +99,14 @@ Program StatementLowering::lower_body(const tree::Loop& loop) {
 
 void StatementLowering::lower_each(const tree::Loop& loop) {
   const VariableId range = builder_.hold(value(loop.counter->range));
+  std::optional<VariableId> tiles;
+  if (loop.members->tiles) tiles = builder_.hold(value(*loop.members->tiles));
   Program body = lower_body(loop);
   Program& program = builder_.program;
   for (const auto& [id, use] : body.boundary->arrays)
     program.arrays[id].info.is_queried |= builder_.may_be_sparse.contains(id);
   const Members members{std::uint32_t(program.bodies.size()), range,
-                        builder_.new_variable("", Type::boolean()), builder_.loop_depth > 0};
+                        builder_.new_variable("", Type::boolean()), builder_.loop_depth > 0, tiles};
   program.bodies.push_back(std::move(body));
 
   const Label after = builder_.new_label();

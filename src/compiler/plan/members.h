@@ -1,4 +1,4 @@
-// `each`. Its body is a plan of its own, which one worker runs for each member; see
+// `each`. Its body is a plan of its own, which one team runs for each member; see
 // runtime/members/README.md.
 #pragma once
 
@@ -21,8 +21,9 @@ struct OuterArray {
 struct Members {
   std::uint32_t body = 0;  // Among the plan's.
   Slot range, done;
-  std::vector<Slot> values;  // One for each of the body's Boundary::values.
-  bool repeats = false;      // It is in a loop, so what members have been given is worth keeping.
+  std::vector<Slot> values;   // One for each of the body's Boundary::values.
+  bool repeats = false;       // It is in a loop, so what members have been given is worth keeping.
+  std::optional<Slot> tiles;  // Of each member, if not one.
 };
 
 /// How the plan of a body meets the program around it. All this is set before the first step.

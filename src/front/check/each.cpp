@@ -1,6 +1,7 @@
 #include "front/check/each.h"
 
 #include "front/check/effects.h"
+#include "front/check/expressions.h"
 #include "front/check/statements.h"
 
 namespace tessel::check {
@@ -52,6 +53,14 @@ void refuse_ways_out(const tree::Block& block, bool is_in_inner_loop) {
   }
 }
 
+Expr check_tiles(Context& context, const Syntax& written) {
+  constexpr std::int64_t kTooMany = 100'000;
+  Expr tiles = check_integer(context, written);
+  require_uniform(context, tiles, "a number of tiles");
+  return within(std::move(tiles), integer(1), integer(kTooMany),
+                "a member cannot have this number of tiles", written.span);
+}
+
 }  // namespace
 
 void check_each(Context& context, const syntax::Loop& written, Span span) {
@@ -61,11 +70,13 @@ void check_each(Context& context, const syntax::Loop& written, Span span) {
   syntax::Loop plain = written;
   plain.each = false;
   const std::size_t failures = context.failures;
+  std::optional<Expr> tiles;
+  if (written.tiles) attempt(context, span, [&] { tiles = check_tiles(context, *written.tiles); });
   check_loop(context, plain, span);
   if (context.failures != failures) return;
   auto& loop = std::get<tree::Loop>(context.out->back().node);
   refuse_ways_out(loop.body, false);
-  loop.members.emplace();
+  loop.members.emplace().tiles = std::move(tiles);
 }
 
 void mark_update(Expr& target, std::optional<Operator> op, Expr& value) {

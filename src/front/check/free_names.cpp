@@ -174,6 +174,7 @@ class Finder {
   }
   void visit_node(const syntax::Loop& node) {
     const Pushed scope(scopes_);
+    visit_all(node.tiles);
     if (node.counter) {
       visit(node.counter->range);
       (*scope)[node.counter->name.text];

@@ -33,6 +33,7 @@ struct Total {
 
 void Interpreter::run_members(const tree::Loop& loop) {
   const kernel::Range range = to_region(evaluate(loop.counter->range))[0];
+  if (loop.members->tiles) evaluate(*loop.members->tiles);  // Only for its errors.
   std::vector<Total> totals;
   for (const auto& [id, combine] : loop.members->totals)
     totals.push_back({combine, &program_.variables[id].type, &variable(id)});

@@ -157,7 +157,8 @@ struct Loop {
   std::optional<Counter> counter;
   std::optional<Expr> condition;
   Block body;
-  bool each = false;  // Then it counts as an `iterate` too.
+  bool each = false;          // Then it counts as an `iterate` too.
+  std::optional<Expr> tiles;  // Of each of its members.
 };
 struct Break {};
 struct Continue {};

@@ -42,8 +42,10 @@ Loop parse_each(Cursor& in, Diagnostics& diagnostics) {
   const Name name = in.expect_name("the name of the members' index");
   in.expect("in", "as in `each s in Shots`");
   Loop loop{.iterate = true, .counter = {{name, parse_expr(in)}}, .each = true};
-  if (in.at("on"))
-    in.unexpected("`{`", "a member runs on one process; for one that needs more, write `for`");
+  if (in.accept("on")) {
+    loop.tiles = parse_expr(in);
+    if (!in.accept("tile")) in.expect("tiles", "as in `each s in Shots on 8 tiles`");
+  }
   loop.body = parse_block(in, diagnostics);
   return loop;
 }

@@ -115,6 +115,7 @@ struct If {
 struct Members {
   std::map<VariableId, Combine> totals;  // It only reads other variables.
   std::map<ArrayId, MemberUse> arrays;
+  std::optional<Expr> tiles;  // Of each member, if not one. Evaluated once, after the range.
 };
 
 /// Each trip steps the counter, runs `prelude`, tests `condition` and runs `body`.

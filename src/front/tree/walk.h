@@ -72,6 +72,7 @@ void for_each_expression(AnyStmt& statement, Visit&& visit) {
         if constexpr (std::is_same_v<Is, If>) visit(node.condition);
         if constexpr (std::is_same_v<Is, Loop>) {
           if (node.counter) visit(node.counter->range);
+          if (node.members) optional(node.members->tiles);
           optional(node.condition);
         }
         if constexpr (std::is_same_v<Is, Call>) all(node.values);

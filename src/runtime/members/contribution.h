@@ -65,21 +65,29 @@ struct Wrote {
 struct Failed {
   std::string error;
   std::string unread_input;  // If that was the trouble: the path that the program gave.
-  TESSEL_FIELDS(error, unread_input)
+  int origin = 0;            // And who could not read it, by rank within the team.
+  TESSEL_FIELDS(error, unread_input, origin)
 };
 using Event = std::variant<Printed, Opened, job::Input, Wrote, Failed, Searched>;
+
+/// What one worker of a team has sent: a message to the owner of each of these tiles.
+struct Dispatch {
+  int first_tile = 0, end_tile = 0;
+  std::int64_t most_bytes = 0;  // In one tile's parcel.
+  TESSEL_FIELDS(first_tile, end_tile, most_bytes)
+};
 
 /// The part of a contribution that every worker gets. A batch ends with the first member that
 /// writes a file or fails.
 struct Report {
   Batch batch;
-  int runner = 0;
-  int first_owner = 0, end_owner = 0;  // The runner has sent each of these ranks a parcel.
-  std::string totals;                  // Of the values that are totals, member by member.
+  int leader = 0;                    // Of the team that ran it.
+  std::vector<Dispatch> dispatches;  // By rank within that.
+  std::string totals;                // Of the values that are totals, member by member.
   std::vector<Event> events;
   std::int64_t iterations = 0;  // The most that any of the members made.
   std::int64_t entries = 0;     // That they store in sparse arrays.
-  TESSEL_FIELDS(batch, runner, first_owner, end_owner, totals, events, iterations, entries)
+  TESSEL_FIELDS(batch, leader, dispatches, totals, events, iterations, entries)
 
   bool has_failed() const {
     return !events.empty() && std::holds_alternative<Failed>(events.back());

@@ -7,17 +7,17 @@
 namespace tessel::runtime::members {
 namespace {
 
-/// A batch should take so long that its messages cost nothing, to its worker or to the dealer.
+/// A batch should take so long that its messages cost nothing, to its team or to the dealer.
 constexpr double kBatchSeconds = 0.005, kDealerSecondsABatch = 0.0001;
-constexpr std::int64_t kFastestGrowth = 8, kLastBatchesAWorker = 4;
+constexpr std::int64_t kFastestGrowth = 8, kLastBatchesATeam = 4;
 
 }  // namespace
 
 Dealer::Dealer(Limits limits, std::int64_t applied, const std::vector<Batch>& finished,
                const std::vector<Deal>& under_way)
     : limits_(limits),
-      deals_(limits.workers),
-      to_resume_(limits.workers),
+      deals_(limits.teams),
+      to_resume_(limits.teams),
       applied_(applied),
       finished_before_(applied),
       wanted_end_(limits.members) {
@@ -29,9 +29,9 @@ Dealer::Dealer(Limits limits, std::int64_t applied, const std::vector<Batch>& fi
   }
   for (const Deal& deal : under_way) {
     take_out(deal.batch);
-    to_resume_[deal.worker].push_back(deal.batch);
+    to_resume_[deal.team].push_back(deal.batch);
   }
-  for (Rank worker; worker < limits.workers; ++worker) note_free(worker);
+  for (int team = 0; team < limits.teams; ++team) note_free(team);
 }
 
 void Dealer::take_out(Batch batch) {
@@ -45,32 +45,60 @@ void Dealer::take_out(Batch batch) {
 
 std::int64_t Dealer::batch_size() const {
   const Batch next = *undealt_.begin();
-  const double seconds = std::max(kBatchSeconds, kDealerSecondsABatch * limits_.workers);
+  const double seconds = std::max(kBatchSeconds, kDealerSecondsABatch * limits_.teams);
   const auto by_time = std::int64_t(seconds / std::max(seconds_a_member_, 1e-9));
-  const std::int64_t share = (limits_.members - next.first) / kLastBatchesAWorker / limits_.workers;
+  const std::int64_t share = (limits_.members - next.first) / kLastBatchesATeam / limits_.teams;
   return std::max<std::int64_t>(
       1, std::min({by_time, share, kFastestGrowth * largest_result_, limits_.largest_batch,
                    next.size(), limits_.group - next.first % limits_.group}));
 }
 
+std::int64_t Dealer::start_of_last_members() const {
+  return limits_.members - kLastBatchesATeam * limits_.teams;
+}
+
+void Dealer::use_lengths(Lengths& lengths) {
+  for (const auto& [member, seconds] : std::exchange(lengths, {}))
+    by_length_.emplace(seconds, member);
+  lengths_ = &lengths;
+}
+
+std::optional<Batch> Dealer::longest_left() {
+  while (!by_length_.empty()) {
+    const std::int64_t member = by_length_.extract(std::prev(by_length_.end())).value().second;
+    const auto after = undealt_.lower_bound({member + 1, 0});
+    if (member < wanted_end_ && after != undealt_.begin() && std::prev(after)->end > member)
+      return Batch{member, member + 1};
+  }
+  return std::nullopt;
+}
+
 std::optional<Dealer::Deal> Dealer::next_deal() {
   const std::int64_t first = undealt_.empty() ? limits_.members : undealt_.begin()->first;
-  const auto deal_lowest = [&](std::set<Rank>& workers) {
+  const auto deal_lowest = [&](std::set<int>& teams) {
     const Batch batch{first, first + batch_size()};
+    if (batch.size() > 1)
+      by_length_.clear();  // What is given back might find team 0 busy for ever.
     take_out(batch);
-    return give(workers.extract(workers.begin()).value(), batch);
+    return give(teams.extract(teams.begin()).value(), batch);
   };
   const bool may_run_ahead = waiting_bytes_ <= limits_.window_bytes && finished_ < most_finished_;
   const bool is_wanted = first < wanted_end_ && (may_run_ahead || first == applied_);
+  if (may_run_ahead && first >= start_of_last_members() && !idle_.empty() && *idle_.begin() != 0) {
+    if (const std::optional<Batch> longest = longest_left()) {
+      take_out(*longest);
+      return give(idle_.extract(idle_.begin()).value(), *longest);
+    }
+  }
   if (is_wanted && !idle_.empty()) return deal_lowest(idle_);
 
   if (!free_to_resume_.empty()) {
-    const Rank worker = *free_to_resume_.begin();
-    const Batch own = to_resume_[worker].front();
+    const int team = *free_to_resume_.begin();
+    const Batch own = to_resume_[team].front();
     if (first < own.first) return deal_lowest(free_to_resume_);
-    free_to_resume_.erase(worker);
-    to_resume_[worker].pop_front();
-    return give(worker, own);
+    free_to_resume_.erase(team);
+    to_resume_[team].pop_front();
+    return give(team, own);
   }
 
   // A second deal hides the wait for the next. Behind a long member it would only lose its turn.
@@ -82,21 +110,21 @@ std::optional<Dealer::Deal> Dealer::next_deal() {
   return deal_lowest(with_one_deal_);
 }
 
-Dealer::Deal Dealer::give(Rank worker, Batch batch) {
-  const bool is_second = !deals_[worker].empty();
-  deals_[worker].push_back(batch);
-  if (!is_second && to_resume_[worker].empty()) with_one_deal_.insert(worker);
-  return {worker, batch, is_second};
+Dealer::Deal Dealer::give(int team, Batch batch) {
+  const bool is_second = !deals_[team].empty();
+  deals_[team].push_back(batch);
+  if (!is_second && to_resume_[team].empty()) with_one_deal_.insert(team);
+  return {team, batch, is_second};
 }
 
-void Dealer::note_free(Rank worker) {
-  (to_resume_[worker].empty() ? idle_ : free_to_resume_).insert(worker);
+void Dealer::note_free(int team) {
+  (to_resume_[team].empty() ? idle_ : free_to_resume_).insert(team);
 }
 
-void Dealer::note_result(Rank worker, const Result& result) {
-  std::deque<Batch>& deals = deals_[worker];
+void Dealer::note_result(int team, const Result& result) {
+  std::deque<Batch>& deals = deals_[team];
   TESSEL_CHECK(!deals.empty() && deals.front().first == result.batch.first,
-               "a worker has run members that it was not dealt");
+               "a team has run members that it was not dealt");
   deals.front().first = result.batch.end;
   if (result.batch.size() > 0) {
     note_finished(result.batch, result.bytes);
@@ -104,6 +132,8 @@ void Dealer::note_result(Rank worker, const Result& result) {
       wanted_end_ = std::min(wanted_end_, result.batch.end);
     else
       finished_ += result.batch.size();
+    if (lengths_ && result.batch.first >= start_of_last_members() && result.seconds > kBatchSeconds)
+      (*lengths_)[result.batch.first] = result.seconds;
     largest_result_ = std::max(largest_result_, result.batch.size());
     // The estimate rises at once and falls slowly, since too small a batch is the cheaper mistake.
     seconds_a_member_ =
@@ -114,11 +144,11 @@ void Dealer::note_result(Rank worker, const Result& result) {
   const bool gives_back = deals.front().size() > 0;
   if (gives_back) undealt_.insert(deals.front());
   deals.pop_front();
-  with_one_deal_.erase(worker);
+  with_one_deal_.erase(team);
   if (deals.empty())
-    note_free(worker);
+    note_free(team);
   else if (!gives_back)
-    with_one_deal_.insert(worker);
+    with_one_deal_.insert(team);
 }
 
 void Dealer::note_finished(Batch batch, std::int64_t bytes) {

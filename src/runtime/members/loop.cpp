@@ -18,27 +18,30 @@ constexpr std::int64_t kShareOfMemoryForWaiting = 8;
 
 }  // namespace
 
-Loop::Loop(Worker& worker, const plan::Members& step, Runner& runner, Copies& copies, State state)
+Loop::Loop(Worker& worker, const plan::Members& step, Runner& runner, Lengths& lengths, Terms terms,
+           State state)
     : worker_(worker),
       step_(step),
       body_(worker.plan.bodies[step.body]),
-      terms_(std::make_shared<Terms>(gather_terms(worker, step, copies))),
+      terms_(std::make_shared<Terms>(std::move(terms))),
       group_(dense::divide_up(terms_->range.count, kMostGroups)),
-      wave_(dense::divide_up(worker.team.tiles(), group_) * group_),
+      wave_(dense::divide_up(std::max(1, worker.team.tiles() / terms_->teams.tiles()), group_) *
+            group_),
       position_(state.position),
       waiting_(std::move(state.waiting)) {
   finished_ = position_.applied;
   for (const auto& [first, contribution] : waiting_) finished_ += contribution.report.batch.size();
-  post_.emplace(worker, runner, terms_, group_, make_dealer(state.paused), state.paused);
+  std::vector<Dealer::Deal> under_way;
+  const bool resumes = worker.progress.members_began != 0;
+  if (resumes) under_way = move_to_teams(worker.team, terms_->teams, state.paused);
+  std::optional<Dealer> dealer = make_dealer(under_way);
+  if (dealer && !resumes) dealer->use_lengths(lengths);
+  post_.emplace(worker, runner, terms_, group_, std::move(dealer), state.paused);
   post_->note_applied(position_.applied);
 }
 
-std::optional<Dealer> Loop::make_dealer(const std::vector<Paused>& paused) const {
+std::optional<Dealer> Loop::make_dealer(const std::vector<Dealer::Deal>& under_way) const {
   collectives::Team& team = worker_.team;
-  std::vector<Dealer::Deal> under_way;
-  under_way.reserve(paused.size());
-  for (const Paused& one : paused) under_way.push_back({team.rank(), {one.member, one.member + 1}});
-  under_way = collectives::gather(team, under_way);
   if (team.rank() != 0) return std::nullopt;
 
   double bytes_of_rows = 1;
@@ -54,10 +57,11 @@ std::optional<Dealer> Loop::make_dealer(const std::vector<Paused>& paused) const
   std::vector<Batch> finished;
   finished.reserve(waiting_.size());
   for (const auto& [first, contribution] : waiting_) finished.push_back(contribution.report.batch);
-  return Dealer(
-      {terms_->range.count, team.size(), group_, std::int64_t(kMostBytesOfRows / bytes_of_rows),
-       threshold<std::int64_t>(window, 2000)},
-      position_.applied, finished, under_way);
+  const auto largest_batch =
+      terms_->teams.tiles() > 1 ? 1 : std::int64_t(kMostBytesOfRows / bytes_of_rows);
+  return Dealer({terms_->range.count, terms_->teams.count(), group_, largest_batch,
+                 threshold<std::int64_t>(window, 2000)},
+                position_.applied, finished, under_way);
 }
 
 bool Loop::run_iteration() {
@@ -65,7 +69,7 @@ bool Loop::run_iteration() {
   auto& [applied, groups, counted, earlier_writes] = position_;
   while (applied < terms_->range.count) {
     const auto next = waiting_.find(applied);
-    if (counted < (next == waiting_.end() ? reached_ : next->second.report.iterations)) {
+    if (counted < (next == waiting_.end() ? reached_[applied] : next->second.report.iterations)) {
       ++counted;
       return true;
     }
@@ -80,7 +84,7 @@ bool Loop::run_iteration() {
     const std::int64_t end = next->second.report.batch.end;
     apply(std::move(waiting_.extract(next).mapped()));
     applied = end;
-    reached_ = 0;
+    reached_.erase(reached_.begin(), reached_.lower_bound(applied));
     post_->note_applied(applied);
     if (applied % wave_ == 0) counted = 0;
     if (groups < applied / group_) {
@@ -105,7 +109,8 @@ void Loop::limit_unsaved_members() {
 
 void Loop::take_bulletin() {
   Bulletin bulletin = post_->await_bulletin();
-  if (bulletin.member == position_.applied) reached_ = bulletin.iterations;
+  for (const auto& [member, reached] : bulletin.under_way)
+    reached_[member] = std::max(reached_[member], reached.iterations);
   for (Report& report : bulletin.reports) {
     if (!report.has_failed()) finished_ += report.batch.size();
     Contribution& contribution = waiting_[report.batch.first];
@@ -135,8 +140,8 @@ void Loop::apply(Contribution contribution) {
         [&](Wrote& wrote) { write(std::move(wrote)); },
         [&](Failed& failed) {
           if (!failed.unread_input.empty())
-            blame_if_only_it_lacks(worker_, Rank(contribution.report.runner), failed.unread_input,
-                                   failed.error);
+            blame_if_only_it_lacks(worker_, Rank(contribution.report.leader + failed.origin),
+                                   failed.unread_input, failed.error);
           throw Trapped(failed.error);
         });
   }
@@ -159,10 +164,10 @@ void Loop::apply_to_values(const Report& report) {
 void Loop::refuse_other_members_file(const Opened& opened) {
   if (position_.earlier_writes < 0) return;
   const auto was_written = [&] {
+    if (worker_.team.rank() != 0) return false;
     if (worker_.member_files)
       return worker_.member_files->has_written(opened.location, position_.earlier_writes);
-    return worker_.team.rank() == 0 &&
-           worker_.written.last_write_to(opened.location) > position_.earlier_writes;
+    return worker_.written.last_write_to(opened.location) > position_.earlier_writes;
   };
   if (collectives::max_of_all(worker_.team, was_written()) == 0) return;
   throw Trapped(tree::in_member(tree::reads_other_members_file(to_string(opened.location)),
@@ -203,6 +208,7 @@ void Loop::write(Wrote wrote) {
 }
 
 void Loop::finish() {
+  worker_.team.endpoint().progress();  // The runner's last messages may still be on this side.
   worker_.team.endpoint().flush();
   post_.reset();
   for (const Terms::Array& array : terms_->arrays)

@@ -22,11 +22,12 @@ class Loop {
   struct State {
     Position position;
     std::map<std::int64_t, Contribution> waiting;  // By first member.
-    std::vector<Paused> paused;                    // This worker's, in order.
+    std::vector<Paused> paused;                    // What this worker's tiles hold of them.
   };
 
   /// Collective.
-  Loop(Worker& worker, const plan::Members& step, Runner& runner, Copies& copies, State state);
+  Loop(Worker& worker, const plan::Members& step, Runner& runner, Lengths& lengths, Terms terms,
+       State state);
 
   /// Goes on to the end of an iteration. Returns false, instead, if the loop is over.
   bool run_iteration();
@@ -39,7 +40,7 @@ class Loop {
   const std::map<std::int64_t, Paused>& paused() const { return post_->paused(); }
 
  private:
-  std::optional<Dealer> make_dealer(const std::vector<Paused>& paused) const;
+  std::optional<Dealer> make_dealer(const std::vector<Dealer::Deal>& under_way) const;
   void limit_unsaved_members();
   void take_bulletin();
   void apply(Contribution contribution);
@@ -56,7 +57,8 @@ class Loop {
   std::shared_ptr<const Terms> terms_;
   std::int64_t group_, wave_;  // In members; see README.md.
   Position position_;
-  std::int64_t reached_ = 0;  // The iterations that the next member is known to have made.
+  std::map<std::int64_t, std::int64_t>
+      reached_;  // By member: the iterations that it is known to have made.
   std::map<std::int64_t, Contribution> waiting_;
   std::int64_t finished_ = 0;  // The members that are applied or waiting, but for failed batches.
   std::map<std::int64_t, std::int64_t> finished_by_;  // By iteration, from the last save on.

@@ -7,13 +7,23 @@ namespace tessel::runtime::members {
 struct Loops::Parts {
   /// What lasts from one run of a loop to the next.
   struct Body {
-    Body(Worker& worker, std::uint32_t body)
-        : runner(MemberJob::setting_for(worker, body),
-                 [&endpoint = worker.team.endpoint()] { endpoint.wake(endpoint.rank()); }) {}
+    Body(Worker& worker, std::uint32_t body, Teams teams)
+        : teams(teams), runner(worker, body, teams) {}
 
+    Teams teams;
     Runner runner;
     Copies copies;
+    Lengths lengths;
   };
+
+  Body& body_for(Worker& worker, const plan::Members& step) {
+    const int tiles = step.tiles ? int(worker.frame.get<std::int64_t>(*step.tiles)) : 1;
+    if (const auto old = bodies.find(step.body);
+        old != bodies.end() && old->second.teams.tiles() != tiles)
+      bodies.erase(old);
+    return bodies.try_emplace(step.body, worker, step.body, Teams(tiles, worker.team.size()))
+        .first->second;
+  }
 
   std::map<std::uint32_t, Body> bodies;
   Loop::State restored;
@@ -28,8 +38,10 @@ void Loops::run_step(const plan::Members& step) {
   std::optional<Loop>& loop = parts_->loop;
   worker_.traps.settle();
   if (!loop && worker_.frame.region(step.range, 1).size() > 0) {
-    Parts::Body& body = parts_->bodies.try_emplace(step.body, worker_, step.body).first->second;
-    loop.emplace(worker_, step, body.runner, body.copies, std::exchange(parts_->restored, {}));
+    Parts::Body& body = parts_->body_for(worker_, step);
+    loop.emplace(worker_, step, body.runner, body.lengths,
+                 gather_terms(worker_, step, body.teams, body.copies),
+                 std::exchange(parts_->restored, {}));
   }
   const bool goes_on = loop && loop->run_iteration();
   worker_.frame.set(step.done, !goes_on);

@@ -41,6 +41,10 @@ files::WrittenNames MemberFiles::written() const {
   return names;
 }
 
+void MemberFiles::write(Wrote write) {
+  if (worker_.team.rank() == 0) events_.emplace_back(std::move(write));
+}
+
 bool MemberFiles::has_written(const files::Location& location, std::int64_t earlier_events) const {
   return std::any_of(events_.begin() + earlier_events, events_.end(), [&](const Event& event) {
     const auto* write = std::get_if<Wrote>(&event);
@@ -67,11 +71,13 @@ FileToRead MemberFiles::read_back(const Wrote& write, files::Location location) 
   copy.path = folder_->path() / files::file_name_of(location.path);
   const plan::Array& array = write.array_in(worker_.plan);
   const files::Declared declared = describe(array, dense::shape_of(write.region));
-  Instance instance = instance_to_write(worker_.team, write.values, write.region, array.element);
+  TeamOfOne alone;
+  dense::ArrayFiles writer(alone.team);
+  Instance instance = instance_to_write(alone.team, write.values, write.region, array.element);
   if (instance.is_sparse())
-    sparse::write_entries(worker_.files, copy, declared, instance.sparse->sorted(worker_.team), {});
+    sparse::write_entries(writer, copy, declared, instance.sparse->sorted(alone.team), {});
   else
-    worker_.files.write(copy, declared, *instance.dense);
+    writer.write(copy, declared, *instance.dense);
   const std::string asked = std::exchange(location.path, copy.path);
   return {location, false, "", asked};
 }

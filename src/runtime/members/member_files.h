@@ -8,7 +8,8 @@
 namespace tessel::runtime::members {
 
 /// What reading and writing mean in a member. It reads by itself. But a write is only noted, with
-/// its values, and the job makes the file when the member's turn comes.
+/// its values, and the job makes the file when the member's turn comes. Only a team's leader
+/// chooses files and keeps notes.
 class MemberFiles {
  public:
   using Ask = std::function<Answer(Question)>;
@@ -21,7 +22,7 @@ class MemberFiles {
   FileToRead choose(Question question, const files::Location& as_output);
   /// Among the job's files, and the member's own.
   files::Found search(const files::Search& search);
-  void write(Wrote write) { events_.emplace_back(std::move(write)); }
+  void write(Wrote write);
 
   /// For an `each` inside the member: whether it has written there after so many events.
   std::int64_t events() const { return std::ssize(events_); }

@@ -3,6 +3,7 @@
 #include "base/files/fingerprint.h"
 #include "base/kernel/ranges.h"
 #include "base/thresholds.h"
+#include "comm/collectives/setup.h"
 #include "front/tree/members.h"
 #include "runtime/executor.h"
 #include "runtime/snapshot.h"
@@ -16,11 +17,7 @@ using namespace std::chrono_literals;
 constexpr auto kLongestBatch = 50ms;
 constexpr std::size_t kLargestBatchBytes = 8 << 20;
 
-/// A member's state is copied for the checkpoint at most this often, and at most at this rate. That
-/// is a tenth of what a slow disk takes.
-constexpr auto kShortestPausePeriod = 20ms;
-constexpr auto kPausePeriodPerByte = 100ns;
-
+/// Of one tile. Only the first has events.
 struct State {
   std::vector<Event> events;
   std::vector<std::string> rows;  // By outer array.
@@ -28,8 +25,8 @@ struct State {
   TESSEL_FIELDS(events, rows, pieces)
 };
 
-job::SavedImage image_of(const State& state) {
-  job::SavedImage image;
+job::SavedImage image_of(TileId tile, const State& state) {
+  job::SavedImage image{tile};
   for (const auto& [key, bytes] : state.pieces) {
     const auto open = [all = bytes_of(bytes)] {
       return [rest = all](std::span<std::byte> into) mutable {
@@ -40,6 +37,14 @@ job::SavedImage image_of(const State& state) {
     image.pieces.push_back({.key = key, .bytes = bytes.size(), .open = open});
   }
   return image;
+}
+
+Dispatch dispatch_of(const Parcels& parcels) {
+  if (parcels.empty()) return {};
+  Dispatch dispatch{parcels.begin()->first, parcels.rbegin()->first + 1};
+  for (const auto& [tile, parcel] : parcels)
+    dispatch.most_bytes = std::max(dispatch.most_bytes, std::ssize(parcel.changes));
+  return dispatch;
 }
 
 bool writes_files(const plan::Plan& plan) {
@@ -54,19 +59,18 @@ bool writes_files(const plan::Plan& plan) {
 
 struct MemberJob::Engine {
   explicit Engine(MemberJob& host)
-      : worker(host.setting_.job, endpoint, host), files(worker, host.events_, host.handlers_.ask) {
+      : worker(host.setting_.job, host.endpoint_, host),
+        files(worker, host.events_, host.handlers_.ask) {
     worker.member_files = &files;
   }
 
-  transport::SharedMemory memory = transport::SharedMemory::create_private();
-  transport::Endpoint endpoint{memory, transport::Placement::even(1), Rank(0)};
   Worker worker;
   MemberFiles files;
   Executor executor{worker};
   Meter meter{worker, Clock::now()};
 };
 
-MemberJob::Setting MemberJob::setting_for(const Worker& outer, std::uint32_t body) {
+MemberJob::Setting MemberJob::setting_for(const Worker& outer, std::uint32_t body, Teams teams) {
   job::Job job = outer.job;
   plan::Plan plan = outer.plan.bodies[body];
   plan.sources = outer.plan.sources;
@@ -75,15 +79,33 @@ MemberJob::Setting MemberJob::setting_for(const Worker& outer, std::uint32_t bod
   for (const auto& [level, object] : outer.job.executable.kernels)
     if (level.starts_with(prefix)) job.executable.kernels[level.substr(prefix.size())] = object;
   job.parameters.clear();
-  job.processes = job.tiles = 1;
+  job.processes = teams.size();
+  job.tiles = teams.tiles();
   job.profile = job.survey = job.keeps_inputs = false;
   return {std::move(job),       outer.team.own_tiles().begin,
           outer.host.saves(),   outer.host.lists_inputs(),
           outer.host.machine(), may_read_files(plan) ? outer.host.lender() : nullptr};
 }
 
-MemberJob::MemberJob(Setting setting, Handlers handlers)
-    : setting_(std::move(setting)), handlers_(std::move(handlers)) {}
+MemberJob::MemberJob(Setting setting, transport::Tunnel::Mouth mouth, Handlers handlers)
+    : setting_(std::move(setting)),
+      handlers_(std::move(handlers)),
+      memory_(std::move(mouth.memory)),
+      endpoint_(memory_, std::move(mouth.placement), mouth.rank,
+                giving_up_after_failure(std::move(mouth.options))),
+      team_(endpoint_, endpoint_.size()) {}
+
+/// A team's workers nearly always fail together. But one alone may find that its tile is too large,
+/// and would wait for the others for ever. Its error then ends the job without waiting for its
+/// turn.
+transport::Options MemberJob::giving_up_after_failure(transport::Options options) {
+  constexpr double kPatienceSeconds = 60;
+  options.while_waiting = [this, report = options.while_waiting](double seconds, Rank rank) {
+    if (failure_ && seconds > kPatienceSeconds) throw UserError(*failure_);
+    report(seconds, rank);
+  };
+  return options;
+}
 
 MemberJob::~MemberJob() = default;
 
@@ -97,33 +119,38 @@ void MemberJob::run(const Task& task) {
     for (bool resumes = bool(task.state);; resumes = false) {
       if (!resumes) begin_member(task);
       engine_->files.begin_member(done.end);
-      last_pause_.reset();
+      pauses_.begin_member();
       engine_->executor.run(engine_->meter);
       if (!end_member() || done.end == task.batch.end) break;
     }
   } catch (const files::Changed&) {
     throw;
   } catch (const UserError& error) {
-    has_failed_ = true;
-    events_.emplace_back(
-        Failed{tree::in_member(error.what(), engine_->worker.plan.boundary.index_name,
-                               kernel::range_index(task.terms->range, done.end++)),
-               engine_->files.unread_input});
-    std::ranges::move(std::exchange(events_, {}), std::back_inserter(contribution_.report.events));
+    fail(error);
   }
   has_given_back_ = done.end < task.batch.end;
   hand_over(/*ends_task=*/true);
 }
 
+void MemberJob::fail(const UserError& error) {
+  Report& report = contribution_.report;
+  failure_ = tree::in_member(error.what(), engine_->worker.plan.boundary.index_name,
+                             kernel::range_index(terms_->range, report.batch.end++));
+  const auto* shared = dynamic_cast<const dense::SharedMistake*>(&error);
+  events_.emplace_back(
+      Failed{*failure_, engine_->files.unread_input, shared ? int(shared->origin) : 0});
+  std::ranges::move(std::exchange(events_, {}), std::back_inserter(report.events));
+}
+
 void MemberJob::prepare(const Task& task) {
-  const bool needs_engine = !engine_ || has_failed_ || task.state;
+  const bool needs_engine = !engine_ || failure_ || task.state || task.terms->teams.tiles() > 1;
   if (!needs_engine && terms_ == task.terms) return;
   if (needs_engine) replace_engine(*task.terms);
   arrays_.clear();
   terms_ = task.terms;
   if (task.state) return resume(task);
   for (const Terms::Array& array : terms_->arrays)
-    if (!array.is_copied() || *array.whole) engine_->worker.instances.name(array.id).reset();
+    if (!array.whole || *array.whole) engine_->worker.instances.name(array.id).reset();
   bind_arrays();
   for (OuterArray& array : arrays_) array.start_total();
 }
@@ -135,8 +162,8 @@ void MemberJob::replace_engine(const Terms& terms) {
       *whole = arrays_.at(i).whole();
   arrays_.clear();
   engine_.reset();
+  failure_.reset();
   engine_ = std::make_unique<Engine>(*this);
-  has_failed_ = false;
 }
 
 void MemberJob::bind_arrays() {
@@ -144,14 +171,30 @@ void MemberJob::bind_arrays() {
     arrays_.emplace_back(engine_->worker, *terms_, i);
 }
 
+/// With one tile, they came with the task.
+std::vector<Rows> MemberJob::fetch_rows(std::int64_t member) {
+  if (terms_->teams.tiles() == 1) return {};
+  RowsNeeded needed{member};
+  for (OuterArray& array : arrays_) array.list_needs(member, needed.rows);
+  return needed.rows.empty() ? needed.rows : handlers_.fetch(std::move(needed));
+}
+
 void MemberJob::resume(const Task& task) {
-  State state = encoding::decode<State>(*task.state).value();
-  events_ = std::move(state.events);
-  const job::SavedImage image = image_of(state);
-  runtime::restore(engine_->worker, {&image, 1});
+  std::map<int, State> states;
+  std::vector<job::SavedImage> images;
+  for (const auto& [tile, bytes] : *task.state) {
+    states[tile] = encoding::decode<State>(bytes).value();
+    images.push_back(image_of(TileId(tile), states[tile]));
+  }
+  events_ = std::move(states.begin()->second.events);
+  runtime::restore(engine_->worker, images);
   bind_arrays();
-  for (std::size_t i = 0; i < arrays_.size(); ++i)
-    arrays_[i].resume_member(task.batch.first, task.rows, state.rows[i]);
+  const std::vector<Rows> fetched = fetch_rows(task.batch.first);
+  for (std::size_t i = 0; i < arrays_.size(); ++i) {
+    TileStates rows;
+    for (auto& [tile, state] : states) rows[tile] = std::move(state.rows[i]);
+    arrays_[i].resume_member(task.batch.first, fetched.empty() ? task.rows : fetched, rows);
+  }
 }
 
 void MemberJob::begin_member(const Task& task) {
@@ -165,7 +208,9 @@ void MemberJob::begin_member(const Task& task) {
     if (member == task.batch.first || place.combine != Combine::none)
       std::copy(value.begin(), value.end(), worker.frame.at(place.slot));
   }
-  for (OuterArray& array : arrays_) array.begin_member(member, task.rows);
+  const std::vector<Rows> fetched = fetch_rows(member);
+  for (OuterArray& array : arrays_)
+    array.begin_member(member, fetched.empty() ? task.rows : fetched);
 }
 
 bool MemberJob::end_member() {
@@ -192,6 +237,10 @@ void MemberJob::hand_over(bool ends_task) {
   for (Event& event : contribution_.report.events)
     if (auto* write = std::get_if<Wrote>(&event))
       contribution_.parcels[0].files.push_back(std::exchange(write->values.bytes, {}));
+  // After this no worker of the team is still at work on the member, so its memory may be reused.
+  contribution_.report.dispatches =
+      collectives::concatenate(team_, std::vector{dispatch_of(contribution_.parcels)});
+  endpoint_.flush();
   const std::int64_t next = contribution_.report.batch.end;
   const std::chrono::duration<double> time = Clock::now() - began_;
   began_ = Clock::now();
@@ -202,41 +251,45 @@ void MemberJob::hand_over(bool ends_task) {
 void MemberJob::end_iteration(std::int64_t iteration,
                               const std::function<job::Snapshot()>& snapshot,
                               const std::function<void()>& /*progress*/) {
-  if (!setting_.saves) return;
-  const Clock::time_point now = Clock::now();
-  if (!last_pause_) {
-    last_pause_ = now;
-    pause_period_ = kShortestPausePeriod;
-  }
-  if (now - *last_pause_ < pause_period_ && !has_low_thresholds()) return;
+  if (!setting_.saves || !pauses_.is_due(iteration)) return;
   const job::Snapshot state = snapshot();
-  pause_period_ = kShortestPausePeriod;
-  for (const job::Snapshot::Piece& piece : state.images.front().pieces)
-    pause_period_ += kPausePeriodPerByte * piece.bytes;
-  for (const OuterArray& array : arrays_)
-    pause_period_ += kPausePeriodPerByte * array.saved_bytes();
-  for (const Event& event : events_)
-    if (const auto* write = std::get_if<Wrote>(&event))
-      pause_period_ += kPausePeriodPerByte * write->values.bytes.size();
-  if (now - *last_pause_ < pause_period_ && !has_low_thresholds()) return;
+  pauses_.set_bytes(bytes_of_state(state));
+  if (!pauses_.is_due(iteration)) return;
 
   if (contribution_.report.batch.size() > 0) hand_over(/*ends_task=*/false);
-  handlers_.on_paused({contribution_.report.batch.end, iteration,
-                       std::make_shared<const std::string>(encode_state(state))});
-  last_pause_ = Clock::now();
+  const Paused paused{contribution_.report.batch.end, iteration,
+                      std::make_shared<const TileStates>(encode_state(state))};
+  handlers_.on_paused(paused);
+  pauses_.note_pause(paused);
 }
 
-std::string MemberJob::encode_state(const job::Snapshot& snapshot) {
-  State state{events_};
-  for (const job::Snapshot::Piece& piece : snapshot.images.front().pieces) {
-    std::string& bytes = state.pieces[piece.key];
-    bytes.reserve(piece.bytes);
-    piece.write_to([&](std::span<const std::byte> run) {
-      bytes.append(reinterpret_cast<const char*>(run.data()), run.size());
-    });
+std::size_t MemberJob::bytes_of_state(const job::Snapshot& snapshot) const {
+  std::size_t bytes = 0;
+  for (const job::Snapshot::Image& image : snapshot.images) {
+    for (const job::Snapshot::Piece& piece : image.pieces) bytes += piece.bytes;
+    for (const OuterArray& array : arrays_) bytes += array.saved_bytes(image.tile);
   }
-  for (OuterArray& array : arrays_) state.rows.push_back(array.saved_row());
-  return encoding::encode(state);
+  for (const Event& event : events_)
+    if (const auto* write = std::get_if<Wrote>(&event)) bytes += write->values.bytes.size();
+  return bytes;
+}
+
+TileStates MemberJob::encode_state(const job::Snapshot& snapshot) {
+  TileStates states;
+  for (const job::Snapshot::Image& image : snapshot.images) {
+    State state;
+    if (image.tile == 0) state.events = events_;
+    for (const job::Snapshot::Piece& piece : image.pieces) {
+      std::string& bytes = state.pieces[piece.key];
+      bytes.reserve(piece.bytes);
+      piece.write_to([&](std::span<const std::byte> run) {
+        bytes.append(reinterpret_cast<const char*>(run.data()), run.size());
+      });
+    }
+    for (const OuterArray& array : arrays_) state.rows.push_back(array.saved_row(image.tile));
+    states[image.tile] = encoding::encode(state);
+  }
+  return states;
 }
 
 void MemberJob::read_input(const job::Input& input) {

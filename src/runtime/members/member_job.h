@@ -2,8 +2,10 @@
 
 #include <chrono>
 
+#include "comm/transport/tunnel.h"
 #include "runtime/members/member_files.h"
 #include "runtime/members/outer_array.h"
+#include "runtime/members/pause_timer.h"
 
 namespace tessel::runtime::members {
 
@@ -11,7 +13,7 @@ struct Task {
   std::shared_ptr<const Terms> terms;
   Batch batch;
   std::vector<Rows> rows;
-  std::shared_ptr<const std::string> state;  // If the first member resumes: from a `Paused`.
+  std::shared_ptr<const TileStates> state;  // If the first member resumes: from a `Paused`.
   bool is_second = false;  // So it is given back whole if part of the one before was.
 };
 
@@ -24,14 +26,15 @@ struct Finished {
   bool may_be_refused = false;
 };
 
-/// A member as it was after one of its own iterations.
-struct Paused {
-  std::int64_t member = 0, iterations = 0;
-  std::shared_ptr<const std::string> state;
+/// The parts of outer arrays that belong in this worker's tiles of a member.
+struct RowsNeeded {
+  std::int64_t member = 0;
+  std::vector<Rows> rows;  // Without the bytes.
 };
 
-/// The body of an `each` as a job of its own, with one tile and one worker. It runs members one
-/// after another, and keeps their copies, operators and buffers.
+/// One worker's part in the body of an `each`, which is a job of its own. All the workers of a team
+/// run the same tasks. Members of one tile keep their copies, operators and buffers for the next.
+/// With more tiles each starts afresh, since the layouts that it found would decide its bits.
 class MemberJob final : job::Host {
  public:
   struct Setting {
@@ -45,11 +48,12 @@ class MemberJob final : job::Host {
     std::function<void(Finished)> on_finished;
     std::function<void(Paused)> on_paused;
     MemberFiles::Ask ask;
+    std::function<std::vector<Rows>(RowsNeeded)> fetch;
   };
 
-  static Setting setting_for(const Worker& outer, std::uint32_t body);
+  static Setting setting_for(const Worker& outer, std::uint32_t body, Teams teams);
 
-  MemberJob(Setting setting, Handlers handlers);
+  MemberJob(Setting setting, transport::Tunnel::Mouth mouth, Handlers handlers);
   MemberJob(const MemberJob&) = delete;
   ~MemberJob() override;
 
@@ -59,15 +63,19 @@ class MemberJob final : job::Host {
   using Clock = std::chrono::steady_clock;
   struct Engine;
 
+  transport::Options giving_up_after_failure(transport::Options options);
+  void fail(const UserError& error);
   void prepare(const Task& task);
   void replace_engine(const Terms& terms);
   void bind_arrays();
+  std::vector<Rows> fetch_rows(std::int64_t member);
   void resume(const Task& task);
   void begin_member(const Task& task);
   /// Returns whether another member may join the contribution.
   bool end_member();
   void hand_over(bool ends_task);
-  std::string encode_state(const job::Snapshot& snapshot);
+  std::size_t bytes_of_state(const job::Snapshot& snapshot) const;
+  TileStates encode_state(const job::Snapshot& snapshot);
 
   std::optional<std::vector<job::SavedImage>> restore() override { return std::nullopt; }
   void read_input(const job::Input& input) override;
@@ -84,9 +92,12 @@ class MemberJob final : job::Host {
 
   Setting setting_;
   Handlers handlers_;
+  std::optional<std::string> failure_;  // If so, the engine was left in mid-step.
+  transport::SharedMemory memory_;
+  transport::Endpoint endpoint_;
+  collectives::Team team_;  // It outlasts the engines, which have their own.
   std::shared_ptr<const Terms> terms_;
   std::unique_ptr<Engine> engine_;
-  bool has_failed_ = false;      // So the engine was left in mid-step.
   bool has_given_back_ = false;  // Some of the last task.
   std::vector<OuterArray> arrays_;
 
@@ -94,8 +105,7 @@ class MemberJob final : job::Host {
   bool may_be_refused_ = false;
   Clock::time_point began_;  // The contribution's first member.
   std::vector<Event> events_;
-  std::optional<Clock::time_point> last_pause_;  // Or the end of the member's first iteration.
-  Clock::duration pause_period_{};
+  PauseTimer pauses_{team_};
 };
 
 }  // namespace tessel::runtime::members

@@ -17,6 +17,10 @@ Post::Post(Worker& worker, Runner& runner, std::shared_ptr<const Terms> terms, s
       tag_(endpoint_.new_tag()),
       runner_(runner),
       terms_(std::move(terms)),
+      teams_(terms_->teams),
+      leader_(teams_.is_left_over(endpoint_.rank())
+                  ? Rank(-1)
+                  : teams_.leader_of(teams_.team_of(endpoint_.rank()))),
       group_(group),
       dealer_(std::move(dealer)) {
   if (dealer_) {
@@ -38,15 +42,41 @@ Bulletin Post::await_bulletin() {
                        Rank(dealer_ ? -1 : (endpoint_.rank() - 1) / kFanOut));
   Bulletin bulletin = std::move(bulletins_.front());
   bulletins_.pop_front();
+  for (const auto& [member, reached] : bulletin.under_way)
+    if (reached.leader == leader_ && teams_.size() > 1) adopt_state(reached);
   return bulletin;
+}
+
+/// The leader has told of it, so this worker is at least making its own part.
+void Post::adopt_state(const Reached& reached) {
+  const auto known = paused_.find(reached.member);
+  if (known != paused_.end() && known->second.iterations >= reached.iterations) return;
+  std::map<std::int64_t, Paused>& states = unannounced_[reached.member];
+  endpoint_.wait_until([&] { return states.contains(reached.iterations); });
+  paused_[reached.member] = std::move(states[reached.iterations]);
+  states.erase(states.begin(), states.upper_bound(reached.iterations));
 }
 
 Parcels Post::await_parcels(const Report& report) {
   const std::int64_t first = report.batch.first;
-  paused_.erase(first);
-  if (endpoint_.rank() < report.first_owner || endpoint_.rank() >= report.end_owner) return {};
-  endpoint_.wait_until([&] { return parcels_.contains(first); }, Rank(report.runner));
-  return std::move(parcels_.extract(first).mapped());
+  if (report.leader == leader_) {
+    endpoint_.wait_until([&] { return handed_over_.contains(first); });
+    handed_over_.erase(first);
+    paused_.erase(first);
+    unannounced_.erase(first);
+  }
+  const TileRun own = worker_.team.own_tiles();
+  Parcels all;
+  for (int i = 0; i < std::ssize(report.dispatches); ++i) {
+    const Dispatch& dispatch = report.dispatches[i];
+    if (dispatch.end_tile <= own.begin || dispatch.first_tile >= own.end) continue;
+    const std::pair key(first, Rank(report.leader + i));
+    endpoint_.wait_until([&] { return parcels_.contains(key); }, key.second);
+    Parcels more = std::move(parcels_.extract(key).mapped());
+    all.merge(more);  // Only the leader, who comes first, has files.
+    for (const auto& [tile, parcel] : more) all[tile].changes += parcel.changes;
+  }
+  return all;
 }
 
 void Post::note_applied(std::int64_t members) {
@@ -70,6 +100,7 @@ std::size_t Post::send(Rank to, const Message& message) {
 
 bool Post::advance() {
   bool has_moved = std::exchange(has_changed_, false);
+  has_moved |= runner_.carry_messages();
   for (Runner::News& news : runner_.take_news()) {
     std::visit([&](auto& one) { this->on(std::move(one)); }, news);
     has_moved = true;
@@ -96,22 +127,27 @@ void Post::on(Rank /*from*/, Dealt dealt) {
   Task task{.terms = terms_, .batch = dealt.batch, .is_second = dealt.is_second};
   if (const auto own = paused_.find(dealt.batch.first); own != paused_.end())
     task.state = own->second.state;
-  fetch_rows(std::move(task));
+  // A member with several tiles asks for its rows when it has laid them out.
+  std::size_t parts = 0;
+  for (std::size_t i = 0; i < terms_->arrays.size() && teams_.tiles() == 1; ++i)
+    if (const Terms::Array& array = terms_->arrays[i]; array.goes_by_rows())
+      parts += ask_for_rows(dealt.batch.first, i, terms_->rows_of(array, dealt.batch));
+  pending_.push_back({std::move(task), parts});
 }
 
-void Post::fetch_rows(Task task) {
-  const Batch batch = task.batch;
+void Post::on(RowsNeeded needed) {
   std::size_t parts = 0;
-  for (std::size_t i = 0; i < terms_->arrays.size(); ++i) {
-    const Terms::Array& array = terms_->arrays[i];
-    if (!array.goes_by_rows()) continue;
-    array.layout->for_each_overlap(
-        terms_->rows_of(array, batch), [&](TileId tile, const dense::Box& box) {
-          send(worker_.team.owner_of(tile), RowsWanted{batch.first, tile, {i, box}});
-          ++parts;
-        });
-  }
-  pending_.push_back({std::move(task), parts});
+  for (const Rows& rows : needed.rows) parts += ask_for_rows(needed.member, rows.array, rows.box);
+  pending_.push_front({{.batch = {needed.member, needed.member + 1}}, parts, /*has_begun=*/true});
+}
+
+std::size_t Post::ask_for_rows(std::int64_t first, std::size_t array, const dense::Box& box) {
+  std::size_t parts = 0;
+  terms_->arrays[array].layout->for_each_overlap(box, [&](TileId tile, const dense::Box& part) {
+    send(worker_.team.owner_of(tile), RowsWanted{first, tile, {array, part}});
+    ++parts;
+  });
+  return parts;
 }
 
 /// A row changes only when its own member is applied, so it is still as the loop found it.
@@ -132,39 +168,59 @@ void Post::on(Rank /*from*/, RowsSent sent) {
 
 void Post::start_tasks() {
   while (!pending_.empty() && pending_.front().task.rows.size() == pending_.front().parts) {
-    runner_.give(std::move(pending_.front().task));
+    if (pending_.front().has_begun)
+      runner_.give(std::move(pending_.front().task.rows));
+    else
+      runner_.give(std::move(pending_.front().task));
     pending_.pop_front();
   }
 }
 
 void Post::on(Finished finished) {
   auto& [report, parcels] = finished.contribution;
-  report.runner = endpoint_.rank();
-  if (!parcels.empty()) {
-    report.first_owner = worker_.team.owner_of(TileId(parcels.begin()->first));
-    report.end_owner = worker_.team.owner_of(TileId(parcels.rbegin()->first)) + 1;
-  }
+  auto bytes = std::int64_t(send_parcels(report.batch.first, std::move(parcels)));
+  if (report.batch.size() > 0) handed_over_.insert(report.batch.first);
+  if (endpoint_.rank() != leader_) return;
+  report.leader = leader_;
+  for (const Dispatch& dispatch : report.dispatches) bytes = std::max(bytes, dispatch.most_bytes);
+  bytes +=
+      std::int64_t(sizeof report + report.totals.size() + report.events.size() * sizeof(Event));
+  send(kDealer, Reported{std::move(report), finished.ends_task, finished.seconds, bytes,
+                         finished.may_be_refused});
+}
+
+std::size_t Post::send_parcels(std::int64_t first, Parcels parcels) {
+  if (parcels.empty()) return 0;
+  const auto next_owner = [&] { return worker_.team.owner_of(TileId(parcels.begin()->first)); };
   std::size_t bytes = 0;
-  for (Rank owner(report.first_owner); owner < report.end_owner; ++owner) {
-    ParcelsSent sent{report.batch.first};
-    while (!parcels.empty() && worker_.team.owner_of(TileId(parcels.begin()->first)) == owner)
+  for (Rank owner = next_owner(); !parcels.empty(); ++owner) {
+    ParcelsSent sent{first};
+    while (!parcels.empty() && next_owner() == owner)
       sent.parcels.insert(parcels.extract(parcels.begin()));
     bytes = std::max(bytes, send(owner, std::move(sent)));
   }
-  bytes += sizeof report + report.totals.size() + report.events.size() * sizeof(Event);
-  send(kDealer, Reported{std::move(report), finished.ends_task, finished.seconds,
-                         std::int64_t(bytes), finished.may_be_refused});
+  return bytes;
 }
 
-void Post::on(Rank /*from*/, ParcelsSent sent) { parcels_[sent.first] = std::move(sent.parcels); }
+void Post::on(Rank from, ParcelsSent sent) {
+  parcels_[{sent.first, from}] = std::move(sent.parcels);
+}
 
-void Post::on(Paused paused) { paused_[paused.member] = std::move(paused); }
+void Post::on(Paused paused) {
+  const Reached reached{paused.member, paused.iterations, leader_};
+  if (teams_.size() == 1) {
+    paused_[reached.member] = std::move(paused);
+    return;
+  }
+  unannounced_[reached.member][reached.iterations] = std::move(paused);
+  if (endpoint_.rank() == leader_) send(kDealer, reached);
+}
 
 /// The job's iterations follow those of the member whose turn it is.
 void Post::tell_of_progress() {
   const auto next = paused_.find(applied_);
-  if (next == paused_.end()) return;
-  const Reached reached{applied_, next->second.iterations};
+  if (next == paused_.end() || endpoint_.rank() != leader_) return;
+  const Reached reached{applied_, next->second.iterations, leader_};
   if (std::exchange(told_, reached) != reached) send(kDealer, reached);
 }
 
@@ -183,8 +239,9 @@ void Post::on(Rank /*from*/, Answer answer) { runner_.give(std::move(answer)); }
 // Rank 0's side.
 
 void Post::on(Rank from, Reported reported) {
-  dealer_->note_result(from, {reported.report.batch, reported.ends_task,
-                              reported.report.has_failed(), reported.seconds, reported.bytes});
+  dealer_->note_result(teams_.team_of(from),
+                       {reported.report.batch, reported.ends_task, reported.report.has_failed(),
+                        reported.seconds, reported.bytes});
   if (reported.may_be_refused) refusable_.insert(reported.report.batch.end - 1);
   if (reported.report.batch.size() > 0)
     next_bulletin_.reports.push_back(std::move(reported.report));
@@ -192,21 +249,22 @@ void Post::on(Rank from, Reported reported) {
 
 void Post::on(Rank /*from*/, Reached reached) {
   if (reached.member < announced_before_) return;
-  next_bulletin_.member = reached.member;
-  next_bulletin_.iterations = reached.iterations;
+  Reached& known = next_bulletin_.under_way[reached.member];
+  if (known.iterations < reached.iterations) known = reached;
 }
 
 /// A bulletin wakes every worker, so reports wait until they end an iteration or a group, hold up
 /// the dealer, or may end the job.
 void Post::deal() {
   while (const auto deal = dealer_->next_deal())
-    send(deal->worker, Dealt{deal->batch, deal->is_second});
+    for (int i = 0; i < teams_.size(); ++i)
+      send(Rank(teams_.leader_of(deal->team) + i), Dealt{deal->batch, deal->is_second});
   const std::int64_t finished = dealer_->finished_before();
   const bool may_fail = !refusable_.empty() && *refusable_.begin() < finished;
   const bool is_due = may_fail || finished / group_ > announced_before_ / group_ ||
                       dealer_->finished() / group_ > announced_ / group_ ||
                       (finished > announced_before_ && dealer_->awaits_applying());
-  if (!is_due && next_bulletin_.member < 0) return;
+  if (!is_due && !next_bulletin_.under_way.contains(finished)) return;
   announced_before_ = finished;
   announced_ = dealer_->finished();
   refusable_.erase(refusable_.begin(), refusable_.lower_bound(finished));

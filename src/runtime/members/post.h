@@ -7,12 +7,19 @@
 
 namespace tessel::runtime::members {
 
+/// This member is under way, and its team holds its state after so many iterations.
+struct Reached {
+  std::int64_t member = 0, iterations = 0;
+  int leader = 0;
+  bool operator==(const Reached&) const = default;
+  TESSEL_FIELDS(member, iterations, leader)
+};
+
 /// What rank 0 tells all workers, down a tree. All get the same bulletins in the same order.
 struct Bulletin {
   std::vector<Report> reports;
-  /// This member is under way, and its worker holds its state after so many iterations.
-  std::int64_t member = -1, iterations = 0;
-  TESSEL_FIELDS(reports, member, iterations)
+  std::map<std::int64_t, Reached> under_way;  // By member.
+  TESSEL_FIELDS(reports, under_way)
 };
 
 /// All the messages of one run of an `each`, on one worker. They move whenever that waits for
@@ -34,7 +41,8 @@ class Post final : transport::Errand {
   /// Members' questions about files wait while the job writes one.
   void set_writing(bool is_writing) { is_writing_ = is_writing; }
 
-  /// The latest state of each of this worker's members, until its parcels have been awaited.
+  /// The latest state of each of this worker's members, until its parcels have been awaited. If a
+  /// team has several workers, it is the latest that a bulletin has named, so all save the same.
   const std::map<std::int64_t, Paused>& paused() const { return paused_; }
 
  private:
@@ -67,16 +75,12 @@ class Post final : transport::Errand {
     bool may_be_refused = false;
     TESSEL_FIELDS(report, ends_task, seconds, bytes, may_be_refused)
   };
-  struct Reached {
-    std::int64_t member = 0, iterations = 0;
-    bool operator==(const Reached&) const = default;
-    TESSEL_FIELDS(member, iterations)
-  };
   using Message = std::variant<Dealt, RowsWanted, RowsSent, ParcelsSent, Reported, Reached,
                                Bulletin, Question, Answer>;
   struct Pending {
     Task task;
-    std::size_t parts = 0;  // It starts once it has so many Rows.
+    std::size_t parts = 0;   // It starts once it has so many Rows.
+    bool has_begun = false;  // Or goes on, since the runner has asked for them.
   };
 
   bool advance() override;
@@ -97,9 +101,14 @@ class Post final : transport::Errand {
   void on(Finished finished);
   void on(Paused paused);
   void on(Question question);
+  void on(RowsNeeded needed);
   static void on(const std::exception_ptr& thrown) { std::rethrow_exception(thrown); }
 
-  void fetch_rows(Task task);
+  /// Returns how many parts will come.
+  std::size_t ask_for_rows(std::int64_t first, std::size_t array, const dense::Box& box);
+  void adopt_state(const Reached& reached);
+  /// Returns the size of the largest message.
+  std::size_t send_parcels(std::int64_t first, Parcels parcels);
   void start_tasks();
   void tell_of_progress();
   bool answer_questions();
@@ -110,14 +119,20 @@ class Post final : transport::Errand {
   const transport::Tag tag_;
   Runner& runner_;
   std::shared_ptr<const Terms> terms_;
+  const Teams teams_;
+  const Rank leader_;  // Of this worker's team, or -1.
   std::int64_t group_, applied_ = -1;
   bool has_changed_ = true;  // Otherwise than by a message.
 
   std::deque<Pending> pending_;
   std::map<std::int64_t, Paused> paused_;
+  /// States that no bulletin has named yet, by member and iterations.
+  std::map<std::int64_t, std::map<std::int64_t, Paused>> unannounced_;
+  std::set<std::int64_t>
+      handed_over_;  // Batches whose reports have yet to come back, by first member.
   Reached told_{-1};
   std::deque<Bulletin> bulletins_;
-  std::map<std::int64_t, Parcels> parcels_;  // By first member.
+  std::map<std::pair<std::int64_t, Rank>, Parcels> parcels_;  // By first member and sender.
 
   // Rank 0's.
   std::optional<Dealer> dealer_;

@@ -7,14 +7,27 @@
 #include "base/large_stack.h"
 
 namespace tessel::runtime::members {
+namespace {
+
+transport::Tunnel tunnel_to_team(transport::Endpoint& endpoint, Teams teams) {
+  if (teams.is_left_over(endpoint.rank())) return {endpoint, endpoint.rank(), 1};
+  return {endpoint, teams.leader_of(teams.team_of(endpoint.rank())), teams.size()};
+}
+
+}  // namespace
 
 /// All that the two threads share. An abandoned thread touches nothing else of the worker's.
 struct Runner::Desk {
+  using Reply = std::variant<Answer, std::vector<Rows>>;
+
   void serve() try {
-    MemberJob job(std::move(setting),
+    MemberJob job(std::move(setting), std::move(mouth.value()),
                   {[this](Finished finished) { post(std::move(finished)); },
                    [this](Paused paused) { post(std::move(paused)); },
-                   [this](Question question) { return ask(std::move(question)); }});
+                   [this](Question question) { return std::get<Answer>(ask(std::move(question))); },
+                   [this](RowsNeeded needed) {
+                     return std::get<std::vector<Rows>>(ask(std::move(needed)));
+                   }});
     while (const std::optional<Task> task = next_task()) job.run(*task);
   } catch (...) {
     post(std::current_exception());
@@ -34,21 +47,31 @@ struct Runner::Desk {
     if (is_closed) return;
     const auto* finished = std::get_if<Finished>(&item);
     if (finished && finished->ends_task) --unfinished;
-    is_computing = unfinished > 0 && !std::holds_alternative<Question>(item);
+    is_computing = unfinished > 0 && !std::holds_alternative<Question>(item) &&
+                   !std::holds_alternative<RowsNeeded>(item);
     news.push_back(std::move(item));
     has_news = true;
     wake();
   }
 
-  Answer ask(Question question) {
-    post(std::move(question));
+  Reply ask(News request) {
+    post(std::move(request));
     std::unique_lock lock(mutex);
-    has_mail.wait(lock, [&] { return is_closed || answer; });
-    if (!answer) throw WorldError("the job has ended");
-    return *std::exchange(answer, {});
+    has_mail.wait(lock, [&] { return is_closed || reply; });
+    if (!reply) throw WorldError("the job has ended");
+    return std::move(*std::exchange(reply, nullptr));
+  }
+
+  void give(Reply given) {
+    std::unique_lock lock(mutex);
+    reply = std::make_unique<Reply>(std::move(given));
+    is_computing = true;
+    lock.unlock();
+    has_mail.notify_one();
   }
 
   MemberJob::Setting setting;
+  std::optional<transport::Tunnel::Mouth> mouth;
   std::function<void()> wake;
   std::atomic<bool> is_computing = false, has_news = false;
 
@@ -56,15 +79,16 @@ struct Runner::Desk {
   std::condition_variable has_mail;
   std::deque<Task> tasks;
   int unfinished = 0;  // Those, and the one in hand.
-  std::optional<Answer> answer;
+  std::unique_ptr<Reply> reply;
   std::vector<News> news;
   bool is_closed = false;
 };
 
-Runner::Runner(MemberJob::Setting setting, std::function<void()> wake)
-    : desk_(std::make_shared<Desk>()) {
-  desk_->setting = std::move(setting);
-  desk_->wake = std::move(wake);
+Runner::Runner(Worker& worker, std::uint32_t body, Teams teams)
+    : tunnel_(tunnel_to_team(worker.team.endpoint(), teams)), desk_(std::make_shared<Desk>()) {
+  desk_->setting = MemberJob::setting_for(worker, body, teams);
+  desk_->mouth = tunnel_.open();
+  desk_->wake = [&endpoint = worker.team.endpoint()] { endpoint.wake(endpoint.rank()); };
 }
 
 Runner::~Runner() {
@@ -90,13 +114,9 @@ void Runner::give(Task task) {
   desk_->has_mail.notify_one();
 }
 
-void Runner::give(Answer answer) {
-  std::unique_lock lock(desk_->mutex);
-  desk_->answer = std::move(answer);
-  desk_->is_computing = true;
-  lock.unlock();
-  desk_->has_mail.notify_one();
-}
+void Runner::give(Answer answer) { desk_->give(std::move(answer)); }
+
+void Runner::give(std::vector<Rows> rows) { desk_->give(std::move(rows)); }
 
 std::vector<Runner::News> Runner::take_news() {
   if (!desk_->has_news) return {};

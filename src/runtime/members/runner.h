@@ -12,24 +12,28 @@ namespace tessel::runtime::members {
 /// dealing, serving rows, applying contributions and saving while a long member computes.
 class Runner {
  public:
-  using News = std::variant<Finished, Paused, Question, std::exception_ptr>;
+  using News = std::variant<Finished, Paused, Question, RowsNeeded, std::exception_ptr>;
 
-  /// `wake` is called on the other thread whenever there is news.
-  Runner(MemberJob::Setting setting, std::function<void()> wake);
+  /// Collective. The worker is woken whenever there is news.
+  Runner(Worker& worker, std::uint32_t body, Teams teams);
   Runner(const Runner&) = delete;
   /// Abandons a member that is still running, which is so only if the job is ending.
   ~Runner();
 
   void give(Task task);
   void give(Answer answer);
+  void give(std::vector<Rows> rows);
   std::vector<News> take_news();
+  /// Between the thread and its team on other machines. Returns whether there were any.
+  bool carry_messages() { return tunnel_.advance(); }
 
-  /// It has a task, and is not waiting for an answer.
+  /// It has a task, and is not waiting for an answer or for rows.
   const std::atomic<bool>& is_computing() const;
 
  private:
   struct Desk;
 
+  transport::Tunnel tunnel_;
   std::shared_ptr<Desk> desk_;
   std::thread thread_;  // Started by the first task.
 };

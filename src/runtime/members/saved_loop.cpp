@@ -43,6 +43,14 @@ std::span<const std::byte> plain(const Value& value) {
   return std::as_bytes(std::span(&value, 1));
 }
 
+/// The runs are its iterations, its first tile here, and the states of that and the next ones.
+Paused paused_from(std::int64_t member, std::vector<std::string> runs) {
+  auto state = std::make_shared<TileStates>();
+  int tile = from_bytes<int>(bytes_of(runs.at(1)).data());
+  for (std::string& bytes : std::span(runs).subspan(2)) (*state)[tile++] = std::move(bytes);
+  return {member, from_bytes<std::int64_t>(bytes_of(runs[0]).data()), std::move(state)};
+}
+
 /// What tile 0 holds for all.
 struct Common {
   std::string position;
@@ -79,9 +87,10 @@ void add_loop(job::Snapshot& snapshot, const Worker& worker, const Loop& loop) {
   // The job takes a step for each iteration of its longest member, so no two runs share a version.
   for (const auto& [member, latest] : loop.paused()) {
     const auto paused = std::make_shared<Paused>(latest);  // A later one may come during the save.
+    Runs runs{plain(paused->iterations), plain(paused->state->begin()->first)};
+    for (const auto& [tile, bytes] : *paused->state) runs.push_back(bytes_of(bytes));
     snapshot.images.front().pieces.push_back(
-        piece_of(kPaused, member, run + paused->iterations,
-                 {plain(paused->iterations), bytes_of(*paused->state)}, paused));
+        piece_of(kPaused, member, run + paused->iterations, std::move(runs), paused));
   }
 }
 
@@ -103,11 +112,9 @@ Loop::State restore_loop(Worker& worker, std::span<const job::SavedImage> images
             std::move(runs.at(0)),
             {std::move_iterator(runs.begin() + 1), std::move_iterator(runs.end())}};
       else
-        state.paused.push_back({member, from_bytes<std::int64_t>(bytes_of(runs.at(0)).data()),
-                                std::make_shared<std::string>(std::move(runs.at(1)))});
+        state.paused.push_back(paused_from(member, std::move(runs)));
     }
   }
-  std::ranges::sort(state.paused, {}, &Paused::member);
   common = encoding::decode<Common>(text_of(collectives::broadcast(
                                         worker.team, Rank(0), bytes_of(encoding::encode(common)))))
                .value();

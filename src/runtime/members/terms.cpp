@@ -15,7 +15,7 @@ bool shows_other_rows(const Terms::Array& array, kernel::Range members) {
              members.count;
 }
 
-Terms::Array gather(Worker& worker, const plan::OuterArray& outer, kernel::Range members,
+Terms::Array gather(Worker& worker, const plan::OuterArray& outer, const Terms& terms,
                     Copies& copies) {
   Instance& instance = worker.instances[outer.array];
   Terms::Array array{outer.array, outer.use, worker.plan.arrays[outer.array].element,
@@ -29,11 +29,11 @@ Terms::Array gather(Worker& worker, const plan::OuterArray& outer, kernel::Range
   // A copy of a small array costs less than a request for each batch's rows.
   const auto bytes = double(instance.region.size()) * double(instance.format.element_bytes);
   if (!array.use.is_stored && (array.is_sparse() || bytes <= threshold<double>(1 << 18, 64) ||
-                               shows_other_rows(array, members)))
+                               shows_other_rows(array, terms.range)))
     array.use.own_dimension.reset();
 
   if (!array.is_copied() || array.use.is_stored) copies.erase(array.id);
-  if (!array.is_copied()) return array;
+  if (!array.is_copied() || (terms.teams.tiles() > 1 && !array.is_sparse())) return array;
   Copy& copy = copies[array.id];
   if (!copy.values || copy.serial != instance.serial || copy.version != instance.version()) {
     if (!array.is_sparse()) worker.instances.check_copy_for_members(instance);
@@ -57,9 +57,9 @@ dense::Box Terms::rows_of(const Array& array, Batch batch) const {
   return box;
 }
 
-Terms gather_terms(Worker& worker, const plan::Members& step, Copies& copies) {
+Terms gather_terms(Worker& worker, const plan::Members& step, Teams teams, Copies& copies) {
   const plan::Boundary& boundary = worker.plan.bodies[step.body].boundary;
-  Terms terms{worker.frame.region(step.range, 1).ranges[0]};
+  Terms terms{worker.frame.region(step.range, 1).ranges[0], teams};
   for (std::size_t i = 0; i < step.values.size(); ++i) {
     const auto& [slot, type, combine] = boundary.values[i];
     const std::byte* const value = worker.frame.at(step.values[i]);
@@ -67,7 +67,7 @@ Terms gather_terms(Worker& worker, const plan::Members& step, Copies& copies) {
                                                     : identity_of(combine, type));
   }
   for (const plan::OuterArray& outer : boundary.arrays)
-    terms.arrays.push_back(gather(worker, outer, terms.range, copies));
+    terms.arrays.push_back(gather(worker, outer, terms, copies));
   return terms;
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "runtime/members/teams.h"
 #include "runtime/members/values.h"
 
 namespace tessel::runtime::members {
@@ -29,17 +30,20 @@ struct Terms {
     dense::Region region;
     dense::Format format;
     dense::SharedLayout layout;  // Null if it is stored sparsely.
-    Handover whole;              // If it `is_copied`.
+    Handover whole;              // If it `is_copied`, unless it `goes_by_tiles`.
 
     bool is_sparse() const { return !layout; }
     bool goes_by_rows() const { return use.own_dimension && !is_sparse(); }
     bool is_copied() const { return use.combine == Combine::none && !goes_by_rows(); }
+    /// Each of a member's tiles fetches its own part of the copy.
+    bool goes_by_tiles() const { return is_copied() && !whole; }
   };
 
   /// A box of positions that holds these members' rows. It is empty if the array has none of them.
   dense::Box rows_of(const Array& array, Batch batch) const;
 
   kernel::Range range{};
+  Teams teams;
   std::vector<Bytes> values;  // As in plan::Boundary. A total's is its identity.
   std::vector<Array> arrays;
 };
@@ -52,6 +56,6 @@ struct Copy {
 using Copies = std::map<plan::ArrayId, Copy>;
 
 /// Collective.
-Terms gather_terms(Worker& worker, const plan::Members& step, Copies& copies);
+Terms gather_terms(Worker& worker, const plan::Members& step, Teams teams, Copies& copies);
 
 }  // namespace tessel::runtime::members
