@@ -52,19 +52,19 @@ def write(tessel, text):
     return tessel.write(PRELUDE.replace("LIBRARY", str(library)) + text)
 
 
-def kill_while_held(tessel, text):
-    """The program holds after 130 iterations, so 80 are sure to be saved. Returns what it prints, and its visits."""
+def kill_while_held(tessel, held_after, text):
+    """The program holds after so many iterations, so all but 50 are sure to be saved. Returns what it prints, and its visits."""
     hold, events = tessel.write("", "hold"), tessel.directory / "events"
     job = tessel.start("run", write(tessel, text), "-n", 2, *SAVED)
-    job.wait_for_event(events, "saved", lambda event: event["iteration"] >= 80)
+    job.wait_for_event(events, "saved", lambda event: event["iteration"] >= held_after - 50)
     os.kill(tessel.status("job")["machines"][1]["workers"][0]["pid"], signal.SIGKILL)
-    assert job.wait_for_event(events, "resumed")["iteration"] >= 80
+    assert job.wait_for_event(events, "resumed")["iteration"] >= held_after - 50
     hold.unlink()
     return job.wait().stdout, Counter(map(int, (tessel.directory / "visits").read_text().split()))
 
 
 def test_members_that_were_applied_do_not_run_again(tessel):
-    printed, visits = kill_while_held(tessel, """
+    printed, visits = kill_while_held(tessel, 199, """
         var total = 0
         each s in 0..200 { total += s + visit(s) + (if s == 130 then hold(0) else 0) }
         print total""")
@@ -74,7 +74,7 @@ def test_members_that_were_applied_do_not_run_again(tessel):
 
 def test_a_long_member_resumes_and_those_that_wait_for_it_are_kept(tessel):
     """The other process has reported members 1 to 7 by the time that it is dealt member 9."""
-    printed, visits = kill_while_held(tessel, """
+    printed, visits = kill_while_held(tessel, 130 + 9, """
         var total: [0..50] int
         var rows: [0..10, 0..50] int
         var model: [0..50] int = 3
@@ -179,7 +179,7 @@ LONG_ON_TEAMS = """
       print s
       var u, v: [Line] f64 border wrap
       iterate k in 0..150 {
-        if s == 0 { assert visit(k) + (if k == 130 then hold(0) else if k == 100 then nap(200000) else 0) == 0 }
+        if s == 0 { assert visit(k) + (if k == 130 then hold(0) else if k == 110 then nap(200000) else 0) == 0 }
         [i in Line] v = sum[j in Line](A[i, j] * u[j])
         u = v + 0.3 * u@1 + model / (1 + s + sum(u * u))
         total += u
@@ -192,12 +192,12 @@ LONG_ON_TEAMS = """
 
 @pytest.mark.parametrize("before, after", [(6, 2), (2, 7)])
 def test_a_long_member_resumes_on_a_team_of_another_size(tessel, before, after):
-    """The nap takes longer than a member goes without copying its state, so 100 iterations are sure to be counted."""
+    """The nap takes longer than a member goes without copying its state, so 110 iterations are sure to be counted."""
     program, events = write(tessel, LONG_ON_TEAMS), tessel.directory / "events"
     printed = tessel("run", program, "-n", 1, "--output", "calm").stdout
     hold, command = tessel.write("", "hold"), ["run", program, "--tiles", 7, "--output", "out", *SAVED]
     job = tessel.start(*command, "-n", before)
-    job.wait_for_event(events, "saved", lambda event: event["iteration"] >= 50)
+    job.wait_for_event(events, "saved", lambda event: event["iteration"] >= 50 + 3)  # The other members may have counted.
     tessel("stop", "job")
     job.wait(status=None)
     (tessel.directory / "visits").unlink()
