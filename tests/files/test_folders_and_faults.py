@@ -89,3 +89,17 @@ def test_a_finished_job_is_not_taken_for_one_that_saw_a_new_file(tessel, options
     np.save(tessel.directory / "b.npy", [1.0])
     result = tessel(*command, status=None)
     assert "finished earlier without b.npy" in result.stderr if result.returncode else result.stdout == "3\n"
+
+
+def test_a_list_of_lines_never_follows_its_file(machines):  # noqa: F811
+    names = machines.data / "names.txt"
+    names.write_text("a\nb\n")
+    machines.write('let names = lines("names.txt")\niterate k in 0..2 { assert held(k) == 0 }\neach name in names { print name }')
+    machines.pace.hold(1)
+    machines.submit("--checkpoint", "off")
+    machines.join("ab")
+    machines.pace.wait_for(1)
+    names.write_text("new\na\nb\n")
+    machines.pace.release(1)
+    result = machines.finish(None)
+    assert (result.returncode, result.stdout) == (1, "") and "names.txt has changed" in result.stderr

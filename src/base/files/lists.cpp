@@ -6,6 +6,7 @@
 
 #include "base/files/lines.h"
 #include "base/files/reader.h"
+#include "base/hash.h"
 #include "base/text.h"
 #include "base/types/values.h"
 
@@ -30,10 +31,16 @@ struct Recipe {
   }
 
   TextVerb verb;
-  std::vector<std::int64_t>
-      numbers;  // A Moment, or the length of the separator that starts `text`.
+  /// A Moment, the hash of a file's lines, or the length of the separator that starts `text`.
+  std::vector<std::int64_t> numbers;
   std::string text;
 };
+
+std::string recipe_of_lines(const std::string& path, const Names& lines) {
+  std::uint64_t hash = 0;
+  for (const std::string& line : lines) hash = hash_text(line, hash);
+  return Recipe{TextVerb::lines, {std::int64_t(hash)}, path}.spelt();
+}
 
 Bytes as_string(const std::string& text) {
   if (text.size() >= Type::kStringBytes)
@@ -78,8 +85,9 @@ Bytes Lists::answer(TextVerb verb, const std::string& text, const Type& result) 
     }
     case TextVerb::lines: {
       folder_.claim_input(text);
-      const std::string recipe = Recipe{verb, {}, text}.spelt();
-      remember(recipe, folder_.lines_of_input(text));
+      Names lines = folder_.lines_of_input(text);
+      const std::string recipe = recipe_of_lines(text, lines);
+      remember(recipe, std::move(lines));
       return as_string(recipe);
     }
     case TextVerb::split: {
@@ -114,7 +122,14 @@ const Names& Lists::items_of(const std::string& recipe) {
   if (auto known = older_.extract(recipe)) return remember(recipe, std::move(known.mapped()));
   const auto [verb, numbers, text] = Recipe::from(recipe);
   if (verb == TextVerb::glob) return remember(recipe, folder_.search({text, numbers}).names);
-  if (verb == TextVerb::lines) return remember(recipe, folder_.lines_of_input(text));
+  if (verb == TextVerb::lines) {
+    Names lines = folder_.lines_of_input(text);
+    if (recipe_of_lines(text, lines) != recipe)
+      throw BadText(fmt::format(
+          "{} has changed since `lines` read it. Leave it as it is while the list is in use",
+          text));
+    return remember(recipe, std::move(lines));
+  }
   const std::size_t length = numbers.empty() ? 0 : numbers[0];
   return remember(recipe, split(text.substr(length), text.substr(0, length)));
 }
