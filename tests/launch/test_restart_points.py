@@ -156,6 +156,41 @@ def test_it_goes_on_inside_an_each(local):
     assert local.resume().stdout == f"{sum(k * k for k in range(30000))}\n"
 
 
+@pytest.mark.parametrize("change", ["arrives", "goes"])
+def test_a_list_of_files_stays_as_it_was(local, change):
+    for number in range(1, 3000):
+        (local.directory / f"{number}.day").touch()
+    local.write('var total = 0\niterate path in glob("*.day") { total += int(split(path, ".")[0]) + slow(0) }\nprint total')
+    local.reach_a_point(after=1)
+    if change == "arrives":
+        (local.directory / "0.day").touch()
+    else:
+        (local.directory / "1.day").unlink()
+    assert local.resume().stdout == f"{sum(range(3000))}\n"
+
+
+@pytest.mark.parametrize("loop", ["for", "each"])
+def test_files_that_were_written_after_the_point_do_not_exist_yet(local, loop):
+    local.write(f"""var u: [0..5000] int border wrap
+{LONG_LOOP}var total = 0
+{loop} shot in 1..4 {{
+  if not exists("shot{{shot}}.npy") {{
+    total += shot
+    write u to "shot{{shot}}.npy"
+  }}
+}}
+print "total", total
+assert hold(total) == 0""")
+    local.reach_a_point()
+    local.kill()
+    (local.directory / "hold").touch()
+    run = local.start("--save-period", 3600)
+    wait_until(lambda: "total 6" in run.stdout, "the later writes")
+    local.tessel.kill_all()
+    (local.directory / "hold").unlink()
+    assert local.start().wait().stdout.endswith("total 6\n") and local.events("resumed")
+
+
 @pytest.mark.parametrize("change", ["input", "parameter", "point", "lines", "copy"])
 def test_it_starts_afresh_and_says_why(local, change):
     local.reach_a_point(after=1)

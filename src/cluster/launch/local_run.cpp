@@ -65,6 +65,8 @@ class LocalHost final : public job::Host {
 
   bool lists_inputs() const override { return !directory_.empty() && !caller_; }
 
+  job::Inputs known_inputs() override { return points_ ? points_->inputs() : job::Inputs(); }
+
   void read_input(const job::Input& input) override try {
     if (points_) node::tell(channel_, says::Read{{input}});
     Ledger::find(directory_).inputs().add(input);
@@ -312,7 +314,7 @@ class LocalRun {
         [&](const says::Drafting& drafting) { outputs_.note_folder(drafting.folder); },
         [&](const says::Wrote& wrote) {
           if (writer_.has_lost_directory()) return end({ExitStatus::try_later, kRemoved});
-          if (points_) points_->remove_unusable();
+          if (points_) points_->prepare_for_write();
           workers_->answer(index, encoding::encode(outputs_.publish(wrote.writes)));
         },
         [&](const says::Reached& reached) {

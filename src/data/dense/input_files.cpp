@@ -57,6 +57,8 @@ void InputFiles::start(job::Inputs saved, Libraries libraries) {
   libraries_ = std::move(libraries);
   if (!host_.saves()) {
     if (!host_.lists_inputs() || team_.rank() != 0) return;
+    inputs_ = host_.known_inputs();
+    std::erase_if(inputs_, [](const auto& entry) { return entry.second.kind != Kind::listing; });
     for (const auto& [name, path] : libraries_)
       if (const std::uint64_t hash = files::hash_of(path))
         host_.read_input({.kind = Kind::library, .path = path, .called = name, .hash = hash});

@@ -7,12 +7,11 @@
 #include "cluster/checkpoint/gathering.h"
 #include "cluster/launch/identity.h"
 #include "cluster/launch/restart/tiles.h"
-#include "cluster/node/input_list.h"
 
 namespace tessel::launch {
 namespace {
 
-constexpr char kRecord[] = "point", kLines[] = "lines";
+constexpr char kRecord[] = "point", kLines[] = "lines", kListings[] = "inputs";
 /// However short the period, a job computes for so many times as long as a point took.
 constexpr int kLeastWorkPerPoint = 10;
 
@@ -64,6 +63,10 @@ RestartPoints::RestartPoints(const Request& request, const job::Job& job, LocalO
   due_ = Clock::now() + period_;
 }
 
+node::InputList RestartPoints::later_listings() const {
+  return node::InputList(std::make_shared<OwnFolder>(folder()));
+}
+
 std::optional<RestartPoint> RestartPoints::read() const {
   const std::optional<OwnFolder> found = job_folder_->find_folder(kFolder);
   const std::optional<std::string> bytes = found ? found->read(kRecord) : std::nullopt;
@@ -99,6 +102,7 @@ std::string RestartPoints::verify(const RestartPoint& point) const {
 
 void RestartPoints::resume() {
   inputs_ = latest_.inputs;
+  inputs_.merge(later_listings().read());
   for (const auto& [name, input] : inputs_) node::InputList(job_folder_).add(input);
   last_line_ = latest_.last_line;
   written_bytes_ = latest_.line_bytes;
@@ -110,6 +114,31 @@ void RestartPoints::resume() {
     const files::Stage stage = files::Stage::make(file);
     outputs_.note_folder(directory_of(stage.target()));
     link_or_copy(folder(), stage.folder(), name);
+  }
+}
+
+void RestartPoints::note_input(const job::Input& input) {
+  const bool may_follow_a_point = latest_.id.iteration > 0 || next_;
+  if (inputs_.emplace(input.name(), input).second && input.kind == job::Input::Kind::listing &&
+      may_follow_a_point)
+    unwritten_listings_.push_back(input.name());
+}
+
+void RestartPoints::prepare_for_write() {
+  remove_unusable();
+  if (unwritten_listings_.empty()) return;
+  try {
+    const node::InputList list = later_listings();
+    const bool is_new = !folder().has(kListings);
+    for (const std::string& name : std::exchange(unwritten_listings_, {}))
+      if (!list.add(inputs_.at(name))) throw WorldError("cannot write " + folder().path(kListings));
+    list.sync();
+    if (is_new) folder().sync();
+  } catch (const WorldError& error) {
+    folder().remove(kRecord);
+    latest_ = {};
+    if (!next_) return give_up_for_now(error.what());
+    next_->error = error.what();
   }
 }
 
@@ -212,6 +241,7 @@ void RestartPoints::give_up_for_now(const std::string& error) {
 
 void RestartPoints::remove_the_rest() const {
   std::set<std::string> needed{kRecord, kLines};
+  if (latest_.id.iteration > 0) needed.insert(kListings);
   for (int rank = 0; rank < latest_.processes; ++rank)
     needed.insert(copy_of(latest_, rank, job_.tiles).file_name());
   const OwnFolder own = folder();

@@ -5,6 +5,7 @@
 //   point      the record of the latest, which is replaced once all that it names is synced
 //   *.copy     each worker's tiles (tiles.h)
 //   lines      the printed lines
+//   inputs     what `glob` and `exists` have seen since, if a file was then written
 //   N-*        a second name, or else a copy, of each staged file that is still needed
 #pragma once
 
@@ -13,6 +14,7 @@
 #include "base/hash.h"
 #include "cluster/launch/local_outputs.h"
 #include "cluster/launch/restart/board.h"
+#include "cluster/node/input_list.h"
 
 namespace tessel::launch {
 
@@ -53,7 +55,11 @@ class RestartPoints {
   std::int64_t last_line() const { return last_line_; }
 
   void note_line(const node::says::Line& line);
-  void note_input(const job::Input& input) { inputs_.emplace(input.name(), input); }
+  void note_input(const job::Input& input);
+  const job::Inputs& inputs() const { return inputs_; }
+  /// Comes before a file is published. That outlasts a kill, so a resumed run must not look again
+  /// at a folder that this one has looked at: it would find the file too early.
+  void prepare_for_write();
 
   bool is_due() const { return Clock::now() >= due_; }
   /// Asks the workers for a point. False if there is to be none, as when they have ended no
@@ -67,9 +73,6 @@ class RestartPoints {
   bool hear(int rank, const node::says::Stored& stored);
 
   void remove();
-  void remove_unusable() {
-    if (has_unusable_) remove();
-  }
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -81,6 +84,7 @@ class RestartPoints {
   };
 
   OwnFolder folder() const { return job_folder_->make_folder(kFolder); }
+  node::InputList later_listings() const;
   std::optional<RestartPoint> read() const;
   /// Returns its lines. Throws a UserError that says why it cannot be used.
   std::string verify(const RestartPoint& point) const;
@@ -90,6 +94,9 @@ class RestartPoints {
   void record(RestartPoint point);
   void give_up_for_now(const std::string& error);
   void remove_the_rest() const;
+  void remove_unusable() {
+    if (has_unusable_) remove();
+  }
 
   node::JobFolder job_folder_;
   const job::Job& job_;
@@ -102,6 +109,7 @@ class RestartPoints {
   RestartPoint latest_;
   checkpoint::Epoch epoch_;  // Of the workers' files.
   job::Inputs inputs_;
+  std::vector<std::string> unwritten_listings_;  // Their names.
   std::string earlier_lines_, unwritten_lines_;
   std::int64_t last_line_ = -1, written_bytes_ = 0;
   Hasher hash_of_lines_;
