@@ -73,5 +73,5 @@ A worker stores its step's number in shared memory, and its node looks once a se
 ## Long runs
 `bench/failures/hour.py` on `rays` with 3 million nonzeros, on two busy cores, ran for 35 minutes under 34 faults. It gave the undisturbed bytes, at 97% of the speed of a calm run beside it.
 
-Of the fresh schedules that followed, seed 420517448 failed. The news of an input was dropped on its way to the client while the coordinator was frozen, and later lines got through before either end knew of the break.
+Of 1,460,000 fresh schedules on three successive builds, only seed 420517448 failed. The last 120,000 came after its fix. The news of an input was dropped on its way to the client while the coordinator was frozen, and later lines got through before either end knew of the break.
 The real mesh should report such a break first, but nothing in the protocol said that it must. Lines now carry the count of inputs that were told, and a client that has heard fewer attaches again.
