@@ -65,6 +65,7 @@ Nothing here was aimed at those reductions.
 - The first report of vectors named loops that were fine. GCC had merged identical kernels, and reported on one.
 - Gathers by scalar loads (`-mtune-ctrl=^use_gather`) gained on one look-up, lost on two, and did nothing for the particles.
 - The interior first simplified a step's inputs too, and the loops along lines took those into the other body: a wrong sum. Seed 9 of `tests/random/test_interiors.py` found it before it landed.
+- Copying stores into versions [lost a scan's result](bugs/scan_lost_in_one_version.md).
 
 ## What is left
 - A sweep that stores, or a whole reduction, still shares no pass with reductions along dimensions, and those along rows and columns share only the cache.
