@@ -10,10 +10,11 @@ In IPython or Jupyter, `%load_ext tessel` gives the `%%tessel` cell magic. See d
 """
 from .command import executable
 from .errors import Error, InternalError, Mistake, TryLater
+from .exporting import Checkpoint, export
 from .resident import Job, operator
 from .running import Result, check, explain, run
 
-__all__ = ["Error", "InternalError", "Job", "Mistake", "Result", "TryLater", "check", "executable", "explain", "operator", "run"]
+__all__ = ["Checkpoint", "Error", "InternalError", "Job", "Mistake", "Result", "TryLater", "check", "executable", "explain", "export", "operator", "run"]
 
 
 def load_ipython_extension(shell):

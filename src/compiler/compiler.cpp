@@ -11,8 +11,8 @@
 namespace tessel::compiler {
 namespace {
 
-Compiled compile(ir::Program program, bool fuse) {
-  passes::optimise(program, fuse);
+Compiled compile(ir::Program program, bool fuse, const passes::Observer& observer = {}) {
+  passes::optimise(program, fuse, observer);
   auto [plan, source] = emit::generate(program);
   std::vector<Compiled> bodies;
   for (const ir::Program& body : program.bodies) {
@@ -44,6 +44,17 @@ std::string dump_ir(ir::Program program, bool fuse) {
 
 Compiled compile(const tree::Program& checked, Options options) {
   return compile(lower::lower(checked, options.formats, options.sizes), options.fuse);
+}
+
+Exporter build_exporter(const tree::Program& checked, const Options& options) {
+  ir::IntactArrays intact;
+  Compiled job = compile(lower::lower(checked, options.formats, options.sizes), options.fuse,
+                         [&](std::string_view, const ir::Program& now) { intact.observe(now); });
+  Exporter exporter{std::move(job.plan)};
+  auto [plan, source] = emit::generate_epilogues(job.program, intact, exporter.epilogues);
+  exporter.executable =
+      build({std::move(job.program), std::move(plan), std::move(source)}, Processors::this_machine);
+  return exporter;
 }
 
 std::string dump_ir(const tree::Program& checked, Options options) {

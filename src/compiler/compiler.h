@@ -40,6 +40,14 @@ job::Executable compile_and_build(const tree::Program& program, Options options,
 /// Compiles the kernels for this machine, and gives the C++ compiler's list of vectorised loops.
 std::string remarks_on_vectors(const emit::KernelSource& source);
 
+/// What reads a job's checkpoints.
+struct Exporter {
+  plan::Plan jobs_plan;  // As the job must have had it.
+  job::Executable executable;
+  plan::Epilogues epilogues;
+};
+Exporter build_exporter(const tree::Program& program, const Options& options);
+
 /// `brief` leaves out the compiler's own arrays, the passes inside a sparse query, and the version
 /// of each query that visits the zeros too.
 enum class Detail { brief, all };

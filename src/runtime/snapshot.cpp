@@ -391,6 +391,60 @@ void restore_names(Worker& worker, const Control& control) {
     worker.stack.push_back({plan::StepId(caller.call), caller.slots, instances_of(caller.arrays)});
 }
 
+enum class Aim { resume, read };
+
+UnreadInputs restore(Worker& worker, std::span<const job::SavedImage> images, Aim aim) {
+  TESSEL_CHECK(std::ssize(images) == worker.team.own_tiles().size(), "a tile's image is missing");
+  const auto from_tile_0 = [&](Key key) {
+    const auto image = std::ranges::find(images, TileId(0), &job::SavedImage::tile);
+    return collectives::broadcast(worker.team, Rank(0),
+                                  image == images.end() ? Bytes() : read_piece(*image, key));
+  };
+  const auto control = decode<Control>(from_tile_0(kControlKey));
+  if (control.terms != worker.job.terms) {
+    throw files::Changed(
+        "the checkpoint on the job's machines is of another program, or of other parameters or "
+        "directories. Start afresh with another --job");
+  }
+  worker.progress = control.progress.value;
+  const job::SavedImage& first = *std::ranges::min_element(images, {}, &job::SavedImage::tile);
+  auto [inputs, read] =
+      first.tile == 0 ? decode<SavedInputs>(read_piece(first, kInputsKey)) : SavedInputs();
+  if (aim == Aim::resume) {
+    start_files(worker, std::move(inputs));
+    restore_writes(worker, std::move(read), pages_of_writes(first));
+  } else {
+    worker.inputs.start(std::move(inputs), {});
+  }
+  const Bytes frame = from_tile_0(kFrameKey);
+  TESSEL_CHECK(frame.size() == worker.frame.bytes().size(), "a checkpoint is of another program");
+  std::ranges::copy(frame, worker.frame.bytes().begin());
+
+  for (const job::SavedImage& image : images) {
+    const auto header = decode<Header>(read_piece(image, kHeaderKey));
+    TESSEL_CHECK(header.iterations == worker.progress.iterations,
+                 "tiles were saved at different iterations");
+    worker.traps.note(header.trap.value);
+  }
+  worker.traps.check_now();
+
+  restore_layouts(worker.instances.registry(),
+                  decode<std::vector<SavedLayout>>(from_tile_0(kLayoutsKey)),
+                  decode<SavedTenures>(from_tile_0(kTenuresKey)));
+  restore_names(worker, control);
+  if (aim == Aim::resume) worker.loops.restore(images);
+  UnreadInputs unread;
+  for (const SavedInstance& saved : control.instances) {
+    if (aim == Aim::read && saved.file)
+      unread[worker.instances.all().at(saved.serial)] = *saved.file;
+    else
+      ValueLoader(worker, images, saved).load();
+  }
+  const SavedArrays arrays = predictable_arrays(worker, control.instances);
+  for (const job::SavedImage& image : images) add_predictions(image, arrays);
+  return unread;
+}
+
 }  // namespace
 
 job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
@@ -423,44 +477,11 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
 }
 
 void restore(Worker& worker, std::span<const job::SavedImage> images) {
-  TESSEL_CHECK(std::ssize(images) == worker.team.own_tiles().size(), "a tile's image is missing");
-  const auto from_tile_0 = [&](Key key) {
-    const auto image = std::ranges::find(images, TileId(0), &job::SavedImage::tile);
-    return collectives::broadcast(worker.team, Rank(0),
-                                  image == images.end() ? Bytes() : read_piece(*image, key));
-  };
-  const auto control = decode<Control>(from_tile_0(kControlKey));
-  if (control.terms != worker.job.terms) {
-    throw files::Changed(
-        "the checkpoint on the job's machines is of another program, or of other parameters or "
-        "directories. Start afresh with another --job");
-  }
-  worker.progress = control.progress.value;
-  const job::SavedImage& first = *std::ranges::min_element(images, {}, &job::SavedImage::tile);
-  auto [inputs, read] =
-      first.tile == 0 ? decode<SavedInputs>(read_piece(first, kInputsKey)) : SavedInputs();
-  start_files(worker, std::move(inputs));
-  restore_writes(worker, std::move(read), pages_of_writes(first));
-  const Bytes frame = from_tile_0(kFrameKey);
-  TESSEL_CHECK(frame.size() == worker.frame.bytes().size(), "a checkpoint is of another program");
-  std::ranges::copy(frame, worker.frame.bytes().begin());
+  restore(worker, images, Aim::resume);
+}
 
-  for (const job::SavedImage& image : images) {
-    const auto header = decode<Header>(read_piece(image, kHeaderKey));
-    TESSEL_CHECK(header.iterations == worker.progress.iterations,
-                 "tiles were saved at different iterations");
-    worker.traps.note(header.trap.value);
-  }
-  worker.traps.check_now();
-
-  restore_layouts(worker.instances.registry(),
-                  decode<std::vector<SavedLayout>>(from_tile_0(kLayoutsKey)),
-                  decode<SavedTenures>(from_tile_0(kTenuresKey)));
-  restore_names(worker, control);
-  worker.loops.restore(images);
-  for (const SavedInstance& saved : control.instances) ValueLoader(worker, images, saved).load();
-  const SavedArrays arrays = predictable_arrays(worker, control.instances);
-  for (const job::SavedImage& image : images) add_predictions(image, arrays);
+UnreadInputs restore_for_export(Worker& worker, std::span<const job::SavedImage> images) {
+  return restore(worker, images, Aim::read);
 }
 
 }  // namespace tessel::runtime

@@ -22,4 +22,9 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration);
 /// Collective, on workers that have run no step.
 void restore(Worker& worker, std::span<const job::SavedImage> images);
 
+/// The same, but only as far as the variables go. The arrays that are still as they were read get
+/// no values, and are returned.
+using UnreadInputs = std::map<const Instance*, files::Location>;
+UnreadInputs restore_for_export(Worker& worker, std::span<const job::SavedImage> images);
+
 }  // namespace tessel::runtime

@@ -5,6 +5,7 @@ import shlex
 import signal
 import subprocess
 
+import numpy as np
 import pytest
 from daemons import start_sshd
 from held import JOINING, printed
@@ -52,6 +53,15 @@ def apart(tessel, ssh, tmp_path):
     wrapper = tessel.write(f"#!/bin/sh\nexec {ssh} 127.0.0.1 {remote}\n", "apart")
     wrapper.chmod(0o755)
     return [*ON_ONE_HOST, "--hosts", "a,b", "--ssh", wrapper, "--scratch", "scratch"]
+
+
+def test_hosts_that_share_no_directory_give_their_checkpoint_for_an_export(held, apart):
+    (held.directory / "out").mkdir()
+    held.submit("--simulated", "--hosts", "a,b", "--ssh", apart[apart.index("--ssh") + 1], "--scratch", "out/scratch",
+                "--allow-memory-scratch")  # Each host has its own `out`.
+    held.run_to(60)
+    iteration = int(held.tessel("export", "job", "u", "--output", "now").stdout.split()[1])
+    assert iteration >= 10 and np.load(held.directory / "now/u.npy").tolist() == [iteration] * 100
 
 
 def test_hosts_that_share_no_directory_get_the_keys_and_send_the_outputs(tessel, persistent, apart):

@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "base/hash.h"
 #include "base/sockets.h"
+#include "cluster/checkpoint/frozen_copy.h"
 
 namespace tessel::checkpoint::bulk {
 namespace {
@@ -21,6 +22,11 @@ struct ParcelHeader {
 
 struct FetchRequest {
   std::uint64_t offset = 0, bytes = 0, own_hash = 0;
+};
+
+struct FreezeRequest {
+  CheckpointId checkpoint;
+  std::uint64_t own_hash = 0;
 };
 
 struct FetchAnswer {
@@ -224,6 +230,22 @@ void serve(const FileDescriptor& socket, CopyReader& copy) {
     send_header(socket, FetchAnswer{is_found, hash_bytes(bytes)}, bytes.empty() ? 0 : MSG_MORE);
     send_all(socket, bytes);
   }
+}
+
+std::unique_ptr<CopyReader> fetch_frozen(const DockAddress& dock, const CopyName& copy,
+                                         const CheckpointId& checkpoint) {
+  FileDescriptor socket = make_socket();
+  set_timeout(socket, SO_RCVTIMEO, 120);
+  call(socket, dock, Purpose::fetch_frozen, copy);
+  send_header(socket, FreezeRequest{checkpoint});
+  return std::make_unique<RemoteReader>(std::move(socket));
+}
+
+void serve_frozen(const FileDescriptor& socket, CopyReader& copy) try {
+  if (const auto frozen = freeze(copy, receive_header<FreezeRequest>(socket).checkpoint))
+    serve(socket, *frozen);
+} catch (const std::bad_alloc&) {
+  throw WorldError("there is no memory for a frozen copy");
 }
 
 }  // namespace tessel::checkpoint::bulk

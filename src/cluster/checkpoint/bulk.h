@@ -8,6 +8,7 @@
 //   dock:              Password
 //   then, to deliver:  (ParcelHeader, the encoded Parcel, its bytes)...
 //   or, to fetch:      (FetchRequest, answered by a FetchAnswer and perhaps the bytes)...
+//                      To fetch from a frozen copy, a FreezeRequest comes first.
 #pragma once
 
 #include <array>
@@ -19,7 +20,7 @@
 
 namespace tessel::checkpoint::bulk {
 
-enum class Purpose : std::uint32_t { deliver, fetch };
+enum class Purpose : std::uint32_t { deliver, fetch, fetch_frozen };
 
 using Password = std::array<char, 32>;
 
@@ -76,5 +77,11 @@ Delivery receive(const FileDescriptor& socket, ReceiveWindow& window);
 std::unique_ptr<CopyReader> fetch_from(const DockAddress& dock, const CopyName& copy);
 /// Answers requests until the connection fails.
 [[noreturn]] void serve(const FileDescriptor& socket, CopyReader& copy);
+
+/// The same for one checkpoint, which the dock first freezes (frozen_copy.h). That takes about as
+/// long as a save, and the caller may then be as slow as it likes.
+std::unique_ptr<CopyReader> fetch_frozen(const DockAddress& dock, const CopyName& copy,
+                                         const CheckpointId& checkpoint);
+void serve_frozen(const FileDescriptor& socket, CopyReader& copy);
 
 }  // namespace tessel::checkpoint::bulk

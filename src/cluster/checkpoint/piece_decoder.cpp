@@ -1,5 +1,7 @@
 #include "cluster/checkpoint/piece_decoder.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -45,6 +47,27 @@ void PieceDecoder::unpack(std::span<std::byte> into) {
   const bool fits = is_tail ? packed_.size() == into.size() : packing::unpack(packed_, into);
   TESSEL_CHECK(fits, "a verified piece cannot be unpacked");
   if (is_tail) std::ranges::copy(packed_, into.begin());
+}
+
+std::vector<std::vector<Part>> by_piece(std::span<const Part> parts) {
+  std::vector<std::vector<Part>> pieces;
+  for (auto first = parts.begin(), end = first; first != parts.end(); first = end) {
+    end = std::ranges::find(first + 1, parts.end(), 0u, &Part::index);
+    pieces.emplace_back(first, end);
+  }
+  return pieces;
+}
+
+job::SavedImage::Piece saved_piece(std::shared_ptr<CopyReader> copy,
+                                   const std::vector<Part>& parts) {
+  const auto read_part = [copy = std::move(copy)](const Part& part, std::span<std::byte> into) {
+    if (!copy->read_part(part, into))
+      throw WorldError(fmt::format("this machine's copy of tile {} cannot be read", part.tile));
+  };
+  const auto open = [=] {
+    return std::bind_front(&PieceDecoder::read, std::make_shared<PieceDecoder>(parts, read_part));
+  };
+  return {parts.front().key, parts.front().unpacked_bytes, open};
 }
 
 }  // namespace tessel::checkpoint

@@ -4,7 +4,7 @@
 #include <functional>
 #include <memory>
 
-#include "cluster/checkpoint/manifest.h"
+#include "cluster/checkpoint/copy.h"
 #include "cluster/checkpoint/packing.h"
 
 namespace tessel::checkpoint {
@@ -35,5 +35,12 @@ class PieceDecoder {
   std::array<std::byte, packing::kBlockBytes> block_;
   std::span<std::byte> unread_;  // In `block_`.
 };
+
+/// The parts of each piece.
+std::vector<std::vector<Part>> by_piece(std::span<const Part> parts);
+
+/// Reading it throws a WorldError if the copy no longer has those parts intact.
+job::SavedImage::Piece saved_piece(std::shared_ptr<CopyReader> copy,
+                                   const std::vector<Part>& parts);
 
 }  // namespace tessel::checkpoint

@@ -206,21 +206,13 @@ std::vector<job::SavedImage> Stager::load(std::shared_ptr<CopyReader> copy,
                                           const CheckpointId& checkpoint, TileRun tiles) {
   const std::optional<Manifest> manifest = copy->manifest(checkpoint);
   if (!manifest) throw WorldError("this machine's copy of the checkpoint cannot be read");
-  const auto read_part = [copy](const Part& part, std::span<std::byte> into) {
-    if (!copy->read_part(part, into))
-      throw WorldError(fmt::format("this machine's copy of tile {} cannot be read", part.tile));
-  };
   std::vector<job::SavedImage> images;
   for (int tile = tiles.begin; tile < tiles.end; ++tile) images.push_back({TileId(tile)});
   const std::span<const Part> all = manifest->parts_of(tiles);
-  for (auto first = all.begin(), end = first; first != all.end(); first = end) {
-    end = std::ranges::find(first + 1, all.end(), 0u, &Part::index);
-    const std::vector<Part> parts(first, end);
-    const auto open = [=] {
-      return std::bind_front(&PieceDecoder::read, std::make_shared<PieceDecoder>(parts, read_part));
-    };
-    images[first->tile - tiles.begin].pieces.push_back({first->key, first->unpacked_bytes, open});
-    known_[{first->tile, first->key}] = {0, first->unpacked_bytes, as_kept(parts), open};
+  for (const std::vector<Part>& parts : by_piece(all)) {
+    const int tile = parts.front().tile;
+    const auto& piece = images[tile - tiles.begin].pieces.emplace_back(saved_piece(copy, parts));
+    known_[{tile, piece.key}] = {0, piece.bytes, as_kept(parts), piece.open};
   }
   parcel_ = {{epoch_, checkpoint.iteration},
              tiles.end - tiles.begin,

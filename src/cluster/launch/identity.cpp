@@ -16,8 +16,7 @@ namespace {
 std::string hexadecimal(std::uint64_t hash) { return fmt::format("{:016x}", hash); }
 
 /// However the paths of its sources were spelt.
-std::uint64_t hash_of_plan(const std::string& bytes) {
-  plan::Plan plan = plan::decode(bytes);
+std::uint64_t hash_of_plan(plan::Plan plan) {
   for (SourceFile& source : plan.sources) source.name.clear();
   return hash_text(plan::encode(plan));
 }
@@ -127,6 +126,9 @@ Json describe(const Request& request) {
   Json sources = Json::object();
   for (std::size_t i = 0; i < request.sources.size(); ++i)
     sources[request.name_of_source(i)] = request.sources[i].name;
+  plan::Plan plan = plan::decode(job.executable.plan);
+  std::vector<std::string> libraries;
+  for (const plan::Extern& function : plan.externs) libraries.push_back(function.library);
   std::error_code if_removed;
   // Read back, so that text which is not UTF-8 compares equal to its stored form.
   return Json::parse(to_line({{"format", kStoredFormat},
@@ -137,7 +139,8 @@ Json describe(const Request& request) {
                               {"fusion", request.fuses},
                               {"flush_subnormals", request.flushes_subnormals},
                               {"program_hash", hexadecimal(request.program_hash)},
-                              {"plan_hash", hexadecimal(hash_of_plan(job.executable.plan))},
+                              {"plan_hash", hexadecimal(hash_of_plan(std::move(plan)))},
+                              {"libraries", libraries},
                               {"read_whole", request.read_whole},
                               {"start_sparse", request.start_sparse},
                               {"have_vast_side", request.have_vast_side},
@@ -165,9 +168,18 @@ Json describe(const Request& request) {
                               {"bindings", job.bindings}}));
 }
 
+bool is_plan_of(const Json& description, plan::Plan plan) {
+  for (std::size_t i = 0; plan::Extern & function : plan.externs)
+    function.library = description.at("libraries").at(i++);
+  return description.at("plan_hash") == hexadecimal(hash_of_plan(std::move(plan)));
+}
+
 std::uint64_t fixed_terms_hash(const Request& request) {
+  return fixed_terms_hash(describe(request));
+}
+
+std::uint64_t fixed_terms_hash(const Json& description) {
   constexpr Term kProgram[] = {{"program_hash"}, {"plan_hash"}, {"parameters"}};
-  const Json description = describe(request);
   return hash_of(kFixedTerms, description, hash_of(kProgram, description, 0));
 }
 

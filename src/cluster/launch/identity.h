@@ -10,6 +10,10 @@
 
 #include "cluster/launch/events.h"
 
+namespace tessel::plan {
+struct Plan;
+}
+
 namespace tessel::launch {
 
 /// The contents of job.json.
@@ -17,8 +21,12 @@ Json describe(const Request& request);
 
 /// Of the fixed terms. Every checkpoint holds it.
 std::uint64_t fixed_terms_hash(const Request& request);
+std::uint64_t fixed_terms_hash(const Json& description);
 /// Of the settings too. A keeper follows no coordinator that has another.
 std::uint64_t terms_hash(const Request& request);
+
+/// Wherever it was compiled, and so whatever the paths of its libraries.
+bool is_plan_of(const Json& description, plan::Plan plan);
 
 /// What a command does with the job that it finds.
 enum class Approach { attach, resume, rerun };

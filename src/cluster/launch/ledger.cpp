@@ -7,6 +7,7 @@
 
 #include <sstream>
 
+#include "base/hash.h"
 #include "base/stored_format.h"
 #include "cluster/net/keys.h"
 
@@ -161,6 +162,20 @@ void Ledger::keep_sources(const Request& request) const {
   }
   for (const std::string& name : stale) sources.remove(name);
   folder_->replace("program.tsl", request.sources.front().text, Durability::cached);
+}
+
+std::vector<SourceFile> Ledger::kept_sources(const Json& description) const {
+  const std::optional<OwnFolder> folder = folder_->find_folder(kSources);
+  std::vector<SourceFile> sources;
+  std::uint64_t hash = 0;
+  for (const auto& [name, origin] : description.at("sources").items()) {
+    sources.push_back({origin, folder ? folder->read(name).value_or("") : ""});
+    hash = hash_text(sources.back().text, hash);
+  }
+  if (description.at("program_hash") != fmt::format("{:016x}", hash))
+    throw Refusal(fmt::format("the files in {} are not those that the job ran. Put them back",
+                              folder_->path(kSources)));
+  return sources;
 }
 
 void Ledger::describe(const Json& description) const {

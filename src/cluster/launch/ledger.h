@@ -93,6 +93,8 @@ class Ledger {
   void describe(const Json& description) const;
   /// Under the names that `describe` gives them in identity.h.
   void keep_sources(const Request& request) const;
+  /// Under the names that they had. Throws a Refusal unless they are as the job kept them.
+  std::vector<SourceFile> kept_sources(const Json& description) const;
   /// Makes the directory, the sources and the keys survive a power cut. No checkpoint may be saved
   /// before.
   void sync() const;

@@ -193,8 +193,9 @@ bool keeps_points(const Request& request) {
 
 class LocalRun {
  public:
-  LocalRun(const Request& request, LedgerWriter& writer, Display& display)
+  LocalRun(const Request& request, Work work, LedgerWriter& writer, Display& display)
       : job_(named(request.job)),
+        work_(std::move(work)),
         caller_(request.caller),
         directory_(request.job_directory),
         writer_(writer),
@@ -263,7 +264,7 @@ class LocalRun {
     LocalHost host(start, caller.get(), directory_, job_, points_.get(),
                    activities_.all()[start.index].whereabouts);
     try {
-      runtime::run(job_, endpoint, host);
+      (work_ ? work_ : Work(runtime::run))(job_, endpoint, host);
       activities_.note_end(start.index);
     } catch (const UserError& error) {
       if (start.index != 0) host.report(error, endpoint);
@@ -365,6 +366,7 @@ class LocalRun {
       return end({ExitStatus::bug,
                   failure_ + "\nThis is a bug in Tessel, or in an `extern fn` of the program."});
     }
+    if (work_) return end({ExitStatus::try_later, failure_});
     end({ExitStatus::try_later,
          failure_ + (caller_.pid ? "\nA resident job is not saved, so start another."
                                  : "\nNothing was saved, " + way_on())});
@@ -400,6 +402,7 @@ class LocalRun {
   }
 
   const job::Job job_;
+  const Work work_;  // Empty if the workers run a program.
   const CallerAddress& caller_;
   const std::filesystem::path& directory_;
   LedgerWriter& writer_;
@@ -423,17 +426,25 @@ class LocalRun {
   int idle_seconds_ = 0;  // Since the last line.
 };
 
-}  // namespace
-
-Outcome run_locally(const Request& request, FileDescriptor door) {
+Outcome run_workers(const Request& request, const Work& work, FileDescriptor door) {
   // A job that has a log needs no terminal.
   if (request.job_folder) std::signal(SIGHUP, SIG_IGN);
   LedgerWriter writer(request);
   door.close();
   Display display(request);
-  const Outcome outcome = LocalRun(request, writer, display).run();
+  const Outcome outcome = LocalRun(request, work, writer, display).run();
   for (const Json& event : writer.end(outcome)) display.event(event);
   return outcome;
+}
+
+}  // namespace
+
+Outcome run_locally(const Request& request, FileDescriptor door) {
+  return run_workers(request, nullptr, std::move(door));
+}
+
+Outcome run_locally(const Request& request, const Work& work) {
+  return run_workers(request, work, {});
 }
 
 }  // namespace tessel::launch

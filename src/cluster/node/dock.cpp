@@ -57,9 +57,13 @@ void Dock::admit(const checkpoint::bulk::Hello& hello, FileDescriptor socket) {
   ::fcntl(socket.get(), F_SETFL, 0);  // The loop has made it non-blocking.
   if (hello.purpose == checkpoint::bulk::Purpose::deliver)
     return on_delivery_(hello.copy, std::move(socket));
-  std::thread([socket = std::move(socket), file = store_ / hello.copy.file_name()] {
+  std::thread([socket = std::move(socket), hello, file = store_ / hello.copy.file_name()] {
     try {
-      checkpoint::bulk::serve(socket, *checkpoint::read_copy(file));
+      const auto copy = checkpoint::read_copy(file);
+      if (hello.purpose == checkpoint::bulk::Purpose::fetch_frozen)
+        checkpoint::bulk::serve_frozen(socket, *copy);
+      else
+        checkpoint::bulk::serve(socket, *copy);
     } catch (const WorldError&) {
       // The worker has what it came for, or will say that it has not.
     }

@@ -210,6 +210,7 @@ class Node {
   void hear(const protocol::Peer& from, protocol::Message message) {
     if (status_) return;
     if (std::holds_alternative<protocol::StatusRequest>(message)) return tell_status(from);
+    if (std::holds_alternative<protocol::StoreRequest>(message)) return list_store(from);
     if (const auto* ping = std::get_if<protocol::Ping>(&message);
         ping && ping->answer && ping->sent_ns) {
       const protocol::RoundTrip trip{now_ns() - ping->sent_ns};
@@ -231,6 +232,22 @@ class Node {
     };
     askers_[asker] = loop_.after(1s, answer);
     heed_directory(answer);
+  }
+
+  /// From the disk, as anybody else would read it, and on a thread that the job never waits for.
+  void list_store(const protocol::Peer& asker) {
+    if (!lister_) lister_.emplace(loop_);
+    lister_->run(
+        [this, asker, path = store_.directory(), dock = dock_.contact()]() -> net::Callback {
+          protocol::StoreListing listing{dock};
+          try {
+            const checkpoint::Store store(path);
+            listing = {dock, store.hard_state().record, store.holdings()};
+          } catch (const std::runtime_error&) {
+            // Every tile has another copy.
+          }
+          return [this, asker, listing] { mesh_.send(asker, listing); };
+        });
   }
 
   void follow_restart(int restarts) {
@@ -368,6 +385,7 @@ class Node {
   Crew crew_;
   Dock dock_;
   protocol::Machine machine_;
+  std::optional<net::BackgroundThread> lister_;
 
   net::BackgroundThread mark_reader_, noter_;
   std::optional<protocol::Unheard> noted_;

@@ -364,12 +364,22 @@ struct Stop {
 struct StatusRequest {
   TESSEL_NO_FIELDS
 };
+/// From `tessel export`. The node answers it, and the protocol never sees either.
+struct StoreRequest {
+  TESSEL_NO_FIELDS
+};
+struct StoreListing {
+  DockAddress dock;
+  std::optional<checkpoint::Record> record;
+  std::vector<checkpoint::Holding> holdings;
+  TESSEL_FIELDS(dock, record, holdings)
+};
 
 using Message =
     std::variant<FindCoordinator, Redirect, SubmitJob, Invitation, Join, Heartbeat, HeartbeatReply,
                  Ping, Prepare, Promise, Order, Locate, Report, Fault, PrintedLines, Finished, Halt,
                  Halted, End, Attach, Attached, Logged, RequestVote, Memory, Event, EndHeard, Stop,
-                 StatusRequest, Status, Underway, Leaving, RoundTrip>;
+                 StatusRequest, Status, Underway, Leaving, RoundTrip, StoreRequest, StoreListing>;
 
 std::string encode(const Message& message);
 /// Nothing if the bytes are not a message.

@@ -2,6 +2,8 @@
 
 #include "compiler/emit/generate.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "compiler/emit/operands.h"
@@ -27,22 +29,86 @@ class PlanWriter {
   }
 
   Generated write() && {
+    write_procedures();
+    return std::move(writer_).finish();
+  }
+
+  Generated write_with_epilogues(const IntactArrays& intact, plan::Epilogues& epilogues) && {
+    write_procedures();
+    const std::uint32_t first_kernel = plan_.kernel_count;
+    Effects effects;
+    for (const Pause& pause : std::exchange(pauses_, {}))
+      epilogues[pause.step] = write_epilogue(pause, intact.at(pause.scope), effects);
+    // Where a checkpoint is read, the program's libraries may be missing.
+    if (!effects.calls_extern) plan_.externs.clear();
+
+    std::set<std::string> used;
+    for (std::uint32_t id = first_kernel; id < plan_.kernel_count; ++id)
+      used.insert(fmt::format("tessel_kernel_{}", id));
+    Generated generated = std::move(writer_).finish();
+    const bool reduces = !effects.states.written.empty();
+    std::erase_if(generated.source.pieces, [&](const KernelSource::Named& piece) {
+      return piece.name.starts_with("tessel_kernel_") ? !used.contains(piece.name) : !reduces;
+    });
+    return generated;
+  }
+
+ private:
+  /// A step at which a checkpoint may find a procedure: an Iteration, or else a Call.
+  struct Pause {
+    StepId step;
+    ProcedureId procedure;
+    ScopeId scope;
+    const Iteration* iteration = nullptr;
+  };
+
+  void write_procedures() {
     describe_program();
     if (program_.boundary) describe_boundary(*program_.boundary);
     write_reducers(writer_);
     write_products(writer_);
     std::map<ProcedureId, StepId> entries;
     for (ProcedureId id : program_.procedures.ids()) {
-      entries[id] = here();
+      entries[procedure_ = id] = here();
       write(program_.procedures[id].body);
     }
     for (const auto& [step, procedure] : calls_)
       action<plan::Call>(step).entry = entries[procedure];
     name_shared_passes();
-    return std::move(writer_).finish();
   }
 
- private:
+  /// Adds its effects to `all`.
+  plan::Epilogue write_epilogue(const Pause& pause, const ArraySet& intact, Effects& all) {
+    plan::Epilogue epilogue{.intact = intact, .entry = here()};
+    for (const auto& [name, variable, components, is_changing] : program_.scopes[pause.scope]) {
+      const Type& type = variable ? writer_.type_of(*variable)
+                                  : program_.arrays[components.front().array].info.element;
+      const auto slot = variable ? std::optional(writer_.slot(*variable)) : std::nullopt;
+      epilogue.variables.push_back({name, type, slot, components, is_changing});
+    }
+    if (pause.procedure != kMain) {
+      epilogue.shared = program_.procedures[kMain].arrays;
+      std::ranges::copy(program_.procedures[pause.procedure].parameters,
+                        std::back_inserter(epilogue.shared));
+    }
+    if (!pause.iteration) return epilogue;
+
+    Block work = pause.iteration->deferred;
+    // The inputs of an update are saved only if its target is live.
+    for (const Statement& update : pause.iteration->rotated)
+      if (std::ranges::includes(intact, writer_.effects.of(update).arrays.written))
+        work.push_back(update);
+    for (const Statement& statement : work) {
+      const Effects effects = writer_.effects.of(statement);
+      epilogue.needed.insert(effects.arrays.read.begin(), effects.arrays.read.end());
+      epilogue.needed.insert(effects.arrays.written.begin(), effects.arrays.written.end());
+      all.merge(effects);
+    }
+    write(work);
+    add(plan::Return{});
+    return epilogue;
+  }
+
   void describe_program() {
     plan_.sources = program_.source.sources;
     plan_.subnormals = program_.source.subnormals;
@@ -150,6 +216,7 @@ class PlanWriter {
   void write(const Call& call) {
     const Procedure& callee = program_.procedures[call.procedure];
     const auto [begin, end] = writer_.slots_of(call.procedure);
+    pauses_.push_back({here(), procedure_, call.scope});
     calls_.emplace_back(
         add(plan::Call{
             {}, begin, end, callee.arrays, callee.parameters, call.arguments, call.result}),
@@ -159,7 +226,7 @@ class PlanWriter {
   void write(const Iteration& iteration) {
     plan::Iteration step{iteration.marks, iteration.live};
     if (iteration.is_last) step.is_last = writer_.slot(*iteration.is_last);
-    add(step);
+    pauses_.push_back({add(step), procedure_, iteration.scope, &iteration});
   }
 
   void write(const Declare& declare) {
@@ -275,6 +342,8 @@ class PlanWriter {
   plan::Plan& plan_;
   EffectAnalysis trusting_;
   Span span_;
+  ProcedureId procedure_;
+  std::vector<Pause> pauses_;
   std::map<Label, std::vector<StepId>> exits_;
   std::vector<std::pair<StepId, ProcedureId>> calls_;
 };
@@ -282,5 +351,10 @@ class PlanWriter {
 }  // namespace
 
 Generated generate(const Program& program) { return PlanWriter(program).write(); }
+
+Generated generate_epilogues(const Program& program, const IntactArrays& intact,
+                             plan::Epilogues& epilogues) {
+  return PlanWriter(program).write_with_epilogues(intact, epilogues);
+}
 
 }  // namespace tessel::emit

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "compiler/ir/intact_arrays.h"
 #include "compiler/ir/program.h"
 #include "compiler/loops/obstacles.h"
 #include "compiler/plan/plan.h"
@@ -37,5 +38,9 @@ struct Generated {
 };
 
 Generated generate(const ir::Program& program);
+
+/// The same plan with the steps of the `epilogues` after it. Only those have kernels.
+Generated generate_epilogues(const ir::Program& program, const ir::IntactArrays& intact,
+                             plan::Epilogues& epilogues);
 
 }  // namespace tessel::emit

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "base/kernel/abi.h"
+#include "compiler/plan/epilogues.h"
 #include "compiler/plan/plan.h"
 #include "front/tree/program.h"
 
@@ -29,6 +30,7 @@ using tree::Op;
 using tree::VariableId;
 using Label = Id<struct LabelTag>;
 using ProcedureId = Id<struct ProcedureTag>;
+using ScopeId = Id<struct ScopeTag>;
 
 /// What is known of a range before the program runs. Those with one number are equal.
 struct Axis {
@@ -253,6 +255,7 @@ struct Call {
   ProcedureId procedure;
   std::vector<ArrayId> arguments;
   std::optional<ArrayId> result;
+  ScopeId scope;
 };
 struct Declare {
   ArrayId array;
@@ -337,6 +340,19 @@ struct Iteration {
   Marks marks = Marks::counted_trip;
   std::optional<VariableId> is_last;
   std::vector<ArrayId> live;
+
+  // The rest is only for its plan::Epilogue, so no analysis looks at it.
+  ScopeId scope;
+  /// What `defer_updates` and `rotate_loops` have moved past it. The first is the older work.
+  Block deferred, rotated;
+};
+
+/// As plan::Named.
+struct Named {
+  std::string name;
+  std::optional<VariableId> variable;
+  std::vector<plan::Component> components;
+  bool is_changing = false;
 };
 
 /// As plan::Members.
@@ -428,8 +444,9 @@ struct Program {
   std::map<Span, std::string> names_as_written;
   /// For each mark, the guards that its bearer needs. Mark 0 needs none.
   std::vector<std::vector<Guard>> guards{{}};
-  std::vector<Program> bodies;       // Of its `each` loops, as they were lowered.
-  std::optional<Boundary> boundary;  // If this is such a body.
+  IdVector<ScopeId, std::vector<Named>> scopes;  // At each Iteration and Call.
+  std::vector<Program> bodies;                   // Of its `each` loops, as they were lowered.
+  std::optional<Boundary> boundary;              // If this is such a body.
 
   std::string quoted_as_written(const Expr& element) const {
     const auto found = names_as_written.find(element.span);

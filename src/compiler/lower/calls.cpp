@@ -51,13 +51,22 @@ std::vector<VariableId> StatementLowering::description_variables(ArrayId id) con
 }
 
 void StatementLowering::lower(const tree::Call& call) {
-  Activation callee;
+  Activation callee{.prefix = source_.functions[call.function].name + "."};
+  // A function works on a copy of a variable that it sees around it, under the same name.
+  std::vector<Named> callers_scope = in_scope_;
+  for (const VariableId parameter : source_.functions[call.function].parameters)
+    for (Named& named : in_scope_)
+      named.is_changing |= facts_.is_assigned(parameter) &&
+                           named.name == current_->prefix + source_.variables[parameter].name;
   if (facts_.is_procedure(call.function))
     call_procedure(call, callee);
   else
     inline_call(call, callee);
+  in_scope_ = std::move(callers_scope);
   if (call.result) bind(*call.result, callee.result);
-  if (call.result_array) current_->arrays[*call.result_array] = callee.result_array.value();
+  if (!call.result_array) return;
+  current_->arrays[*call.result_array] = callee.result_array.value();
+  note_array(*call.result_array);
 }
 
 void StatementLowering::inline_call(const tree::Call& call, Activation& callee) {
@@ -106,7 +115,8 @@ const StatementLowering::Linkage& StatementLowering::linkage_for(tree::FunctionI
     array_slots(linkage.results, source_.arrays[*result]);
 
   builder_.procedure = linkage.procedure;
-  Activation activation{.linkage = &linkage};
+  Activation activation{.linkage = &linkage, .prefix = function.name + "."};
+  std::vector<Named> callers_scope = std::exchange(in_scope_, {});
   Activation* caller = std::exchange(current_, &activation);
   ++builder_.loop_depth;
   Block body = builder_.collect([&] {
@@ -131,13 +141,14 @@ const StatementLowering::Linkage& StatementLowering::linkage_for(tree::FunctionI
   builder_.program.procedures[linkage.procedure].body = std::move(body);
   --builder_.loop_depth;
   current_ = caller;
+  in_scope_ = std::move(callers_scope);
   builder_.procedure = outer;
   return linkage;
 }
 
 void StatementLowering::call_procedure(const tree::Call& call, Activation& callee) {
   const Linkage& linkage = linkage_for(call.function);
-  Call step{linkage.procedure};
+  Call step{.procedure = linkage.procedure, .scope = current_scope()};
   std::vector<Expr> values;
   for (const Expr& argument : call.values) values.push_back(value(argument));
   for (tree::ArrayId argument : call.arrays) {
@@ -162,7 +173,7 @@ void StatementLowering::lower(const tree::Return& result) {
 
   // It ends a trip of each loop that it leaves, as `break` does of one.
   for (const LoopLabels& loop : current_->loops | std::views::reverse)
-    if (loop.marks) builder_.emit(Iteration{*loop.marks});
+    if (loop.marks) emit_iteration(*loop.marks);
 
   std::optional<ArrayId> returned;
   if (result.array && (linkage || current_->result_array)) {

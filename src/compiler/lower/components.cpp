@@ -101,6 +101,8 @@ class Attempt {
     return refused_;
   }
 
+  SplitArrays made;
+
  private:
   void rewrite(Block& block, bool in_loop) {
     for (Stmt& stmt : std::exchange(block, {})) {
@@ -169,6 +171,8 @@ class Attempt {
                                Storage::dense,
                                whole.span});
       split.components.push_back(declare.array);
+      made.components[declare.array] = {split.declaration.array,
+                                        {split.dimension, k, split.range.count}};
       out.push_back({declare, span});
     }
   }
@@ -184,6 +188,7 @@ class Attempt {
       if (std::exchange(split.has_been_whole, true))
         whole.array = program_.arrays.add(tree::Array(program_.arrays[id]));
       program_.arrays[whole.array].storage = Storage::dense;
+      made.copies.insert(whole.array);
       before.push_back({whole, stmt.span});
       std::vector<ArrayId*> names = whole_arrays_of(stmt);
       if (store) names.push_back(&store->array);
@@ -445,7 +450,8 @@ Block& body_of(tree::Program& program, std::size_t number) {
 }
 
 /// Returns whether it split any.
-bool split_in(tree::Program& program, std::size_t number, const std::set<ArrayId>& may_be_sparse) {
+bool split_in(tree::Program& program, std::size_t number, const std::set<ArrayId>& may_be_sparse,
+              SplitArrays& made) {
   std::vector<const tree::DeclareArray*> declared;
   for_each_statement(body_of(program, number), [&](const Stmt& stmt) {
     const auto* declare = std::get_if<tree::DeclareArray>(&stmt.node);
@@ -469,9 +475,11 @@ bool split_in(tree::Program& program, std::size_t number, const std::set<ArrayId
   }
   while (!splits.empty()) {
     tree::Program changed = program;
-    const std::set<ArrayId> refused =
-        Attempt(changed, known, may_be_sparse, splits).run(body_of(changed, number));
+    Attempt attempt(changed, known, may_be_sparse, splits);
+    const std::set<ArrayId> refused = attempt.run(body_of(changed, number));
     if (refused.empty()) {
+      made.components.merge(attempt.made.components);
+      made.copies.merge(attempt.made.copies);
       program = std::move(changed);
       return true;
     }
@@ -482,10 +490,12 @@ bool split_in(tree::Program& program, std::size_t number, const std::set<ArrayId
 
 }  // namespace
 
-void split_into_components(tree::Program& program, const std::set<ArrayId>& may_be_sparse) {
+SplitArrays split_into_components(tree::Program& program, const std::set<ArrayId>& may_be_sparse) {
+  SplitArrays made;
   for (std::size_t number = 0; number <= program.functions.size(); ++number)
-    if (split_in(program, number, may_be_sparse))
-      split_in(program, number, may_be_sparse);  // Again, for matrices.
+    if (split_in(program, number, may_be_sparse, made))
+      split_in(program, number, may_be_sparse, made);  // Again, for matrices.
+  return made;
 }
 
 }  // namespace tessel::lower

@@ -40,6 +40,15 @@ Effects effects_of_all(const Program& program) {
   return all;
 }
 
+bool changes(const Boundary& members, const Named& named) {
+  if (named.variable) {
+    const auto found = members.variables.find(*named.variable);
+    return found != members.variables.end() && found->second != Combine::none;
+  }
+  const auto found = members.arrays.find(named.components.front().array);
+  return found != members.arrays.end() && found->second.changes();
+}
+
 }  // namespace
 
 Boundary StatementLowering::boundary_of(const tree::Members& members) {
@@ -70,8 +79,10 @@ Program StatementLowering::lower_body(const tree::Loop& loop) {
   const Label end = builder_.new_label();
   current_->loops = {{end, end}};
   Block block = builder_.collect([&] {
-    bind(loop.counter->variable, builder_.read(boundary.index));
-    scope(end, [&] { lower(loop.body); });
+    in_own_scope([&] {
+      bind(loop.counter->variable, builder_.read(boundary.index));
+      scope(end, [&] { lower(loop.body); });
+    });
   });
   finish(std::move(block));
 
@@ -107,13 +118,15 @@ void StatementLowering::lower_each(const tree::Loop& loop) {
     program.arrays[id].info.is_queried |= builder_.may_be_sparse.contains(id);
   const Members members{std::uint32_t(program.bodies.size()), range,
                         builder_.new_variable("", Type::boolean()), builder_.loop_depth > 0, tiles};
+  const ScopeId names = current_scope();
+  for (Named& named : program.scopes[names]) named.is_changing |= changes(*body.boundary, named);
   program.bodies.push_back(std::move(body));
 
   const Label after = builder_.new_label();
   const auto trip = [&] {
     builder_.emit(members);
     exit_unless(apply(Op::logical_not, Type::boolean(), {builder_.read(members.done)}), after);
-    builder_.emit(Iteration{Iteration::Marks::counted_trip});
+    builder_.emit(Iteration{.marks = Iteration::Marks::counted_trip, .scope = names});
   };
   scope(after, [&] { builder_.emit(Repeat{builder_.collect(trip)}); });
 }

@@ -22,16 +22,17 @@ ir::Program lower(tree::Program program, const FileFormats& formats, const SizeC
   spread_large_results(program);
   const std::set<tree::ArrayId> may_be_sparse =
       choose_storage(program, formats, sizes).may_be_sparse;
-  split_into_components(program, may_be_sparse);
+  SplitArrays split = split_into_components(program, may_be_sparse);
   gather_siblings(program, may_be_sparse);
   const MeshSteps mesh_steps = renumber_meshes(program, may_be_sparse);
-  return StatementLowering(program, formats, sizes).run(mesh_steps);
+  return StatementLowering(program, formats, sizes, std::move(split)).run(mesh_steps);
 }
 
 StatementLowering::StatementLowering(const tree::Program& source, const FileFormats& formats,
-                                     const SizeChoices& sizes)
+                                     const SizeChoices& sizes, SplitArrays split)
     : source_(source),
       sizes_(sizes),
+      split_(std::move(split)),
       facts_(source),
       storage_(choose_storage(source, formats, sizes)),
       zero_signs_(find_visible_zero_signs(source, formats)),
@@ -184,14 +185,20 @@ void StatementLowering::bind(VariableId source, std::optional<Expr> value) {
   if (is_copy && current_ == &main_ && is_whole_constant(*value))
     propagate_constant(builder_.program.source, variable, *value);
   current_->variables.insert_or_assign(source, is_copy ? *value : builder_.read(variable));
+  if (!is_copy || current_ == &main_)
+    note_variable(source, variable);
+  else if (value->op == Op::variable)
+    note_variable(source, VariableId(value->id));
 }
 
 void StatementLowering::lower(const tree::Block& block) {
-  for (std::size_t next = 0; next < block.size();) {
-    const std::size_t taken = lower_private_loops(block, next);
-    if (taken == 0) lower(block[next]);
-    next += std::max<std::size_t>(taken, 1);
-  }
+  in_own_scope([&] {
+    for (std::size_t next = 0; next < block.size();) {
+      const std::size_t taken = lower_private_loops(block, next);
+      if (taken == 0) lower(block[next]);
+      next += std::max<std::size_t>(taken, 1);
+    }
+  });
 }
 
 void StatementLowering::lower(const tree::Stmt& stmt) {
@@ -219,9 +226,9 @@ void StatementLowering::lower(const tree::Stmt& stmt) {
           return lower(s.otherwise);
         builder_.emit(If{builder_.hold(condition), block(s.then), block(s.otherwise)});
       },
-      [&](const tree::Loop& s) { lower_loop(stmt, s); },
+      [&](const tree::Loop& s) { in_own_scope([&] { lower_loop(stmt, s); }); },
       [&](const tree::Break&) {
-        if (const auto marks = current_->loops.back().marks) builder_.emit(Iteration{*marks});
+        if (const auto marks = current_->loops.back().marks) emit_iteration(*marks);
         exit_unless(boolean(false), current_->loops.back().after);
       },
       [&](const tree::Continue&) { exit_unless(boolean(false), current_->loops.back().next_trip); },
@@ -317,6 +324,7 @@ void StatementLowering::lower(const tree::DeclareArray& declare) {
   declared.border_value = border_value;
   builder_.emit(Declare{id});
   if (declared.starts_sparse) builder_.emit(Clear{id});
+  note_array(declare.array);
 }
 
 void StatementLowering::lower(const tree::Parallel& parallel) {
@@ -391,9 +399,9 @@ void StatementLowering::lower_trips(const tree::Stmt& stmt, const tree::Loop& lo
     lower(loop.prelude);
     if (loop.condition) exit_unless(value(*loop.condition), labels.after);
     if (labels.marks == Iteration::Marks::outer_trip)
-      builder_.emit(Iteration{Iteration::Marks::outer_trip_start});
+      emit_iteration(Iteration::Marks::outer_trip_start);
     scope(labels.next_trip, [&] { lower(loop.body); });
-    if (labels.marks) builder_.emit(Iteration{*labels.marks, is_last});
+    if (labels.marks) emit_iteration(*labels.marks, is_last);
   };
 
   const CountedLoop outer_counted = counted_loop_;

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "compiler/lower/components.h"
 #include "compiler/lower/meshes.h"
 #include "compiler/lower/program_facts.h"
 #include "compiler/lower/storage.h"
@@ -14,7 +15,7 @@ namespace tessel::lower {
 class StatementLowering {
  public:
   StatementLowering(const tree::Program& source, const FileFormats& formats,
-                    const SizeChoices& sizes);
+                    const SizeChoices& sizes, SplitArrays split);
   Program run(const MeshSteps& mesh_steps) &&;
 
  private:
@@ -44,6 +45,7 @@ class StatementLowering {
     Label after;                              // If it is inlined.
     std::optional<Expr> result;
     std::optional<ArrayId> result_array;
+    std::string prefix;  // Of its variables' names.
   };
 
   // statements.cpp
@@ -83,6 +85,14 @@ class StatementLowering {
   std::optional<std::int64_t> count_written_out(const tree::Loop& loop);
   void write_out(const tree::Loop& loop);
 
+  // scopes.cpp
+  void note_variable(VariableId source, VariableId variable);
+  void note_array(tree::ArrayId source);
+  /// What `build` declares is out of scope afterwards.
+  void in_own_scope(const std::function<void()>& build);
+  ScopeId current_scope();
+  void emit_iteration(Iteration::Marks marks, std::optional<VariableId> is_last = {});
+
   // each.cpp
   void lower_each(const tree::Loop& loop);
   Program lower_body(const tree::Loop& loop);
@@ -107,6 +117,8 @@ class StatementLowering {
 
   const tree::Program& source_;
   const SizeChoices& sizes_;
+  SplitArrays split_;
+  std::vector<Named> in_scope_;
   ProgramFacts facts_;
   StorageChoices storage_;
   ZeroSigns zero_signs_;

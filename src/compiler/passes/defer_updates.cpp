@@ -234,18 +234,31 @@ class Deferral {
     return {branch(uses_due_, std::move(block))};
   }
 
+  /// Does what is due at that place in the body.
+  Statement catch_up(std::size_t place) {
+    Sweep sweep{.region = sweep_.region, .skews = {{update_.ahead}}, .tasks = late_tasks_at(place)};
+    Block work{{std::move(sweep), span_}};
+    if (round_) work.push_back({late_round_, span_, "the loop is left"});
+    append(work, late_uses());
+    return branch(due_, std::move(work));
+  }
+
+  /// For an epilogue, in which the program's names for the results may still be in scope.
+  Statement catch_up_with_results(std::size_t place) {
+    Statement all = catch_up(place);
+    for (const VariableId result : late_results_)
+      all.as<If>()->then.push_back(assign(result, read(kept_for_uses_.at(result))));
+    return all;
+  }
+
   void catch_up_before_exits(Block& block, std::size_t place, std::set<Label> inside = {}) {
     for (std::size_t i = 0; i < block.size(); ++i) {
       if (const auto* scope = block[i].as<Scope>()) inside.insert(scope->label);
       for (Block* inner : blocks_of(block[i])) catch_up_before_exits(*inner, place, inside);
+      if (auto* iteration = block[i].as<Iteration>())
+        iteration->deferred.push_back(catch_up_with_results(place));
       const auto* exit = block[i].as<Exit>();
-      if (!exit || inside.contains(exit->label)) continue;
-      Sweep sweep{
-          .region = sweep_.region, .skews = {{update_.ahead}}, .tasks = late_tasks_at(place)};
-      Block work{{std::move(sweep), span_}};
-      if (round_) work.push_back({late_round_, span_, "the loop is left"});
-      append(work, late_uses());
-      block.insert(block.begin() + i++, branch(due_, std::move(work)));
+      if (exit && !inside.contains(exit->label)) block.insert(block.begin() + i++, catch_up(place));
     }
   }
 

@@ -72,6 +72,8 @@ class Rotation {
       if (Block* leave = only_exits(test) ? &test.as<If>()->otherwise : nullptr)
         if (liveness.at_exit(leave->front().as<Exit>()->label).contains(array))
           leave->insert(leave->begin(), moved);
+    for (Statement& later : std::span(tail, body.end()))
+      if (auto* iteration = later.as<Iteration>()) iteration->rotated = {moved};
     const auto head_at = head - body.begin();
     body.insert(body.erase(tail), keep.begin(), keep.end());
     body.insert(body.begin() + head_at, moved);

@@ -35,6 +35,26 @@ void stop_if_mistaken(Context& context) {
   throw UserError(all);
 }
 
+tree::Program check_sources(SourceFile main, std::span<const SourceFile> kept,
+                            const std::optional<Settings>& settings, Subnormals subnormals,
+                            std::span<OutsideCall> outside_calls) {
+  Context context{.settings = settings, .outside_calls = outside_calls};
+  context.program.subnormals = subnormals;
+  context.out = &context.program.main;
+  const std::vector<Module*> modules = parse_modules(context, std::move(main), kept);
+  stop_if_mistaken(context);  // A statement that was skipped would make its users look wrong.
+  for (Module* module : modules) check_module(context, *module);
+  for (Module* module : modules) check_unused(context, *module);
+  stop_if_mistaken(context);
+  resolve_unknown_sizes(context);
+  check_aliasing(context);
+  find_members_uses(context);
+  stop_if_mistaken(context);
+  write_in_pinned_parameters(context);
+  normalise(context.program);
+  return std::move(context.program);
+}
+
 }  // namespace
 
 tree::Program load_program(const std::filesystem::path& path,
@@ -51,21 +71,12 @@ tree::Program load_program(const std::filesystem::path& path,
 tree::Program check_program(const std::string& name, std::string text,
                             const std::optional<Settings>& settings, Subnormals subnormals,
                             std::span<OutsideCall> outside_calls) {
-  Context context{.settings = settings, .outside_calls = outside_calls};
-  context.program.subnormals = subnormals;
-  context.out = &context.program.main;
-  const std::vector<Module*> modules = parse_modules(context, {name, std::move(text)});
-  stop_if_mistaken(context);  // A statement that was skipped would make its users look wrong.
-  for (Module* module : modules) check_module(context, *module);
-  for (Module* module : modules) check_unused(context, *module);
-  stop_if_mistaken(context);
-  resolve_unknown_sizes(context);
-  check_aliasing(context);
-  find_members_uses(context);
-  stop_if_mistaken(context);
-  write_in_pinned_parameters(context);
-  normalise(context.program);
-  return std::move(context.program);
+  return check_sources({name, std::move(text)}, {}, settings, subnormals, outside_calls);
+}
+
+tree::Program check_kept_program(std::span<const SourceFile> sources, const Settings& settings,
+                                 Subnormals subnormals) {
+  return check_sources(sources.front(), sources, settings, subnormals, {});
 }
 
 }  // namespace tessel::check

@@ -32,4 +32,9 @@ using Settings = std::map<std::string, std::string>;
                                           Subnormals subnormals = Subnormals::kept,
                                           std::span<OutsideCall> outside_calls = {});
 
+/// The same for the copies that a job has kept, under the names that they had. The first is the
+/// program.
+[[nodiscard]] tree::Program check_kept_program(std::span<const SourceFile> sources,
+                                               const Settings& settings, Subnormals subnormals);
+
 }  // namespace tessel::check

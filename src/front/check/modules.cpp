@@ -35,9 +35,18 @@ SourceFile library_source(const syntax::Name& name) {
           fmt::format("to import a file of your own, write `import \"{}.tsl\"`", name.text)));
 }
 
-SourceFile imported_source(const Context& context, const syntax::Name& name) {
+const SourceFile* find_kept(std::span<const SourceFile> kept, const fs::path& path) {
+  for (const std::string name : {path, path.lexically_normal()})
+    if (const auto found = std::ranges::find(kept, name, &SourceFile::name); found != kept.end())
+      return &*found;
+  return nullptr;
+}
+
+SourceFile imported_source(const Context& context, const syntax::Name& name,
+                           std::span<const SourceFile> kept) {
   const fs::path path =
       fs::path(context.program.sources[name.span.file].name).parent_path() / name.text;
+  if (const SourceFile* copy = find_kept(kept, path)) return *copy;
   try {
     if (std::error_code error; fs::is_regular_file(path, error)) {
       // `link/..` is not the folder that holds the link, so a path cannot always be shortened.
@@ -83,7 +92,7 @@ syntax::Words imported_values(const Module& module) {
 
 class Loader {
  public:
-  explicit Loader(Context& context) : context_(context) {}
+  Loader(Context& context, std::span<const SourceFile> kept) : context_(context), kept_(kept) {}
 
   Module& load(SourceFile source, Span import) {
     std::error_code error;
@@ -123,9 +132,9 @@ class Loader {
  private:
   void add_import(Module& module, const syntax::Import& import) {
     attempt(context_, import.name.span, [&] {
-      Module& other = load(
-          import.is_path ? imported_source(context_, import.name) : library_source(import.name),
-          import.name.span);
+      Module& other = load(import.is_path ? imported_source(context_, import.name, kept_)
+                                          : library_source(import.name),
+                           import.name.span);
       if (import.alias) {
         if (module.aliases.emplace(import.alias->text, &other).second) return;
         throw Mistake("duplicate-name", import.alias->span, "two imports are called `{}`",
@@ -156,6 +165,7 @@ class Loader {
   }
 
   Context& context_;
+  std::span<const SourceFile> kept_;
 };
 
 /// Calls `visit` with the name and the entity of each function, reduction and record.
@@ -176,8 +186,9 @@ void for_each_definition(Context& context, Module& module, Visit visit) {
 
 }  // namespace
 
-std::vector<Module*> parse_modules(Context& context, SourceFile main) {
-  Loader loader(context);
+std::vector<Module*> parse_modules(Context& context, SourceFile main,
+                                   std::span<const SourceFile> kept) {
+  Loader loader(context, kept);
   loader.load(std::move(main), {});
   return loader.order;
 }

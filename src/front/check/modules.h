@@ -14,7 +14,9 @@ std::span<const EmbeddedFile> library_files();
 namespace tessel::check {
 
 /// Parses a program and all that it imports. Each file comes after those that it imports.
-std::vector<Module*> parse_modules(Context& context, SourceFile main);
+/// One that is among the `kept` is taken from there.
+std::vector<Module*> parse_modules(Context& context, SourceFile main,
+                                   std::span<const SourceFile> kept);
 
 /// Emits a file's statements. Its functions, reductions and records are visible throughout it.
 void check_module(Context& context, Module& module);

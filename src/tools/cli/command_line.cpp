@@ -263,6 +263,24 @@ void add_options(CLI::App& command, CleanOptions& options) {
   command.add_flag("--dry-run", options.dry_run, "Only list them");
 }
 
+void add_options(CLI::App& command, ExportOptions& options) {
+  option(command, "DIRECTORY", " ", options.directory, "The job's")->required();
+  option(command, "NAME", " ", options.names, "A variable; by default all that are saved");
+  option(command, "--output", "DIR", options.output, "Where to write them; without it, only list");
+  option(command, "--format", "ENDING", options.format, "Such as h5; by default npy")
+      ->needs("--output");
+  option(command, "-n,--processes", "N", options.processes, "On this machine; by default up to 8")
+      ->check(positive);
+  option(command, "--scratch", "DIR", options.scratch, "Also look here. Repeat it for more")
+      ->allow_extra_args(false);
+  option(command, "--archive", "DIR", options.archive, "Also look in this archive");
+  // Gives something when the last save is out of reach. Off, since older values could be taken for
+  // the latest. Turn it on when only the archive is left. See journal/exporting-a-checkpoint.md.
+  command.add_flag("--accept-older", options.accept_older,
+                   "If the last checkpoint is out of reach, take an earlier one");
+  command.footer("Examples:\n  tessel export job1\n  tessel export job1 m history --output now");
+}
+
 void add_options(CLI::App& command, ReportOptions& options) {
   option(command, "DIRECTORY", " ", options.directory, "The job's")->required();
   option(command, "-o,--output", "FILE", options.page, "By default DIRECTORY/report.html");
@@ -331,6 +349,7 @@ ExitStatus parse_and_run(int count, char** words) {
   add_command(app, status, "explain", "Show what is fused, stored and sent", explain_program);
   add_command(app, status, "status", "Show how a job is doing, given its directory", show_status);
   add_command(app, status, "stop", "Save and stop a job, given its directory", stop_job);
+  add_command(app, status, "export", "Write the variables of a job's last checkpoint", export_job);
   add_command(app, status, "report", "Make a web page of a job's results", write_report);
   add_command(app, status, "node", "Lend this machine to a job", run_node);
   add_command(app, status, "verify", "Check the checkpoints in a scratch directory",

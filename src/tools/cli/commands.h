@@ -64,6 +64,16 @@ ExitStatus verify_scratch(const DirectoryOptions& options);
 /// A directory of this user's own on a disk that is local on most machines. Slurm's $TMPDIR would
 /// vanish with the allocation, and /tmp at a reboot.
 std::string default_scratch();
+/// The same, without making it.
+std::string default_scratch_path();
+
+struct ExportOptions {
+  std::string directory, output, format, archive;
+  std::vector<std::string> names, scratch;
+  int processes = 0;
+  bool accept_older = false;
+};
+ExitStatus export_job(const ExportOptions& options);
 
 struct CleanOptions {
   std::vector<std::string> jobs, scratch;

@@ -51,8 +51,10 @@ void become_owner_if_root(const std::string& directory) {
 
 }  // namespace
 
+std::string default_scratch_path() { return fmt::format("/var/tmp/tessel-{}", ::getuid()); }
+
 std::string default_scratch() {
-  const std::string path = fmt::format("/var/tmp/tessel-{}", ::getuid());
+  const std::string path = default_scratch_path();
   ::mkdir(path.c_str(), 0700);
   struct stat status;
   if (::lstat(path.c_str(), &status) != 0 || !S_ISDIR(status.st_mode) ||

@@ -1,0 +1,128 @@
+// `tessel export`: compiles a job's own sources again, and runs their epilogue on its checkpoint.
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include "base/files/location.h"
+#include "base/process.h"
+#include "base/processor.h"
+#include "base/version.h"
+#include "cluster/launch/identity.h"
+#include "cluster/launch/local_run.h"
+#include "cluster/launch/saved_copies.h"
+#include "comm/collectives/tiles.h"
+#include "front/check/check.h"
+#include "runtime/export.h"
+#include "tools/cli/file_checks.h"
+#include "tools/cli/program.h"
+
+namespace tessel::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using launch::Json;
+using Assignments = std::map<std::string, std::string>;
+
+Json description_of(const launch::Ledger& ledger) {
+  const std::optional<Json> job = ledger.description();
+  if (!job)
+    throw UserError(ledger.directory().string() +
+                    " is only a node's copy; give the directory that was named by --job");
+  if (!job->value("checkpoints", false))
+    throw UserError("the job has no checkpoints, which need two machines or more");
+  if (job->at("version") != version())
+    throw launch::Refusal(
+        fmt::format("the job was begun by Tessel {}, so export it with a build of commit {}",
+                    job->value("version", ""), job->value("commit", "unknown")));
+  return *job;
+}
+
+/// A variable may have the name of an input or an output.
+void require_own_directory(const launch::Ledger& ledger, const Json& job, const fs::path& output) {
+  std::set<fs::path> taken{job.value("input", ""), job.value("output", "")};
+  for (const auto& [name, path] : job.at("bindings").get<Assignments>())
+    taken.insert(fs::path(files::locate(path).path).parent_path());
+  std::error_code ignored;
+  for (const auto& [name, input] : ledger.inputs().read())
+    for (const fs::path& path : {fs::path(input.path), fs::weakly_canonical(input.path, ignored)})
+      taken.insert(path.parent_path());
+  for (const fs::path& folder : taken)
+    if (folder == output || fs::equivalent(folder, output, ignored))
+      throw UserError(
+          fmt::format("the job has inputs or outputs in {}, which an export could replace; give "
+                      "--output a folder of its own",
+                      output.string()));
+}
+
+tree::Program kept_program(const launch::Ledger& ledger, const Json& job) {
+  const std::vector<SourceFile> sources = ledger.kept_sources(job);
+  return check::check_kept_program(
+      sources, job.at("parameters").get<Assignments>(),
+      job.at("flush_subnormals").get<bool>() ? Subnormals::flushed : Subnormals::kept);
+}
+
+compiler::Exporter compile_as_the_job_did(const tree::Program& program, const Json& job) {
+  compiler::Options how{
+      .fuse = job.at("fusion"),
+      .formats = formats_of_files(program, job.at("input"), job.at("bindings").get<Assignments>())};
+  job.at("read_whole").get_to(how.formats.read_whole);
+  job.at("start_sparse").get_to(how.sizes.start_sparse);
+  job.at("have_vast_side").get_to(how.sizes.have_vast_side);
+  compiler::Exporter exporter = compiler::build_exporter(program, how);
+  TESSEL_CHECK(launch::is_plan_of(job, exporter.jobs_plan), "a job's sources gave another plan");
+  return exporter;
+}
+
+launch::CopySearch search_for(const ExportOptions& options, const Json& job) {
+  launch::CopySearch search{
+      .tiles = job.at("tiles"),
+      .scratch = {fs::path(options.directory) / "scratch", default_scratch_path()},
+      .accepts_older = options.accept_older};
+  for (const auto& list : {options.scratch, job.at("scratch").get<std::vector<std::string>>()})
+    for (const std::string& path : list) search.scratch.emplace_back(full_path(path));
+  for (fs::path& path : search.scratch)
+    if (path.filename().string().find("%n") != std::string::npos) path = path.parent_path();
+  for (const std::string& archive : {options.archive, job.value("archive", "")})
+    if (!archive.empty()) search.archives.emplace_back(full_path(archive));
+  return search;
+}
+
+}  // namespace
+
+ExitStatus export_job(const ExportOptions& options) {
+  const launch::Ledger ledger = launch::Ledger::find(full_path(options.directory));
+  const Json job = description_of(ledger);
+  runtime::Export what{.names = options.names, .only_lists = options.output.empty()};
+  if (!options.format.empty()) {
+    what.ending = (options.format.starts_with('.') ? "" : ".") + options.format;
+    files::format_of({.path = "NAME" + what.ending});
+  }
+  if (!what.only_lists) {
+    require_directory("--output", options.output);
+    require_own_directory(ledger, job, full_path(options.output));
+  }
+
+  allow_many_descriptors();
+  const launch::CopySearch search = search_for(options, job);
+  const launch::SavedCopies saved = launch::read_last_save(ledger, search);
+  compiler::Exporter exporter = compile_as_the_job_did(kept_program(ledger, job), job);
+  what.epilogues = std::move(exporter.epilogues);
+
+  constexpr int kUsualProcesses = 8;  // More would only wait for the disk.
+  const int processes =
+      options.processes > 0 ? options.processes : std::min(kUsualProcesses, usable_cores());
+  const launch::Request request{.job = {.executable = std::move(exporter.executable),
+                                        .parameters = job.at("parameters").get<Assignments>(),
+                                        .input_directory = job.at("input"),
+                                        .output_directory = full_path(options.output),
+                                        .processes = std::min(processes, search.tiles),
+                                        .tiles = search.tiles,
+                                        .terms = launch::fixed_terms_hash(job)},
+                                .quiet = true};
+  const auto work = [&](const job::Job& local, transport::Endpoint& endpoint, job::Host& host) {
+    const auto own = collectives::Ownership(local.tiles, endpoint.size()).tiles_of(endpoint.rank());
+    runtime::export_checkpoint(local, what, saved.images_of({own.begin, own.end}), endpoint, host);
+  };
+  return conclude(launch::run_locally(request, work), request.job);
+}
+
+}  // namespace tessel::cli
