@@ -21,9 +21,10 @@ def shared_directory(tmp_path_factory):
 
 
 @pytest.fixture(scope="session", autouse=True)
-def environment():
+def environment(shared_directory):
     """Kernels are cached for the next test run too. Tests run side by side, so none pins cores."""
     os.environ.setdefault("TESSEL_CACHE", str(ROOT / "build" / "test-cache"))
+    os.environ["TESSEL_BUILDS"] = str(shared_directory / "builds")
     os.environ.setdefault("TESSEL_PIN", "0")
     # A shell starts background commands deaf to Ctrl-C, and their children would inherit that.
     # `signal.signal` would work only in the main thread, which xdist does not always use.

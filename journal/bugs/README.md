@@ -11,7 +11,7 @@ directory or the command line, and their checkers excused what the manual admitt
 |---|---|---|
 | Something was announced, acknowledged or removed before what it rests on was synced | `cluster/protocol/watcher`, `cluster/launch/desk` | [checkpoint is cleared before the end is recorded](checkpoint_is_cleared_before_the_end_is_recorded.md), [dead client is taken to have heard the end](dead_client_is_taken_to_have_heard_the_end.md), [early stop says nothing is saved](early_stop_says_nothing_is_saved.md), [end is lost while out of touch](end_is_lost_while_out_of_touch.md), [failed sync of the log is trusted](failed_sync_of_the_log_is_trusted.md), [failed unnamed job deletes the originals](failed_unnamed_job_deletes_the_originals.md), [full job directory forgets saves](full_job_directory_forgets_saves.md), [given up iteration is still called saved](given_up_iteration_is_still_called_saved.md), [heard addresses are not synced](heard_addresses_are_not_synced.md), [lost output cannot be computed again](lost_output_cannot_be_computed_again.md), [mended log is not synced](mended_log_is_not_synced.md), [old job directory leaves a hole in the log](old_job_directory_leaves_a_hole_in_the_log.md), [power cut forgets announced saves](power_cut_forgets_announced_saves.md), [save shown by status is forgotten](save_shown_by_status_is_forgotten.md), [saved checkpoint is pruned for an unread archive](saved_checkpoint_is_pruned_for_an_unread_archive.md), [status of an old directory](status_of_an_old_directory.md), [status says nothing is saved](status_says_nothing_is_saved.md), [status shows a save that it cannot note](status_shows_a_save_that_it_cannot_note.md), [unnamed job deletes lines that never got out](unnamed_job_deletes_lines_that_never_got_out.md) |
 | An epoch began from the wrong checkpoint | `cluster/protocol/choice` | [accept older ignores the archive](accept_older_ignores_the_archive.md), [archive is taken for the latest save](archive_is_taken_for_the_latest_save.md), [finished job disowns its last checkpoint](finished_job_disowns_its_last_checkpoint.md), [living keeper ignores noted saves](living_keeper_ignores_noted_saves.md), [lost witness restarts the job](lost_witness_restarts_the_job.md), [old disk begins a rival epoch](old_disk_begins_a_rival_epoch.md), [older archived checkpoint is passed over](older_archived_checkpoint_is_passed_over.md), [partition before first save makes two jobs](partition_before_first_save_makes_two_jobs.md), [proof of a stop is forgotten](proof_of_a_stop_is_forgotten.md), [repeated end without an input destroys the result](repeated_end_without_an_input_destroys_the_result.md), [rerun pauses for an absent spare](rerun_pauses_for_an_absent_spare.md), [rerun without an input destroys the result](rerun_without_an_input_destroys_the_result.md), [run from the start resumes instead](run_from_the_start_resumes_instead.md), [shared directory misses unheard saves](shared_directory_misses_unheard_saves.md), [straggler runs a finished job again](straggler_runs_a_finished_job_again.md), [unheard save is forgotten](unheard_save_is_forgotten.md) **(open)** |
-| Nothing said whose it was | `cluster/launch/identity`, `base/job/tenure.h` | [attaching ignores output and archive](attaching_ignores_output_and_archive.md), [attaching ignores periods and machines](attaching_ignores_periods_and_machines.md), [checkpoint of other parameters is resumed](checkpoint_of_other_parameters_is_resumed.md), [copy of keys dies without checkpoints](copy_of_keys_dies_without_checkpoints.md), [dead keeper undoes a nodes stop](dead_keeper_undoes_a_nodes_stop.md), [dead keeper undoes a stop](dead_keeper_undoes_a_stop.md), [dead keeper undoes an unshared nodes stop](dead_keeper_undoes_an_unshared_nodes_stop.md), [fence misses a machine that shares](fence_misses_a_machine_that_shares.md), [given up machines overwrite an output](given_up_machines_overwrite_an_output.md), [interrupted rerun unfinishes a job](interrupted_rerun_unfinishes_a_job.md), [job directory overwrites user files](job_directory_overwrites_user_files.md), [job without checkpoints is run twice](job_without_checkpoints_is_run_twice.md), [joined nodes ignore the jobs ports](joined_nodes_ignore_the_jobs_ports.md), [killed resize locks the job](killed_resize_locks_the_job.md), [last word of a stop ends the next run](last_word_of_a_stop_ends_the_next_run.md), [lingering stop ends the next run](lingering_stop_ends_the_next_run.md), [new build says an old job saved nothing](new_build_says_an_old_job_saved_nothing.md), [old coordinator ends a later run](old_coordinator_ends_a_later_run.md), [old coordinator overwrites the note](old_coordinator_overwrites_the_note.md), [old directory misses a restart](old_directory_misses_a_restart.md), [other hosts are silently ignored](other_hosts_are_silently_ignored.md), [read only keys cannot follow a restart](read_only_keys_cannot_follow_a_restart.md), [removed job goes on and spoils the new one](removed_job_goes_on_and_spoils_the_new_one.md), [rerun ignores pieces](rerun_ignores_pieces.md), [rerun leaves a sign](rerun_leaves_a_sign.md), [resized job keeps its old layout](resized_job_keeps_its_old_layout.md), [resume with another output directory splits the results](resume_with_another_output_directory_splits_the_results.md), [running job runs the newly installed build](running_job_runs_the_newly_installed_build.md) **(open)**, [sign outlasts the keys](sign_outlasts_the_keys.md), [sleeper delivers to a new run](sleeper_delivers_to_a_new_run.md), [slow viewer shows the next jobs answer](slow_viewer_shows_the_next_jobs_answer.md), [two commands after a crash end one](two_commands_after_a_crash_end_one.md), [waiting nodes run another builds job](waiting_nodes_run_another_builds_job.md), [woken machine leaves a draft of a piece](woken_machine_leaves_a_draft_of_a_piece.md), [woken machine sends an old output](woken_machine_sends_an_old_output.md) |
+| Nothing said whose it was | `cluster/launch/identity`, `base/job/tenure.h` | [attaching ignores output and archive](attaching_ignores_output_and_archive.md), [attaching ignores periods and machines](attaching_ignores_periods_and_machines.md), [checkpoint of other parameters is resumed](checkpoint_of_other_parameters_is_resumed.md), [copy of keys dies without checkpoints](copy_of_keys_dies_without_checkpoints.md), [dead keeper undoes a nodes stop](dead_keeper_undoes_a_nodes_stop.md), [dead keeper undoes a stop](dead_keeper_undoes_a_stop.md), [dead keeper undoes an unshared nodes stop](dead_keeper_undoes_an_unshared_nodes_stop.md), [fence misses a machine that shares](fence_misses_a_machine_that_shares.md), [given up machines overwrite an output](given_up_machines_overwrite_an_output.md), [interrupted rerun unfinishes a job](interrupted_rerun_unfinishes_a_job.md), [job directory overwrites user files](job_directory_overwrites_user_files.md), [job without checkpoints is run twice](job_without_checkpoints_is_run_twice.md), [joined nodes ignore the jobs ports](joined_nodes_ignore_the_jobs_ports.md), [killed resize locks the job](killed_resize_locks_the_job.md), [last word of a stop ends the next run](last_word_of_a_stop_ends_the_next_run.md), [lingering stop ends the next run](lingering_stop_ends_the_next_run.md), [new build says an old job saved nothing](new_build_says_an_old_job_saved_nothing.md), [old coordinator ends a later run](old_coordinator_ends_a_later_run.md), [old coordinator overwrites the note](old_coordinator_overwrites_the_note.md), [old directory misses a restart](old_directory_misses_a_restart.md), [other hosts are silently ignored](other_hosts_are_silently_ignored.md), [read only keys cannot follow a restart](read_only_keys_cannot_follow_a_restart.md), [removed job goes on and spoils the new one](removed_job_goes_on_and_spoils_the_new_one.md), [rerun ignores pieces](rerun_ignores_pieces.md), [rerun leaves a sign](rerun_leaves_a_sign.md), [resized job keeps its old layout](resized_job_keeps_its_old_layout.md), [resume with another output directory splits the results](resume_with_another_output_directory_splits_the_results.md), [running job runs the newly installed build](running_job_runs_the_newly_installed_build.md), [sign outlasts the keys](sign_outlasts_the_keys.md), [sleeper delivers to a new run](sleeper_delivers_to_a_new_run.md), [slow viewer shows the next jobs answer](slow_viewer_shows_the_next_jobs_answer.md), [two commands after a crash end one](two_commands_after_a_crash_end_one.md), [waiting nodes run another builds job](waiting_nodes_run_another_builds_job.md), [woken machine leaves a draft of a piece](woken_machine_leaves_a_draft_of_a_piece.md), [woken machine sends an old output](woken_machine_sends_an_old_output.md) |
 | Silence was taken for death, or an error for absence | `cluster/launch/keeper`, `base/own_folder.h` | [attaching hides a pause](attaching_hides_a_pause.md), [clean takes a moved job for gone](clean_takes_a_moved_job_for_gone.md), [moved running job loses its saves](moved_running_job_loses_its_saves.md), [closed terminal ends a local job](closed_terminal_ends_a_local_job.md), [command waits for ever on a frozen keeper](command_waits_for_ever_on_a_frozen_keeper.md), [cut off submitter ends a healthy job](cut_off_submitter_ends_a_healthy_job.md), [disk error is called a mistake](disk_error_is_called_a_mistake.md), [earlier save cancels the restart of hosts](earlier_save_cancels_the_restart_of_hosts.md), [erased machines confirm a stop](erased_machines_confirm_a_stop.md), [error cuts off an earlier output](error_cuts_off_an_earlier_output.md), [failed look at a link reads the input](failed_look_at_a_link_reads_the_input.md), [failed look removes a copys pieces](failed_look_removes_a_copys_pieces.md), [job that takes long to send never starts](job_that_takes_long_to_send_never_starts.md), [keeper misses a confirmed stop](keeper_misses_a_confirmed_stop.md), [leads ruled out](leads_ruled_out.md), [lines before an error are lost](lines_before_an_error_are_lost.md), [long exchange is taken for a dead network](long_exchange_is_taken_for_a_dead_network.md), [machines left behind confirm a stop](machines_left_behind_confirm_a_stop.md), [minority confirms a stop](minority_confirms_a_stop.md), [new machines confirm a stop](new_machines_confirm_a_stop.md), [one failed open forgets the job](one_failed_open_forgets_the_job.md), [power cut before any node called keeps loopback](power_cut_before_any_node_called_keeps_loopback.md), [power cut defeats the wait for the network](power_cut_defeats_the_wait_for_the_network.md), [rebooted ssh host is not restarted](rebooted_ssh_host_is_not_restarted.md), [root cannot verify its own job](root_cannot_verify_its_own_job.md), [second command kills a job it cannot reach](second_command_kills_a_job_it_cannot_reach.md), [silent node is called a mistake](silent_node_is_called_a_mistake.md), [stalling disk restarts a delivery](stalling_disk_restarts_a_delivery.md), [start before the network keeps loopback](start_before_the_network_keeps_loopback.md), [stop abandons a slow save](stop_abandons_a_slow_save.md), [stop is dropped by a command that awaits the network](stop_is_dropped_by_a_command_that_awaits_the_network.md), [stop is lost with the coordinator](stop_is_lost_with_the_coordinator.md), [stop waits for a stuck save](stop_waits_for_a_stuck_save.md), [stopped job runs on](stopped_job_runs_on.md), [unanswered stop succeeds](unanswered_stop_succeeds.md), [unnamed job is deleted over a missing file](unnamed_job_is_deleted_over_a_missing_file.md), [verify overlooks saved checkpoints](verify_overlooks_saved_checkpoints.md), [woken coordinator lists every machine](woken_coordinator_lists_every_machine.md) |
 | Status 0 did not mean that the submitter had the outputs and the lines | `cluster/launch/reception`, `cluster/launch/job_files` | [copied directory is taken for shared](copied_directory_is_taken_for_shared.md), [killed run loses put off datasets](killed_run_loses_put_off_datasets.md), [crash cuts off earlier lines](crash_cuts_off_earlier_lines.md), [dataset added beside pieces fails the job](dataset_added_beside_pieces_fails_the_job.md), [dataset with two names is called overwritten](dataset_with_two_names_is_called_overwritten.md), [deleted datasets come back](deleted_datasets_come_back.md), [delivered file lacks the inputs datasets](delivered_file_lacks_the_inputs_datasets.md), [delivery misses a write of the same bytes](delivery_misses_a_write_of_the_same_bytes.md), [error hides an overwritten output](error_hides_an_overwritten_output.md), [events and printed lines overwrite each other](events_and_printed_lines_overwrite_each_other.md), [events are appended through a strangers link](events_are_appended_through_a_strangers_link.md), [events to stdout vanish](events_to_stdout_vanish.md), [finished job vouches for anothers output](finished_job_vouches_for_anothers_output.md), [folder made anew is taken for a backup](folder_made_anew_is_taken_for_a_backup.md), [killed check fails a finished job](killed_check_fails_a_finished_job.md), [long printed line crashes](long_printed_line_crashes.md), [lost piece is not written again](lost_piece_is_not_written_again.md), [moved log swallows the printed lines](moved_log_swallows_the_printed_lines.md), [moved output directory is read from the start](moved_output_directory_is_read_from_the_start.md), [moved output directory is taken for a backup](moved_output_directory_is_taken_for_a_backup.md), [moved output is taken for lost](moved_output_is_taken_for_lost.md), [new submitter inherits the proof of sharing](new_submitter_inherits_the_proof_of_sharing.md), [old submitter disk loses an output](old_submitter_disk_loses_an_output.md), [output left on a machine](output_left_on_a_machine.md), [output moved from a computed folder](output_moved_from_a_computed_folder.md), [outputs go to the submitters old address](outputs_go_to_the_submitters_old_address.md), [outputs restored during a stop are trusted](outputs_restored_during_a_stop_are_trusted.md), [outputs restored on a file server are trusted](outputs_restored_on_a_file_server_are_trusted.md), [overwritten output is not noticed](overwritten_output_is_not_noticed.md), [receipt vouches for a replaced folder](receipt_vouches_for_a_replaced_folder.md), [slow delivery never finishes](slow_delivery_never_finishes.md), [slow rank loses lines to a crash](slow_rank_loses_lines_to_a_crash.md), [touched file is never delivered](touched_file_is_never_delivered.md), [unsaved job takes an old file for its output](unsaved_job_takes_an_old_file_for_its_output.md) |
 | An input was known by less than its contents | `base/files/fingerprint` | [attaching ignores a changed input](attaching_ignores_a_changed_input.md), [attaching to an unsaved job misjudges inputs](attaching_to_an_unsaved_job_misjudges_inputs.md), [changed input mixes two answers](changed_input_mixes_two_answers.md), [chmod makes the job forget its originals](chmod_makes_the_job_forget_its_originals.md), [differing copies of an input are mixed](differing_copies_of_an_input_are_mixed.md), [input changed through a mapping](input_changed_through_a_mapping.md), [libraries with one file name](libraries_with_one_file_name.md), [mapped write between small readings](mapped_write_between_small_readings.md), [new file over a replaced input is ignored](new_file_over_a_replaced_input_is_ignored.md), [new input in another format is ignored](new_input_in_another_format_is_ignored.md), [new job is not told of a replaced input](new_job_is_not_told_of_a_replaced_input.md), [resume is refused when a file comes or goes](resume_is_refused_when_a_file_comes_or_goes.md), [small readings from memory hash the whole file](small_readings_from_memory_hash_the_whole_file.md), [submitter without an input is refused](submitter_without_an_input_is_refused.md), [old copies of an input are used](old_copies_of_an_input_are_used.md) |

@@ -111,6 +111,32 @@ def test_it_runs_from_a_home_directory_with_its_own_libraries(home, packages, in
         shell.start_other(*AS_USER, "./a.out").wait()
 
 
+@pytest.mark.parametrize("machines", [[], ["--simulate-machines", 2, "--allow-memory-scratch", "--job", "job"]], ids=["local", "simulated"])
+def test_a_job_outlives_an_upgrade_in_place(home, packages, machines):
+    with Tessel(home) as shell:
+        shell.environment = {"HOME": str(home / "own"), "PATH": "/usr/bin:/bin", "TESSEL_PIN": "0",
+                             "TESSEL_TEST_MARK": shell.environment["TESSEL_TEST_MARK"]}
+        home.chmod(0o1777)  # Nothing is run from a folder that others could replace.
+        prefix, _ = unpack_tarball(shell, packages)
+        tessel = [*AS_USER, prefix / "bin/tessel"]
+        build = re.search(r"build (\w+)", shell.start_other(*tessel, "--version").wait().stdout)[1]
+        gate = shell.write(f'#include <unistd.h>\nlong gate(long x) {{ while (access("{home}/go", F_OK)) usleep(9999); return x; }}', "gate.c")
+        shell.start_other(*AS_USER, "gcc", "-shared", "-fPIC", gate, "-o", "gate.so").wait()
+        program = shell.write('extern fn gate(x: int) -> int from "./gate.so"\nvar u: [0..10] int = gate(7)\nwrite u to "u.h5"')
+        job = shell.start_other(*tessel, "run", program, *machines)
+        wait_until((home / "own/.local/share/tessel/builds" / build).exists, "the copy of the build", 120)
+
+        installed = prefix / "lib/tessel/tessel"
+        newer = installed.read_bytes().replace(build.encode(), b"0" * 12)
+        installed.unlink()
+        installed.write_bytes(newer)
+        installed.chmod(0o755)
+        (home / "go").touch()
+        job.wait()
+        with h5py.File(home / "u.h5") as file:
+            assert file["u"][:].tolist() == [7] * 10
+
+
 def test_the_library_needs_no_glibc_after_2_28():
     symbols = subprocess.check_output(["objdump", "-T", ROOT / "build/lib/libtessel.so"], text=True)
     assert max(int(minor) for minor in re.findall(r"GLIBC_2\.(\d+)", symbols)) <= 28

@@ -229,13 +229,6 @@ def test_nodes_that_wait_do_not_get_the_job_of_another_build(tessel):
     run.wait(75)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/running_job_runs_the_newly_installed_build.md")
-def test_but_goes_on_with_its_own(tessel):
-    """A bundle's launcher names itself so, and another has been unpacked over it."""
-    program = tessel.write('var u: [0..10] int\nwrite u to "u.h5"')
-    tessel("run", program, env={"TESSEL_COMMAND": str(another_build(tessel)[0])})
-
-
 def reboot_without_a_network(held, tessel):
     """Returns a prefix for commands on that machine, and functions that run `ip`, the job and a node there."""
     holder = tessel.start_other(*elsewhere(), "sh", "-c", "echo ready && exec sleep 600")

@@ -11,6 +11,7 @@
 #include "base/files/temporary.h"
 #include "base/files/user_files.h"
 #include "base/hash.h"
+#include "base/kept_build.h"
 
 namespace tessel::files {
 namespace {
@@ -35,9 +36,7 @@ Heirs::Heir::Heir(const job::StagedFile& file, const std::string& job) : stage(S
   lifeline = FileDescriptor(ends[1]);
   const FileDescriptor log = stage.folder().open(kHeirLog, O_WRONLY | O_CREAT);
   ::flock(log.get(), LOCK_EX | LOCK_NB);  // The heir keeps it for as long as it lives.
-  const char* launcher = std::getenv(kLauncherVariable);
-  process.emplace(Command{.words = {launcher ? launcher : "/proc/self/exe", kHeirWord, job,
-                                    stage.folder().path()},
+  process.emplace(Command{.words = {command_for_child(), kHeirWord, job, stage.folder().path()},
                           .life = Command::Life::detached,
                           .input_descriptor = its_end.get()},
                   log.get());

@@ -11,6 +11,7 @@
 
 #include "base/errors.h"
 #include "base/files/elements.h"
+#include "base/kept_build.h"
 #include "base/version.h"
 
 namespace tessel::files {
@@ -129,10 +130,8 @@ bool Sandbox::start(const char* word) {
     throw_errno("cannot make a socket for " + library_);
   socket_ = FileDescriptor(ends[0]);
   FileDescriptor theirs(ends[1]);
-  // Not by the program's path, at which there may be another version by now. A bundle has no other
-  // way, so the child says what it is.
-  const char* launcher = std::getenv(kLauncherVariable);
-  child_.emplace(Command{.words = {launcher ? launcher : "/proc/self/exe", word},
+  // A bundle that is not kept may have been replaced by now, so the child says what it is.
+  child_.emplace(Command{.words = {command_for_child(), word},
                          .environment = environment_for_child(),
                          .inherits_environment = false,
                          .input_descriptor = theirs.get()});

@@ -7,6 +7,7 @@
 
 #include <csignal>
 
+#include "base/kept_build.h"
 #include "cluster/launch/allocation.h"
 #include "cluster/launch/client.h"
 #include "cluster/launch/fleet.h"
@@ -69,6 +70,9 @@ class Keeper {
     });
     loop_.run();
     net::ignore_for_good(SIGTERM);
+    const auto job = ledger_.book().state_if_readable();
+    const bool is_over = !request_.saves() || (job && job->is_finished());
+    if (build_) build_->leave(is_over ? BuildHold::Job::is_over : BuildHold::Job::may_resume);
   }
 
  private:
@@ -103,6 +107,7 @@ class Keeper {
                     told(), handlers(), std::bind_front(&Keeper::follow_restart, this));
     if (live && !(live->machines.empty() && live->joining.empty()))
       say("attached to the running job");
+    build_.emplace(client_->directory().keys_name(), request_.job_directory);
     hears::Start start{writer_.found(), live.has_value()};
     if (launcher != Launcher::slurm)
       for (const NodeCommand& each : node_commands(request_)) start.machines.insert(each.name);
@@ -289,6 +294,7 @@ class Keeper {
                                            }}};
   std::optional<Reception> reception_;
   std::optional<Client> client_;
+  std::optional<BuildHold> build_;
   net::Wait command_gone_;
   net::BackgroundThread background_{loop_};
 };

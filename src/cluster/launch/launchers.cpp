@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "base/file.h"
+#include "base/kept_build.h"
 #include "cluster/launch/allocation.h"
 
 namespace tessel::launch {
@@ -46,7 +47,7 @@ Words node_options(const Request& request, const std::string& name,
 }
 
 Words node_words(const Request& request, const std::string& name) {
-  Words words = {own_program(), "node", "--join", request.job_directory};
+  Words words = {command_of_this_build(), "node", "--join", request.job_directory};
   std::ranges::copy(node_options(request, name), std::back_inserter(words));
   return words;
 }
@@ -69,7 +70,7 @@ std::string remote_script(const Request& request, const Words& options) {
     }
   }
   return script + fmt::format("fi\n{} node --join \"$job\" {} < /dev/null\n",
-                              for_shell(own_program()), shell_line(options));
+                              for_shell(command_of_this_build()), shell_line(options));
 }
 
 NodeCommand ssh_command(const Request& request, std::size_t index) {

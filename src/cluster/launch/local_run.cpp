@@ -8,7 +8,9 @@
 #include <thread>
 
 #include "base/files/stage.h"
+#include "base/kept_build.h"
 #include "base/overloaded.h"
+#include "base/process.h"
 #include "cluster/launch/display.h"
 #include "cluster/launch/ledger_writer.h"
 #include "cluster/launch/local_outputs.h"
@@ -218,6 +220,9 @@ class LocalRun {
       }));
     }
     waits_.push_back(loop_.every(10s, [this] { outputs_.tick(); }));
+    // A bundle starts its helpers from its files, which may be replaced during a long run.
+    if (std::getenv(kLauncherVariable))
+      waits_.push_back(loop_.after(2s, [this] { build_.emplace(job_.name, ""); }));
     if (!request.job_folder) return;
     waits_.push_back(loop_.every(1s, [this, watch = node::StallWatch()]() mutable {
       writer_.stalls(watch.look(0, activities_.all(), [this] { return job_.executable.plan; }));
@@ -249,6 +254,7 @@ class LocalRun {
       tell({protocol::Event::Kind::failed, writer_.state().iteration, failure_});
     zygote_.wait_until_gone();
     if (points_ && is_point_spent_ && !writer_.has_lost_directory()) points_->remove();
+    if (build_) build_->leave(BuildHold::Job::is_over);
     if (!writer_.has_lost_directory()) return outputs_.conclude(*outcome_);
     outputs_.discard();
     return {ExitStatus::try_later, kRemoved};
@@ -416,6 +422,7 @@ class LocalRun {
   net::Loop loop_;
   node::Zygote zygote_;
   std::optional<node::Supervisor> workers_;
+  std::optional<BuildHold> build_;
   std::vector<net::Wait> waits_;
   std::optional<Outcome> outcome_;
   std::string failure_;

@@ -12,6 +12,7 @@
 
 #include "base/encoding.h"
 #include "base/hash.h"
+#include "base/kept_build.h"
 #include "base/process.h"
 #include "base/version.h"
 #include "cluster/checkpoint/folders.h"
@@ -153,6 +154,8 @@ class Node {
     waits_.push_back(loop_.on_signal(SIGUSR1, [this] { machine_.stop_job(); }));
     waits_.push_back(loop_.every(protocol::kTickLength, [this] { tick(); }));
     directory_.publish(address_name(), mesh_.self());
+    // This machine may not share the submitter's home.
+    BuildHold build(directory_.keys_name(), sees_job_ ? options_.job_directory : "");
     tick();
     loop_.run();
     crew_.close();
@@ -179,6 +182,7 @@ class Node {
     for (const int number : {SIGTERM, SIGUSR1}) net::ignore_for_good(number);
     if (const auto stop = machine_.unheard_stop()) keep_stop(locks_.front(), *stop);
     if (!is_over) disk_.mend_before_leaving();
+    build.leave(is_spent ? BuildHold::Job::is_over : BuildHold::Job::may_resume);
     return *status_;
   }
 

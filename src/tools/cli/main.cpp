@@ -3,8 +3,11 @@
 #include <string>
 
 #include "tools/cli/command_line.h"
+#include "tools/cli/hand_over.h"
 
 int main(int count, char** words) {
+  tessel::cli::hand_over_to_jobs_build(count, words);
+
   // A caller that ignores SIGCHLD, as servers do, can learn the exit status only from a file.
   const char* const asked = std::getenv("TESSEL_STATUS_FILE");
   const std::string status_file = asked ? asked : "";

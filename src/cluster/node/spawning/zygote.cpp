@@ -14,6 +14,7 @@
 #include <map>
 #include "base/encoding.h"
 #include "base/errors.h"
+#include "base/kept_build.h"
 #include "base/process.h"
 #include "base/running_externs.h"
 #include "base/version.h"
@@ -232,14 +233,13 @@ void close_all_but(int one, int other) {
 constexpr int kControl = 3, kEnds = 4;
 
 /// Between a fork and an exec, so it takes no lock.
-[[noreturn]] void run_afresh(pid_t parent, int control, int ends, const char* word,
-                             const char* build) {
+[[noreturn]] void run_afresh(pid_t parent, int control, int ends, const char* command,
+                             const char* word, const char* build) {
   die_with(parent);
   control = ::fcntl(control, F_DUPFD, kEnds + 1);
   ends = ::fcntl(ends, F_DUPFD, kEnds + 1);
-  const char* launcher = std::getenv(kLauncherVariable);
   if (::dup2(control, kControl) >= 0 && ::dup2(ends, kEnds) >= 0)
-    ::execl(launcher ? launcher : "/proc/self/exe", "tessel", word, build, nullptr);
+    ::execl(command, "tessel", word, build, nullptr);
   ::_exit(1);
 }
 
@@ -258,6 +258,7 @@ Zygote::~Zygote() {
 }
 
 void Zygote::fork_zygote(const char* word) {
+  const std::string command = word ? command_for_child() : "";
   auto [control, its_control] = net::socket_pair();
   auto [ends, its_ends] = net::socket_pair();
   const pid_t parent = ::getpid();
@@ -265,7 +266,8 @@ void Zygote::fork_zygote(const char* word) {
   std::fflush(nullptr);
   pid_ = ::fork();
   if (pid_ < 0) throw_errno("cannot start a process");
-  if (pid_ == 0 && word) run_afresh(parent, its_control.get(), its_ends.get(), word, build);
+  if (pid_ == 0 && word)
+    run_afresh(parent, its_control.get(), its_ends.get(), command.c_str(), word, build);
   if (pid_ == 0) run_zygote(parent, its_control.get(), its_ends.get(), main_);
   control_ = std::move(control);
   ends_ = std::move(ends);

@@ -1,0 +1,210 @@
+#include "base/kept_build.h"
+
+#include <fmt/core.h>
+#include <link.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <ctime>
+#include <thread>
+
+#include "base/own_folder.h"
+#include "base/process.h"
+#include "base/version.h"
+
+namespace tessel {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr char kJobs[] = ".jobs";
+constexpr char kSelf[] = "/proc/self/exe";
+
+fs::path builds_path() {
+  const auto from = [](const char* variable, const char* rest) {
+    const char* value = std::getenv(variable);
+    return value && *value ? fs::absolute(value) / rest : fs::path();
+  };
+  for (const fs::path& path : {from("TESSEL_BUILDS", ""), from("XDG_DATA_HOME", "tessel/builds/"),
+                               from("HOME", ".local/share/tessel/builds/")})
+    if (!path.empty()) return path.parent_path();
+  throw WorldError("neither HOME nor TESSEL_BUILDS is set");
+}
+
+std::string id_in(const std::string& version) {
+  constexpr std::string_view kBefore = "(build ";
+  const std::size_t at = version.find(kBefore);
+  if (at == std::string::npos) return "";
+  const std::string rest = version.substr(at + kBefore.size());
+  return rest.substr(0, rest.find_first_not_of("0123456789abcdef"));
+}
+
+/// Where this process was started from.
+class Installation {
+ public:
+  Installation() {
+    const char* launcher = std::getenv(kLauncherVariable);
+    std::error_code ignored;
+    command_ = launcher ? launcher : fs::read_symlink(kSelf, ignored);
+    if (launcher) libraries_ = command_.parent_path().parent_path() / "lib/tessel";
+    stamp_ = stamp_now();
+  }
+
+  const fs::path& command() const { return command_; }
+  bool is_bundle() const { return !libraries_.empty(); }
+  const fs::path& libraries() const { return libraries_; }
+  bool is_replaced() const { return stamp_now() != stamp_; }
+
+ private:
+  std::string stamp_now() const {
+    struct stat status {};
+    ::stat((is_bundle() ? libraries_ / "tessel" : command_).c_str(), &status);
+    return fmt::format("{} {} {}", status.st_ino, status.st_size, status.st_mtime);
+  }
+
+  fs::path command_, libraries_;
+  std::string stamp_;
+};
+const Installation kInstallation;
+
+/// Only what the loader reads. The rest is for debuggers, and is ten times as large.
+void copy_own_program(const FileDescriptor& to) {
+  const FileDescriptor from = FileDescriptor::open(kSelf, O_RDONLY);
+  ElfW(Ehdr) header{};
+  from.read_at(0, std::as_writable_bytes(std::span(&header, 1)));
+  std::vector<ElfW(Phdr)> segments(header.e_phnum);
+  from.read_at(header.e_phoff, std::as_writable_bytes(std::span(segments)));
+  std::int64_t end = 0;
+  for (const auto& segment : segments)
+    end = std::max<std::int64_t>(end, segment.p_offset + segment.p_filesz);
+  copy_range(from, 0, to, 0, end);
+  header.e_shoff = header.e_shnum = header.e_shstrndx = 0;
+  to.write_at(0, std::as_bytes(std::span(&header, 1)));
+  to.sync();
+}
+
+FileDescriptor new_program(const OwnFolder& folder, const std::string& name) {
+  return folder.open(name, O_WRONLY | O_CREAT | O_EXCL, S_IRWXU);
+}
+
+void copy_into(const OwnFolder& folder, const std::string& name, const fs::path& path) {
+  if (fs::is_directory(path)) {
+    const OwnFolder inner = folder.make_folder(name);
+    for (const fs::path& entry : all_paths_in(path)) copy_into(inner, entry.filename(), entry);
+  } else {
+    const FileDescriptor from = FileDescriptor::open(path, O_RDONLY);
+    const FileDescriptor to = new_program(folder, name);
+    copy_range(from, 0, to, 0, from.size());
+    to.sync();
+  }
+  folder.sync();
+}
+
+void copy_build(const OwnFolder& builds, const std::string& id) {
+  constexpr char kDraft[] = "draft.";
+  for (const std::string& name : builds.names())
+    if (name.starts_with(kDraft)) builds.remove(name);
+  const std::string name = kDraft + unique_suffix();
+  try {
+    const OwnFolder draft = builds.make_folder(name);
+    const OwnFolder bin = draft.make_folder("bin");
+    if (kInstallation.is_bundle()) {
+      copy_into(bin, "tessel", kInstallation.command());
+      copy_into(draft.make_folder("lib"), "tessel", kInstallation.libraries());
+      if (kInstallation.is_replaced()) throw WorldError("another has been installed over it");
+    } else {
+      copy_own_program(new_program(bin, "tessel"));
+    }
+    bin.sync();
+    draft.sync();
+    builds.rename(name, id);
+  } catch (const std::runtime_error&) {
+    builds.remove(name);
+    throw;
+  }
+  builds.sync();
+  sync_ancestors(builds.path());
+}
+
+/// A directory that is missing may only have been moved, so its job is given a year.
+bool is_abandoned(const OwnFolder& jobs, const std::string& job) {
+  constexpr std::time_t kYear = std::time_t{366} * 24 * 3600;
+  const auto note = status_if_present(jobs.path(job));
+  return note && std::time(nullptr) - note->st_mtime > kYear &&
+         !status_if_present(jobs.read(job).value_or("") + "/job.json");
+}
+
+void remove_unneeded_builds(const OwnFolder& builds, const std::string& own_id) {
+  for (const std::string& name : builds.names()) {
+    const std::string id = fs::path(name).stem();
+    if (!name.ends_with(kJobs) || id == own_id) continue;
+    const OwnFolder jobs = builds.make_folder(name);
+    for (const std::string& job : jobs.names())
+      if (is_abandoned(jobs, job)) jobs.remove(job);
+    if (::unlinkat(builds.descriptor().get(), name.c_str(), AT_REMOVEDIR) == 0) builds.remove(id);
+  }
+}
+
+void keep(const fs::path& path, const std::string& id, const std::string& job,
+          const std::string& directory) {
+  const OwnFolder builds = OwnFolder::make(path);
+  open_safe_folder(path);  // Or the copy would never be run.
+  const OwnFolder jobs = builds.make_folder(id + kJobs);
+  if (!jobs.has(job) || (!directory.empty() && jobs.read(job) != directory))
+    jobs.replace(job, directory);
+  if (builds.has(id)) return;
+  // Thousands of nodes may share this folder, and one copy serves them all.
+  const FileDescriptor lock = builds.open("lock", O_RDWR | O_CREAT);
+  ::flock(lock.get(), LOCK_EX);
+  if (builds.has(id)) return;
+  remove_unneeded_builds(builds, id);
+  copy_build(builds, id);
+}
+
+}  // namespace
+
+std::optional<std::string> kept_command(const std::string& version) try {
+  const std::string id = id_in(version);
+  const std::optional<OwnFolder> builds = OwnFolder::find(builds_path());
+  if (id.empty() || !builds || !builds->find_folder(id)) return std::nullopt;
+  return open_safe_folder(builds->path(id)).name() + "/bin/tessel";
+} catch (const std::runtime_error&) {
+  return std::nullopt;
+}
+
+std::string command_of_this_build() {
+  const std::string installed = kInstallation.command();
+  return kInstallation.is_replaced() ? kept_command(version()).value_or(installed) : installed;
+}
+
+std::string command_for_child() {
+  return kInstallation.is_bundle() ? command_of_this_build() : kSelf;
+}
+
+BuildHold::BuildHold(std::string job, const std::string& directory) : job_(std::move(job)) {
+  std::packaged_task task([id = id_in(version()), job = job_, directory] {
+    try {
+      keep(builds_path(), id, job, directory);
+    } catch (const std::runtime_error& error) {
+      std::fprintf(stderr, "tessel: this build is not kept, so do not replace it: %s\n",
+                   error.what());
+    }
+  });
+  kept_ = task.get_future();
+  std::thread(std::move(task)).detach();  // A home directory may hang.
+}
+
+void BuildHold::leave(Job job) {
+  constexpr auto kPatience = 20s;
+  if (kept_.wait_for(kPatience) != std::future_status::ready || job == Job::may_resume) return;
+  try {
+    if (const auto jobs = OwnFolder::find(builds_path() / (id_in(version()) + kJobs)))
+      jobs->remove(job_);
+  } catch (const std::runtime_error&) {
+    // The build is kept for longer than it need be.
+  }
+}
+
+}  // namespace tessel

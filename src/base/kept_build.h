@@ -1,0 +1,40 @@
+// A job finishes on the build that began it, so a copy of that is kept until it has:
+//
+//   BUILDS/ID/bin/tessel   the program, or a bundle's launcher with its lib/tessel beside it
+//   BUILDS/ID.jobs/NAME    for each job that needs the build, the path of its directory
+//
+// BUILDS is $TESSEL_BUILDS, by default ~/.local/share/tessel/builds. All of a user's jobs share a
+// copy. A hard link would not do, since `cp` over the installed program would change both.
+#pragma once
+
+#include <future>
+#include <optional>
+#include <string>
+
+namespace tessel {
+
+/// The command of that `version()`, if this user has kept it.
+std::optional<std::string> kept_command(const std::string& version);
+
+/// A path at which other machines, or later commands, find this build: where it was installed, or
+/// once another build has been put there, where it is kept.
+std::string command_of_this_build();
+/// The same for a child of this process, which can do without either unless this is a bundle.
+std::string command_for_child();
+
+/// Keeps this build for a job, on a thread of its own. If that fails, the job goes on without.
+class BuildHold {
+ public:
+  /// `directory` is empty if the job has none, or if this machine does not see it.
+  BuildHold(std::string job, const std::string& directory);
+
+  /// Gives the copy a while to be finished. Once the job is over, the build may be removed.
+  enum class Job { may_resume, is_over };
+  void leave(Job job);
+
+ private:
+  std::string job_;
+  std::future<void> kept_;
+};
+
+}  // namespace tessel

@@ -1,0 +1,76 @@
+#include "tools/cli/hand_over.h"
+
+#include <unistd.h>
+
+#include <cstdio>
+#include <nlohmann/json.hpp>
+#include <span>
+
+#include "base/kept_build.h"
+#include "base/own_folder.h"
+#include "base/process.h"
+#include "base/version.h"
+
+namespace tessel::cli {
+namespace {
+
+using Words = std::span<const std::string>;
+
+std::string value_of(const std::string& option, Words words) {
+  for (std::size_t i = 0; i < words.size(); ++i) {
+    if (words[i] == option && i + 1 < words.size()) return words[i + 1];
+    if (words[i].starts_with(option + "=")) return words[i].substr(option.size() + 1);
+  }
+  return "";
+}
+
+/// Whatever is wrong with it, the command itself will say.
+std::string own_file(const std::string& directory, const char* name) try {
+  const auto file = directory.empty() ? std::nullopt : open_own_file(directory + name, O_RDONLY);
+  return file ? file->read_to_end() : "";
+} catch (const std::runtime_error&) {
+  return "";
+}
+
+/// Every format has `version` and `checkpoints` in job.json, and keys/version.
+std::string version_needed(const std::string& command, Words words) try {
+  const auto job_in = [](const std::string& directory) {
+    return nlohmann::json::parse(own_file(directory, "/job.json"), nullptr, false);
+  };
+  if (command == "node") return own_file(value_of("--join", words), "/keys/version");
+  if (command == "run") {
+    // The directory of a job without checkpoints may be used for any other.
+    const nlohmann::json job = job_in(value_of("--job", words));
+    return job.is_object() && job.value("checkpoints", false) ? job.value("version", "") : "";
+  }
+  if (command == "status" || command == "stop" || command == "export" || command == "report")
+    for (const std::string& word : words)
+      if (const nlohmann::json job = job_in(word); job.is_object()) return job.value("version", "");
+  return "";
+} catch (const nlohmann::json::exception&) {
+  return "";
+}
+
+}  // namespace
+
+void hand_over_to_jobs_build(int count, char** words) {
+  if (count < 3) return;
+  const std::vector<std::string> rest(words + 2, words + count);
+  const std::string needed = version_needed(words[1], rest);
+  if (needed.empty() || needed == version()) return;
+  std::optional<std::string> command = kept_command(needed);
+  if (!command || *command == command_of_this_build()) return;
+
+  if (words[1] == std::string_view("run"))
+    std::fprintf(stderr, "tessel: the job stays with Tessel %s, which began it\n", needed.c_str());
+  std::vector<char*> theirs(words, words + count + 1), environment;
+  theirs[0] = command->data();
+  for (char** entry = environ; *entry; ++entry)
+    if (!std::string_view(*entry).starts_with(kLauncherVariable + std::string("=")))
+      environment.push_back(*entry);
+  environment.push_back(nullptr);
+  ::execve(theirs[0], theirs.data(), environment.data());
+  std::perror(("tessel: cannot run " + *command).c_str());
+}
+
+}  // namespace tessel::cli
