@@ -380,8 +380,8 @@ void start_files(Worker& worker, job::Inputs inputs) {
 }
 
 void restore_writes(Worker& worker, dense::WrittenFiles::Inputs inputs,
-                    const std::vector<std::string>& pages) {
-  on_rank_0(worker, [&] { worker.written.restore(std::move(inputs), pages); });
+                    const std::vector<std::string>& pages, const files::Relocation& moved) {
+  on_rank_0(worker, [&] { worker.written.restore(std::move(inputs), pages, moved); });
 }
 
 void run_step(Worker& worker, const plan::Measure& measure) {

@@ -10,7 +10,7 @@ namespace tessel::runtime {
 void start_files(Worker& worker, job::Inputs inputs);
 /// Follows that if the job resumes. Only rank 0 needs the pages.
 void restore_writes(Worker& worker, dense::WrittenFiles::Inputs inputs,
-                    const std::vector<std::string>& pages);
+                    const std::vector<std::string>& pages, const files::Relocation& moved);
 
 void run_step(Worker& worker, const plan::Measure& measure);
 void run_step(Worker& worker, const plan::Read& read);

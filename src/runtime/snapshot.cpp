@@ -5,6 +5,7 @@
 #include "base/encoding.h"
 #include "base/errors.h"
 #include "base/files/fingerprint.h"
+#include "base/files/relocation.h"
 #include "comm/collectives/setup.h"
 #include "runtime/file_steps.h"
 #include "runtime/saved_forms.h"
@@ -101,7 +102,8 @@ struct Control {
   Names names;
   std::vector<SavedCall> stack;
   std::uint64_t terms = 0;  // As in job::Job.
-  TESSEL_FIELDS(progress, instances, names, stack, terms)
+  files::Places places;
+  TESSEL_FIELDS(progress, instances, names, stack, terms, places)
 };
 
 /// These grow as the job reads, and only rank 0 needs them.
@@ -209,6 +211,7 @@ std::string encode_control(Worker& worker, std::vector<SavedInstance> instances)
   for (const PendingCall& caller : worker.stack)
     control.stack.push_back({caller.call.value, caller.slots, serials_of(caller.arrays)});
   control.terms = worker.job.terms;
+  control.places = files::Places::of(worker.job);
   return encoding::encode(control);
 }
 
@@ -393,28 +396,38 @@ void restore_names(Worker& worker, const Control& control) {
 
 enum class Aim { resume, read };
 
-UnreadInputs restore(Worker& worker, std::span<const job::SavedImage> images, Aim aim) {
+struct Restored {
+  files::Relocation moved;
+  UnreadInputs unread;
+};
+
+Restored restore(Worker& worker, std::span<const job::SavedImage> images, Aim aim) {
   TESSEL_CHECK(std::ssize(images) == worker.team.own_tiles().size(), "a tile's image is missing");
   const auto from_tile_0 = [&](Key key) {
     const auto image = std::ranges::find(images, TileId(0), &job::SavedImage::tile);
     return collectives::broadcast(worker.team, Rank(0),
                                   image == images.end() ? Bytes() : read_piece(*image, key));
   };
-  const auto control = decode<Control>(from_tile_0(kControlKey));
+  auto control = decode<Control>(from_tile_0(kControlKey));
   if (control.terms != worker.job.terms) {
     throw files::Changed(
         "the checkpoint on the job's machines is of another program, or of other parameters or "
         "directories. Start afresh with another --job");
   }
+  std::array places{control.places, files::Places::of(worker.job)};
+  if (aim == Aim::read) places[0].output = places[1].output = "";  // That is not the job's.
+  const files::Relocation moved(places);
+  for (SavedInstance& saved : control.instances)
+    if (saved.file) saved.file->path = moved(saved.file->path);
   worker.progress = control.progress.value;
   const job::SavedImage& first = *std::ranges::min_element(images, {}, &job::SavedImage::tile);
   auto [inputs, read] =
       first.tile == 0 ? decode<SavedInputs>(read_piece(first, kInputsKey)) : SavedInputs();
   if (aim == Aim::resume) {
-    start_files(worker, std::move(inputs));
-    restore_writes(worker, std::move(read), pages_of_writes(first));
+    start_files(worker, moved(inputs));
+    restore_writes(worker, std::move(read), pages_of_writes(first), moved);
   } else {
-    worker.inputs.start(std::move(inputs), {});
+    worker.inputs.start(moved(inputs), {});
   }
   const Bytes frame = from_tile_0(kFrameKey);
   TESSEL_CHECK(frame.size() == worker.frame.bytes().size(), "a checkpoint is of another program");
@@ -432,7 +445,7 @@ UnreadInputs restore(Worker& worker, std::span<const job::SavedImage> images, Ai
                   decode<std::vector<SavedLayout>>(from_tile_0(kLayoutsKey)),
                   decode<SavedTenures>(from_tile_0(kTenuresKey)));
   restore_names(worker, control);
-  if (aim == Aim::resume) worker.loops.restore(images);
+  if (aim == Aim::resume) worker.loops.restore(images, moved);
   UnreadInputs unread;
   for (const SavedInstance& saved : control.instances) {
     if (aim == Aim::read && saved.file)
@@ -442,7 +455,7 @@ UnreadInputs restore(Worker& worker, std::span<const job::SavedImage> images, Ai
   }
   const SavedArrays arrays = predictable_arrays(worker, control.instances);
   for (const job::SavedImage& image : images) add_predictions(image, arrays);
-  return unread;
+  return {moved, std::move(unread)};
 }
 
 }  // namespace
@@ -476,12 +489,12 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
   return snapshot;
 }
 
-void restore(Worker& worker, std::span<const job::SavedImage> images) {
-  restore(worker, images, Aim::resume);
+files::Relocation restore(Worker& worker, std::span<const job::SavedImage> images) {
+  return restore(worker, images, Aim::resume).moved;
 }
 
 UnreadInputs restore_for_export(Worker& worker, std::span<const job::SavedImage> images) {
-  return restore(worker, images, Aim::read);
+  return restore(worker, images, Aim::read).unread;
 }
 
 }  // namespace tessel::runtime

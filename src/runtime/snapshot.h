@@ -19,8 +19,8 @@ namespace tessel::runtime {
 /// have not yet heard of is saved too, so a resumed job ends with the same error.
 job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration);
 
-/// Collective, on workers that have run no step.
-void restore(Worker& worker, std::span<const job::SavedImage> images);
+/// Collective, on workers that have run no step. Returns how paths have changed since the save.
+files::Relocation restore(Worker& worker, std::span<const job::SavedImage> images);
 
 /// The same, but only as far as the variables go. The arrays that are still as they were read get
 /// no values, and are returned.

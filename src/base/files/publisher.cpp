@@ -57,6 +57,8 @@ void Publisher::recover() {
     for (const std::string& bytes : log_.read())
       entries.push_back(encoding::decode<Entry>(bytes).value());
     for (Entry& entry : entries) {
+      entry.candidate.file.path = log_.present_path(entry.candidate.file.path);
+      entry.candidate.aside = log_.present_path(entry.candidate.aside);
       if (in_doubt_) believe(*in_doubt_);
       in_doubt_ = std::move(entry);
     }

@@ -95,6 +95,8 @@ class PublishingLog {
   /// Both are synced when they return.
   virtual void append(const std::string& /*entry*/) {}
   virtual void keep_first(std::size_t /*count*/) {}
+  /// Where a path in an entry that has been read is now (relocation.h).
+  virtual std::string present_path(const std::string& path) const { return path; }
 };
 
 /// The job has finished, but a staged file is gone, and was never published.

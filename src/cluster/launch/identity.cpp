@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/files/location.h"
 #include "base/hash.h"
 #include "base/stored_format.h"
 #include "base/version.h"
@@ -13,12 +14,19 @@
 namespace tessel::launch {
 namespace {
 
+namespace fs = std::filesystem;
+
 std::string hexadecimal(std::uint64_t hash) { return fmt::format("{:016x}", hash); }
 
 /// However the paths of its sources were spelt.
 std::uint64_t hash_of_plan(plan::Plan plan) {
   for (SourceFile& source : plan.sources) source.name.clear();
   return hash_text(plan::encode(plan));
+}
+
+void set_libraries(plan::Plan& plan, const Json& libraries) {
+  for (std::size_t i = 0; i < plan.externs.size(); ++i) plan.externs[i].library = libraries.at(i);
+  for (plan::Plan& body : plan.bodies) set_libraries(body, libraries);
 }
 
 std::vector<std::string> changed_parameters(const Json& before, const Json& now) {
@@ -93,6 +101,30 @@ std::vector<std::string> changes(const Json& before, const Json& now) {
   return found;
 }
 
+std::vector<Json::json_pointer> paths_in(const Json& description) {
+  const Json::json_pointer root;
+  std::vector<Json::json_pointer> paths{root / "input", root / "output"};
+  for (const char* list : {"bindings", "libraries"})
+    for (const auto& entry : description.at(list).items())
+      paths.push_back(root / list / entry.key());
+  return paths;
+}
+
+/// Makes `earlier` agree with the request wherever that has followed the job's directory.
+void follow_move(Request& request, Json& earlier) {
+  if (earlier.value("version", "") != version()) return;
+  const Json moved = as_moved_to(request.job_directory, earlier);
+  if (moved == earlier) return;
+  const Json now = describe(request), before = earlier;
+  for (const Json::json_pointer& path : paths_in(before))
+    if (now.contains(path) && now[path] == moved[path]) earlier[path] = moved[path];
+  if (earlier == before) return;
+  request.first_terms = fixed_terms_hash(before);
+  if (is_plan_of(before, plan::decode(request.job.executable.plan)) &&
+      earlier["libraries"] == now["libraries"])
+    earlier["plan_hash"] = now["plan_hash"];
+}
+
 void require_same_job(const Request& request, Json earlier, Approach approach) {
   const std::string directory = request.job_directory;
   const Json now = describe(request);
@@ -131,46 +163,49 @@ Json describe(const Request& request) {
   for (const plan::Extern& function : plan.externs) libraries.push_back(function.library);
   std::error_code if_removed;
   // Read back, so that text which is not UTF-8 compares equal to its stored form.
-  return Json::parse(to_line({{"format", kStoredFormat},
-                              {"program", request.program},
-                              {"sources", sources},
-                              {"command", request.command},
-                              {"directory", std::filesystem::current_path(if_removed).string()},
-                              {"fusion", request.fuses},
-                              {"flush_subnormals", request.flushes_subnormals},
-                              {"program_hash", hexadecimal(request.program_hash)},
-                              {"plan_hash", hexadecimal(hash_of_plan(std::move(plan)))},
-                              {"libraries", libraries},
-                              {"read_whole", request.read_whole},
-                              {"start_sparse", request.start_sparse},
-                              {"have_vast_side", request.have_vast_side},
-                              {"version", version()},
-                              {"commit", commit()},
-                              {"parameters", job.parameters},
-                              {"processes", job.processes},
-                              {"tiles", job.tiles},
-                              {"threads", job.threads},
-                              {"machines", request.machines.count},
-                              {"hosts", request.machines.hosts},
-                              {"ssh", request.machines.ssh_command},
-                              {"interface", request.machines.interface},
-                              {"spares", request.machines.spares},
-                              {"scratch", request.machines.scratch},
-                              {"pause_limit", request.pause_limit.count()},
-                              {"save_period", request.save_period.count()},
-                              {"archive_period", request.archive_period.count()},
-                              {"checkpoints", request.saves()},
-                              {"input", job.input_directory},
-                              {"output", job.output_directory},
-                              {"archive", request.saves() ? request.archive : ""},
-                              {"pieces", job.pieces},
-                              {"ports", request.machines.ports},
-                              {"bindings", job.bindings}}));
+  return Json::parse(
+      to_line({{"format", kStoredFormat},
+               {"program", request.program},
+               {"sources", sources},
+               {"command", request.command},
+               {"job", request.job_directory.string()},
+               {"first_terms", request.first_terms ? hexadecimal(*request.first_terms) : ""},
+               {"directory", std::filesystem::current_path(if_removed).string()},
+               {"fusion", request.fuses},
+               {"flush_subnormals", request.flushes_subnormals},
+               {"program_hash", hexadecimal(request.program_hash)},
+               {"plan_hash", hexadecimal(hash_of_plan(std::move(plan)))},
+               {"libraries", libraries},
+               {"read_whole", request.read_whole},
+               {"start_sparse", request.start_sparse},
+               {"have_vast_side", request.have_vast_side},
+               {"version", version()},
+               {"commit", commit()},
+               {"parameters", job.parameters},
+               {"processes", job.processes},
+               {"tiles", job.tiles},
+               {"threads", job.threads},
+               {"machines", request.machines.count},
+               {"hosts", request.machines.hosts},
+               {"ssh", request.machines.ssh_command},
+               {"interface", request.machines.interface},
+               {"spares", request.machines.spares},
+               {"scratch", request.machines.scratch},
+               {"pause_limit", request.pause_limit.count()},
+               {"save_period", request.save_period.count()},
+               {"archive_period", request.archive_period.count()},
+               {"checkpoints", request.saves()},
+               {"input", job.input_directory},
+               {"output", job.output_directory},
+               {"archive", request.saves() ? request.archive : ""},
+               {"pieces", job.pieces},
+               {"ports", request.machines.ports},
+               {"bindings", job.bindings}}));
 }
 
 bool is_plan_of(const Json& description, plan::Plan plan) {
-  for (std::size_t i = 0; plan::Extern & function : plan.externs)
-    function.library = description.at("libraries").at(i++);
+  if (plan.externs.size() != description.at("libraries").size()) return false;
+  set_libraries(plan, description.at("libraries"));
   return description.at("plan_hash") == hexadecimal(hash_of_plan(std::move(plan)));
 }
 
@@ -179,12 +214,38 @@ std::uint64_t fixed_terms_hash(const Request& request) {
 }
 
 std::uint64_t fixed_terms_hash(const Json& description) {
+  if (const std::string first = description.value("first_terms", ""); !first.empty())
+    return std::strtoull(first.c_str(), nullptr, 16);
   constexpr Term kProgram[] = {{"program_hash"}, {"plan_hash"}, {"parameters"}};
   return hash_of(kFixedTerms, description, hash_of(kProgram, description, 0));
 }
 
 std::uint64_t terms_hash(const Request& request) {
   return hash_of(kSettings, describe(request), fixed_terms_hash(request));
+}
+
+files::Places places_in(const Json& description) {
+  return {description.at("input"), description.at("output"), description.at("bindings")};
+}
+
+Json as_moved_to(const fs::path& job_directory, Json description) {
+  fs::path from = description.value("job", ""), to = job_directory;
+  if (from == to) return description;
+  while (from.has_filename() && from.filename() == to.filename()) {
+    from = from.parent_path();
+    to = to.parent_path();
+  }
+  for (const Json::json_pointer& pointer : paths_in(description)) {
+    const std::string old = description[pointer], start = from / "";
+    if (!(old + "/").starts_with(start)) continue;
+    const std::string moved = old.size() > start.size() ? to / old.substr(start.size()) : to;
+    const std::string old_file = files::locate(old).path;
+    std::error_code ignored;
+    if (!status_if_present(old_file) ||
+        fs::equivalent(old_file, files::locate(moved).path, ignored))
+      description[pointer] = moved;
+  }
+  return description;
 }
 
 bool has_same_terms(Request request, const Json& running) {
@@ -253,7 +314,12 @@ void settle(Request& request, const std::optional<Json>& earlier, Approach appro
     if (request.archive.empty()) request.archive = earlier->value("archive", "");
     if (request.machines.ports.empty()) request.machines.ports = earlier->value("ports", "");
   }
-  if (earlier) require_same_job(request, *earlier, approach);
+  if (earlier) {
+    Json before = *earlier;
+    if (!before.value("first_terms", "").empty()) request.first_terms = fixed_terms_hash(before);
+    if (approach == Approach::resume) follow_move(request, before);
+    require_same_job(request, std::move(before), approach);
+  }
 
   if (job.tiles < job.processes) {
     throw UserError(fmt::format(

@@ -1,13 +1,15 @@
 // A job's terms: what makes it the same job, so that a checkpoint is never resumed, nor a running
 // job shown, by a command for a different one. They are job.json, and are of three kinds.
 //
-//   fixed      the program, its parameters, tiles, directories and build. They never change.
+//   fixed      the program, its parameters, tiles, directories and build. They never change, but
+//              paths may follow a project folder that has been moved.
 //   settings   processes, threads, archive, pieces and ports. A run keeps those that it began with.
 //   habits     machines, spares, scratch, periods and the pause limit. A run keeps those too, but
 //   no
 //              result rests on them, so a command with others is only told so.
 #pragma once
 
+#include "base/files/relocation.h"
 #include "cluster/launch/events.h"
 
 namespace tessel::plan {
@@ -27,6 +29,11 @@ std::uint64_t terms_hash(const Request& request);
 
 /// Wherever it was compiled, and so whatever the paths of its libraries.
 bool is_plan_of(const Json& description, plan::Plan plan);
+
+files::Places places_in(const Json& description);
+/// The description of a job whose directory is now there. Each of its paths changes likewise, if
+/// the old one is gone.
+Json as_moved_to(const std::filesystem::path& job_directory, Json description);
 
 /// What a command does with the job that it finds.
 enum class Approach { attach, resume, rerun };

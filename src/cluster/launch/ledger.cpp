@@ -10,6 +10,7 @@
 #include "base/hash.h"
 #include "base/stored_format.h"
 #include "cluster/net/keys.h"
+#include "cluster/node/moves.h"
 
 namespace tessel::protocol {
 
@@ -266,6 +267,7 @@ bool Ledger::has_whole_log() const {
 void Ledger::clear() const {
   if (const life::JobState now = book_.state(); now.finish) reopen(now.run, now.turn + 1);
   inputs().clear();
+  node::forget_moves(*folder_);
   for (const char* name : {"state.json", "summary.json", kLogLength, kPrinted, kLog, kEvents})
     folder_->remove(name);
 }

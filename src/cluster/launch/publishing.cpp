@@ -11,6 +11,7 @@
 #include "base/hash.h"
 #include "cluster/launch/appended_file.h"
 #include "cluster/node/job_directory.h"
+#include "cluster/node/moves.h"
 #include "cluster/node/output_places.h"
 
 namespace tessel::launch {
@@ -89,6 +90,7 @@ std::vector<std::string> PublishedLog::read() {
   const std::string all = file ? file->read_to_end() : "";
   std::vector<std::string> entries;
   ends_ = {0};
+  moved_ = node::relocation_in(*folder_);
   for (std::string_view rest = all; rest.size() >= sizeof(Frame);) {
     Frame frame;
     std::memcpy(&frame, rest.data(), sizeof frame);

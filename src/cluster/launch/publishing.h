@@ -7,6 +7,7 @@
 
 #include <mutex>
 
+#include "base/files/relocation.h"
 #include "base/files/user_files.h"
 #include "cluster/launch/ledger.h"
 #include "cluster/net/background.h"
@@ -20,9 +21,11 @@ class PublishedLog final : public files::PublishingLog {
   std::vector<std::string> read() override;
   void append(const std::string& entry) override;
   void keep_first(std::size_t count) override;
+  std::string present_path(const std::string& path) const override { return moved_(path); }
 
  private:
   node::JobFolder folder_;
+  files::Relocation moved_;
   std::vector<std::int64_t> ends_{0};  // Of the file, by how many entries it has.
   bool is_name_synced_ = false;
 };

@@ -55,6 +55,9 @@ struct Request {
   /// And those whose storage their sizes chose, as in lower::SizeChoices.
   std::set<std::uint32_t> start_sparse, have_vast_side;
   std::set<std::string> output_places;  // The directories that it is known to write in.
+  /// If its project folder has been moved, `fixed_terms_hash` as it was before. Checkpoints hold
+  /// that.
+  std::optional<std::uint64_t> first_terms;
   Machines machines;
   int default_processes = 0;  // If it is not one for each machine.
 

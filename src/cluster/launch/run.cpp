@@ -21,6 +21,7 @@
 #include "cluster/launch/viewer.h"
 #include "cluster/node/job_directory.h"
 #include "cluster/node/mesh.h"
+#include "cluster/node/moves.h"
 
 namespace tessel::launch {
 namespace {
@@ -296,6 +297,7 @@ class Visit {
       if (rerun == Rerun::from_the_start) start_again();
     } else if (saves) {
       settle(request_, earlier);
+      node::note_places(*ledger_.folder(), places_in(*earlier), places_in(describe(request_)));
     } else {
       // A job without checkpoints has nothing to resume, so its directory may be used for any
       // other. Nodes that are already waiting must keep their keys, and they have no records.

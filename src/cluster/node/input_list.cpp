@@ -3,6 +3,8 @@
 #include <iomanip>
 #include <sstream>
 
+#include "cluster/node/moves.h"
+
 namespace tessel::node {
 
 job::Inputs InputList::read() const {
@@ -19,7 +21,7 @@ job::Inputs InputList::read() const {
     input.kind = job::Input::Kind(kind);
     if (end == ';') inputs.emplace(input.name(), input);
   }
-  return inputs;
+  return relocation_in(list_.folder())(inputs);
 }
 
 bool InputList::add(const job::Input& input) const {

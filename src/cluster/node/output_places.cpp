@@ -2,6 +2,8 @@
 
 #include <sstream>
 
+#include "cluster/node/moves.h"
+
 namespace tessel::node {
 
 void OutputPlaces::add(const std::string& directory) try {
@@ -16,8 +18,9 @@ std::set<std::string> OutputPlaces::all(const job::Job& job) const {
   std::set<std::string> places{job.output_directory};
   for (const auto& [name, path] : job.bindings) places.insert(directory_of(path));
   try {
+    const files::Relocation moved = relocation_in(list_.folder());
     std::istringstream list(list_.read());
-    for (std::string place; std::getline(list, place, '\0');) places.insert(place);
+    for (std::string place; std::getline(list, place, '\0');) places.insert(moved(place));
   } catch (const WorldError&) {
   }
   places.erase("");

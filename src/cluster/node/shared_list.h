@@ -20,6 +20,8 @@ class SharedList {
   SharedList(JobFolder folder, std::string name, Writer writer)
       : folder_(std::move(folder)), name_(std::move(name)), writer_(writer) {}
 
+  const OwnFolder& folder() const { return *folder_; }
+
   /// The texts of all the files, with the keeper's first. Any of them may end in a torn entry, so
   /// an entry should start with a separator.
   std::string read() const;

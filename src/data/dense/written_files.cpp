@@ -48,12 +48,20 @@ const std::vector<WrittenFiles::Page>& WrittenFiles::snapshot() {
   return pages_;
 }
 
-void WrittenFiles::restore(Inputs inputs, const std::vector<std::string>& pages) {
-  inputs_ = std::move(inputs);
+void WrittenFiles::restore(Inputs inputs, const std::vector<std::string>& pages,
+                           const files::Relocation& moved) {
+  inputs_ = {.first_paths = std::move(inputs.first_paths)};
+  for (auto& [identity, path] : inputs_.first_paths) path = moved(path);
+  for (const auto& [path, identity] : inputs.identities) inputs_.identities[moved(path)] = identity;
+  for (const std::string& path : inputs.paths) inputs_.paths.insert(moved(path));
   for (const std::string& path : inputs_.paths) read_.insert(entry_of(path));
   for (const std::string& page : pages)
     std::ranges::move(encoding::decode<std::vector<job::Output>>(page).value(),
                       std::back_inserter(list_));
+  for (job::Output& write : list_) {
+    write.file.path = moved(write.file.path);
+    write.shown = moved(write.shown);
+  }
   for (std::size_t place = 0; place < list_.size(); ++place) index(place);
   restored_writes_ = writes_in_snapshot_ = writes_;
   if (!host_.saves()) {

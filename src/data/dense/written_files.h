@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/fields.h"
+#include "base/files/relocation.h"
 #include "base/files/temporary.h"
 #include "base/files/writer.h"
 #include "base/job/host.h"
@@ -58,7 +59,8 @@ class WrittenFiles {
   const Inputs& inputs() const { return inputs_; }
   const std::vector<Page>& snapshot();
   /// Throws `files::Changed` if a file that may be read back is not as the job left it.
-  void restore(Inputs inputs, const std::vector<std::string>& pages);
+  void restore(Inputs inputs, const std::vector<std::string>& pages,
+               const files::Relocation& moved = {});
 
   /// The last write of each series, in the order in which those began.
   const std::vector<job::Output>& list() const { return list_; }

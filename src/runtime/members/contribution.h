@@ -70,6 +70,16 @@ struct Failed {
 };
 using Event = std::variant<Printed, Opened, job::Input, Wrote, Failed, Searched>;
 
+inline void relocate(std::vector<Event>& events, const files::Relocation& moved) {
+  for (Event& event : events) {
+    if (auto* opened = std::get_if<Opened>(&event))
+      opened->location.path = moved(opened->location.path);
+    if (auto* input = std::get_if<job::Input>(&event)) input->path = moved(input->path);
+    if (auto* wrote = std::get_if<Wrote>(&event))
+      wrote->location.path = moved(wrote->location.path);
+  }
+}
+
 /// What one worker of a team has sent: a message to the owner of each of these tiles.
 struct Dispatch {
   int first_tile = 0, end_tile = 0;

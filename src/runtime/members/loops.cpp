@@ -61,8 +61,9 @@ void Loops::add_to(job::Snapshot& snapshot) const {
   if (parts_->loop) add_loop(snapshot, worker_, *parts_->loop);
 }
 
-void Loops::restore(std::span<const job::SavedImage> images) {
+void Loops::restore(std::span<const job::SavedImage> images, const files::Relocation& moved) {
   if (worker_.progress.members_began != 0) parts_->restored = restore_loop(worker_, images);
+  for (auto& [first, waiting] : parts_->restored.waiting) relocate(waiting.report.events, moved);
 }
 
 }  // namespace tessel::runtime::members

@@ -4,6 +4,7 @@
 #include <memory>
 #include <span>
 
+#include "base/files/relocation.h"
 #include "base/job/host.h"
 #include "compiler/plan/plan.h"
 
@@ -30,7 +31,7 @@ class Loops {
   /// Adds the loop that is under way, if any. Sends nothing.
   void add_to(job::Snapshot& snapshot) const;
   /// Collective. The loop goes on at its next step.
-  void restore(std::span<const job::SavedImage> images);
+  void restore(std::span<const job::SavedImage> images, const files::Relocation& moved);
 
  private:
   struct Parts;

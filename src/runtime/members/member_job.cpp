@@ -187,7 +187,8 @@ void MemberJob::resume(const Task& task) {
     images.push_back(image_of(TileId(tile), states[tile]));
   }
   events_ = std::move(states.begin()->second.events);
-  runtime::restore(engine_->worker, images);
+  const files::Relocation moved = runtime::restore(engine_->worker, images);
+  relocate(events_, moved);
   bind_arrays();
   const std::vector<Rows> fetched = fetch_rows(task.batch.first);
   for (std::size_t i = 0; i < arrays_.size(); ++i) {

@@ -90,7 +90,8 @@ launch::CopySearch search_for(const ExportOptions& options, const Json& job) {
 
 ExitStatus export_job(const ExportOptions& options) {
   const launch::Ledger ledger = launch::Ledger::find(full_path(options.directory));
-  const Json job = description_of(ledger);
+  const Json stored = description_of(ledger);
+  const Json job = launch::as_moved_to(ledger.directory(), stored);
   runtime::Export what{.names = options.names, .only_lists = options.output.empty()};
   if (!options.format.empty()) {
     what.ending = (options.format.starts_with('.') ? "" : ".") + options.format;
@@ -104,7 +105,7 @@ ExitStatus export_job(const ExportOptions& options) {
   allow_many_descriptors();
   const launch::CopySearch search = search_for(options, job);
   const launch::SavedCopies saved = launch::read_last_save(ledger, search);
-  compiler::Exporter exporter = compile_as_the_job_did(kept_program(ledger, job), job);
+  compiler::Exporter exporter = compile_as_the_job_did(kept_program(ledger, stored), stored);
   what.epilogues = std::move(exporter.epilogues);
 
   constexpr int kUsualProcesses = 8;  // More would only wait for the disk.
@@ -114,9 +115,10 @@ ExitStatus export_job(const ExportOptions& options) {
                                         .parameters = job.at("parameters").get<Assignments>(),
                                         .input_directory = job.at("input"),
                                         .output_directory = full_path(options.output),
+                                        .bindings = job.at("bindings"),
                                         .processes = std::min(processes, search.tiles),
                                         .tiles = search.tiles,
-                                        .terms = launch::fixed_terms_hash(job)},
+                                        .terms = launch::fixed_terms_hash(stored)},
                                 .quiet = true};
   const auto work = [&](const job::Job& local, transport::Endpoint& endpoint, job::Host& host) {
     const auto own = collectives::Ownership(local.tiles, endpoint.size()).tiles_of(endpoint.rank());
