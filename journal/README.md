@@ -141,5 +141,6 @@ Start with [where the main job stands](the-main-job.md).
 | [Exporting a checkpoint](exporting-a-checkpoint.md) | The job's own build compiles an epilogue that catches up; nodes freeze their shares |
 | [Keeping the build](keeping-the-build.md) | One copy for each user and build; a newer command hands over to it |
 | [A moved project](a-moved-project.md) | Nothing stored is rewritten; each reader translates the paths |
+| [Tunables](tunables.md) | A change is placed beyond every known line and write, and begins an epoch |
 | [One ledger of facts](ledger.md) | Numbered runs, facts in file names, and a keeper under the simulator |
 | [Restart points](restart-points.md) | One folder holds all that a job on one machine needs to go on; it is never called saved |

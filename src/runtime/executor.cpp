@@ -27,6 +27,7 @@ Executor::Executor(Worker& worker) : worker_(worker), instances_(worker.instance
 void Executor::run(Meter& meter) try {
   Progress& progress = worker_.progress;
   job::Whereabouts* const whereabouts = worker_.host.whereabouts();
+  make_due_changes();
   while (progress.next.value < worker_.plan.steps.size() &&
          !(worker_.job.survey && progress.iterations > 0)) {
     const plan::StepId step = progress.next;
@@ -135,7 +136,11 @@ void Executor::execute(const plan::Iteration& iteration) {
   using enum plan::Iteration::Marks;
   Progress& progress = worker_.progress;
   const bool is_left = iteration.is_last && worker_.frame.get<bool>(*iteration.is_last);
-  if (!progress.pass(is_left ? outer_trip_start : iteration.marks)) return;
+  const auto marks = is_left ? outer_trip_start : iteration.marks;
+  if (!progress.pass(marks)) {
+    if (marks == outer_trip) make_due_changes();
+    return;
+  }
   if (iteration.marks == outer_trip)
     progress.passes = {progress.iterations, progress.iterations - progress.passes.last_end};
   // A loop that has no rounds would otherwise run to its end before anyone heard of a trap.
@@ -145,6 +150,19 @@ void Executor::execute(const plan::Iteration& iteration) {
   worker_.host.end_iteration(
       progress.iterations, [this, &iteration] { return begin_save(iteration); },
       [this] { worker_.team.endpoint().progress(); });
+  make_due_changes();
+}
+
+/// A checkpoint does not say which it holds, so those before it are all made again, in order.
+void Executor::make_due_changes() {
+  const Progress& progress = worker_.progress;
+  if (progress.members_began != 0) return;  // All members see the same values.
+  for (const job::Change& change : worker_.host.changes().subspan(changes_made_)) {
+    if (!change.is_placed || !change.place.is_reached_at({progress.iterations, progress.lines}))
+      return;
+    const bool is_new = worker_.frame.tune(worker_.plan, change.values);
+    worker_.host.applied(changes_made_++, is_new ? progress.iterations : change.place.iterations);
+  }
 }
 
 /// The node sends the snapshot in the next few iterations. Most time must stay unexcused, so that

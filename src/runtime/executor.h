@@ -47,6 +47,7 @@ class Executor {
   void execute(const plan::Call& call);
   void execute(const plan::Return& result);
   void execute(const plan::Iteration& iteration);
+  void make_due_changes();
   void execute(const plan::Declare& declare);
   void execute(const plan::Release& release);
   void execute(const plan::Alias& alias);
@@ -84,6 +85,7 @@ class Executor {
 
   Worker& worker_;
   Instances& instances_;
+  std::size_t changes_made_ = 0;
   plan::StepId current_;
   std::int64_t last_save_ = 0, excused_until_ = 0;  // Iterations.
   IdVector<plan::StepId, Kept> kept_;

@@ -28,7 +28,7 @@ def type_in(tessel, listing):
         assert shown == "..." or any(re.fullmatch(pattern, line) for line in lines), f"expected {shown!r} in:\n{found}"
 
 
-@pytest.mark.parametrize("guide", ["../README", "tutorial", "coming-from", "files", "python", "calling", "calling-out", "exporting"])
+@pytest.mark.parametrize("guide", ["../README", "tutorial", "coming-from", "files", "python", "calling", "calling-out", "exporting", "steering"])
 def test_the_examples_do_what_the_guide_says(tessel, guide):
     (tessel.directory / "bin").mkdir()
     (tessel.directory / "bin/tessel").symlink_to(TESSEL)

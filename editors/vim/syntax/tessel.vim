@@ -5,7 +5,7 @@ endif
 
 syntax keyword tesselControl if then else for each while iterate break continue return reverse
 syntax keyword tesselOperator and or not div in of at by where per scan exclusive
-syntax keyword tesselDeclaration import flush subnormals param let var record direction extern fn region reduction inout
+syntax keyword tesselDeclaration import flush subnormals param tunable let var record direction extern fn region reduction inout
 syntax keyword tesselStatement input output read write from to print assert
 syntax keyword tesselStep state identity accumulate accumulate_run combine finalize
 syntax keyword tesselModifier commutative noncommutative sparse dense border wide

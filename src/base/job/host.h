@@ -134,6 +134,10 @@ class Host {
   /// Also true of a job that only keeps restart points. That checks its own inputs on resuming.
   virtual bool takes_snapshots() const { return saves(); }
 
+  /// The same on every worker. Each worker reports each when it comes to it, also in a replay.
+  virtual std::span<const Change> changes() const { return {}; }
+  virtual void applied(std::size_t /*change*/, std::int64_t /*iteration*/) {}
+
   /// The worker is about to run its first step, with `iteration` iterations complete.
   virtual void running(std::int64_t iteration) = 0;
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/fields.h"
+#include "base/job/tuning.h"
 
 namespace tessel::job {
 
@@ -149,9 +150,11 @@ struct Job {
   Inputs inputs;            // What the submitter knows that earlier runs of the job have read.
   std::uint64_t terms = 0;  // A hash of all that makes it this job, which its checkpoints hold.
   Guests guests;
+  bool is_tunable = false;  // It has tunables and checkpoints.
+  bool may_go_on = false;   // And its directory outlasts its end.
   TESSEL_FIELDS(executable, parameters, input_directory, output_directory, bindings, processes,
                 tiles, threads, profile, keeps_inputs, pieces, survey, submitter, name, secret,
-                inputs, terms, guests)
+                inputs, terms, guests, is_tunable, may_go_on)
 };
 
 /// The cost of one step of the plan.
@@ -185,10 +188,15 @@ struct Summary {
   std::vector<std::string> outputs;                         // The paths written.
   std::vector<Output> contents;                             // The last write of each series.
   bool reads_own_files = false, has_pieces = false;         // Only if it saves.
+  std::optional<ClosingLines> closing_lines;                // Only if the job may go on.
+
+  /// A piece is on one machine only, and the last checkpoint can make it again. A tunable job may
+  /// go on from there.
+  bool needs_checkpoint() const { return has_pieces || closing_lines; }
   TESSEL_FIELDS(iterations, rounds, resumed_from, setup_s, solve_s, sent_bytes, max_received_bytes,
                 peak_memory_bytes, network_bytes, nonzero_imbalance, work_imbalance,
                 subnormal_share, median_iteration_s, slowest_iterations_s, steps, busy_s, outputs,
-                contents, reads_own_files, has_pieces)
+                contents, reads_own_files, has_pieces, closing_lines)
 };
 
 }  // namespace tessel::job

@@ -2,6 +2,7 @@
 
 #include "base/encoding.h"
 #include "cluster/launch/identity.h"
+#include "cluster/launch/tuning.h"
 #include "cluster/node/input_list.h"
 #include "cluster/protocol/timing.h"
 
@@ -15,6 +16,8 @@ job::Job job_of(const Request& request, const job::Submitter& submitter,
   job.name = directory.job_name();
   job.secret = directory.job_secret();
   job.terms = fixed_terms_hash(request);
+  job.is_tunable = request.saves() && !request.tunables.empty();
+  job.may_go_on = job.is_tunable && !request.is_unnamed;
   job.inputs = node::InputList(request.job_folder).read();
   return job;
 }
@@ -33,7 +36,9 @@ protocol::JobTerms terms_of(const Request& request, const job::Job& job,
                            .iterations = request.expected_iterations,
                            .payload = encoding::encode(job),
                            .hash = terms_hash(request),
-                           .reception = {job.submitter.addresses, keeper}};
+                           .reception = {job.submitter.addresses, keeper},
+                           .is_tunable = job.is_tunable};
+  if (job.is_tunable) terms.changes = changes_in(Ledger(request.job_folder));
   if (request.archive.empty() || !terms.saves) return terms;
   terms.archive = std::filesystem::absolute(request.archive) / ("job-" + job.name);
   return terms;

@@ -10,6 +10,7 @@
 #include "base/wording.h"
 
 #include "base/thresholds.h"
+#include "cluster/launch/tuning.h"
 
 namespace tessel::launch {
 namespace {
@@ -108,6 +109,9 @@ std::string Display::sentence_for(const Json& event) const {
     return fmt::format("resumed from iteration {} on {}", iteration,
                        counted(event["processes"], "process", "processes"));
   }
+  if (name == "tuned")
+    return fmt::format("after iteration {}, {}", iteration,
+                       describe_values(event["values"].get<Values>()));
   if (request_.quiet) return "";
   if (name == "started") return started_sentence(event, request_);
   if (name != "finished") return "";

@@ -39,6 +39,10 @@ Json to_event(const protocol::Event& event, int tiles) {
 
 Json notice_event(const std::string& text) { return make_event("notice", {{"text", text}}); }
 
+Json tuned_event(const job::Change& change) {
+  return make_event("tuned", {{"iteration", change.applied.value()}, {"values", change.values}});
+}
+
 Json restart_point_event(std::int64_t iteration) {
   return make_event("restart_point", {{"iteration", iteration}});
 }

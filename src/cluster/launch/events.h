@@ -28,6 +28,7 @@ using protocol::JobState;
 Json to_event(const protocol::Event& event, int tiles);
 Json notice_event(const std::string& text);
 Json restart_point_event(std::int64_t iteration);
+Json tuned_event(const job::Change& change);
 Json finished_event(const job::Summary& summary, std::chrono::duration<double> total);
 Json ended_event(const Outcome& outcome);
 

@@ -125,10 +125,23 @@ void follow_move(Request& request, Json& earlier) {
     earlier["plan_hash"] = now["plan_hash"];
 }
 
+void recall_tunables(Request& request, const Json& first_values) {
+  for (const std::string& name : request.tunables) {
+    request.job.parameters.erase(name);
+    if (first_values.contains(name)) request.job.parameters[name] = first_values[name];
+  }
+}
+
 void require_same_job(const Request& request, Json earlier, Approach approach) {
   const std::string directory = request.job_directory;
   const Json now = describe(request);
   if (approach == Approach::rerun) earlier["output"] = now["output"];
+  for (const auto& [name, value] : request.tuned)
+    if (!earlier.value("checkpoints", false) && earlier.at("parameters").value(name, "") != value)
+      throw Refusal(
+          fmt::format("`{}` cannot change while this job runs, because a change takes effect at a "
+                      "checkpoint, and the job has none",
+                      name));
   if (const auto found = changes(earlier, now); !found.empty()) {
     throw Refusal(fmt::format(
         "refusing to resume the job in {}, because it would not be the same job:\n  - {}\n"
@@ -316,6 +329,7 @@ void settle(Request& request, const std::optional<Json>& earlier, Approach appro
   }
   if (earlier) {
     Json before = *earlier;
+    if (before.value("checkpoints", false)) recall_tunables(request, before.at("parameters"));
     if (!before.value("first_terms", "").empty()) request.first_terms = fixed_terms_hash(before);
     if (approach == Approach::resume) follow_move(request, before);
     require_same_job(request, std::move(before), approach);

@@ -18,6 +18,7 @@
 #include "cluster/launch/reception.h"
 #include "cluster/launch/renaming.h"
 #include "cluster/launch/status.h"
+#include "cluster/launch/tuning.h"
 #include "cluster/life/keeping.h"
 #include "cluster/net/background.h"
 #include "cluster/net/frames.h"
@@ -66,7 +67,9 @@ class Keeper {
       hear(hears::CannotStart{{ExitStatus::try_later, error.what()}});
     }
     const net::Wait timer = loop_.every(100ms, [this] {
-      hear(hears::Tick{ledger_.book().state_if_readable(), writer_.has_lost_directory()});
+      const auto job = ledger_.book().state_if_readable();
+      if (job && client_ && job->tunings.size() > client_->watcher().changes()) pass_on_changes();
+      hear(hears::Tick{job, writer_.has_lost_directory()});
     });
     loop_.run();
     net::ignore_for_good(SIGTERM);
@@ -150,7 +153,28 @@ class Keeper {
                 },
             .on_other_terms = std::bind_front(&Keeper::on_other_terms, this),
             .on_inputs = std::bind_front(&HeardInputs::hear, &inputs_),
-            .on_outputs = std::bind_front(&Publishing::hear, &publishing_)};
+            .on_outputs = std::bind_front(&Publishing::hear, &publishing_),
+            .on_change = std::bind_front(&Keeper::on_change, this)};
+  }
+
+  void pass_on_changes() try {
+    const job::Changes changes = changes_in(ledger_);
+    ledger_.book().sync();  // The command may not have got so far.
+    for (protocol::Watcher& watcher = client_->watcher(); watcher.changes() < changes.size();)
+      watcher.add_change(changes[watcher.changes()]);
+  } catch (const WorldError&) {
+    // The next tick tries again.
+  }
+
+  std::optional<std::string> on_change(std::size_t number, const job::Change& change) try {
+    record_change(ledger_, number, change);
+    if (change.applied) writer_.event(tuned_event(change));
+    return std::nullopt;
+  } catch (const WorldError& error) {
+    return fmt::format(
+        "the job was stopped, because a change to its tunables could not be recorded: {}. The same "
+        "command resumes it",
+        error.what());
   }
 
   void progress(std::int64_t iteration, std::int64_t saved) {

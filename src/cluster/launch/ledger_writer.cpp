@@ -138,6 +138,12 @@ void LedgerWriter::stalls(const std::vector<protocol::Stall>& stalls) {
 
 void LedgerWriter::add_end(const Outcome& outcome, Durability durability) const {
   const life::Book& book = ledger_->book();
+  if (const auto& closing = outcome.summary.closing_lines;
+      closing && (closing->count == 0 || closing->end == received_.lines))
+    book.add(request_.run,
+             life::Lasting{begun_.turn, received_.lines - closing->count,
+                           received_.bytes - closing->bytes},
+             durability);
   if (outcome.status != ExitStatus::done) {
     const JobState state =
         was_finished_ ? JobState::finished : state_after(outcome, request_.saves());

@@ -47,6 +47,9 @@ struct Request {
   std::string program;
   std::vector<SourceFile> sources;   // It, and then what it imports, but for the library.
   std::vector<std::string> command;  // The words after `tessel`.
+  std::set<std::string> tunables;    // Those that the program declares.
+  /// What the command sets them to. `settle` gives `job.parameters` those that the job began with.
+  std::map<std::string, std::string> tuned;
   bool fuses = true, flushes_subnormals = false;
   std::uint64_t program_hash = 0;        // Of its text and its imports'.
   std::int64_t expected_iterations = 0;  // At most, or 0 if that cannot be told beforehand.

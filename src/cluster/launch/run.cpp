@@ -18,6 +18,7 @@
 #include "cluster/launch/reception.h"
 #include "cluster/launch/renaming.h"
 #include "cluster/launch/status.h"
+#include "cluster/launch/tuning.h"
 #include "cluster/launch/viewer.h"
 #include "cluster/node/job_directory.h"
 #include "cluster/node/mesh.h"
@@ -52,9 +53,10 @@ bool has_default_scratch(const Machines& machines) {
 /// scratch is cleared, and so are the copies of its own files that a checkpoint would read.
 bool is_spent(const Request& request, const job::Summary& summary, LostOutputs lost) {
   const Machines& machines = request.machines;
-  // But not if there are pieces, and a user's nodes may have another. So it is worth asking them.
-  const bool may_be_kept =
-      summary.has_pieces || machines.launcher == Launcher::user || !request.archive.empty();
+  // But not if there are pieces or tunables, and a user's nodes may have another. So it is worth
+  // asking them.
+  const bool may_be_kept = summary.has_pieces || !request.tunables.empty() ||
+                           machines.launcher == Launcher::user || !request.archive.empty();
   const bool cleared = has_default_scratch(machines) && !(may_be_kept && lost == LostOutputs::last);
   // Merging its datasets again would give an HDF5 file the same values, but perhaps other bytes.
   const bool has_datasets = std::ranges::any_of(
@@ -70,12 +72,14 @@ Rerun judge_rerun(const Request& request, const Ledger& ledger, const Json& fini
   // The keeper may have died before it could.
   const bool has_just_ended =
       publish_the_rest(request, [&](auto& text) { Display(request).say(text); });
-  const bool is_in_place = ledger.summary() && ledger.has_whole_log() &&
+  const bool goes_on = !new_values(request, ledger).empty() || has_unapplied_change(ledger);
+  const bool is_in_place = ledger.summary() && (goes_on || ledger.has_whole_log()) &&
                            finished.value("output", "") == request.job.output_directory;
-  const LostOutputs lost = !is_in_place     ? LostOutputs::earlier
-                           : has_just_ended ? LostOutputs::none
-                                            : lost_outputs(summary);
-  const bool spent = has_just_ended || is_spent(request, summary, lost);
+  LostOutputs lost = !is_in_place     ? LostOutputs::earlier
+                     : has_just_ended ? LostOutputs::none
+                                      : lost_outputs(summary);
+  if (goes_on) lost = std::max(lost, LostOutputs::last);
+  const bool spent = (has_just_ended && !goes_on) || is_spent(request, summary, lost);
   // A run that failed for want of an input would leave earlier results in place of the last.
   const std::optional<job::Input> missing = missing_input(ledger);
   const Rerun rerun = (spent || missing) && lost == LostOutputs::none ? Rerun::show_log
@@ -134,7 +138,8 @@ void complete_consent(protocol::Consent& consent, const RunState& last,
 void consent_to_recompute(Request& request, const Ledger& ledger) {
   request.consent.given = true;
   const std::optional<job::Summary> summary = ledger.summary();
-  if (summary && !summary->has_pieces && has_default_scratch(request.machines))
+  if (summary && !summary->has_pieces && request.tunables.empty() &&
+      has_default_scratch(request.machines))
     request.consent.named = std::max(request.consent.named, std::optional(summary->iterations));
 }
 
@@ -233,13 +238,14 @@ class Visit {
     if (!lock_ && !earlier) return kGone;
     if (!lock_) {
       attach(*earlier);
+      tune();
       ledger_.book().ask(request_.consent.given ? life::Wish::accept_older : life::Wish::revive);
     } else if (const auto outcome = prepare(earlier)) {
       return outcome;
     } else if (request_.machines.launcher == Launcher::none) {
       return run_locally(request_, std::move(door_));
     }
-    if (!viewer_) viewer_.emplace(request_);
+    if (!viewer_) viewer_.emplace(request_, shown_bytes_);
     FileDescriptor keeper;
     if (lock_)
       keeper = start_keeper(request_, was_resumed_ ? earlier : std::nullopt, std::move(lock_));
@@ -247,10 +253,33 @@ class Visit {
     door_.close();
     const std::optional<Outcome> outcome = viewer_->follow(keeper.get());
     if (!outcome || outcome->status != ExitStatus::done || !viewer_->is_same_job()) return outcome;
+    if (awaits_change_ && ledger_.book().state().lasting && has_unapplied_change(ledger_)) {
+      go_on_after_end();
+      return std::nullopt;
+    }
     // Machines that did not answer at first may have been running all along.
     if (!has_attached_ && !viewer_->has_seen_start())
       require_unchanged_inputs(ledger_, /*has_results=*/true);
     return outcome;
+  }
+
+  /// A command asks only once, or taking over from a dead keeper would undo another's later change.
+  void tune() {
+    if (request_.tunables.empty() || viewer_) return;
+    const Values values = new_values(request_, ledger_);
+    ask_for(values, ledger_);
+    request_.tuned.clear();
+    awaits_change_ = has_unapplied_change(ledger_);
+    if (!values.empty()) Display(request_).say("changing to " + describe_values(values));
+  }
+
+  /// The job has finished before a change could be made. Its closing lines will be taken back, so
+  /// other viewers must have read them.
+  void go_on_after_end() {
+    viewer_.reset();
+    wait_for("another command for this job", ledger_, [&] { return !ledger_.has_viewers(); });
+    shown_bytes_ = ledger_.book().state().lasting.value_or(life::Lasting{}).bytes;
+    has_attached_ = false;
   }
 
   void attach(const Json& running) {
@@ -324,6 +353,8 @@ class Visit {
     ledger_.describe(is_running ? describe_attached(request_, *earlier) : describe(request_));
     if (request_.machines.launcher != Launcher::none) make_keys(request_, ledger_);
     ledger_.keep_sources(request_);
+    tune();
+    if (saves && !is_running) make_room_for_changes(ledger_);
     return std::nullopt;
   }
 
@@ -364,6 +395,8 @@ class Visit {
   std::optional<Viewer> viewer_;  // Once it has followed a keeper.
   bool has_attached_ = false;     // To a job that was running when the command began.
   bool was_resumed_ = false;      // Nodes of an earlier run may still be at work.
+  bool awaits_change_ = false;    // One was not made yet when the command began.
+  std::int64_t shown_bytes_ = 0;  // Of the log, by an earlier viewer.
 };
 
 Outcome run_in_directory(Request& request) {

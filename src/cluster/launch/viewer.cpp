@@ -33,11 +33,12 @@ std::string new_lines(const Ledger& ledger, const char* name, const FileDescript
 
 }  // namespace
 
-Viewer::Viewer(const Request& request)
+Viewer::Viewer(const Request& request, std::int64_t shown_bytes)
     : request_(request),
       ledger_(request.job_folder),
       lock_(ledger_.lock_as_viewer()),
-      display_(request) {
+      display_(request),
+      log_read_(shown_bytes) {
   std::signal(SIGINT, [](int) { ++interrupts; });
   std::signal(SIGUSR1, [](int) { ++warnings; });
   if (request.is_unnamed) std::signal(SIGTERM, [](int) { ++warnings; });

@@ -11,7 +11,8 @@ namespace tessel::launch {
 /// SIGTERM, if the job has no name.
 class Viewer {
  public:
-  explicit Viewer(const Request& request);
+  /// It leaves out the first `shown_bytes` of the log.
+  Viewer(const Request& request, std::int64_t shown_bytes);
   ~Viewer();
 
   /// Opens the files of the present keeper, and stays with them whatever becomes of their names.

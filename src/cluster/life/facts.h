@@ -85,7 +85,25 @@ struct Stays {
   TESSEL_FIELDS(serial)
 };
 
+/// How much of the log of a job that ended in this turn stands, if a tunable is then changed.
+struct Lasting {
+  static constexpr std::string_view kKind = "lasting";
+  Turn turn = 0;
+  std::int64_t lines = 0, bytes = 0;
+  TESSEL_FIELDS(turn, lines, bytes)
+};
+
 // Written by other commands.
+
+/// A `job::Change`, whose encoded values are the text. Keepers add revisions as it goes on.
+struct Tuned {
+  static constexpr std::string_view kKind = "tuned";
+  std::int64_t number = 0, revision = 0;
+  bool is_placed = false;
+  job::Place place;
+  std::optional<std::int64_t> applied;
+  TESSEL_FIELDS(number, revision, is_placed, place, applied)
+};
 
 /// It binds every keeper of its run and of earlier ones, and no keeper of a later run. It is not
 /// synced: a power cut that takes it also ends every command that could go on with the run.
@@ -152,8 +170,9 @@ struct Garbled {
   TESSEL_NO_FIELDS
 };
 
-using Statement = std::variant<Begun, Voted, Ended, Finished, Published, Abandoned, Reopened, Stays,
-                               StopAsked, Asked, Closed, Saved, Dismissed, Unanswered, Garbled>;
+using Statement =
+    std::variant<Begun, Voted, Ended, Finished, Published, Abandoned, Reopened, Stays, Lasting,
+                 Tuned, StopAsked, Asked, Closed, Saved, Dismissed, Unanswered, Garbled>;
 
 struct Fact {
   std::string name;

@@ -23,6 +23,7 @@ std::pair<std::int64_t, std::int64_t> age_of(const Fact& fact) {
                  [&](const Asked& one) { return Age(fact.run, one.serial); },
                  [&](const Stays& one) { return Age(fact.run, one.serial); },
                  [](const Closed& one) { return Age(one.count, 0); },
+                 [](const Tuned& one) { return Age(one.number, one.revision); },
                  [](const Saved& one) { return Age(one.news.saved.generation, 0); },
                  [](const Dismissed& one) { return Age(one.saved.generation, one.epoch.number); },
                  [&](const auto&) { return Age(fact.run, 0); }},
@@ -80,6 +81,8 @@ void add(JobState& state, const Fact& fact, JobId job) {
         state.asked.push_back(asked);
         state.last_asked = asked.serial;
       },
+      [&](const Lasting& lasting) { state.lasting = lasting; },
+      [&](const Tuned& tuned) { state.tunings.insert_or_assign(tuned.number, fact); },
       [&](const Closed& closed) { state.closings = closed.count; },
       [&](const Saved& saved) {
         if (saved.job == job) state.notes.include(saved.news);
@@ -139,6 +142,7 @@ bool supersedes(const Fact& later, const Fact& fact) {
           [&](const Dismissed& one) {
             return next_vote && (next_vote->job != one.job || knows_of(next_vote->memory, one));
           },
+          [&](const Tuned& one) { return is_next && later.as<Tuned>()->number == one.number; },
           [&](const Unanswered&) { return is_next_run; },
           [&](const Garbled& one) { return one.was_vote ? next_vote != nullptr : is_next_run; },
           [&](const auto&) { return is_next; }},

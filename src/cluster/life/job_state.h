@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include <map>
 #include "cluster/life/facts.h"
 
 namespace tessel::life {
@@ -20,6 +21,9 @@ struct JobState {
   enum class Outputs { in_place, waiting, abandoned };
   std::optional<Fact> finish;  // The `Finished` that stands, if any.
   Outputs outputs = Outputs::in_place;
+
+  std::map<std::int64_t, Fact> tunings;  // The latest `Tuned` of each number.
+  std::optional<Lasting> lasting;        // The latest.
 
   std::vector<Asked> asked;  // In order.
   std::int64_t last_asked = 0, last_answered = 0;

@@ -83,6 +83,7 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
               checkpoint::CopyName{roster.epoch, roster.tiles_of(epoch_->seat)}.file_name(),
       .workers_on_host = setting_.options.simulated ? roster.processes : ranks().size()};
   order.closings = setting_.closings;
+  order.changes = epoch_->job.changes;
   order.restarts = setting_.options.restarts;
   order.job_directory = setting_.options.job_directory;
   return order;
@@ -135,6 +136,12 @@ void Crew::hear(int index, WorkerMessage message) {
         flush_lines();  // So that the news is ahead of the save that covers it.
       },
       [&](says::Line& line) { take_line(std::move(line)); },
+      [&](says::Applied& applied) {
+        protocol::PrintedLines news{.changes = epoch_->job.changes};
+        news.changes.at(applied.change).applied = applied.iteration;
+        member_->printed(std::move(news));
+      },
+      [&](says::Closing& closing) { member_->printed({.closing = closing.lines}); },
       [&](says::Finished& finished) {
         flush_lines();
         member_->finished(std::move(finished.summary));

@@ -165,9 +165,8 @@ class Node {
     const auto& outcome = machine_.ended();
     const auto& job = machine_.member().job();
     if (job && (outcome || status_ == ExitStatus::done)) crew_.disband(*job);
-    // A piece is on one machine only. If it is lost, the last checkpoint can make it again.
     const bool is_spent = outcome && outcome->status == ExitStatus::done && outcome->heard &&
-                          !outcome->summary.has_pieces;
+                          !outcome->summary.needs_checkpoint();
     if (is_spent) std::ranges::for_each(locks_, note_finished);
     const bool is_over = is_spent || (sees_job_ && is_removed(*directory_.folder()));
     if (is_over) copies_->open.let_go([](checkpoint::Epoch) { return true; });

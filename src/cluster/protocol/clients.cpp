@@ -18,6 +18,7 @@ void Clients::attach(const Peer& client, const Attach& attach) {
   }
   messenger_.send(client, Event{.kind = Event::Kind::saved, .iteration = saved(), .saved = saved_});
   forget_lines(attach.logged_lines);
+  if (!changes_.empty()) messenger_.send(client, PrintedLines{.changes = changes_});
   if (!inputs_.empty() || !outputs_.empty())
     messenger_.send(client, PrintedLines{.inputs = inputs_, .outputs = outputs()});
   if (first_line_ > attach.logged_lines)
@@ -75,7 +76,28 @@ void Clients::print(PrintedLines lines) {
 
 PrintedLines Clients::unlogged_lines() const {
   const std::int64_t skipped = std::clamp<std::int64_t>(logged_ - first_line_, 0, lines_.size());
-  return {first_line_ + skipped, {lines_.begin() + skipped, lines_.end()}, inputs_, outputs()};
+  PrintedLines lines{
+      first_line_ + skipped, {lines_.begin() + skipped, lines_.end()}, inputs_, outputs()};
+  lines.changes = changes_;
+  return lines;
+}
+
+void Clients::tell_changes(const job::Changes& changes) {
+  if (std::exchange(changes_, changes) != changes) broadcast(PrintedLines{.changes = changes});
+}
+
+void Clients::forget_beyond(const job::Place& place) {
+  for (; !lines_.empty() && printed_lines() > place.lines; lines_.pop_back())
+    bytes_ -= kept_bytes(lines_.back());
+  std::erase_if(outputs_,
+                [&](const auto& one) { return one.second.iteration >= place.iterations; });
+}
+
+job::Place Clients::frontier() const {
+  job::Place place{0, std::max(printed_lines(), logged_)};
+  for (const auto& [series, output] : outputs_)
+    place.iterations = std::max(place.iterations, output.iteration + 1);
+  return place;
 }
 
 std::vector<job::Output> Clients::outputs() const {

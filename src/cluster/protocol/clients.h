@@ -32,6 +32,11 @@ class Clients {
   void note(const Witness& saved) { saved_.include(saved); }
   void print(PrintedLines lines);
   void broadcast(const Message& message);
+  void tell_changes(const job::Changes& changes);
+  /// Drops the lines and writes after that place, since a change there has made them wrong.
+  void forget_beyond(const job::Place& place);
+  /// The earliest place that is after every line and write known here.
+  job::Place frontier() const;
 
   /// The latest iteration that any client has been told is saved, or will be.
   std::int64_t saved() const { return saved_.iteration; }
@@ -56,6 +61,7 @@ class Clients {
   std::int64_t first_line_ = 0, logged_ = 0;
   std::size_t bytes_ = 0;  // Of `lines_`.
   Witness saved_;
+  job::Changes changes_;
 };
 
 }  // namespace tessel::protocol

@@ -31,6 +31,9 @@ Coordinator::Coordinator(Messenger& messenger, Takeover takeover)
   clients_.note(takeover.saved);
   note_archive(job_.archived);
   pacer_.recall(takeover.failures_s);
+  // Only a client knows how early these may fall by now, and it brings them again.
+  std::erase_if(job_.changes, [](const job::Change& change) { return !change.is_placed; });
+  clients_.tell_changes(job_.changes);
   if (takeover.predecessor && takeover.predecessor->failure) {
     last_loss_ = now_;
     pacer_.note_failure(0);
@@ -203,6 +206,7 @@ void Coordinator::attach(const Peer& client, const Attach& attach) {
   arrivals_.refusals.erase(client);
   if (attach.archived) note_archive(*attach.archived);
   note(attach.memory);
+  take_changes(attach.changes);
   // Rank 0 must hear of it before any later save, from which on the client trusts its outputs.
   if (std::exchange(job_.reception, attach.reception) != attach.reception) heartbeat();
   clients_.attach(client, attach);
@@ -228,6 +232,10 @@ void Coordinator::hear(const Peer& peer, Follower& follower, Message message) {
   follower.silence = 0;
   if (auto* lines = std::get_if<PrintedLines>(&message)) {
     if (leading() && leading()->crash) leading()->crash->idle_for = 0;
+    // Late lines of an earlier epoch may be beyond the place of a change.
+    if (!job_.changes.empty() && leader() && !leader()->has_seat(peer)) return;
+    if (leading() && lines->closing) leading()->closing_lines = lines->closing;
+    note_applied(lines->changes);
     return clients_.print(std::move(*lines));
   }
   if (std::holds_alternative<Underway>(message) && leading()) leading()->stalled_for = 0;

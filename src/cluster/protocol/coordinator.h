@@ -123,6 +123,7 @@ class Coordinator {
     std::optional<Crash> crash;
     std::optional<Ailment> ailment;
     std::optional<Handover> handover;
+    std::optional<job::ClosingLines> closing_lines;
     bool stopping = false;
     double written_bytes = 0;  // By the holders. It is kept up only in a stop.
     bool has_named_a_hang = false;
@@ -273,6 +274,12 @@ class Coordinator {
   void drain();
   void hand_over(Leading& phase, const std::vector<Peer>& leavers);
   void let_go(const std::vector<Peer>& leavers);
+
+  // tuning.cpp
+  void take_changes(const job::Changes& clients);
+  void place_changes(std::int64_t origin);
+  void note_applied(const job::Changes& workers);
+  bool has_unplaced_change() const;
 
   // swapping.cpp
   void watch_for_hangs(Leading& phase);

@@ -152,7 +152,8 @@ LastWord Coordinator::last_word() const {
 void Coordinator::dismiss() {
   ending()->dismissed = true;
   End end{ending()->outcome, true};
-  end.outcome.summary = {.has_pieces = end.outcome.summary.has_pieces};
+  end.outcome.summary = {.has_pieces = end.outcome.summary.has_pieces,
+                         .closing_lines = end.outcome.summary.closing_lines};
   for (const auto& [peer, follower] : followers_) stoppers_.insert(peer);
   for (const Peer& peer : stoppers_) messenger_.send(peer, end);
 }

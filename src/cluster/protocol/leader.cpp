@@ -107,7 +107,8 @@ void Leader::introduce(std::vector<WorkerContact> workers) {
 }
 
 void Leader::commit(std::int64_t iteration) {
-  last_commit_ = stopping_for_.has_value();
+  const bool may_be_passed = iteration < gate_.limit && iteration != saved_;
+  last_commit_ = stopping_for_ && !(wants_rest_ && may_be_passed);
   // If failures come faster than the archive is written, each epoch must still get further.
   const bool is_due =
       archiving_.age >= job_.archive_period_s * ticks::second && iteration > origin().iteration;
@@ -125,8 +126,10 @@ void Leader::release(const Report& recorded) {
   clients_.tell_saved({*saved_, roster().epoch.number, record().generation});
   if (is_archiving_) note_archived(recorded.archive_error);
   stopped_ = last_commit_;
-  if (stopped_) return;
+  at_rest_ = wants_rest_ && !stopping_for_ && *saved_ >= gate_.limit;
+  if (stopped_ || at_rest_) return;
   gate_ = pacer_.next_gate(gate_, *saved_, pace_, double(now_) / ticks::second);
+  if (wants_rest_) gate_.limit = gate_.next_save;
   since_save_ = 0;
   hastened_ = false;
   order(Release{gate_});
@@ -153,7 +156,13 @@ void Leader::retime(const Report& held) {
   // The planned save may have overtaken the hold. Then its own release opens the gates.
   if (committing_ || held.iteration != gate_.next_save || !hastened_) return;
   gate_.next_save = std::min(gate_.next_save, held.furthest);
-  order(Retime{gate_.next_save});
+  if (wants_rest_) gate_.limit = std::min(gate_.limit, held.furthest);
+  order(Retime{gate_.next_save, gate_.limit});
+}
+
+void Leader::bring_to_rest() {
+  wants_rest_ = true;
+  if (!at_rest_) hasten();
 }
 
 void Leader::announce(const Needs& needs) {
@@ -175,6 +184,7 @@ void Leader::announce_computing() {
 
 void Leader::stop() {
   if (!stopping_for_) stopping_for_ = 0;
+  wants_rest_ |= job_.is_tunable;  // So that a change can fall on the very iteration that is saved.
   if (!job_.saves || (!computing_ && job_.archive.empty())) stopped_ = true;
 }
 

@@ -37,6 +37,8 @@ class Leader {
   void hasten();
   /// Nothing until the epoch has made a new save.
   const std::optional<Needs>& needs() const { return needs_; }
+  /// Makes a save that no worker has passed, holds them there, and then is `at_rest`.
+  void bring_to_rest();
   /// Makes one more save if the workers come to it, archives the latest, and then is `stopped`.
   void stop();
   /// The machines are about to be taken away, so a stop waits less for the workers.
@@ -59,6 +61,7 @@ class Leader {
   bool awaits_client() const { return awaits_client_; }
   const Pace& pace() const { return pace_; }
   bool stopped() const { return stopped_; }
+  bool at_rest() const { return at_rest_; }
   /// The latest iteration that this epoch has saved, if any.
   std::optional<std::int64_t> saved() const { return saved_; }
 
@@ -100,6 +103,7 @@ class Leader {
   int last_save_stuck_for_ = 0, stop_patience_ = ticks::longest_last_save;
   std::optional<Needs> needs_;
   bool last_commit_ = false, is_archiving_ = false;
+  bool wants_rest_ = false, at_rest_ = false;
 };
 
 }  // namespace tessel::protocol

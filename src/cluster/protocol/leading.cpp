@@ -24,6 +24,7 @@ void Coordinator::lead(Choice choice) {
   if (occasion_ <= Occasion::restart && from > 0 && !job_.archived_at(from))
     archiving_.age = job_.archive_period_s * ticks::second;
   record_ = choice.record;
+  place_changes(from);
   arrivals_.expected = 0;
   term_ = epoch_.number + 2;  // Above any that a node of this epoch can stand with.
   Muster muster{epoch_.number};
@@ -103,6 +104,8 @@ void Coordinator::note_progress(Leading& phase) {
     job_.archived.push_back(last);
   }
   if (phase.leader.stopped()) return stop();
+  if (phase.leader.at_rest() && !phase.ailment) return prepare_anew();
+  if (has_unplaced_change()) phase.leader.bring_to_rest();
   if (phase.leader.computing()) admit_newcomers(phase);
 }
 
@@ -219,7 +222,9 @@ void Coordinator::handle(Leading& phase, Follower& follower, const Fault& fault)
   if (phase.crash && fault.kind == Fault::Kind::trouble) return;  // That is its echo.
   if (fault.kind == Fault::Kind::mistake || fault.kind == Fault::Kind::refusal) {
     bool mistake = fault.kind == Fault::Kind::mistake;
-    return finish({mistake ? ExitStatus::mistake : ExitStatus::try_later, fault.text});
+    return finish({.status = mistake ? ExitStatus::mistake : ExitStatus::try_later,
+                   .message = fault.text,
+                   .summary = {.closing_lines = phase.closing_lines}});
   }
   if (fault.kind == Fault::Kind::trouble) {
     // Perhaps it is the machine that is broken, or one that it needed, and a spare would do better.

@@ -220,6 +220,7 @@ void Member::take(const Hold& hold) {
 }
 
 void Member::take(const Retime& retime) {
+  gate_.limit = retime.limit;
   world_.crew.release({gate_.saved, retime.next_save, gate_.limit});
   if (retime.next_save != gate_.next_save) expect_copies(retime.next_save);
 }

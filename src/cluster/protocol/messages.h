@@ -220,8 +220,8 @@ struct Hold {
 };
 /// Save at `next_save`, which no worker has passed, in place of what was planned.
 struct Retime {
-  std::int64_t next_save = 0;
-  TESSEL_FIELDS(next_save)
+  std::int64_t next_save = 0, limit = 0;
+  TESSEL_FIELDS(next_save, limit)
 };
 struct Order {
   Epoch epoch;
@@ -287,7 +287,9 @@ struct PrintedLines {
   std::vector<job::Output> outputs;  // Newly written. They are for the client to publish.
   /// From a coordinator: how many inputs it has told this client of since that attached.
   std::uint64_t inputs_told = 0;
-  TESSEL_FIELDS(first, lines, inputs, outputs, inputs_told)
+  job::Changes changes;  // All, or none if there is no news. Later lines may rest on their places.
+  std::optional<job::ClosingLines> closing;  // To the coordinator, before the program's own error.
+  TESSEL_FIELDS(first, lines, inputs, outputs, inputs_told, changes, closing)
 };
 /// The log lies on one disk, which may come back old. So the machines keep this much of its end.
 inline constexpr std::size_t kKeptLogBytes = 4 << 20;
@@ -322,7 +324,7 @@ struct LastWord {
 
 // Clients.
 
-/// It is sent again when the consent or the archive changes.
+/// It is sent again when the consent, the archive or a tunable changes.
 struct Attach {
   Memory memory;  // It may not be synced yet, so this is no vote.
   std::int64_t logged_lines = 0;
@@ -330,7 +332,8 @@ struct Attach {
   std::optional<std::vector<CheckpointId>> archived;  // If the client has been able to look.
   std::uint64_t serial = 0;
   Recipient reception;  // As in `JobTerms`.
-  TESSEL_FIELDS(memory, logged_lines, consent, archived, serial, reception)
+  job::Changes changes;
+  TESSEL_FIELDS(memory, logged_lines, consent, archived, serial, reception, changes)
 };
 /// From here on the client misses no line. It may have missed some while it followed another.
 struct Attached {

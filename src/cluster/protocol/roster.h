@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/job/tuning.h"
 #include "cluster/checkpoint/record.h"
 #include "cluster/protocol/health.h"
 #include "comm/collectives/tiles.h"
@@ -46,15 +47,17 @@ struct JobTerms {
   int fan_out = 32;                    // Of the tree that carries an epoch's orders and reports.
   std::int64_t iterations = 0;         // At most, or 0 if that cannot be told beforehand.
   std::string payload;
-  std::uint64_t hash = 0;  // Of all that a client must share with its coordinator.
-  Recipient reception;     // The latest client's.
+  std::uint64_t hash = 0;   // Of all that a client must share with its coordinator.
+  Recipient reception;      // The latest client's.
+  bool is_tunable = false;  // As in job::Job.
+  job::Changes changes;
 
   bool has_archived(const CheckpointId& checkpoint) const;
   /// The archived checkpoint of this iteration, if there is one.
   std::optional<CheckpointId> archived_at(std::int64_t iteration) const;
   TESSEL_FIELDS(processes, tiles, threads, machines, spares, saves, pause_limit_s, archive,
                 save_period_s, archive_period_s, archived, fan_out, iterations, payload, hash,
-                reception)
+                reception, is_tunable, changes)
 };
 
 /// Why a machine was swapped out, and by what factor the price of the next swap has been raised.

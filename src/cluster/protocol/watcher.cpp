@@ -137,12 +137,19 @@ bool Watcher::heed_notes() try {
 void Watcher::attach() {
   attaching_ = true;
   is_appointing_ = false;
+  for (job::Change& change : job_.changes)
+    if (!change.is_placed) change.place = {beyond_writes_, next_line_};
   messenger_.send(followed_.coordinator,
                   Attach{diary_.latest(), logged_lines_,
                          look_.is_wanted || look_.is_under_way ? Consent{} : consent_,
                          look_.is_known ? std::optional(job_.archived) : std::nullopt,
-                         ++attachments_, job_.reception});
+                         ++attachments_, job_.reception, job_.changes});
   if (stopping_for_) messenger_.send(followed_.coordinator, Stop{});
+}
+
+void Watcher::add_change(job::Change change) {
+  job_.changes.push_back(std::move(change));
+  if (!ending_ && !is_appointing_ && has_coordinator()) attach();
 }
 
 void Watcher::accept_older() {
@@ -313,10 +320,25 @@ void Watcher::tell_failures() {
   }
 }
 
+void Watcher::pass_on(const job::Changes& changes) {
+  for (std::size_t i = 0; i < std::min(changes.size(), job_.changes.size()) && !refusal_; ++i) {
+    job::Change& own = job_.changes[i];
+    const job::Change& heard = changes[i];
+    const bool is_news =
+        own.is_placed ? heard.applied && !own.applied && heard.place == own.place : heard.is_placed;
+    if (!is_news || heard.values != own.values) continue;
+    refusal_ = handlers_.on_change(i, heard);
+    own = heard;
+  }
+}
+
 void Watcher::pass_on(PrintedLines lines) {
+  pass_on(lines.changes);
   if (!refusal_ && !lines.inputs.empty()) refusal_ = handlers_.on_inputs(lines.inputs);
   if (refusal_) return stop();
   if (!lines.outputs.empty()) handlers_.on_outputs(lines.outputs);
+  for (const job::Output& write : lines.outputs)
+    beyond_writes_ = std::max(beyond_writes_, write.iteration + 1);
   std::int64_t end = lines.first + std::ssize(lines.lines);
   if (end <= next_line_) return;
   if (const std::int64_t missing = lines.first - next_line_; missing > 0) {

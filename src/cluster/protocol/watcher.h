@@ -34,6 +34,9 @@ class Watcher {
     std::function<std::optional<std::string>(const std::vector<job::Input>&)> on_inputs;
     /// Writes that the job has made. They may be repeated, and are not saved yet.
     std::function<void(const std::vector<job::Output>&)> on_outputs;
+    /// Syncs a change that has been placed or applied. If it cannot, it refuses as `on_inputs`
+    /// does.
+    std::function<std::optional<std::string>(std::size_t number, const job::Change&)> on_change;
   };
 
   /// What earlier clients have passed on. One may have died between syncing a save and telling it.
@@ -64,6 +67,9 @@ class Watcher {
   bool expects_end() const { return ending_ || (has_coordinator() && is_job_stopping_); }
   /// The user agrees to give up what the present pause names. Without one, this does nothing.
   void accept_older();
+  /// The user has asked for one more.
+  void add_change(job::Change change);
+  std::size_t changes() const { return job_.changes.size(); }
   /// The job's directory says that the job has ended. Any news that is on its way comes first.
   void saw_end_mark();
   /// Whether it is out of touch with any running job, so that `saw_last_word` would be heeded.
@@ -89,6 +95,7 @@ class Watcher {
   void vote(const RequestVote& request);
   void pass_on(Event event);
   void pass_on(PrintedLines lines);
+  void pass_on(const job::Changes& changes);
   void tell_failures();
   void lose_coordinator();
   void note_succession(const Peer& coordinator);
@@ -105,6 +112,7 @@ class Watcher {
   Desk& desk_;
   Diary diary_;
   std::int64_t next_line_, logged_lines_, told_saved_;
+  std::int64_t beyond_writes_ = 0;  // The first iteration that ends after all that it has heard of.
   std::set<std::string> replaced_;
   Consent consent_;
 

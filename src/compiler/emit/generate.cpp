@@ -124,6 +124,8 @@ class PlanWriter {
       plan_.parameters.push_back({declared.name, declared.type, parameter.declared.required,
                                   writer_.slot(parameter.given), writer_.slot(parameter.is_set),
                                   declared.span});
+      if (parameter.declared.is_tunable)
+        plan_.parameters.back().tunable = writer_.slot(parameter.declared.variable);
     }
   }
 

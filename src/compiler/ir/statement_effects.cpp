@@ -23,6 +23,12 @@ bool is_barrier(const Statement& statement, std::set<Label> inside = {}) {
   });
 }
 
+void add_tunables(const Program& program, Effects& effects) {
+  for (const Parameter& parameter : program.parameters)
+    if (parameter.declared.is_tunable)
+      effects.variables.written.insert(parameter.declared.variable);
+}
+
 /// Then a sweep over the region takes no longer than a pass over memory.
 bool is_over_one_of(const Program& program, const Region& region, const Touched<ArrayId>& arrays) {
   const auto is_over = [&](ArrayId id) { return program.arrays[id].region.axes == region.axes; };
@@ -125,6 +131,7 @@ void EffectAnalysis::add_traversal(Effects& effects, const Traversal& traversal)
 void EffectAnalysis::add_call(Effects& effects, const Call& call) {
   effects.arrays.read.insert(call.arguments.begin(), call.arguments.end());
   if (call.result) effects.arrays.written.insert(*call.result);
+  add_tunables(program_, effects);
   const auto& shared = program_.procedures[kMain].arrays;
   for (ProcedureId id : program_.procedures.ids()) {
     if (id == kMain) continue;
@@ -218,6 +225,7 @@ Effects EffectAnalysis::of(const Statement& statement) {
       },
       [&](const Iteration& s) {
         if (s.is_last) effects.variables.read.insert(*s.is_last);
+        add_tunables(program_, effects);
       },
       [&](const Declare& s) {
         const Array& array = program_.arrays[s.array];

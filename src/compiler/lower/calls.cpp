@@ -58,10 +58,15 @@ void StatementLowering::lower(const tree::Call& call) {
     for (Named& named : in_scope_)
       named.is_changing |= facts_.is_assigned(parameter) &&
                            named.name == current_->prefix + source_.variables[parameter].name;
-  if (facts_.is_procedure(call.function))
+  // Only the parameters of a function that is written out can follow tunables.
+  const auto is_tuned = [&](const Expr& argument) {
+    return !names_array(argument) && reads_tunables(rename(argument));
+  };
+  if (facts_.is_procedure(call.function) &&
+      (std::ranges::none_of(call.values, is_tuned) || facts_.recurses(call.function)))
     call_procedure(call, callee);
   else
-    inline_call(call, callee);
+    in_own_scope([&] { inline_call(call, callee); });
   in_scope_ = std::move(callers_scope);
   if (call.result) bind(*call.result, callee.result);
   if (!call.result_array) return;
@@ -86,7 +91,17 @@ void StatementLowering::inline_call(const tree::Call& call, Activation& callee) 
   callee.after = builder_.new_label();
 
   Activation* caller = std::exchange(current_, &callee);
-  for (std::size_t i = 0; i < values.size(); ++i) bind(function.parameters[i], values[i]);
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    const VariableId parameter = function.parameters[i];
+    const bool may_follow =
+        !facts_.is_assigned(parameter) && values[i].type.kind != Type::Kind::region;
+    if (const auto follower = may_follow ? follow(values[i]) : std::nullopt) {
+      callee.variables.emplace(parameter, *follower);
+      note_variable(parameter, VariableId(follower->id));
+    } else {
+      bind(parameter, values[i]);
+    }
+  }
   scope(callee.after, [&] { lower(function.body); });
   current_ = caller;
 }
@@ -117,6 +132,7 @@ const StatementLowering::Linkage& StatementLowering::linkage_for(tree::FunctionI
   builder_.procedure = linkage.procedure;
   Activation activation{.linkage = &linkage, .prefix = function.name + "."};
   std::vector<Named> callers_scope = std::exchange(in_scope_, {});
+  std::vector<Follower> callers_followers = std::exchange(followers_, {});
   Activation* caller = std::exchange(current_, &activation);
   ++builder_.loop_depth;
   Block body = builder_.collect([&] {
@@ -142,6 +158,7 @@ const StatementLowering::Linkage& StatementLowering::linkage_for(tree::FunctionI
   --builder_.loop_depth;
   current_ = caller;
   in_scope_ = std::move(callers_scope);
+  followers_ = std::move(callers_followers);
   builder_.procedure = outer;
   return linkage;
 }
@@ -158,6 +175,7 @@ void StatementLowering::call_procedure(const tree::Call& call, Activation& calle
   for (std::size_t i = 0; i < values.size(); ++i) builder_.assign(linkage.arguments[i], values[i]);
   if (call.result_array) step.result = array_of_unknown_shape(*call.result_array);
   builder_.emit(step);
+  refresh_followers();
 
   callee.result = builder_.read(linkage.results[0]);
   if (!(callee.result_array = step.result)) return;

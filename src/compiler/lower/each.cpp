@@ -73,6 +73,7 @@ Program StatementLowering::lower_body(const tree::Loop& loop) {
   builder_.changing = arrays_from(changing_ = facts_.arrays_stored_by({loop}));
   // Moved, not copied: the procedures around this loop point into it.
   auto outer_linkages = std::exchange(linkages_, {});
+  auto outer_followers = std::exchange(followers_, {});
   counted_loop_ = CountedLoop::iterate;
 
   boundary.index = builder_.new_given(source_.variables[loop.counter->variable].name);
@@ -105,6 +106,7 @@ Program StatementLowering::lower_body(const tree::Loop& loop) {
   std::tie(builder_, *current_, sources_, exited_, counted_loop_, changing_, outer_variables_) =
       outer;
   linkages_ = std::move(outer_linkages);
+  followers_ = std::move(outer_followers);
   return body;
 }
 

@@ -51,10 +51,12 @@ ProgramFacts::ProgramFacts(const tree::Program& program) : program_(program) {
           changed_in_loop_.insert(store->array);
       });
   };
+  for (const tree::Parameter& parameter : program.parameters)
+    if (parameter.is_tunable) assigned_.insert(parameter.variable);
   for_each_statement(program.main, note);
   for (tree::FunctionId id : program.functions.ids()) {
     for_each_statement(program.functions[id].body, note);
-    if (reached_from(program.functions[id].body).contains(id)) procedures_.insert(id);
+    if (recurses(id)) procedures_.insert(id);
   }
   std::map<tree::FunctionId, std::size_t> counts;
   for (tree::FunctionId id : program.functions.ids()) count_inlined(id, counts);

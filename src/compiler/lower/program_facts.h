@@ -17,6 +17,9 @@ class ProgramFacts {
   bool is_assigned(tree::VariableId variable) const { return assigned_.contains(variable); }
   /// Whether calls of it stay calls: it recurses, or would be vast with all its own written out.
   bool is_procedure(tree::FunctionId function) const { return procedures_.contains(function); }
+  bool recurses(tree::FunctionId function) const {
+    return reached_from(program_.functions[function].body).contains(function);
+  }
   bool changes_in_loop(tree::ArrayId array) const { return changed_in_loop_.contains(array); }
 
   bool is_read_from_file(tree::ArrayId array) const { return read_.contains(array); }

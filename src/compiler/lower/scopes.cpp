@@ -33,15 +33,17 @@ void StatementLowering::note_array(tree::ArrayId source) {
 }
 
 void StatementLowering::in_own_scope(const std::function<void()>& build) {
-  const std::size_t outer = in_scope_.size();
+  const std::size_t outer = in_scope_.size(), outer_followers = followers_.size();
   build();
   in_scope_.resize(outer);
+  followers_.resize(outer_followers);
 }
 
 ScopeId StatementLowering::current_scope() { return builder_.program.scopes.add(in_scope_); }
 
 void StatementLowering::emit_iteration(Iteration::Marks marks, std::optional<VariableId> is_last) {
   builder_.emit(Iteration{.marks = marks, .is_last = is_last, .scope = current_scope()});
+  if (marks != Iteration::Marks::outer_trip_start) refresh_followers();
 }
 
 }  // namespace tessel::lower

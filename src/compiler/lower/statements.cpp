@@ -368,9 +368,7 @@ std::optional<Iteration::Marks> StatementLowering::marks_of(const tree::Stmt& st
 void StatementLowering::lower_loop(const tree::Stmt& stmt, const tree::Loop& loop) {
   if (loop.members) return lower_each(loop);
   if (!marks_of(stmt, loop) && count_written_out(loop)) return write_out(loop);
-  const Expr range =
-      loop.counter ? builder_.read(builder_.hold(value(loop.counter->range))) : Expr();
-  lower_trips(stmt, loop, range);
+  lower_trips(stmt, loop, loop.counter ? range_of(stmt, loop) : Expr());
 }
 
 void StatementLowering::lower_trips(const tree::Stmt& stmt, const tree::Loop& loop,
@@ -394,7 +392,8 @@ void StatementLowering::lower_trips(const tree::Stmt& stmt, const tree::Loop& lo
       bind(loop.counter->variable,
            builtin(Builtin::range_index, Type::integer(), {range, position}));
       builder_.assign(VariableId(trips.id), next);
-      if (loop.iterate) is_last = builder_.hold(apply(Op::equal, Type::boolean(), {trips, count}));
+      if (loop.iterate && builder_.is_constant(range))
+        is_last = builder_.hold(apply(Op::equal, Type::boolean(), {trips, count}));
     }
     lower(loop.prelude);
     if (loop.condition) exit_unless(value(*loop.condition), labels.after);

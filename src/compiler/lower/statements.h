@@ -35,6 +35,12 @@ class StatementLowering {
   /// The innermost loop around the statement being lowered whose every trip is an iteration.
   enum class CountedLoop { none, plain, iterate };
 
+  /// An argument, or a loop's range, that is computed again whenever a tunable may have changed.
+  struct Follower {
+    VariableId variable;
+    Expr formula;
+  };
+
   /// One copy of a function, or main.
   struct Activation {
     std::map<VariableId, Expr> variables;
@@ -93,6 +99,15 @@ class StatementLowering {
   ScopeId current_scope();
   void emit_iteration(Iteration::Marks marks, std::optional<VariableId> is_last = {});
 
+  // tunables.cpp
+  bool is_tuned(VariableId variable) const;
+  bool reads_tunables(const Expr& formula) const;
+  /// A read of a new follower, if the formula reads tunables and can be computed again.
+  std::optional<Expr> follow(Expr formula);
+  /// A read of the loop's range. That of a rising loop follows tunables with its upper end.
+  Expr range_of(const tree::Stmt& stmt, const tree::Loop& loop);
+  void refresh_followers();
+
   // each.cpp
   void lower_each(const tree::Loop& loop);
   Program lower_body(const tree::Loop& loop);
@@ -119,6 +134,7 @@ class StatementLowering {
   const SizeChoices& sizes_;
   SplitArrays split_;
   std::vector<Named> in_scope_;
+  std::vector<Follower> followers_;  // Those in scope.
   ProgramFacts facts_;
   StorageChoices storage_;
   ZeroSigns zero_signs_;

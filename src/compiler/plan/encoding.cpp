@@ -107,7 +107,7 @@ TESSEL_MEMBERS(Members, body, range, done, values, repeats, tiles)
 TESSEL_MEMBERS(Boundary::Value, slot, type, combine)
 TESSEL_MEMBERS(Boundary, index_name, index, values, arrays)
 TESSEL_MEMBERS(Step, action, spans, settles_traps)
-TESSEL_MEMBERS(Parameter, name, type, required, slot, is_set, span)
+TESSEL_MEMBERS(Parameter, name, type, required, slot, is_set, span, tunable)
 TESSEL_MEMBERS(Extern, library, symbol, span)
 TESSEL_MEMBERS(Plan, sources, frame_bytes, composites, kernel_count, subnormals, parameters,
                externs, checks, arrays, reductions, products, steps, bodies, boundary)

@@ -335,6 +335,7 @@ struct Parameter {
   bool required = false;
   Slot value, is_set;
   Span span;
+  std::optional<Slot> tunable;  // The variable itself, if an Iteration may change it.
 };
 
 struct Extern {

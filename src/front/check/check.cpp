@@ -10,6 +10,7 @@
 #include "front/check/modules.h"
 #include "front/check/normalise.h"
 #include "front/check/statements.h"
+#include "front/check/tunables.h"
 
 namespace tessel::check {
 namespace {
@@ -49,6 +50,7 @@ tree::Program check_sources(SourceFile main, std::span<const SourceFile> kept,
   resolve_unknown_sizes(context);
   check_aliasing(context);
   find_members_uses(context);
+  refuse_tunable_sizes(context);
   stop_if_mistaken(context);
   write_in_pinned_parameters(context);
   normalise(context.program);

@@ -63,7 +63,7 @@ struct DimensionFacts {
 };
 
 struct VariableFacts {
-  enum class Origin { constant, variable, index, counter, argument, launch };
+  enum class Origin { constant, variable, index, counter, argument, launch, tunable };
   Origin origin = Origin::constant;
   ValueNumbers numbers;
   std::optional<Bounds> bounds;

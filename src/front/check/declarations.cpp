@@ -1,4 +1,4 @@
-// `let`, `var`, `param`, `region` and `direction`.
+// `let`, `var`, `param`, `tunable`, `region` and `direction`.
 #include <algorithm>
 
 #include "front/check/arrays.h"
@@ -184,15 +184,20 @@ void declare_inferred(Context& context, const syntax::Declare& written, Placemen
 }
 
 void declare_parameter(Context& context, const syntax::Name& name, const Type& type,
-                       std::optional<Expr> value) {
+                       std::optional<Expr> value, Kind kind) {
   for (const tree::Parameter& other : context.program.parameters)
     if (const tree::Variable& earlier = context.program.variables[other.variable];
         earlier.name == name.text)
       throw Mistake("duplicate-name", name.span, "there are two parameters called `{}`", name.text)
           .see(earlier.span, "the other one");
+  const bool is_tunable = kind == Kind::tunable;
+  if (is_tunable && type.kind == Type::Kind::string)
+    throw Mistake("not-a-value", name.span, "text cannot be tunable")
+        .help("declare it with `param`");
   const VariableId variable =
-      new_variable(context, name, type, Origin::launch, value ? &*value : nullptr);
-  context.program.parameters.push_back({variable, !value});
+      is_tunable ? new_variable(context, name, type, Origin::tunable)
+                 : new_variable(context, name, type, Origin::launch, value ? &*value : nullptr);
+  context.program.parameters.push_back({variable, !value, is_tunable});
   emit(context, tree::Declare{variable, std::move(value)}, name.span);
   declare(context, name, read_variable(context, variable));
 }
@@ -212,7 +217,8 @@ void declare_parameters(Context& context, const syntax::Declare& written) {
   // A default that takes work, which can fail or have effects, is left out if nothing will use it.
   const auto patterns = written.patterns();
   const auto is_set = [&](const Syntax* name) {
-    return context.settings && context.settings->contains(name->text);
+    return written.kind == Kind::param && context.settings &&
+           context.settings->contains(name->text);
   };
   if ((!work.empty() || (value && find_expr(*value, is_distributed))) &&
       std::ranges::all_of(patterns, is_set)) {
@@ -222,7 +228,8 @@ void declare_parameters(Context& context, const syntax::Declare& written) {
     value.reset();
   }
   append(context, std::move(work));
-  for (const Syntax* name : patterns) declare_parameter(context, name_of(*name), type, value);
+  for (const Syntax* name : patterns)
+    declare_parameter(context, name_of(*name), type, value, written.kind);
 }
 
 /// A direction is written out at each use, so that the compiler sees the width of a shift.
@@ -263,7 +270,8 @@ std::vector<Expr> take_apart(Context& context, const Syntax& pattern, Expr value
 
 void check_declare(Context& context, const syntax::Declare& declare, Span span) {
   const Kind kind = declare.kind;
-  if ((kind == Kind::param || (kind == Kind::input && !declare.value)) && !at_top_level(context))
+  const bool is_parameter = kind == Kind::param || kind == Kind::tunable;
+  if ((is_parameter || (kind == Kind::input && !declare.value)) && !at_top_level(context))
     throw Mistake("misplaced", declare.pattern.span,
                   "this can only be declared at the top level of a file")
         .help(kind == Kind::input ? "elsewhere, an input names its file: add `from \"path\"`"
@@ -277,7 +285,7 @@ void check_declare(Context& context, const syntax::Declare& declare, Span span) 
                     context.domains.empty() && (kind == Kind::region || kind == Kind::input));
   const Placement placement =
       context.domains.empty() ? Placement::anywhere : Placement::under_prefix;
-  if (kind == Kind::param) return declare_parameters(context, declare);
+  if (is_parameter) return declare_parameters(context, declare);
   if (kind == Kind::input) return check_input(context, declare, span);
   if (kind == Kind::direction) return declare_direction(context, declare);
   if (kind == Kind::region)

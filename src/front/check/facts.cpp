@@ -17,8 +17,10 @@ ValueNumbers fresh_numbers(Context& context, const Type& type) {
 
 /// Whether an operation's value can change although its operands' do not.
 bool reads_state(const Context& context, const Expr& expr) {
-  if (expr.op == Op::variable)
-    return context.variables[VariableId(expr.id)].origin == Origin::variable;
+  if (expr.op == Op::variable) {
+    const Origin origin = context.variables[VariableId(expr.id)].origin;
+    return origin == Origin::variable || origin == Origin::tunable;
+  }
   return expr.op == Op::element || expr.op == Op::reduce || expr.op == Op::call ||
          expr.builtin == Builtin::as_sparse;  // A name for it must not stand for its formula.
 }

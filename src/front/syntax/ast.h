@@ -112,7 +112,7 @@ using Block = std::vector<Stmt>;
 
 /// A pattern is a name or a tuple of patterns.
 struct Declare {
-  enum class Kind { let, var, param, input, region, direction };
+  enum class Kind { let, var, param, tunable, input, region, direction };
   Kind kind = Kind::let;
   Expr pattern;
   std::optional<TypeExpr> type;

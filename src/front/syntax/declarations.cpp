@@ -24,7 +24,9 @@ void parse_variable_group(Cursor& in, Kind kind, Block& block) {
   if (kind == Kind::input ? in.accept_on_line("from") : in.accept("="))
     declare.value = parse_masked(in);
   else if (needs_value)
-    in.unexpected(kind == Kind::var || kind == Kind::param ? "`: type` or `= value`" : "`=`");
+    in.unexpected(kind == Kind::var || kind == Kind::param || kind == Kind::tunable
+                      ? "`: type` or `= value`"
+                      : "`=`");
   if (!declare.type && patterns.size() > 1)
     fail("syntax", "several names cannot share one value", in.since(patterns[0].span),
          "to take a tuple apart, put the names in parentheses: `let (a, b) = pair`");
@@ -161,6 +163,7 @@ std::optional<Kind> accept_variable_opener(Cursor& in) {
   if (in.accept("let")) return Kind::let;
   if (in.accept("var")) return Kind::var;
   if (accept_opener(in, "param")) return Kind::param;
+  if (accept_opener(in, "tunable")) return Kind::tunable;
   if (accept_opener(in, "input")) return Kind::input;
   if (accept_opener(in, "region")) return Kind::region;
   if (accept_opener(in, "direction")) return Kind::direction;

@@ -259,6 +259,7 @@ struct Extern {
 struct Parameter {
   VariableId variable;
   bool required = false;
+  bool is_tunable = false;  // No Assign targets it, but it may change when an iteration ends.
 };
 
 struct Program {

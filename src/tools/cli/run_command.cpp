@@ -82,6 +82,11 @@ void complete_request(RunOptions& options, const LoadedProgram& program) {
     request.program_hash = hash_text(source.text, request.program_hash);
     request.sources.push_back(source);
   }
+  for (const tree::Parameter& parameter : program.tree.parameters)
+    if (parameter.is_tunable)
+      request.tunables.insert(program.tree.variables[parameter.variable].name);
+  for (const auto& [name, value] : program.parameters)
+    if (request.tunables.contains(name)) request.tuned[name] = value;
   request.fuses = !options.program.no_fusion;
   request.flushes_subnormals = program.tree.subnormals != Subnormals::kept;
   request.expected_iterations = forecast_iterations(program);

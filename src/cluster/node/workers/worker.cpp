@@ -67,6 +67,7 @@ void run_worker(WorkerStart start) {
     host.tell(says::Failed{protocol::Fault::Kind::refusal, error.what()});
   } catch (const UserError& error) {
     if (rank != 0) linger(endpoint, vitals, kTimeForRankZero);
+    host.tell_unsaved_lines();
     host.tell(says::Failed{protocol::Fault::Kind::mistake, error.what(),
                            rank == 0 ? -1 : *start.last_line});
   } catch (const WorldError& error) {

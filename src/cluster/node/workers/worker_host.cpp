@@ -113,6 +113,7 @@ void WorkerHost::running(std::int64_t iteration) {
     trickle_.note_recovery(Seconds(Clock::now() - born_).count());
   }
   for (const says::Line& line : std::exchange(saved_lines_, {})) print(line.number, line.text);
+  printed_by_snapshot_[iteration] = printed_by_iteration_ = printed_;
   tell(says::Running{});
   if (order_.saves) wait_until([&] { return board_.gate().next_save > iteration; }, nullptr);
   meter_.begin_iteration(seconds());
@@ -124,6 +125,7 @@ void WorkerHost::end_iteration(std::int64_t iteration,
   vitals_.iteration = iteration;
   if (!order_.saves) return;
   meter_.end_iteration(seconds());
+  printed_by_iteration_ = printed_;
   auto may_go_on = [&] {
     protocol::Gate gate = board_.gate();
     meter_.note_saved(gate.saved, seconds(board_.gate_posted()));
@@ -148,6 +150,8 @@ void WorkerHost::stage(std::int64_t iteration, const std::function<job::Snapshot
               snapshot_s_};
   optional_bytes_ = 0;
   stager_.stage(iteration, state, *this, trickle_.allowance(snapshot_s_ - seconds(born_)));
+  std::erase_if(printed_by_snapshot_, [&](const auto& one) { return one.first < staged_; });
+  printed_by_snapshot_[iteration] = printed_;
   staged_ = iteration;
 }
 
@@ -199,11 +203,37 @@ void WorkerHost::wait_until(const std::function<bool()>& done,
 void WorkerHost::print(std::int64_t number, const std::string& text) {
   if (number < next_line_) return;
   next_line_ = number + 1;
+  printed_ = {printed_.count + 1, printed_.bytes + std::ssize(text) + 1, next_line_};
   says::Line line{number, text};
   if (order_.saves) unlogged_lines_.note_line(line);
   tell(std::move(line));
 }
 
-void WorkerHost::finished(const job::Summary& summary) { tell(says::Finished{summary}); }
+job::ClosingLines WorkerHost::lines_since(const job::ClosingLines& earlier) const {
+  return {printed_.count - earlier.count, printed_.bytes - earlier.bytes, printed_.end};
+}
+
+void WorkerHost::applied(std::size_t change, std::int64_t iteration) {
+  changes_told_ = change + 1;
+  if (rank_ == 0) tell(says::Applied{change, iteration});
+}
+
+void WorkerHost::finished(const job::Summary& summary) {
+  // One that has waited for a last `each` in vain has had what effect it can have.
+  const job::Place last{summary.iterations, printed_by_iteration_.end};
+  for (const job::Change& change : changes().subspan(changes_told_)) {
+    if (!change.is_placed || !change.place.is_reached_at(last)) break;
+    applied(changes_told_, summary.iterations);
+  }
+  says::Finished message{summary};
+  if (job_.may_go_on) message.summary.closing_lines = lines_since(printed_by_iteration_);
+  tell(message);
+}
+
+void WorkerHost::tell_unsaved_lines() const {
+  const auto saved = printed_by_snapshot_.find(board_.gate().saved);
+  if (rank_ == 0 && job_.is_tunable && saved != printed_by_snapshot_.end())
+    tell(says::Closing{lines_since(saved->second)});
+}
 
 }  // namespace tessel::node

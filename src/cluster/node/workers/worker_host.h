@@ -39,6 +39,8 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   job::Whereabouts* whereabouts() override { return &vitals_.whereabouts; }
   std::string machine() const override { return order_.machine; }
   bool saves() const override { return order_.saves; }
+  std::span<const job::Change> changes() const override { return order_.changes; }
+  void applied(std::size_t change, std::int64_t iteration) override;
   void running(std::int64_t iteration) override;
   void end_iteration(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot,
                      const std::function<void()>& progress) override;
@@ -46,6 +48,8 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   std::optional<std::int64_t> last_saved() const override;
   void passed_line(std::int64_t number) override { last_line_ = number; }
   void finished(const job::Summary& summary) override;
+  /// For when the program has met an error of its own.
+  void tell_unsaved_lines() const;
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -57,6 +61,7 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   const JobDirectory& directory() const;
   SubmitterLine line_to_submitter() const;
   InputList input_list() const;
+  job::ClosingLines lines_since(const job::ClosingLines& earlier) const;
   void stage(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot);
   bool has_room_for(std::uint64_t bytes) override;
   void post(checkpoint::Parcel parcel, const checkpoint::Shelf& shelf) override;
@@ -74,6 +79,11 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   UnloggedLines unlogged_lines_;
   std::optional<std::vector<job::SavedImage>> images_;
   std::int64_t staged_ = 0, next_line_ = 0;
+  /// All that this worker has printed: by now, by the last iteration's end, and by its last
+  /// snapshots.
+  job::ClosingLines printed_, printed_by_iteration_;
+  std::map<std::int64_t, job::ClosingLines> printed_by_snapshot_;
+  std::size_t changes_told_ = 0;
   volatile std::int64_t& last_line_;
   mutable std::optional<JobDirectory> directory_;
   std::optional<Sender> sender_;

@@ -30,9 +30,10 @@ struct WorkerOrder {
   checkpoint::Epoch epoch;
   std::string copy;         // The file of this machine's tiles.
   int workers_on_host = 0;  // That share its memory. Simulated machines have one host.
+  job::Changes changes;
   TESSEL_FIELDS(job, job_name, machine, draft_mark, rows, first_rank, workers, host, rdma, ports,
                 secret, job_directory, restarts, closings, saves, accept_older, from, epoch, copy,
-                workers_on_host)
+                workers_on_host, changes)
 };
 
 namespace says {
@@ -78,6 +79,16 @@ struct Line {
   std::string text;
   TESSEL_FIELDS(number, text)
 };
+struct Applied {
+  std::uint64_t change = 0;
+  std::int64_t iteration = 0;
+  TESSEL_FIELDS(change, iteration)
+};
+/// Comes before the program's own error, in a tunable job.
+struct Closing {
+  job::ClosingLines lines;
+  TESSEL_FIELDS(lines)
+};
 struct Finished {
   job::Summary summary;
   TESSEL_FIELDS(summary)
@@ -93,7 +104,8 @@ struct Failed {
 
 using WorkerMessage =
     std::variant<says::Listening, says::Seeking, says::Running, says::Reached, says::Stored,
-                 says::Read, says::Drafting, says::Wrote, says::Line, says::Finished, says::Failed>;
+                 says::Read, says::Drafting, says::Wrote, says::Line, says::Applied, says::Closing,
+                 says::Finished, says::Failed>;
 
 /// The answer to `Wrote` in a run on one machine.
 struct Published {

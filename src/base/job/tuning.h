@@ -1,0 +1,52 @@
+// Changes to a job's `tunable` parameters. A change passes through three stages:
+//
+//   asked     a command has given values, and added them to the job's facts
+//   placed    a coordinator has fixed where it falls: beyond every line and write that is known
+//   applied   the workers have come to that place
+//
+// A place never moves while a line or a file rests on it, so every replay makes the change at the
+// same step. See journal/tunables.md.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/fields.h"
+
+namespace tessel::job {
+
+/// The first end of a loop's trip, outside any `each`, by which the job has completed so many
+/// iterations and printed so many lines. The job's start counts as such an end.
+struct Place {
+  std::int64_t iterations = 0, lines = 0;
+
+  bool is_reached_at(const Place& now) const {
+    return iterations <= now.iterations && lines <= now.lines;
+  }
+  bool operator==(const Place&) const = default;
+  TESSEL_FIELDS(iterations, lines)
+};
+
+struct Change {
+  std::map<std::string, std::string> values;  // As the user wrote them.
+  bool is_placed = false;
+  Place place;                          // Until it is placed, the earliest that it may be.
+  std::optional<std::int64_t> applied;  // After this iteration.
+  bool operator==(const Change&) const = default;
+  TESSEL_FIELDS(values, is_placed, place, applied)
+};
+/// In the order in which they were asked for, and are made.
+using Changes = std::vector<Change>;
+
+/// The last lines of a job that has ended, which a change takes back: those after its last
+/// iteration if it has finished, and after its last save if it has failed.
+struct ClosingLines {
+  std::int64_t count = 0, bytes = 0;
+  std::int64_t end = 0;  // The number after the last one's, if there are any.
+  TESSEL_FIELDS(count, bytes, end)
+};
+
+}  // namespace tessel::job

@@ -1,0 +1,95 @@
+#include "cluster/launch/tuning.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "base/encoding.h"
+
+namespace tessel::launch {
+namespace {
+
+void shorten_log(const Ledger& ledger, const life::Lasting& lasting) {
+  std::int64_t lines = 0;
+  std::istringstream(ledger.folder()->read(Ledger::kLogLength).value_or("")) >> lines;
+  if (lines > lasting.lines)
+    ledger.folder()->replace(Ledger::kLogLength,
+                             fmt::format("{} {}\n", lasting.lines, lasting.bytes));
+}
+
+/// Nothing if one is missing or damaged.
+std::optional<job::Changes> read_changes(const life::Book& book) {
+  job::Changes changes;
+  for (const auto& [number, fact] : book.state().tunings) {
+    const life::Tuned& tuned = *fact.as<life::Tuned>();
+    auto values = encoding::decode<Values>(book.text_of(fact).value_or(""));
+    if (!values || number != std::ssize(changes)) return std::nullopt;
+    changes.push_back({std::move(*values), tuned.is_placed, tuned.place, tuned.applied});
+  }
+  return changes;
+}
+
+}  // namespace
+
+job::Changes changes_in(const Ledger& ledger) {
+  // A keeper that begins may remove an old revision between the listing and the reading.
+  for (int tries = 0; tries < 2; ++tries)
+    if (auto changes = read_changes(ledger.book())) return std::move(*changes);
+  throw Refusal(
+      fmt::format("the record of the changes to the job's tunables, in {}/job.facts, is damaged. "
+                  "Put it back, or start afresh with another --job",
+                  ledger.directory().string()));
+}
+
+bool has_unapplied_change(const Ledger& ledger) {
+  return std::ranges::any_of(changes_in(ledger),
+                             [](const job::Change& change) { return !change.applied; });
+}
+
+void record_change(const Ledger& ledger, std::size_t number, const job::Change& change) {
+  const life::JobState state = ledger.book().state();
+  life::Tuned tuned{std::int64_t(number), 0, change.is_placed, change.place, change.applied};
+  if (const auto last = state.tunings.find(tuned.number); last != state.tunings.end())
+    tuned.revision = last->second.as<life::Tuned>()->revision + 1;
+  ledger.book().add(state.run, tuned, Durability::synced, encoding::encode(change.values));
+}
+
+Values new_values(const Request& request, const Ledger& ledger) {
+  if (request.tuned.empty()) return {};
+  Values known = request.job.parameters, values = request.tuned;
+  for (const job::Change& change : changes_in(ledger))
+    for (const auto& [name, value] : change.values) known[name] = value;
+  std::erase_if(values, [&](const auto& one) { return known[one.first] == one.second; });
+  return values;
+}
+
+void ask_for(const Values& values, const Ledger& ledger) {
+  if (!values.empty()) record_change(ledger, changes_in(ledger).size(), {values});
+}
+
+void make_room_for_changes(const Ledger& ledger) {
+  const life::JobState state = ledger.book().state();
+  if (!state.lasting || (!state.finish && state.lasting->turn != state.turn) ||
+      !has_unapplied_change(ledger))
+    return;
+  shorten_log(ledger, *state.lasting);
+  job::Changes changes = changes_in(ledger);
+  for (std::size_t i = 0; i < changes.size(); ++i) {
+    job::Change& change = changes[i];
+    if (change.applied) continue;
+    // Only the machines know the last save of a job that has failed.
+    change.is_placed = state.finish.has_value();
+    change.place = {state.finish ? state.finish->as<life::Finished>()->iterations : 0,
+                    state.lasting->lines};
+    record_change(ledger, i, change);
+  }
+}
+
+std::string describe_values(const Values& values) {
+  std::vector<std::string> parts;
+  for (const auto& [name, value] : values) parts.push_back(fmt::format("`{}` = {}", name, value));
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
+
+}  // namespace tessel::launch

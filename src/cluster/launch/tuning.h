@@ -1,0 +1,29 @@
+// The changes to a job's tunables (base/job/tuning.h), as facts in its directory.
+//
+// job.json keeps the values that the job began with, so a run from the start repeats every change.
+#pragma once
+
+#include "cluster/launch/ledger.h"
+
+namespace tessel::launch {
+
+using Values = std::map<std::string, std::string>;
+
+job::Changes changes_in(const Ledger& ledger);
+bool has_unapplied_change(const Ledger& ledger);
+/// Adds it, or its next revision, and syncs that.
+void record_change(const Ledger& ledger, std::size_t number, const job::Change& change);
+
+/// Those of the command's tunables that differ from what was last asked for. Expects `settle`.
+Values new_values(const Request& request, const Ledger& ledger);
+/// Does nothing if there are none. The caller holds the directory's door.
+void ask_for(const Values& values, const Ledger& ledger);
+
+/// If the job has ended before a change was made, takes back its closing lines, so that the change
+/// can fall before them. The caller holds the keeper's lock.
+void make_room_for_changes(const Ledger& ledger);
+
+/// Such as "`limit` = 200, `step` = 0.5".
+std::string describe_values(const Values& values);
+
+}  // namespace tessel::launch
