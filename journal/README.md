@@ -142,5 +142,6 @@ Start with [where the main job stands](the-main-job.md).
 | [Keeping the build](keeping-the-build.md) | One copy for each user and build; a newer command hands over to it |
 | [A moved project](a-moved-project.md) | Nothing stored is rewritten; each reader translates the paths |
 | [Tunables](tunables.md) | A change is placed beyond every known line and write, and begins an epoch |
+| [Finding bad values](finding-bad-values.md) | `--trap-nan` and `print` for each element are reductions before the statement |
 | [One ledger of facts](ledger.md) | Numbered runs, facts in file names, and a keeper under the simulator |
 | [Restart points](restart-points.md) | One folder holds all that a job on one machine needs to go on; it is never called saved |

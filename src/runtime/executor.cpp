@@ -36,6 +36,7 @@ void Executor::run(Meter& meter) try {
       whereabouts->step.store(step.value, std::memory_order_relaxed);
       whereabouts->moment.store(progress.moment + 1, std::memory_order_relaxed);
     }
+    meter.show(step);
     const bool timed = meter.times(step);
     if (timed) meter.start_step();
     if (std::holds_alternative<plan::Sweep>(worker_.plan.steps[step].action))

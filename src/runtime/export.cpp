@@ -75,7 +75,7 @@ class Exporter {
 
  private:
   void print(const std::string& line) {
-    if (worker_.team.rank() == 0) host_.print(lines_++, line);
+    if (worker_.team.rank() == 0 && !what_.is_silent) host_.print(lines_++, line);
   }
 
   void read_if_input(Instance* instance) {

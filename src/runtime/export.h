@@ -11,7 +11,7 @@ struct Export {
   plan::Epilogues epilogues;
   std::vector<std::string> names;  // None means all that the checkpoint holds.
   std::string ending;  // Of the files. By default .npy, or .npz for a vast sparse array.
-  bool only_lists = false;
+  bool only_lists = false, is_silent = false;
 };
 
 /// Restores a checkpoint, makes the updates that had been put off, and writes the program's

@@ -56,6 +56,16 @@ void locate(const plan::Plan& plan, const plan::Step& step, job::StepProfile& pr
   }
 }
 
+job::SourceSpot spot_of(const plan::Plan& plan, const plan::Step& step) {
+  for (const Span& span : step.spans) {
+    if (plan.sources[span.file].library) continue;
+    const auto files = std::span(plan.sources.items).first(span.file.value + 1);
+    return {std::uint32_t(std::ranges::count(files, false, &SourceFile::library)),
+            std::uint32_t(span.begin)};
+  }
+  return {};
+}
+
 }  // namespace
 
 std::vector<std::string> lines_of_steps(const plan::Plan& plan) {
@@ -77,6 +87,8 @@ Meter::Meter(Worker& worker, Clock::time_point start)
       earlier_waiting_s_(worker.team.endpoint().counters().waited_s) {
   for (const plan::Step& step : worker.plan.steps)
     costs_.add({.is_timed = worker.job.profile || reads_a_file(step) || writes_a_file(step)});
+  if (whereabouts_)
+    for (const plan::Step& step : worker.plan.steps) spots_.add(spot_of(worker.plan, step));
 }
 
 void Meter::start_step() {
@@ -86,12 +98,28 @@ void Meter::start_step() {
 
 void Meter::end_step(plan::StepId step) {
   Cost& cost = costs_[step];
-  cost.most_seconds = cost.seconds += seconds(Clock::now() - step_start_);
+  const Clock::time_point end = Clock::now();
+  cost.most_seconds = cost.seconds += seconds(end - step_start_);
   const transport::Counters& now = worker_.team.endpoint().counters();
   ++cost.calls;
   cost.messages += now.sent_messages - at_step_start_.sent_messages;
   cost.sent_bytes += now.sent_bytes - at_step_start_.sent_bytes;
   cost.waiting_s += now.waited_s - at_step_start_.waited_s;
+  if (end >= next_profile_) tell_own_profile(end);
+}
+
+void Meter::tell_own_profile(Clock::time_point now) {
+  if (!worker_.job.profile || worker_.team.rank() != 0 || !whereabouts_) return;
+  constexpr int kShareOfRun = 20;  // So at most a twentieth is missing from it.
+  next_profile_ = now + std::max<Clock::duration>(std::chrono::milliseconds(200),
+                                                  (now - first_step_) / kShareOfRun);
+  job::Summary summary{.iterations = worker_.progress.iterations,
+                       .rounds = worker_.progress.earlier_rounds + worker_.team.rounds(),
+                       .resumed_from = resumed_from_,
+                       .setup_s = seconds(first_step_ - start_),
+                       .solve_s = seconds(now - first_step_)};
+  add_steps(summary, 1);
+  worker_.host.profiled(summary);
 }
 
 void Meter::end_iteration() {
@@ -99,6 +127,8 @@ void Meter::end_iteration() {
   const Clock::time_point now = Clock::now();
   if (const auto before = std::exchange(last_iteration_, now))
     iterations_.add(seconds(now - *before));
+  else
+    tell_own_profile(now);
 }
 
 /// A worker that has a core to itself spins while it waits, so its processor time is too much, and
@@ -179,7 +209,10 @@ void Meter::add_profile(job::Summary& summary) {
     a.most_seconds = std::max(a.most_seconds, b.most_seconds);
     return a;
   });
-  if (team.rank() != 0) return;
+  if (team.rank() == 0) add_steps(summary, team.size());
+}
+
+void Meter::add_steps(job::Summary& summary, int workers) const {
   for (plan::StepId id : worker_.plan.steps.ids()) {
     const Cost& cost = costs_[id];
     if (cost.calls == 0) continue;
@@ -187,9 +220,9 @@ void Meter::add_profile(job::Summary& summary) {
     locate(worker_.plan, step,
            summary.steps.emplace_back(job::StepProfile{.kind = kKinds[step.action.index()],
                                                        .calls = cost.calls,
-                                                       .mean_s = cost.seconds / team.size(),
+                                                       .mean_s = cost.seconds / workers,
                                                        .max_s = cost.most_seconds,
-                                                       .waiting_s = cost.waiting_s / team.size(),
+                                                       .waiting_s = cost.waiting_s / workers,
                                                        .messages = cost.messages,
                                                        .sent_bytes = cost.sent_bytes}));
   }

@@ -23,6 +23,11 @@ class Meter {
 
   /// Reading a clock costs as much as a short step, so without a profile only file steps are timed.
   bool times(plan::StepId step) const { return costs_[step].is_timed; }
+  /// For `tessel status`.
+  void show(plan::StepId step) {
+    if (whereabouts_ != nullptr && spots_[step].file != 0)
+      whereabouts_->spot.store(spots_[step], std::memory_order_relaxed);
+  }
   void start_step();
   void end_step(plan::StepId step);
   void end_iteration();
@@ -40,6 +45,8 @@ class Meter {
 
   double computing_seconds() const;
   void add_profile(job::Summary& summary);
+  void add_steps(job::Summary& summary, int workers) const;
+  void tell_own_profile(Clock::time_point now);
 
   Worker& worker_;
   const std::int64_t resumed_from_ = worker_.progress.iterations;
@@ -49,6 +56,9 @@ class Meter {
   IdVector<plan::StepId, Cost> costs_;
   std::optional<Clock::time_point> last_iteration_;
   Durations iterations_;
+  IdVector<plan::StepId, job::SourceSpot> spots_;
+  job::Whereabouts* whereabouts_ = worker_.host.whereabouts();
+  Clock::time_point next_profile_;
   SubnormalWatch subnormals_{worker_.plan};
 };
 

@@ -42,7 +42,7 @@ def test_another_parameter_needs_no_compiler(tessel):
 def test_status_has_its_fields(tessel, persistent):
     persistent.start(*TWO)
     status = tessel.status("job")
-    assert set(status) == {"state", "reason", "iteration", "saved", "machines", "joining"}
+    assert set(status) - {"running", "rate", "last_lines"} == {"state", "reason", "iteration", "saved", "machines", "joining"}
     fields = {"name", "pid", "address", "scratch", "coordinator", "workers", "slow", "evidence", "gauges"}
     assert [set(machine) for machine in status["machines"]] == [fields] * 2
 

@@ -81,6 +81,7 @@ struct SavedImage {
 struct Whereabouts {
   std::atomic<std::int64_t> moment;  // Counts the steps that it has begun.
   std::atomic<std::uint32_t> step;
+  std::atomic<SourceSpot> spot;  // The last statement of the user's own that it has come to.
 };
 
 /// What a worker asks of whoever started it: the `tessel run` of a local job, or a node.
@@ -133,6 +134,9 @@ class Host {
   virtual bool saves() const = 0;
   /// Also true of a job that only keeps restart points. That checks its own inputs on resuming.
   virtual bool takes_snapshots() const { return saves(); }
+
+  /// With a profile, rank 0 gives its own figures now and then, in case the job does not finish.
+  virtual void profiled(const Summary& /*so_far*/) {}
 
   /// The same on every worker. Each worker reports each when it comes to it, also in a replay.
   virtual std::span<const Change> changes() const { return {}; }

@@ -157,6 +157,13 @@ struct Job {
                 inputs, terms, guests, is_tunable, may_go_on)
 };
 
+/// A place in the user's own sources. It is one word, so a worker can show it without a lock.
+struct alignas(8) SourceSpot {
+  std::uint32_t file = 0;  // Counts from 1 among those. 0 is nowhere.
+  std::uint32_t offset = 0;
+  TESSEL_FIELDS(file, offset)
+};
+
 /// The cost of one step of the plan.
 struct StepProfile {
   std::string kind, file;

@@ -74,7 +74,8 @@ class Keeper {
     loop_.run();
     net::ignore_for_good(SIGTERM);
     const auto job = ledger_.book().state_if_readable();
-    const bool is_over = !request_.saves() || (job && job->is_finished());
+    const bool is_over = !request_.saves() || (job && job->is_finished() &&
+                                               (request_.tunables.empty() || request_.is_unnamed));
     if (build_) build_->leave(is_over ? BuildHold::Job::is_over : BuildHold::Job::may_resume);
   }
 

@@ -78,7 +78,7 @@ std::optional<off_t> locked_length(const OwnFolder& folder, off_t byte) {
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunState, state, iteration, saved, at_stake, first_event, events,
-                                   life, host, boot, pid, workers, stalls)
+                                   life, host, boot, pid, workers, stalls, spot, rate)
 
 bool is_named(const OwnFolder& folder, const char* name, const FileDescriptor& file) {
   struct stat named, open;

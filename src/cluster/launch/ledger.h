@@ -29,6 +29,7 @@ namespace tessel::job {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepProfile, kind, file, lines, source, elsewhere, calls, mean_s,
                                    max_s, waiting_s, messages, sent_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceSpot, file, offset)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StagedFile, path)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Output, file, dataset, hash, iteration, number,
                                                 revision, is_in_pieces)
@@ -58,6 +59,8 @@ struct RunState {
   int pid = 0;
   std::vector<int> workers;             // Their process ids, in a local run.
   std::vector<protocol::Stall> stalls;  // Of those.
+  job::SourceSpot spot;                 // Where rank 0 is, likewise.
+  double rate = 0;                      // Iterations a second, if that is known.
 };
 
 /// Whether `name` in the folder still leads to this open file.

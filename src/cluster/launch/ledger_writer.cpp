@@ -96,6 +96,7 @@ void LedgerWriter::event(const Json& event) {
 void LedgerWriter::note_stake(const protocol::Event& event) {
   using enum protocol::Event::Kind;
   if (event.kind == resumed) state_.saved = std::min(state_.saved, event.iteration);
+  if (event.kind == resumed) speedometer_ = {};
   const bool goes_on = event.kind == started || event.kind == resumed || event.kind == saved;
   const std::int64_t at_stake = goes_on ? -1 : event.at_stake.value_or(state_.at_stake);
   if (std::exchange(state_.at_stake, at_stake) != at_stake) write_state();
@@ -121,9 +122,18 @@ void LedgerWriter::progress(std::int64_t iteration, std::int64_t saved) {
   const bool was_starting = std::exchange(state_.state, JobState::running) == JobState::starting;
   state_.saved = std::max(state_.saved, saved);
   state_.iteration = std::max(iteration, state_.saved);
+  const double time_s =
+      std::chrono::duration<double>(std::chrono::steady_clock::now() - request_.start).count();
+  if (iteration > 0) speedometer_.note(time_s, state_.iteration);
+  state_.rate = speedometer_.rate(time_s);
   if (was_starting || std::chrono::steady_clock::now() - state_written_ >= kStatePeriod) {
     write_state();
   }
+}
+
+void LedgerWriter::running_at(job::SourceSpot spot) {
+  state_.spot = spot;
+  progress(state_.iteration, 0);
 }
 
 void LedgerWriter::workers(std::vector<int> pids) {
@@ -198,6 +208,8 @@ std::vector<Json> LedgerWriter::end(const Outcome& outcome) {
   }
   events.push_back(ended_event(outcome));
   events.back()["log_bytes"] = received_.bytes;
+  if (outcome.status != ExitStatus::done && !outcome.summary.steps.empty())
+    events.back()["profile"] = nlohmann::json(outcome.summary);
   for (const Json& last : events) event(last);
   return events;
 }

@@ -5,6 +5,7 @@
 #include "cluster/launch/appended_file.h"
 #include "cluster/launch/ledger.h"
 #include "cluster/launch/log_file.h"
+#include "cluster/launch/speedometer.h"
 
 namespace tessel::launch {
 
@@ -22,6 +23,7 @@ class LedgerWriter {
   void progress(std::int64_t iteration, std::int64_t saved);
   void workers(std::vector<int> pids);
   void stalls(const std::vector<protocol::Stall>& stalls);
+  void running_at(job::SourceSpot spot);
   /// These two make the whole log, and then the end, survive a power cut, or say that they could
   /// not. A job without checkpoints has ended only with `end`.
   bool settle_log();
@@ -65,6 +67,7 @@ class LedgerWriter {
   life::JobState found_;
   life::Begun begun_;
   RunState state_;
+  Speedometer speedometer_;
   std::chrono::steady_clock::time_point state_written_;
 };
 

@@ -64,6 +64,9 @@ class LocalHost final : public job::Host {
   void running(std::int64_t) override {}
   job::Whereabouts* whereabouts() override { return caller_ ? nullptr : &whereabouts_; }
   job::Caller* caller() override { return caller_; }
+  void profiled(const job::Summary& so_far) override {
+    node::tell(channel_, says::Profiled{so_far});
+  }
 
   bool lists_inputs() const override { return !directory_.empty() && !caller_; }
 
@@ -228,6 +231,8 @@ class LocalRun {
       writer_.stalls(watch.look(0, activities_.all(), [this] { return job_.executable.plan; }));
     }));
     waits_.push_back(
+        loop_.every(1s, [this] { writer_.running_at(activities_.all()[0].whereabouts.spot); }));
+    waits_.push_back(
         loop_.every(200ms, [this, run = request.run, book = node::book_in(request.job_folder)] {
           if (const auto facts = book.state_if_readable(); facts && facts->is_stop_asked(run))
             stop();
@@ -328,6 +333,7 @@ class LocalRun {
           writer_.progress(reached.iteration, 0);
           display_.progress(reached.iteration, 0);
         },
+        [&](const says::Profiled& profiled) { profile_ = profiled.so_far; },
         [&](const says::Finished& finished) {
           outcome_ = {.summary = finished.summary};
           is_point_spent_ = true;
@@ -403,6 +409,7 @@ class LocalRun {
   void stop_now() { end({ExitStatus::try_later, "stopped; nothing was saved, " + way_on(), true}); }
 
   void end(Outcome outcome) {
+    outcome.summary = profile_;
     if (!outcome_) outcome_ = std::move(outcome);
     workers_->kill();
   }
@@ -425,6 +432,7 @@ class LocalRun {
   std::optional<BuildHold> build_;
   std::vector<net::Wait> waits_;
   std::optional<Outcome> outcome_;
+  job::Summary profile_;  // So far.
   std::string failure_;
   std::int64_t last_line_ = -1;
   std::optional<says::Failed> coming_failure_;  // It waits for the lines that come before it.

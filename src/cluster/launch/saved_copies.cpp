@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/overloaded.h"
+#include "base/show_bytes.h"
 #include "cluster/checkpoint/archive.h"
 #include "cluster/checkpoint/bulk.h"
 #include "cluster/checkpoint/frozen_copy.h"
@@ -200,6 +201,19 @@ std::optional<SavedCopies> read(const Choice& choice, Failures& failures) {
   return saved.copies.size() == reading.size() ? std::optional(saved) : std::nullopt;
 }
 
+/// It goes by one machine's share.
+void require_at_most(std::uint64_t most_bytes, const Choice& choice) {
+  const auto& [run, source] = *choice.shares.begin();
+  const auto copy = source->freeze(choice.checkpoint, run);
+  if (!copy) return;
+  const checkpoint::Manifest manifest = copy->manifest(choice.checkpoint).value();
+  std::uint64_t bytes = 0;
+  for (const checkpoint::Part& part : manifest.parts) bytes += part.bytes * choice.shares.size();
+  if (bytes > most_bytes)
+    throw Refusal(fmt::format("the checkpoint has about {}; read it with `tessel export`",
+                              show_bytes(bytes)));
+}
+
 [[noreturn]] void refuse(const Ledger& ledger, std::int64_t saved,
                          const std::optional<Choice>& older) {
   if (ledger.finished_as() && !older)
@@ -249,6 +263,7 @@ SavedCopies read_last_save(const Ledger& ledger, const CopySearch& search) {
     // The machines of a job that goes on may have answered at different saves.
     const bool is_final = saved == seen_in_vain;
     if (choice && (choice->checkpoint.iteration >= wanted || (is_final && search.accepts_older))) {
+      if (search.most_bytes) require_at_most(*search.most_bytes, *choice);
       if (auto copies = read(*choice, failures)) return std::move(*copies);
     } else if (is_final) {
       refuse(ledger, saved, choice);

@@ -11,7 +11,8 @@ struct CopySearch {
   int tiles = 0;
   std::vector<std::filesystem::path> scratch;  // A machine's, or a folder of those.
   std::vector<std::filesystem::path> archives;
-  bool accepts_older = false;  // Than the job is known to have saved.
+  bool accepts_older = false;               // Than the job is known to have saved.
+  std::optional<std::uint64_t> most_bytes;  // A larger checkpoint is refused.
 };
 
 /// In this process's memory.

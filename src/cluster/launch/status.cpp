@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/version.h"
+#include "cluster/launch/activity.h"
 #include "cluster/launch/desk.h"
 #include "cluster/launch/inquiry.h"
 #include "cluster/launch/reception.h"
@@ -202,6 +203,7 @@ Json status_of(const fs::path& job_directory) {
   Json said{{"state", status.state}, {"reason", status.reason}, {"iteration", status.iteration},
             {"saved", status.saved}, {"machines", machines},    {"joining", status.joining}};
   if (!is_noted || !is_current(status, ledger, live.has_value())) said["may_be_behind"] = true;
+  said.update(activity_of(ledger, status));
   return said;
 }
 
@@ -223,7 +225,7 @@ std::string status_text(const Json& status) {
     text += stalls_text(machine["workers"]);
   }
   for (const std::string name : status["joining"]) text += fmt::format("  {:<16} joining\n", name);
-  return text;
+  return text + activity_text(status);
 }
 
 std::string stop(const fs::path& job_directory) {

@@ -138,6 +138,8 @@ void Viewer::read_events(bool catching_up) {
     const std::string name = event["event"];
     has_seen_start_ |= name == "started";
     if (name == "ended") outcome_ = outcome_of(event);
+    if (outcome_ && event.contains("profile"))
+      nlohmann::json(event["profile"]).get_to(outcome_->summary);
     if (outcome_ && outcome_->status == ExitStatus::done && event["log_bytes"] != log_read_) {
       outcome_ = {
           ExitStatus::try_later,

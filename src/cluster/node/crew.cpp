@@ -142,6 +142,7 @@ void Crew::hear(int index, WorkerMessage message) {
         member_->printed(std::move(news));
       },
       [&](says::Closing& closing) { member_->printed({.closing = closing.lines}); },
+      [&](says::Profiled& profiled) { member_->printed({.profile = std::move(profiled.so_far)}); },
       [&](says::Finished& finished) {
         flush_lines();
         member_->finished(std::move(finished.summary));
@@ -306,6 +307,11 @@ std::int64_t Crew::iteration() {
     least = std::min(least.value_or(reached), reached);
   }
   return least.value_or(0);
+}
+
+job::SourceSpot Crew::spot() {
+  return count() > 0 && rank_of(0) == 0 ? epoch_->board->vitals(0).whereabouts.spot.load()
+                                        : job::SourceSpot{};
 }
 
 protocol::Needs Crew::needs() {

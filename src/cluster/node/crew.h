@@ -55,6 +55,7 @@ class Crew final : public protocol::Crew {
   void note_reception(const protocol::Recipient& recipient) override;
   void close() override { epoch_.reset(); }
   std::int64_t iteration() override;
+  job::SourceSpot spot() override;
   protocol::Needs needs() override;
   std::optional<protocol::Needs> room() override { return room_; }
   bool was_idle() override;

@@ -235,6 +235,7 @@ void Coordinator::hear(const Peer& peer, Follower& follower, Message message) {
     // Late lines of an earlier epoch may be beyond the place of a change.
     if (!job_.changes.empty() && leader() && !leader()->has_seat(peer)) return;
     if (leading() && lines->closing) leading()->closing_lines = lines->closing;
+    if (leading() && lines->profile) leading()->profile = std::move(*lines->profile);
     note_applied(lines->changes);
     return clients_.print(std::move(*lines));
   }
@@ -363,6 +364,8 @@ Status Coordinator::status() const {
   }
   for (const auto& [peer, follower] : followers_) {
     const NodeProfile& profile = follower.profile;
+    if (follower.reply.epoch == epoch_ && follower.reply.spot.file != 0)
+      status.spot = follower.reply.spot;
     // What is heard in the first second may have been sent before the sleep.
     const bool may_have_left =
         leader() && woken_ && now_ - follower.silence < *woken_ + ticks::second;

@@ -124,6 +124,7 @@ class Coordinator {
     std::optional<Ailment> ailment;
     std::optional<Handover> handover;
     std::optional<job::ClosingLines> closing_lines;
+    job::Summary profile;
     bool stopping = false;
     double written_bytes = 0;  // By the holders. It is kept up only in a stop.
     bool has_named_a_hang = false;

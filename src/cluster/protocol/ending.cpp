@@ -45,6 +45,10 @@ void Coordinator::halt_and_stop() {
 }
 
 void Coordinator::finish(Outcome outcome) {
+  if (const Leading* phase = leading(); phase && outcome.status != ExitStatus::done) {
+    outcome.summary = phase->profile;
+    outcome.summary.closing_lines = phase->closing_lines;
+  }
   outcome.saved = clients_.witnessed();
   if (leader()) record_ = leader()->record();
   if (record_) outcome.epoch = record_->epoch;

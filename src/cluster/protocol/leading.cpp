@@ -222,9 +222,7 @@ void Coordinator::handle(Leading& phase, Follower& follower, const Fault& fault)
   if (phase.crash && fault.kind == Fault::Kind::trouble) return;  // That is its echo.
   if (fault.kind == Fault::Kind::mistake || fault.kind == Fault::Kind::refusal) {
     bool mistake = fault.kind == Fault::Kind::mistake;
-    return finish({.status = mistake ? ExitStatus::mistake : ExitStatus::try_later,
-                   .message = fault.text,
-                   .summary = {.closing_lines = phase.closing_lines}});
+    return finish({mistake ? ExitStatus::mistake : ExitStatus::try_later, fault.text});
   }
   if (fault.kind == Fault::Kind::trouble) {
     // Perhaps it is the machine that is broken, or one that it needed, and a spare would do better.

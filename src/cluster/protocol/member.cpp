@@ -62,7 +62,8 @@ HeartbeatReply Member::answer(const Heartbeat& heartbeat) {
           world_.crew.blocked_s(),
           world_.crew.lacks_copies(),
           roster_.is_spare(seat_) ? world_.crew.room() : std::nullopt,
-          world_.crew.stalls()};
+          world_.crew.stalls(),
+          world_.crew.spot()};
 }
 
 void Member::obey(const Order& order) {

@@ -109,7 +109,9 @@ struct HeartbeatReply {
   bool lacks_copies = false;  // Likewise.
   std::optional<Needs> room;  // What it could give the job. A holder does not say.
   std::vector<Stall> stalls;
-  TESSEL_FIELDS(epoch, iteration, idle, awaited, health, blocked_s, lacks_copies, room, stalls)
+  job::SourceSpot spot;
+  TESSEL_FIELDS(epoch, iteration, idle, awaited, health, blocked_s, lacks_copies, room, stalls,
+                spot)
 };
 /// The sender's machine is about to be taken away. The coordinator sends `End` when it may go.
 struct Leaving {
@@ -289,7 +291,8 @@ struct PrintedLines {
   std::uint64_t inputs_told = 0;
   job::Changes changes;  // All, or none if there is no news. Later lines may rest on their places.
   std::optional<job::ClosingLines> closing;  // To the coordinator, before the program's own error.
-  TESSEL_FIELDS(first, lines, inputs, outputs, inputs_told, changes, closing)
+  std::optional<job::Summary> profile;       // To the coordinator, in case the job does not finish.
+  TESSEL_FIELDS(first, lines, inputs, outputs, inputs_told, changes, closing, profile)
 };
 /// The log lies on one disk, which may come back old. So the machines keep this much of its end.
 inline constexpr std::size_t kKeptLogBytes = 4 << 20;

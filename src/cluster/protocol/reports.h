@@ -136,7 +136,9 @@ struct Status {
   std::vector<std::string> joining;      // Machines that the job cannot count on yet.
   std::uint32_t generation = 0;          // That `saved` belongs to.
   std::uint64_t terms = 0;               // The hash of its JobTerms, if a coordinator answers.
-  TESSEL_FIELDS(state, reason, iteration, saved, machines, at_stake, joining, generation, terms)
+  job::SourceSpot spot;                  // Of rank 0.
+  TESSEL_FIELDS(state, reason, iteration, saved, machines, at_stake, joining, generation, terms,
+                spot)
 };
 
 }  // namespace tessel::protocol

@@ -96,6 +96,8 @@ class Crew {
   virtual Needs needs() { return {}; }
   /// The scratch and memory that the machine has for the job, if that is known. In any phase.
   virtual std::optional<Needs> room() = 0;
+  /// Where rank 0 is in the program, if it is on this machine.
+  virtual job::SourceSpot spot() { return {}; }
   /// Nothing in the first seconds of an epoch.
   virtual std::optional<Health> health() = 0;
 };

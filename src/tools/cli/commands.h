@@ -12,7 +12,7 @@ struct ProgramOptions {
   std::string path, parameter_file;
   std::vector<std::string> settings, bindings;  // Each is NAME=VALUE.
   std::string input_directory;
-  bool no_fusion = false, flush_subnormals = false;
+  bool no_fusion = false, flush_subnormals = false, trap_nan = false;
 };
 
 struct RunOptions {
@@ -72,7 +72,10 @@ struct ExportOptions {
   std::vector<std::string> names, scratch;
   int processes = 0;
   bool accept_older = false;
+  bool is_for_report = false;  // It prints nothing, and refuses a large checkpoint.
 };
+/// The summary has the iteration.
+launch::Outcome export_variables(const ExportOptions& options);
 ExitStatus export_job(const ExportOptions& options);
 
 struct CleanOptions {

@@ -77,6 +77,7 @@ launch::CopySearch search_for(const ExportOptions& options, const Json& job) {
       .tiles = job.at("tiles"),
       .scratch = {fs::path(options.directory) / "scratch", default_scratch_path()},
       .accepts_older = options.accept_older};
+  if (options.is_for_report) search.most_bytes = 1'000'000'000;
   for (const auto& list : {options.scratch, job.at("scratch").get<std::vector<std::string>>()})
     for (const std::string& path : list) search.scratch.emplace_back(full_path(path));
   for (fs::path& path : search.scratch)
@@ -88,11 +89,13 @@ launch::CopySearch search_for(const ExportOptions& options, const Json& job) {
 
 }  // namespace
 
-ExitStatus export_job(const ExportOptions& options) {
+launch::Outcome export_variables(const ExportOptions& options) {
   const launch::Ledger ledger = launch::Ledger::find(full_path(options.directory));
   const Json stored = description_of(ledger);
   const Json job = launch::as_moved_to(ledger.directory(), stored);
-  runtime::Export what{.names = options.names, .only_lists = options.output.empty()};
+  runtime::Export what{.names = options.names,
+                       .only_lists = options.output.empty(),
+                       .is_silent = options.is_for_report};
   if (!options.format.empty()) {
     what.ending = (options.format.starts_with('.') ? "" : ".") + options.format;
     files::format_of({.path = "NAME" + what.ending});
@@ -124,7 +127,13 @@ ExitStatus export_job(const ExportOptions& options) {
     const auto own = collectives::Ownership(local.tiles, endpoint.size()).tiles_of(endpoint.rank());
     runtime::export_checkpoint(local, what, saved.images_of({own.begin, own.end}), endpoint, host);
   };
-  return conclude(launch::run_locally(request, work), request.job);
+  launch::Outcome outcome = launch::run_locally(request, work);
+  outcome.summary.iterations = saved.checkpoint.iteration;
+  return outcome;
+}
+
+ExitStatus export_job(const ExportOptions& options) {
+  return conclude(export_variables(options), {});
 }
 
 }  // namespace tessel::cli

@@ -7,7 +7,6 @@
 #include <set>
 
 #include "base/file.h"
-#include "base/files/temporary.h"
 #include "base/version.h"
 #include "cluster/checkpoint/verify.h"
 #include "cluster/launch/allocation.h"
@@ -17,7 +16,6 @@
 #include "cluster/launch/status.h"
 #include "cluster/node/node.h"
 #include "tools/cli/program.h"
-#include "tools/report/page.h"
 
 namespace tessel::cli {
 namespace {
@@ -102,17 +100,6 @@ ExitStatus show_status(const DirectoryOptions& options) {
 ExitStatus stop_job(const DirectoryOptions& options) {
   become_owner_if_root(options.directory);
   complain(ExitStatus::done, launch::stop(options.directory));
-  return ExitStatus::done;
-}
-
-ExitStatus write_report(const ReportOptions& options) {
-  const std::string path =
-      full_path(options.page.empty() ? options.directory + "/report.html" : options.page);
-  const std::string page = report::page_of(options.directory);
-  files::Temporary file(path);
-  file.file().write(page);
-  file.publish();
-  fmt::print("{}\n", path);
   return ExitStatus::done;
 }
 

@@ -158,7 +158,10 @@ ExitStatus run_program(RunOptions options) {
 ExitStatus conclude(const launch::Outcome& ending, const job::Job& job) {
   if (ending.status != ExitStatus::done) complain(ending.status, ending.message);
   if (job.profile && !ending.summary.steps.empty())
-    fmt::print(stderr, "{}", report::profile_table(ending.summary, launch::terminal_width()));
+    fmt::print(stderr, "{}{}", report::profile_table(ending.summary, launch::terminal_width()),
+               ending.status == ExitStatus::done
+                   ? ""
+                   : "The job did not finish, so these are the figures of process 0 alone.\n");
   return ending.status;
 }
 

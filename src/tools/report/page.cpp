@@ -113,11 +113,24 @@ void fill_in(std::string& page, std::string_view name, std::string_view text) {
 
 }  // namespace
 
-std::string page_of(const std::filesystem::path& job_directory) {
+SavedArrays sample_export(const std::filesystem::path& folder, std::int64_t iteration) {
+  constexpr std::size_t kMostArrays = 24;
+  SavedArrays saved{fmt::format("As they were saved at iteration {}.", iteration)};
+  for (const auto& path : std::set<std::filesystem::path>(
+           std::filesystem::directory_iterator(folder), std::filesystem::directory_iterator()))
+    for (json& sample : sample_output({path.string()}))
+      if (sample.value("shape", json()) != json::array({1}) && saved.samples.size() < kMostArrays)
+        saved.samples.push_back(std::move(sample));
+  return saved;
+}
+
+std::string page_of(const std::filesystem::path& job_directory, const SavedArrays& saved) {
+  json facts = facts_of(launch::Ledger::find(job_directory));
+  facts["saved"] = {{"note", saved.note}, {"samples", saved.samples}};
   const auto parts = report_page_files();
   std::string page(std::ranges::find(parts, "page.html", &EmbeddedFile::name)->text);
   for (const EmbeddedFile& part : parts) fill_in(page, part.name, part.text);
-  fill_in(page, "facts", for_a_script(facts_of(launch::Ledger::find(job_directory))));
+  fill_in(page, "facts", for_a_script(facts));
   return page;
 }
 

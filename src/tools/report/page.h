@@ -3,11 +3,19 @@
 #pragma once
 
 #include <filesystem>
+#include <nlohmann/json.hpp>
 #include <string>
 
 namespace tessel::report {
 
+struct SavedArrays {
+  std::string note;
+  nlohmann::json samples = nlohmann::json::array();
+};
+/// Of what `tessel export` has written in that folder.
+SavedArrays sample_export(const std::filesystem::path& folder, std::int64_t iteration);
+
 /// For a job in any state. Throws a UserError if the directory holds no job.
-std::string page_of(const std::filesystem::path& job_directory);
+std::string page_of(const std::filesystem::path& job_directory, const SavedArrays& saved);
 
 }  // namespace tessel::report

@@ -65,6 +65,10 @@ void add_row(std::string& table, const job::StepProfile& row, double total_s, Ma
     table += fmt::format("{:{}}      +{}\n", "", margins.indent, line);
 }
 
+bool only_steers(const job::StepProfile& step) {
+  return step.kind == "jump" || step.kind == "scalars";
+}
+
 std::string balance(const std::vector<double>& busy_s) {
   if (busy_s.size() < 2) return "";
   const auto [least, most] = std::ranges::minmax_element(busy_s);
@@ -91,14 +95,19 @@ std::vector<job::StepProfile> by_source_line(const job::Summary& summary) {
   for (const auto& [place, steps] : groups) {
     job::StepProfile& row = rows.emplace_back(*steps[0]);
     for (const job::StepProfile* step : std::span(steps).subspan(1)) {
-      row.calls = std::max(row.calls, step->calls);
       row.mean_s += step->mean_s;
       row.max_s += step->max_s;
       row.waiting_s += step->waiting_s;
       row.messages += step->messages;
       row.sent_bytes += step->sent_bytes;
     }
-    row.kind = std::ranges::max(steps, {}, &job::StepProfile::mean_s)->kind;
+    // In `if k % 10 == 0 { write u }` the test runs ten times as often as the work.
+    row.kind = std::ranges::max(steps, {}, [](const job::StepProfile* step) {
+                 return std::pair(!only_steers(*step), step->mean_s);
+               })->kind;
+    row.calls = 0;
+    for (const job::StepProfile* step : steps)
+      if (step->kind == row.kind) row.calls = std::max(row.calls, step->calls);
   }
   return rows;
 }

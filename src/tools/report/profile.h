@@ -9,8 +9,8 @@
 namespace tessel::report {
 
 /// Adds up the steps that do the work of the same lines. Statements that were fused share a row,
-/// because their times cannot be told apart. A row has the kind of its costliest step. Rows are in
-/// source order.
+/// because their times cannot be told apart. A row has the kind and calls of its costliest work.
+/// Rows are in source order.
 std::vector<job::StepProfile> by_source_line(const job::Summary& summary);
 
 /// Such as "4,7-9".

@@ -41,6 +41,7 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   bool saves() const override { return order_.saves; }
   std::span<const job::Change> changes() const override { return order_.changes; }
   void applied(std::size_t change, std::int64_t iteration) override;
+  void profiled(const job::Summary& so_far) override { tell(says::Profiled{so_far}); }
   void running(std::int64_t iteration) override;
   void end_iteration(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot,
                      const std::function<void()>& progress) override;

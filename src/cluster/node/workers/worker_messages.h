@@ -89,6 +89,10 @@ struct Closing {
   job::ClosingLines lines;
   TESSEL_FIELDS(lines)
 };
+struct Profiled {
+  job::Summary so_far;
+  TESSEL_FIELDS(so_far)
+};
 struct Finished {
   job::Summary summary;
   TESSEL_FIELDS(summary)
@@ -105,7 +109,7 @@ struct Failed {
 using WorkerMessage =
     std::variant<says::Listening, says::Seeking, says::Running, says::Reached, says::Stored,
                  says::Read, says::Drafting, says::Wrote, says::Line, says::Applied, says::Closing,
-                 says::Finished, says::Failed>;
+                 says::Profiled, says::Finished, says::Failed>;
 
 /// The answer to `Wrote` in a run on one machine.
 struct Published {

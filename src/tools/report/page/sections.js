@@ -32,6 +32,11 @@ function heading() {
       html("div", {class: "card"}, html("b", {}, value), html("small", {}, name)))));
 }
 
+function savedArrays() {
+  const saved = facts.saved.samples.map(sample => sample.problem ? sample : decode(sample));
+  return facts.saved.note !== "" && section("saved", "Saved arrays", cards(saved.map(arrayCard)), note(facts.saved.note));
+}
+
 function outputs() {
   const byRank = [...arrays].sort((a, b) => (b.axes?.length ?? 0) - (a.axes?.length ?? 0));
   return arrays.length > 0 && section("outputs", "Outputs", cards(byRank.map(arrayCard)),
@@ -137,4 +142,4 @@ function details() {
       html("tr", {}, html("td", {class: "number"}, name), html("td", {style: "width: 85%"}, html("code", {}, value)))))))]));
 }
 
-fill(document.querySelector("main"), {}, [heading, outputs, convergence, profile, balance, timeline, details].map(part => part()));
+fill(document.querySelector("main"), {}, [heading, outputs, savedArrays, convergence, profile, balance, timeline, details].map(part => part()));
