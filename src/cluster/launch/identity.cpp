@@ -185,6 +185,7 @@ Json describe(const Request& request) {
                {"first_terms", request.first_terms ? hexadecimal(*request.first_terms) : ""},
                {"directory", std::filesystem::current_path(if_removed).string()},
                {"fusion", request.fuses},
+               {"trap_nan", request.traps_nan},
                {"flush_subnormals", request.flushes_subnormals},
                {"program_hash", hexadecimal(request.program_hash)},
                {"plan_hash", hexadecimal(hash_of_plan(std::move(plan)))},

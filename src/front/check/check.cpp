@@ -7,7 +7,9 @@
 #include "front/check/binding.h"
 #include "front/check/each.h"
 #include "front/check/effects.h"
+#include "front/check/element_prints.h"
 #include "front/check/modules.h"
+#include "front/check/nan_traps.h"
 #include "front/check/normalise.h"
 #include "front/check/statements.h"
 #include "front/check/tunables.h"
@@ -52,6 +54,8 @@ tree::Program check_sources(SourceFile main, std::span<const SourceFile> kept,
   find_members_uses(context);
   refuse_tunable_sizes(context);
   stop_if_mistaken(context);
+  gather_printed_lines(context);
+  if (settings && settings->contains(kTrapNan)) trap_nans(context);
   write_in_pinned_parameters(context);
   normalise(context.program);
   return std::move(context.program);

@@ -17,6 +17,8 @@ namespace tessel::check {
 /// The checker looks at one only if the length of a small array depends on it. Without settings
 /// (`tessel check` and `explain`), such a parameter takes its default or else a placeholder.
 using Settings = std::map<std::string, std::string>;
+/// A setting that no parameter can have. It makes the program stop at its first NaN.
+inline constexpr char kTrapNan[] = "--trap-nan";
 
 /// Reads, parses and checks the program at `path` and whatever it imports.
 /// Throws a UserError that holds every diagnostic, rendered. Subnormals are flushed if either the

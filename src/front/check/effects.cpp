@@ -196,7 +196,9 @@ std::optional<Effect> find_effect(const Context& context, const tree::Block& blo
     return per_element ? expr.op == Op::reduce : is_distributed(expr);
   };
   for_each_statement(block, [&](const tree::Stmt& statement) {
-    if (std::string doing = effect_of(context, statement, first_own); !first && !doing.empty())
+    const bool is_gathered = per_element && std::holds_alternative<tree::Print>(statement.node);
+    if (std::string doing = effect_of(context, statement, first_own);
+        !first && !doing.empty() && !is_gathered)
       first = {statement.span, std::move(doing)};
     for_each_expression(statement, [&](const Expr& expr) {
       if (const Expr* found = first ? nullptr : find_expr(expr, is_refused))

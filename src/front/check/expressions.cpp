@@ -379,7 +379,7 @@ Expr value_to_show(Context& context, ArrayExpr whole, ArraysInText arrays) {
     return excerpt_of(context, to_array(context, std::move(whole)), span);
   if (const Region* region = std::get_if<Region>(&whole.entity)) return box_of(*region, span);
   Expr value = value_of(context, std::move(whole.entity), span);
-  if (arrays == ArraysInText::refused || context.domains.empty()) return value;
+  if (arrays != ArraysInText::shown || context.domains.empty()) return value;
   // Under a prefix, what differs from index to index is shown for the prefix's region.
   const Domain& prefix = context.domains.back();
   if (!find_free_index(context, value) || find_free_index(context, value, prefix.indices))
@@ -401,7 +401,8 @@ tree::Text check_text(Context& context, const Syntax& written, ArraysInText arra
     tree::Text fields;
     for (ArrayExpr& field : split(context, std::move(whole), shape)) {
       Expr value = value_to_show(context, std::move(field), arrays);
-      require_uniform(context, value, "what is put into text");
+      if (arrays != ArraysInText::by_element)
+        require_uniform(context, value, "what is put into text");
       refuse_list(value, "be put into text");
       if (const auto problem = check_format(value.type, format))
         throw Mistake("bad-format", span, "{}", *problem)

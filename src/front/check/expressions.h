@@ -25,7 +25,7 @@ void require_uniform(const Context& context, const Expr& value, std::string_view
 /// small[subscript], with a check at run time unless the subscript is evidently in range.
 Expr subscript_small(Context& context, Expr small, Expr subscript);
 
-enum class ArraysInText { refused, shown };
+enum class ArraysInText { refused, shown, by_element };
 
 /// A string with values in it. Anything else is shown as one value.
 tree::Text check_text(Context& context, const Syntax& written,

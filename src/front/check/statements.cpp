@@ -7,6 +7,7 @@
 #include "front/check/captures.h"
 #include "front/check/conversions.h"
 #include "front/check/effects.h"
+#include "front/check/element_prints.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/functions.h"
@@ -29,18 +30,41 @@ void check_if(Context& context, const syntax::If& branch, Span span) {
        span);
 }
 
-void check_print(Context& context, const syntax::Print& print, Span span) {
-  // What a mask leaves of an array has no shape to be shown in.
-  const bool is_masked = context.routine.masks > 0;
-  const auto arrays = is_masked ? ArraysInText::refused : ArraysInText::shown;
-  Temporarily domains(context.domains, is_masked ? std::deque<Domain>() : context.domains);
+tree::Text text_of(Context& context, const syntax::Print& print, ArraysInText arrays) {
   tree::Text text;
   for (const Syntax& value : print.values) {
     if (&value != &print.values[0]) text.push_back({" "});
     for (tree::TextPiece& piece : check_text(context, value, arrays))
       text.push_back(std::move(piece));
   }
-  emit(context, tree::Print{std::move(text)}, span);
+  return text;
+}
+
+/// Prints once if the mask holds anywhere. False if the text differs from index to index.
+bool try_to_print_once(Context& context, const syntax::Print& print, Span span) {
+  const Savepoint before(context);
+  tree::Block block;
+  try {
+    const Temporarily domains(context.domains, {});
+    block = collect(context, [&] {
+      emit(context, tree::Print{text_of(context, print, ArraysInText::refused)}, span);
+    });
+  } catch (const Mistake&) {
+    before.roll_back(context);
+    return false;
+  }
+  Expr anywhere = fold_with_library(context, "any", context.domains.back(), {boolean(true)}, span);
+  emit(context, tree::If{std::move(anywhere), std::move(block)}, span);
+  return true;
+}
+
+void check_print(Context& context, const syntax::Print& print, Span span) {
+  if (context.routine.masks == 0)
+    return emit(context, tree::Print{text_of(context, print, ArraysInText::shown)}, span);
+  // What a mask leaves of an array has no shape to be shown in.
+  if (context.routine.masks > context.routine.prefix_masks ||
+      !try_to_print_once(context, print, span))
+    print_at_each_index(context, text_of(context, print, ArraysInText::by_element), span);
 }
 
 /// Under a prefix, the condition must hold at every index.
@@ -87,7 +111,7 @@ Obeys how_it_obeys(const Context& context, const syntax::Stmt& statement) {
         return changes_values(context, node.call) ? at_each_index : if_anywhere;
       },
       [](const Prefixed&) { return once; }, [](const Return&) { return once; },
-      [](const Print&) { return if_anywhere; }, [](const Output&) { return once; },
+      [](const Print&) { return at_each_index; }, [](const Output&) { return once; },
       [](const Transfer&) { return once; }, [](const Function&) { return at_each_index; },
       // These are refused anywhere but at the top level.
       [](const Reduction&) { return once; }, [](const Record&) { return once; },

@@ -86,6 +86,10 @@ void add_inputs(CLI::App& command, ProgramOptions& program) {
   // waves and diffusion into a field of zeros. See journal/subnormals.md.
   command.add_flag("--flush-subnormals", program.flush_subnormals,
                    "As if the program said `flush subnormals`");
+  // Names the statement and index of the first NaN. Off, since every formula is computed twice and
+  // costs a round. Turn it on when a result is NaN. See journal/finding-bad-values.md.
+  command.add_flag("--trap-nan", program.trap_nan,
+                   "Stop at the first statement that computes a NaN");
 }
 
 void add_machines(CLI::App& command, RunOptions& run) {

@@ -55,8 +55,10 @@ void require_own_directory(const launch::Ledger& ledger, const Json& job, const 
 
 tree::Program kept_program(const launch::Ledger& ledger, const Json& job) {
   const std::vector<SourceFile> sources = ledger.kept_sources(job);
+  auto settings = job.at("parameters").get<Assignments>();
+  if (job.value("trap_nan", false)) settings.emplace(check::kTrapNan, "");
   return check::check_kept_program(
-      sources, job.at("parameters").get<Assignments>(),
+      sources, settings,
       job.at("flush_subnormals").get<bool>() ? Subnormals::flushed : Subnormals::kept);
 }
 

@@ -119,6 +119,7 @@ LoadedProgram load(const ProgramOptions& options, LoadFor purpose) {
   nlohmann::json from_file = read_parameter_file(options.parameter_file);
   for (const auto& [name, value] : settings) from_file.erase(name);
   given.merge(spelled(from_file));
+  if (options.trap_nan) given.emplace(check::kTrapNan, "");
 
   const bool has_settings = purpose == LoadFor::run || !given.empty();
   LoadedProgram loaded{.tree = check::load_program(

@@ -87,6 +87,7 @@ void complete_request(RunOptions& options, const LoadedProgram& program) {
       request.tunables.insert(program.tree.variables[parameter.variable].name);
   for (const auto& [name, value] : program.parameters)
     if (request.tunables.contains(name)) request.tuned[name] = value;
+  request.traps_nan = options.program.trap_nan;
   request.fuses = !options.program.no_fusion;
   request.flushes_subnormals = program.tree.subnormals != Subnormals::kept;
   request.expected_iterations = forecast_iterations(program);
