@@ -17,7 +17,7 @@ directory or the command line, and their checkers excused what the manual admitt
 | An input was known by less than its contents | `base/files/fingerprint` | [attaching ignores a changed input](attaching_ignores_a_changed_input.md), [attaching to an unsaved job misjudges inputs](attaching_to_an_unsaved_job_misjudges_inputs.md), [changed input mixes two answers](changed_input_mixes_two_answers.md), [chmod makes the job forget its originals](chmod_makes_the_job_forget_its_originals.md), [differing copies of an input are mixed](differing_copies_of_an_input_are_mixed.md), [input changed through a mapping](input_changed_through_a_mapping.md), [libraries with one file name](libraries_with_one_file_name.md), [mapped write between small readings](mapped_write_between_small_readings.md), [new file over a replaced input is ignored](new_file_over_a_replaced_input_is_ignored.md), [new input in another format is ignored](new_input_in_another_format_is_ignored.md), [new job is not told of a replaced input](new_job_is_not_told_of_a_replaced_input.md), [resume is refused when a file comes or goes](resume_is_refused_when_a_file_comes_or_goes.md), [small readings from memory hash the whole file](small_readings_from_memory_hash_the_whole_file.md), [submitter without an input is refused](submitter_without_an_input_is_refused.md), [old copies of an input are used](old_copies_of_an_input_are_used.md) |
 | A save was not two sound copies on two disks | `cluster/checkpoint/medium`, `cluster/checkpoint/store` | [archive on local disks is called complete](archive_on_local_disks_is_called_complete.md), [cleaned copy is lost with its epoch](cleaned_copy_is_lost_with_its_epoch.md), [copied archive passes for shared](copied_archive_passes_for_shared.md), [copied scratch deletes the originals stripes](copied_scratch_deletes_the_originals_stripes.md), [leaving a disk out damages the checkpoint](leaving_a_disk_out_damages_the_checkpoint.md), [memory under an overlay passes for a disk](memory_under_an_overlay_passes_for_a_disk.md), [nan makes a checkpoint unreadable elsewhere](nan_makes_a_checkpoint_unreadable_elsewhere.md), [scratch on a file server counts twice](scratch_on_a_file_server_counts_twice.md), [shared scratch holds one copy](shared_scratch_holds_one_copy.md), [verify calls a ruined copy undamaged](verify_calls_a_ruined_copy_undamaged.md) |
 | One machine's trouble, or the archive's, cost the job | `cluster/protocol`, `examples/slurm` | [changing coordinators outlast the pause limit](changing_coordinators_outlast_the_pause_limit.md), [coordinator with a wrong mtu drops healthy machines](coordinator_with_a_wrong_mtu_drops_healthy_machines.md), [emptied archive is never used again](emptied_archive_is_never_used_again.md), [firewalled machine pauses the job](firewalled_machine_pauses_the_job.md), [hung archive holds a resume for ever](hung_archive_holds_a_resume_for_ever.md), [hung archive stops the job for good](hung_archive_stops_the_job_for_good.md), [hung disk under an output is never noticed](hung_disk_under_an_output_is_never_noticed.md), [later input missing on one machine ends the job](later_input_missing_on_one_machine_ends_the_job.md), [machine that drops incoming packets is never named](machine_that_drops_incoming_packets_is_never_named.md), [node dies of its last message](node_dies_of_its_last_message.md), [one bad disk prevents every resume](one_bad_disk_prevents_every_resume.md), [one machine that kills workers ends the job](one_machine_that_kills_workers_ends_the_job.md), [one machine without the input pauses the job](one_machine_without_the_input_pauses_the_job.md), [read only disk is called a mistake](read_only_disk_is_called_a_mistake.md), [recoveries put off the archive](recoveries_put_off_the_archive.md), [returning machines cost a retry](returning_machines_cost_a_retry.md), [sbatch overrides job and archive](sbatch_overrides_job_and_archive.md), [sbatch repeats consent](sbatch_repeats_consent.md), [sbatch requeues an unsaved job for ever](sbatch_requeues_an_unsaved_job_for_ever.md), [second warning ends sbatch in mid save](second_warning_ends_sbatch_in_mid_save.md), [small spare ends the job as a mistake](small_spare_ends_the_job_as_a_mistake.md), [status hangs nodes whose directory hangs](status_hangs_nodes_whose_directory_hangs.md) |
-| A loop was not counted | `compiler/lower/statements` | [loop of reads and writes is never saved](loop_of_reads_and_writes_is_never_saved.md), [recurrence in one pass is never saved](recurrence_in_one_pass_is_never_saved.md), [trip left by return is no iteration](trip_left_by_return_is_no_iteration.md) |
+| A loop was not counted | `compiler/lower/statements` | [loop of reads and writes is never saved](loop_of_reads_and_writes_is_never_saved.md), [recurrence in one pass is never saved](recurrence_in_one_pass_is_never_saved.md), [trip left by return is no iteration](trip_left_by_return_is_no_iteration.md), [finished members are run again](finished_members_are_run_again.md) |
 
 ## Files and callers
 **Why the old tests missed them.** The tests read back what Tessel or NumPy had just written, in a new directory. They had no older file to ruin, no second
@@ -51,7 +51,7 @@ every subscript out, and the solvers met only well-posed problems.
 | A call meant something else for each element, or narrowed | `front/check/binding`, `front/check/inlining` | [array default sees a later parameter](array_default_sees_a_later_parameter.md), [blocks var of a call is a whole array](blocks_var_of_a_call_is_a_whole_array.md), [branch with a call crashes the checker](branch_with_a_call_crashes_the_checker.md), [branch with a call escapes the test around it](branch_with_a_call_escapes_the_test_around_it.md), [chain of widening results is refused](chain_of_widening_results_is_refused.md), [default of a set parameter runs](default_of_a_set_parameter_runs.md), [default reads the global not the parameter](default_reads_the_global_not_the_parameter.md), [first return narrows the others](first_return_narrows_the_others.md), [function reads two values of one name](function_reads_two_values_of_one_name.md), [generic type follows the first array](generic_type_follows_the_first_array.md), [import through a link reads another file](import_through_a_link_reads_another_file.md), [inlined let is read after a later call](inlined_let_is_read_after_a_later_call.md), [int argument is narrowed to i32](int_argument_is_narrowed_to_i32.md), [let of a region stops a call for each element](let_of_a_region_stops_a_call_for_each_element.md), [lets that share a value are not inlined](lets_that_share_a_value_are_not_inlined.md), [library hides the users imported function](library_hides_the_users_imported_function.md), [long function of lets is refused](long_function_of_lets_is_refused.md), [named scale widens a generic function](named_scale_widens_a_generic_function.md), [outlined loop misses a store outside](outlined_loop_misses_a_store_outside.md), [passed zero of a sparse array stays special](passed_zero_of_a_sparse_array_stays_special.md), [power and shift of an i32 do not widen](power_and_shift_of_an_i32_do_not_widen.md), [result keeps a locals border and sparseness](result_keeps_a_locals_border_and_sparseness.md), [scatter rounds each term](scatter_rounds_each_term.md), [scatter to vectors uses the values type](scatter_to_vectors_uses_the_values_type.md), [shared first value is computed for each name](shared_first_value_is_computed_for_each_name.md), [unused argument is not evaluated](unused_argument_is_not_evaluated.md), [whole reduction inside a functions loop crashes](whole_reduction_inside_a_functions_loop_crashes.md) |
 | A prefix was not obeyed, an array had two names, or a store was lost | `front/check/parallel`, `front/check/places` | [computed border is lost in a copy](computed_border_is_lost_in_a_copy.md), [declaration crops a larger array](declaration_crops_a_larger_array.md), [inout changes the variable in an expression](inout_changes_the_variable_in_an_expression.md), [inout default changes a plain argument](inout_default_changes_a_plain_argument.md), [inout element with two names loses a store](inout_element_with_two_names_loses_a_store.md), [inouts that meet at run time lose a store](inouts_that_meet_at_run_time_lose_a_store.md), [loop of lookups retests its mask](loop_of_lookups_retests_its_mask.md), [mask of a block is not fixed](mask_of_a_block_is_not_fixed.md), [masked block value cannot be stored to](masked_block_value_cannot_be_stored_to.md), [prefix is ignored by write and read](prefix_is_ignored_by_write_and_read.md), [prefix mask is ignored by break and return](prefix_mask_is_ignored_by_break_and_return.md), [print under a masked prefix is refused](print_under_a_masked_prefix_is_refused.md), [shifted block value reads a zero](shifted_block_value_reads_a_zero.md), [shifted value of indices is refused](shifted_value_of_indices_is_refused.md), [store to a reshaped field is lost](store_to_a_reshaped_field_is_lost.md), [tuple store reads a subscript after writing it](tuple_store_reads_a_subscript_after_writing_it.md), [unchanged gives an array two names](unchanged_gives_an_array_two_names.md), [unchanged is its argument within an expression](unchanged_is_its_argument_within_an_expression.md), [while under an empty mask never ends](while_under_an_empty_mask_never_ends.md) |
 | A solver or a reduction of the library did not tell the truth | `stdlib/` | [bicgstab and cg claim false convergence](bicgstab_and_cg_claim_false_convergence.md), [bicgstab stands still at a small limit](bicgstab_stands_still_at_a_small_limit.md), [bin of is wrong for subnormal widths](bin_of_is_wrong_for_subnormal_widths.md), [complex scatter spoils an untouched infinity](complex_scatter_spoils_an_untouched_infinity.md), [damping sweep example diverges](damping_sweep_example_diverges.md), [eikonal example waits for unreachable cells](eikonal_example_waits_for_unreachable_cells.md), [examples divide zero by zero](examples_divide_zero_by_zero.md), [gmres leaves x worse than its guess](gmres_leaves_x_worse_than_its_guess.md), [laws check makes up impossible values](laws_check_makes_up_impossible_values.md), [laws check overflows the stack](laws_check_overflows_the_stack.md), [laws pass a commutative that needs order](laws_pass_a_commutative_that_needs_order.md), [laws pass a reduction that fails on empty tiles](laws_pass_a_reduction_that_fails_on_empty_tiles.md), [lbfgs converges beside a large constant](lbfgs_converges_beside_a_large_constant.md), [lbfgs converges while x still moves](lbfgs_converges_while_x_still_moves.md), [lbfgs stops far from the minimum](lbfgs_stops_far_from_the_minimum.md), [lerp of i32 wraps](lerp_of_i32_wraps.md), [lsqr runs past the answer and destroys it](lsqr_runs_past_the_answer_and_destroys_it.md), [max abs misses the most negative i32](max_abs_misses_the_most_negative_i32.md), [mean of moments is nan at an infinity](mean_of_moments_is_nan_at_an_infinity.md), [random int is biased](random_int_is_biased.md), [report draws tiny values as zeros](report_draws_tiny_values_as_zeros.md), [sparse inversion example diverges](sparse_inversion_example_diverges.md), [tomography example diverges without damping](tomography_example_diverges_without_damping.md), [variance is lost after a first spike](variance_is_lost_after_a_first_spike.md), [zero right hand side is not solved](zero_right_hand_side_is_not_solved.md) |
-| An odd program crashed, hung or was misread | `front` | [comment is taken for a division](comment_is_taken_for_a_division.md), [count with a leading zero is octal](count_with_a_leading_zero_is_octal.md), [deep nesting never compiles](deep_nesting_never_compiles.md), [deep parameter file crashes](deep_parameter_file_crashes.md), [deep recursion overflows the stack](deep_recursion_overflows_the_stack.md), [floor division by names from elsewhere](floor_division_by_names_from_elsewhere.md), [floor division in a longer line is dropped](floor_division_in_a_longer_line_is_dropped.md), [grown empty region has two sizes](grown_empty_region_has_two_sizes.md), [grown slice is refused](grown_slice_is_refused.md), [interpreter misses three errors](interpreter_misses_three_errors.md), [pythons floor division is silently dropped](pythons_floor_division_is_silently_dropped.md), [recursive function with int crashes the compiler](recursive_function_with_int_crashes_the_compiler.md), [size of a vast region wraps](size_of_a_vast_region_wraps.md), [slice of a reshape in a function crashes](slice_of_a_reshape_in_a_function_crashes.md) |
+| An odd program crashed, hung or was misread | `front` | [endless member hides an error](endless_member_hides_an_error.md), [comment is taken for a division](comment_is_taken_for_a_division.md), [count with a leading zero is octal](count_with_a_leading_zero_is_octal.md), [deep nesting never compiles](deep_nesting_never_compiles.md), [deep parameter file crashes](deep_parameter_file_crashes.md), [deep recursion overflows the stack](deep_recursion_overflows_the_stack.md), [floor division by names from elsewhere](floor_division_by_names_from_elsewhere.md), [floor division in a longer line is dropped](floor_division_in_a_longer_line_is_dropped.md), [grown empty region has two sizes](grown_empty_region_has_two_sizes.md), [grown slice is refused](grown_slice_is_refused.md), [interpreter misses three errors](interpreter_misses_three_errors.md), [pythons floor division is silently dropped](pythons_floor_division_is_silently_dropped.md), [recursive function with int crashes the compiler](recursive_function_with_int_crashes_the_compiler.md), [size of a vast region wraps](size_of_a_vast_region_wraps.md), [slice of a reshape in a function crashes](slice_of_a_reshape_in_a_function_crashes.md) |
 
 ## The compiler and sparse storage
 **Why the old tests missed them.** The random programs were too small to take the paths of large ones, and drew no FFTs, mixed precisions or guarded loops. See
