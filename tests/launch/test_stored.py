@@ -119,3 +119,24 @@ def test_the_builds_id_follows_from_the_sources_alone(tmp_path):
         path.write_text(path.read_text() + "\n")
         seen.add(id_of(copy))
     assert len(seen) == 4
+
+
+def test_a_job_that_an_earlier_build_stored_in_format_1_still_opens(tessel):
+    """It finished, went on with a higher limit, and failed after its loop. Its key and its machines' addresses are left out.
+    Once the format is released, this archive is never made anew."""
+    subprocess.run(["tar", "xJf", ROOT / "tests/launch/format-1.tar.xz", "--no-same-owner"], cwd=tessel.directory, check=True)
+    job = tessel.directory / "job"
+    before = everything_in(job)
+    status = tessel.status("job")
+    assert (status["state"], status["last_lines"]) == ("failed", ["1440"])
+    assert status["tunables"] == [{"iteration": 30, "values": {"limit": "120"}}]
+    for machine in "machine0", "machine1":
+        found = json.loads(tessel("verify", job / "scratch" / machine, "--json").stdout)["checkpoints"]
+        (last,) = [one for one in found if one["iteration"] == status["saved"]]
+        assert last["recorded"] and last["tiles"] == [0, 1] and not last["damaged"]
+    tessel("report", "job", "--output", "report.html")
+    assert "1440" in (tessel.directory / "report.html").read_text()
+    commit = json.loads((job / "job.json").read_text())["commit"]
+    for command in ["export", "job"], ["run", "program.tsl", "--simulate-machines", 2, "--job", "job"]:
+        assert f"a build of commit {commit}" in tessel(*command, status=75).stderr
+    assert everything_in(job) == before
