@@ -8,6 +8,7 @@
 #include "base/types/values.h"
 #include "runtime/executor.h"
 #include "runtime/file_steps.h"
+#include "runtime/renumbering.h"
 #include "runtime/saved_variables.h"
 #include "runtime/snapshot.h"
 
@@ -54,6 +55,7 @@ class Exporter {
     inputs_ = restore_for_export(worker_, images);
     step_ = plan::StepId(worker_.progress.next.value - 1);
     catch_up();
+    undo_renumbering(worker_);
     const std::vector<SavedVariable> variables = chosen_variables();
     if (!what_.only_lists && !what_.names.empty())
       for (const SavedVariable& variable : variables)

@@ -95,3 +95,12 @@ def test_an_error_in_a_renumbered_loop_names_no_new_number(tessel):
     np.save(tessel.directory / "nodes", nodes)
     told = tessel("run", tessel.write(MESH), "--input", ".", "-n", 2, status=None).stderr
     assert "99999" in told and "at index" not in told
+
+
+def test_a_renumbered_mesh_is_exported_in_the_programs_order(tessel):
+    save_mesh(tessel, "shuffled")
+    program = tessel.write(MESH + "\noutput u\nassert trips < 101")
+    tessel("run", program, "--set", "trips=101", "--simulate-machines", 2, "--allow-memory-scratch", "--job", "job", "--output", "out", status=1)
+    iteration = tessel("export", "job", "u", "--output", "now").stdout.split()[1]
+    tessel("run", program, "-n", 2, "--set", f"trips={iteration}", "--output", "then", status=None)
+    assert np.array_equal(np.load(tessel.directory / "now/u.npy"), np.load(tessel.directory / "then/u.npy"))

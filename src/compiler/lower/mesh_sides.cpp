@@ -82,6 +82,8 @@ class IndexFinder {
 bool has_side(const MeshSides& sides) { return sides != MeshSides(sides.size()); }
 
 NamedRanges::NamedRanges(const Program& program) {
+  for (const tree::Parameter& parameter : program.parameters)
+    if (parameter.is_tunable) assigned_.insert(parameter.variable);
   for_each_node<Assign>(
       program, [&](const Assign& assign, Span) { assigned_.insert(ir::root_of(assign.target)); });
   for_each_statement(program.main, [&](const Stmt& stmt) {

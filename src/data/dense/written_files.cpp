@@ -50,7 +50,7 @@ const std::vector<WrittenFiles::Page>& WrittenFiles::snapshot() {
 
 void WrittenFiles::restore(Inputs inputs, const std::vector<std::string>& pages,
                            const files::Relocation& moved) {
-  inputs_ = {.first_paths = std::move(inputs.first_paths)};
+  inputs_ = {.first_paths = std::move(inputs.first_paths), .stamps = std::move(inputs.stamps)};
   for (auto& [identity, path] : inputs_.first_paths) path = moved(path);
   for (const auto& [path, identity] : inputs.identities) inputs_.identities[moved(path)] = identity;
   for (const std::string& path : inputs.paths) inputs_.paths.insert(moved(path));
