@@ -57,8 +57,11 @@ void Clients::print(PrintedLines lines) {
     return !input_hashes_.emplace(input.name(), input.hash).second;
   });
   inputs_.insert(inputs_.end(), lines.inputs.begin(), lines.inputs.end());
-  if (!lines.inputs.empty() || !lines.outputs.empty())
-    broadcast(PrintedLines{.inputs = lines.inputs, .outputs = lines.outputs});
+  if (!lines.inputs.empty() || !lines.outputs.empty()) {
+    auto news = PrintedLines{.inputs = lines.inputs, .outputs = lines.outputs};
+    news.changes = changes_;
+    broadcast(news);
+  }
 
   std::int64_t next = first_line_ + std::ssize(lines_);
   // Rank 0 leaves out only lines that it has heard are in the log.
@@ -124,6 +127,7 @@ void Clients::send_lines(const Peer& client, std::int64_t first) {
   while (from < lines_.size()) {
     PrintedLines batch{.first = first_line_ + static_cast<std::int64_t>(from),
                        .inputs_told = inputs_.size()};
+    batch.changes = changes_;  // Their own message may have been lost.
     for (std::size_t bytes = 0; from < lines_.size() && bytes < kBatchBytes; ++from) {
       batch.lines.push_back(lines_[from]);
       bytes += sizeof(std::string) + lines_[from].size();
