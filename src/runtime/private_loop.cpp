@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/kernel/ranges.h"
 #include "base/thresholds.h"
 #include "comm/collectives/setup.h"
 #include "runtime/sparse_row.h"
@@ -20,6 +21,12 @@ bool PrivateLoopStep::run() {
   if (!shapes) return false;
   if (*shapes != shapes_) {
     shapes_ = std::move(*shapes);
+    indices_ = share_out_indices();
+    picks_.clear();
+    place();
+  }
+  if (Picks picks = find_picks(); picks != picks_) {
+    picks_ = std::move(picks);
     place();
   }
   if (!copies_fit_ || !repays_moving() || is_too_long()) return false;
@@ -131,6 +138,12 @@ Box PrivateLoopStep::needed_by(TileId tile, std::size_t operand) const {
   for (int a = 0; a < box.rank; ++a) {
     const plan::Rows::Dimension& dimension = step_.operands[operand].dimensions[a];
     const int d = dimension.follows;
+    if (const auto picked = picks_.find({operand, a}); picked != picks_.end()) {
+      const auto [low, high] = picked->second[tile - TileId(0)];
+      if (low >= high) return {box.rank};
+      box.low[a] = low;
+      box.high[a] = high;
+    }
     if (d < 0) continue;
     const std::int64_t offset =
         shapes_.region.ranges[d].first - shapes_.layouts[operand]->region().ranges[a].first;
@@ -140,11 +153,56 @@ Box PrivateLoopStep::needed_by(TileId tile, std::size_t operand) const {
   return box;
 }
 
+/// Only those that spare more than the round which finds them, and half of the copying.
+PrivateLoopStep::Picks PrivateLoopStep::find_picks() {
+  const auto kLeastElements = threshold<std::int64_t>(1 << 17, 1);
+  Picks picks;
+  for (std::size_t i = 0; i < moves_.size(); ++i) {
+    if (worker_.team.tiles() == 1 || shapes_.windows[i].size() < kLeastElements) continue;
+    for (int a = 0; a < shapes_.windows[i].rank; ++a) {
+      const std::optional<plan::ArrayId>& picked_by = step_.operands[i].dimensions[a].picked_by;
+      if (!picked_by) continue;
+      const std::size_t picker = std::ranges::find(step_.operands, *picked_by, &plan::Rows::array) -
+                                 step_.operands.begin();
+      if (moves_[picker]) continue;
+      const kernel::Range& axis = shapes_.layouts[i]->region().ranges[a];
+      std::vector<Interval> intervals = intervals_picked(picker, axis);
+      double copied = 0;
+      for (const auto& [low, high] : intervals) copied += low < high ? double(high - low - 1) : 0;
+      if (2 * copied <= double(axis.count) * worker_.team.tiles())
+        picks[{i, a}] = std::move(intervals);
+    }
+  }
+  return picks;
+}
+
+std::vector<PrivateLoopStep::Interval> PrivateLoopStep::intervals_picked(
+    std::size_t picker, const kernel::Range& axis) {
+  const auto join = [](Interval one, Interval other) {
+    return Interval{std::min(one.low, other.low), std::max(one.high, other.high)};
+  };
+  std::vector<Interval> intervals(worker_.team.tiles());
+  const TileRun own = worker_.team.own_tiles();
+  for (TileId tile = own.begin; tile < own.end; ++tile) {
+    const Box box = needed_by(tile, picker);
+    if (box.empty()) continue;
+    const dense::Patch& patch = patch_of(tile, picker);
+    Interval& interval = intervals[tile - TileId(0)];
+    dense::for_each_row(box, [&](const dense::Point& first) {
+      const auto* const row = reinterpret_cast<const std::int64_t*>(patch.at(first));
+      for (const std::int64_t index : std::span(row, box.extent(box.rank - 1)))
+        if (kernel::range_contains(axis, index))
+          interval = join(interval, {index - axis.first, index - axis.first + 1});
+    });
+  }
+  collectives::combine_each(worker_.team, std::span(intervals), join);
+  return intervals;
+}
+
 void PrivateLoopStep::place() {
   // A tile may get copies of twice its share of the arrays, and so many bytes more.
   const double kSpareBytes = shapes_.region.size() == 1 ? 1 << 30 : 1 << 28;
   const std::size_t count = step_.operands.size();
-  indices_ = share_out_indices();
   moves_.assign(count, false);
   excerpts_.clear();
   excerpts_.resize(count);
@@ -171,8 +229,12 @@ void PrivateLoopStep::place() {
 bool PrivateLoopStep::repays_moving() const {
   // So many bytes move in the time that a trip's steps take to start, and to visit one element.
   const double kBytesPerTrip = threshold<double>(4096, 64), kBytesPerElement = 32;
+  // Indices that make their own trips need a round for each, and masks; and the trips are a guess.
+  const double kDivergence = threshold<double>(64, 2);
   const double elements = double(indices_->fullest()) * double(step_.operands.size());
-  return moved_bytes_ <=
+  const bool diverges =
+      worker_.frame.get<double>(step_.outer_trips) == double(plan::PrivateLoop::kEachItsOwn);
+  return moved_bytes_ / (diverges ? kDivergence : 1) <=
          worker_.frame.get<double>(step_.trips) * (kBytesPerTrip + kBytesPerElement * elements);
 }
 
@@ -199,7 +261,9 @@ std::unique_ptr<dense::Excerpt> PrivateLoopStep::plan_excerpt(std::size_t operan
   const plan::Rows& rows = step_.operands[operand];
   const dense::Array& array = worker_.instances.for_reading(rows.array);
   const Box& window = shapes_.windows[operand];
-  if (!rows.writes && rows.count_followed() == 0 && shapes_.region.size() > 1)
+  const bool is_picked =
+      std::ranges::any_of(picks_, [&](const auto& pick) { return pick.first.first == operand; });
+  if (!rows.writes && !is_picked && rows.count_followed() == 0 && shapes_.region.size() > 1)
     return std::make_unique<dense::Excerpt>(worker_.team, array, window);
   if (!rows.writes)
     return std::make_unique<dense::Excerpt>(worker_.team, array,
@@ -214,6 +278,12 @@ std::unique_ptr<dense::Excerpt> PrivateLoopStep::plan_excerpt(std::size_t operan
                                           cut_alike(*indices_, part, followers));
 }
 
+const dense::Patch& PrivateLoopStep::patch_of(TileId tile, std::size_t operand) const {
+  if (moves_[operand]) return excerpts_[operand]->patch(tile);
+  const dense::Array& array = worker_.instances.for_reading(step_.operands[operand].array);
+  return array.tile(array.layout().is_replicated() ? array.owned().begin : tile).patch;
+}
+
 void PrivateLoopStep::run_tile(TileId tile) {
   constexpr std::int64_t kPartsPerThread = 4;  // Indices may differ in their work.
   const Box box = indices_->box(tile);
@@ -225,9 +295,7 @@ void PrivateLoopStep::run_tile(TileId tile) {
       std::ranges::copy(dense::Patch::packed(nullptr, all, 1).step, views[i].array_step);
       continue;
     }
-    const dense::Array& array = worker_.instances.for_reading(step_.operands[i].array);
-    const TileId holder = array.layout().is_replicated() ? array.owned().begin : tile;
-    const dense::Patch& patch = moves_[i] ? excerpts_[i]->patch(tile) : array.tile(holder).patch;
+    const dense::Patch& patch = patch_of(tile, i);
     views[i].origin = patch.at({});
     std::ranges::copy(patch.step, views[i].array_step);
   }

@@ -30,15 +30,25 @@ class PrivateLoopStep {
     bool operator==(const Shapes&) const = default;
   };
 
+  /// By operand and dimension that is `picked_by` another: the positions that each tile needs.
+  struct Interval {
+    std::int64_t low = INT64_MAX, high = 0;
+    bool operator==(const Interval&) const = default;
+  };
+  using Picks = std::map<std::pair<std::size_t, int>, std::vector<Interval>>;
+
   bool is_built(const plan::Rows& rows) const;
   std::optional<Shapes> find_shapes();
   std::optional<dense::Box> window_of(const plan::Rows& rows, const dense::Region& region);
   dense::Layout share_out_indices() const;
   dense::Box needed_by(TileId tile, std::size_t operand) const;
+  Picks find_picks();
+  std::vector<Interval> intervals_picked(std::size_t picker, const kernel::Range& axis);
   void place();
   bool repays_moving() const;
   bool is_too_long() const;
   std::unique_ptr<dense::Excerpt> plan_excerpt(std::size_t operand);
+  const dense::Patch& patch_of(TileId tile, std::size_t operand) const;
   void run_tile(TileId tile);
   void run_part(Workspace& workspace, const dense::Box& box, std::vector<kernel::View> views,
                 Entries& entries) const;
@@ -52,8 +62,9 @@ class PrivateLoopStep {
 
   Shapes shapes_;
   std::optional<dense::Layout> indices_;  // Which tile runs which.
-  std::vector<bool> moves_;               // By operand.
-  double moved_bytes_ = 0;                // To the tile that gets most.
+  Picks picks_;
+  std::vector<bool> moves_;  // By operand.
+  double moved_bytes_ = 0;   // To the tile that gets most.
   bool copies_fit_ = true;
   std::vector<std::unique_ptr<dense::Excerpt>> excerpts_;  // Of the operands that move.
   std::map<TileId, std::vector<Entries>>

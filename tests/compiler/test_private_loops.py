@@ -141,3 +141,27 @@ def test_a_long_one_keeps_its_iterations(tessel, loop):
     result = tessel("run", program, "-n", 2, "--events", "events", env={"TESSEL_LOW_THRESHOLDS": "1"})
     assert result.stdout == tessel("run", program, "--interpret").stdout
     assert events_in(tessel.directory / "events", "finished")[0]["iterations"] >= 11
+
+
+def test_rays_fetch_only_the_tables_of_their_own_sources(tessel):
+    """The rays go to other sources in each pass, and some to none."""
+    program = tessel.write("""param stride = 1
+        var T: [0..24, 0..6000] int border 7
+        var steps: dense [0..96, 0..5] int
+        var ends: [0..96] int
+        iterate pass in 0..3 {
+          [(s, i) in [0..24, 0..6000]] T = 1 + (s * i + pass) % 900
+          [r in 0..96] {
+            let s = r * stride % 96 div 4 + pass - 1
+            var i = r
+            while i < 6000 { ends += 1; steps[r, i % 5] += i; i += T[s, i] }
+          }
+        }
+        print sum(ends), sum(steps)""")
+
+    def bytes_sent(stride):
+        command = ["run", program, f"--set=stride={stride}"]
+        assert tessel(*command, "-n", 4, "--events", "events").stdout == tessel(*command, "--interpret").stdout
+        return events_in(tessel.directory / "events", "finished")[-1]["sent_bytes"]
+
+    assert 3 * bytes_sent(1) < bytes_sent(37)

@@ -55,8 +55,8 @@ class PrivateLoopWriter {
  private:
   plan::Rows with_slots(const PrivateLoop::Rows& rows) const {
     plan::Rows out{rows.array, rows.writes};
-    for (const auto& [follows, least_shift, most_shift, bounds] : rows.dimensions) {
-      out.dimensions.push_back({follows, least_shift, most_shift});
+    for (const auto& [follows, least_shift, most_shift, bounds, picked_by] : rows.dimensions) {
+      out.dimensions.push_back({follows, least_shift, most_shift, {}, picked_by});
       for (const auto& [first, last] : bounds)
         out.dimensions.back().bounds.emplace_back(writer_.slot(first), writer_.slot(last));
     }

@@ -85,9 +85,22 @@ class PrivateLoopLowering {
             along && (may_shift || along->is_own()) &&
             !std::ranges::count(rows.dimensions, d, &Rows::Dimension::follows))
           found = along;
+      if (may_shift && subscripts.size() == 1 && is_fixed_for_index(subscripts[0]))
+        found = Rows::Dimension{.picked_by = array_of(subscripts[0])};
       rows.dimensions.push_back(found ? *found : bounded(subscripts));
     }
     return rows;
+  }
+
+  /// Like the source of a ray.
+  bool is_fixed_for_index(const Expr& subscript) const {
+    const auto stores_it = [&](const Access& access) {
+      return access.writes && access.element.id == subscript.id;
+    };
+    return subscript.op == Op::element &&
+           std::ranges::equal(subscript.operands, std::span(program_.indices).first(rank_),
+                              is_variable) &&
+           std::ranges::none_of(accesses_, stores_it);
   }
 
   std::optional<Rows::Dimension> following(int d, const std::vector<Expr>& subscripts) const {
@@ -191,7 +204,7 @@ class PrivateLoopLowering {
   }
 
   Expr outer_trips() const {
-    if (one_.outermost_diverges) return as_real(integer(INT64_MAX));
+    if (one_.outermost_diverges) return as_real(integer(plan::PrivateLoop::kEachItsOwn));
     Expr total = as_real(integer(0));
     for (const tree::Stmt& stmt : one_.code) {
       const std::optional<Expr> trips = known_trips(std::get<tree::Loop>(stmt.node));

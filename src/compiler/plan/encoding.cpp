@@ -46,7 +46,7 @@ TESSEL_MEMBERS(Emit, product, column, wanted)
 TESSEL_MEMBERS(Skew, ahead, on_ghosts, seam_below, seam_above, at_edges)
 TESSEL_MEMBERS(Stage, skew, actions, in_lanes, when)
 TESSEL_MEMBERS(Listed, dimension, indices)
-TESSEL_MEMBERS(Rows::Dimension, follows, least_shift, most_shift, bounds)
+TESSEL_MEMBERS(Rows::Dimension, follows, least_shift, most_shift, bounds, picked_by)
 TESSEL_MEMBERS(Rows, array, writes, dimensions)
 TESSEL_MEMBERS(PrivateLoop, region, rank, kernel, operands, results, trips, outer_trips, done,
                can_fail)

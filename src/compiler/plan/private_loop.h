@@ -27,6 +27,8 @@ struct RowsOf {
     /// If it follows none: each subscript is within one of these pairs of a first and a last index.
     /// With no pairs, it may be anything.
     std::vector<std::pair<Value, Value>> bounds;
+    /// Or each is the index's own element of this operand, which has ints. Neither array is stored.
+    std::optional<ArrayId> picked_by;
 
     /// The runtime checks such a subscript, and the kernel all others.
     bool is_own() const { return follows >= 0 && least_shift == 0 && most_shift == 0; }
@@ -44,8 +46,8 @@ struct RowsOf {
 using Rows = RowsOf<Slot>;
 
 struct PrivateLoop {
-  static constexpr std::int64_t kOpenEnded = -1;
-  static constexpr std::int64_t kGuessedTrips = 32;  // Of such a loop.
+  static constexpr std::int64_t kEachItsOwn = INT64_MAX, kOpenEnded = -1;
+  static constexpr std::int64_t kGuessedTrips = 32;  // Of such loops.
 
   Slot region;
   int rank = 0;
@@ -55,7 +57,8 @@ struct PrivateLoop {
   std::vector<std::pair<Slot, std::uint64_t>> results;
   Slot trips;  // An f64: about how many its loops make, in all.
   /// An f64: those of the outermost loop. It is kOpenEnded if they are not known beforehand, and
-  /// vast if the indices make their own, so that there would be no common trip to save after.
+  /// kEachItsOwn if the indices make their own, so that there would be no common trip to save
+  /// after.
   Slot outer_trips;
   /// A bool. It is false, and nothing has run, if moving the rows would cost too much time or
   /// memory, the loop is too long to go unsaved, or an index is outside an array. That depends on
