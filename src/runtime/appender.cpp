@@ -169,6 +169,7 @@ void run_step(Worker& worker, const plan::TestRoom& test) {
 bool scatter_sparse(Worker& worker, const plan::Scatter& scatter) {
   Instance& target = worker.instances[scatter.target];
   if (!target.is_sparse() ||
+      worker.instances[scatter.values].format.element_bytes != target.format.element_bytes ||
       (worker.plan.arrays[target.declared_as].watch != plan::Watch::none &&
        !has_room(worker, target, double(worker.instances[scatter.positions].region.size()))))
     return false;

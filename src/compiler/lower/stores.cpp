@@ -34,7 +34,7 @@ void emit_scatter(Builder& builder, const Expr& target, Expr value, const Site& 
   const Array array = builder.program.arrays[array_of(target)];
   const bool adds = how != Scattering::store && how != Scattering::store_in_zeros;
   const bool replaces = how == Scattering::store_in_zeros || how == Scattering::add_to_zeros;
-  TESSEL_CHECK(size_of(value.type) == size_of(array.info.element),
+  TESSEL_CHECK(size_of(value.type) == size_of(array.info.element) || how == Scattering::add,
                "a scatter's values do not have its array's type");
   Expr position = position_stored(builder, target);
   const bool minds_zeros = adds && array.info.keeps_zero_signs;
@@ -96,8 +96,15 @@ void emit_in_place(Builder& builder, const Expr& target, Expr value, Site site) 
 }
 
 /// In the new value of an element that is added to by key.
+Expr& update_in(Expr& value) {
+  const bool is_rounded = value.op == Op::convert && value.type.kind == Type::Kind::f32 &&
+                          value.operands[0].type == Type::real();
+  return is_rounded ? value.operands[0] : value;
+}
+
 Expr& total_in(Expr& value) {
-  Expr& total = value.op == Op::add || value.op == Op::subtract ? value.operands[1] : value;
+  Expr& update = update_in(value);
+  Expr& total = update.op == Op::add || update.op == Op::subtract ? update.operands[1] : value;
   return total.op == Op::convert ? total.operands[0] : total;
 }
 
@@ -150,7 +157,7 @@ bool is_single_index(const Builder& builder, const tree::Domain& domain) {
 void lower_adding_by_key(Builder& builder, const tree::Domain& domain, Expr target, Expr value) {
   // Planning a scatter costs about this many elements of a pass, for each update.
   const std::int64_t kUpdateCost = threshold<std::int64_t>(16, 1);
-  const Type& type = target.type;
+  const Type type = update_in(value).type;  // It is wider than the target's if the terms are.
   const bool keeps_signs = !builder.may_be_sparse.contains(array_of(target)) ||
                            builder.program.arrays[array_of(target)].info.keeps_zero_signs;
   const auto by_key = [&] {
@@ -162,15 +169,18 @@ void lower_adding_by_key(Builder& builder, const tree::Domain& domain, Expr targ
       if (const auto layers = layers_reached(builder, whole, total.reduce[0]))
         reached.region = total.reduce[0].key_region[0] = *layers;
     }
-    if (sum.op == Op::add && !type.is_integer() && keeps_signs)  // So that -0 stays.
-      sum = apply(Op::subtract, type,
-                  {sum.operands[0], apply(Op::subtract, type, {zero(type), sum.operands[1]})});
+    Expr& update = update_in(sum);
+    if (update.op == Op::add && !type.is_integer() && keeps_signs)  // So that -0 stays.
+      update =
+          apply(Op::subtract, type,
+                {update.operands[0], apply(Op::subtract, type, {zero(type), update.operands[1]})});
     lower_parallel(builder, reached, target, as_stored(builder, array_of(target), sum));
   };
   const Expr* total = &total_in(value);
   // A deferred store (sparse/updates.h) cannot keep the sign of a zero in only one part of a
-  // complex number.
+  // complex number, nor take wider terms.
   if (total->op != Op::reduce ||
+      (type != target.type && builder.may_be_sparse.contains(array_of(target))) ||
       (type.is_complex() && builder.may_be_sparse.contains(array_of(target)) && keeps_signs) ||
       reads_sparse(builder, *total) || !total->reduce[0].inputs[0].type.is_number())
     return by_key();
@@ -184,7 +194,7 @@ void lower_adding_by_key(Builder& builder, const tree::Domain& domain, Expr targ
   const auto scatter = [&] {
     Expr term = updates.inputs[0];
     if (term.type != type) term = apply(Op::convert, type, {term});
-    if (value.op == Op::subtract) term = apply(Op::negate, type, {term});
+    if (update_in(value).op == Op::subtract) term = apply(Op::negate, type, {term});
     lower_scatter(builder, updates.domain,
                   element(builder.program, array_of(target), updates.keys, target.span), term,
                   Scattering::add);

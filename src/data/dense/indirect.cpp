@@ -266,7 +266,7 @@ void Scatter::run(Team& team, const Array& values, const Array& positions, Array
       team, target, is_new, written_, [&](int i) -> auto& { return stored_[i]; });
 }
 
-template <class Number, class Total>
+template <class Number, class Total, class Term>
 void ScatterAdd::add(Team& team, bool is_new, const Array& values, Array& target) {
   if (is_new)
     reduce_.emplace(plan_stores(team, values, known_.positions(), target),
@@ -276,7 +276,7 @@ void ScatterAdd::add(Team& team, bool is_new, const Array& values, Array& target
                     scatter::Totals::of_reached_roots);
   reduce_rows<Total>(
       *reduce_, values, [](const Tile& tile, const Point& first, auto length, Total* terms) {
-        std::copy_n(reinterpret_cast<const Number*>(tile.patch.at(first)), length, terms);
+        std::copy_n(reinterpret_cast<const Term*>(tile.patch.at(first)), length, terms);
       });
   alignas(Total) char block[kBlock * sizeof(Total)];
   for (int i = 0; const Tile& tile : target.tiles()) {
@@ -287,7 +287,7 @@ void ScatterAdd::add(Team& team, bool is_new, const Array& values, Array& target
       reduce_->totals(i, done / kBlock, some.size(), block);
       // Adding would turn a -0 into +0 where the total is zero.
       for (const Total* total = reinterpret_cast<const Total*>(block); const Index root : some)
-        elements[root] -= Number() - Number(*total++);
+        elements[root] = Number(elements[root] - (Term() - Term(*total++)));
     }
     ++i;
   }
@@ -299,7 +299,10 @@ void ScatterAdd::run(Team& team, const Array& values, const Array& positions, Ar
   // Integers are unsigned here, so that they wrap.
   if (kind_ == Type::Kind::i32) add<std::uint32_t, std::uint64_t>(team, is_new, values, target);
   if (kind_ == Type::Kind::i64) add<std::uint64_t, std::uint64_t>(team, is_new, values, target);
-  if (kind_ == Type::Kind::f32) add<float, double>(team, is_new, values, target);
+  const bool is_wider = values.element_bytes() > target.element_bytes();
+  if (kind_ == Type::Kind::f32 && !is_wider) add<float, double>(team, is_new, values, target);
+  if (kind_ == Type::Kind::f32 && is_wider)
+    add<float, double, double>(team, is_new, values, target);
   if (kind_ == Type::Kind::f64) add<double, double>(team, is_new, values, target);
   if (kind_ == Type::Kind::c64) add<std::complex<float>, Complex>(team, is_new, values, target);
   if (kind_ == Type::Kind::c128) add<Complex, Complex>(team, is_new, values, target);

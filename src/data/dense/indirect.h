@@ -100,12 +100,12 @@ class Scatter {
 /// are kept in 64 bits, as a `sum`'s are, and one that is zero changes nothing.
 class ScatterAdd {
  public:
-  /// Both arrays have numbers of this kind.
+  /// Both arrays have numbers of this kind, except that f64s may be added to f32s.
   explicit ScatterAdd(Type::Kind kind) : kind_(kind) {}
   void run(collectives::Team& team, const Array& values, const Array& positions, Array& target);
 
  private:
-  template <class Number, class Total>
+  template <class Number, class Total, class Term = Number>
   void add(collectives::Team& team, bool is_new, const Array& values, Array& target);
 
   Type::Kind kind_;
