@@ -306,7 +306,9 @@ class Explainer {
                                 loop.strip));
     for (const PrivateLoop::Rows& rows : loop.operands)
       say(span,
-          rows.writes ? "store " + name(rows.array) + " in place, or move it there and back"
+          rows.writes ? "store " + name(rows.array) +
+                            (loop.legs.empty() ? " in place, or move it there and back"
+                                               : " in place, as a wavefront if tiles cut its rows")
           : is_alone || rows.count_followed() > 0
               ? "read " + name(rows.array) + " in place, or fetch it"
               : "read " + name(rows.array) + ", of which each process gets a copy",

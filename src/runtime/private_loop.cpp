@@ -23,7 +23,9 @@ bool PrivateLoopStep::run() {
     shapes_ = std::move(*shapes);
     indices_ = share_out_indices();
     picks_.clear();
+    wavefront_.reset();
     place();
+    choose_wavefront();
   }
   if (Picks picks = find_picks(); picks != picks_) {
     picks_ = std::move(picks);
@@ -38,13 +40,12 @@ bool PrivateLoopStep::run() {
   }
   for (const plan::Rows& rows : step_.operands)
     if (rows.writes && !is_built(rows)) worker_.instances.for_writing(rows.array);
-  for (int t = 0; t < worker_.team.own_tiles().size(); ++t)
-    run_tile(worker_.team.own_tiles().begin + t);
+  run_tiles();
   for (std::size_t i = 0; i < moves_.size(); ++i)
     if (step_.operands[i].writes) finish_writing(i);
   built_.clear();
   if (step_.can_fail) worker_.traps.suspect();
-  if (!step_.results.empty()) share_results();
+  if (!wavefront_ && !step_.results.empty()) share_results(indices_->owner({}));
   return true;
 }
 
@@ -73,7 +74,52 @@ std::optional<PrivateLoopStep::Shapes> PrivateLoopStep::find_shapes() {
                                             : worker_.instances.dense(array).shared_layout());
     shapes.windows.push_back(*window);
   }
+  shapes.stays_inside = !step_.legs.empty() && stays_inside();
   return shapes;
+}
+
+/// Whether each trip has a layer to store in. Unless the loop is serial, no other subscript may
+/// fail.
+bool PrivateLoopStep::stays_inside() const {
+  const auto number = [&](plan::Slot slot) { return worker_.frame.get<std::int64_t>(slot); };
+  const bool is_serial = std::ranges::none_of(step_.operands, &plan::Rows::count_followed);
+  for (const plan::Rows& rows : step_.operands) {
+    const Instance& array = worker_.instances[rows.array];
+    for (int a = 0; const plan::Rows::Dimension& dimension : rows.dimensions) {
+      const kernel::Range& all = array.region.ranges[a++];
+      const auto has = [&](__int128 first, __int128 last) {
+        return all.first <= first && first <= last && last - all.first < all.count;
+      };
+      const auto has_leg = [&](const auto& leg) {
+        return has(number(leg.first), __int128{number(leg.end)} - 1);
+      };
+      const auto has_bounds = [&](const auto& pair) {
+        return has(number(pair.first), number(pair.second));
+      };
+      if (rows.writes && dimension.is_walked && !std::ranges::all_of(step_.legs, has_leg))
+        return false;
+      const bool may_stray = array.format.border != Border::none && all.count > 0 &&
+                             (!rows.writes || dimension.is_walked);
+      if (!is_serial && !dimension.is_own() && !may_stray &&
+          (dimension.bounds.empty() || !std::ranges::all_of(dimension.bounds, has_bounds)))
+        return false;
+    }
+  }
+  return true;
+}
+
+void PrivateLoopStep::choose_wavefront() {
+  bool would_move = false;
+  Box window;
+  for (std::size_t i = 0, count = 0; i < moves_.size(); ++i) {
+    if (!step_.operands[i].writes) continue;
+    if (shapes_.windows[i].empty()) return;
+    would_move |= moves_[i];
+    window = count++ == 0 ? shapes_.windows[i] : hull(window, shapes_.windows[i]);
+  }
+  if (!would_move || !shapes_.stays_inside || !Wavefront::suits(step_, shapes_.layouts)) return;
+  wavefront_.emplace(worker_, step_, shapes_.region, window);
+  place();
 }
 
 /// Nothing if one of the region's indices is outside the array.
@@ -132,7 +178,7 @@ Layout PrivateLoopStep::share_out_indices() const {
 }
 
 Box PrivateLoopStep::needed_by(TileId tile, std::size_t operand) const {
-  const Box own = indices_->box(tile);
+  const Box own = wavefront_ ? wavefront_->indices_of(tile) : indices_->box(tile);
   Box box = shapes_.windows[operand];
   if (own.empty() || box.empty()) return {box.rank};
   for (int a = 0; a < box.rank; ++a) {
@@ -143,6 +189,17 @@ Box PrivateLoopStep::needed_by(TileId tile, std::size_t operand) const {
       if (low >= high) return {box.rank};
       box.low[a] = low;
       box.high[a] = high;
+    }
+    if (wavefront_ && dimension.is_walked) {
+      // A clamped read may need the last layer, however far away that is.
+      const kernel::Range& all = shapes_.layouts[operand]->region().ranges[a];
+      const auto position = [&](__int128 index) {
+        return std::int64_t(std::clamp<__int128>(index - all.first, 0, all.count - 1));
+      };
+      const auto [first, end] = wavefront_->layers_of(tile);
+      box.low[a] = std::max(box.low[a], position(__int128{first} + dimension.least_shift));
+      box.high[a] = std::min(box.high[a], position(__int128{end} - 1 + dimension.most_shift) + 1);
+      if (box.low[a] >= box.high[a]) return {box.rank};
     }
     if (d < 0) continue;
     const std::int64_t offset =
@@ -219,6 +276,7 @@ void PrivateLoopStep::place() {
       if (!layout.box(TileId(t)).contains(needed)) moves_[i] = true;
     }
     if (layout.is_replicated()) moves_[i] = step_.operands[i].writes && most > 0;
+    if (wavefront_ && step_.operands[i].writes) moves_[i] = false;
     if (moves_[i]) moved_bytes_ += double(most) * element;
     held_bytes += double(layout.fullest()) * element;
   }
@@ -263,7 +321,8 @@ std::unique_ptr<dense::Excerpt> PrivateLoopStep::plan_excerpt(std::size_t operan
   const Box& window = shapes_.windows[operand];
   const bool is_picked =
       std::ranges::any_of(picks_, [&](const auto& pick) { return pick.first.first == operand; });
-  if (!rows.writes && !is_picked && rows.count_followed() == 0 && shapes_.region.size() > 1)
+  if (!rows.writes && !is_picked && !wavefront_ && rows.count_followed() == 0 &&
+      shapes_.region.size() > 1)
     return std::make_unique<dense::Excerpt>(worker_.team, array, window);
   if (!rows.writes)
     return std::make_unique<dense::Excerpt>(worker_.team, array,
@@ -284,9 +343,20 @@ const dense::Patch& PrivateLoopStep::patch_of(TileId tile, std::size_t operand) 
   return array.tile(array.layout().is_replicated() ? array.owned().begin : tile).patch;
 }
 
-void PrivateLoopStep::run_tile(TileId tile) {
+void PrivateLoopStep::run_tiles() {
+  const TileRun own = worker_.team.own_tiles();
+  for (TileId tile = own.begin; !wavefront_ && tile < own.end; ++tile)
+    run_tile(tile, indices_->box(tile));
+  if (!wavefront_) return;
+  wavefront_->run(std::bind_front(&PrivateLoopStep::run_tile, this), [this](TileId tile) {
+    if (step_.can_fail) worker_.traps.check_now();
+    if (!step_.results.empty()) share_results(tile);
+  });
+}
+
+void PrivateLoopStep::run_tile(TileId tile, const Box& box,
+                               const std::vector<dense::Patch>& stored) {
   constexpr std::int64_t kPartsPerThread = 4;  // Indices may differ in their work.
-  const Box box = indices_->box(tile);
   if (box.empty()) return;
   std::vector<kernel::View> views(step_.operands.size());
   for (std::size_t i = 0; i < views.size(); ++i) {
@@ -295,7 +365,8 @@ void PrivateLoopStep::run_tile(TileId tile) {
       std::ranges::copy(dense::Patch::packed(nullptr, all, 1).step, views[i].array_step);
       continue;
     }
-    const dense::Patch& patch = patch_of(tile, i);
+    const dense::Patch& patch =
+        wavefront_ && step_.operands[i].writes ? stored[i] : patch_of(tile, i);
     views[i].origin = patch.at({});
     std::ranges::copy(patch.step, views[i].array_step);
   }
@@ -386,12 +457,12 @@ void PrivateLoopStep::finish_writing(std::size_t operand) {
   if (moves_[operand]) excerpts_[operand]->take_back(array);
 }
 
-void PrivateLoopStep::share_results() {
+void PrivateLoopStep::share_results(TileId tile) {
   worker_.traps.settle();  // The frame must never hold the values that stand in after a trap.
   Bytes values;
   for (const auto& [slot, bytes] : step_.results)
     values.insert(values.end(), worker_.frame.at(slot), worker_.frame.at(slot) + bytes);
-  values = collectives::broadcast(worker_.team, worker_.team.owner_of(indices_->owner({})), values);
+  values = collectives::broadcast(worker_.team, worker_.team.owner_of(tile), values);
   for (const std::byte* next = values.data(); const auto& [slot, bytes] : step_.results) {
     std::copy_n(next, bytes, worker_.frame.at(slot));
     next += bytes;

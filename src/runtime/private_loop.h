@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "data/dense/excerpt.h"
+#include "runtime/wavefront.h"
 #include "runtime/worker.h"
 
 namespace tessel::runtime {
@@ -27,6 +28,7 @@ class PrivateLoopStep {
     dense::Region region;
     std::vector<dense::SharedLayout> layouts;  // By operand. Null if it `is_built`.
     std::vector<dense::Box> windows;           // The positions that any index may name.
+    bool stays_inside = false;                 // So that it can be a wavefront.
     bool operator==(const Shapes&) const = default;
   };
 
@@ -41,6 +43,8 @@ class PrivateLoopStep {
   std::optional<Shapes> find_shapes();
   std::optional<dense::Box> window_of(const plan::Rows& rows, const dense::Region& region);
   dense::Layout share_out_indices() const;
+  bool stays_inside() const;
+  void choose_wavefront();
   dense::Box needed_by(TileId tile, std::size_t operand) const;
   Picks find_picks();
   std::vector<Interval> intervals_picked(std::size_t picker, const kernel::Range& axis);
@@ -49,12 +53,13 @@ class PrivateLoopStep {
   bool is_too_long() const;
   std::unique_ptr<dense::Excerpt> plan_excerpt(std::size_t operand);
   const dense::Patch& patch_of(TileId tile, std::size_t operand) const;
-  void run_tile(TileId tile);
+  void run_tiles();
+  void run_tile(TileId tile, const dense::Box& box, const std::vector<dense::Patch>& stored = {});
   void run_part(Workspace& workspace, const dense::Box& box, std::vector<kernel::View> views,
                 Entries& entries) const;
   void finish_building(std::size_t operand);
   void finish_writing(std::size_t operand);
-  void share_results();
+  void share_results(TileId tile);
 
   Worker& worker_;
   const plan::PrivateLoop& step_;
@@ -62,6 +67,7 @@ class PrivateLoopStep {
 
   Shapes shapes_;
   std::optional<dense::Layout> indices_;  // Which tile runs which.
+  std::optional<Wavefront> wavefront_;    // It then decides that.
   Picks picks_;
   std::vector<bool> moves_;  // By operand.
   double moved_bytes_ = 0;   // To the tile that gets most.

@@ -1,7 +1,9 @@
 """Each example's answer, against a published value or an independent one from NumPy or SciPy."""
 
+import base64
 import ctypes
 import itertools
+import re
 import subprocess
 import sys
 
@@ -25,6 +27,13 @@ def run(tessel, name, way, *options, **parameters):
     words = ["--input", ".", "--output", "out", *way.split(), *options, *settings]
     printed = tessel("run", EXAMPLES / f"{name}.tsl", *words).stdout
     return printed, {path.stem: np.load(path) for path in tessel.directory.glob("out/*.npy")}
+
+
+def assert_drawn(tessel, *arrays):
+    with open(tessel("report", "job").stdout.strip()) as page:
+        pictures = [base64.b64decode(text) for text in re.findall(r'"([A-Za-z0-9+/=]{1000,})"', page.read())]
+    for array in arrays:
+        assert np.float32(array).tobytes() in pictures or np.float64(array).tobytes() in pictures
 
 
 @pytest.mark.parametrize(
@@ -138,13 +147,14 @@ def test_travel_times_find_a_smooth_earth(tessel):
     picks = earth(path[..., 0], path[..., 1]).mean(0) * np.linalg.norm(stations[a] - stations[b], axis=1)
     for name, values in dict(sources=stations, source_of=a, receivers=stations[b], picks=picks).items():
         np.save(tessel.directory / name, values)
-    _, out = run(tessel, "travel_times", "-n 3", n=31, passes=3, inner=400, smoothing=5, samples=2)
+    _, out = run(tessel, "travel_times", "-n 3 --job job", n=31, passes=3, inner=400, smoothing=5, samples=2)
     slowness, coverage = travel_times_twin.invert(stations, a, stations[b], picks, n=31, passes=3, smoothing=5)
     np.testing.assert_allclose(out["slowness"], slowness, atol=1e-5)
     np.testing.assert_allclose(out["coverage"], coverage, atol=1e-3)
     x, y = np.mgrid[9:22, 9:22]
     assert np.linalg.norm(out["slowness"][x, y] - earth(x, y)) < 0.5 * np.linalg.norm(earth(x, y) - 1)
     assert out["coverage"].sum() == pytest.approx(picks.sum(), rel=0.05)
+    assert_drawn(tessel, out["slowness"], out["coverage"], out["recovered"], out["spread"])
 
 
 def test_eikonal_ends_when_the_front_can_reach_no_more(tessel):
@@ -378,5 +388,6 @@ def test_waveform_inversion_fits_its_data(tessel):
     observed = survey(truth)
     np.save(tessel.directory / "start", np.float32(start))
     np.save(tessel.directory / "observed", np.float32(observed))
-    _, out = run(tessel, "waveform_inversion", "-n 2", shots=2, **sizes)
+    _, out = run(tessel, "waveform_inversion", "-n 2 --job job", shots=2, **sizes)
     assert np.linalg.norm(survey(out["vp"]) - observed) < 0.1 * np.linalg.norm(survey(start) - observed)
+    assert_drawn(tessel, out["vp"])

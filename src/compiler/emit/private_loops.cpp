@@ -48,6 +48,8 @@ class PrivateLoopWriter {
       before += find_array(rows.array, step.operands.size());
       step.operands.push_back(with_slots(rows));
     }
+    for (const auto& [first, end, downward] : loop_.legs)
+      step.legs.push_back({writer_.slot(first), writer_.slot(end), downward});
     step.kernel = writer_.add_kernel(KernelKind::block, before + each_index() + after);
     return step;
   }
@@ -55,8 +57,9 @@ class PrivateLoopWriter {
  private:
   plan::Rows with_slots(const PrivateLoop::Rows& rows) const {
     plan::Rows out{rows.array, rows.writes};
-    for (const auto& [follows, least_shift, most_shift, bounds, picked_by] : rows.dimensions) {
-      out.dimensions.push_back({follows, least_shift, most_shift, {}, picked_by});
+    for (const auto& [follows, least_shift, most_shift, bounds, picked_by, is_walked] :
+         rows.dimensions) {
+      out.dimensions.push_back({follows, least_shift, most_shift, {}, picked_by, is_walked});
       for (const auto& [first, last] : bounds)
         out.dimensions.back().bounds.emplace_back(writer_.slot(first), writer_.slot(last));
     }

@@ -199,6 +199,7 @@ struct PrivateLoop {
   bool has_evident_overlaps = false;
   bool diverges = false;  // Whether indices may make different trips.
   VariableId trips, outer_trips, done;
+  std::vector<plan::LegOf<VariableId>> legs;
 
   bool is_serial() const { return std::ranges::none_of(operands, &Rows::count_followed); }
 };

@@ -57,6 +57,7 @@ Effects effects_of(const Program& program, EffectAnalysis& analysis, const Priva
   std::set<VariableId>& read = effects.variables.read;
   read.insert(effects.variables.written.begin(), effects.variables.written.end());
   read.insert({loop.region.variable, loop.trips, loop.outer_trips});
+  for (const auto& leg : loop.legs) read.insert({leg.first, leg.end});
   effects.variables.written.insert(loop.done);
   effects.trusts_sizes = true;
   for (const PrivateLoop::Rows& rows : loop.operands) {

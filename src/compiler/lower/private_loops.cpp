@@ -2,6 +2,7 @@
 
 #include "base/thresholds.h"
 #include "compiler/ir/effects.h"
+#include "compiler/lower/legs.h"
 #include "compiler/lower/one_index.h"
 #include "compiler/lower/statements.h"
 #include "compiler/lower/strips.h"
@@ -39,12 +40,16 @@ class PrivateLoopLowering {
     if (walked == loop_.operands.end()) return std::nullopt;
 
     loop_.region = one_.region ? builder_.region(*one_.region) : builder_.space_of_one().region;
-    if (!write_code(one_.region && walked->dimensions.back().follows == rank_ - 1))
-      return std::nullopt;
+    const bool are_neighbours = one_.region && walked->dimensions.back().follows == rank_ - 1;
+    const auto is_known = [&](const tree::Stmt& stmt) {
+      return known_trips(std::get<tree::Loop>(stmt.node)).has_value();
+    };
+    loop_.diverges = one_.diverges;
+    if (std::ranges::all_of(one_.code, is_known)) find_legs(builder_, loop_, one_.code);
+    if (!write_code(are_neighbours)) return std::nullopt;
     loop_.has_evident_overlaps = has_evident_overlaps();
     loop_.trips = builder_.hold(trips_of(one_.code));
     loop_.outer_trips = builder_.hold(outer_trips());
-    loop_.diverges = one_.diverges;
     loop_.done = builder_.new_variable("", Type::boolean());
     return std::move(loop_);
   }
@@ -234,7 +239,7 @@ class PrivateLoopLowering {
   Builder& builder_;
   const std::set<ArrayId>& cleared_;
   const Program& program_;
-  const OneIndex one_;
+  OneIndex one_;
   const int rank_;
   const std::vector<Access> accesses_;
   const std::vector<VariableId> changing_;

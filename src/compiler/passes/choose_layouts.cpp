@@ -141,8 +141,9 @@ std::set<Axes> regions_of_private_loops(const Program& program) {
     const auto* loop = statement.as<PrivateLoop>();
     if (!loop) return;
     for (const PrivateLoop::Rows& rows : loop->operands)
-      if (rows.dimensions[0].follows == 0 &&
-          (loop->region.rank() == 1 || rows.dimensions.back().follows < 0))
+      if (rows.dimensions[0].picked_by || (loop->is_serial() && rows.dimensions[0].is_walked) ||
+          (rows.dimensions[0].follows == 0 &&
+           (loop->region.rank() == 1 || rows.dimensions.back().follows < 0)))
         regions.insert(program.arrays[rows.array].region.axes);
   });
   return regions;

@@ -46,10 +46,11 @@ TESSEL_MEMBERS(Emit, product, column, wanted)
 TESSEL_MEMBERS(Skew, ahead, on_ghosts, seam_below, seam_above, at_edges)
 TESSEL_MEMBERS(Stage, skew, actions, in_lanes, when)
 TESSEL_MEMBERS(Listed, dimension, indices)
-TESSEL_MEMBERS(Rows::Dimension, follows, least_shift, most_shift, bounds, picked_by)
+TESSEL_MEMBERS(Rows::Dimension, follows, least_shift, most_shift, bounds, picked_by, is_walked)
+TESSEL_MEMBERS(LegOf<Slot>, first, end, downward)
 TESSEL_MEMBERS(Rows, array, writes, dimensions)
 TESSEL_MEMBERS(PrivateLoop, region, rank, kernel, operands, results, trips, outer_trips, done,
-               can_fail)
+               can_fail, legs)
 TESSEL_MEMBERS(Fetching, arrays, done)
 TESSEL_MEMBERS(Sweep, region, rank, anchor, sharing, operands, columns, stages, can_fail, listed,
                ordered, fetching)

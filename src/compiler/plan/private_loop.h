@@ -29,6 +29,8 @@ struct RowsOf {
     std::vector<std::pair<Value, Value>> bounds;
     /// Or each is the index's own element of this operand, which has ints. Neither array is stored.
     std::optional<ArrayId> picked_by;
+    /// Whether each is the counter of an outermost loop, plus a constant as above. Only with Legs.
+    bool is_walked = false;
 
     /// The runtime checks such a subscript, and the kernel all others.
     bool is_own() const { return follows >= 0 && least_shift == 0 && most_shift == 0; }
@@ -44,6 +46,15 @@ struct RowsOf {
   }
 };
 using Rows = RowsOf<Slot>;
+
+/// An outermost `for`, which the kernel runs from `first` to before `end`. The runtime may narrow
+/// these ints for a while, to run just one tile's trips (runtime/wavefront.h). Each array that is
+/// stored has a dimension that `is_walked`, and a trip stores only in its own layer of that.
+template <class Value>
+struct LegOf {
+  Value first, end;
+  bool downward = false;
+};
 
 struct PrivateLoop {
   static constexpr std::int64_t kEachItsOwn = INT64_MAX, kOpenEnded = -1;
@@ -65,6 +76,7 @@ struct PrivateLoop {
   /// the tiles, and not on the workers.
   Slot done;
   bool can_fail = false;
+  std::vector<LegOf<Slot>> legs;  // One for each outermost loop, if the nest can be a wavefront.
 };
 
 }  // namespace tessel::plan
