@@ -37,6 +37,7 @@ kept it 89-92% busy the first time and 98-99% after that (three seeds). One team
 
 A profile of the same shots under `iterate` puts 27% of the gradient in two statements that add 200 terms each to the field. They run as sums by key, with a pass over all of it. Their terms are `f64`s and the field is `f32`.
 With the terms written as `f32`s, the gradient takes 1.10-1.25 of the twin's processor time (two pairs).
+A scatter now takes `f64` terms, and the gradient as written takes 1.22-1.25 of it (two pairs, on a host with a load of 600).
 
 ## Teams: `on K tiles`
 Members that are fewer than the processes left the rest idle, and one too large for a process could not run. A member was a job already, so it only had to get more tiles and workers.

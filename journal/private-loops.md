@@ -42,9 +42,22 @@ The 2-D twin's time includes its starting values and its sum, and ours does not.
 - Random programs with the whole language in their loops (`compare.py --recurring`), kills, and resuming on other processes showed no wrong value.
 - The example's test had only a loose bound. It now agrees with a twin in NumPy and SciPy to 1e-5.
 
+## Across tiles
+On a host with a load of about 200, so these too can be off by a half.
+
+| Change, on 3 processes | Before | After |
+|---|--:|--:|
+| A wavefront in place of moving rows: large alternating lines, over its twin (median of 3) | 3.68 | 1.37 |
+| The same: bytes sent in 10 steps | 2,020 MB | 3.8 MB |
+| Each tile fetches only the sources that its rays pick: 15,686 rays at 256^2 (one run; the twin takes 0.40 s) | 3.6 s | 0.18 s |
+
+The rays had been timed only at 128^2. At 256^2 the times of all sources seemed too dear to copy for a guessed 32 trips, so they ran in step. Such a loop now also counts 64 times as dear in step.
+
+A wavefront could have read its neighbours' layers from ghosts. Those would pad every row, also where no tile cuts it, so the trips at a tile's edge run on a small copy instead.
+
 ## Left open
-- A serial nest has no pipeline over tiles, so more processes never speed it up.
-- Alternating lines transposes two arrays there and back in each step, one of which is only scratch.
+- The tiles of a serial nest take turns, so more processes never speed it up.
+- Rows still move there and back if the loop can fail, wraps round, or carries a value of its own for each index.
 - A loop whose every trip is an iteration stays a loop ([why](bugs/recurrence_in_one_pass_is_never_saved.md)). The inner loops of a plain loop now run whole, so their hundredth trips no longer count.
 - A short reduction in the body, such as `sum[k in 0..3]`, keeps a loop in step.
 - Only a table that is filled by diagonals is seen to become dense, and by its spelling.
