@@ -148,11 +148,12 @@ def test_rays_fetch_only_the_tables_of_their_own_sources(tessel):
     program = tessel.write("""param stride = 1
         var T: [0..24, 0..6000] int border 7
         var steps: dense [0..96, 0..5] int
-        var ends: [0..96] int
+        var source_of, ends: [0..96] int
         iterate pass in 0..3 {
           [(s, i) in [0..24, 0..6000]] T = 1 + (s * i + pass) % 900
+          [r in 0..96] source_of = r * stride % 96 div 4 + pass - 1
           [r in 0..96] {
-            let s = r * stride % 96 div 4 + pass - 1
+            let s = source_of[r]
             var i = r
             while i < 6000 { ends += 1; steps[r, i % 5] += i; i += T[s, i] }
           }
