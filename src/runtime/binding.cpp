@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/errors.h"
+#include "base/kernel/ranges.h"
 #include "comm/collectives/setup.h"
 #include "front/tree/outside.h"
 
@@ -13,6 +14,16 @@ namespace {
 bool keeps_order(const dense::Layout& layout, const plan::Sweep& sweep) {
   return layout.is_ordered() || std::none_of(sweep.ordered.begin() + 1, sweep.ordered.end(),
                                              [&](int dimension) { return layout.cuts(dimension); });
+}
+
+/// As "(_, 3)". In a renumbered mesh, only what lies outside is sure to be the program's own.
+std::string part_outside(const dense::Point& index, const dense::Region& region) {
+  std::string text;
+  for (int d = 0; d < region.rank; ++d) {
+    if (d > 0) text += ", ";
+    text += kernel::range_contains(region.ranges[d], index[d]) ? "_" : std::to_string(index[d]);
+  }
+  return region.rank == 1 ? text : "(" + text + ")";
 }
 
 }  // namespace
@@ -127,10 +138,12 @@ void Binding::refuse_strays(std::span<Instance* const> arrays) const {
   const plan::Array& array = worker_.plan.arrays[operand.access.array];
   const std::vector<std::string> notes =
       sweep_.listed ? std::vector<std::string>() : index_note(region_, first->position);
+  const std::string index = worker_.traps.hides_indices()
+                                ? part_outside(first->index, region)
+                                : dense::to_string(first->index, region.rank);
   worker_.traps.raise(
       {.code = "run",
-       .message = fmt::format("the index {} is outside {}, whose region is {}",
-                              dense::to_string(first->index, region.rank), operand.name,
+       .message = fmt::format("the index {} is outside {}, whose region is {}", index, operand.name,
                               to_string(region)),
        .labels = {{operand.span, ""}},
        .notes = notes,

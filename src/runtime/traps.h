@@ -43,6 +43,7 @@ class Traps {
 
   /// The test says whether a sweep's indices may not be the program's own.
   void hide_indices_if(std::function<bool()> test) { hides_indices_ = std::move(test); }
+  bool hides_indices() const { return hides_indices_(); }
 
   /// This worker's alone.
   void note(const Trap& trap);

@@ -104,3 +104,9 @@ def test_a_renumbered_mesh_is_exported_in_the_programs_order(tessel):
     iteration = tessel("export", "job", "u", "--output", "now").stdout.split()[1]
     tessel("run", program, "-n", 2, "--set", f"trips={iteration}", "--output", "then", status=None)
     assert np.array_equal(np.load(tessel.directory / "now/u.npy"), np.load(tessel.directory / "then/u.npy"))
+
+
+def test_nor_does_one_about_another_dimension(tessel):
+    save_mesh(tessel, "shuffled")
+    text = MESH.replace("// More", "var v: [N, 0..3] f64 = 1; print v[17, t]")
+    assert "the index (_, 3) is outside `v`" in tessel("run", tessel.write(text), "--input", ".", "-n", 2, status=1).stderr
