@@ -90,7 +90,7 @@ Start with [where the main job stands](the-main-job.md).
 | [The kernels against the hardware](main-job-roofline.md) | They run at the speed of memory. Where `skew`'s regression was, and why the example keeps two loops |
 | [Blocks sized by their nonzeros](fine-blocks.md) | Why one reading of `A` gained nothing until blocks were small; taking blocks from late workers |
 | [Trading cores](trading-cores.md) | Matching heavy tiles to fast processors gained 3% at most, and was not kept |
-| [What a hidden save costs](what-a-hidden-save-costs.md) | The largest tile's snapshot is most of it; six small changes were kept, and ten were not |
+| [What a hidden save costs](what-a-hidden-save-costs.md) | The largest tile's snapshot is most of it; six small changes were kept, and twelve were not |
 | [The yardstick's earlier figures](earlier-rivals.md) | Earlier builds, the former MPI solver and PETSc |
 | [The everyday programs up to 0.1.0](everyday-programs-at-0.1.0.md) | Each of 89 programs beside its twin |
 | [Putting an update off](deferred-updates.md) | `m` is touched in every second sweep, and its log comes a trip late: 0.90 on `grid` |

@@ -45,6 +45,7 @@ The switches are in commit b6b6812c, and the clusters in 93c1715a.
 | Slices of 0.1 ms for them, with and without `SCHED_BATCH` | Level |
 | A waiting worker polls 3 to 25 times less often, to leave its core to the other hyperthread | `rays` 0.98 and 0.99; `skew` 0.98 and 1.02; `latency` 1.01 |
 | `grid`: the histogram's counts are prefetched | Its iteration took 11.1 and 11.3 ms more than another, for 12.2. Counting is 5 of those, at 9 ns a cell |
+| With 2 to 8 tiles a worker, every second sweep takes them backwards. This prices [sweeping to and fro](fine-blocks.md#what-lost) | Workers were busy for 0.98 of the time on `grid` and `skew`, where the model had promised a tenth less. The extra tiles cost 4 to 55% |
 | `rays`: every second product takes its sixteenths backwards | 1.00 (0.98-1.02) |
 | `rays`: clusters get equal work, with a slot worth 4 nonzeros. They have 64,000 to 111,000 slots | 0.97, 1.02 and 1.02 on three seeds, five runs each |
 
