@@ -72,10 +72,10 @@ struct RowTerm {
 
 /// Keeps so many `Lanes` of sums in registers. Each takes the terms in order, so that changes no
 /// bit. The row must be at least as long, and its last step overlaps the one before.
-template <class Lanes, std::size_t kAbreast>
+template <class Lanes, std::size_t kLanes, std::size_t kAbreast>
 [[gnu::always_inline]] inline void sum_in_steps(std::span<const RowTerm> terms,
                                                 std::span<double> row) {
-  constexpr std::size_t kLanes = sizeof(Lanes) / sizeof(double), kStep = kAbreast * kLanes;
+  constexpr std::size_t kStep = kAbreast * kLanes;
   for (std::size_t at = 0; at < row.size(); at += kStep) {
     const std::size_t first = std::min(at, row.size() - kStep);
     Lanes sums[kAbreast] = {};
@@ -98,9 +98,9 @@ template <class Lanes, std::size_t kAbreast>
 /// A sum that is not finite counts as 0.
 TESSEL_WIDEST_VECTORS void sum_terms(std::span<const RowTerm> terms, std::span<double> row) {
   using Four [[gnu::vector_size(4 * sizeof(double))]] = double;
-  if (row.size() >= 32) return sum_in_steps<Four, 8>(terms, row);
-  if (row.size() >= 4) return sum_in_steps<Four, 1>(terms, row);
-  sum_in_steps<double, 1>(terms, row);
+  if (row.size() >= 32) return sum_in_steps<Four, 4, 8>(terms, row);
+  if (row.size() >= 4) return sum_in_steps<Four, 4, 1>(terms, row);
+  sum_in_steps<double, 1, 1>(terms, row);
 }
 
 /// For the elements of a row, from `first` on. No term reads the first array in their plane.
