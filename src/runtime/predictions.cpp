@@ -96,7 +96,7 @@ void Predictor::shorten(job::Snapshot::Image& image, const SavedArrays& arrays) 
       keys, [&](std::uint64_t key) { return search.versions[key] != earlier_versions[key]; });
   const std::size_t changed = std::min(keys.size() - unchanged.size(), kMostArrays);
   keys.resize(std::min(keys.size(), kMostArrays));
-  if (changed < 2 || is_first) return;
+  if (getenv("NOP") || changed < 2 || is_first) return;
   const std::optional<dense::Relation> relation = search.find(keys, changed, arrays, image.tile);
   if (!relation) return;
 

@@ -7,6 +7,7 @@
 #include "base/thresholds.h"
 #include "runtime/support.h"
 
+namespace tessel { inline int variant; }
 namespace tessel::runtime {
 namespace {
 
@@ -160,10 +161,13 @@ void Stages::begin_products(const Binding& binding) {
     });
   };
   for (Action& action : actions_)
+    if (const auto* feed = std::get_if<plan::Feed>(action.planned); feed && variant == 'c' && !emits(feed->product))
+      action.product = &worker_.products.begin_feed(feed->product, binding.layout(), sparse::Last::finished_with);
+  for (Action& action : actions_)
     if (const auto* emit = std::get_if<plan::Emit>(action.planned))
       action.product = &worker_.products.begin_emit(emit->product, binding.layout());
   for (Action& action : actions_)
-    if (const auto* feed = std::get_if<plan::Feed>(action.planned))
+    if (const auto* feed = std::get_if<plan::Feed>(action.planned); feed && (variant != 'c' || emits(feed->product)))
       action.product = &worker_.products.begin_feed(
           feed->product, binding.layout(),
           emits(feed->product) ? sparse::Last::still_wanted : sparse::Last::finished_with);

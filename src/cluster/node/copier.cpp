@@ -3,6 +3,8 @@
 #include <sys/socket.h>
 
 #include <list>
+#include <sys/syscall.h>
+#include <unistd.h>
 #include <thread>
 
 #include "base/errors.h"
@@ -116,6 +118,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
  private:
   void start_thread(std::function<void()> work) {
     std::thread([this, self = shared_from_this(), work = std::move(work)] {
+      if (const char* s = getenv("SCH")) { struct { unsigned size=48, policy; unsigned long flags=0; int nice; unsigned prio=0; unsigned long runtime, d=0, p=0; } a; sscanf(s, "%u,%d,%lu", &a.policy, &a.nice, &a.runtime); a.runtime *= 1000; if (syscall(SYS_sched_setattr, 0, &a, 0)) abort(); }
       try {
         work();
       } catch (const WorldError& error) {

@@ -12,6 +12,7 @@
 #include "base/copying.h"
 #include "base/errors.h"
 
+namespace tessel { inline int variant; }
 namespace tessel::scatter {
 namespace {
 
@@ -57,7 +58,17 @@ void for_each_pair(Elements to, Elements from, std::size_t count, Size bytes, au
   to.with_addresses(bytes, [=](auto target) {
     from.with_addresses(bytes, [=](auto source) {
       std::size_t i = 0;
-      if (reads_ahead) {
+      if (variant == 'b' || variant == 'p') {
+        const bool ahead = variant == 'p';
+        for (; i + 8 <= count; i += 8) {
+          char *targets[8], *sources[8];
+#pragma GCC unroll 8
+          for (int k = 0; k < 8; ++k) targets[k] = target(i + k), sources[k] = source(i + k);
+          if (ahead && from.is_run()) __builtin_prefetch(sources[0] + 1024), __builtin_prefetch(sources[4] + 1024);
+#pragma GCC unroll 8
+          for (int k = 0; k < 8; ++k) act(targets[k], sources[k], bytes);
+        }
+      } else if (reads_ahead) {
         for (; i + kAhead < count; ++i) {
           __builtin_prefetch(source(i + kAhead));
           act(target(i), source(i), bytes);

@@ -13,6 +13,7 @@
 #include "comm/scatter/combination.h"
 #include "comm/transport/message_reader.h"
 
+namespace tessel { inline int variant; extern void (*trace_hook)(int); }
 namespace tessel::scatter {
 namespace {
 
@@ -98,8 +99,10 @@ void ReduceOnce::run(std::vector<Piece>& pieces) {
     narrow = collectives::Routes::narrow(team_.size(), team_.rank());
   for (const collectives::RouteStage& stage : (narrow ? *narrow : team_.routes()).stages()) {
     combine_nodes(stage.subgroups[stage.own], pieces);
+if (trace_hook) trace_hook(3);
     messages_ = collectives::forward(team_, stage, tag, format_, pieces);
     arena_ = {};
+if (trace_hook) trace_hook(3);
   }
   team_.endpoint().flush();
 }

@@ -19,6 +19,7 @@
 #include "comm/transport/tcp.h"
 #include "comm/transport/wait_policy.h"
 
+namespace tessel { inline int variant; }
 namespace tessel::transport {
 namespace {
 
@@ -50,7 +51,7 @@ long involuntary_switches() {
 /// so only those count in which this kernel ran another thread.
 void yield(const WaitPolicy& policy, Wariness& wariness) {
   const Clock::time_point before = Clock::now();
-  if (!policy.minds_strangers() || wariness.is_wary(before)) {
+  if (variant == 'w' || !policy.minds_strangers() || wariness.is_wary(before)) {
     sched_yield();
     return;
   }
@@ -317,9 +318,13 @@ bool Endpoint::wait_awake(Condition done, Clock::time_point start) {
     if (done()) return true;
     if (moved) continue;
     if (lends_core()) return false;
-    switch (parts_->policy.way(start, resumed, now)) {
+    auto way = parts_->policy.way(start, resumed, now);
+    if (variant == 'z' && now - start > 300us) way = WaitPolicy::Way::sleep;
+    int spins = kSpinsBetweenPolls;
+    if (variant == 's') spins = now - start > 60us ? 400 : 48;
+    switch (way) {
       case WaitPolicy::Way::spin:
-        for (int spin = 0; spin < kSpinsBetweenPolls; ++spin) {
+        for (int spin = 0; spin < spins; ++spin) {
           relax();
           if (done()) return true;
         }

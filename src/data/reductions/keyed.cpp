@@ -8,6 +8,7 @@
 #include "data/reductions/exact.h"
 #include "data/reductions/table.h"
 
+namespace tessel { inline int variant; extern void (*trace_hook)(int); }
 namespace tessel::reductions {
 namespace {
 
@@ -114,6 +115,7 @@ void KeyedReduction::deliver(collectives::Team& team, std::span<const Delivery> 
         keyed->by_dimensions_ && is_large_and_spread(*keyed->bins_, operation, team.size());
   }
 
+if (trace_hook) trace_hook(3);
   scatter::ReduceOnce reduce(team, std::move(combiners), std::move(mergers));
   if (travels) {
     team.count_round();
@@ -122,6 +124,7 @@ void KeyedReduction::deliver(collectives::Team& team, std::span<const Delivery> 
     else
       reduce.run(pieces);
   }
+if (trace_hook) trace_hook(3);
   pieces.insert(pieces.end(), complete.begin(), complete.end());
   scatter::sort_pieces(pieces);
   for (int i = 0; i < std::ssize(deliveries); ++i)

@@ -121,6 +121,9 @@ void Operator::count(Team& team) {
     own.fullest_tile = std::max(own.fullest_tile, shard.counts().nonzeros());
     own.displaced += shard.counts().nonzeros() - shard.home.counts().nonzeros();
     own.in_cut_rows += shard.cut_rows.counts().nonzeros();
+    if (getenv("FEAT")) { FILE* f = fopen(fmt::format("/tmp/lead/feat{}", int(team.rank())).c_str(), "w"); auto b = columns_.owners[i].blocks.box(); auto c = shard.counts(); long lines=0, slices=0, runs=0, wide=0;
+      for (auto* ps : {&shard.home, &shard.whole_rows}) for (auto& p : ps->all()) lines += p.lines, slices += p.slices, runs += p.runs, wide += p.wide;
+      fmt::print(f, "{} {} {} {} {} {} {} {} {}\n", b.extent(0), b.extent(1), b.extent(2), columns_.owners[i].blocks.count(), c.nonzeros()/1000, (rows_.slots(i) + columns_.slots(i))/1000, lines/100, slices/100, wide); fclose(f); }
     own.slots += rows_.slots(i) + columns_.slots(i);
     ++i;
   }

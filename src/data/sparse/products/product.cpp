@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 
+namespace tessel { inline int variant; extern void (*trace_hook)(int); }
 namespace tessel::sparse {
 
 void SideOperand::update(const SidePlan& link, const dense::Array& array, bool by_slot,
@@ -115,6 +116,7 @@ void Product::multiply(const ForEachTile& for_each_tile, const Fusion& fusion) {
         fused_operands_[i].update(result_side(), *fusion.operands[i], true, false);
     }
     reduce_->begin();
+    if (variant == 'c' && fusion.back) fusion.back->clear_slots(0);
     if (is_fetching_) fetch_->finish();
     for_each_tile(int(tiles_.size()), [&](int tile) {
       if (is_fetching_) tiles_[tile].slots = fetch_->take(tile);
@@ -150,7 +152,7 @@ void Product::multiply_displaced(int tile, bool with_whole_rows) {
 void Product::multiply_fused(int tile, const Fusion& fusion) {
   Tile& own = tiles_[tile];
   Product& back = *fusion.back;
-  back.clear_slots(tile);
+  if (variant != 'c') back.clear_slots(tile);
   own.scratch.reserve(result_side().slots(tile) * back.arithmetic_.vector_bytes);
   std::vector<const char*> operands{scales_in_slots(tile)};
   for (const SideOperand& operand : fused_operands_) operands.push_back(operand.slots(tile));
@@ -162,7 +164,11 @@ void Product::multiply_fused(int tile, const Fusion& fusion) {
                                  .operands = operands.data(),
                                  .back_vector = own.scratch.data(),
                                  .back_states = back.reduce_->leaves(tile)};
-  fusion.kernel(arithmetic_.context, &call);
+if (trace_hook) trace_hook(3);
+  static int turn; 
+  if (variant == 'r' && ++turn % 2) { for (int c = 16; c-- > 0;) { auto part = call; part.panels += panels.size()*c/16; part.count = panels.size()*(c+1)/16 - panels.size()*c/16; fusion.kernel(arithmetic_.context, &part); } }
+  else fusion.kernel(arithmetic_.context, &call);
+if (trace_hook) trace_hook(3);
 }
 
 void Product::begin_emit(const ForEachTile& for_each_tile) {
