@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <cstring>
 
+#include "base/processor.h"
 #include "base/zigzag.h"
 
 namespace tessel::checkpoint::packing {
@@ -201,16 +202,16 @@ Single exponent_of_single(Single single) { return single >> kSingleMantissaBits 
   return into;
 }
 
-/// TSan cannot start a program that chooses among versions.
-#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
-[[gnu::target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")]]
-#endif
-std::byte*
-pack_block(const std::byte* __restrict block, std::byte* __restrict into) {
-  constexpr int kMostWide = 52;
-  std::byte* const end = pack_alike(block, into);
+TESSEL_WIDEST_VECTORS std::byte* pack_block(const std::byte* __restrict block,
+                                            std::byte* __restrict into) {
+  constexpr int kFewWide = 24, kMostWide = 52;
   Word wide = 0;
   for (Word i = 0; i < kWords; ++i) wide |= Word{load<Word>(block, i) >> 32 != 0} << i;
+  // No other way does much better on a few words of full width among narrow ones.
+  if (wide != 0 && std::popcount(wide) <= kFewWide &&
+      load<Word>(block, std::countr_zero(wide)) >> kWidestNarrow != 0)
+    if (std::byte* const end = pack_patched(block, wide, into)) return end;
+  std::byte* const end = pack_alike(block, into);
   if (wide == 0 || std::popcount(wide) > kMostWide) return end;
   std::byte patched[bound(kBlockBytes)];
   std::byte* const patched_end = pack_patched(block, wide, patched);

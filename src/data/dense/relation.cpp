@@ -6,6 +6,7 @@
 #include <cstring>
 #include <random>
 
+#include "base/processor.h"
 #include "base/thresholds.h"
 #include "base/zigzag.h"
 
@@ -55,21 +56,62 @@ std::vector<Relation::Term> star_terms(std::size_t arrays, int rank) {
   return terms;
 }
 
-const double* operand(const Relation::Term& term, std::span<const Patch> arrays, Point position) {
-  for (std::size_t d = 0; d < term.offset.size(); ++d) position[d] += term.offset[d];
-  return reinterpret_cast<const double*>(arrays[term.array].at(position));
+const double* operand(const Relation::Term& term, std::span<const Patch> arrays,
+                      const Point& position) {
+  const Patch& array = arrays[term.array];
+  std::int64_t shift = 0;
+  for (std::size_t d = 0; d < term.offset.size(); ++d) shift += term.offset[d] * array.step[d];
+  return reinterpret_cast<const double*>(array.at(position)) + shift;
+}
+
+/// A term, with its operands for one row.
+struct RowTerm {
+  double coefficient;
+  const double* values;
+};
+
+/// Keeps so many `Lanes` of sums in registers. Each takes the terms in order, so that changes no
+/// bit. The row must be at least as long, and its last step overlaps the one before.
+template <class Lanes, std::size_t kAbreast>
+[[gnu::always_inline]] inline void sum_in_steps(std::span<const RowTerm> terms,
+                                                std::span<double> row) {
+  constexpr std::size_t kLanes = sizeof(Lanes) / sizeof(double), kStep = kAbreast * kLanes;
+  for (std::size_t at = 0; at < row.size(); at += kStep) {
+    const std::size_t first = std::min(at, row.size() - kStep);
+    Lanes sums[kAbreast] = {};
+    for (const auto [coefficient, values] : terms) {
+#pragma GCC unroll 8
+      for (std::size_t k = 0; k < kAbreast; ++k) {
+        Lanes operands;
+        std::memcpy(&operands, values + first + k * kLanes, sizeof operands);
+        sums[k] += coefficient * operands;
+      }
+    }
+#pragma GCC unroll 8
+    for (std::size_t k = 0; k < kAbreast; ++k) {
+      const Lanes finite = sums[k] * 0 == 0 ? sums[k] : Lanes{};
+      std::memcpy(&row[first + k * kLanes], &finite, sizeof finite);
+    }
+  }
+}
+
+/// A sum that is not finite counts as 0.
+TESSEL_WIDEST_VECTORS void sum_terms(std::span<const RowTerm> terms, std::span<double> row) {
+  using Four [[gnu::vector_size(4 * sizeof(double))]] = double;
+  if (row.size() >= 32) return sum_in_steps<Four, 8>(terms, row);
+  if (row.size() >= 4) return sum_in_steps<Four, 1>(terms, row);
+  sum_in_steps<double, 1>(terms, row);
 }
 
 /// For the elements of a row, from `first` on. No term reads the first array in their plane.
 void predict(const Relation& relation, std::span<const Patch> arrays, const Point& first,
              std::span<double> sums) {
-  std::ranges::fill(sums, 0);
-  for (const Relation::Term& term : relation.terms) {
-    const double* const values = operand(term, arrays, first);
-    const double coefficient = term.coefficient;
-    for (std::size_t i = 0; i < sums.size(); ++i) sums[i] += coefficient * values[i];
-  }
-  for (double& sum : sums) sum = std::isfinite(sum) ? sum : 0;
+  thread_local std::vector<RowTerm> terms;
+  terms.resize(relation.terms.size());
+  std::ranges::transform(relation.terms, terms.begin(), [&](const Relation::Term& term) {
+    return RowTerm{term.coefficient, operand(term, arrays, first)};
+  });
+  sum_terms(terms, sums);
 }
 
 /// As checkpoint/packing.h would store differences of `factor` times these shares of their

@@ -5,18 +5,15 @@
 #include <cmath>
 #include <limits>
 
+#include "base/processor.h"
 #include "comm/collectives/setup.h"
 
 namespace tessel::sparse {
 namespace {
 
 /// Adds 1 to each number's exponent. That carries into the sign bit only for a NaN or an infinity.
-/// TSan cannot start a program with clones.
 template <class Real>
-#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
-[[gnu::target_clones("avx512f", "avx2", "default")]]
-#endif
-bool all_finite(std::span<const Real> reals) {
+TESSEL_WIDEST_VECTORS bool all_finite(std::span<const Real> reals) {
   using Bits = std::conditional_t<sizeof(Real) == 8, std::uint64_t, std::uint32_t>;
   constexpr Bits kSign = Bits{1} << (8 * sizeof(Real) - 1),
                  kUnit = std::bit_cast<Bits>(std::numeric_limits<Real>::min());
