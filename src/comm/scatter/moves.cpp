@@ -16,8 +16,6 @@ namespace tessel::scatter {
 namespace {
 
 constexpr std::size_t kLongRun = 64, kLine = 64;
-/// An element of a long list is seldom in this core's cache, and is asked for this many ahead.
-constexpr std::size_t kAhead = 48;
 
 }  // namespace
 
@@ -26,12 +24,11 @@ struct Elements {
   char* start;
   const Index* list;
   const ShortIndex* short_list;
-  bool is_cached;  // As a register is.
 
   bool is_run() const { return !list && !short_list; }
   Elements after(std::size_t count, std::size_t bytes) const {
-    if (list) return {start, list + count, nullptr, is_cached};
-    if (short_list) return {start, nullptr, short_list + count, is_cached};
+    if (list) return {start, list + count};
+    if (short_list) return {start, nullptr, short_list + count};
     return {start + count * bytes};
   }
   char* first(std::size_t bytes) const {
@@ -49,26 +46,24 @@ struct Elements {
 
 namespace {
 
-/// Calls `act(to, from, bytes)` for each pair in turn.
+/// Calls `act(to, from, bytes)` for each pair in turn. It reads several places of the lists before
+/// it stores, because on some processors a load waits for the address of every earlier store.
 template <class Size>
 void for_each_pair(Elements to, Elements from, std::size_t count, Size bytes, auto act) {
-  const bool reads_ahead = !from.is_run() && !from.is_cached,
-             writes_ahead = !to.is_run() && !to.is_cached;
+  constexpr std::size_t kAbreast = 8;
   to.with_addresses(bytes, [=](auto target) {
     from.with_addresses(bytes, [=](auto source) {
       std::size_t i = 0;
-      if (reads_ahead) {
-        for (; i + kAhead < count; ++i) {
-          __builtin_prefetch(source(i + kAhead));
-          act(target(i), source(i), bytes);
+      for (; i + kAbreast <= count; i += kAbreast) {
+        char *targets[kAbreast], *sources[kAbreast];
+#pragma GCC unroll 8
+        for (std::size_t k = 0; k < kAbreast; ++k) {
+          targets[k] = target(i + k);
+          sources[k] = source(i + k);
         }
-      } else if (writes_ahead) {
-        for (; i + kAhead < count; ++i) {
-          __builtin_prefetch(target(i + kAhead), 1);
-          act(target(i), source(i), bytes);
-        }
+#pragma GCC unroll 8
+        for (std::size_t k = 0; k < kAbreast; ++k) act(targets[k], sources[k], bytes);
       }
-#pragma GCC unroll 2
       for (; i < count; ++i) act(target(i), source(i), bytes);
     });
   });
@@ -274,7 +269,7 @@ Elements Mover::find(RowId row, std::int64_t first) const {
   char* const start = row >= 0                 ? rows_[row]
                       : row == register_row(0) ? subject_
                                                : scratch_ + (~row - 1) * stride_;
-  return {.start = start + first * combiner_.element_bytes, .is_cached = row < 0};
+  return {start + first * combiner_.element_bytes};
 }
 
 void Mover::add(Moves::Action action, const Selection& from, const Selection& to,
