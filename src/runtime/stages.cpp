@@ -149,7 +149,8 @@ void Stages::begin(const Binding& binding) {
   worker_.note_trap();
 }
 
-/// Results come first, since a sweep may emit a product and also feed it anew.
+/// Slots are cleared before the wait for results, unless the sweep emits the product that it feeds
+/// anew.
 void Stages::begin_products(const Binding& binding) {
   const auto emits = [&](plan::ProductId product) {
     return std::ranges::any_of(actions_, [&](const Action& action) {
@@ -157,14 +158,17 @@ void Stages::begin_products(const Binding& binding) {
       return emit && emit->product == product;
     });
   };
+  const auto begin_feeds = [&](sparse::Last last) {
+    for (Action& action : actions_)
+      if (const auto* feed = std::get_if<plan::Feed>(action.planned);
+          feed && emits(feed->product) == (last == sparse::Last::still_wanted))
+        action.product = &worker_.products.begin_feed(feed->product, binding.layout(), last);
+  };
+  begin_feeds(sparse::Last::finished_with);
   for (Action& action : actions_)
     if (const auto* emit = std::get_if<plan::Emit>(action.planned))
       action.product = &worker_.products.begin_emit(emit->product, binding.layout());
-  for (Action& action : actions_)
-    if (const auto* feed = std::get_if<plan::Feed>(action.planned))
-      action.product = &worker_.products.begin_feed(
-          feed->product, binding.layout(),
-          emits(feed->product) ? sparse::Last::still_wanted : sparse::Last::finished_with);
+  begin_feeds(sparse::Last::still_wanted);
 }
 
 void Stages::lay_out(Workspace& workspace, const Binding& binding) const {

@@ -115,10 +115,13 @@ void Product::multiply(const ForEachTile& for_each_tile, const Fusion& fusion) {
         fused_operands_[i].update(result_side(), *fusion.operands[i], true, false);
     }
     reduce_->begin();
+    for_each_tile(int(tiles_.size()), [&](int tile) {  // While the fetch is on its way.
+      if (!feeds_home_ && !whole_rows_done_) clear_slots(tile);
+      if (fusion.back) fusion.back->clear_slots(tile);
+    });
     if (is_fetching_) fetch_->finish();
     for_each_tile(int(tiles_.size()), [&](int tile) {
       if (is_fetching_) tiles_[tile].slots = fetch_->take(tile);
-      if (!feeds_home_ && !whole_rows_done_) clear_slots(tile);
       if (fusion.back) multiply_fused(tile, fusion);
       multiply_displaced(tile, !fusion.back && !whole_rows_done_);
     });
@@ -150,7 +153,6 @@ void Product::multiply_displaced(int tile, bool with_whole_rows) {
 void Product::multiply_fused(int tile, const Fusion& fusion) {
   Tile& own = tiles_[tile];
   Product& back = *fusion.back;
-  back.clear_slots(tile);
   own.scratch.reserve(result_side().slots(tile) * back.arithmetic_.vector_bytes);
   std::vector<const char*> operands{scales_in_slots(tile)};
   for (const SideOperand& operand : fused_operands_) operands.push_back(operand.slots(tile));
