@@ -134,9 +134,20 @@ void Executor::execute(const plan::Iteration& iteration) {
   // A loop that has no rounds would otherwise run to its end before anyone heard of a trap.
   constexpr std::int64_t kMostUnsettled = 256;
   if (progress.iterations % kMostUnsettled == 0) worker_.traps.settle();
+  if (progress.iterations == excused_until_) worker_.team.endpoint().excuse_absences({});
   worker_.host.end_iteration(
-      progress.iterations, [this, &iteration] { return take_snapshot(worker_, iteration); },
+      progress.iterations, [this, &iteration] { return begin_save(iteration); },
       [this] { worker_.team.endpoint().progress(); });
+}
+
+/// The node sends the snapshot in the next few iterations. Most time must stay unexcused, so that
+/// other programs are still noticed.
+job::Snapshot Executor::begin_save(const plan::Iteration& iteration) {
+  constexpr std::int64_t kMostExcused = 8;
+  const std::int64_t now = worker_.progress.iterations;
+  excused_until_ = now + std::min(kMostExcused, (now - std::exchange(last_save_, now)) / 4);
+  if (excused_until_ > now) worker_.team.endpoint().excuse_absences(std::chrono::milliseconds(250));
+  return take_snapshot(worker_, iteration);
 }
 
 void Executor::execute(const plan::Declare& declare) {

@@ -70,6 +70,7 @@ class Executor {
   /// The other kinds keep nothing from one time to the next.
   void execute(const auto& step) { run_step(worker_, step); }
 
+  job::Snapshot begin_save(const plan::Iteration& iteration);
   /// Runs the current step, a plan::Lines, and those after it that share its pass.
   void run_lines();
   template <class Indirect>
@@ -84,6 +85,7 @@ class Executor {
   Worker& worker_;
   Instances& instances_;
   plan::StepId current_;
+  std::int64_t last_save_ = 0, excused_until_ = 0;  // Iterations.
   IdVector<plan::StepId, Kept> kept_;
   std::map<plan::ReductionId, plan::StepId> traversed_;  // Those that wait for their Deliver.
   std::vector<SharedInstance> delayed_halos_;            // Until the next round has started.

@@ -288,6 +288,10 @@ bool Endpoint::advance_errands() {
   return moved;
 }
 
+void Endpoint::excuse_absences(std::chrono::milliseconds time) {
+  parts_->shared_header.wariness.excuse_until(Clock::now() + time);
+}
+
 void Endpoint::progress() {
   while (poll()) {
   }

@@ -141,6 +141,9 @@ class Endpoint {
   void lend(Rank to, Tag tag, const Buffer& memory);
   Buffer try_borrow(Rank from, Tag tag);
 
+  /// For so long from now, a worker that loses its core does not blame other programs (Wariness).
+  void excuse_absences(std::chrono::milliseconds time);
+
   /// Moves messages along, without waiting.
   void progress();
   /// Waits until all that was sent to other machines has left this process.

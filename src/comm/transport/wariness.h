@@ -18,15 +18,18 @@ class Wariness {
  public:
   bool is_wary(Clock::time_point now) const { return now < until_.load(); }
 
+  /// The job's own threads will be taking cores until then, to send a checkpoint.
+  void excuse_until(Clock::time_point end) { excused_ = end; }
+
   /// Says that another thread had a worker's core for so long, until `now`.
   void note_absence(Clock::duration absence, Clock::time_point now) {
-    if (is_wary(now)) return;
+    const Clock::duration last = length_;
+    const bool was_just_wary = now - until_.load() < kLeast + last / 4;
+    if (is_wary(now) || (now < excused_.load() && !was_just_wary)) return;
     const Clock::time_point forgiven = std::max(forgiven_.load(), now - absence) + 3 * absence;
     forgiven_ = std::min(forgiven, now + kMostGrudge);
     if (forgiven < now + kMostGrudge) return;
-    const Clock::duration last = length_;
-    length_ =
-        now - until_.load() < kLeast + last / 4 ? std::clamp(4 * last, kLeast, kMost) : kLeast;
+    length_ = was_just_wary ? std::clamp(4 * last, kLeast, kMost) : kLeast;
     until_ = now + length_.load();
   }
 
@@ -36,7 +39,8 @@ class Wariness {
                                    kMost = std::chrono::seconds(2);
 
   std::atomic<Clock::time_point> until_{}, forgiven_{};  // When all absences will be forgotten.
-  std::atomic<Clock::duration> length_{};                // Of the latest wariness.
+  std::atomic<Clock::time_point> excused_{};
+  std::atomic<Clock::duration> length_{};  // Of the latest wariness.
 };
 
 }  // namespace tessel::transport

@@ -53,6 +53,20 @@ TEST(Wariness, AddsUpWhatDifferentWorkersLoseAtOnce) {
   EXPECT_FALSE(wariness.is_wary(kStart + 100ms));
 }
 
+TEST(Wariness, ExcusesASaveUnlessStrangersWereJustThere) {
+  Wariness wariness;
+  wariness.excuse_until(kStart + 1s);
+  wariness.note_absence(60ms, kStart);
+  EXPECT_FALSE(wariness.is_wary(kStart));
+  wariness.note_absence(60ms, kStart + 1s);
+  EXPECT_TRUE(wariness.is_wary(kStart + 1s));
+
+  wariness.excuse_until(kStart + 2s);
+  ASSERT_FALSE(wariness.is_wary(kStart + 1040ms));
+  wariness.note_absence(10ms, kStart + 1040ms);
+  EXPECT_TRUE(wariness.is_wary(kStart + 1040ms));
+}
+
 TEST(Pin, ComesLooseAndGoesBackToItsCore) {
   cpu_set_t allowed, home, now;
   ASSERT_EQ(sched_getaffinity(0, sizeof allowed, &allowed), 0);
