@@ -6,6 +6,7 @@
 #include "comm/collectives/forwarding.h"
 #include "data/sparse/placing/bisection.h"
 #include "data/sparse/placing/sample.h"
+#include "data/sparse/placing/slot_sample.h"
 
 namespace tessel::sparse {
 namespace {
@@ -164,14 +165,51 @@ std::vector<Piece> line_up(collectives::Team& team, const Sorted& matrix) {
   return pieces;
 }
 
+/// Cuts the line into some equal stretches, and gives the share of the work that lies before each,
+/// and 1. Work is nonzeros, and the slots that `bins` would make them need.
+std::vector<double> work_along_line(collectives::Team& team, const Sorted& matrix,
+                                    const Bins& bins) {
+  constexpr std::int64_t kNonzerosForASlot = 4, kMostStretches = 256;
+  const std::int64_t tiles = team.tiles(), stretches = std::min(tiles, kMostStretches);
+  const SlotSample sample(matrix, Side::columns, team.tiles());
+  std::vector<std::int64_t> slots(stretches);
+  for (const SlotSample::Slot& slot : sample.slots(
+           team, [&](Key, std::size_t number) { return TileId(bins[number] / kBinsPerTile); }))
+    slots[slot.tile * stretches / tiles] += sample.rate();
+  collectives::combine_each(team, std::span(slots), std::plus{});
+
+  std::vector<double> before{0};
+  for (std::int64_t i = 0; i < stretches; ++i) {
+    const std::int64_t its_tiles =
+        dense::divide_up((i + 1) * tiles, stretches) - dense::divide_up(i * tiles, stretches);
+    before.push_back(before.back() + double(matrix.count) / double(tiles) +
+                     double(kNonzerosForASlot * slots[i]) / double(its_tiles));
+  }
+  for (const double all = before.back(); double& work : before) work /= all;
+  return before;
+}
+
 }  // namespace
 
 Bins cluster_rows(collectives::Team& team, const Sorted& matrix) {
+  const std::vector<Piece> pieces = line_up(team, matrix);
+  const int tiles = team.tiles();
   Bins bins;
   bins.reserve(matrix.held());
-  for (const auto& [start, size, is_of_long_row] : line_up(team, matrix))
-    bins.insert(bins.end(), size,
-                bin_of(start * team.tiles() / matrix.count, is_of_long_row ? kDisplaced : kHome));
+  const auto cut_line = [&](auto tile_at) {
+    bins.clear();
+    for (const auto& [start, size, is_of_long_row] : pieces)
+      bins.insert(bins.end(), size, bin_of(tile_at(start), is_of_long_row ? kDisplaced : kHome));
+  };
+  cut_line([&](std::int64_t start) { return start * tiles / matrix.count; });
+  if (tiles == 1 || matrix.count == 0) return bins;
+
+  const std::vector<double> before = work_along_line(team, matrix, bins);
+  cut_line([&](std::int64_t start) {
+    const auto [i, rest] = std::div(start * (std::ssize(before) - 1), matrix.count);
+    const double share = std::lerp(before[i], before[i + 1], double(rest) / double(matrix.count));
+    return std::min(tiles - 1, int(share * tiles));
+  });
   return bins;
 }
 
