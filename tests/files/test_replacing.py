@@ -1,5 +1,6 @@
 """How an output takes the place of the user's file."""
 
+import ctypes
 import fcntl
 import os
 import signal
@@ -353,3 +354,21 @@ def test_a_write_protected_output_is_refused_before_the_work(tessel, tmp_path, w
     os.chmod(tmp_path / "m.npy", 0o444)
     result = tessel("run", tessel.write(f'var m: [0..4] f64\nprint "at work"\n{statement}'), *way, status=1)
     assert "write-protected" in result.stderr and result.stdout == ""
+
+
+@WAYS
+def test_an_old_hdf5_file_that_is_not_kept_never_has_a_second_visible_name(tessel, tmp_path, way):
+    program = tessel.write('var m: [0..4] f64\nwrite m to "survey.h5:/m"\n')
+    (tmp_path / "out").mkdir()
+    with h5py.File(tmp_path / "out" / "survey.h5", "w") as file:
+        file["picks"] = [1, 2]
+    libc, made_or_moved_here = ctypes.CDLL(None), 0x180
+    with open(libc.inotify_init(), "rb", buffering=0) as watch:
+        libc.inotify_add_watch(watch.fileno(), bytes(tmp_path / "out"), made_or_moved_here)
+        tessel("run", program, *way, "--output", "out")
+        news, names = watch.read(2**20), set()
+    while news:
+        end = 16 + struct.unpack_from("12xI", news)[0]
+        names.add(news[16:end].rstrip(b"\0").decode())
+        news = news[end:]
+    assert {name for name in names if name.startswith("survey")} == {"survey.h5"}

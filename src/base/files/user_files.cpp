@@ -31,6 +31,11 @@ std::string aside_name(const fs::path& target) {
                      target.extension().string());
 }
 
+/// The old file is hidden until it is known to be kept, so that `*.h5` does not match it.
+std::string first_aside_name(const Candidate& candidate) {
+  return (candidate.was_changed || candidate.keeps_aside ? "" : ".") + candidate.aside;
+}
+
 /// The name may be a link to another file, which the library finds only from the destination's
 /// directory. False if the file cannot have a second name there.
 bool add_from_beside(const Stage& stage, const std::string& name, const std::string& placement,
@@ -182,8 +187,8 @@ void UserFiles::rename(const Candidate& candidate) {
   if (old_) old_->expect_untouched(candidate.old_stamp);
   if (!candidate.aside.empty()) {
     // Some file systems have no links.
-    if (linkat(to, name.c_str(), to, candidate.aside.c_str(), 0) < 0 && errno != EPERM &&
-        is_trouble(errno))
+    if (linkat(to, name.c_str(), to, first_aside_name(candidate).c_str(), 0) < 0 &&
+        errno != EPERM && is_trouble(errno))
       cannot_write(candidate.file.path, errno);
   } else if (turn_) {
     if (renameat2(from, candidate.file.name.c_str(), to, name.c_str(), RENAME_NOREPLACE) == 0)
@@ -213,7 +218,9 @@ void UserFiles::settle(const Candidate& candidate) try {
 
 void UserFiles::settle_aside(const Candidate& candidate, const std::string& target) {
   const std::string path = fs::path(directory_of(target)) / candidate.aside;
-  std::optional<OldHdf5File> aside = OldHdf5File::find(path);
+  std::string found = fs::path(directory_of(target)) / first_aside_name(candidate);
+  if (!fresh_status(found)) found = path;
+  std::optional<OldHdf5File> aside = OldHdf5File::find(found);
   if (!aside) return;
   const std::optional<struct stat> now = fresh_status(target);
   const bool is_replaced = !now || now->st_ino != aside->status().st_ino;
@@ -221,6 +228,10 @@ void UserFiles::settle_aside(const Candidate& candidate, const std::string& targ
     return tell_(
         fmt::format("somebody changed {} while the job ran, so that is kept as {}", target, path));
   if (is_replaced && (aside->has_late_writer(candidate.old_stamp) || candidate.keeps_aside)) {
+    if (found != path) {
+      if (std::rename(found.c_str(), path.c_str()) < 0) cannot_write(path, errno);
+      sync_names_in(directory_of(target));
+    }
     // A later publisher comes here again, with the last entry of the log.
     return tell_(fmt::format(
         "{} is kept as {}, since another program may have it open for writing. If none has, you "
@@ -229,7 +240,7 @@ void UserFiles::settle_aside(const Candidate& candidate, const std::string& targ
   }
   aside.reset();
   old_.reset();  // NFS would keep a file that is open, under a name of its own.
-  unlink(path.c_str());
+  unlink(found.c_str());
   sync_removals(directory_of(target));
 }
 
