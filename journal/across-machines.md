@@ -95,6 +95,10 @@ The build was of 11740991 before its rebase, so it lacked the shorter recoveries
 - On five machines a straggler was swapped out 50 s into the job, during its first save, and the job began again. A swap's price leaves out a save that is under way.
 - Placing waits for the machines under the stations, which receive over four times the mean.
 
+## 2,000 simulated machines
+On 32 quiet cores they started in 27 s, and resumed 9 s after losing a node and 18 after losing the coordinator. An earlier try was ended after 170 s, and its output was lost.
+Its virtual processors had waited for their host 72% of the time.
+
 ## Not built
 - **Rounds in the background.** No plan has work between a round's start and its end.
 - **Saves in the solver's gaps.** A save and 50 iterations need 5.9 GB from each link, of which the solver's are 0.9, and the link is the limit. At the full size there is also no room for a copy to send from.
