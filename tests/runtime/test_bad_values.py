@@ -28,6 +28,24 @@ def test_lines_come_in_index_order_up_to_a_limit(tessel, way):
         "1 0", "2 0", "2 1", *(f"{v:3}" for v in [0, 1, 2, 10, 11, 12, *range(20)]), "... and 4980 more", str(sum(range(5000))), "  7", "7"]
 
 
+STILL_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/copied_formula_prints_again.md")
+
+
+@pytest.mark.parametrize("statement", [
+    "[Line where loud(x) > 1] { y = 1; z = 2 }",
+    "fn twice(k: int) = x[k] + k; [Line] y = twice(loud(x))",
+    "fn square(k: int) -> int { let v = loud(k); return v * v }; [Line] y = square(x)",
+    pytest.param("fn scaled(k: int) = k * k div max(x); [Line] y = scaled(loud(x))", marks=STILL_OPEN),
+])
+def test_a_value_that_is_used_twice_prints_once(tessel, statement):
+    program = tessel.write(f"""region Line = [0..5]
+        var x, y, z: [Line] int
+        [i in Line] x = i
+        fn loud(k: int) -> int {{ if k == 3 {{ print k }}; return k }}
+        {statement}""")
+    assert tessel("run", program, "--interpret").stdout == "3\n"
+
+
 def test_the_lines_before_a_failed_assertion_are_shown(tessel):
     program = tessel.write("fn f(k: int) -> int { print k; assert k < 2; print -k; return k }\nprint sum[i in 1..3](f(i))")
     assert tessel("run", program, "-n", 2, status=1).stdout == "1\n-1\n2\n"

@@ -327,6 +327,20 @@ void print_at_each_index(Context& context, tree::Text text, Span span) {
          fold_with_library(context, "any", context.domains.back(), list(std::move(call)), span));
 }
 
+bool may_print(const Context& context, const Expr& expr) {
+  std::set<std::uint32_t> seen;
+  const std::function<bool(const Expr&)> prints = [&](const Expr& part) {
+    if (part.op != Op::call || !seen.insert(part.id).second) return false;
+    const tree::Block& body = context.program.functions[FunctionId(part.id)].body;
+    bool has_print = false;
+    for_each_statement(body, [&](const tree::Stmt& statement) {
+      has_print |= std::holds_alternative<tree::Print>(statement.node);
+    });
+    return has_print || any_expr(body, prints);
+  };
+  return find_expr(expr, prints) != nullptr;
+}
+
 void gather_printed_lines(Context& context) { Gatherer(context).run(); }
 
 }  // namespace tessel::check

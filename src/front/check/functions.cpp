@@ -151,7 +151,8 @@ void make_per_element(const Context& context, tree::Function& function, Variable
                       bool gives_value, bool recurses) {
   std::optional<Effect> effect = find_effect(context, function.body, first_own, true);
   if (!effect && (recurses || !gives_value))
-    effect = {function.span, recurses ? "reads arrays and calls itself" : "gives no value"};
+    effect = {function.span,
+              recurses ? "reads arrays or prints, and calls itself" : "gives no value"};
   if (effect)
     throw Mistake("call-per-element", context.uses.back().span,
                   "`{}` cannot be called for each element", function.name)

@@ -4,6 +4,7 @@
 
 #include "front/check/conversions.h"
 #include "front/check/effects.h"
+#include "front/check/element_prints.h"
 #include "front/check/evaluations.h"
 #include "front/check/expressions.h"
 #include "front/check/names.h"
@@ -96,6 +97,13 @@ std::optional<Expr> substitute(Context& context, const syntax::Function& functio
   return bounded(evaluations.ensure_in(std::move(value)), 2 * kMostNodes);
 }
 
+/// Written out, an argument or a `let` would print wherever it is named. But a function that has a
+/// reduction may have no other way to run for each element.
+bool is_better_called(const Context& context, const Expr& formula) {
+  return may_print(context, formula) &&
+         !find_expr(formula, [](const Expr& part) { return part.op == Op::reduce; });
+}
+
 }  // namespace
 
 std::optional<Expr> inline_call(Context& context, const syntax::Function& function,
@@ -115,6 +123,7 @@ std::optional<Expr> inline_call(Context& context, const syntax::Function& functi
   const Changes changes = changes_of(context, before);
   if (!formula || !changes.arrays.empty() || !changes.variables.empty() || changes.may_be_more)
     return std::nullopt;
+  if (before.empty() && is_better_called(context, *formula)) return std::nullopt;
   append(context, std::move(before));
   return as_variable(context, std::move(*formula));
 }

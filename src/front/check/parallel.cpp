@@ -5,6 +5,7 @@
 
 #include "front/check/domains.h"
 #include "front/check/effects.h"
+#include "front/check/element_prints.h"
 #include "front/check/facts.h"
 #include "front/check/group_statements.h"
 #include "front/check/implicit_index.h"
@@ -66,7 +67,8 @@ void check_over_one_region(Context& context, const syntax::Prefixed& prefixed) {
     // A reduction in the mask is not worth repeating for each statement.
     const auto reduces = [](const Expr& expr) { return expr.op == Op::reduce; };
     return may_change(context, domain->mask[0], block) ||
-           (is_block && find_expr(domain->mask[0], reduces));
+           (is_block &&
+            (find_expr(domain->mask[0], reduces) || may_print(context, domain->mask[0])));
   };
   const auto fix = [&] {
     domain->region = settle(context, *domain->region, span);
