@@ -106,7 +106,17 @@ def test_a_renumbered_mesh_is_exported_in_the_programs_order(tessel):
     assert np.array_equal(np.load(tessel.directory / "now/u.npy"), np.load(tessel.directory / "then/u.npy"))
 
 
-def test_nor_does_one_about_another_dimension(tessel):
+def test_so_are_its_tables_and_a_loop_that_has_no_end(tessel):
+    save_mesh(tessel, "shuffled")
+    endless = MESH.replace("iterate t in 0..trips", "var t = 0\niterate").replace("// More", "t += 1; assert t < 101 + min(nodes)")
+    tessel("run", tessel.write(endless), "--simulate-machines", 2, "--allow-memory-scratch", "--job", "job", "--output", "out", status=1)
+    iteration = tessel("export", "job", "--output", "now").stdout.split()[1]
+    tessel("run", tessel.write(MESH.replace("0..trips", "0..999 while t < trips") + "\noutput u, nodes"), "-n", 2, "--set", f"trips={iteration}", "--output", "then")
+    for file in "nodes.npy", "u.npy":
+        assert np.array_equal(np.load(tessel.directory / "now" / file), np.load(tessel.directory / "then" / file)), file
+
+
+def test_an_index_that_is_outside_shows_no_new_number(tessel):
     save_mesh(tessel, "shuffled")
     text = MESH.replace("// More", "var v: [N, 0..3] f64 = 1; print v[17, t]")
     assert "the index (_, 3) is outside `v`" in tessel("run", tessel.write(text), "--input", ".", "-n", 2, status=1).stderr

@@ -24,7 +24,10 @@ ir::Program lower(tree::Program program, const FileFormats& formats, const SizeC
       choose_storage(program, formats, sizes).may_be_sparse;
   SplitArrays split = split_into_components(program, may_be_sparse);
   gather_siblings(program, may_be_sparse);
+  const std::size_t first_of_meshes = program.arrays.size();
   const MeshSteps mesh_steps = renumber_meshes(program, may_be_sparse);
+  // A table's copy, which holds the new numbers, has its name only for the sake of messages.
+  for (std::size_t id = first_of_meshes; id < program.arrays.size(); ++id) split.copies.emplace(id);
   return StatementLowering(program, formats, sizes, std::move(split)).run(mesh_steps);
 }
 

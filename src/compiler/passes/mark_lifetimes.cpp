@@ -1,4 +1,6 @@
 // Writes what liveness knows into Iteration, Declare and Release statements.
+#include <algorithm>
+
 #include "compiler/ir/liveness.h"
 #include "compiler/ir/walk.h"
 #include "compiler/passes/passes.h"
@@ -30,6 +32,24 @@ void release_after_last_use(const Program& program, Block& block) {
   block = std::move(released);
 }
 
+/// Whoever reads a checkpoint of a renumbered mesh needs its numberings, even if the loop never
+/// ends.
+void save_numberings(Program& program) {
+  ArraySet numberings;
+  const auto add_to = [&](const auto& self, Block& block) -> void {
+    for (Statement& statement : block) {
+      if (const auto* step = statement.as<Renumber>())
+        numberings =
+            step->kind == Renumber::Kind::end ? ArraySet() : ArraySet{step->elements, step->nodes};
+      if (auto* iteration = statement.as<Iteration>())
+        for (const ArrayId id : numberings)
+          if (std::ranges::count(iteration->live, id) == 0) iteration->live.push_back(id);
+      for (Block* inner : blocks_of(statement)) self(self, *inner);
+    }
+  };
+  add_to(add_to, program.procedures[kMain].body);
+}
+
 }  // namespace
 
 void mark_lifetimes(Program& program) {
@@ -46,6 +66,7 @@ void mark_lifetimes(Program& program) {
         declare->overwritten = !live.contains(declare->array);
     }
   });
+  save_numberings(program);
   for_each_block(program, [&](Block& block) { release_after_last_use(program, block); });
 }
 
