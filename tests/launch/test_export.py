@@ -247,3 +247,13 @@ def test_a_job_without_checkpoints_or_of_another_build_says_so(held):
     path = held.job / "job.json"
     path.write_text(json.dumps(json.loads(path.read_text()) | {"version": "9.9.9 (build 000000000000)", "commit": "abc"}))
     assert "commit abc" in tessel("export", "job", status=75).stderr
+
+
+def test_it_replaces_no_result_in_a_folder_that_the_program_names(tessel):
+    program = tessel.write('tunable limit = 70\nvar u: [0..9] int = size(glob("*"))\niterate k in 0..limit { u += 1 }\nwrite u to "final/u.npy"')
+    (tessel.directory / "data").mkdir()
+    tessel("run", program, "--simulate-machines", 2, "--allow-memory-scratch", "--job", "job", "--input", "data", "--output", "out")
+    for folder in "out/final", "new/../out/final":
+        assert "folder of its own" in tessel("export", "job", "--output", folder, status=1).stderr
+    assert np.load(tessel.directory / "out/final/u.npy")[0] == 70
+    tessel("export", "job", "--output", ".")

@@ -9,6 +9,7 @@
 #include "cluster/launch/identity.h"
 #include "cluster/launch/local_run.h"
 #include "cluster/launch/saved_copies.h"
+#include "cluster/node/output_places.h"
 #include "comm/collectives/tiles.h"
 #include "front/check/check.h"
 #include "runtime/export.h"
@@ -42,11 +43,17 @@ void require_own_directory(const launch::Ledger& ledger, const Json& job, const 
   for (const auto& [name, path] : job.at("bindings").get<Assignments>())
     taken.insert(fs::path(files::locate(path).path).parent_path());
   std::error_code ignored;
-  for (const auto& [name, input] : ledger.inputs().read())
+  for (const auto& [name, input] : ledger.inputs().read()) {
+    if (input.kind == job::Input::Kind::listing) continue;
     for (const fs::path& path : {fs::path(input.path), fs::weakly_canonical(input.path, ignored)})
       taken.insert(path.parent_path());
+  }
+  for (const std::string& place : node::OutputPlaces(ledger.folder()).all({})) taken.insert(place);
+  const job::Summary summary = ledger.summary().value_or(job::Summary{});
+  for (const std::string& path : summary.outputs) taken.insert(fs::path(path).parent_path());
+  const fs::path resolved = fs::weakly_canonical(output, ignored);
   for (const fs::path& folder : taken)
-    if (folder == output || fs::equivalent(folder, output, ignored))
+    if (folder == output || fs::equivalent(folder, resolved, ignored))
       throw UserError(
           fmt::format("the job has inputs or outputs in {}, which an export could replace; give "
                       "--output a folder of its own",
