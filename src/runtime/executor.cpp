@@ -154,6 +154,11 @@ void Executor::execute(const plan::Iteration& iteration) {
   make_due_changes();
 }
 
+void Executor::execute(const plan::Members& members) {
+  worker_.loops.run_step(members);
+  if (worker_.frame.get<bool>(members.done)) make_due_changes();
+}
+
 /// A checkpoint does not say which it holds, so those before it are all made again, in order.
 void Executor::make_due_changes() {
   const Progress& progress = worker_.progress;

@@ -67,7 +67,7 @@ class Executor {
   void execute(const plan::ListPattern& list);
   void execute(const plan::Traversal& traversal);
   void execute(const plan::PrivateLoop& loop);
-  void execute(const plan::Members& members) { worker_.loops.run_step(members); }
+  void execute(const plan::Members& members);
   /// The other kinds keep nothing from one time to the next.
   void execute(const auto& step) { run_step(worker_, step); }
 

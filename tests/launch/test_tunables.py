@@ -182,6 +182,18 @@ def test_all_members_of_an_each_see_one_value(held):
     assert held.submit(*SIMULATED, "--set", "step=2").wait().stdout == "100\n"
 
 
+def test_what_follows_a_last_each_takes_the_change(tessel):
+    program = tessel.write("""tunable scale = 1
+        fn stack(gain: int) {
+          var total = 0
+          each shot in 0..100 { total += scale }
+          print total, scale, gain
+        }
+        stack(10 * scale)""")
+    assert run(tessel, program, "scale=1").stdout == "100 1 10\n"
+    assert run(tessel, program, "scale=2").stdout == "100 2 20\n"
+
+
 def test_a_change_is_refused_if_it_is_no_value_or_the_job_has_no_checkpoints(held):
     held.write(HELD)
     held.submit()

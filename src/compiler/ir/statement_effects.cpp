@@ -350,6 +350,7 @@ Effects EffectAnalysis::of(const Statement& statement) {
         effects.variables.read.insert(s.range);
         if (s.tiles) effects.variables.read.insert(*s.tiles);
         effects.variables.written.insert(s.done);
+        add_tunables(program_, effects);
         for (const auto& [id, combine] : boundary.variables)
           if (combine != Combine::none) effects.variables.written.insert(id);
         for (const auto& [id, use] : boundary.arrays)

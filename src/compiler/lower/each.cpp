@@ -131,6 +131,7 @@ void StatementLowering::lower_each(const tree::Loop& loop) {
     builder_.emit(Iteration{.marks = Iteration::Marks::counted_trip, .scope = names});
   };
   scope(after, [&] { builder_.emit(Repeat{builder_.collect(trip)}); });
+  refresh_followers();
 }
 
 }  // namespace tessel::lower

@@ -1,5 +1,5 @@
-// The runtime changes a `tunable` at an Iteration. The code after that brings its followers up to
-// date.
+// The runtime changes a `tunable` at an Iteration, or at the end of an `each`. The code after that
+// brings its followers up to date.
 #include <algorithm>
 
 #include "compiler/ir/effects.h"

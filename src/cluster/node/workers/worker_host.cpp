@@ -214,17 +214,10 @@ job::ClosingLines WorkerHost::lines_since(const job::ClosingLines& earlier) cons
 }
 
 void WorkerHost::applied(std::size_t change, std::int64_t iteration) {
-  changes_told_ = change + 1;
   if (rank_ == 0) tell(says::Applied{change, iteration});
 }
 
 void WorkerHost::finished(const job::Summary& summary) {
-  // One that has waited for a last `each` in vain has had what effect it can have.
-  const job::Place last{summary.iterations, printed_by_iteration_.end};
-  for (const job::Change& change : changes().subspan(changes_told_)) {
-    if (!change.is_placed || !change.place.is_reached_at(last)) break;
-    applied(changes_told_, summary.iterations);
-  }
   says::Finished message{summary};
   if (job_.may_go_on) message.summary.closing_lines = lines_since(printed_by_iteration_);
   tell(message);

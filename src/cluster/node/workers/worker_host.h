@@ -84,7 +84,6 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   /// snapshots.
   job::ClosingLines printed_, printed_by_iteration_;
   std::map<std::int64_t, job::ClosingLines> printed_by_snapshot_;
-  std::size_t changes_told_ = 0;
   volatile std::int64_t& last_line_;
   mutable std::optional<JobDirectory> directory_;
   std::optional<Sender> sender_;
