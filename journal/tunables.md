@@ -15,12 +15,33 @@ Only the last of these was built.
 | The change counts as an iteration of its own | That mends the last, but operators lay regions out again by iteration numbers, so bits would differ from a straight run's |
 | **A coordinator places it when an epoch begins, beyond all known lines and writes** | Chosen. Workers get the whole list at their start, and need no agreement. A running job pays one recovery |
 
-The place travels to the client ahead of the lines, as inputs do, and is synced there before any later line is taken. So no save need be forced after a change, and a run from the start repeats it too.
+The client syncs the place before any worker starts with it. So no save need be forced after a change, and a run from the start repeats it too.
 A checkpoint does not count the changes that it holds: they are all made again, in order. A count would make an old copy of the job's directory skip its next change.
 
 Workers usually run on beside a save, so a change would seldom have fallen on the saved iteration. For a change, and in the stop of a tunable job, the gate's limit is lowered to the save.
 
 Lines after the last iteration are beyond every place. So is a line that is printed just before a failed `assert`. Rank 0 therefore tells how many lines and bytes close the job, and the next change cuts them from the log.
+
+## Who agrees on the place
+
+At first a coordinator took the places from its own last `Adopt`, and told the client of a new one as soon as it had picked it. The guess was that this could go wrong only if every informed node restarted.
+Staged in the simulator (`tests/unit/simulator/tuning_test.cpp`), it took much less:
+
+| With the client gone | Runs that were wrong | One of them: recorded, and made |
+|---|--:|---|
+| A spare that had missed the epoch coordinates | 10 of 10 | 94, and 199 |
+| The coordinator dies once the client has the place, before `Adopt` is out | 12 of 20 | 26, and 315 |
+| The client never hears of the place, and later all nodes restart | 29 of 100 | 174, and 27 |
+
+None is wrong now. The one cause was that the places were no part of the value that Paxos agrees on.
+
+| Option | Verdict |
+|---|---|
+| Every epoch of a tunable job needs a client | A job could not recover while its submitter is down |
+| The places in the stored record | Not built. It changes the store's layout, and an archive has no record, so the client would still have to sync them first |
+| **Promises carry them, and an epoch with a new place awaits the client's vote** | Chosen. It reuses the vote that breaks ties, and costs a change two more syncs on the submitter |
+
+A fourth fault showed on the way. If no command heard a change being made, a resumed worker reported the place's iteration, which is too early for a change that waited for lines. The checkpoint now has the true one.
 
 ## What follows it
 
@@ -30,5 +51,5 @@ Arguments and loops' upper ends are computed again after each `Iteration`. A `le
 ## Left out
 
 - A job without checkpoints cannot be changed.
-- A stale coordinator that never heard of a change, and runs on while no client can reach it, may save beyond the change's place. The change is then made at that save, and not where the log says.
-  That needs every node that had adopted the change to be restarted before the next save, while the stale one survives. The simulator has no changes yet.
+- If the job's directory is rolled back to before a change had its place, and every node restarts too, the change gets a later place. The checkpoint's values and the `tuned` event stay right, but a run from the start would differ.
+- The simulator's random schedules have no changes. Only its staged tests do.

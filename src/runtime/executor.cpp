@@ -159,15 +159,23 @@ void Executor::execute(const plan::Members& members) {
   if (worker_.frame.get<bool>(members.done)) make_due_changes();
 }
 
-/// A checkpoint does not say which it holds, so those before it are all made again, in order.
+/// Those that a checkpoint holds are reported again, since the first report may have been lost.
+/// They are known by their values too: an old copy of the job's directory may use a number a second
+/// time.
 void Executor::make_due_changes() {
   const Progress& progress = worker_.progress;
   if (progress.members_began != 0) return;  // All members see the same values.
   for (const job::Change& change : worker_.host.changes().subspan(changes_made_)) {
     if (!change.is_placed || !change.place.is_reached_at({progress.iterations, progress.lines}))
       return;
-    const bool is_new = worker_.frame.tune(worker_.plan, change.values);
-    worker_.host.applied(changes_made_++, is_new ? progress.iterations : change.place.iterations);
+    worker_.frame.tune(worker_.plan, change.values);
+    job::Changes& made = worker_.changes;
+    const std::size_t number = changes_made_++;
+    if (number == made.size() || made[number].values != change.values) {
+      made.resize(number);
+      made.emplace_back(change).applied = progress.iterations;
+    }
+    worker_.host.applied(number, made[number].applied.value());
   }
 }
 

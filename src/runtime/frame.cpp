@@ -44,19 +44,15 @@ Frame::Frame(const plan::Plan& plan, const std::map<std::string, std::string>& p
   }
 }
 
-bool Frame::tune(const plan::Plan& plan, const std::map<std::string, std::string>& values) {
-  bool differs = false;
+void Frame::tune(const plan::Plan& plan, const std::map<std::string, std::string>& values) {
   for (const plan::Parameter& parameter : plan.parameters) {
     if (!parameter.tunable || !values.contains(parameter.name)) continue;
     const Bytes value = parse_value(parameter.name, parameter.type, values.at(parameter.name));
-    differs |= !get<bool>(parameter.is_set) ||
-               !std::equal(value.begin(), value.end(), at(parameter.value));
     // The program may not have come to its declaration yet.
     for (const plan::Slot slot : {parameter.value, *parameter.tunable})
       std::ranges::copy(value, at(slot));
     set(parameter.is_set, true);
   }
-  return differs;
 }
 
 std::int64_t Frame::value_of(const plan::Integer& integer) const {

@@ -17,8 +17,8 @@ class Frame {
   /// Throws a UserError for a parameter that is unknown, missing or malformed.
   Frame(const plan::Plan& plan, const std::map<std::string, std::string>& parameters);
 
-  /// Gives tunables these values. False if they had been given them already.
-  bool tune(const plan::Plan& plan, const std::map<std::string, std::string>& values);
+  /// Gives tunables these values.
+  void tune(const plan::Plan& plan, const std::map<std::string, std::string>& values);
 
   char* data() const { return memory_.data(); }
   std::byte* at(plan::Slot slot) const { return reinterpret_cast<std::byte*>(data()) + slot.value; }

@@ -20,7 +20,8 @@ enum Key : std::uint64_t {
   kFrameKey,
   kLayoutsKey,
   kTenuresKey,
-  kInputsKey
+  kInputsKey,
+  kChangesKey
 };
 /// The pages of the list of writes, beyond any array's keys.
 constexpr std::uint64_t kFirstPageKey = std::uint64_t{1} << 62;
@@ -432,6 +433,8 @@ Restored restore(Worker& worker, std::span<const job::SavedImage> images, Aim ai
   const Bytes frame = from_tile_0(kFrameKey);
   TESSEL_CHECK(frame.size() == worker.frame.bytes().size(), "a checkpoint is of another program");
   std::ranges::copy(frame, worker.frame.bytes().begin());
+  if (const Bytes changes = from_tile_0(kChangesKey); !changes.empty())
+    worker.changes = decode<job::Changes>(changes);
 
   for (const job::SavedImage& image : images) {
     const auto header = decode<Header>(read_piece(image, kHeaderKey));
@@ -473,6 +476,8 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
     std::vector<job::Snapshot::Piece>& pieces = snapshot.images.front().pieces;
     pieces.push_back(piece_of(kControlKey, now, encode_control(worker, instances)));
     pieces.push_back(piece_of(kInputsKey, now, encode_inputs(worker)));
+    if (!worker.changes.empty())
+      pieces.push_back(piece_of(kChangesKey, now, encoding::encode(worker.changes)));
     pieces.push_back(piece_of(kFrameKey, now, {worker.frame.data(), worker.frame.bytes().size()}));
     const std::uint64_t version = registry.entries().size() + registry.replacements() + 1;
     pieces.push_back(piece_of(kLayoutsKey, version, encode_layouts(registry)));

@@ -99,6 +99,7 @@ struct Worker {
   // A snapshot holds these.
   Progress progress;
   Frame frame;
+  job::Changes changes;  // Those that have been made to its tunables.
   Instances instances;
   std::vector<PendingCall> stack;
   dense::InputFiles inputs;

@@ -103,6 +103,25 @@ def test_after_a_kill_a_change_waits_for_the_lines_that_are_logged(held, disks):
     assert expect_history(held, held.submit(*SIMULATED, *["--accept-older"] * (disks == "lost")).wait().stdout) == {60: 3}
 
 
+def test_a_change_that_no_command_saw_made_is_logged_at_its_own_iteration(held):
+    held.write(HELD)
+    held.submit(*SIMULATED)
+    held.run_to(60)
+    wait_until(lambda: (held.job / "log.length").exists() and (held.job / "log.length").read_text().startswith("60 "), "the log")
+    held.kill_everything()
+    shutil.rmtree(held.job / "scratch")
+    held.allow(3)
+    (held.directory / "trace").write_text("")
+    second = ask(held, *SIMULATED, "--accept-older", "--set", "step=3")
+    held.run_to(3)
+    held.kill_submitter(second)
+    held.run_to(170, saves=False)
+    held.kill_everything()
+    assert not held.events("tuned")
+    held.allow()
+    assert expect_history(held, held.submit(*SIMULATED).wait().stdout) == {60: 3}
+
+
 def test_a_limit_that_is_raised_too_late_for_the_running_job_still_counts(held):
     held.write("tunable limit = 30\nvar u: [0..9] int\niterate k in 0..limit { u += 1 }\nprint sum(u) + held(0)")
     first = held.submit(*SIMULATED)

@@ -133,6 +133,14 @@ std::optional<CheckpointId> proven_start(const JobTerms& job, const Circumstance
   return start;
 }
 
+/// The changes to tunables in the record's epoch, if any node remembers them.
+std::optional<job::Changes> changes_of(const Record& record, Candidates candidates) {
+  for (const auto& [profile, promise, unfit, suspicion] : candidates)
+    if (promise->changes && promise->record && promise->record->epoch == record.epoch)
+      return promise->changes;
+  return std::nullopt;
+}
+
 std::string record_lacking(const JobTerms& job, const std::optional<Record>& record,
                            Candidates candidates, Candidates fit, const Circumstances& now) {
   CheckpointId checkpoint = record ? record->checkpoint : CheckpointId{};
@@ -155,6 +163,8 @@ std::string record_lacking(const JobTerms& job, const std::optional<Record>& rec
   // Whoever has heard of a leap would outrank the epoch that made it, whose saves a client knows.
   if (!now.watched && now.epoch.number > record->epoch.number + kLeap / 2)
     return "the job may have gone on without these machines; attach with the same `tessel run`";
+  if (!now.watched && job.is_tunable && !changes_of(*record, candidates))
+    return "only the job's directory has its tunables' values; attach with the same `tessel run`";
   return tiles_lacking(job, checkpoint, candidates, now);
 }
 
@@ -305,6 +315,7 @@ std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates
           record->checkpoint.epoch != record->epoch)
         choice.record.first_attempt = record->first_attempt;
       choice.record.configurations = record->configurations;
+      choice.changes = changes_of(*record, candidates).value_or(job::Changes());
       const bool changes_sides = now.watched && now.accepted_by_client > record->epoch;
       if (changes_sides || may_have_a_rival(*record, fit.all, now))
         choice.least_number = std::max(record->epoch, now.accepted_by_client).number + kLeap;

@@ -58,6 +58,7 @@ struct Choice {
   Roster roster;
   std::vector<Voter> voters;  // By seat.
   Record record;
+  job::Changes changes;  // To tunables. `choose` gives those that the epoch inherits.
   std::vector<CopySource> sources;
   bool accept_older = false;
   bool resumes = false;  // It is not the job's first epoch.

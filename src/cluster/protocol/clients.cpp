@@ -89,6 +89,17 @@ void Clients::tell_changes(const job::Changes& changes) {
   if (std::exchange(changes_, changes) != changes) broadcast(PrintedLines{.changes = changes});
 }
 
+void Clients::note_applied(const job::Changes& workers) {
+  if (workers.empty()) return;
+  job::Changes changes = changes_;
+  for (std::size_t i = 0; i < std::min(workers.size(), changes.size()); ++i) {
+    job::Change& own = changes[i];
+    if (!own.applied && own.values == workers[i].values && own.place == workers[i].place)
+      own.applied = workers[i].applied;
+  }
+  tell_changes(changes);
+}
+
 void Clients::forget_beyond(const job::Place& place) {
   for (; !lines_.empty() && printed_lines() > place.lines; lines_.pop_back())
     bytes_ -= kept_bytes(lines_.back());

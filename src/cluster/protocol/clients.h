@@ -32,7 +32,9 @@ class Clients {
   void note(const Witness& saved) { saved_.include(saved); }
   void print(PrintedLines lines);
   void broadcast(const Message& message);
+  /// Only those of an epoch that has begun, since a client takes their places for final.
   void tell_changes(const job::Changes& changes);
+  void note_applied(const job::Changes& workers);
   /// Drops the lines and writes after that place, since a change there has made them wrong.
   void forget_beyond(const job::Place& place);
   /// The earliest place that is after every line and write known here.

@@ -31,9 +31,7 @@ Coordinator::Coordinator(Messenger& messenger, Takeover takeover)
   clients_.note(takeover.saved);
   note_archive(job_.archived);
   pacer_.recall(takeover.failures_s);
-  // Only a client knows how early these may fall by now, and it brings them again.
-  std::erase_if(job_.changes, [](const job::Change& change) { return !change.is_placed; });
-  clients_.tell_changes(job_.changes);
+  job_.changes.clear();  // They may be stale. The promises and the client bring the true ones.
   if (takeover.predecessor && takeover.predecessor->failure) {
     last_loss_ = now_;
     pacer_.note_failure(0);
@@ -236,7 +234,7 @@ void Coordinator::hear(const Peer& peer, Follower& follower, Message message) {
     if (!job_.changes.empty() && leader() && !leader()->has_seat(peer)) return;
     if (leading() && lines->closing) leading()->closing_lines = lines->closing;
     if (leading() && lines->profile) leading()->profile = std::move(*lines->profile);
-    note_applied(lines->changes);
+    clients_.note_applied(lines->changes);
     return clients_.print(std::move(*lines));
   }
   if (std::holds_alternative<Underway>(message) && leading()) leading()->stalled_for = 0;

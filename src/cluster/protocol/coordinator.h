@@ -278,9 +278,8 @@ class Coordinator {
 
   // tuning.cpp
   void take_changes(const job::Changes& clients);
-  void place_changes(std::int64_t origin);
-  void note_applied(const job::Changes& workers);
-  bool has_unplaced_change() const;
+  job::Changes place_changes(job::Changes inherited, std::int64_t origin) const;
+  bool has_change_to_place() const;
 
   // swapping.cpp
   void watch_for_hangs(Leading& phase);
@@ -293,7 +292,7 @@ class Coordinator {
   void pause_if_deaf();
 
   Messenger& messenger_;
-  JobTerms job_;  // Only `archived` changes.
+  JobTerms job_;  // Its `changes` are those of the last epoch that was led here.
   const Peer self_;
   std::variant<Preparing, Leading, Halting, Ending> phase_;
   Ticks now_ = 0;
@@ -305,6 +304,8 @@ class Coordinator {
   Epoch accepted_by_client_;
   std::optional<CheckpointId> ceiling_;  // As in the last client's `Memory`.
   Muster muster_;                        // Likewise, unless that client knows of a later epoch.
+
+  job::Changes asked_changes_;  // As the last client had them when it attached.
 
   std::map<Peer, Follower> followers_;
   std::set<Peer> contacts_, stoppers_;

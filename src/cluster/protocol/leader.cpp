@@ -69,7 +69,8 @@ void Leader::go_on_if_chosen() {
 }
 
 void Leader::ask_client() {
-  clients_.broadcast(RequestVote{roster().epoch, true, record().generation, origin().iteration});
+  clients_.broadcast(
+      RequestVote{roster().epoch, true, record().generation, origin().iteration, job_.changes});
 }
 
 void Leader::hear_client_accept() {
@@ -84,6 +85,7 @@ bool Leader::lose(const Peer& peer) {
 
 void Leader::begin() {
   replicator_.settle();
+  clients_.tell_changes(job_.changes);
   // A resumed epoch first saves what it has loaded, which puts every tile on two machines again.
   std::int64_t from = origin().iteration;
   gate_ = from > 0 ? Gate{from, from, from} : pacer_.first_gate();

@@ -24,7 +24,7 @@ void Coordinator::lead(Choice choice) {
   if (occasion_ <= Occasion::restart && from > 0 && !job_.archived_at(from))
     archiving_.age = job_.archive_period_s * ticks::second;
   record_ = choice.record;
-  place_changes(from);
+  job_.changes = choice.changes;
   arrivals_.expected = 0;
   term_ = epoch_.number + 2;  // Above any that a node of this epoch can stand with.
   Muster muster{epoch_.number};
@@ -105,7 +105,7 @@ void Coordinator::note_progress(Leading& phase) {
   }
   if (phase.leader.stopped()) return stop();
   if (phase.leader.at_rest() && !phase.ailment) return prepare_anew();
-  if (has_unplaced_change()) phase.leader.bring_to_rest();
+  if (has_change_to_place()) phase.leader.bring_to_rest();
   if (phase.leader.computing()) admit_newcomers(phase);
 }
 

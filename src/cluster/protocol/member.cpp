@@ -25,9 +25,10 @@ void Member::prepare(const Peer& coordinator, const Prepare& request) {
   phase_ = Phase::promised;
   world_.disk.write_hard_state(
       hard_state_, once_written([this, request](Disk::Written written) {
+        const auto changes = job_ ? std::optional(job_->changes) : std::nullopt;
         world_.messenger.send(
             coordinator_, Promise{request.epoch, hard_state_.record, std::move(written.holdings),
-                                  current_, holder_, hard_state_.store, halted_});
+                                  current_, holder_, hard_state_.store, halted_, changes});
       }));
 }
 

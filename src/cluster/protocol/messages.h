@@ -151,7 +151,8 @@ struct Promise {
   bool holder = false;  // It is current and was a holder, so it knows of all that epoch's saves.
   StoreId store = 0;
   Epoch halted;  // In which it answered `Halt`, if it has since the node started.
-  TESSEL_FIELDS(epoch, record, holdings, current, holder, store, halted)
+  std::optional<job::Changes> changes;  // In its record's epoch, unless it has restarted since.
+  TESSEL_FIELDS(epoch, record, holdings, current, holder, store, halted, changes)
 };
 
 // An epoch. Orders go down its tree, and reports come up, one from each child.
@@ -355,7 +356,8 @@ struct RequestVote {
   bool adopted = false;
   std::uint32_t generation = 0;  // Once it is adopted.
   std::int64_t origin = 0;       // Likewise: the iteration from which it begins.
-  TESSEL_FIELDS(epoch, adopted, generation, origin)
+  job::Changes changes;          // Likewise. The client syncs their places before it accepts.
+  TESSEL_FIELDS(epoch, adopted, generation, origin, changes)
 };
 /// A client's answer to `End`.
 struct EndHeard {

@@ -2,6 +2,14 @@
 //
 // Workers get all changes when they start, so they agree without a word. For a new one, the
 // coordinator brings them to rest at a save, and begins another epoch there.
+//
+// The places are agreed on with the record. An epoch inherits those of the latest record's epoch,
+// from a node that took part in it. If it has any others, a client must accept it, and syncs them
+// first. So no worker runs with a place that the job's directory lacks, and the directory gets no
+// place before a majority has it. Nodes forget the places when they restart, and then need a
+// client.
+#include "cluster/protocol/tuning.h"
+
 #include <algorithm>
 
 #include "cluster/protocol/coordinator.h"
@@ -10,49 +18,47 @@ namespace tessel::protocol {
 namespace {
 
 /// A client's word counts, since it has the log that rests on the places.
-bool agrees(const job::Change& own, const job::Change& clients) {
-  if (own.values != clients.values || !own.is_placed) return false;
-  return clients.is_placed ? own.place == clients.place : clients.place.is_reached_at(own.place);
+bool agrees(const job::Change& placed, const job::Change& clients) {
+  if (placed.values != clients.values) return false;
+  return clients.is_placed ? placed.place == clients.place
+                           : clients.place.is_reached_at(placed.place);
 }
 
 }  // namespace
 
-void Coordinator::take_changes(const job::Changes& clients) {
-  if (is_over()) return;  // The command finds that its change was not made, and goes on itself.
-  job::Changes& changes = job_.changes;
-  const auto [own, theirs] = std::ranges::mismatch(changes, clients, agrees);
-  if (theirs == clients.end()) return;
-  bool has_strayed = false;
-  const auto undo = [&](const job::Change& change) {
-    if (change.is_placed) clients_.forget_beyond(change.place);
-    has_strayed |= change.is_placed;
-  };
-  std::for_each(own, changes.end(), undo);
-  std::for_each(theirs, clients.end(), undo);
-  changes.insert(changes.erase(own, changes.end()), theirs, clients.end());
-  clients_.tell_changes(changes);
-  if (has_strayed && leading()) prepare_anew();
+bool contradicts(const job::Changes& placed, const job::Changes& clients) {
+  const auto [own, theirs] = std::ranges::mismatch(placed, clients, agrees);
+  return theirs != clients.end() && (own != placed.end() || theirs->is_placed);
 }
 
-void Coordinator::place_changes(std::int64_t origin) {
+void Coordinator::take_changes(const job::Changes& clients) {
+  asked_changes_ = clients;
+  if (is_over()) return;  // The command finds that its change was not made, and goes on itself.
+  if (!contradicts(job_.changes, clients)) return;
+  const auto [own, theirs] = std::ranges::mismatch(job_.changes, clients, agrees);
+  if (own != job_.changes.end()) clients_.forget_beyond(own->place);
+  if (theirs->is_placed) clients_.forget_beyond(theirs->place);
+  clients_.tell_changes({});
+  if (leading()) prepare_anew();
+}
+
+job::Changes Coordinator::place_changes(job::Changes inherited, std::int64_t origin) const {
+  if (clients_.empty()) return inherited;
+  job::Changes changes = std::move(inherited);
+  const auto [own, asked] = std::ranges::mismatch(changes, asked_changes_, agrees);
+  if (asked == asked_changes_.end()) return changes;
+  changes.insert(changes.erase(own, changes.end()), asked, asked_changes_.end());
   const job::Place frontier = clients_.frontier();
-  for (job::Change& change : job_.changes) {
+  for (job::Change& change : changes) {
     if (std::exchange(change.is_placed, true)) continue;
     change.place = {std::max({change.place.iterations, frontier.iterations, origin}),
                     std::max(change.place.lines, frontier.lines)};
   }
-  clients_.tell_changes(job_.changes);
+  return changes;
 }
 
-void Coordinator::note_applied(const job::Changes& workers) {
-  for (std::size_t i = 0; i < std::min(workers.size(), job_.changes.size()); ++i)
-    if (job::Change& own = job_.changes[i]; !own.applied && agrees(own, workers[i]))
-      own.applied = workers[i].applied;
-  if (!workers.empty()) clients_.tell_changes(job_.changes);
-}
-
-bool Coordinator::has_unplaced_change() const {
-  return !job_.changes.empty() && !job_.changes.back().is_placed;
+bool Coordinator::has_change_to_place() const {
+  return !clients_.empty() && asked_changes_.size() > job_.changes.size();
 }
 
 }  // namespace tessel::protocol

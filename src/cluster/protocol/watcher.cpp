@@ -6,6 +6,7 @@
 
 #include "base/overloaded.h"
 #include "cluster/protocol/timing.h"
+#include "cluster/protocol/tuning.h"
 
 namespace tessel::protocol {
 namespace {
@@ -134,11 +135,15 @@ bool Watcher::heed_notes() try {
   return false;
 }
 
+void Watcher::put_off_changes() {
+  for (job::Change& change : job_.changes)
+    if (!change.is_placed) change.place = {beyond_writes_, next_line_};
+}
+
 void Watcher::attach() {
   attaching_ = true;
   is_appointing_ = false;
-  for (job::Change& change : job_.changes)
-    if (!change.is_placed) change.place = {beyond_writes_, next_line_};
+  put_off_changes();
   messenger_.send(followed_.coordinator,
                   Attach{diary_.latest(), logged_lines_,
                          look_.is_wanted || look_.is_under_way ? Consent{} : consent_,
@@ -232,6 +237,13 @@ void Watcher::hear(const Heartbeat& heartbeat) {
 
 void Watcher::vote(const RequestVote& request) {
   if (!request.adopted && !heed_notes()) return;  // It is asked again.
+  if (request.adopted && request.epoch >= diary_.latest().vote.promised &&
+      request.generation >= generation()) {
+    put_off_changes();
+    if (contradicts(request.changes, job_.changes)) return attach();
+    pass_on(PrintedLines{.changes = request.changes});
+    if (refusal_) return;
+  }
   Memory& memory = diary_.latest();
   memory.vote.promised = std::max(memory.vote.promised, request.epoch);
   if (request.adopted && request.epoch == memory.vote.promised &&

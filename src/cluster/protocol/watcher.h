@@ -92,6 +92,8 @@ class Watcher {
   void tell(Event event);
   void warn(const std::string& text);
   void hear(Message message);
+  /// A change that has no place yet must fall after all that has been passed on.
+  void put_off_changes();
   void vote(const RequestVote& request);
   void pass_on(Event event);
   void pass_on(PrintedLines lines);

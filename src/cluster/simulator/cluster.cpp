@@ -31,7 +31,9 @@ std::string describe(const Message& message) {
   return kind;
 }
 
-protocol::JobTerms submitted_by(const Peer& client, protocol::JobTerms job) {
+protocol::JobTerms submitted_by(const Peer& client, const Cluster& cluster) {
+  protocol::JobTerms job = cluster.shape.job;
+  job.changes = cluster.changes;
   job.reception.life = client;
   return job;
 }
@@ -89,14 +91,19 @@ void Node::use_directory() {
 Client::Client(Cluster& cluster, protocol::Consent consent, std::set<std::string> replaced)
     : Process(cluster.clock, cluster.network, Cluster::kClientHost),
       watcher(
-          *this, *this, submitted_by(peer(), cluster.shape.job), cluster.memory,
+          *this, *this, submitted_by(peer(), cluster), cluster.memory,
           {std::ssize(cluster.log), cluster.told_saved, std::move(replaced)}, consent,
           {.on_event = [this](const protocol::Event& event) { hear(event); },
            .on_lines = [this](const std::vector<std::string>& lines) { log(lines); },
            .on_progress = [](std::int64_t, std::int64_t) {},
            .on_end = [this](const protocol::Outcome& outcome) { end(outcome); },
            .record_end = [this](const protocol::Outcome& outcome) { return record_end(outcome); },
-           .on_inputs = [this](const std::vector<job::Input>& inputs) { return list(inputs); }}),
+           .on_inputs = [this](const std::vector<job::Input>& inputs) { return list(inputs); },
+           .on_change =
+               [this](std::size_t number, const job::Change& change) {
+                 cluster_.changes.at(number) = change;
+                 return std::nullopt;
+               }}),
       cluster_(cluster),
       synced_lines_(cluster.log.size()),
       last_words_seen_(cluster.last_words.size()) {
@@ -227,6 +234,11 @@ void Cluster::replace_client() {
   replaced_.insert(client->peer());
   client = &clients_.emplace_back(*this, protocol::Consent{}, replaced_);
   note(client->peer() + " takes the client's place");
+}
+
+void Cluster::ask_for_change() {
+  changes.push_back({{{"step", std::to_string(changes.size())}}});
+  if (client->alive()) client->watcher.add_change(changes.back());
 }
 
 bool Cluster::all_are_listed() const {

@@ -91,6 +91,8 @@ class Cluster {
   void start_client(protocol::Consent consent = {});
   /// Kills the client, and starts another as the command that follows it would.
   void replace_client();
+  /// The user gives a tunable another value.
+  void ask_for_change();
   /// The hosts that hold tiles in the last epoch that was proposed, by seat.
   const std::vector<int>& holders() const { return holders_; }
   /// Whether a running job's `status` lists the living node of every host.
@@ -118,6 +120,7 @@ class Cluster {
   protocol::Unheard unheard;
   std::uint64_t listed_input = 0;
   std::vector<std::string> log;
+  job::Changes changes;
   protocol::Memory memory;  // As it is synced.
   std::int64_t told_saved = 0;
   bool is_directory_full = false;

@@ -35,8 +35,9 @@ void FakeCrew::crash_a_worker() {
   });
 }
 
-void FakeCrew::open(const protocol::Roster& roster, int seat, const protocol::JobTerms&) {
+void FakeCrew::open(const protocol::Roster& roster, int seat, const protocol::JobTerms& job) {
   epoch_ = EpochState{roster, seat, roster.tiles_of(seat)};
+  epoch_->changes = job.changes;
   last_epoch_ = roster.epoch;
   workshop_.seats[{roster.epoch, seat}] = this;
 }
@@ -67,7 +68,7 @@ void FakeCrew::load(const CheckpointId& from, const std::vector<protocol::CopySo
     const auto take = [&](const Image& image, TileRun tiles) {
       found = true;
       own.values.back() = image.values[tile - tiles.begin];
-      if (tile == 0) own.lines = image.lines, own.input = image.input;
+      if (tile == 0) own.lines = image.lines, own.input = image.input, own.tuned = image.tuned;
     };
     for (const protocol::CopySource& source : sources) {
       if (found || !source.tiles.contains(tile)) continue;
@@ -273,15 +274,29 @@ std::vector<FakeCrew*> FakeCrew::ready_crews() const {
   return crews;
 }
 
+void FakeCrew::make_due_changes() {
+  const job::Place now{iteration(), Program::line_number(iteration()) + 1};
+  std::vector<std::int64_t>& tuned = epoch_->image.tuned;
+  for (std::size_t& next = epoch_->changes_made; next < epoch_->changes.size(); ++next) {
+    job::Change& change = epoch_->changes[next];
+    if (!change.place.is_reached_at(now)) return;
+    if (next == tuned.size()) tuned.push_back(iteration());
+    change.applied = tuned[next];
+    member_->printed({.changes = epoch_->changes});
+  }
+}
+
 void FakeCrew::drive() {
   std::vector<FakeCrew*> crews = ready_crews();
   if (crews.empty()) return soon(40ms, [this] { drive(); });
+  make_due_changes();
   std::vector<std::uint64_t> values;
   for (FakeCrew* crew : crews) {
     std::ranges::copy(crew->epoch_->image.values, std::back_inserter(values));
   }
   std::string total = std::to_string(Program::step(values));
   if (iteration() == workshop_.program.iterations) {
+    workshop_.tuned = epoch_->image.tuned;
     return soon(workshop_.clock.about(100ms),
                 [this, total] { member_->finished({.outputs = {total}}); });
   }

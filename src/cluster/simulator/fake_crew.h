@@ -30,6 +30,7 @@ struct Workshop {
   std::set<int> crowded;       // Hosts on which other programs take half of the processors.
   /// The hash of the job's input as it is now, or 0 if it has none. Its lines then end in "@HASH".
   std::uint64_t input = 0;
+  std::vector<std::int64_t> tuned;  // As in the image with which the job has finished.
   /// How many tiles each epoch has loaded, and the crews that wait for the rest.
   std::map<Epoch, std::pair<int, std::vector<FakeCrew*>>> loaded;
 };
@@ -83,6 +84,8 @@ class FakeCrew final : public protocol::Crew {
     protocol::PaceMeter meter;
     protocol::Pace pace;
     DiskContents::Copies removed;  // Open, but no longer on the disk.
+    job::Changes changes;
+    std::size_t changes_made = 0;
     bool started = false, loaded = false, running = false;
   };
 
@@ -101,6 +104,8 @@ class FakeCrew final : public protocol::Crew {
   void ship(const Image& image);
   void store(TileRun tiles, const Image& image);
   void print(std::int64_t number, const std::string& line);
+  /// They do not alter the values. Only where they fall is noted.
+  void make_due_changes();
   /// The crew of tile 0 drives the iterations of all.
   void drive();
   std::vector<FakeCrew*> ready_crews() const;

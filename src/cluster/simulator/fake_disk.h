@@ -15,7 +15,8 @@ struct Image {
   std::vector<std::uint64_t> values;
   std::map<std::int64_t, std::string> lines;  // Not yet logged. Only in the share of tile 0.
   bool intact = true;
-  std::uint64_t input = 0;  // The hash of what the job has read. Likewise.
+  std::uint64_t input = 0;          // The hash of what the job has read. Likewise.
+  std::vector<std::int64_t> tuned;  // The iteration after which each change was made. Likewise.
 };
 
 /// All that survives a node. It may be copied, to be put back later as an old disk.
