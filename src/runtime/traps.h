@@ -41,7 +41,8 @@ class Traps {
  public:
   Traps(collectives::Team& team, const plan::Plan& plan) : team_(team), plan_(plan) {}
 
-  /// The test says whether a sweep's indices may not be the program's own.
+  /// The test says whether a sweep's indices may not be the program's own. Until there is one, as
+  /// when a checkpoint is opened for export, none is shown.
   void hide_indices_if(std::function<bool()> test) { hides_indices_ = std::move(test); }
   bool hides_indices() const { return hides_indices_(); }
 
@@ -78,7 +79,7 @@ class Traps {
 
   collectives::Team& team_;
   const plan::Plan& plan_;
-  std::function<bool()> hides_indices_ = [] { return false; };
+  std::function<bool()> hides_indices_ = [] { return true; };
   Trap first_;
   bool suspected_ = false;
   std::int64_t any_here_ = 0, any_anywhere_ = 0;
