@@ -18,6 +18,7 @@ directory or the command line, and their checkers excused what the manual admitt
 | A save was not two sound copies on two disks | `cluster/checkpoint/medium`, `cluster/checkpoint/store` | [archive on local disks is called complete](archive_on_local_disks_is_called_complete.md), [cleaned copy is lost with its epoch](cleaned_copy_is_lost_with_its_epoch.md), [copied archive passes for shared](copied_archive_passes_for_shared.md), [copied scratch deletes the originals stripes](copied_scratch_deletes_the_originals_stripes.md), [leaving a disk out damages the checkpoint](leaving_a_disk_out_damages_the_checkpoint.md), [memory under an overlay passes for a disk](memory_under_an_overlay_passes_for_a_disk.md), [nan makes a checkpoint unreadable elsewhere](nan_makes_a_checkpoint_unreadable_elsewhere.md), [scratch on a file server counts twice](scratch_on_a_file_server_counts_twice.md), [shared scratch holds one copy](shared_scratch_holds_one_copy.md), [verify calls a ruined copy undamaged](verify_calls_a_ruined_copy_undamaged.md) |
 | One machine's trouble, or the archive's, cost the job | `cluster/protocol`, `examples/slurm` | [changing coordinators outlast the pause limit](changing_coordinators_outlast_the_pause_limit.md), [coordinator with a wrong mtu drops healthy machines](coordinator_with_a_wrong_mtu_drops_healthy_machines.md), [emptied archive is never used again](emptied_archive_is_never_used_again.md), [firewalled machine pauses the job](firewalled_machine_pauses_the_job.md), [hung archive holds a resume for ever](hung_archive_holds_a_resume_for_ever.md), [hung archive stops the job for good](hung_archive_stops_the_job_for_good.md), [hung disk under an output is never noticed](hung_disk_under_an_output_is_never_noticed.md), [later input missing on one machine ends the job](later_input_missing_on_one_machine_ends_the_job.md), [machine that drops incoming packets is never named](machine_that_drops_incoming_packets_is_never_named.md), [node dies of its last message](node_dies_of_its_last_message.md), [one bad disk prevents every resume](one_bad_disk_prevents_every_resume.md), [one machine that kills workers ends the job](one_machine_that_kills_workers_ends_the_job.md), [one machine without the input pauses the job](one_machine_without_the_input_pauses_the_job.md), [read only disk is called a mistake](read_only_disk_is_called_a_mistake.md), [recoveries put off the archive](recoveries_put_off_the_archive.md), [returning machines cost a retry](returning_machines_cost_a_retry.md), [sbatch overrides job and archive](sbatch_overrides_job_and_archive.md), [sbatch repeats consent](sbatch_repeats_consent.md), [sbatch requeues an unsaved job for ever](sbatch_requeues_an_unsaved_job_for_ever.md), [second warning ends sbatch in mid save](second_warning_ends_sbatch_in_mid_save.md), [small spare ends the job as a mistake](small_spare_ends_the_job_as_a_mistake.md), [status hangs nodes whose directory hangs](status_hangs_nodes_whose_directory_hangs.md) |
 | A loop was not counted | `compiler/lower/statements` | [loop of reads and writes is never saved](loop_of_reads_and_writes_is_never_saved.md), [recurrence in one pass is never saved](recurrence_in_one_pass_is_never_saved.md), [trip left by return is no iteration](trip_left_by_return_is_no_iteration.md), [finished members are run again](finished_members_are_run_again.md) |
+| Two features were never tried together | `base/files/lists`, `runtime/executor`, `tools/cli/export_command` | [change after a last each is not made](change_after_a_last_each_is_not_made.md), [export replaces a result](export_replaces_a_result.md), [lists change under a loop](lists_change_under_a_loop.md) |
 
 ## Files and callers
 **Why the old tests missed them.** The tests read back what Tessel or NumPy had just written, in a new directory. They had no older file to ruin, no second
