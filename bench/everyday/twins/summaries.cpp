@@ -52,6 +52,19 @@ Numbers b_values() {
   return {total};
 }
 
+/// If this is inlined, GCC 12 leaves its loop scalar for AVX2.
+[[gnu::noipa]] void add_trace(long nt, const float* re, const float* im, double weight,
+                              double* linear, double* along, double* across) {
+#pragma omp simd
+  for (long t = 0; t < nt; ++t) {
+    const double x = re[t], y = im[t];
+    const double scale = weight / (std::sqrt(x * x + y * y) + 1e-12);
+    linear[t] += weight * x;
+    along[t] += x * scale;
+    across[t] += y * scale;
+  }
+}
+
 Numbers phase_stack() {
   const long n = param("n", 2000), steps = param("steps", 500), nt = 3000;
   const Field<float> re(n * nt, [](long k) { return noise(k) - 0.3; });
@@ -63,13 +76,7 @@ Numbers phase_stack() {
     for (long r = 0; r < n; ++r) {
       const double weight = noise(step * n + r);
       weights += weight;
-      for (long t = 0; t < nt; ++t) {
-        const double x = re[r * nt + t], y = im[r * nt + t];
-        const double scale = weight / (std::sqrt(x * x + y * y) + 1e-12);
-        linear[t] += weight * x;
-        along[t] += x * scale;
-        across[t] += y * scale;
-      }
+      add_trace(nt, &re[r * nt], &im[r * nt], weight, linear, along, across);
     }
     total += checksum_of(nt, [&](long t) {
       return linear[t] / weights * (square(along[t]) + square(across[t])) / square(weights);
