@@ -46,6 +46,7 @@ Start with [where the main job stands](the-main-job.md).
 | [Loops that carry a dependence](private-loops.md) | One kernel for the whole nest; fast sweeping goes from 1,300 times its twin to 1.1 to 1.6 |
 | [A loop IR](loop-ir.md) | Passes over instructions, in place of strings |
 | [Straight code](straight-code.md) | Branches removed in the loop IR, interiors without border tests, and equivalent spellings |
+| [Twenty new programs](twenty-new-programs.md) | When first run they took over twice as long as their OpenMP twins; ten causes, ranked |
 | [Pipelines](pipelines.md) | Any number of stages in a sweep, so `grid` takes one pass and one round |
 | [Tables](tables.md) | Code that runs for each element may loop and read arrays |
 | [Reductions in the loop](reductions-in-the-loop.md) | A user's reduction is compiled into the loop that feeds it |
