@@ -4,6 +4,19 @@ Every figure is Tessel's wall time over the rival's, from runs made in turn on a
 median first and the range after. Their load comes and goes, so only such ratios mean anything.
 
 ## Now
+`versus.py --checkpoints` on 32 processes of a Zen 3 EPYC, with 3fed95f2 and 41fc2783 in turn, on seeds 290110 to 290112. Runs had 1,400 iterations (`skew` 3,000, `latency` 8,000), and every answer passed the checker.
+**The host's load was uneven.** The processors waited for it 21, 3 and 16 s in the runs of 41fc2783, and 15, 10 and 7 s in those of 3fed95f2, out of about 3,000. Each wait is for all four shapes together.
+
+| | `grid` | `rays` | `latency` | `skew` |
+|---|---|---|---|---|
+| 3fed95f2, over MPI | 0.89, 0.89, 0.84 | 0.77, 0.83, 0.75 | 0.80, 0.67, 0.72 | 1.15, 0.94, 0.95 |
+| **41fc2783** | 0.76, 0.69, 0.72 | 0.73, 0.76, 0.70 | 0.68, 0.72, 0.77 | **0.75, 0.72, 0.87** |
+| Its seconds over those of 3fed95f2 | 0.89, 0.73, 0.90 | 1.25, 0.80, 0.89 | 1.06, 1.00, 0.99 | 0.63, 0.83, 1.02 |
+
+The worst shape is at 0.75 and the geometric mean at 0.73, where 3fed95f2 has 0.95 and 0.83. **The targets of 0.68 and 0.60 are missed.** The step from 1ec273e9's 0.77 and 0.74 is smaller than the spread of these runs, which were also shorter, so it shows no gain.
+Only `grid` took fewer seconds than 3fed95f2 in every pair, and `latency` has not moved. In the pair where `rays` took 1.25 times as long, MPI took 1.33 times as long too. We did not trace `skew`'s 0.87, which may come from the host or from the seed.
+
+## At 1ec273e9
 `versus.py --checkpoints` on 32 processes of a Zen 3 EPYC, with 3fed95f2 and 1ec273e9 in turn, on seeds 280110 to 280112. Runs had 2,000 iterations (`skew` 4,000, `latency` 8,000), and their answers were checked.
 The processors waited for their host 5 to 20 s in each run of 1ec273e9, and 10 to 35 s in those of 3fed95f2, out of about 3,800.
 
