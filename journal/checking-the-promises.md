@@ -414,3 +414,7 @@ wrong, and at most 50 iterations were lost. Two runs had findings. Both are mend
 although a machine might not yet have the last save's record. In all five failures that were examined, every machine's record was back; in the three with a first look on record, that look had one machine a save behind.
 It now waits, before and after, until every machine has the record of the last announced save, with the same epoch and voters. That passed 108 times of 108 under load, where the old form failed 3 of 42.
 A second reader found that a save under way could then do the mending in the node's place. So the first look must now last a second, and no save beyond the trap is accepted. A save that takes longer than that can still hide a missing repair.
+
+## The reproducers at 4f747071
+Of 264, 253 said `right`, and one more did when it was set up again. Two need a guest kernel that was not there, and six can no longer be set up, and have the replacements above. Two say that they show their bug.
+One is X29. In the other, `unnamed_job_is_deleted_over_a_missing_file`, the job ends with 0 where the script expects it to fail and be resumed. We take it that the input was kept with the checkpoint; nobody has checked that independently.

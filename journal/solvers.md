@@ -44,3 +44,6 @@ Milliseconds an iteration on the yardstick's matrices: 200 iterations with check
 
 **`rays` still reads `A` twice,** and takes nearly twice as long as the main job does. Its rows lie in clusters, so the pair to share a reading is `A v` and the next `A' u`, and the trip ends between them.
 Ending it elsewhere parts the other pair. Both would need [the fused product](fused-normal-product.md) to reach across a loop's end, which is not built.
+
+**What it costs.** Of 2,496 small problems at extreme scales, 11 came out worse than at 3fed95f2, or stopped for another reason. Eight have entries near the largest number, and a right side that hides their greatest singular value,
+so that `|A|` is first underestimated 1e10 times: they stop without claiming an answer. Three in single precision pass their test with a less accurate one.
