@@ -6,6 +6,14 @@ commands. Its checks came from the documents. The code was read later, only to a
 
 ## The latest result
 
+### With teams, tunables and shorter recoveries
+597 `tp` runs had no finding: 430 on `714df8cf` (seeds from 920000), 60 on `14da10d9` (935000), and on `0ec6b0bb` the first 87 to end from 930000 and 20 aimed at teams (932000). None had 1,000 processes.
+They had 3,175 faults, and the disks were verified at 29,624 events. At most 50 iterations were lost.
+
+No campaign changes a tunable, exports, lists a folder or uses a restart point. Those were tried in pairs, by scripts that are not kept. In 140 runs a tunable was changed six times, each just before a kill,
+a stop, a move, an export or nothing, with commands from two builds. Every line and file followed from the logged changes. Plain use, with at most one kill, found what faults did not:
+[lists that changed](bugs/lists_change_under_a_loop.md), [a change that was not made](bugs/change_after_a_last_each_is_not_made.md) and [an export over a result](bugs/export_replaces_a_result.md).
+
 ### With half-kept inputs and private loops
 320 `tp` runs on seeds from 900000, at a load of up to 580: 244 on `af255362`, and 76 on builds just before `714df8cf`, two of those at 1,000 processes. They had 1,331 faults, and the disks were verified at 13,070 events.
 No byte or line was wrong, no save was lost, and at most 50 iterations were. Nine runs were in `fickle` weather, 60 ran `members.tsl` and three `recurring.tsl`. There were also 48 `pc` runs. Runs that were cut short are not counted.
