@@ -48,8 +48,13 @@ A fourth fault showed on the way. If no command heard a change being made, a res
 The runtime writes the variable at an `Iteration`, whose effects say so. No pass needed a change: `defer_updates` and `rotate_loops` already keep copies of what a loop writes.
 Arguments and loops' upper ends are computed again after each `Iteration`. A `let` does not follow, since it is the way to keep a value, as `lsqr` must its damping.
 
+## On one machine
+
+A restart point already takes the log back to itself, so a change simply falls on it. The point's record has the first values and the changes, and is written again before the workers start.
+Without that, a kill before the next point would bring the old value back.
+
 ## Left out
 
-- A job without checkpoints cannot be changed.
+- On one machine a job must be stopped for a change, and cannot go on once it has finished. `tessel status` does not list its changes.
 - If the job's directory is rolled back to before a change had its place, and every node restarts too, the change gets a later place. The checkpoint's values and the `tuned` event stay right, but a run from the start would differ.
 - The simulator's random schedules have no changes. Only its staged tests do.

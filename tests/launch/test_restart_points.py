@@ -239,3 +239,24 @@ def test_a_stop_does_not_wait_for_a_worker_that_hangs_while_another_goes_on(loca
     wait_until(lambda: run.stdout.count("\n") > 2, "some iterations")
     run.signal(signal.SIGTERM)
     assert "starts from the beginning" in run.wait(75).stderr
+
+
+def test_a_tunable_changes_at_the_restart_point_and_keeps_its_value(tessel):
+    job = LocalJob(tessel)
+    job.write("""tunable step = 1, limit = 1000000
+        var u: [0..10] int
+        iterate k in 0..limit { u += step; assert slow(k) + hold(k) == 0 }
+        print limit, max(u)""")
+    job.reach_a_point()
+    job.kill()
+    (job.directory / "hold").touch()  # So this run makes no point of its own.
+    job.start("--set", "step=2").wait_for_event(job.directory / "events", "tuned", lambda event: True)
+    first = job.events("resumed")[0]["iteration"]
+    tessel.kill_all()
+    (job.directory / "hold").unlink()
+    job.reach_a_point(after=first)
+    job.kill()
+    result = job.start("--set", "step=5", "--set", "limit=50000", "-n", 1, "--tiles", 2).wait()
+    second = job.events("resumed")[0]["iteration"]
+    assert 0 < first < second and [event["iteration"] for event in job.events("tuned")] == [first, second]
+    assert result.stdout == f"50000 {first + 2 * (second - first) + 5 * (50000 - second)}\n"

@@ -140,7 +140,8 @@ void require_same_job(const Request& request, Json earlier, Approach approach) {
     if (!earlier.value("checkpoints", false) && earlier.at("parameters").value(name, "") != value)
       throw Refusal(
           fmt::format("`{}` cannot change while this job runs, because a change takes effect at a "
-                      "checkpoint, and the job has none",
+                      "checkpoint, and the job has none. On one machine, stop it first: it then "
+                      "goes on from its restart point",
                       name));
   if (const auto found = changes(earlier, now); !found.empty()) {
     throw Refusal(fmt::format(

@@ -61,6 +61,12 @@ class LocalHost final : public job::Host {
   }
   bool takes_snapshots() const override { return points_ != nullptr; }
   bool saves() const override { return false; }
+  std::span<const job::Change> changes() const override {
+    return points_ ? std::span(points_->changes()) : std::span<const job::Change>();
+  }
+  void applied(std::size_t change, std::int64_t iteration) override {
+    if (rank_ == 0) node::tell(channel_, says::Applied{change, iteration});
+  }
   void running(std::int64_t) override {}
   job::Whereabouts* whereabouts() override { return caller_ ? nullptr : &whereabouts_; }
   job::Caller* caller() override { return caller_; }
@@ -302,8 +308,9 @@ class LocalRun {
     last_line_ = points_->last_line();
   }
 
-  void tell(const protocol::Event& what) {
-    const Json event = to_event(what, job_.tiles);
+  void tell(const protocol::Event& what) { announce(to_event(what, job_.tiles)); }
+
+  void announce(const Json& event) {
     writer_.event(event);
     display_.event(event);
   }
@@ -323,6 +330,10 @@ class LocalRun {
         },
         [&](const says::Read& read) { points_->note_input(read.inputs.at(0)); },
         [&](const says::Stored& stored) { hear_stored(index, stored); },
+        [&](const says::Applied& applied) {
+          announce(tuned_event({.values = points_->changes().at(applied.change).values,
+                                .applied = applied.iteration}));
+        },
         [&](const says::Drafting& drafting) { outputs_.note_folder(drafting.folder); },
         [&](const says::Wrote& wrote) {
           if (writer_.has_lost_directory()) return end({ExitStatus::try_later, kRemoved});

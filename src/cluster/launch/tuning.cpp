@@ -55,13 +55,17 @@ void record_change(const Ledger& ledger, std::size_t number, const job::Change& 
   ledger.book().add(state.run, tuned, Durability::synced, encoding::encode(change.values));
 }
 
-Values new_values(const Request& request, const Ledger& ledger) {
-  if (request.tuned.empty()) return {};
-  Values known = request.job.parameters, values = request.tuned;
-  for (const job::Change& change : changes_in(ledger))
+Values new_values(Values values, const Values& first, const job::Changes& changes) {
+  Values known = first;
+  for (const job::Change& change : changes)
     for (const auto& [name, value] : change.values) known[name] = value;
   std::erase_if(values, [&](const auto& one) { return known[one.first] == one.second; });
   return values;
+}
+
+Values new_values(const Request& request, const Ledger& ledger) {
+  if (request.tuned.empty()) return {};
+  return new_values(request.tuned, request.job.parameters, changes_in(ledger));
 }
 
 void ask_for(const Values& values, const Ledger& ledger) {

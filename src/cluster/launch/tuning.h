@@ -14,6 +14,8 @@ bool has_unapplied_change(const Ledger& ledger);
 /// Adds it, or its next revision, and syncs that.
 void record_change(const Ledger& ledger, std::size_t number, const job::Change& change);
 
+/// Those of `values` that differ from the `first` ones, once the `changes` are made to these.
+Values new_values(Values values, const Values& first, const job::Changes& changes);
 /// Those of the command's tunables that differ from what was last asked for. Expects `settle`.
 Values new_values(const Request& request, const Ledger& ledger);
 /// Does nothing if there are none. The caller holds the directory's door.

@@ -7,6 +7,7 @@
 #include "cluster/checkpoint/gathering.h"
 #include "cluster/launch/identity.h"
 #include "cluster/launch/restart/tiles.h"
+#include "cluster/launch/tuning.h"
 
 namespace tessel::launch {
 namespace {
@@ -36,6 +37,11 @@ void expect_intact(bool is_intact, const std::string& path) {
   if (!is_intact) throw UserError(path + " is damaged");
 }
 
+std::uint64_t terms_but_for_tunables(Request request) {
+  for (const std::string& name : request.tunables) request.job.parameters.erase(name);
+  return fixed_terms_hash(request);
+}
+
 }  // namespace
 
 RestartPoints::RestartPoints(const Request& request, const job::Job& job, LocalOutputs& outputs,
@@ -44,7 +50,7 @@ RestartPoints::RestartPoints(const Request& request, const job::Job& job, LocalO
       job_(job),
       outputs_(outputs),
       display_(display),
-      terms_(fixed_terms_hash(request) + job.pieces),
+      terms_(terms_but_for_tunables(request) + job.pieces),
       period_(request.save_period),
       board_(job.processes) {
   try {
@@ -115,6 +121,18 @@ void RestartPoints::resume() {
     outputs_.note_folder(directory_of(stage.target()));
     link_or_copy(folder(), stage.folder(), name);
   }
+  take_new_values();
+}
+
+/// They are recorded at once, so that they last even if this run makes no point of its own.
+void RestartPoints::take_new_values() {
+  parameters_ = latest_.parameters;
+  changes_ = latest_.changes;
+  const Values values = new_values(job_.parameters, parameters_, changes_);
+  if (values.empty()) return;
+  display_.say("changing to " + describe_values(values));
+  changes_.push_back({.values = values, .is_placed = true, .place = {latest_.id.iteration}});
+  record(latest_);
 }
 
 void RestartPoints::note_input(const job::Input& input) {
@@ -220,6 +238,8 @@ void RestartPoints::record(RestartPoint point) {
   const OwnFolder own = folder();
   own.sync();
   if (latest_.id.iteration == 0) sync_ancestors(own.path());
+  point.parameters = parameters_;
+  point.changes = changes_;
   const std::string bytes = encoding::encode(point);
   own.replace(kRecord, encoding::encode(std::pair(Heading{terms_, hash_text(bytes)}, bytes)));
   latest_ = std::move(point);

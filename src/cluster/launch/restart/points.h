@@ -30,9 +30,12 @@ struct RestartPoint {
   std::int64_t last_line = -1, line_bytes = 0;
   std::uint64_t hash_of_lines = 0;
   job::Inputs inputs;
-  std::map<std::string, Kept> kept;  // By name.
-  std::string published;             // From `files::Publisher::memory`.
-  TESSEL_FIELDS(id, processes, last_line, line_bytes, hash_of_lines, inputs, kept, published)
+  std::map<std::string, Kept> kept;               // By name.
+  std::string published;                          // From `files::Publisher::memory`.
+  std::map<std::string, std::string> parameters;  // With which the job began.
+  job::Changes changes;                           // To its tunables since.
+  TESSEL_FIELDS(id, processes, last_line, line_bytes, hash_of_lines, inputs, kept, published,
+                parameters, changes)
 };
 
 /// The command's side.
@@ -53,6 +56,9 @@ class RestartPoints {
   /// What was printed before the point that this run resumes. It gives that once.
   std::string take_earlier_lines() { return std::exchange(earlier_lines_, {}); }
   std::int64_t last_line() const { return last_line_; }
+
+  /// Those of earlier runs, and then this command's, which falls at the point that it resumes.
+  const job::Changes& changes() const { return changes_; }
 
   void note_line(const node::says::Line& line);
   void note_input(const job::Input& input);
@@ -89,6 +95,7 @@ class RestartPoints {
   /// Returns its lines. Throws a UserError that says why it cannot be used.
   std::string verify(const RestartPoint& point) const;
   void resume();
+  void take_new_values();
   void write_lines();
   void add_files_and_lines(RestartPoint& point);
   void record(RestartPoint point);
@@ -109,6 +116,8 @@ class RestartPoints {
   RestartPoint latest_;
   checkpoint::Epoch epoch_;  // Of the workers' files.
   job::Inputs inputs_;
+  std::map<std::string, std::string> parameters_ = job_.parameters;  // As in `RestartPoint`.
+  job::Changes changes_;
   std::vector<std::string> unwritten_listings_;  // Their names.
   std::string earlier_lines_, unwritten_lines_;
   std::int64_t last_line_ = -1, written_bytes_ = 0;
