@@ -16,4 +16,6 @@ A tiny job on two simulated machines took at best 115 ms when it had to make the
 A command hands over before it parses its words, and reads only two fields of `job.json`, so later builds may change all else.
 A running process goes on using its installation while that is the same file, since another machine may have the installation and no copy.
 
-**Left out.** If the copy cannot be made, the job runs without, and only the logs in `nodes/` say so. A build that is no bundle still needs the system's libraries that it was linked with.
+An upgrade before the copy was whole made the keeper start the new build as its nodes, which found nothing to hand over to. The keeper now waits for the copy first, for up to 20 s. It does not wait for the note, so only a build's first job pays.
+
+**Left out.** A bundle that is replaced before it has been copied is lost, and so is the build on a machine that shares the installation but not the home, if it has run no node yet. If the copy cannot be made, the job runs without, and only the logs in `nodes/` say so. A build that is no bundle still needs the system's libraries that it was linked with.

@@ -21,6 +21,7 @@ using namespace std::chrono_literals;
 
 constexpr char kJobs[] = ".jobs";
 constexpr char kSelf[] = "/proc/self/exe";
+constexpr auto kPatience = 20s;
 
 fs::path builds_path() {
   const auto from = [](const char* variable, const char* rest) {
@@ -55,12 +56,13 @@ class Installation {
   const fs::path& command() const { return command_; }
   bool is_bundle() const { return !libraries_.empty(); }
   const fs::path& libraries() const { return libraries_; }
-  bool is_replaced() const { return stamp_now() != stamp_; }
+  bool is_replaced() const { return stamp_.empty() || stamp_now() != stamp_; }
 
  private:
+  /// Empty if it is gone, as it may be before this process first looks.
   std::string stamp_now() const {
     struct stat status {};
-    ::stat((is_bundle() ? libraries_ / "tessel" : command_).c_str(), &status);
+    if (::stat((is_bundle() ? libraries_ / "tessel" : command_).c_str(), &status) != 0) return "";
     return fmt::format("{} {} {}", status.st_ino, status.st_size, status.st_mtime);
   }
 
@@ -184,20 +186,26 @@ std::string command_for_child() {
 }
 
 BuildHold::BuildHold(std::string job, const std::string& directory) : job_(std::move(job)) {
-  std::packaged_task task([id = id_in(version()), job = job_, directory] {
-    try {
-      keep(builds_path(), id, job, directory);
-    } catch (const std::runtime_error& error) {
-      std::fprintf(stderr, "tessel: this build is not kept, so do not replace it: %s\n",
-                   error.what());
-    }
-  });
+  auto copying = std::make_unique<std::promise<void>>();  // Its end is the signal.
+  copied_ = copying->get_future();
+  std::packaged_task<void()> task(
+      [id = id_in(version()), job = job_, directory, copying = std::move(copying)]() mutable {
+        if (kept_command(version())) copying.reset();  // Nobody need wait for the note's sync.
+        try {
+          keep(builds_path(), id, job, directory);
+        } catch (const std::runtime_error& error) {
+          std::fprintf(stderr, "tessel: this build is not kept, so do not replace it: %s\n",
+                       error.what());
+        }
+        copying.reset();
+      });
   kept_ = task.get_future();
   std::thread(std::move(task)).detach();  // A home directory may hang.
 }
 
+void BuildHold::await_copy() const { copied_.wait_for(kPatience); }
+
 void BuildHold::leave(Job job) {
-  constexpr auto kPatience = 20s;
   if (kept_.wait_for(kPatience) != std::future_status::ready || job == Job::may_resume) return;
   try {
     if (const auto jobs = OwnFolder::find(builds_path() / (id_in(version()) + kJobs)))

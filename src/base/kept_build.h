@@ -28,13 +28,16 @@ class BuildHold {
   /// `directory` is empty if the job has none, or if this machine does not see it.
   BuildHold(std::string job, const std::string& directory);
 
+  /// Returns once the copy is there, or has failed, or has taken too long.
+  void await_copy() const;
+
   /// Gives the copy a while to be finished. Once the job is over, the build may be removed.
   enum class Job { may_resume, is_over };
   void leave(Job job);
 
  private:
   std::string job_;
-  std::future<void> kept_;
+  std::future<void> copied_, kept_;
 };
 
 }  // namespace tessel

@@ -112,6 +112,7 @@ class Keeper {
     if (live && !(live->machines.empty() && live->joining.empty()))
       say("attached to the running job");
     build_.emplace(client_->directory().keys_name(), request_.job_directory);
+    build_->await_copy();  // A node may find another build installed, which must hand it over.
     hears::Start start{writer_.found(), live.has_value()};
     if (launcher != Launcher::slurm)
       for (const NodeCommand& each : node_commands(request_)) start.machines.insert(each.name);
