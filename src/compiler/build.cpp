@@ -419,4 +419,13 @@ job::Executable compile_and_build(const tree::Program& program, Options options,
   return executable;
 }
 
+std::string cached_variable_table(const tree::Program& program, const Options& options) {
+  const KernelCache cache;
+  const std::string name = plan_name(program, options, {}) + ".variables";
+  if (auto cached = cache.read(name)) return std::move(*cached);
+  std::string table = variable_table(program, options);
+  cache.write(name, table);
+  return table;
+}
+
 }  // namespace tessel::compiler

@@ -7,6 +7,7 @@
 #include "compiler/loops/loops.h"
 #include "compiler/lower/lower.h"
 #include "compiler/passes/passes.h"
+#include "compiler/plan/variable_table.h"
 
 namespace tessel::compiler {
 namespace {
@@ -40,6 +41,12 @@ std::string dump_ir(ir::Program program, bool fuse) {
   return text;
 }
 
+Compiled compile_noting(ir::IntactArrays& intact, const tree::Program& checked,
+                        const Options& options) {
+  return compile(lower::lower(checked, options.formats, options.sizes), options.fuse,
+                 [&](std::string_view, const ir::Program& now) { intact.observe(now); });
+}
+
 }  // namespace
 
 Compiled compile(const tree::Program& checked, Options options) {
@@ -48,13 +55,20 @@ Compiled compile(const tree::Program& checked, Options options) {
 
 Exporter build_exporter(const tree::Program& checked, const Options& options) {
   ir::IntactArrays intact;
-  Compiled job = compile(lower::lower(checked, options.formats, options.sizes), options.fuse,
-                         [&](std::string_view, const ir::Program& now) { intact.observe(now); });
+  Compiled job = compile_noting(intact, checked, options);
   Exporter exporter{std::move(job.plan)};
   auto [plan, source] = emit::generate_epilogues(job.program, intact, exporter.epilogues);
   exporter.executable =
       build({std::move(job.program), std::move(plan), std::move(source)}, Processors::this_machine);
   return exporter;
+}
+
+std::string variable_table(const tree::Program& checked, const Options& options) {
+  ir::IntactArrays intact;
+  const Compiled job = compile_noting(intact, checked, options);
+  plan::Epilogues epilogues;
+  const emit::Generated generated = emit::generate_epilogues(job.program, intact, epilogues);
+  return plan::write_variable_table(generated.plan, epilogues);
 }
 
 std::string dump_ir(const tree::Program& checked, Options options) {

@@ -48,6 +48,10 @@ struct Exporter {
 };
 Exporter build_exporter(const tree::Program& program, const Options& options);
 
+/// What a later build needs to read them (plan/variable_table.h).
+std::string variable_table(const tree::Program& program, const Options& options);
+std::string cached_variable_table(const tree::Program& program, const Options& options);
+
 /// `brief` leaves out the compiler's own arrays, the passes inside a sparse query, and the version
 /// of each query that visits the zeros too.
 enum class Detail { brief, all };

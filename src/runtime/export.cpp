@@ -41,6 +41,8 @@ class ExportHost final : public job::Host {
 };
 
 std::string why_not_saved(const SavedVariable& variable) {
+  if (variable.state == State::lagging)
+    return "an update was put off, which only the job's own build can make";
   return variable.state == State::changing
              ? "an `each` or a function that is under way is changing it"
              : "the job can go on without its values, so they are not saved";
@@ -87,9 +89,10 @@ class Exporter {
 
   void catch_up() {
     const plan::Epilogue& epilogue = what_.epilogues.at(step_);
+    if (!epilogue.entry) return;
     for (const plan::ArrayId id : epilogue.needed) read_if_input(worker_.instances.name(id).get());
     std::vector<PendingCall> callers = std::exchange(worker_.stack, {});
-    worker_.progress.next = epilogue.entry;
+    worker_.progress.next = *epilogue.entry;
     Meter meter(worker_, Meter::Clock::now());
     Executor(worker_).run(meter);
     worker_.stack = std::move(callers);

@@ -38,6 +38,7 @@ LoadedKernels::LoadedKernels(const job::Job& job, const plan::Plan& plan)
     : file_(memfd_create("tessel-kernels", MFD_CLOEXEC), "the kernels' memory file"),
       handle_(nullptr, dlclose) {
   if (!file_) throw_errno("cannot make a memory file for the kernels");
+  if (job.executable.kernels.empty()) return;  // It only reads another build's checkpoint.
   file_.write(best_object(job.executable));
   handle_.reset(dlopen(path_of(file_).c_str(), RTLD_NOW | RTLD_LOCAL));
   if (!handle_) throw WorldError(fmt::format("cannot load the program's kernels: {}", dlerror()));

@@ -62,6 +62,7 @@ struct Activation {
   const plan::Epilogue* epilogue = nullptr;
   std::vector<SharedInstance> arrays;
   Bytes frame;
+  std::set<SharedInstance> lagging;
 
   /// Becomes the caller's, as at a Return.
   void leave(const Worker& worker, const plan::Epilogues& epilogues, const PendingCall& caller) {
@@ -74,6 +75,7 @@ struct Activation {
 
   SavedVariable look_up(const plan::Named& named, const std::set<SharedInstance>& spoilt) const {
     if (named.is_changing) return {&named, SavedVariable::State::changing};
+    if (named.lags && !epilogue->entry) return {&named, SavedVariable::State::lagging};
     SavedVariable variable{&named};
     if (named.slot) {
       const auto first = frame.begin() + named.slot->value;
@@ -83,6 +85,7 @@ struct Activation {
       const SharedInstance& instance = arrays[component.array.value];
       if (!instance || !epilogue->intact.contains(component.array) || spoilt.contains(instance))
         return {&named, SavedVariable::State::dead};
+      if (lagging.contains(instance)) return {&named, SavedVariable::State::lagging};
       variable.components.push_back(instance);
     }
     return variable;
@@ -136,6 +139,9 @@ std::vector<SavedVariable> saved_variables(Worker& worker, const plan::Epilogues
   const std::span frame = worker.frame.bytes();
   Activation activation{
       &epilogues.at(iteration), {names.begin(), names.end()}, {frame.begin(), frame.end()}};
+  if (!activation.epilogue->entry)
+    for (const plan::ArrayId id : activation.epilogue->lagging)
+      activation.lagging.insert(names[id.value]);
   std::vector<SavedVariable> variables;
   std::set<std::string> seen;
   std::set<SharedInstance> spoilt;  // A function that has not returned has no use for their values.

@@ -7,7 +7,7 @@
 namespace tessel::runtime {
 
 struct SavedVariable {
-  enum class State { saved, dead, changing };
+  enum class State { saved, dead, changing, lagging };
 
   const plan::Named* named = nullptr;
   State state = State::saved;

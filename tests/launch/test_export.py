@@ -238,7 +238,7 @@ output total, fixed""")
     assert "`each`" in held.tessel("export", "job", "total", status=1).stderr
 
 
-def test_a_job_without_checkpoints_or_of_another_build_says_so(held):
+def test_a_job_without_checkpoints_or_of_another_build_without_its_table_says_so(held):
     tessel = held.tessel
     tessel("run", tessel.write("print 1"), "--job", "local")
     assert "no checkpoints" in tessel("export", "local", status=1).stderr
@@ -246,6 +246,7 @@ def test_a_job_without_checkpoints_or_of_another_build_says_so(held):
     killed_at_the_end(held, "var u: [0..9] int\niterate k in 0..30 { u += 1 }")
     path = held.job / "job.json"
     path.write_text(json.dumps(json.loads(path.read_text()) | {"version": "9.9.9 (build 000000000000)", "commit": "abc"}))
+    (held.job / "job.variables").unlink()
     assert "commit abc" in tessel("export", "job", status=75).stderr
 
 

@@ -7,6 +7,7 @@ import shutil
 import struct
 import subprocess
 
+import numpy as np
 import pytest
 
 from support import ROOT
@@ -126,6 +127,8 @@ def test_a_job_that_an_earlier_build_stored_in_format_1_still_opens(tessel):
     Once the format is released, this archive is never made anew."""
     subprocess.run(["tar", "xJf", ROOT / "tests/launch/format-1.tar.xz", "--no-same-owner"], cwd=tessel.directory, check=True)
     job = tessel.directory / "job"
+    (job / "keys/job.key").write_text("left out")
+    (job / "keys/job.key").chmod(0o600)
     before = everything_in(job)
     status = tessel.status("job")
     assert (status["state"], status["last_lines"]) == ("failed", ["1440"])
@@ -137,6 +140,11 @@ def test_a_job_that_an_earlier_build_stored_in_format_1_still_opens(tessel):
     tessel("report", "job", "--output", "report.html")
     assert "1440" in (tessel.directory / "report.html").read_text()
     commit = json.loads((job / "job.json").read_text())["commit"]
-    for command in ["export", "job"], ["run", "program.tsl", "--simulate-machines", 2, "--job", "job"]:
-        assert f"a build of commit {commit}" in tessel(*command, status=75).stderr
+    assert f"a build of commit {commit}" in tessel("run", "program.tsl", "--simulate-machines", 2, "--job", "job", status=75).stderr
+    assert "an update was put off" in tessel("export", "job", "u", status=1).stderr
+    for processes in 1, 2:
+        tessel("export", "job", "--output", processes, "-n", processes)
+        got, n = {path.stem: np.load(path).tolist() for path in (tessel.directory / str(processes)).iterdir()}, status["saved"]
+        assert got == {"limit": [120], "k": [n - 1], "total": [0.5 + sum(range(n))],
+                       "grid": (n * np.arange(108).reshape(12, 9) / 4).tolist(), "S": np.diag(np.arange(1, 12), 1).tolist()}
     assert everything_in(job) == before

@@ -41,9 +41,10 @@ class Installed:
 
     def upgrade(self):
         newer = self.path.read_bytes().replace(self.id.encode(), NEWER.encode())
-        self.path.unlink()
-        self.path.write_bytes(newer)
-        self.path.chmod(0o700)
+        draft = self.path.with_suffix(".new")
+        draft.write_bytes(newer)
+        draft.chmod(0o700)
+        draft.rename(self.path)
 
 
 @pytest.fixture
@@ -84,6 +85,56 @@ def test_a_machine_that_is_started_again_after_an_upgrade_runs_the_jobs_build(in
     os.killpg(held.tessel.status("job")["machines"][0]["pid"], signal.SIGKILL)
     held.allow()
     assert run.wait().stdout == printed() and held.events("resumed")
+
+
+@pytest.mark.parametrize("upgrade", ["before its first instruction", "as it begins"])
+def test_an_upgrade_may_come_before_the_build_is_copied(installed, held, upgrade):
+    held.allow()
+    with installed.path.open("rb") as old:
+        if upgrade == "as it begins":
+            run = installed.submit()
+            run.signal(signal.SIGSTOP)
+            installed.upgrade()
+            run.signal(signal.SIGCONT)
+        else:
+            installed.upgrade()
+            run = held.tessel.start_other(f"/proc/{os.getpid()}/fd/{old.fileno()}", "run", *held.arguments("--job", "job", *SIMULATED))
+        assert run.wait().stdout == printed()
+    assert installed.kept() == {installed.id} and not held.events("failed")
+
+
+def test_a_newer_build_exports_by_itself_all_that_needs_no_old_kernel(installed, held):
+    held.write("""import solvers
+        region Line = [0..300]
+        var b, x: [Line] f64 border 0
+        var S: sparse [Line, Line] f64
+        var pairs: [Line, 0..2] f32
+        [i in Line] b = sin(f64(i * i))
+        [i in Line, j in 0..2] pairs = f32(i - j)
+        [i in Line, j in Line] S = if i == j then 2.001 else if abs(i - j) == 1 then -1 else 0
+        fn A(v: [Line] f64 border 0) -> [Line] f64 {
+          var y: [Line] f64
+          [i in Line] y = sum[j in Line](S[i, j] * v[j])
+          return y
+        }
+        let outcome = cg(A, b, x, limit = 120, tolerance = 1e-30)
+        assert outcome.converged
+        output x, S, pairs, b""")
+    installed.submit().wait(1)
+    held.wait_until_gone()
+    installed("export", "job", "--output", "own").wait()
+    installed.upgrade()
+    shutil.rmtree(installed.builds)
+    listing = installed("export", "job", "--output", "later").wait().stdout
+    own, later = ({path.stem: path.read_bytes() for path in (held.directory / name).iterdir()} for name in ("own", "later"))
+    lagging = {line.split()[0] for line in listing.splitlines() if "put off" in line}
+    assert lagging and {"S", "pairs", "b"} <= later.keys()
+    assert later == {name: own[name] for name in own.keys() - lagging}
+    assert "own build" in installed("export", "job", min(lagging), "--output", "later").wait(1).stderr
+
+    table = held.job / "job.variables"
+    table.write_text(table.read_text().replace('"f32"', '"i32"'))
+    assert "is missing or damaged" in installed("export", "job").wait(75).stderr
 
 
 def test_a_job_whose_build_cannot_be_kept_runs_and_is_refused_by_another(installed, held):

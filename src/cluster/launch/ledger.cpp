@@ -163,6 +163,9 @@ void Ledger::keep_sources(const Request& request) const {
   }
   for (const std::string& name : stale) sources.remove(name);
   folder_->replace("program.tsl", request.sources.front().text, Durability::cached);
+  if (const std::string& table = request.variable_table;
+      !table.empty() && folder_->read(kVariables) != table)
+    folder_->replace(kVariables, table);
 }
 
 std::vector<SourceFile> Ledger::kept_sources(const Json& description) const {

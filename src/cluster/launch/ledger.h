@@ -4,6 +4,7 @@
 //   keys/version   the build of Tessel that every node must be
 //   program.tsl    a copy of the program, for the report
 //   program.sources/   the same, and each file that it imports
+//   job.variables      what its checkpoints hold (compiler/plan/variable_table.h)
 //   printed, log   every printed line, once; see log_file.h
 //   log.length     how many of its lines, and bytes, are synced
 //   events.jsonl   the events of all runs
@@ -68,6 +69,7 @@ bool is_named(const OwnFolder& folder, const char* name, const FileDescriptor& f
 
 class Ledger {
  public:
+  static constexpr char kVariables[] = "job.variables";
   static constexpr char kPrinted[] = "printed", kLog[] = "log", kLogLength[] = "log.length",
                         kEvents[] = "events.jsonl", kPublished[] = "published";
 

@@ -47,6 +47,7 @@ struct Request {
   std::string program;
   std::vector<SourceFile> sources;   // It, and then what it imports, but for the library.
   std::vector<std::string> command;  // The words after `tessel`.
+  std::string variable_table;        // If it saves.
   std::set<std::string> tunables;    // Those that the program declares.
   /// What the command sets them to. `settle` gives `job.parameters` those that the job began with.
   std::map<std::string, std::string> tuned;

@@ -250,11 +250,12 @@ SavedCopies read_last_save(const Ledger& ledger, const CopySearch& search) {
   const auto deadline = net::Clock::now() + 5min;
   const node::JobDirectory directory(ledger.folder());
   const protocol::Witness witnessed = directory.book().state().last_save();
-  Poll nodes(directory);
+  std::optional<Poll> nodes;  // Only asking them needs the job's key.
+  if (!directory.addresses(1).empty()) nodes.emplace(directory);
   Failures failures;
   std::int64_t wanted = 0, seen_in_vain = -1;
   for (int tries = 0; tries < kLeastTries || net::Clock::now() < deadline; ++tries) {
-    const std::vector<Source> remote = nodes.ask();
+    const std::vector<Source> remote = nodes ? nodes->ask() : std::vector<Source>();
     std::vector<Source> sources = sources_here(search, directory.job_name());
     sources.insert(sources.end(), remote.begin(), remote.end());
     const std::int64_t saved = last_saved(sources, witnessed);

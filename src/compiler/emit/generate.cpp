@@ -102,6 +102,10 @@ class PlanWriter {
       const Effects effects = writer_.effects.of(statement);
       epilogue.needed.insert(effects.arrays.read.begin(), effects.arrays.read.end());
       epilogue.needed.insert(effects.arrays.written.begin(), effects.arrays.written.end());
+      epilogue.lagging.insert(effects.arrays.written.begin(), effects.arrays.written.end());
+      for (const VariableId id : effects.variables.written)
+        for (std::size_t i = 0; i < epilogue.variables.size(); ++i)
+          epilogue.variables[i].lags |= program_.scopes[pause.scope][i].variable == id;
       all.merge(effects);
     }
     write(work);

@@ -26,6 +26,7 @@ struct Named {
   std::optional<Slot> slot;
   std::vector<Component> components;
   bool is_changing = false;  // The members of an `each` are at work on it.
+  bool lags = false;         // The epilogue's steps write its slot.
 };
 
 /// What holds at an Iteration step, or at a Call that has not returned.
@@ -36,8 +37,9 @@ struct Epilogue {
   std::set<ArrayId> intact;
   std::vector<ArrayId> shared;  // The names here that may be bound to a caller's arrays.
   /// The steps that make the updates which passes have put off. They end the program.
-  StepId entry;
-  std::set<ArrayId> needed;  // By those steps.
+  std::optional<StepId> entry;  // None in the outline of another build's job.
+  std::set<ArrayId> needed;     // By those steps.
+  std::set<ArrayId> lagging;    // Those that they write.
 };
 using Epilogues = std::map<StepId, Epilogue>;
 

@@ -11,6 +11,7 @@
 #include "cluster/launch/saved_copies.h"
 #include "cluster/node/output_places.h"
 #include "comm/collectives/tiles.h"
+#include "compiler/plan/variable_table.h"
 #include "front/check/check.h"
 #include "runtime/export.h"
 #include "tools/cli/file_checks.h"
@@ -30,10 +31,6 @@ Json description_of(const launch::Ledger& ledger) {
                     " is only a node's copy; give the directory that was named by --job");
   if (!job->value("checkpoints", false))
     throw UserError("the job has no checkpoints, which need two machines or more");
-  if (job->at("version") != version())
-    throw launch::Refusal(
-        fmt::format("the job was begun by Tessel {}, so export it with a build of commit {}",
-                    job->value("version", ""), job->value("commit", "unknown")));
   return *job;
 }
 
@@ -81,6 +78,17 @@ compiler::Exporter compile_as_the_job_did(const tree::Program& program, const Js
   return exporter;
 }
 
+/// For a job whose own build is gone. Without its kernels, no update that was put off can be made.
+compiler::Exporter outline_of(const launch::Ledger& ledger, const Json& job) {
+  const char* const name = launch::Ledger::kVariables;
+  auto outline = plan::read_variable_table(ledger.folder()->read(name).value_or(""));
+  if (!outline)
+    throw launch::Refusal(
+        fmt::format("{} is missing or damaged, so export the job with a build of commit {}",
+                    ledger.folder()->path(name), job.value("commit", "unknown")));
+  return {.executable = {plan::encode(outline->plan)}, .epilogues = std::move(outline->epilogues)};
+}
+
 launch::CopySearch search_for(const ExportOptions& options, const Json& job) {
   launch::CopySearch search{
       .tiles = job.at("tiles"),
@@ -117,14 +125,19 @@ launch::Outcome export_variables(const ExportOptions& options) {
   allow_many_descriptors();
   const launch::CopySearch search = search_for(options, job);
   const launch::SavedCopies saved = launch::read_last_save(ledger, search);
-  compiler::Exporter exporter = compile_as_the_job_did(kept_program(ledger, stored), stored);
+  const bool is_own = stored.at("version") == version();
+  compiler::Exporter exporter = is_own
+                                    ? compile_as_the_job_did(kept_program(ledger, stored), stored)
+                                    : outline_of(ledger, stored);
   what.epilogues = std::move(exporter.epilogues);
 
   constexpr int kUsualProcesses = 8;  // More would only wait for the disk.
   const int processes =
       options.processes > 0 ? options.processes : std::min(kUsualProcesses, usable_cores());
+  // An outline declares none. Their values are in the checkpoint.
+  const auto parameters = is_own ? job.at("parameters").get<Assignments>() : Assignments();
   const launch::Request request{.job = {.executable = std::move(exporter.executable),
-                                        .parameters = job.at("parameters").get<Assignments>(),
+                                        .parameters = parameters,
                                         .input_directory = job.at("input"),
                                         .output_directory = full_path(options.output),
                                         .bindings = job.at("bindings"),

@@ -135,6 +135,7 @@ launch::Outcome compile_and_run(RunOptions& options, const LoadedProgram& progra
   if (!here) request.job.guests = guests_of_files(program.tree, request.job);
   request.job.executable = compiler::compile_and_build(
       program.tree, how, here ? compiler::Processors::this_machine : compiler::Processors::any);
+  if (request.saves()) request.variable_table = compiler::cached_variable_table(program.tree, how);
   return launch::run(request);
 }
 
