@@ -56,7 +56,7 @@ class Installation {
   const fs::path& command() const { return command_; }
   bool is_bundle() const { return !libraries_.empty(); }
   const fs::path& libraries() const { return libraries_; }
-  bool is_replaced() const { return stamp_.empty() || stamp_now() != stamp_; }
+  bool is_replaced() const { return (stamp_.empty() && !is_bundle()) || stamp_now() != stamp_; }
 
  private:
   /// Empty if it is gone, as it may be before this process first looks.

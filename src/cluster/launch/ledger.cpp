@@ -147,6 +147,7 @@ void Ledger::sync() const {
     for (const std::string& name : folder.names()) folder.open(name, O_RDONLY).sync();
     folder.sync();
   }
+  if (folder_->has(kVariables)) folder_->open(kVariables, O_RDONLY).sync();
   book_.sync();
   folder_->sync();
   sync_ancestors(folder_->path());
@@ -165,7 +166,7 @@ void Ledger::keep_sources(const Request& request) const {
   folder_->replace("program.tsl", request.sources.front().text, Durability::cached);
   if (const std::string& table = request.variable_table;
       !table.empty() && folder_->read(kVariables) != table)
-    folder_->replace(kVariables, table);
+    folder_->replace(kVariables, table, Durability::cached);
 }
 
 std::vector<SourceFile> Ledger::kept_sources(const Json& description) const {
