@@ -83,4 +83,4 @@ every subscript out, and the solvers met only well-posed problems.
 | A test raced, or was not built | `tests/` | [copy of addresses races with a draft](copy_of_addresses_races_with_a_draft.md), [fuzzers did not compile](fuzzers_did_not_compile.md), [open files races with a close](open_files_races_with_a_close.md), [verbose tests fail outside the main thread](verbose_tests_fail_outside_the_main_thread.md) |
 
 ## Found while new features were tried
-[A list changes under its loop](lists_change_under_a_loop.md); [a scan was lost in one version](scan_lost_in_one_version.md).
+[A list changes under its loop](lists_change_under_a_loop.md); [a scan was lost in one version](scan_lost_in_one_version.md); [a halo leaves before a masked store](halo_leaves_before_a_masked_store.md).

@@ -1,5 +1,6 @@
 #include "runtime/early_halos.h"
 
+#include "base/kernel/ranges.h"
 #include "base/thresholds.h"
 
 namespace tessel::runtime {
@@ -16,15 +17,19 @@ bool runs_forwards(const dense::Affine& anchor) {
   return anchor.array_rank == anchor.sweep_rank;
 }
 
-/// The last block to store to `box` of an array, if together they store to `written`.
+/// The last of `blocks` that may store to `box`, which holds positions of the anchor's array.
 std::int64_t last_block_for(const dense::Box& box, const dense::Blocks& blocks,
-                            const dense::Box& written, const plan::Offsets& lag) {
+                            const dense::Partition& partition, const plan::Offsets& lag) {
+  const dense::Affine& anchor = partition.anchor();
   const dense::Box& swept = blocks.box();
   dense::Point last{};
   for (int d = 0; d < box.rank; ++d) {
-    // With a stride this lies too far on, which is safe.
-    const std::int64_t steps = std::max<std::int64_t>(0, box.high[d] - 1 - written.low[d]);
-    last[d] = std::min(swept.low[d] + steps + lag[d], swept.high[d] - 1);
+    const __int128 index =
+        kernel::range_index(partition.layout().region().ranges[d], box.high[d] - 1);
+    const __int128 position =
+        anchor.slope[d][d] == 0 ? swept.high[d] : (index - anchor.base[d]) / anchor.slope[d][d];
+    last[d] =
+        std::int64_t(std::clamp<__int128>(position + lag[d], swept.low[d], swept.high[d] - 1));
   }
   return blocks.locate(last).block;
 }
@@ -66,18 +71,19 @@ bool EarlyHalos::is_shifted_next(const Instance* written) const {
 
 bool EarlyHalos::begin(const Binding& binding, std::span<Instance* const> arrays) {
   streams_.clear();
-  if (worker_.team.endpoint().placement().machines() == 1 || sweep_.listed ||
+  if (worker_.team.endpoint().placement().machines() == 1 || sweep_.listed || !sweep_.anchor ||
       binding.region().size() / worker_.team.size() < kLeastElements ||
       !runs_forwards(binding.partition().anchor()))
     return false;
   for (std::uint32_t i = 0; i < sweep_.operands.size(); ++i) {
     if (!sweep_.operands[i].writes || !arrays[i]->format.has_ghosts()) continue;
-    Stream stream{.array = &*arrays[i]->dense, .operand = i};
+    Stream stream{.array = &*arrays[i]->dense};
     bool is_final_in_order = true;
     for (std::uint32_t j = 0; j < sweep_.operands.size(); ++j) {
       if (!sweep_.operands[j].writes || arrays[j] != arrays[i]) continue;
       const plan::Skew& skew = sweep_.stages[sweep_.operands[j].stage].skew;
-      is_final_in_order &= !skew.on_ghosts && !skew.has_seam() && !binding.operand(j).fetches();
+      is_final_in_order &= !skew.on_ghosts && !skew.has_seam() && !binding.operand(j).fetches() &&
+                           sweep_.operands[j].access.subscripts == sweep_.anchor->subscripts;
       for (int d = 0; d < sweep_.rank; ++d) stream.lag[d] = std::max(stream.lag[d], -skew.ahead[d]);
     }
     if (!is_final_in_order) continue;
@@ -95,11 +101,9 @@ bool EarlyHalos::begin(const Binding& binding, std::span<Instance* const> arrays
 
 void EarlyHalos::advance(const Binding& binding, const Binding::Share& share, std::int64_t blocks) {
   for (const Stream& stream : streams_) {
-    const dense::Box& written =
-        binding.operand(stream.operand).written(share.tile - worker_.team.own_tiles().begin);
     stream.halo->send_ahead(*stream.array, [&](TileId tile, const dense::Box& box) {
       if (tile != share.tile) return tile < share.tile;
-      return last_block_for(box, share.blocks, written, stream.lag) < blocks;
+      return last_block_for(box, share.blocks, binding.partition(), stream.lag) < blocks;
     });
   }
   // Sockets hold only so much. This may also combine a scatter's elements, which can fail.

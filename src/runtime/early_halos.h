@@ -24,7 +24,6 @@ class EarlyHalos {
   struct Stream {
     dense::Halo* halo;
     const dense::Array* array;
-    std::uint32_t operand;
     plan::Offsets lag;  // Of the stages that write the array, behind the blocks.
   };
 

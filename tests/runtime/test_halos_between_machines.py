@@ -36,3 +36,19 @@ def test_the_answer_is_that_of_one_machine(tessel, n, processes, machines):
     (near, straight), (far, cut_or_passed_on) = run(), run("--simulate-machines", machines)
     assert far == near
     assert cut_or_passed_on > straight
+
+
+@pytest.mark.parametrize("store", ["[(i, j, l) in Grid where i >= k] a[i - k, j, l]", "[(i, j, l) in grow(Grid, (k, 0, 0)) where i >= 0 and i < 128] a"])
+def test_a_masked_store_may_begin_outside_its_array(tessel, store):
+    program = tessel.write(f"""
+param k = 50
+region Grid = [0..128, 0..200, 0..200]
+var a, b: dense [Grid] f64 border 0
+iterate t in 0..2 {{
+  {store} = t + i + j + l
+  [Grid] b += a@(0,1,0) + a@(0,-1,0) + a@(1,0,0) + a@(0,0,1)
+  print sum(b)
+}}
+""")
+    words = ["run", program, "-n", 2, "--checkpoint", "off"]
+    assert tessel(*words, "--simulate-machines", 2).stdout == tessel(*words).stdout
