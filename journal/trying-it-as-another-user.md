@@ -17,7 +17,7 @@ Tessel ran as one unprivileged user, and another made the traps. The fifteen fir
 | [Damage](bugs/garbled_message_changes_the_answer.md) | 60 jobs, each with a flipped bit at a random place in what its processes received by TCP, often in a header | 60 right answers |
 | [Idle connections](bugs/idle_connections_kill_a_node.md) | 500 to each of a job's eight ports, with parts of a greeting, under `ulimit -n 256` | The job went on saving, and no worker failed |
 
-Of the [Security section](../docs/operating.md#security), two sentences were untrue and now hold: that an HDF5 input leads only to what its author could read, and that a job's directory
+Of the [Security section](../docs/security.md), two sentences were untrue and now hold: that an HDF5 input leads only to what its author could read, and that a job's directory
 is not reached through another user's link. Not tried again: RDMA, and [free paths on a machine](bugs/stranger_fills_a_free_path_on_a_machine.md) beyond their test.
 The process that parses HDF5 keeps the user's rights, so a flaw in that library itself is not contained.
 

@@ -28,7 +28,8 @@ def type_in(tessel, listing):
         assert shown == "..." or any(re.fullmatch(pattern, line) for line in lines), f"expected {shown!r} in:\n{found}"
 
 
-@pytest.mark.parametrize("guide", ["../README", "tutorial", "coming-from", "files", "python", "calling", "calling-out", "exporting", "steering"])
+@pytest.mark.parametrize("guide", ["../README", "tutorial", "coming-from", "files", "formats", "operating", "python", "calling",
+                                   "calling-out", "exporting", "steering"])
 def test_the_examples_do_what_the_guide_says(tessel, guide):
     (tessel.directory / "bin").mkdir()
     (tessel.directory / "bin/tessel").symlink_to(TESSEL)
@@ -63,8 +64,15 @@ def test_each_line_of_the_numpy_table_means_the_same_in_both(tessel):
             np.testing.assert_allclose(np.load(tessel.directory / f"out/{name}.npy"), expected[name], err_msg=tessel_way)
 
 
+def anchors_of(page):
+    headings = re.findall(r"^#+ (.*)", re.sub(r"```.*?```", "", page.read_text(), flags=re.DOTALL), re.MULTILINE)
+    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
 def test_links_between_documents_lead_somewhere():
-    for page in [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md")]:
+    for page in [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), ROOT / "journal/README.md"]:
         prose = re.sub(r"```.*?```|`[^`]*`", "", page.read_text(), flags=re.DOTALL)
-        for target in re.findall(r"\]\(([\w./-]+\.\w+)(?:#[\w-]*)?\)", prose):
-            assert (page.parent / target).exists(), f"{page.name} links to {target}"
+        for file, anchor in re.findall(r"\]\(([\w./-]+\.\w+)?(?:#([\w-]*))?\)", prose):
+            target = page.parent / file if file else page
+            assert target.exists(), f"{page.name} links to {file}"
+            assert not anchor or anchor in anchors_of(target), f"{page.name} links to {file}#{anchor}"

@@ -1,4 +1,4 @@
-// Tables of text: CSV and its kin, and columns between spaces. docs/files.md has the rules.
+// Tables of text: CSV and its kin, and columns between spaces. docs/formats.md has the rules.
 //
 // Nothing says where a row is, so each reader counts all the lines, but parses only its own rows.
 #pragma once
