@@ -77,3 +77,10 @@ def test_a_write_to_it_is_refused_before_the_work(tessel, tmp_path, rest):
         file.createVariable("v", "f8", ["n"])[:] = 1
     result = tessel("run", tessel.write('input v: [0..4] f64 from "a.nc"\n' + rest), status=1)
     assert "nccopy" in result.stderr and result.stdout == ""
+
+
+def test_a_name_that_was_shortened_in_place(tmp_path):
+    path = save(tmp_path / "a.nc", FORMATS[0], ["f4", "f8"], False)
+    path.write_bytes(path.read_bytes().replace(b"\2f8\0\0", b"\3f8\0\0"))
+    with netCDF4.Dataset(path) as file:
+        assert_reads_as(f"{path}:f8", file["f8"][:].filled(np.nan))

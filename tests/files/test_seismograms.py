@@ -62,6 +62,22 @@ def test_channels_are_rows_in_the_order_of_their_names(tmp_path):
     assert "expected a channel HHZ" in refusal(f"{path}:HHZ", [None])
 
 
+def test_a_full_volume_gives_its_samples(tmp_path):
+    volume, station, times = (text.ljust(512) for text in (b"000001V 011  21  1ANMO      2010  18 2.409~~~~~", b"000002S 050" + b"x" * 400, b"000009T 070"))
+    path, data = tmp_path / "request.seed", miniseed(tmp_path, COUNTS)
+    path.write_bytes(volume + station + data[:1024] + times + data[1024:])
+    assert_reads_as(path, COUNTS)
+    path.write_bytes(volume + station + b"?" + data[1:])
+    assert "record at byte 1024" in refusal(path, [None])
+
+
+def test_old_records_do_not_state_their_length(tmp_path):
+    records = np.frombuffer(miniseed(tmp_path, COUNTS, "-e", "10", "-b", "1"), "u1").reshape(-1, 512).copy()
+    records[:, [39, 46, 47]] = 0  # The number of blockettes, and where the first is.
+    records.tofile(tmp_path / "a.mseed")
+    assert_reads_as(tmp_path / "a.mseed", COUNTS)
+
+
 def test_damage_is_refused(tmp_path):
     whole = miniseed(tmp_path, COUNTS)
     for name, contents, said in [("a.mseed", whole[:-1], "truncated"), ("a.mseed", whole[:700] + bytes([whole[700] ^ 1]) + whole[701:], "record at byte 512"),

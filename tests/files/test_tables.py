@@ -102,6 +102,21 @@ def test_a_row_of_missing_numbers_is_not_dropped(tmp_path, separator):
     assert read(path, [2, 3], "int").tolist() == [[1, 2, 3], [4, 5, 6]]
 
 
+@pytest.mark.parametrize("separator", ",;\t")
+def test_a_spreadsheets_title_and_last_separators_add_no_numbers(tmp_path, separator):
+    for text in "1,2,\r\n4,5, \r\n", "Speeds,\n,\n1,2\n4,5\n":
+        assert read(saved(tmp_path, text.replace(",", separator)), [None, None]).tolist() == [[1, 2], [4, 5]]
+    assert_reads_as(saved(tmp_path, "1,2,\n4,5,6\n".replace(",", separator)), np.array([[1, 2, np.nan], [4, 5, 6]]))
+
+
+def test_the_labels_of_a_data_frame_are_not_taken_for_numbers(tmp_path):
+    assert "index=False" in refusal(saved(tmp_path, ",0,1\n0,1.5,2.5\n1,3.5,4.5\n"), [None, None])
+
+
+def test_a_tuple_needs_a_column_for_each_field(tmp_path):
+    assert "expected 2 numbers in a row, but found 3" in refusal(saved(tmp_path, "1,2,3\n"), [1], {"#0": "int", "#1": "f64"})
+
+
 def test_joined_files_must_have_their_columns_in_one_order(tmp_path):
     assert "line 3" in refusal(saved(tmp_path, "# event time\n1 2\n# time event\n4 3\n"), [2], PICK)
 

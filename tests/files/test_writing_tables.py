@@ -35,3 +35,16 @@ def test_records_get_a_header_and_are_read_back(tessel):
 def test_what_has_no_rows_and_columns_is_refused(tmp_path, shape, element, said):
     np.save(tmp_path / "a.npy", np.ones(shape))
     assert said in refusal(tmp_path / "a.npy", shape, element, target=tmp_path / "a.csv")
+
+
+@pytest.mark.parametrize("element, value", [("(int, f64, bool)", "(2^62 + i, i / 8, i > 0)"), ("(f64, f64)", "(i, 0.1)"),
+                                            ("f64[2, 2]", "[[0.5, 1], [2.0, f64(i)]]"), ("(int, (a: f64, b: int))", "(i, (0.1, 7))"),
+                                            ("(a: f64, b: int)[2]", "[(a = 0.5, b = i), (a = 1.5, b = 7)]")])
+def test_elements_without_names_are_read_back(tessel, element, value):
+    assert tessel("run", "--interpret", tessel.write(f"""
+        var first: [0..3] {element}
+        [i in 0..3] first = {value}
+        write first to "again.csv"
+        input again: [0..?] {element}
+        print size(again), "{{again[2]}}" == "{{first[2]}}"
+        """)).stdout == "3 true\n"

@@ -104,8 +104,32 @@ bool is_padding(std::string_view block) {
          block.size() == MINRECLEN;
 }
 
+/// A full SEED volume also has records of text, about itself, its stations and its times.
+bool is_control_record(std::string_view record) {
+  return record.size() >= MINRECLEN && record.find_first_not_of("0123456789") == 6 &&
+         std::string_view("VAST").find(record[6]) != std::string_view::npos &&
+         (record[7] == ' ' || record[7] == '*');
+}
+
+/// The length of a full SEED volume's records, or 0 if it is none. The first record has blockettes,
+/// each with its type and length in 3 and 4 digits. That of type 5, 8 or 10 gives a power of two.
+std::size_t volume_record_bytes(std::string_view head) {
+  if (!is_control_record(head) || head[6] != 'V') return 0;
+  const auto number = [&](std::size_t at, std::size_t digits) {
+    std::int64_t value = 0;
+    return Scanner{head.substr(at, digits)}.take_number(value) ? value : 0;
+  };
+  for (std::size_t at = 8; at + 13 <= head.size() && number(at + 3, 4) > 0;
+       at += number(at + 3, 4)) {
+    const std::int64_t type = number(at, 3), power = number(at + 11, 2);
+    if ((type == 5 || type == 8 || type == 10) && power >= 7 && power <= 20) return 1 << power;
+  }
+  return 0;
+}
+
 Channels read_channels(const FileDescriptor& file, const Options& options) {
   TESSEL_LOAD(TESSEL_MSEED_SONAME, ms_loginit);
+  TESSEL_LOAD(TESSEL_MSEED_SONAME, ms_detect);
   TESSEL_LOAD(TESSEL_MSEED_SONAME, msr_parse);
   const auto note = [](char* text) { complaints() += text; };
   ms_loginit(note, "", note, "");
@@ -117,12 +141,22 @@ Channels read_channels(const FileDescriptor& file, const Options& options) {
   Channels channels;
   std::string other;
   MSRecord* record = nullptr;
+  const std::size_t control_bytes = volume_record_bytes(bytes);
   for (std::size_t at = 0, length = 0; at < bytes.size(); at += length) {
     length = MINRECLEN;
     if (is_padding(std::string_view(bytes).substr(at, length))) continue;
+    length = control_bytes;
+    if (at + length <= bytes.size() &&
+        is_control_record(std::string_view(bytes).substr(at, length)))
+      continue;
     complaints().clear();
     const int rest = int(std::min<std::size_t>(bytes.size() - at, MAXRECLEN));
-    if (rest < 64 || msr_parse(&bytes[at], rest, &record, 0, /*dataflag=*/1, 0) != 0 ||
+    // A record that does not state its length ends at the next. The last is like the one before.
+    const int known =
+        record && record->reclen == rest && !record->Blkt1000 && ms_detect(&bytes[at], rest) == 0
+            ? rest
+            : 0;
+    if (rest < 64 || msr_parse(&bytes[at], rest, &record, known, /*dataflag=*/1, 0) != 0 ||
         complaints().find("integrity") != std::string::npos ||
         record->numsamples != record->samplecnt)
       throw Malformed(fmt::format(
@@ -236,8 +270,9 @@ Decoded headers_of(const Grid& grid, std::size_t channels) {
 
 bool starts_as_miniseed(std::string_view head) {
   // A day of the year has a first byte of 0 or 1, in one order or the other, as no text has.
-  return head.starts_with("MS\3") || (head.size() >= MINRECLEN && MS_ISVALIDHEADER(head.data()) &&
-                                      std::min<unsigned char>(head[22], head[23]) <= 1);
+  return head.starts_with("MS\3") || volume_record_bytes(head) > 0 ||
+         (head.size() >= MINRECLEN && MS_ISVALIDHEADER(head.data()) &&
+          std::min<unsigned char>(head[22], head[23]) <= 1);
 }
 
 std::vector<Decoded> decode_miniseed(const FileDescriptor& file, const Location& location) {

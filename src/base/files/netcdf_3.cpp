@@ -95,7 +95,11 @@ class Header {
   void take_list(std::int64_t tag, const std::function<void(const std::string& name)>& take_item) {
     const std::int64_t found = take_number(4), count = take_number(count_bytes_);
     if (found != tag && (found != 0 || count != 0)) damaged("a list");
-    for (std::int64_t i = 0; i < count; ++i) take_item(take(take_number(count_bytes_)));
+    // Older libraries pad a name with zeros when they shorten it.
+    for (std::int64_t i = 0; i < count; ++i) {
+      const std::string name = take(take_number(count_bytes_));
+      take_item(name.substr(0, name.find('\0')));
+    }
   }
 
   std::map<std::string, NetcdfAttribute> take_attributes() {

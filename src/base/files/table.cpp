@@ -36,11 +36,13 @@ class Cursor {
       : reader_(contents, place.offset), lines_(place.lines), skipped_(std::move(skipped)) {}
 
   Place place() const { return {reader_.offset(), lines_}; }
+  Place before_last_line() const { return {reader_.offset() - last_bytes_, lines_ - 1}; }
 
   /// The next that is not blank, without its ending. Valid until the next call.
   std::optional<std::string_view> next_line() {
     for (std::string_view line; !(line = reader_.next()).empty();) {
       ++lines_;
+      last_bytes_ = std::ssize(line);
       line = without_byte_order_mark(line);
       if (!is_blank(line)) return line.substr(0, line.find_last_not_of("\r\n") + 1);
       if (skipped_) skipped_(line, lines_);
@@ -76,7 +78,7 @@ class Cursor {
   }
 
   LineReader reader_;
-  std::int64_t lines_;
+  std::int64_t lines_, last_bytes_ = 0;
   Skipped skipped_;
   std::string joined_;
   Cells cells_;
@@ -131,34 +133,81 @@ std::string separators_in(std::string_view line) {
   return found;
 }
 
+/// Whether an element is one number, or a row of numbers of one type.
+bool is_uniform(const Type& type) {
+  return std::ranges::all_of(type.fields, [&](const Type& field) {
+    return field.fields.empty() && field == type.fields[0];
+  });
+}
+
+/// How `value_in` gives its numbers.
+Element parsed(const Element& wanted) {
+  Element element;
+  for (const Element::Field& field : wanted.fields) {
+    const bool is_integer =
+        field.number.kind == Kind::integer || field.number.kind == Kind::boolean;
+    element.add(field.name, Element::of({is_integer ? Kind::integer : Kind::real, 8}),
+                element.bytes);
+    element.bytes += 8;
+  }
+  return element;
+}
+
+/// `,0,1,2` is what pandas writes above an index and columns that have no names.
+bool counts_columns(const Cells& cells) {
+  for (std::size_t i = 1; i < cells.size(); ++i)
+    if (cells[i] != std::to_string(i - 1)) return false;
+  return cells.size() > 1 && cells[0].empty();
+}
+
 class Table : public BufferedSource {
  public:
   Table(std::unique_ptr<ByteSource> contents, const std::string& choices, const Type& wanted)
       : contents_(std::move(contents)) {
     expect_narrow_text();
     const std::string chosen = obey(choices);
-    Type item = wanted;
-    while (item.field_names.empty() && !item.fields.empty()) item = Type(item.fields[0]);
-    const bool is_record = !item.field_names.empty();
+    const bool is_record = !wanted.field_names.empty();
     if (is_record && !chosen.empty())
       throw Malformed(
           "a record takes its columns by its fields' names, so name none after the colon");
-    for (const Element::Field& field : element_of(item).fields)
-      columns_.push_back({is_record ? field.name : chosen, field.number});
-    for (const Column& column : columns_) {
-      const bool is_integer =
-          column.wanted.kind == Kind::integer || column.wanted.kind == Kind::boolean;
-      element.add(is_record ? column.name : "",
-                  Element::of({is_integer ? Kind::integer : Kind::real, 8}), element.bytes);
-      element.bytes += 8;
+    for (const Element::Field& field : element_of(wanted).fields)
+      columns_.push_back({is_record ? field.name : chosen, field.number, columns_.size()});
+    if (columns_.empty()) throw Malformed("its declared elements hold no numbers");
+    if (is_record) {
+      shape = {count_rows(find_header())};
+      element = parsed(element_of(wanted));
+    } else if (!chosen.empty()) {
+      columns_.resize(1);
+      shape = {count_rows(find_header())};
+      element = parsed(Element::of(columns_[0].wanted));
+    } else if (is_uniform(wanted)) {
+      take_as_matrix();
+    } else {
+      take_by_place(wanted);
     }
-    if (!is_record) element = Element::of(element.fields[0].number);
-    const bool is_matrix = !is_record && chosen.empty();
-    shape = {count_rows(is_matrix ? find_numbers() : find_header())};
-    if (is_matrix) shape.push_back(width_);
   }
 
  private:
+  void take_as_matrix() {
+    is_matrix_ = true;
+    const Place start = find_numbers();
+    while (columns_.size() < width_) columns_.push_back({"", columns_[0].wanted, columns_.size()});
+    shape = {count_rows(start)};
+    shape.push_back(width_);
+    element = parsed(Element::of(columns_[0].wanted));
+  }
+
+  /// Each row is one element, with its numbers in order.
+  void take_by_place(Type item) {
+    shape = {count_rows(find_numbers())};
+    if (width_ != columns_.size())
+      throw Malformed(
+          fmt::format("expected {} numbers in a row, but found {}", columns_.size(), width_));
+    for (; item.kind == Type::Kind::small; item = Type(item.fields[0]))
+      shape.push_back(item.length);
+    element = parsed(element_of(item));
+  }
+
   void expect_narrow_text() {
     std::string head(std::min<std::int64_t>(contents_->size(), 64), '\0');
     contents_->read_at(0, std::as_writable_bytes(std::span(head)));
@@ -254,7 +303,7 @@ class Table : public BufferedSource {
     const auto is_value = [](std::string_view cell) { return is_missing(cell) || is_number(cell); };
     Cursor cursor(*contents_, {});
     std::int64_t stars = 0;  // The line above, if it is a rule or a Fortran number that overflowed.
-    for (Place start; const auto line = cursor.next_line(); start = cursor.place()) {
+    while (const auto line = cursor.next_line()) {
       if (is_comment(*line)) continue;
       bool has_number = is_garbled_number(*line);
       for (const char separator : kSeparators) {
@@ -262,7 +311,12 @@ class Table : public BufferedSource {
         split_cells(*line, separator, cells_);
         has_number |= std::ranges::any_of(cells_, is_number);
         if (cells_.empty() || !std::ranges::all_of(cells_, is_value)) continue;
-        if (separator == '\t' && std::ranges::count(cells_, std::string_view()))
+        if (counts_columns(cells_))
+          throw Malformed(fmt::format(
+              "line {} seems to number the columns, as pandas does. Save the table with "
+              "header=False, index=False; or if it is a row, write nan in its empty cell",
+              cursor.place().lines));
+        if (separator == '\t' && std::count(cells_.begin(), cells_.end() - 1, std::string_view()))
           throw Malformed(
               fmt::format("line {} has a tab that may mark an empty cell or only line up columns. "
                           "Write nan, or remove the tab",
@@ -273,9 +327,7 @@ class Table : public BufferedSource {
               stars));
         separator_ = separator;
         width_ = cells_.size();
-        columns_.resize(width_, Column(columns_[0]));
-        for (std::size_t i = 0; i < width_; ++i) columns_[i].index = i;
-        return start;
+        return cursor.before_last_line();
       }
       if (has_number)
         throw Malformed(
@@ -291,15 +343,19 @@ class Table : public BufferedSource {
     Cursor cursor(*contents_, start, std::bind_front(&Table::expect_harmless, this));
     std::string label;
     std::int64_t last_line = 0;
+    bool all_end_in_separator = header_.empty();  // A header settles the width by itself.
     for (std::int64_t rows = 0;; ++rows) {
       if (rows % kRowsPerPlace == 0) places_.push_back(cursor.place());
       const auto row = cursor.next_row(separator_, header_);
       if (!row) {
         expect_no_total(label, last_line);
+        if (all_end_in_separator) --width_;
         return rows;
       }
       label = row->substr(0, row->find_first_of(",;\t|0123456789"));
       last_line = cursor.place().lines;
+      all_end_in_separator =
+          all_end_in_separator && (*row)[row->find_last_not_of(' ')] == separator_;
       if (separator_ != ',' || row->find('"') != row->npos) note_decimals(*row);
     }
   }
@@ -357,7 +413,7 @@ class Table : public BufferedSource {
   std::span<const std::byte> elements_of(const Box& box) override {
     const std::int64_t first = box.begin[0];
     std::span<const Column> columns = columns_;
-    if (shape.size() == 2) columns = columns.subspan(box.begin[1], box.count[1]);
+    if (is_matrix_) columns = columns.subspan(box.begin[1], box.count[1]);
     if (!cursor_ || first < next_row_ || first - next_row_ > kRowsPerPlace) {
       cursor_.emplace(*contents_, places_[first / kRowsPerPlace]);
       next_row_ = first / kRowsPerPlace * kRowsPerPlace;
@@ -454,6 +510,7 @@ class Table : public BufferedSource {
   std::vector<std::string> names_;  // The header's cells.
   char separator_ = ' ', stated_decimal_ = 0;
   bool has_commas_ = false, has_points_ = false;
+  bool is_matrix_ = false;
   std::size_t width_ = 0;
   std::vector<Place> places_;  // Of every kRowsPerPlace-th row.
 
