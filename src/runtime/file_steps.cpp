@@ -376,6 +376,8 @@ void read_into(Worker& worker, Instance& instance, const files::Location& locati
 }
 
 void start_files(Worker& worker, job::Inputs inputs) {
+  if (worker.member_files)
+    return worker.inputs.start(std::move(inputs), {});  // The job has checked.
   worker.inputs.start(std::move(inputs), worker.kernels.libraries());
 }
 

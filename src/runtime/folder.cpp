@@ -41,16 +41,15 @@ files::Names Folder::as_first_seen(const std::string& pattern) {
   const job::Inputs& known = worker_.inputs.all();
   const std::string name = files::listing_of(directory, pattern).name();
   if (known.contains(name)) return files::names_in(known.at(name));
-  // An earlier rank 0 may have looked since the last save, with another copy of the job's
-  // directory.
-  if (!submitters_) {
-    const bool may_know = worker_.host.saves() && !worker_.job.submitter.addresses.empty();
-    submitters_ = may_know ? worker_.host.lender()->known_listings() : job::Inputs();
-  }
+  // An earlier rank 0 may have had another copy of the job's directory, and so may a later one.
+  files::Lender* const submitter = worker_.host.saves() ? worker_.host.lender() : nullptr;
+  if (!submitters_) submitters_ = submitter ? submitter->known_listings() : job::Inputs();
   const auto heard = submitters_->extract(name);
-  worker_.inputs.adopt(heard ? heard.mapped()
-                             : files::listing_of(directory, pattern, look(pattern)));
-  return files::names_in(known.at(name));
+  const job::Input listing =
+      heard ? heard.mapped() : files::listing_of(directory, pattern, look(pattern));
+  if (submitter && !heard) submitter->note_listing(listing);
+  worker_.inputs.adopt(listing);
+  return files::names_in(listing);
 }
 
 /// A resident job's caller changes the folder between calls, and has each output at once.

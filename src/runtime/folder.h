@@ -10,7 +10,7 @@ struct Worker;
 
 /// A pattern's matches are the inputs that it matched when the job first asked, and the files that
 /// the job has written. The former are a job::Input, so they are saved, and reach the job's
-/// directory before any line that rests on them. Only rank 0's is in use.
+/// directory before the program uses them. Only rank 0's is in use.
 class Folder {
  public:
   explicit Folder(Worker& worker);

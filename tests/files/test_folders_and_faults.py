@@ -46,12 +46,33 @@ def test_a_file_that_arrives_before_a_recovery_is_not_seen(machines, is_shared, 
     machines.submit("--spares", 1)
     machines.join("abc")
     machines.pace.wait_for(iteration)
-    wait_until(lambda: machines.run.stdout, "the line that shows what the job saw")
     np.save(machines.data / "d1/z.npy", np.ones(1))
     if iteration > 0:  # By then the job has asked about it.
         np.save(machines.data / "d1/c.npy", np.ones(1))
     os.killpg(os.getpgid(machines.first()["pid"]), signal.SIGKILL)
     machines.pace.release(iteration)
+    assert machines.finish().stdout == EXPECTED
+
+
+def test_a_recovery_without_the_submitter_waits_for_what_the_job_saw(machines):  # noqa: F811
+    prepare(machines, is_shared=True)
+    machines.pace.hold(0)
+    machines.submit("--spares", 1)
+    machines.join("abc")
+    machines.pace.wait_for(0)
+    wait_until(lambda: machines.run.stdout, "the line that shows what the job saw")
+    first = machines.first()
+    machines.kill_submitter()
+    np.save(machines.data / "d1/z.npy", np.ones(1))
+    os.killpg(os.getpgid(first["pid"]), signal.SIGKILL)
+    machines.pace.release(0)
+
+    def has_recovered():
+        status = machines.tessel.status("job")
+        return status["state"] == "running" and sum(len(one["workers"]) for one in status["machines"] if one["name"] != first["name"]) == 2
+
+    wait_until(lambda: machines.pace.has_reached(119) or has_recovered(), "the recovery")
+    machines.submit("--spares", 1)
     assert machines.finish().stdout == EXPECTED
 
 

@@ -56,8 +56,10 @@ class Lender {
   /// Likewise. Throws a UserError if one that it would not lend is not among those `here`.
   virtual std::vector<std::string> find_matches(const std::string& pattern,
                                                 const std::vector<std::string>& here) = 0;
-  /// What it has heard that the job saw of folders. Nothing if it is away.
+  /// What the job has seen of folders, unless this machine has that in the job's own directory.
   virtual job::Inputs known_listings() = 0;
+  /// Adds to that. When it returns, losing this machine no longer loses the listing.
+  virtual void note_listing(const job::Input& listing) = 0;
   /// Also 0 for a file that it does not lend.
   virtual Stamp stamp_of(const std::string& path) = 0;
   virtual job::Input input_at(const Location& location, Acquaintance acquaintance) = 0;

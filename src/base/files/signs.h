@@ -12,13 +12,14 @@ class Signs {
 
   /// Does nothing if the directory cannot be written.
   void sign(const std::string& directory) const;
-  /// Whether it has the very file that `sign` made, or one above it in the same mount has.
+  /// Whether it has the very file that `sign` made.
+  bool has_sign(const std::string& directory) const;
+  /// Also true if one above it in the same mount has.
   bool is_signed(const std::string& directory) const;
   void unsign(const std::string& directory) const;
 
  private:
   std::string path_in(const std::string& directory) const;
-  bool has_sign(const std::string& directory) const;
 
   std::string job_;
 };

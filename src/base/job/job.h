@@ -55,6 +55,10 @@ struct Input {
   bool is_part_of_file() const {
     return kind == Kind::dataset || kind == Kind::linked_dataset || kind == Kind::members;
   }
+  /// A submitter's system libraries need not be those of the job's machines.
+  bool is_system_library() const {
+    return kind == Kind::library && (path.starts_with("/lib") || path.starts_with("/usr/lib"));
+  }
   std::string name() const {
     if (kind == Kind::library) return called;
     return kind == Kind::file ? path : path + ":" + (dataset.empty() ? array : dataset);

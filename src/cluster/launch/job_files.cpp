@@ -10,15 +10,6 @@
 #include "base/files/paths.h"
 
 namespace tessel::launch {
-namespace {
-
-/// This machine's own system libraries need not be those of the job's machines.
-bool is_system_library(const job::Input& input) {
-  return input.kind == job::Input::Kind::library &&
-         (input.path.starts_with("/lib") || input.path.starts_with("/usr/lib"));
-}
-
-}  // namespace
 
 void require_unchanged_inputs(const Ledger& ledger, bool has_results) {
   const job::Inputs inputs = ledger.inputs().read();
@@ -32,7 +23,7 @@ void require_unchanged_inputs(const Ledger& ledger, bool has_results) {
   };
   try {
     for (const auto& [name, input] : inputs) {
-      if (is_system_library(input) || is_replaced(input.path)) continue;
+      if (input.is_system_library() || is_replaced(input.path)) continue;
       if (input.kind == job::Input::Kind::linked_dataset &&
           std::ranges::any_of(files::linked_files({input.path, input.chosen}), is_replaced))
         continue;

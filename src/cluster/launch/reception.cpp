@@ -72,6 +72,7 @@ Reception::Reception(const Request& request)
   for (const std::string& place : request.output_places) places_.add(place);
   places_.add(request.job.output_directory);
   for (const std::string& place : places_.all({})) signs_.sign(place);
+  signs_.sign(request.job_folder->path());
   files::Temporary::mark_all(name_);  // Whoever takes over must be able to remove its drafts.
   receiver_.emplace(request.job, node::JobDirectory(request.job_folder), host,
                     net::PortRange{ports.front(), ports.front()});
@@ -80,6 +81,7 @@ Reception::Reception(const Request& request)
 void Reception::leave() {
   receiver_.reset();
   if (std::exchange(leaves_signs_, true)) return;
+  signs_.unsign(request_.job_folder->path());
   for (const std::string& place : places_.all({})) signs_.unsign(place);
 }
 
@@ -91,6 +93,7 @@ void Reception::close() {
 
 void remove_signs_and_drafts(const node::JobFolder& folder, const std::string& job,
                              std::set<std::string> places) {
+  files::Signs(job).unsign(folder->path());
   places.merge(node::OutputPlaces(folder).all({}));
   for (const std::string& place : places) {
     files::Signs(job).unsign(place);

@@ -56,6 +56,7 @@ InputFiles::Stamps InputFiles::stamps_of(const std::function<std::string()>& pat
 void InputFiles::start(job::Inputs saved, Libraries libraries) {
   libraries_ = std::move(libraries);
   if (!host_.saves()) {
+    if (team_.endpoint().placement().machines() > 1 || borrowers_.has_lender()) check_libraries();
     if (!host_.lists_inputs() || team_.rank() != 0) return;
     inputs_ = host_.known_inputs();
     std::erase_if(inputs_, [](const auto& entry) { return entry.second.kind != Kind::listing; });
@@ -64,7 +65,6 @@ void InputFiles::start(job::Inputs saved, Libraries libraries) {
         host_.read_input({.kind = Kind::library, .path = path, .called = name, .hash = hash});
     return;
   }
-  using Known = std::pair<job::Inputs, Libraries>;
   const std::string bytes = from_rank_0(team_, [&] {
     job::Inputs known = host_.known_inputs();
     for (const auto& [name, input] : saved) {
@@ -77,10 +77,15 @@ void InputFiles::start(job::Inputs saved, Libraries libraries) {
     }
     known.merge(saved);
     host_.read_inputs(known);
-    return encoding::encode(Known{std::move(known), libraries_});
+    return encoding::encode(known);
   });
-  auto [known, first_libraries] = encoding::decode<Known>(bytes).value();
-  inputs_ = std::move(known);
+  inputs_ = encoding::decode<job::Inputs>(bytes).value();
+  check_libraries();
+}
+
+void InputFiles::check_libraries() {
+  const std::string bytes = from_rank_0(team_, [&] { return encoding::encode(libraries_); });
+  const Libraries first_libraries = encoding::decode<Libraries>(bytes).value();
   for (const auto& [name, path] : first_libraries)
     check({.kind = Kind::library, .path = path, .called = name}, 0);
 }
@@ -224,7 +229,7 @@ void InputFiles::compare(const job::Input& input, const std::string& path, const
 /// What all the machines see may be old, as when the last job's output went to the submitter. An
 /// input that is lent to some machine is compared by `hash_each_copy`.
 bool InputFiles::submitter_has_other_copy(const job::Input& input) {
-  if (input.kind == Kind::library || !borrowers_.has_lender() || borrowers_.speaker() ||
+  if (input.is_system_library() || !borrowers_.has_lender() || borrowers_.speaker() ||
       inputs_.contains(input.name()))
     return false;
   const auto has_one = [&] { return team_.rank() == 0 && host_.lender()->has_other_copy(input); };

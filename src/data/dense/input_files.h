@@ -68,6 +68,7 @@ class InputFiles {
   Stamps stamps_of(const std::function<std::string()>& path);
   job::Input identify(const files::Location& location, const std::string& path);
   files::Acquaintance acquaintance_with(const job::Input& input) const;
+  void check_libraries();
   void check(const job::Input& input, double bytes);
   void compare(const job::Input& input, const std::string& path, const Stamps& stamps,
                Against against = Against::machines);

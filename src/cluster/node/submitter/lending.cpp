@@ -126,21 +126,21 @@ std::uint64_t Borrower::hash_of(const job::Input& input, files::Acquaintance acq
 }
 
 /// The call is kept, since a handshake takes longer than reading a small input.
-std::optional<Answer> Borrower::ask_about_copy(const Heading& question) {
+std::optional<Answer> Borrower::Errand::ask(const Heading& question) {
   constexpr std::chrono::seconds kPatience{10};
   const auto hear = [this](std::unique_ptr<Call>& call) {
     Answer answer = call->answer();
-    if (!answer.is_crowded) call_about_copies_ = std::move(call);
+    if (!answer.is_crowded) kept_call = std::move(call);
     return answer;
   };
-  if (std::unique_ptr<Call> call = std::move(call_about_copies_)) {
+  if (std::unique_ptr<Call> call = std::move(kept_call)) {
     try {
       call->send(encoding::encode(question));
       return hear(call);
     } catch (const NoAnswer&) {  // Another submitter may have taken over.
     }
   }
-  return line_.try_once(question, hear, kPatience);
+  return line.try_once(question, hear, kPatience);
 }
 
 bool Borrower::has_other_copy(const job::Input& input) {
@@ -152,12 +152,14 @@ bool Borrower::has_other_copy(const job::Input& input) {
   if (std::ranges::all_of(question.names, is_shared)) return false;
   const std::string key = encoding::encode(question);
   if (settled_.contains(key)) return false;
-  auto answer = line_.is_silent() ? std::nullopt : ask_about_copy(question);
+  auto answer = about_copies_.line.is_silent() ? std::nullopt : about_copies_.ask(question);
   if (!answer) {
     const auto sample = encoding::decode<InputSample>(job_.submitter.inputs).value();
+    // No job waits for the sake of a library that the loader found, which may be elsewhere there.
+    if (input.kind == job::Input::Kind::library && !sample.has(input.path)) return false;
     const auto is_proven = std::bind_front(&InputSample::rules_out_other_copy, &sample);
     if (std::ranges::all_of(question.names, is_proven)) return false;
-    answer = line_.keep_trying(question);
+    answer = about_copies_.line.keep_trying(question);
   }
   if (answer->kind == Answer::Kind::no) settled_.insert(key);
   return answer->kind == Answer::Kind::yes;

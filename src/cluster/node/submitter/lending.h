@@ -17,12 +17,14 @@ bool is_lent(const job::Job& job, const std::string& path);
 /// A worker's end.
 class Borrower final : public files::Lender {
  public:
-  Borrower(const job::Job& job, SubmitterLine line) : job_(job), line_(std::move(line)) {}
+  Borrower(const job::Job& job, const SubmitterLine& line)
+      : job_(job), line_(line), about_copies_{line}, about_folders_{line} {}
 
   std::vector<std::string> files_named(const std::string& name) override;
   std::vector<std::string> find_matches(const std::string& pattern,
                                         const std::vector<std::string>& here) override;
   job::Inputs known_listings() override;
+  void note_listing(const job::Input& listing) override;
   files::Stamp stamp_of(const std::string& path) override;
   job::Input input_at(const files::Location& location, files::Acquaintance acquaintance) override;
   std::uint64_t hash_of(const job::Input& input, files::Acquaintance acquaintance) override;
@@ -34,13 +36,22 @@ class Borrower final : public files::Lender {
   std::shared_ptr<files::Loan> open(const files::Location& location, std::int64_t size) override;
 
  private:
+  /// For short questions that come by the thousand.
+  struct Errand {
+    std::optional<Answer> ask(const Heading& question);
+
+    SubmitterLine line;
+    std::unique_ptr<Call> kept_call;
+  };
+
   bool shares(const std::string& directory) const;
-  std::optional<Answer> ask_about_copy(const Heading& question);
 
   const job::Job& job_;
   SubmitterLine line_;
-  std::unique_ptr<Call> call_about_copies_;
-  std::set<std::string> settled_;  // Questions about copies that need not be asked again.
+  Errand about_copies_;
+  Errand about_folders_;               // Only these are asked beside a member's thread.
+  bool shares_job_directory_ = false;  // From `known_listings` on.
+  std::set<std::string> settled_;      // Questions about copies that need not be asked again.
 };
 
 // The submitter's end. These throw what the worker is to be told.

@@ -6,6 +6,8 @@
 
 #include "base/encoding.h"
 
+#include "base/files/signs.h"
+
 namespace tessel::node {
 namespace {
 
@@ -87,6 +89,10 @@ void Call::wait(const std::function<bool()>& done) {
   }
 }
 
+bool SubmitterLine::shares_job_directory() const {
+  return files::Signs(job_.name).has_sign(directory_.folder()->path());
+}
+
 std::vector<std::string> SubmitterLine::addresses() const {
   const std::vector<std::string> latest = reception_().addresses;
   return latest.empty() ? job_.submitter.addresses : latest;
@@ -122,6 +128,10 @@ Answer SubmitterLine::keep_trying(const Heading& heading, const Exchange& exchan
   if (heading.verb == Heading::Verb::has_other_copy || heading.verb == Heading::Verb::is_alike)
     throw WorldError(fmt::format("cannot compare {} with the copy of the submitter at {}: {}",
                                  heading.location.path, addresses().front(), trouble_));
+  if (heading.verb == Heading::Verb::known_listings || heading.verb == Heading::Verb::note_listing)
+    throw WorldError(
+        fmt::format("cannot reach the submitter at {}, which keeps what the job has seen of {}: {}",
+                    addresses().front(), heading.location.path, trouble_));
   if (heading.is_about_input())
     throw WorldError(
         fmt::format("cannot ask the submitter at {} for {}, which this machine lacks: {}",

@@ -63,7 +63,9 @@ class SubmitterLine {
   /// The life of that submitter.
   std::string recipient() const { return reception_().life; }
 
-  /// Whether that one gave no answer to the last question.
+  /// False if this machine has only a copy of it.
+  bool shares_job_directory() const;
+  /// Whether that submitter gave no answer to the last question.
   bool is_silent() const { return silent_ == recipient(); }
 
   std::optional<Answer> try_once(const Heading& heading, const Exchange& exchange,

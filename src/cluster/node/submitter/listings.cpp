@@ -44,13 +44,27 @@ Answer answer_with_listings(const JobFolder& folder) {
   return {.text = encoding::encode(known)};
 }
 
+void add_listing(const JobFolder& folder, const job::Input& listing) {
+  if (listing.kind != job::Input::Kind::listing) throw WorldError("the heading is malformed");
+  // If the disk is full, the keeper adds it later.
+  InputList(folder, SharedList::Writer::worker).add(listing);
+}
+
 job::Inputs Borrower::known_listings() {
-  constexpr std::chrono::seconds kPatience{10};
-  if (line_.is_silent()) return {};
-  const auto answer =
-      line_.try_once({.verb = Heading::Verb::known_listings, .location = {job_.input_directory}},
-                     SubmitterLine::just_answer, kPatience);
-  return encoding::decode<job::Inputs>(answer ? answer->text : "").value_or(job::Inputs());
+  shares_job_directory_ = about_folders_.line.shares_job_directory();
+  if (shares_job_directory_) return {};
+  const Answer answer = about_folders_.line.keep_trying(
+      {.verb = Heading::Verb::known_listings, .location = {job_.input_directory}});
+  auto known = encoding::decode<job::Inputs>(answer.text);
+  if (!known) throw WorldError("the submitter's answer is malformed");
+  return std::move(*known);
+}
+
+void Borrower::note_listing(const job::Input& listing) {
+  if (shares_job_directory_) return;
+  const Heading news{
+      .verb = Heading::Verb::note_listing, .location = {listing.path}, .input = listing};
+  if (!about_folders_.ask(news)) about_folders_.line.keep_trying(news);
 }
 
 files::Names Borrower::find_matches(const std::string& pattern, const files::Names& here) {
@@ -59,7 +73,7 @@ files::Names Borrower::find_matches(const std::string& pattern, const files::Nam
   const Heading heading{.verb = Heading::Verb::find_matches,
                         .location = {std::filesystem::path(job_.input_directory) / pattern},
                         .names = {pattern}};
-  auto matches = encoding::decode<Matches>(line_.keep_trying(heading).text);
+  auto matches = encoding::decode<Matches>(about_folders_.line.keep_trying(heading).text);
   if (!matches) throw WorldError("the submitter's answer is malformed");
   std::set<std::uint64_t> lacking(matches->hashes_of_others.begin(),
                                   matches->hashes_of_others.end());

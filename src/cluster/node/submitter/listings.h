@@ -8,5 +8,6 @@ namespace tessel::node {
 
 Answer answer_with_matches(const job::Job& job, const std::string& pattern);
 Answer answer_with_listings(const JobFolder& folder);
+void add_listing(const JobFolder& folder, const job::Input& listing);
 
 }  // namespace tessel::node

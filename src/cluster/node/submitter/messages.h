@@ -20,6 +20,7 @@ struct Heading {
     files_named,
     find_matches,
     known_listings,
+    note_listing,  // Another heading may follow its answer.
     stamp_of,
     input_at,
     hash_of,

@@ -79,6 +79,10 @@ class Receiver::Transfer final : public net::Server::Session {
       return end_with(answer_with_matches(receiver_.job_, heading_.names[0]));
     if (heading_.verb == Verb::known_listings)
       return end_with(answer_with_listings(receiver_.folder_));
+    if (heading_.verb == Verb::note_listing) {
+      add_listing(receiver_.folder_, heading_.input);
+      return answer_and_stay(Kind::yes);
+    }
     if (heading_.verb != Verb::read) return end_with(answer_about_input(receiver_.job_, heading_));
     outgoing_ = open_to_lend(receiver_.job_, heading_.location.path);
     next_ = &Transfer::send_runs;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "compiler/plan/plan.h"
+
 namespace tessel::node {
 
 namespace fs = std::filesystem;
@@ -16,6 +18,9 @@ InputSample InputSample::of(const job::Job& job) {
       const std::string path = files::locate(bound).path;
       sample.bound_[path] = files::stamp_of(path);
     }
+    const plan::Plan plan = plan::decode(job.executable.plan);
+    for (const plan::Extern& function : plan.externs)
+      sample.bound_[function.library] = files::stamp_of(function.library);
     sample.has_directory_ = status_if_present(sample.directory_).has_value();
     fs::recursive_directory_iterator entry(sample.directory_,
                                            fs::directory_options::skip_permission_denied);

@@ -8,9 +8,11 @@ namespace tessel::node {
 
 class InputSample {
  public:
-  /// On the submitter. It looks at the bound files, and at a few in the input directory.
+  /// On the submitter. It looks at the bound files and the program's libraries, and at a few in the
+  /// input directory.
   static InputSample of(const job::Job& job);
 
+  bool has(const std::string& path) const { return bound_.contains(path); }
   /// On any machine: the submitter had the very same file at that path, or can have had none.
   bool rules_out_other_copy(const std::string& path) const;
 
