@@ -160,8 +160,6 @@ void Executor::execute(const plan::Members& members) {
 }
 
 /// Those that a checkpoint holds are reported again, since the first report may have been lost.
-/// They are known by their values too: an old copy of the job's directory may use a number a second
-/// time.
 void Executor::make_due_changes() {
   const Progress& progress = worker_.progress;
   if (progress.members_began != 0) return;  // All members see the same values.
@@ -171,10 +169,7 @@ void Executor::make_due_changes() {
     worker_.frame.tune(worker_.plan, change.values);
     job::Changes& made = worker_.changes;
     const std::size_t number = changes_made_++;
-    if (number == made.size() || made[number].values != change.values) {
-      made.resize(number);
-      made.emplace_back(change).applied = progress.iterations;
-    }
+    if (number == made.size()) made.emplace_back(change).applied = progress.iterations;
     worker_.host.applied(number, made[number].applied.value());
   }
 }

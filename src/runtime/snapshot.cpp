@@ -435,6 +435,7 @@ Restored restore(Worker& worker, std::span<const job::SavedImage> images, Aim ai
   std::ranges::copy(frame, worker.frame.bytes().begin());
   if (const Bytes changes = from_tile_0(kChangesKey); !changes.empty())
     worker.changes = decode<job::Changes>(changes);
+  worker.host.expect_changes(worker.changes, [&] { worker.team.endpoint().progress(); });
 
   for (const job::SavedImage& image : images) {
     const auto header = decode<Header>(read_piece(image, kHeaderKey));

@@ -260,3 +260,11 @@ def test_a_tunable_changes_at_the_restart_point_and_keeps_its_value(tessel):
     second = job.events("resumed")[0]["iteration"]
     assert 0 < first < second and [event["iteration"] for event in job.events("tuned")] == [first, second]
     assert result.stdout == f"50000 {first + 2 * (second - first) + 5 * (50000 - second)}\n"
+
+
+def test_several_machines_do_not_pass_over_a_point(local):
+    local.reach_a_point()
+    local.kill()
+    refusal = local.tessel("run", "program.tsl", "--job", "job", "-n", 2, "--simulate-machines", 2, status=75)
+    assert "holds the restart point of a run on one machine" in refusal.stderr
+    assert local.resume().stdout == local.undisturbed()

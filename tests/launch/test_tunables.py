@@ -122,6 +122,29 @@ def test_a_change_that_no_command_saw_made_is_logged_at_its_own_iteration(held):
     assert expect_history(held, held.submit(*SIMULATED).wait().stdout) == {60: 3}
 
 
+@pytest.mark.parametrize("step", [None, 1, 3, 5])
+def test_an_old_directory_gets_its_changes_back_from_the_checkpoint(held, step):
+    held.write(HELD)
+    held.submit(*SIMULATED, "--scratch", "scratch", "--set", "step=1")
+    held.run_to(60)
+    wait_until(lambda: (held.job / "log.length").exists() and (held.job / "log.length").read_text().startswith("60 "), "the log")
+    held.kill_everything()
+    shutil.copytree(held.job, held.directory / "old", symlinks=True)
+    ask(held, *SIMULATED, "--scratch", "scratch", "--set", "step=3")
+    held.run_to(170)
+    held.kill_everything()
+    shutil.rmtree(held.job)
+    (held.directory / "old").rename(held.job)
+    (held.directory / "events").unlink()
+    held.allow()
+    stdout = held.submit(*SIMULATED, "--scratch", "scratch", *["--set", f"step={step}"] * bool(step)).wait().stdout
+    first, *later = expect_history(held, stdout).items()
+    assert first == (60, 3) and [value for _, value in later] == [step] * (step in (1, 5))
+    shutil.rmtree(held.out)
+    again = held.submit(*SIMULATED, "--scratch", "scratch").wait()
+    assert "runs from the start" in again.stderr and again.stdout == stdout
+
+
 def test_a_limit_that_is_raised_too_late_for_the_running_job_still_counts(held):
     held.write("tunable limit = 30\nvar u: [0..9] int\niterate k in 0..limit { u += 1 }\nprint sum(u) + held(0)")
     first = held.submit(*SIMULATED)
@@ -199,6 +222,35 @@ def test_all_members_of_an_each_see_one_value(held):
     held.kill_everything()
     held.allow()
     assert held.submit(*SIMULATED, "--set", "step=2").wait().stdout == "100\n"
+
+
+@pytest.mark.parametrize("disks", ["kept", "lost"])
+def test_a_change_falls_after_the_each_whose_members_have_written(held, disks):
+    """Member 3 is late, so the writes from it on count many iterations later than they do in the replay."""
+    held.write("""tunable step = 1
+        iterate pass in 0..3 {
+          each m in 0..80 {
+            var u: [0..2] int = step + held(if pass != 1 then 0 else if m == 3 then 100 else if m < 20 then m else 100 + m)
+            if m < 20 { write u to "u{pass}-{m}.npy" }
+          }
+        }""")
+    command = ["run", "held.tsl", "-n", 4, "--job", "job", "--output", "out", "--events", "events", *SIMULATED]
+    held.allow(100)
+    held.tessel.start(*command)
+    wait_until(lambda: 19 in held.trace(), "the members after the late one")
+    held.allow(101)
+    wait_until(lambda: list(held.out.glob("**/*u1-19.npy")), "their writes")
+    held.allow(179)
+    wait_until((held.out / "u1-19.npy").exists, "those to be published")
+    held.kill_everything()
+    if disks == "lost":
+        shutil.rmtree(held.job / "scratch")
+    held.allow()
+    held.tessel(*command, "--set", "step=2", *["--accept-older"] * (disks == "lost"))
+    (change,) = held.events("tuned")
+    assert change["iteration"] == (80 + 1 + 80 if disks == "kept" else 0)
+    for trip in range(3):
+        assert {np.load(held.out / f"u{trip}-{m}.npy")[0] for m in range(20)} == {1 + (81 * trip >= change["iteration"])}
 
 
 def test_what_follows_a_last_each_takes_the_change(tessel):

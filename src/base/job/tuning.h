@@ -8,9 +8,11 @@
 // same step. See journal/tunables.md.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -40,6 +42,15 @@ struct Change {
 };
 /// In the order in which they were asked for, and are made.
 using Changes = std::vector<Change>;
+
+/// How many at the start of the two lists have the same values at the same places.
+inline std::size_t count_alike(std::span<const Change> some, std::span<const Change> others) {
+  const auto are_alike = [](const Change& one, const Change& other) {
+    return one.is_placed && other.is_placed && one.place == other.place &&
+           one.values == other.values;
+  };
+  return std::ranges::mismatch(some, others, are_alike).in1 - some.begin();
+}
 
 /// The last lines of a job that has ended, which a change takes back: those after its last
 /// iteration if it has finished, and after its last save if it has failed.

@@ -156,7 +156,8 @@ class Keeper {
             .on_other_terms = std::bind_front(&Keeper::on_other_terms, this),
             .on_inputs = std::bind_front(&HeardInputs::hear, &inputs_),
             .on_outputs = std::bind_front(&Publishing::hear, &publishing_),
-            .on_change = std::bind_front(&Keeper::on_change, this)};
+            .on_change = std::bind_front(&Keeper::on_change, this),
+            .on_recalled = std::bind_front(&Keeper::on_recalled, this)};
   }
 
   void pass_on_changes() try {
@@ -177,6 +178,18 @@ class Keeper {
         "the job was stopped, because a change to its tunables could not be recorded: {}. The same "
         "command resumes it",
         error.what());
+  }
+
+  std::optional<job::Changes> on_recalled(const job::Changes& made) try {
+    const job::Changes changes = recall_changes(request_, ledger_, made);
+    writer_.event(
+        notice_event("the job's directory was older than its checkpoint, which has given it back "
+                     "the changes to the tunables"));
+    return changes;
+  } catch (const WorldError& error) {
+    writer_.event(notice_event(fmt::format(
+        "the job waits, since a change to its tunables cannot be recorded: {}", error.what())));
+    return std::nullopt;
   }
 
   void progress(std::int64_t iteration, std::int64_t saved) {

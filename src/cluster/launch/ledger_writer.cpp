@@ -32,8 +32,11 @@ LedgerWriter::LedgerWriter(const Request& request)
 void LedgerWriter::open_ledger() {
   ledger_.emplace(request_.job_folder);
   const OwnFolder& folder = *request_.job_folder;
-  all_events_ = AppendedFile(folder.open(Ledger::kEvents, O_WRONLY | O_CREAT | O_APPEND));
-  if (all_events_.file().size() > 0) all_events_.append("\n");  // Ends any line that was torn.
+  all_events_ = AppendedFile(folder.open(Ledger::kEvents, O_RDWR | O_CREAT | O_APPEND));
+  std::byte last{'\n'};
+  if (const std::int64_t size = all_events_.file().size())
+    all_events_.file().read_at(size - 1, {&last, 1});
+  if (last != std::byte{'\n'}) all_events_.append("\n");  // Ends a line that was torn.
 
   // Lines past the synced length may be torn, and the job still has them.
   std::istringstream(folder.read(Ledger::kLogLength).value_or("")) >> written_.lines >>

@@ -51,6 +51,7 @@ struct Request {
   std::set<std::string> tunables;    // Those that the program declares.
   /// What the command sets them to. `settle` gives `job.parameters` those that the job began with.
   std::map<std::string, std::string> tuned;
+  bool has_tuned = false;  // It has asked for those, and never does so again.
   bool fuses = true, flushes_subnormals = false, traps_nan = false;
   std::uint64_t program_hash = 0;        // Of its text and its imports'.
   std::int64_t expected_iterations = 0;  // At most, or 0 if that cannot be told beforehand.

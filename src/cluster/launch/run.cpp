@@ -17,6 +17,7 @@
 #include "cluster/launch/publishing.h"
 #include "cluster/launch/reception.h"
 #include "cluster/launch/renaming.h"
+#include "cluster/launch/restart/points.h"
 #include "cluster/launch/status.h"
 #include "cluster/launch/tuning.h"
 #include "cluster/launch/viewer.h"
@@ -141,6 +142,19 @@ void consent_to_recompute(Request& request, const Ledger& ledger) {
   if (summary && !summary->has_pieces && request.tunables.empty() &&
       has_default_scratch(request.machines))
     request.consent.named = std::max(request.consent.named, std::optional(summary->iterations));
+}
+
+/// `--checkpoint off` asks for a run from the beginning, on any number of machines.
+void refuse_to_pass_over_restart_point(const Request& request) {
+  if (request.machines.launcher == Launcher::none || request.checkpoints == false ||
+      !RestartPoints::is_one_in(*request.job_folder))
+    return;
+  throw Refusal(fmt::format(
+      "{} holds the restart point of a run on one machine, and other machines cannot go on from "
+      "that. "
+      "Run it on this machine to go on. To start from the beginning, choose another --job or "
+      "remove {}",
+      request.job_directory.string(), request.job_folder->path(RestartPoints::kFolder)));
 }
 
 bool has_pulse(const Ledger& ledger) {
@@ -268,7 +282,7 @@ class Visit {
     if (request_.tunables.empty() || viewer_) return;
     const Values values = new_values(request_, ledger_);
     ask_for(values, ledger_);
-    request_.tuned.clear();
+    request_.has_tuned = true;
     awaits_change_ = has_unapplied_change(ledger_);
     if (!values.empty()) Display(request_).say("changing to " + describe_values(values));
   }
@@ -331,6 +345,7 @@ class Visit {
       // A job without checkpoints has nothing to resume, so its directory may be used for any
       // other. Nodes that are already waiting must keep their keys, and they have no records.
       settle(request_);
+      refuse_to_pass_over_restart_point(request_);
       if (earlier || has_used_keys(ledger_) || ledger_.book().state().run > 0) {
         ledger_.clear();
         // Nodes compare builds only when they start.

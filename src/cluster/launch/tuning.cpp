@@ -64,12 +64,32 @@ Values new_values(Values values, const Values& first, const job::Changes& change
 }
 
 Values new_values(const Request& request, const Ledger& ledger) {
-  if (request.tuned.empty()) return {};
+  if (request.tuned.empty() || request.has_tuned) return {};
   return new_values(request.tuned, request.job.parameters, changes_in(ledger));
 }
 
 void ask_for(const Values& values, const Ledger& ledger) {
   if (!values.empty()) record_change(ledger, changes_in(ledger).size(), {values});
+}
+
+job::Changes recall_changes(const Request& request, const Ledger& ledger, job::Changes made) {
+  const job::Changes own = changes_in(ledger);
+  const std::size_t alike = job::count_alike(own, made), held = made.size();
+  job::Changes all = std::move(made);
+  for (std::size_t i = 0; i < held; ++i) all[i].applied = i < alike ? own[i].applied : std::nullopt;
+  for (std::size_t i = alike; i < own.size(); ++i)
+    if (i >= held || own[i].values != all[i].values) all.push_back({own[i].values});
+  // The command found these in force already, and so did not ask for them.
+  Values unasked = request.tuned;
+  for (const job::Change& change : std::span(all).subspan(held))
+    std::erase_if(unasked, [&](const auto& one) { return change.values.contains(one.first); });
+  unasked = new_values(unasked, request.job.parameters, all);
+  if (!unasked.empty()) all.push_back({unasked});
+
+  // In this order a crash leaves no gap, and none is overwritten before it has its new number.
+  for (std::size_t i = own.size(); i < all.size(); ++i) record_change(ledger, i, all[i]);
+  for (std::size_t i = own.size(); i-- > alike;) record_change(ledger, i, all[i]);
+  return all;
 }
 
 void make_room_for_changes(const Ledger& ledger) {

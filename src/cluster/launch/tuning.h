@@ -21,6 +21,10 @@ Values new_values(const Request& request, const Ledger& ledger);
 /// Does nothing if there are none. The caller holds the directory's door.
 void ask_for(const Values& values, const Ledger& ledger);
 
+/// For a directory that is older than the checkpoint, which holds the changes `made`. Its list then
+/// has those, whatever else it had, and the command's own values. Returns that.
+job::Changes recall_changes(const Request& request, const Ledger& ledger, job::Changes made);
+
 /// If the job has ended before a change was made, takes back its closing lines, so that the change
 /// can fall before them. The caller holds the keeper's lock.
 void make_room_for_changes(const Ledger& ledger);

@@ -141,6 +141,7 @@ void Crew::hear(int index, WorkerMessage message) {
         news.changes.at(applied.change).applied = applied.iteration;
         member_->printed(std::move(news));
       },
+      [&](says::Recalled& made) { member_->printed({.recalled = std::move(made.changes)}); },
       [&](says::Closing& closing) { member_->printed({.closing = closing.lines}); },
       [&](says::Profiled& profiled) { member_->printed({.profile = std::move(profiled.so_far)}); },
       [&](says::Finished& finished) {

@@ -232,6 +232,10 @@ void Coordinator::hear(const Peer& peer, Follower& follower, Message message) {
     if (leading() && leading()->crash) leading()->crash->idle_for = 0;
     // Late lines of an earlier epoch may be beyond the place of a change.
     if (!job_.changes.empty() && leader() && !leader()->has_seat(peer)) return;
+    if (!lines->recalled.empty()) {
+      if (leader() && leader()->has_seat(peer)) clients_.broadcast(*lines);
+      return;
+    }
     if (leading() && lines->closing) leading()->closing_lines = lines->closing;
     if (leading() && lines->profile) leading()->profile = std::move(*lines->profile);
     clients_.note_applied(lines->changes);

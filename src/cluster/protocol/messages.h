@@ -293,7 +293,8 @@ struct PrintedLines {
   job::Changes changes;  // All, or none if there is no news. Later lines may rest on their places.
   std::optional<job::ClosingLines> closing;  // To the coordinator, before the program's own error.
   std::optional<job::Summary> profile;       // To the coordinator, in case the job does not finish.
-  TESSEL_FIELDS(first, lines, inputs, outputs, inputs_told, changes, closing, profile)
+  job::Changes recalled;  // Those that the checkpoint holds, if the job's directory lacks any.
+  TESSEL_FIELDS(first, lines, inputs, outputs, inputs_told, changes, closing, profile, recalled)
 };
 /// The log lies on one disk, which may come back old. So the machines keep this much of its end.
 inline constexpr std::size_t kKeptLogBytes = 4 << 20;

@@ -7,7 +7,8 @@
 // from a node that took part in it. If it has any others, a client must accept it, and syncs them
 // first. So no worker runs with a place that the job's directory lacks, and the directory gets no
 // place before a majority has it. Nodes forget the places when they restart, and then need a
-// client.
+// client. If its directory is an old copy, the workers wait until it has taken in the changes that
+// their checkpoint holds.
 #include "cluster/protocol/tuning.h"
 
 #include <algorithm>

@@ -157,6 +157,14 @@ void Watcher::add_change(job::Change change) {
   if (!ending_ && !is_appointing_ && has_coordinator()) attach();
 }
 
+void Watcher::recall(const job::Changes& made) {
+  if (job::count_alike(made, job_.changes) == made.size()) return;
+  std::optional<job::Changes> mended = handlers_.on_recalled(made);
+  if (!mended) return;
+  job_.changes = std::move(*mended);
+  attach();
+}
+
 void Watcher::accept_older() {
   if (!at_stake_ || ending_) return;
   consent_ = {true, at_stake_};
@@ -202,6 +210,7 @@ void Watcher::hear(Message message) {
       message, [&](const Heartbeat& heartbeat) { hear(heartbeat); },
       [&](const Event& event) { pass_on(event); },
       [&](PrintedLines& lines) {
+        if (!lines.recalled.empty()) return recall(lines.recalled);
         inputs_heard_ += lines.inputs.size();
         if (inputs_heard_ < lines.inputs_told) return attach();  // A message was lost.
         pass_on(std::move(lines));

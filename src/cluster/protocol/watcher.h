@@ -37,6 +37,9 @@ class Watcher {
     /// Syncs a change that has been placed or applied. If it cannot, it refuses as `on_inputs`
     /// does.
     std::function<std::optional<std::string>(std::size_t number, const job::Change&)> on_change;
+    /// The checkpoint holds these changes. Makes the job's list begin with them, syncs it and
+    /// returns it. If it returns nothing, it is called again.
+    std::function<std::optional<job::Changes>(const job::Changes&)> on_recalled;
   };
 
   /// What earlier clients have passed on. One may have died between syncing a save and telling it.
@@ -94,6 +97,7 @@ class Watcher {
   void hear(Message message);
   /// A change that has no place yet must fall after all that has been passed on.
   void put_off_changes();
+  void recall(const job::Changes& made);
   void vote(const RequestVote& request);
   void pass_on(Event event);
   void pass_on(PrintedLines lines);

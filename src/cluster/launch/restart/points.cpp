@@ -69,6 +69,11 @@ RestartPoints::RestartPoints(const Request& request, const job::Job& job, LocalO
   due_ = Clock::now() + period_;
 }
 
+bool RestartPoints::is_one_in(const OwnFolder& job_folder) {
+  const std::optional<OwnFolder> found = job_folder.find_folder(kFolder);
+  return found && found->has(kRecord);
+}
+
 node::InputList RestartPoints::later_listings() const {
   return node::InputList(std::make_shared<OwnFolder>(folder()));
 }

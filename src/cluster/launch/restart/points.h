@@ -42,6 +42,7 @@ struct RestartPoint {
 class RestartPoints {
  public:
   static constexpr char kFolder[] = "restart.point";
+  static bool is_one_in(const OwnFolder& job_folder);
 
   /// Takes up the point that an earlier run has left, if it can be used: `outputs` then has its
   /// files back. Otherwise it tells the user why not. An unusable point stays until this run

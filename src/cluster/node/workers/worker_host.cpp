@@ -213,6 +213,16 @@ job::ClosingLines WorkerHost::lines_since(const job::ClosingLines& earlier) cons
   return {printed_.count - earlier.count, printed_.bytes - earlier.bytes, printed_.end};
 }
 
+/// An old copy of the job's directory may lack some. Once the keeper has mended that, the epoch
+/// ends.
+void WorkerHost::expect_changes(const job::Changes& made, const std::function<void()>& progress) {
+  while (job::count_alike(made, order_.changes) < made.size()) {
+    if (rank_ == 0) tell(says::Recalled{made});
+    const Clock::time_point again = Clock::now() + 2s;  // There may be another keeper by then.
+    wait_until([&] { return Clock::now() >= again; }, progress);
+  }
+}
+
 void WorkerHost::applied(std::size_t change, std::int64_t iteration) {
   if (rank_ == 0) tell(says::Applied{change, iteration});
 }

@@ -40,6 +40,7 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   std::string machine() const override { return order_.machine; }
   bool saves() const override { return order_.saves; }
   std::span<const job::Change> changes() const override { return order_.changes; }
+  void expect_changes(const job::Changes& made, const std::function<void()>& progress) override;
   void applied(std::size_t change, std::int64_t iteration) override;
   void profiled(const job::Summary& so_far) override { tell(says::Profiled{so_far}); }
   void running(std::int64_t iteration) override;

@@ -84,6 +84,12 @@ struct Applied {
   std::int64_t iteration = 0;
   TESSEL_FIELDS(change, iteration)
 };
+/// The checkpoint holds these changes, and the epoch has others.
+struct Recalled {
+  job::Changes changes;
+  TESSEL_FIELDS(changes)
+};
+
 /// Comes before the program's own error, in a tunable job.
 struct Closing {
   job::ClosingLines lines;
@@ -108,8 +114,8 @@ struct Failed {
 
 using WorkerMessage =
     std::variant<says::Listening, says::Seeking, says::Running, says::Reached, says::Stored,
-                 says::Read, says::Drafting, says::Wrote, says::Line, says::Applied, says::Closing,
-                 says::Profiled, says::Finished, says::Failed>;
+                 says::Read, says::Drafting, says::Wrote, says::Line, says::Applied, says::Recalled,
+                 says::Closing, says::Profiled, says::Finished, says::Failed>;
 
 /// The answer to `Wrote` in a run on one machine.
 struct Published {
