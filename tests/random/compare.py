@@ -6,6 +6,7 @@
     tests/random/compare.py 0 100 --as-large   with the statements of hazards.py, and low thresholds
     tests/random/compare.py 0 100 --each       with the statements inside an `each`
     tests/random/compare.py 0 100 --recurring  with loops that carry a dependence
+    tests/random/compare.py 0 100 --apart      with one run of each pair on several simulated machines
 """
 
 import argparse
@@ -52,7 +53,7 @@ class Outcome:
     files: dict
 
 
-def draw_trials(seed, program):
+def draw_trials(seed, program, apart=False):
     random = randomness.Random(f"trials {seed}")
     for trial in range(3):
         sizes = {name: random.choice([1, 2, 3, 4, 5, 7, 9]) for name in ("nx", "ny", "nz")}
@@ -72,6 +73,9 @@ def draw_trials(seed, program):
         processes = [min(tiles, random.choice([1, 2, 2, 3, 5])) for _ in range(2)]
         options = [["--tiles", str(tiles), "-n", str(n)] for n in processes]
         options[1] += ["--no-fusion"] if trial == seed // 4 % 2 else ["--threads", "2"]
+        if apart and tiles > 1:
+            many = min(tiles, random.choice([2, 4, 5, 7]))
+            options[0] = f"--tiles {tiles} -n {many} --simulate-machines {random.randint(2, min(many, 3))} --checkpoint off".split()
         yield Trial(sizes, *options)
 
 
@@ -243,14 +247,14 @@ def program_for(seed, without=(), looped=False, hazardous=False):
     return generate_solver(seed) if seed % 4 == 2 else generate_sparse(seed, looped)
 
 
-def try_seed(tessel, seed, directory, without=(), shrinking=False, each=False, recurring=False):
+def try_seed(tessel, seed, directory, without=(), shrinking=False, each=False, recurring=False, apart=False):
     """Gives None if all is well, and otherwise what went wrong."""
     hazardous = LOW_THRESHOLDS in os.environ
     if each or recurring:
         program = generate(seed, without, hazardous=hazardous, each=each, recurring=recurring)
     else:
         program = program_for(seed, without, hazardous=hazardous)
-    for trial in draw_trials(seed, program):
+    for trial in draw_trials(seed, program, apart):
         if difference := find_difference(tessel, program, trial, directory):
             if shrinking and not difference.startswith("refused"):
                 difference = shrink(tessel, program, trial, directory, difference)
@@ -272,6 +276,7 @@ def main():
     parser.add_argument("--each", action="store_true")
     parser.add_argument("--teams", dest="each", action="store_const", const="teams", help="the same, `on K tiles`")
     parser.add_argument("--recurring", action="store_true")
+    parser.add_argument("--apart", action="store_true")
     parser.add_argument("--no-shrink", action="store_true")
     parser.add_argument("--without", nargs="*", default=[], choices=FEATURES)
     parser.add_argument(
@@ -299,7 +304,8 @@ def attempt(arguments, seed):
         os.environ["TESSEL_CXX"] = QUICK_COMPILER if arguments.quick and seed % 5 else "g++"
         shrinking = arguments.keep and not arguments.no_shrink
         failure = try_seed(
-            arguments.tessel.resolve(), seed, Path(directory), arguments.without, shrinking, arguments.each, arguments.recurring
+            arguments.tessel.resolve(), seed, Path(directory), arguments.without, shrinking, arguments.each, arguments.recurring,
+            arguments.apart,
         )
         if failure and arguments.keep:
             Path(directory, "failure.txt").write_text(failure)

@@ -33,3 +33,10 @@ def test_random_program_with_recurrences(seed, tmp_path, monkeypatch):
         monkeypatch.setenv(LOW_THRESHOLDS, "1")
     failure = try_seed(TESSEL, seed, tmp_path, recurring=True)
     assert not failure, f"{failure}\nTo shrink it: tests/random/compare.py {seed} --recurring {'--as-large ' * (seed % 2)}--keep DIRECTORY"
+
+
+@pytest.mark.parametrize("seed", range(1000, 1012))
+def test_random_program_on_several_machines(seed, tmp_path, monkeypatch):
+    monkeypatch.setenv(LOW_THRESHOLDS, "1")
+    failure = try_seed(TESSEL, seed, tmp_path, apart=True)
+    assert not failure, f"{failure}\nTo shrink it: tests/random/compare.py {seed} --apart --as-large --keep DIRECTORY"
