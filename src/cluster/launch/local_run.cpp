@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <thread>
 
 #include "base/files/stage.h"
 #include "base/kept_build.h"
@@ -13,9 +12,9 @@
 #include "base/process.h"
 #include "cluster/launch/display.h"
 #include "cluster/launch/ledger_writer.h"
+#include "cluster/launch/local_host.h"
 #include "cluster/launch/local_outputs.h"
 #include "cluster/launch/restart/points.h"
-#include "cluster/launch/restart/tiles.h"
 #include "cluster/node/spawning/cores.h"
 #include "cluster/node/spawning/supervisor.h"
 #include "cluster/node/stall_watch.h"
@@ -30,139 +29,6 @@ using namespace std::chrono_literals;
 namespace says = node::says;
 
 constexpr char kRemoved[] = "the job's directory has been removed, so the job is ended";
-
-/// The first failure that is reported ends all the workers. Rank 0 may have the same one, and
-/// removes its drafts on the way to reporting it.
-void give_rank_0_time(transport::Endpoint& endpoint) {
-  const auto due = std::chrono::steady_clock::now() + node::kTimeForRankZero;
-  for (; std::chrono::steady_clock::now() < due; std::this_thread::sleep_for(2ms))
-    endpoint.progress();
-}
-
-/// One machine cannot save anything, so its workers' host passes reports on, and at most writes
-/// restart points. `points` is the command's, as it was when the workers were forked.
-class LocalHost final : public job::Host {
- public:
-  LocalHost(const node::WorkerStart& start, job::Caller* caller, std::filesystem::path directory,
-            const job::Job& job, const RestartPoints* points, job::Whereabouts& whereabouts)
-      : rank_(start.index),
-        channel_(start.channel.get()),
-        last_line_(*start.last_line),
-        caller_(caller),
-        directory_(std::move(directory)),
-        tiles_(tiles_of_worker(rank_, job.processes, job.tiles)),
-        workers_(job.processes),
-        points_(points),
-        whereabouts_(whereabouts) {}
-
-  std::optional<std::vector<job::SavedImage>> restore() override {
-    if (!points_ || points_->latest().iteration == 0) return std::nullopt;
-    return load_tiles(points_->path(), points_->latest(), tiles_);
-  }
-  bool takes_snapshots() const override { return points_ != nullptr; }
-  bool saves() const override { return false; }
-  std::span<const job::Change> changes() const override {
-    return points_ ? std::span(points_->changes()) : std::span<const job::Change>();
-  }
-  void applied(std::size_t change, std::int64_t iteration) override {
-    if (rank_ == 0) node::tell(channel_, says::Applied{change, iteration});
-  }
-  void running(std::int64_t) override {}
-  job::Whereabouts* whereabouts() override { return caller_ ? nullptr : &whereabouts_; }
-  job::Caller* caller() override { return caller_; }
-  void profiled(const job::Summary& so_far) override {
-    node::tell(channel_, says::Profiled{so_far});
-  }
-
-  bool lists_inputs() const override { return !directory_.empty() && !caller_; }
-
-  job::Inputs known_inputs() override { return points_ ? points_->inputs() : job::Inputs(); }
-
-  void read_input(const job::Input& input) override try {
-    if (points_) node::tell(channel_, says::Read{{input}});
-    Ledger::find(directory_).inputs().add(input);
-  } catch (const std::runtime_error&) {
-    // The command attends to trouble with its directory.
-  }
-
-  void lacks(const std::string& path) override {
-    node::tell(channel_, says::Failed{protocol::Fault::Kind::unreadable,
-                                      "the restart point lacks " + path + " as it was then"});
-    while (true) ::pause();  // The command ends the run.
-  }
-
-  void drafts_in(const std::string& folder) override {
-    if (std::exchange(last_folder_, folder) != folder) node::tell(channel_, says::Drafting{folder});
-  }
-
-  void wrote(const std::vector<job::Output>& writes) override {
-    node::tell(channel_, says::Wrote{writes});
-    const auto answer = encoding::decode<node::Published>(net::read_frame(channel_).value_or(""));
-    if (!answer) throw WorldError("the command has gone");
-    if (answer->is_mistake) throw UserError(answer->error);
-    if (!answer->error.empty()) throw WorldError(answer->error);
-  }
-
-  void print(std::int64_t number, const std::string& line) override {
-    if (caller_) caller_->print(line);
-    node::tell(channel_, says::Line{number, caller_ ? "" : line});
-  }
-
-  void passed_line(std::int64_t number) override { last_line_ = number; }
-
-  /// For a rank other than 0, which may still need this one's messages to get as far.
-  [[noreturn]] void report(const UserError& error, transport::Endpoint& endpoint) const {
-    give_rank_0_time(endpoint);
-    node::tell(channel_, says::Failed{protocol::Fault::Kind::mistake, error.what(), last_line_});
-    for (;; std::this_thread::sleep_for(2ms)) endpoint.progress();
-  }
-
-  void end_iteration(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot,
-                     const std::function<void()>&) override {
-    if (const auto point =
-            points_ ? points_->board().end_iteration(rank_, iteration) : std::nullopt)
-      store(*point, snapshot);
-    if (rank_ != 0) return;
-    const auto now = std::chrono::steady_clock::now();
-    if (now < next_report_) return;
-    next_report_ = now + 200ms;
-    node::tell(channel_, says::Reached{iteration});
-  }
-
-  void finished(const job::Summary& summary) override {
-    node::tell(channel_, says::Finished{summary});
-  }
-
- private:
-  void store(const checkpoint::CheckpointId& point,
-             const std::function<job::Snapshot()>& snapshot) {
-    const auto began = std::chrono::steady_clock::now();
-    const auto on_large_file = std::signal(SIGXFSZ, SIG_IGN);
-    std::string error;
-    try {
-      if (!tile_writer_ || tile_writer_->epoch() != point.epoch)
-        tile_writer_.emplace(points_->path(), checkpoint::CopyName{point.epoch, tiles_}, workers_);
-      tile_writer_->write(point.iteration, snapshot());
-    } catch (const WorldError& trouble) {
-      error = trouble.what();
-      tile_writer_.reset();
-    }
-    std::signal(SIGXFSZ, on_large_file);
-    node::tell(channel_, says::Stored{error, (std::chrono::steady_clock::now() - began) / 1ns});
-  }
-
-  int rank_, channel_;
-  volatile std::int64_t& last_line_;
-  job::Caller* caller_;
-  std::filesystem::path directory_;  // The job's, if it has one.
-  checkpoint::TileRun tiles_;
-  int workers_;
-  const RestartPoints* points_;
-  job::Whereabouts& whereabouts_;
-  std::optional<TileWriter> tile_writer_;
-  std::string last_folder_;
-  std::chrono::steady_clock::time_point next_report_;
-};
 
 bool is_ignored(int signal) {
   struct sigaction action;

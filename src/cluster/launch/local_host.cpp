@@ -1,0 +1,122 @@
+#include "cluster/launch/local_host.h"
+
+#include <unistd.h>
+
+#include <csignal>
+#include <thread>
+
+#include "base/job/caller.h"
+#include "cluster/launch/ledger.h"
+#include "cluster/node/workers/worker_messages.h"
+
+namespace tessel::launch {
+
+using namespace std::chrono_literals;
+namespace says = node::says;
+
+void give_rank_0_time(transport::Endpoint& endpoint) {
+  const auto due = std::chrono::steady_clock::now() + node::kTimeForRankZero;
+  for (; std::chrono::steady_clock::now() < due; std::this_thread::sleep_for(2ms))
+    endpoint.progress();
+}
+
+LocalHost::LocalHost(const node::WorkerStart& start, job::Caller* caller,
+                     std::filesystem::path directory, const job::Job& job,
+                     const RestartPoints* points, job::Whereabouts& whereabouts)
+    : rank_(start.index),
+      channel_(start.channel.get()),
+      last_line_(*start.last_line),
+      caller_(caller),
+      directory_(std::move(directory)),
+      tiles_(tiles_of_worker(rank_, job.processes, job.tiles)),
+      workers_(job.processes),
+      points_(points),
+      whereabouts_(whereabouts) {}
+
+std::optional<std::vector<job::SavedImage>> LocalHost::restore() {
+  if (!points_ || points_->latest().iteration == 0) return std::nullopt;
+  return load_tiles(points_->path(), points_->latest(), tiles_);
+}
+
+std::span<const job::Change> LocalHost::changes() const {
+  return points_ ? std::span(points_->changes()) : std::span<const job::Change>();
+}
+
+void LocalHost::applied(std::size_t change, std::int64_t iteration) {
+  if (rank_ == 0) node::tell(channel_, says::Applied{change, iteration});
+}
+
+void LocalHost::profiled(const job::Summary& so_far) {
+  node::tell(channel_, says::Profiled{so_far});
+}
+
+void LocalHost::read_input(const job::Input& input) try {
+  if (points_) node::tell(channel_, says::Read{{input}});
+  Ledger::find(directory_).inputs().add(input);
+} catch (const std::runtime_error&) {
+  // The command attends to trouble with its directory.
+}
+
+void LocalHost::lacks(const std::string& path) {
+  node::tell(channel_, says::Failed{protocol::Fault::Kind::unreadable,
+                                    "the restart point lacks " + path + " as it was then"});
+  while (true) ::pause();  // The command ends the run.
+}
+
+void LocalHost::drafts_in(const std::string& folder) {
+  if (std::exchange(last_folder_, folder) != folder) node::tell(channel_, says::Drafting{folder});
+}
+
+void LocalHost::wrote(const std::vector<job::Output>& writes) {
+  node::tell(channel_, says::Wrote{writes});
+  const auto answer = encoding::decode<node::Published>(net::read_frame(channel_).value_or(""));
+  if (!answer) throw WorldError("the command has gone");
+  if (answer->is_mistake) throw UserError(answer->error);
+  if (!answer->error.empty()) throw WorldError(answer->error);
+}
+
+void LocalHost::print(std::int64_t number, const std::string& line) {
+  if (caller_) caller_->print(line);
+  node::tell(channel_, says::Line{number, caller_ ? "" : line});
+}
+
+void LocalHost::report(const UserError& error, transport::Endpoint& endpoint) const {
+  give_rank_0_time(endpoint);
+  node::tell(channel_, says::Failed{protocol::Fault::Kind::mistake, error.what(), last_line_});
+  for (;; std::this_thread::sleep_for(2ms)) endpoint.progress();
+}
+
+void LocalHost::end_iteration(std::int64_t iteration,
+                              const std::function<job::Snapshot()>& snapshot,
+                              const std::function<void()>&) {
+  if (const auto point = points_ ? points_->board().end_iteration(rank_, iteration) : std::nullopt)
+    store(*point, snapshot);
+  if (rank_ != 0) return;
+  const auto now = std::chrono::steady_clock::now();
+  if (now < next_report_) return;
+  next_report_ = now + 200ms;
+  node::tell(channel_, says::Reached{iteration});
+}
+
+void LocalHost::finished(const job::Summary& summary) {
+  node::tell(channel_, says::Finished{summary});
+}
+
+void LocalHost::store(const checkpoint::CheckpointId& point,
+                      const std::function<job::Snapshot()>& snapshot) {
+  const auto began = std::chrono::steady_clock::now();
+  const auto on_large_file = std::signal(SIGXFSZ, SIG_IGN);
+  std::string error;
+  try {
+    if (!tile_writer_ || tile_writer_->epoch() != point.epoch)
+      tile_writer_.emplace(points_->path(), checkpoint::CopyName{point.epoch, tiles_}, workers_);
+    tile_writer_->write(point.iteration, snapshot());
+  } catch (const WorldError& trouble) {
+    error = trouble.what();
+    tile_writer_.reset();
+  }
+  std::signal(SIGXFSZ, on_large_file);
+  node::tell(channel_, says::Stored{error, (std::chrono::steady_clock::now() - began) / 1ns});
+}
+
+}  // namespace tessel::launch
