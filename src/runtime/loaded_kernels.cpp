@@ -28,10 +28,6 @@ const std::string& best_object(const job::Executable& executable) {
       levels.front()));
 }
 
-std::string path_of(const FileDescriptor& file) {
-  return fmt::format("/proc/self/fd/{}", file.get());
-}
-
 }  // namespace
 
 LoadedKernels::LoadedKernels(const job::Job& job, const plan::Plan& plan)
@@ -40,7 +36,7 @@ LoadedKernels::LoadedKernels(const job::Job& job, const plan::Plan& plan)
   if (!file_) throw_errno("cannot make a memory file for the kernels");
   if (job.executable.kernels.empty()) return;  // It only reads another build's checkpoint.
   file_.write(best_object(job.executable));
-  handle_.reset(dlopen(path_of(file_).c_str(), RTLD_NOW | RTLD_LOCAL));
+  handle_.reset(dlopen(path_to(file_).c_str(), RTLD_NOW | RTLD_LOCAL));
   if (!handle_) throw WorldError(fmt::format("cannot load the program's kernels: {}", dlerror()));
   std::vector<std::string> names;
   for (const plan::Extern& function : plan.externs) {
@@ -54,7 +50,7 @@ LoadedKernels::LoadedKernels(const job::Job& job, const plan::Plan& plan)
 /// If the loader keeps the object, it would take the next one at that path for this one.
 LoadedKernels::~LoadedKernels() {
   handle_.reset();
-  if (dlopen(path_of(file_).c_str(), RTLD_NOW | RTLD_NOLOAD)) file_.release();
+  if (dlopen(path_to(file_).c_str(), RTLD_NOW | RTLD_NOLOAD)) file_.release();
 }
 
 void LoadedKernels::list_libraries() {

@@ -13,6 +13,7 @@
 #include "base/file.h"
 #include "base/hash.h"
 #include "base/process.h"
+#include "cluster/node/spawning/cores.h"
 #include "cluster/protocol/timing.h"
 
 namespace tessel::node {
@@ -59,15 +60,9 @@ std::pair<double, double> time_in_run_queue(const std::string& process) {
   return {1e-9 * queued_ns, turns};
 }
 
-cpu_set_t allowed_processors() {
-  cpu_set_t allowed{};
-  ::sched_getaffinity(0, sizeof allowed, &allowed);
-  return allowed;
-}
-
 std::uint64_t name_processors() {
   static const std::uint64_t kernel = hash_text(read_file("/proc/sys/kernel/random/boot_id"));
-  const cpu_set_t allowed = allowed_processors();
+  const cpu_set_t allowed = allowed_threads();
   return kernel ^ hash_bytes(std::as_bytes(std::span(&allowed, 1)));
 }
 
@@ -136,7 +131,7 @@ void Gauges::sample_processors(Sample& sample) const {
     sample.queued_s.push_back(time_in_run_queue(std::to_string(pid)).first);
     if (clockid_t clock; ::clock_getcpuclockid(pid, &clock) == 0) sample.own_s += seconds_on(clock);
   }
-  const cpu_set_t allowed = allowed_processors();
+  const cpu_set_t allowed = allowed_threads();
   const double tick_s = 1.0 / ::sysconf(_SC_CLK_TCK);
   std::ifstream file("/proc/stat");
   std::string line;
@@ -158,7 +153,7 @@ double Gauges::starvation_between(const Sample& first, const Sample& last) const
   double queued_s = 0;
   for (std::size_t i = 0; i < workers_.size(); ++i)
     queued_s = std::max(queued_s, last.queued_s[i] - first.queued_s[i]);
-  const cpu_set_t allowed = allowed_processors();
+  const cpu_set_t allowed = allowed_threads();
   const int cores = std::max(1, CPU_COUNT(&allowed));
   const double seconds = last.time_s - first.time_s;
   const double used_s = last.used_s - first.used_s, stolen_s = last.stolen_s - first.stolen_s;

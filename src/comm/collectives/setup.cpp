@@ -32,19 +32,6 @@ struct Relatives {
   }
 };
 
-Bytes pass_down(transport::Endpoint& endpoint, transport::Tag tag, const Relatives& relatives,
-                auto rank_at, std::span<const std::byte> bytes) {
-  transport::Buffer message;
-  if (relatives.parent >= 0) {
-    message = endpoint.receive(rank_at(relatives.parent), tag);
-    bytes = message.bytes();
-  }
-  for (auto child = relatives.children.rbegin(); child != relatives.children.rend(); ++child)
-    endpoint.send(rank_at(*child), tag, bytes);
-  endpoint.flush();
-  return Bytes(bytes.begin(), bytes.end());
-}
-
 }  // namespace
 
 Bytes gather_joined(Team& team, std::span<const std::byte> bytes) {
@@ -64,20 +51,20 @@ Bytes gather_joined(Team& team, std::span<const std::byte> bytes) {
 void barrier(Team& team) { sum_of_all(team, 0); }
 
 Bytes broadcast(Team& team, Rank root, std::span<const std::byte> bytes) {
-  const int size = team.size();
-  return pass_down(
-      team.endpoint(), team.endpoint().new_tag(), {(team.rank() - root + size) % size, size},
-      [&](int place) { return Rank((root + place) % size); }, bytes);
-}
-
-Bytes broadcast_to_machines(Team& team, std::span<const std::byte> bytes) {
   transport::Endpoint& endpoint = team.endpoint();
-  const transport::Placement& placement = endpoint.placement();
   const transport::Tag tag = endpoint.new_tag();
-  if (endpoint.seat() > 0) return {};
-  return pass_down(
-      endpoint, tag, {endpoint.machine(), placement.machines()},
-      [&](int machine) { return placement.first_rank_on(machine); }, bytes);
+  const int size = team.size();
+  const Relatives relatives((team.rank() - root + size) % size, size);
+  const auto rank_at = [&](int place) { return Rank((root + place) % size); };
+  transport::Buffer message;
+  if (relatives.parent >= 0) {
+    message = endpoint.receive(rank_at(relatives.parent), tag);
+    bytes = message.bytes();
+  }
+  for (auto child = relatives.children.rbegin(); child != relatives.children.rend(); ++child)
+    endpoint.send(rank_at(*child), tag, bytes);
+  endpoint.flush();
+  return Bytes(bytes.begin(), bytes.end());
 }
 
 void broadcast_in_place(Team& team, Rank root, std::span<std::byte> bytes) {

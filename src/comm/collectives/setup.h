@@ -18,8 +18,6 @@ void barrier(Team& team);
 
 /// Returns the `bytes` of `root` everywhere.
 Bytes broadcast(Team& team, Rank root, std::span<const std::byte> bytes);
-/// Returns those of rank 0 on the first worker of each machine, and nothing elsewhere.
-Bytes broadcast_to_machines(Team& team, std::span<const std::byte> bytes);
 /// Overwrites `bytes`, which are equally long everywhere, with those of `root`.
 void broadcast_in_place(Team& team, Rank root, std::span<std::byte> bytes);
 

@@ -14,13 +14,6 @@
 namespace tessel::node {
 namespace {
 
-cpu_set_t allowed_threads() {
-  cpu_set_t allowed;
-  CPU_ZERO(&allowed);
-  ::sched_getaffinity(0, sizeof allowed, &allowed);
-  return allowed;
-}
-
 /// The hardware threads that this process may use, by core, with neighbouring cores together.
 std::vector<std::vector<int>> read_cores() {
   hwloc_topology_t topology;
@@ -69,6 +62,13 @@ FileDescriptor try_lock(int thread) {
 }
 
 }  // namespace
+
+cpu_set_t allowed_threads() {
+  cpu_set_t allowed;
+  CPU_ZERO(&allowed);
+  ::sched_getaffinity(0, sizeof allowed, &allowed);
+  return allowed;
+}
 
 CoreClaim claim_cores(const CoreRequest& request) {
   const char* setting = std::getenv("TESSEL_PIN");

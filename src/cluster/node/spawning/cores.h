@@ -1,6 +1,8 @@
 // Pinning workers to cores that no other job on this host has taken.
 #pragma once
 
+#include <sched.h>
+
 #include <vector>
 
 #include "base/file.h"
@@ -19,6 +21,9 @@ struct CoreClaim {
   std::vector<std::vector<int>> cores;  // For each worker. Empty if they should not be pinned.
   std::vector<FileDescriptor> locks;
 };
+
+/// The hardware threads that the calling thread may run on.
+cpu_set_t allowed_threads();
 
 /// Claims a core for every thread, or nothing if there are too few free ones, or if the
 /// environment has TESSEL_PIN=0. Whole cores are used before their second hardware threads.

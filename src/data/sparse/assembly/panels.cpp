@@ -125,11 +125,6 @@ class Formats {
   std::vector<Line> by_length_[kLongLine], spare_;
 };
 
-template <class Value>
-void put(char*& stream, const Value& value) {
-  std::memcpy(std::exchange(stream, stream + sizeof value), &value, sizeof value);
-}
-
 void write_heads(const Formats& formats, char*& structure) {
   const auto major_of = [&](const Line& line) {
     return std::uint16_t(line.major - formats.panel.first_major);

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <array>
+#include <cstring>
 #include <functional>
 #include <numeric>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "base/buffer.h"
@@ -21,6 +23,12 @@ inline constexpr const char* kFormatNames[] = {"long lines (CSR)", "bands (DIA)"
                                                "slices of 8 short lines (SELL)", "dense lines",
                                                "single entries (COO)"};
 static_assert(std::size(kFormatNames) == kFormats);
+
+/// Writes the next head or index of a panel's structure, which need not be aligned.
+template <class Value>
+void put(char*& stream, const Value& value) {
+  std::memcpy(std::exchange(stream, stream + sizeof value), &value, sizeof value);
+}
 
 /// How many nonzeros each format holds, and what they all take.
 struct FormatCounts {

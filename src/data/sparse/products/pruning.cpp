@@ -83,11 +83,6 @@ std::vector<StoredLine> cut_to_slices(std::vector<StoredLine>& lines) {
   return points;
 }
 
-template <class Value>
-void put(char*& stream, const Value& value) {
-  std::memcpy(std::exchange(stream, stream + sizeof value), &value, sizeof value);
-}
-
 using LinesByFormat = std::array<std::vector<StoredLine>, kFormats>;
 
 void write_heads(const LinesByFormat& lines, char*& structure) {
