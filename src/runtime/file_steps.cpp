@@ -253,7 +253,7 @@ bool may_be_sparse(Worker& worker, const plan::Array& array, const files::Locati
   if (location.memory >= 0) return files::describe(location).lists_entries;
   const std::string answer = dense::from_rank_0(worker.team, [&] {
     const files::Format format = files::format_of_input(location);
-    const bool lists = format == files::Format::matlab ? files::describe(location).lists_entries
+    const bool lists = format == files::Format::matlab ? files::holds_entries(location)
                                                        : files::lists_entries(format);
     return lists ? "lists" : "";
   });

@@ -56,6 +56,20 @@ def test_a_conversion_that_loses_anything_is_refused(saved, value, element):
     assert "holds exactly" in refusal(saved(array), [9], element)
 
 
+@pytest.mark.parametrize("order", "<>")
+@pytest.mark.parametrize("dtype", ["i2", "i4", "i8", "f4", "f8"])
+def test_each_conversion_takes_exactly_the_values_that_fit(saved, dtype, order):
+    def holds(kind, value):
+        return np.iinfo(kind).min <= value <= np.iinfo(kind).max if kind[0] == "i" else int(np.array(value, kind)) == value
+
+    edges = [value for value in (-2**15, 2**24 + 1, -2**31, 2**31, 2**53 + 1, -2**63, 2**63 - 1) if holds(dtype, value)]
+    for element, kind in ("i32", "i4"), ("int", "i8"), ("f32", "f4"), ("f64", "f8"):
+        good = [value for value in edges if holds(kind, value)]
+        assert read(saved(np.array(good, order + dtype)), [len(good)], element).tolist() == good
+        for bad in set(edges) - set(good):
+            assert "holds exactly" in refusal(saved(np.array([0, bad], order + dtype)), [2], element)
+
+
 def test_extreme_values_that_fit_are_kept(saved):
     array = np.array([np.inf, -np.inf, np.nan, 2.0**-149, -0.0])
     assert read(saved(array), [5], "f32").tobytes() == array.astype("f4").tobytes()

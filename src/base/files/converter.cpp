@@ -36,7 +36,7 @@ double from_ibm(std::uint32_t bits) {
 }
 
 template <class T>
-bool store_exactly(Wide value, std::byte* out) {
+bool store_exactly(auto value, std::byte* out) {
   using Limits = std::numeric_limits<T>;
   const bool is_special = !Limits::is_integer && !std::isfinite(value);
   if (!is_special && !(value >= Limits::lowest() && value <= Limits::max())) return false;
@@ -76,25 +76,45 @@ void convert_number(Number from, const std::byte* in, Number to, std::byte* out)
       to_string(to), to_string(from), value));
 }
 
-template <class From, class To>
-void widen(const std::byte* in, std::int64_t in_step, std::byte* out, std::int64_t out_step,
-           std::int64_t count) {
-  for (std::int64_t i = 0; i < count; ++i) {
-    const To value = from_bytes<From>(in + i * in_step);
-    std::memcpy(out + i * out_step, &value, sizeof value);
-  }
+template <class T, bool kBigEndian>
+T load(const std::byte* in) {
+  if constexpr (!kBigEndian)
+    return from_bytes<T>(in);
+  else if constexpr (sizeof(T) == 2)
+    return std::bit_cast<T>(__builtin_bswap16(from_bytes<std::uint16_t>(in)));
+  else if constexpr (sizeof(T) == 4)
+    return std::bit_cast<T>(__builtin_bswap32(from_bytes<std::uint32_t>(in)));
+  else
+    return std::bit_cast<T>(__builtin_bswap64(from_bytes<std::uint64_t>(in)));
 }
 
-template <class From, class To>
-void swap_and_widen(const std::byte* in, std::int64_t in_step, std::byte* out,
-                    std::int64_t out_step, std::int64_t count) {
+template <class T>
+constexpr Number number_of(bool big_endian = false) {
+  return {std::is_integral_v<T> ? Kind::integer : Kind::real, sizeof(T), big_endian};
+}
+
+/// The quickest type that holds every value of both.
+template <class A, class B>
+using Holding = std::conditional_t<
+    std::is_integral_v<A> && std::is_integral_v<B>, std::int64_t,
+    std::conditional_t<std::is_same_v<A, std::int64_t> || std::is_same_v<B, std::int64_t>, Wide,
+                       double>>;
+
+template <class From, class To, bool kBigEndian>
+void convert_all(const std::byte* in, std::int64_t in_step, std::byte* out, std::int64_t out_step,
+                 std::int64_t count) {
+  constexpr bool kAlwaysFits =
+      std::numeric_limits<From>::digits <= std::numeric_limits<To>::digits &&
+      (std::is_integral_v<From> || !std::is_integral_v<To>);
   for (std::int64_t i = 0; i < count; ++i) {
-    To value;
-    if constexpr (sizeof(From) == 4)
-      value = std::bit_cast<From>(__builtin_bswap32(from_bytes<std::uint32_t>(in + i * in_step)));
-    else
-      value = std::bit_cast<From>(__builtin_bswap64(from_bytes<std::uint64_t>(in + i * in_step)));
-    std::memcpy(out + i * out_step, &value, sizeof value);
+    const auto value = load<From, kBigEndian>(in + i * in_step);
+    if constexpr (kAlwaysFits) {
+      const To wide = value;
+      std::memcpy(out + i * out_step, &wide, sizeof wide);
+    } else if (!store_exactly<To>(Holding<From, To>(value), out + i * out_step)) {
+      convert_number(number_of<From>(kBigEndian), in + i * in_step, number_of<To>(),
+                     out + i * out_step);
+    }
   }
 }
 
@@ -112,19 +132,27 @@ void ibm_to_float(const std::byte* in, std::int64_t in_step, std::byte* out, std
   }
 }
 
+using Loop = decltype(&ibm_to_float<true>);
+
+/// The loop between any two of these types, or null.
+template <class... Types>
+Loop loop_among(Number from, Number to) {
+  Loop loop = nullptr;
+  const auto try_pair = [&]<class From, class To>(From, To) {
+    if (from == number_of<From>(from.big_endian) && to == number_of<To>())
+      loop = from.big_endian ? convert_all<From, To, true> : convert_all<From, To, false>;
+  };
+  const auto try_from = [&](auto source) { (try_pair(source, Types()), ...); };
+  (try_from(Types()), ...);
+  return loop;
+}
+
 /// The loop for a common conversion, or null.
-auto fast_loop(Number from, Number to) -> decltype(&widen<float, float>) {
+Loop fast_loop(Number from, Number to) {
   if (from.kind == Kind::ibm_real && to == Number{Kind::real, 4})
     return from.big_endian ? ibm_to_float<true> : ibm_to_float<false>;
-  if (from == Number{Kind::real, 4, true} && to.kind == Kind::real)
-    return to.bytes == 4 ? swap_and_widen<float, float> : swap_and_widen<float, double>;
-  if (from == Number{Kind::real, 8, true} && to == Number{Kind::real, 8})
-    return swap_and_widen<double, double>;
-  if (from.big_endian || from.kind != to.kind) return nullptr;
-  if (from == to && from.bytes == 4) return widen<std::uint32_t, std::uint32_t>;
-  if (from == to && from.bytes == 8) return widen<std::uint64_t, std::uint64_t>;
-  if (from.bytes != 4 || to.bytes != 8) return nullptr;
-  return from.kind == Kind::real ? widen<float, double> : widen<std::int32_t, std::int64_t>;
+  if (from == to && from.bytes == 8) return convert_all<std::int64_t, std::int64_t, false>;
+  return loop_among<std::int16_t, std::int32_t, std::int64_t, float, double>(from, to);
 }
 
 std::string describe(const Element& element) {

@@ -18,7 +18,8 @@ constexpr char kWord[] = "--decoder-sandbox";
 struct Open {
   Format format = Format::miniseed;
   Location location;
-  TESSEL_FIELDS(format, location)
+  Need need = Need::values;
+  TESSEL_FIELDS(format, location, need)
 };
 struct Stretch {
   std::size_t array = 0, offset = 0, bytes = 0;
@@ -63,11 +64,12 @@ class DecodedBytes : public ByteSource {
       return arrays.at(array).bytes.substr(offset, bytes);
     }
     const FileDescriptor file = Sandbox::take_file();
-    const auto [format, location] = encoding::decode<Open>(request).value();
-    arrays = (format == Format::matlab ? decode_matlab : decode_miniseed)(file, location);
+    const auto [format, location, need] = encoding::decode<Open>(request).value();
+    arrays = (format == Format::matlab ? decode_matlab : decode_miniseed)(file, location, need);
     for (const Decoded& array : arrays)
-      if (volume(Shape{volume(array.shape), std::int64_t(array.element.bytes)}) !=
-          std::ssize(array.bytes))
+      if (need == Need::values &&
+          volume(Shape{volume(array.shape), std::int64_t(array.element.bytes)}) !=
+              std::ssize(array.bytes))
         refuse_answer();
     return encoding::encode(arrays);
   });
@@ -76,11 +78,11 @@ class DecodedBytes : public ByteSource {
 }  // namespace
 
 std::vector<std::unique_ptr<DenseSource>> decode(Format format, const InputFile& file,
-                                                 const Location& location) {
+                                                 const Location& location, Need need) {
   const auto library =
       std::make_shared<Sandbox>(format == Format::matlab ? "matio" : "libmseed", kWord);
-  const auto arrays = encoding::decode<std::vector<Decoded>>(
-      library->ask_about(file.descriptor(file.size()), encoding::encode(Open{format, location})));
+  const auto arrays = encoding::decode<std::vector<Decoded>>(library->ask_about(
+      file.descriptor(file.size()), encoding::encode(Open{format, location, need})));
   if (!arrays || arrays->empty()) refuse_answer();
   std::vector<std::unique_ptr<DenseSource>> sources;
   for (const Decoded& array : *arrays) {

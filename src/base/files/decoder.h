@@ -6,6 +6,9 @@
 
 namespace tessel::files {
 
+/// Measuring a `?` needs only the shape. Such a source cannot be read.
+enum class Need { shape, values };
+
 struct Decoded {
   Shape shape;
   Element element;
@@ -16,7 +19,7 @@ struct Decoded {
 
 /// A source for each array that the format's decoder gives.
 std::vector<std::unique_ptr<DenseSource>> decode(Format format, const InputFile& file,
-                                                 const Location& location);
+                                                 const Location& location, Need need);
 
 /// For a decoder. Throws Malformed if the library is not installed.
 void* symbol_in(const char* library, const char* name);

@@ -188,6 +188,12 @@ std::string Hdf5Dataset::read(const Box& box) {
   Box outer = box;
   outer.begin.resize(rank);
   outer.count.resize(rank);
+  if (unpacks_ && packing_->fits_double) {
+    std::string values = read_items(outer, *hdf5().H5T_IEEE_F64LE_g);
+    packing_->unpack_all(
+        {reinterpret_cast<double*>(values.data()), values.size() / sizeof(double)});
+    return values;
+  }
   const std::string items =
       read_items(outer, unpacks_ ? *hdf5().H5T_NATIVE_LDOUBLE_g : hid_t{type_});
   if (!unpacks_ && rank == shape_.size()) return items;

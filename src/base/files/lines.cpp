@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 #include <cmath>
+#include <limits>
 
 #include "base/text.h"
 
@@ -32,6 +33,7 @@ double as_single(std::string_view word, double value) {
   const std::string_view digits =
       word.substr(0, word.find_first_of("eE")).substr(word.find_first_of("123456789"));
   const int count = std::ssize(digits) - std::ranges::count(digits, '.');
+  if (count <= std::numeric_limits<float>::digits10 && std::isnormal(single)) return single;
   const std::string printed = fmt::format("{:.{}e}", double{single}, count - 1);
   double read_back = 0;
   std::from_chars(printed.data(), printed.data() + printed.size(), read_back);

@@ -149,11 +149,11 @@ bool starts_as_matlab(std::string_view head) {
   return head.starts_with("MATLAB") && version_in(head) > 0;
 }
 
-std::unique_ptr<Source> open_matlab(const InputFile& file, const Location& location) {
+std::unique_ptr<Source> open_matlab(const InputFile& file, const Location& location, Need need) {
   std::string head(std::min<std::size_t>(file.size(), kHeaderBytes), '\0');
   file.read_at(0, std::as_writable_bytes(std::span(head)));
   if (version_in(head) == 2) return open_as_hdf5(location);
-  Sources parts = decode(Format::matlab, file, location);
+  Sources parts = decode(Format::matlab, file, location, need);
   if (parts.size() != 4) return std::move(parts[0]);
   return std::make_unique<Matrix>(std::move(parts[0]), std::move(parts[1]), integers_in(*parts[2]),
                                   parts[3]->shape.at(0));

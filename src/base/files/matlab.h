@@ -9,13 +9,13 @@ namespace tessel::files {
 bool starts_as_matlab(std::string_view head);
 
 /// The location's dataset is a variable, or a field of one: `model.vp`.
-std::unique_ptr<Source> open_matlab(const InputFile& file, const Location& location);
+std::unique_ptr<Source> open_matlab(const InputFile& file, const Location& location, Need need);
 
 // The rest is for the libraries' processes.
 
 /// Before version 7.3, by matio. Gives the values. For a sparse matrix, those are followed by their
 /// rows, by where each column starts, and by an empty array with as many rows as the matrix.
-std::vector<Decoded> decode_matlab(const FileDescriptor& file, const Location& location);
+std::vector<Decoded> decode_matlab(const FileDescriptor& file, const Location& location, Need need);
 
 /// Version 7.3 is HDF5.
 struct MatlabVariable {

@@ -99,6 +99,10 @@ Decoded values_of(const matvar_t& variable, const void* data, std::int64_t count
   return vector_of({Kind::complex, 16}, pairs.data(), count);
 }
 
+bool is_numeric(const matvar_t& variable) {
+  return variable.class_type >= MAT_C_DOUBLE && variable.class_type <= MAT_C_UINT64;
+}
+
 std::vector<Decoded> arrays_of(const matvar_t& variable, const std::string& name) {
   const Shape shape(variable.dims, variable.dims + variable.rank);
   std::vector<Decoded> arrays;
@@ -115,17 +119,34 @@ std::vector<Decoded> arrays_of(const matvar_t& variable, const std::string& name
     arrays.push_back({{shape[0], 0}, Element::of({})});
     return arrays;
   }
-  if (variable.class_type < MAT_C_DOUBLE || variable.class_type > MAT_C_UINT64)
-    refuse_matlab_class(name, variable.class_type == MAT_C_STRUCT);
+  if (!is_numeric(variable)) refuse_matlab_class(name, variable.class_type == MAT_C_STRUCT);
   if (variable.nbytes / number_of(variable).bytes < std::size_t(volume(shape))) refuse_damage();
   arrays.push_back(values_of(variable, variable.data, volume(shape)));
   arrays[0].shape = shape;
   return arrays;
 }
 
+/// As `arrays_of`, from the header alone: an array without its values, or a matrix without entries.
+/// Empty if it is neither, or is larger than a sound file of that size could inflate to.
+std::vector<Decoded> outline_of(const matvar_t& header, std::int64_t file_bytes) {
+  constexpr std::int64_t kBestRatio = 1032;
+  if (!header.dims) return {};
+  const Shape shape(header.dims, header.dims + header.rank);
+  if (header.class_type == MAT_C_SPARSE && shape.size() == 2 && shape[1] <= file_bytes) {
+    const Decoded none{{0}, Element::of({})};
+    return {none,
+            none,
+            {{shape[1] + 1}, Element::of({Kind::natural, 1}), true, std::string(shape[1] + 1, 0)},
+            {{shape[0], 0}, Element::of({})}};
+  }
+  if (!is_numeric(header) || volume(shape) > kBestRatio * file_bytes) return {};
+  return {{shape, Element::of({})}};
+}
+
 }  // namespace
 
-std::vector<Decoded> decode_matlab(const FileDescriptor& file, const Location& location) {
+std::vector<Decoded> decode_matlab(const FileDescriptor& file, const Location& location,
+                                   Need need) {
   TESSEL_LOAD(TESSEL_MATIO_SONAME, Mat_LogInitFunc);
   TESSEL_LOAD(TESSEL_MATIO_SONAME, Mat_Open);
   TESSEL_LOAD(TESSEL_MATIO_SONAME, Mat_GetVersion);
@@ -137,16 +158,22 @@ std::vector<Decoded> decode_matlab(const FileDescriptor& file, const Location& l
   mat_t* const opened = Mat_Open(path_to(file).c_str(), MAT_ACC_RDONLY);
   if (!opened) refuse_damage();
   std::vector<std::string> names;
-  while (const matvar_t* next = Mat_VarReadNextInfo(opened))
+  std::vector<const matvar_t*> headers;
+  while (const matvar_t* next = Mat_VarReadNextInfo(opened)) {
     names.emplace_back(next->name ? next->name : "");
+    headers.push_back(next);
+  }
   if (!first_complaint().empty()) refuse_damage();
 
   std::istringstream steps(location.dataset);
   Location outermost = location;
   std::getline(steps, outermost.dataset, '.');
   std::string name = choose_dataset(outermost, names);
-  if (Mat_GetVersion(opened) == MAT_FT_MAT5)
-    expect_whole(file, std::ranges::find(names, name) - names.begin());
+  const std::size_t place = std::ranges::find(names, name) - names.begin();
+  if (need == Need::shape && steps.eof())
+    if (auto outline = outline_of(*headers.at(place), file.size()); !outline.empty())
+      return outline;
+  if (Mat_GetVersion(opened) == MAT_FT_MAT5) expect_whole(file, place);
   const std::unique_ptr<matvar_t, void (*)(matvar_t*)> whole(Mat_VarRead(opened, name.c_str()),
                                                              Mat_VarFree);
   if (!whole || !first_complaint().empty()) refuse_damage();

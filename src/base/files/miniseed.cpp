@@ -82,7 +82,8 @@ struct Options {
 struct Record {
   Microseconds start = 0;
   double rate = 0;
-  std::vector<double> samples;  // Which hold those of any encoding.
+  std::int64_t count = 0;
+  std::vector<double> samples;  // Which hold those of any encoding. Empty unless they are needed.
   std::int64_t position = 0;
 };
 using Channels = std::map<std::string, std::vector<Record>>;  // By NET.STA.LOC.CHA.
@@ -127,7 +128,7 @@ std::size_t volume_record_bytes(std::string_view head) {
   return 0;
 }
 
-Channels read_channels(const FileDescriptor& file, const Options& options) {
+Channels read_channels(const FileDescriptor& file, const Options& options, Need need) {
   TESSEL_LOAD(TESSEL_MSEED_SONAME, ms_loginit);
   TESSEL_LOAD(TESSEL_MSEED_SONAME, ms_detect);
   TESSEL_LOAD(TESSEL_MSEED_SONAME, msr_parse);
@@ -156,20 +157,22 @@ Channels read_channels(const FileDescriptor& file, const Options& options) {
         record && record->reclen == rest && !record->Blkt1000 && ms_detect(&bytes[at], rest) == 0
             ? rest
             : 0;
-    if (rest < 64 || msr_parse(&bytes[at], rest, &record, known, /*dataflag=*/1, 0) != 0 ||
+    if (rest < 64 ||
+        msr_parse(&bytes[at], rest, &record, known, /*dataflag=*/flag(need == Need::values), 0) !=
+            0 ||
         complaints().find("integrity") != std::string::npos ||
-        record->numsamples != record->samplecnt)
+        (need == Need::values && record->numsamples != record->samplecnt))
       throw Malformed(fmt::format(
           "it is truncated or damaged: expected a sound miniSEED record at byte {}", at));
     length = record->reclen;
-    if (record->numsamples == 0 || record->sampletype == 'a' || !(record->samprate > 0)) continue;
+    if (record->samplecnt == 0 || record->encoding == DE_ASCII || !(record->samprate > 0)) continue;
     const std::string name = fmt::format("{}.{}.{}.{}", record->network, record->station,
                                          record->location, record->channel);
     if (!options.wants(name)) {
       other = name;
       continue;
     }
-    channels[name].push_back({record->starttime, record->samprate,
+    channels[name].push_back({record->starttime, record->samprate, record->samplecnt,
                               record->sampletype == 'i'   ? samples_as<std::int32_t>(*record)
                               : record->sampletype == 'f' ? samples_as<float>(*record)
                                                           : samples_as<double>(*record)});
@@ -209,12 +212,11 @@ Grid place_records(Channels& channels, const Options& options) {
       const auto since = [&](Microseconds time) {
         return double(record.start - time) / kSecond * grid.rate;
       };
-      const bool touches = last && since(last->start) <= double(last->samples.size()) + 0.5;
-      record.position = touches
-                            ? last->position + std::min<std::int64_t>(rounded(since(last->start)),
-                                                                      std::ssize(last->samples))
-                            : rounded(since(grid.start));
-      grid.count = std::max(grid.count, record.position + std::ssize(record.samples));
+      const bool touches = last && since(last->start) <= double(last->count) + 0.5;
+      record.position = touches ? last->position + std::min<std::int64_t>(
+                                                       rounded(since(last->start)), last->count)
+                                : rounded(since(grid.start));
+      grid.count = std::max(grid.count, record.position + record.count);
       last = &record;
     }
   }
@@ -275,10 +277,11 @@ bool starts_as_miniseed(std::string_view head) {
           std::min<unsigned char>(head[22], head[23]) <= 1);
 }
 
-std::vector<Decoded> decode_miniseed(const FileDescriptor& file, const Location& location) {
+std::vector<Decoded> decode_miniseed(const FileDescriptor& file, const Location& location,
+                                     Need need) {
   constexpr std::int64_t kMostSamples = 1 << 28;
   const Options options(location.dataset);
-  Channels channels = read_channels(file, options);
+  Channels channels = read_channels(file, options, need);
   const Grid grid = place_records(channels, options);
   if (options.wants_headers) return {headers_of(grid, channels.size())};
 
@@ -288,10 +291,12 @@ std::vector<Decoded> decode_miniseed(const FileDescriptor& file, const Location&
         "with its gaps it has the shape {}, which is too large. Choose a channel, or a stretch "
         "with from= and seconds=",
         to_string(result[0].shape)));
-  std::vector<double> row(grid.count);
+  if (need == Need::shape) return result;
+  result[0].bytes.resize(volume(result[0].shape) * sizeof(double));
+  auto* row = reinterpret_cast<double*>(result[0].bytes.data());
   for (auto& [name, records] : channels) {
-    fill_row(name, std::exchange(records, {}), options, row);
-    result[0].bytes.append(reinterpret_cast<const char*>(row.data()), row.size() * sizeof(double));
+    fill_row(name, std::exchange(records, {}), options, {row, std::size_t(grid.count)});
+    row += grid.count;
   }
   return result;
 }

@@ -11,6 +11,7 @@ bool starts_as_miniseed(std::string_view head);
 /// Gives one array: a channel's samples, or channels by samples, with each sample at its time. The
 /// location's dataset lists any of a channel, `fill=VALUE`, `from=TIME`, `seconds=LENGTH` and
 /// `headers`, as docs/formats.md says.
-std::vector<Decoded> decode_miniseed(const FileDescriptor& file, const Location& location);
+std::vector<Decoded> decode_miniseed(const FileDescriptor& file, const Location& location,
+                                     Need need);
 
 }  // namespace tessel::files

@@ -191,17 +191,19 @@ class UnpackedSource : public BufferedSource {
  private:
   /// Each number is first widened to a float64 or to the bits of a 64-bit integer.
   std::span<const std::byte> elements_of(const Box& box) override {
-    const bool is_real = number_.kind == Kind::real;
     values_.resize(volume(box.count));
-    stored_->read_box({shape, std::vector(shape.size(), 1)}, box,
-                      Converter(stored_->element, is_real ? Type::real() : Type::integer()),
-                      reinterpret_cast<std::byte*>(values_.data()),
-                      packed_strides(box.count, sizeof(double)));
-    for (double& value : values_)
-      value = packing_.unpack(is_real ? Stored(value)
-                              : number_.kind == Kind::natural
-                                  ? std::bit_cast<std::uint64_t>(value)
-                                  : Stored(std::bit_cast<std::int64_t>(value)));
+    stored_->read_box(
+        {shape, std::vector(shape.size(), 1)}, box,
+        Converter(stored_->element, packing_.fits_double ? Type::real() : Type::integer()),
+        reinterpret_cast<std::byte*>(values_.data()), packed_strides(box.count, sizeof(double)));
+    if (packing_.fits_double) {
+      packing_.unpack_all(values_);
+    } else {
+      for (double& value : values_)
+        value = packing_.unpack(number_.kind == Kind::natural
+                                    ? std::bit_cast<std::uint64_t>(value)
+                                    : Stored(std::bit_cast<std::int64_t>(value)));
+    }
     return std::as_bytes(std::span(values_));
   }
 

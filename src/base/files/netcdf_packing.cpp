@@ -167,14 +167,31 @@ double NetcdfPacking::unpack(Stored stored) const {
         "that mark. Correct the attribute, or declare integers to get the stored numbers",
         doubt->attribute, doubt->mark, stored));
   const double value = double(stored);
-  if (is_scaled())
-    return is_single ? float(value) * float(scale) + float(offset) : value * scale + offset;
+  if (is_scaled()) return scaled(value);
   if (value != stored && !std::isnan(value))
     throw Malformed(fmt::format(
         "expected values that float64 holds exactly, but found the value {:.20g}. Declare a type "
         "that holds it",
         stored));
   return value;
+}
+
+void NetcdfPacking::unpack_all(std::span<double> values) const {
+  if (wrap != 0 || !doubts.empty()) {
+    for (double& value : values) value = unpack(value);
+    return;
+  }
+  const auto mask = [values](auto is_missing) {
+#pragma omp simd
+    for (std::size_t i = 0; i < values.size(); ++i)
+      values[i] = is_missing(values[i]) ? NAN : values[i];
+  };
+  for (const Stored mark : missing)
+    mask([mark = double(mark)](double value) { return value == mark; });
+  if (const auto low = double(lowest), high = double(highest); low > -INFINITY || high < INFINITY)
+    mask([=](double value) { return value < low || value > high; });
+  if (is_scaled())
+    for (double& value : values) value = scaled(value);
 }
 
 std::string NetcdfPacking::describe() const {
@@ -187,7 +204,8 @@ NetcdfPacking packing_from(Number stored, bool has_default_fill,
   const NetcdfAttribute scale = one_number_in(attributes, "scale_factor");
   const NetcdfAttribute offset = one_number_in(attributes, "add_offset");
   NetcdfPacking packing{.is_single = scale.number == kSingle && offset.number == kSingle &&
-                                     (stored == kSingle || stored.bytes <= 2)};
+                                     (stored == kSingle || stored.bytes <= 2),
+                        .fits_double = stored.bytes <= (stored.kind == Kind::real ? 8 : 4)};
   if (!scale.values.empty()) packing.scale = double(scale.values[0]);
   if (!offset.values.empty()) packing.offset = double(offset.values[0]);
   if (stored.kind == Kind::integer && is_unsigned(attributes)) packing.wrap = span_of(stored);

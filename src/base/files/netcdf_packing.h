@@ -4,6 +4,7 @@
 #include <cmath>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -25,11 +26,17 @@ struct NetcdfPacking {
   std::vector<Doubt> doubts;
   Stored wrap = 0;  // For `_Unsigned`: added to what is stored as negative.
   double scale = 1, offset = 0;
-  bool is_single = false;  // Whether the arithmetic is float32's, as it would be in NumPy.
+  bool is_single = false;    // Whether the arithmetic is float32's, as it would be in NumPy.
+  bool fits_double = false;  // Whether a double holds every stored number.
 
   bool is_scaled() const { return scale != 1 || offset != 0; }
+  double scaled(double value) const {
+    return is_single ? float(value) * float(scale) + float(offset) : value * scale + offset;
+  }
   /// Throws Malformed at a number in doubt, and at a plain integer that no double holds.
   double unpack(Stored stored) const;
+  /// The same for many, in place and much faster. Needs `fits_double`.
+  void unpack_all(std::span<double> values) const;
   std::string describe() const;
 };
 

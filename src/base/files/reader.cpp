@@ -68,7 +68,8 @@ std::unique_ptr<ByteSource> plain_contents(InputFile file) {
   return is_gzip(file) ? gzip_contents(file) : contents_of(std::move(file));
 }
 
-std::unique_ptr<Source> open_source(const Location& location, const Declared& array) {
+std::unique_ptr<Source> open_source(const Location& location, const Declared& array,
+                                    Need need = Need::values) {
   const Format format = format_of_input(location);
   if (!location.dataset.empty() && (format == Format::npy || format == Format::matrix_market))
     throw Malformed("a file of this format holds only one array, which has no name");
@@ -93,11 +94,11 @@ std::unique_ptr<Source> open_source(const Location& location, const Declared& ar
     case Format::segy:
       return open_segy(std::move(file), array, location.dataset);
     case Format::miniseed:
-      return std::move(decode(format, file, location)[0]);
+      return std::move(decode(format, file, location, need)[0]);
     case Format::sac:
       return open_sac(std::move(file), location.dataset);
     case Format::matlab:
-      return open_matlab(file, location);
+      return open_matlab(file, location, need);
     case Format::raw:
       return open_raw(std::move(file), RawLayout(location.dataset), array);
   }
@@ -293,7 +294,7 @@ std::int64_t measure(const Location& location, const Declared& array, int dimens
       throw Malformed(
           "a raw file has no shape, so it can give a `?` only to an array of one dimension. Make "
           "that size a parameter");
-    return measure_source(*open_source(location, array), array, dimension);
+    return measure_source(*open_source(location, array, Need::shape), array, dimension);
   });
 }
 
@@ -314,6 +315,13 @@ Description describe(const Location& location) {
     const auto source = open_source(location, {.shape = Shape(3)});  // SEG-Y as a cube, if it is.
     return Description{source->shape, source->element,
                        dynamic_cast<const SparseSource*>(source.get()) != nullptr};
+  });
+}
+
+bool holds_entries(const Location& location) {
+  return naming(location, {}, [&] {
+    const auto source = open_source(location, {.shape = Shape(2)}, Need::shape);
+    return dynamic_cast<const SparseSource*>(source.get()) != nullptr;
   });
 }
 

@@ -68,6 +68,8 @@ struct Description {
   bool lists_entries = false;  // Rather than every element.
 };
 Description describe(const Location& location);
+/// Only its `lists_entries`, for which no values are decoded.
+bool holds_entries(const Location& location);
 
 /// An uncompressed .npz has checksums that no reader of a part can test. This tests one share of
 /// them: the exclusive or of all shares goes to `expect_intact`, which throws a UserError unless 0.

@@ -61,8 +61,7 @@ bool may_list_entries(const tree::File& file, const std::string& directory,
   const files::Format format =
       is_known ? files::format_of_input(location) : files::format_of(location);
   const bool holds_either = format == files::Format::npz || format == files::Format::matlab;
-  return holds_either && is_known ? files::describe(location).lists_entries
-                                  : files::lists_entries(format);
+  return holds_either && is_known ? files::holds_entries(location) : files::lists_entries(format);
 } catch (const std::runtime_error&) {
   return true;  // It is not there yet, or not on this machine. Whoever reads it reports any fault.
 }
