@@ -4,8 +4,7 @@ import subprocess
 
 import pytest
 
-from faults.test_simulator import SIMULATOR, build_with
-from support import ROOT
+from faults.test_simulator import SIMULATOR, plant
 
 # The file, its right text, the wrong text, and what the simulator must say.
 PLANTED = {
@@ -55,8 +54,5 @@ def test_no_life_breaks_a_promise():
 
 @pytest.mark.parametrize("bug", PLANTED)
 def test_a_planted_bug_is_caught(tmp_path, bug):
-    name, right, wrong, complaint = PLANTED[bug]
-    text = (ROOT / "src/cluster/life" / name).read_text()
-    assert text.count(right) == 1
-    planted = build_with(tmp_path, name, text.replace(right, wrong), "life")
+    planted, complaint = plant(tmp_path, "life", PLANTED[bug])
     assert any(complaint in live(planted, first, 100).stdout for first in range(0, 20_000, 100))

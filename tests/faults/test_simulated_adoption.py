@@ -2,8 +2,7 @@
 
 import pytest
 
-from faults.test_simulator import build_with, simulate
-from support import ROOT
+from faults.test_simulator import plant, simulate
 
 # The file, its right text, the wrong text, and what the referee must say.
 PLANTED = {
@@ -18,8 +17,5 @@ PLANTED = {
 
 @pytest.mark.parametrize("bug", PLANTED)
 def test_a_planted_bug_is_caught(tmp_path, bug):
-    name, right, wrong, complaint = PLANTED[bug]
-    text = (ROOT / "src/cluster/simulator" / name).read_text()
-    assert text.count(right) == 1
-    planted = build_with(tmp_path, name, text.replace(right, wrong), "simulator")
+    planted, complaint = plant(tmp_path, "simulator", PLANTED[bug])
     assert any(complaint in simulate(planted, first, 100).stdout for first in range(0, 10_000, 100))

@@ -4,8 +4,7 @@ import subprocess
 
 import pytest
 
-from faults.test_simulator import BUILD, build_with
-from support import ROOT
+from faults.test_simulator import BUILD, plant
 
 SCENES = BUILD / "src/cluster/simulator/CMakeFiles/simulator_test.dir/__/__/__/tests/unit/simulator/rivals_test.cpp.o"
 
@@ -27,8 +26,5 @@ PLANTED = {
 
 @pytest.mark.parametrize("bug", PLANTED)
 def test_a_planted_bug_is_caught(tmp_path, bug):
-    name, right, wrong, complaint = PLANTED[bug]
-    text = (ROOT / "src/cluster/protocol" / name).read_text()
-    assert text.count(right) == 1
-    planted = build_with(tmp_path, name, text.replace(right, wrong), scenes=[SCENES, "-lgtest_main", "-lgtest"])
+    planted, complaint = plant(tmp_path, "protocol", PLANTED[bug], scenes=[SCENES, "-lgtest_main", "-lgtest"])
     assert complaint in subprocess.run([planted], capture_output=True, text=True, check=False).stdout

@@ -263,25 +263,26 @@ def test_a_seed_replays_exactly():
     assert b"FAULT" in first.stdout and first.stdout == second.stdout
 
 
-def build_with(directory, name, text, folder="protocol", scenes=()):
-    """The simulator with one file of that folder replaced. Its object goes before the library's, and `scenes` replace its `main`."""
+def plant(directory, folder, bug, scenes=(), without=""):
+    """Gives the simulator with a bug in one file of that folder, and what it must say. `without` is cut from the file too.
+    The file's object goes before the library's, and `scenes` replace the simulator's `main`."""
+    name, right, wrong, complaint = bug
+    text = (ROOT / "src/cluster" / folder / name).read_text()
+    assert text.count(right) == 1
+    (directory / name).write_text(text.replace(without, "").replace(right, wrong))
     commands = json.loads((BUILD / "compile_commands.json").read_text())
     compiler, *flags = shlex.split(next(one for one in commands if one["file"].endswith(f"{folder}/{name}"))["command"])
     flags = [flag for flag in flags[: flags.index("-o")] if flag != "-Werror"]
-    (directory / name).write_text(text)
     main = BUILD / "src/cluster/simulator/CMakeFiles/tessel-simulator.dir/main.cpp.o"
     components = "cluster/simulator", "cluster/life", "cluster/protocol", "cluster/checkpoint", "comm/collectives", "base"
     libraries = [BUILD / "src" / one / f"libtessel_{one.split('/')[-1]}.a" for one in components]
     words = [compiler, *flags, "-O1", directory / name, *(scenes or [main]), *libraries, "-lfmt", "-lxxhash"]
     subprocess.run([*words, "-o", directory / "planted"], check=True, cwd=BUILD)
-    return directory / "planted"
+    return directory / "planted", complaint
 
 
 @pytest.mark.parametrize("bug", PLANTED)
 def test_a_planted_bug_is_caught(tmp_path, bug):
-    name, right, wrong, complaint = PLANTED[bug]
-    text = (ROOT / "src/cluster/protocol" / name).read_text()
-    assert text.count(right) == 1
-    text = text.replace(".inputs_told = inputs_.size()", "")  # With that count, a client would ask again for news that a bug withholds.
-    planted = build_with(tmp_path, name, text.replace(right, wrong))
+    # With that count, a client would ask again for news that a bug withholds.
+    planted, complaint = plant(tmp_path, "protocol", PLANTED[bug], without=".inputs_told = inputs_.size()")
     assert any(complaint in simulate(planted, first, 500).stdout for first in range(0, 10_000, 500))
