@@ -96,7 +96,7 @@ void Binding::update(std::span<Instance* const> arrays, std::span<const std::int
         sweep_.sharing == plan::Sharing::whole_lines ? sweep_.ordered : std::vector<int>()};
     share_out();
   }
-  bind_operands(arrays);
+  bind_operands(anchor_moved, arrays);
   is_bound_ = true;
 }
 
@@ -196,8 +196,8 @@ dense::Box Binding::between_neighbours(TileId tile) const {
   return box;
 }
 
-void Binding::bind_operands(std::span<Instance* const> arrays) {
-  const BoundOperand::Setting setting{worker_.team, partition_, boxes_, is_bound_};
+void Binding::bind_operands(bool shares_moved, std::span<Instance* const> arrays) {
+  const BoundOperand::Setting setting{worker_.team, partition_, boxes_, is_bound_, shares_moved};
   for (std::uint32_t i : moved_)
     if (!arrays[i]->dense)
       expanded_.insert_or_assign(i, Expansion(sweep_.operands[i], indices_[i], *arrays[i]));
@@ -231,6 +231,7 @@ void Binding::bind_operands(std::span<Instance* const> arrays) {
 }
 
 void Binding::open(std::span<Instance* const> arrays) {
+  for (Workspace& workspace : worker_.workspaces) workspace.memo.forget();
   for (auto& [i, expansion] : expanded_) expansion.fetch(worker_.team, partition_, *arrays[i]);
   worker_.team.endpoint().send_together([&] {
     for (std::uint32_t i : with_ghosts_) worker_.instances.start_halo(*arrays[i]);

@@ -33,7 +33,8 @@ class Binding {
   /// Works out the rest for these values of the subscripts' slots, unless that is done already.
   void update(std::span<Instance* const> arrays, std::span<const std::int64_t> values);
 
-  /// Refreshes ghosts, fetches copies and points the views at the elements.
+  /// Refreshes ghosts, fetches copies and points the views at the elements. What kernels remember
+  /// of an earlier sweep is forgotten.
   void open(std::span<Instance* const> arrays);
   bool expands() const { return !expanded_.empty(); }
   bool expands(std::uint32_t operand) const { return expanded_.contains(operand); }
@@ -87,7 +88,7 @@ class Binding {
   void find_moved_operands(bool all, std::span<Instance* const> arrays);
   void refuse_strays(std::span<Instance* const> arrays) const;
   void share_out();
-  void bind_operands(std::span<Instance* const> arrays);
+  void bind_operands(bool shares_moved, std::span<Instance* const> arrays);
   dense::Box between_neighbours(TileId tile) const;
   const plan::Skew& skew_of(std::uint32_t operand) const {
     return sweep_.stages[sweep_.operands[operand].stage].skew;

@@ -112,7 +112,9 @@ bool BoundOperand::stays_inside(const Affine& cells, const Setting& setting) con
 /// Every worker decides alike, since versions change on all at once.
 bool BoundOperand::is_worth_holding_whole(const Setting& setting, const Array& array) {
   constexpr double kMostBytes = 4 << 20, kBytesLikeOneMove = 4096;
-  moves_ = std::exchange(version_, array.version()) == array.version() ? moves_ + 1 : 0;
+  moves_ = std::exchange(version_, array.version()) == array.version() && !setting.shares_moved
+               ? moves_ + 1
+               : 0;
   if (!setting.passing || writes_ || is_table_ || spread_ || !stays_inside(cells_, setting))
     return false;
   const double bytes = double(region_.size()) * array.element_bytes();

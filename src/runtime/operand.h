@@ -24,6 +24,7 @@ class BoundOperand {
     /// The binding is for one use, so making it may not take time in proportion to the number of
     /// tiles.
     bool passing = false;
+    bool shares_moved = false;  // So no copy that a tile has made is of use again.
   };
 
   /// Decides how far the tiles must reach. `is_produced` says that an earlier stage writes this

@@ -39,7 +39,8 @@ Worker::Worker(const job::Job& job, transport::Endpoint& endpoint, job::Host& ho
                          kernels.externs(),
                          team.tiles(),
                          RunningExterns::own().running_in(thread++),
-                         &workspace.row_room};
+                         &workspace.row_room,
+                         &workspace.memo};
   if (host.caller()) caller.emplace(*this, *host.caller());
   groupings.items.resize(plan.reductions.size());
   wholes_.items.resize(plan.reductions.size());

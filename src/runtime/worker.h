@@ -17,6 +17,7 @@
 #include "runtime/instances.h"
 #include "runtime/loaded_kernels.h"
 #include "runtime/members/loops.h"
+#include "runtime/memo.h"
 #include "runtime/predictions.h"
 #include "runtime/products.h"
 #include "runtime/threads.h"
@@ -29,6 +30,7 @@ struct alignas(64) Workspace {
   kernel::Context context{};
   kernel::Trap trap{};  // Where kernels write.
   std::int64_t row_room = 0;
+  Memo memo;
   Trap first_trap;  // The first that this thread has found in the current sweep.
   Buffer memory;    // Columns and lanes.
   std::vector<char*> columns, lanes;

@@ -50,13 +50,16 @@ struct Fetcher {
   const char* at_hand;
 };
 
+struct Memo;
+
 struct Context {
   char* frame;
   Trap* trap;
   void* const* externs;  // The addresses of the plan's extern functions.
   int64_t tiles;
-  volatile int64_t* running_extern;    // As in base/running_externs.h.
-  int64_t* row_room;                   // As in rows.h.
+  volatile int64_t* running_extern;  // As in base/running_externs.h.
+  int64_t* row_room;                 // As in rows.h.
+  Memo* memo = nullptr;
   Fetcher* const* fetchers = nullptr;  // For each array of the sweep's plan::Fetching.
 };
 

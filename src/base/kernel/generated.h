@@ -5,6 +5,7 @@
 #include "base/kernel/branchless.h"
 #include "base/kernel/builtins.h"
 #include "base/kernel/division.h"
+#include "base/kernel/memo.h"
 #include "base/kernel/rows.h"
 #include "base/kernel/scalar.h"
 #include "base/kernel/subscripts.h"

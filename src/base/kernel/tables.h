@@ -152,9 +152,10 @@ inline T look_up_at_float(Table<T> table, T otherwise, double x, int64_t count) 
 /// bits. It only estimates the tile, which is safe since either answer gives the same values.
 template <class Sweep, class Array>
 inline bool can_look_up(int64_t tiles, const Sweep& sweep, int64_t followed, const Array& array,
-                        int64_t anywhere, int64_t always_affordable) {
+                        int64_t anywhere, int64_t always_affordable, bool is_likely_dense) {
   constexpr int kRank = sizeof sweep / sizeof(Range);
-  constexpr double kMostWaste = 2, kLastIsCutLate = 8, kLargestShare = 1 << 20;
+  constexpr double kMostWaste = 2, kGatherCost = 32, kLastIsCutLate = 8, kLargestShare = 1 << 20,
+                   kLargestDenseShare = 1 << 28;
   double extents[kRank];
   for (int d = 0; d < kRank; ++d) extents[d] = axis(sweep, d).count;
   for (int64_t cut = 1; cut < tiles; cut *= 2) {
@@ -175,8 +176,12 @@ inline bool can_look_up(int64_t tiles, const Sweep& sweep, int64_t followed, con
     all *= axis(array, d).count;
     held *= anywhere >> d & 1 ? axis(array, d).count : 1;
   }
-  const double own_share = min(all / tiles, kLargestShare);  // That much is there already.
+  // That much is there already. At worst it is copied, which costs far less than a gather does.
+  const double own_share =
+      min(all / tiles, max(kLargestShare, is_likely_dense * kGatherCost * tile));
   const double affordable = max(double(always_affordable), kMostWaste * max(tile, own_share));
+  if (is_likely_dense && all > 0 && all / tiles <= kLargestDenseShare)
+    return tiles == 1 || held <= affordable;  // One tile reads the array where it lies.
   // A sparse array becomes dense for this, so the whole of it must be affordable too.
   return all > 0 && held <= affordable && all <= affordable * tiles;
 }

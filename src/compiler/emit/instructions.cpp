@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
+#include "compiler/emit/loop_nest.h"
 #include "compiler/ir/expressions.h"
 #include "compiler/ir/reduction_traits.h"
 
@@ -20,7 +23,10 @@ class Speller {
       const std::string mask = mask_of(*next);
       std::string branch;
       for (; next != code.end() && mask_of(*next) == mask; ++next) {
-        const std::string work = std::visit([this](const auto& s) { return spell(s); }, next->work);
+        std::string work = std::visit([this](const auto& s) { return spell(s); }, next->work);
+        if (next->remembered_along && next->result)
+          work = fmt::format("recalls ? recalled{}[x] : {}({})", next->result->id,
+                             writer_.type(next->result->type), work);
         branch +=
             next->result ? fmt::format("const auto {} = {};\n", value(*next->result), work) : work;
       }
@@ -119,15 +125,62 @@ class Speller {
   std::string before_branch_, after_branch_;
 };
 
+/// The instructions that lead to one local.
+loops::Code slice_for(const loops::Code& code, const Expr& local) {
+  loops::Code slice;
+  std::set<std::uint32_t> needed{local.id};
+  for (loops::Instruction instruction : code | std::views::reverse) {
+    if (!instruction.result || !needed.contains(instruction.result->id)) continue;
+    for (const Expr* value : values_of(instruction))
+      walk(*value, [&](const Expr& part) {
+        if (part.op == Op::variable) needed.insert(part.id);
+      });
+    instruction.remembered_along = 0;
+    slice.insert(slice.begin(), std::move(instruction));
+  }
+  return slice;
+}
+
+void spell_recall(Writer& writer, const Region& region, const loops::Code& code, Speller& speller,
+                  NestText& text) {
+  const int last = region.rank() - 1;
+  std::vector<std::string> types;
+  for (const loops::Instruction& instruction : code) {
+    if (!instruction.remembered_along || !instruction.result) continue;
+    const Expr& local = *instruction.result;
+    const std::string& type = types.emplace_back(writer.type(local.type));
+    std::string first = "0";
+    for (int d = 0; d <= last; ++d)
+      if (instruction.remembered_along >> d & 1)
+        first = fmt::format("({0}) * tk::axis({1}, {2}).count + {3}{2}", first,
+                            Writer::name(region.variable), d, d < last ? "p" : "piece + low");
+    text.per_call += fmt::format("const {}* const recalled{} = nullptr;\n", type, local.id);
+    text.recall += fmt::format(
+        "const {0}* const recalled{1} = context->memo->recall<{0}>({2}, {3}, piece_size, "
+        "[&]({0}* out) {{\n#pragma GCC ivdep\nfor (int64_t x = piece; x < piece + piece_size; ++x) "
+        "{{\n"
+        "tk::Speculative k{{context}};\n{4}{5}out[x - piece] = {6};\n}}\n}}) - piece;\n",
+        type, local.id, std::int64_t(writer.next_kernel().value) << 32 | local.id, first,
+        index_at(writer, region, last, fmt::format("low{} + x", last)),
+        speller.spell(slice_for(code, local)), writer.expression(local));
+  }
+  if (types.empty()) return;
+  text.per_call += "constexpr bool recalls = false;\n";
+  text.recall =
+      fmt::format("constexpr bool recalls = true;\ncontext->memo->make_room<{}>(piece_size);\n{}",
+                  fmt::join(types, ", "), text.recall);
+}
+
 }  // namespace
 
-NestText spell(Writer& writer, const Operands& operands, const loops::Pipeline& pipeline,
-               const loops::Nest& nest) {
+NestText spell(Writer& writer, const Region& region, const Operands& operands,
+               const loops::Pipeline& pipeline, const loops::Nest& nest) {
   NestText text;
   Speller speller(writer, operands, text);
   text.per_call = speller.spell(nest.per_call);
   text.per_row = "constexpr int64_t x = 0;\n" + speller.spell(nest.per_row);
   text.per_index = speller.spell(nest.per_index);
+  spell_recall(writer, region, nest.per_index, speller, text);
   for (const loops::Limit& limit : nest.limits) text.limits += speller.spell(limit);
   if (const auto& interior = nest.interior) {
     text.sifters.clear();  // Both bodies have the same.

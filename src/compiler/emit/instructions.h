@@ -18,11 +18,14 @@ struct NestText {
   std::vector<std::string> inputs;         // Of an ir::Lines, whose loops take them into a state.
   std::optional<loops::CallInLanes> call;  // `per_index` computes only its operands.
   std::string interior, interior_limits;   // As in loops::Interior, if there is one.
+  /// Where this is in scope, the remembered values of `piece_size` positions from `piece` on
+  /// are looked up.
+  std::string recall;
   bool interior_spares_gathers = false;
   int last_index_used = -1;  // Other than in a subscript.
 };
 
-NestText spell(Writer& writer, const Operands& operands, const loops::Pipeline& pipeline,
-               const loops::Nest& nest);
+NestText spell(Writer& writer, const Region& region, const Operands& operands,
+               const loops::Pipeline& pipeline, const loops::Nest& nest);
 
 }  // namespace tessel::emit

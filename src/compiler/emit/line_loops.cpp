@@ -299,10 +299,22 @@ class LineWriter {
     return KernelSource::kLoopMark + each_lane(count, most_vectors);
   }
 
-  /// Computes the inputs of `count` lanes from `start` on, and does `rest` for each. Bools are
-  /// loaded a vector's worth at a time, as kernel::flag_at needs.
+  /// Computes the inputs of `count` lanes from `start` on, and does `rest` for each.
   std::string along_strip(const std::string& count, int most_vectors,
                           const std::string& rest) const {
+    return recalling(count, each_in_strip(count, most_vectors, rest));
+  }
+
+  /// Runs `code` with the remembered values of `count` indices from `start` on.
+  std::string recalling(const std::string& count, const std::string& code) const {
+    if (text_.recall.empty()) return code;
+    return fmt::format("{{\nconst int64_t piece = start, piece_size = {};\n{}{}}}\n", count,
+                       text_.recall, code);
+  }
+
+  /// Bools are loaded a vector's worth at a time, as kernel::flag_at needs.
+  std::string each_in_strip(const std::string& count, int most_vectors,
+                            const std::string& rest) const {
     const auto is_flags = [&](std::uint32_t i) {
       return writer_.program.arrays[operands_.list()[i].access.array].info.element ==
                  Type::boolean() &&
@@ -443,9 +455,10 @@ class LineWriter {
                        addresses) +
            each_row(fmt::format(
                "for (int64_t start = 0; start < length; start += {0}) {{\n"
-               "const int64_t count = tk::min<int64_t>({0}, length - start);\n{1}{2}"
-               "tessel_reducer_{3}.accumulate(context, (char*)first, inputs, count);\n}}\n",
-               most, each_index("count"), at("start + l", inputs.stores), lines_.reduction.value));
+               "const int64_t count = tk::min<int64_t>({0}, length - start);\n{1}"
+               "tessel_reducer_{2}.accumulate(context, (char*)first, inputs, count);\n}}\n",
+               most, recalling("count", each_index("count") + at("start + l", inputs.stores)),
+               lines_.reduction.value));
   }
 
   Writer& writer_;
@@ -481,7 +494,7 @@ void write_lines(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
     const loops::Nest& nest = pipeline.stages[0].nests[0];
     const auto kernel = [&](std::optional<std::uint32_t> target) {
       return LineWriter(writer, sweep.region, operands, work,
-                        spell(writer, operands, pipeline, nest), target)
+                        spell(writer, sweep.region, operands, pipeline, nest), target)
           .write();
     };
     plan::Lines action{work.reduction, use.target,         work.kept,

@@ -21,7 +21,7 @@ class NestWriter {
         region_(region),
         operands_(operands),
         pipeline_(pipeline),
-        nest_(spell(writer, operands, pipeline, nest)),
+        nest_(spell(writer, region, operands, pipeline, nest)),
         last_(region.rank() - 1),
         has_takers_(nest.has_takers) {
     if (last_ > 0 && nest_.columns.empty()) find_leaders();
@@ -34,7 +34,8 @@ class NestWriter {
 
   std::string write(Checks checks) const {
     std::string code = open_loops(last_, checks == Checks::as_they_come ? "" : join_rows());
-    code += "{\n" + start_row() + nest_.per_row + "{\n" + narrow_row() + row(checks) + "}\n";
+    code += "{\n" + start_row() + nest_.per_row + "{\n" + recall_row() + narrow_row() +
+            row(checks) + "}\n";
     for (std::uint32_t i : nest_.columns) code += fmt::format("c{} += length;\n", i);
     code += "filled += length;\n";
     for (int d = 0; d <= last_; ++d) code += "}\n";
@@ -72,10 +73,12 @@ class NestWriter {
   }
 
   /// Rows that lie end to end in every operand run as one, so that short ones fill vectors too.
-  /// Lanes rule that out, since an element's lane follows from its place in its row.
+  /// Lanes rule that out, since an element's lane follows from its place in its row. So do
+  /// remembered values.
   std::string join_rows() const {
     std::string code;
-    for (int d = nest_.last_index_used + 1; d < last_ && nest_.lanes.empty(); ++d) {
+    for (int d = nest_.last_index_used + 1;
+         d < last_ && nest_.lanes.empty() && nest_.recall.empty(); ++d) {
       std::string adjoins = "true";
       for (std::uint32_t i : nest_.operands)
         adjoins += fmt::format(" && view{0}.step[{1}] == length * step{0}", i, d);
@@ -142,6 +145,11 @@ class NestWriter {
       code += row_of(writer_, operands_, region_, i);
     }
     return code;
+  }
+
+  std::string recall_row() const {
+    return nest_.recall.empty() ? ""
+                                : "const int64_t piece = 0, piece_size = length;\n" + nest_.recall;
   }
 
   /// Declares `start`, which stays a multiple of kLanes so that each element keeps its lane.

@@ -20,6 +20,13 @@ bool may_hand_over(const Stage& stage) {
   return !takers.empty();
 }
 
+/// A bit for each. The first dimensions of an ir::Lines may be those of its inner reductions.
+unsigned dimensions_visited(const ir::Sweep& sweep) {
+  const std::size_t rank = sweep.region.rank();
+  const auto* lines = std::get_if<ir::Lines>(&sweep.tasks[0].work);
+  return (1U << rank) - (1U << (lines ? rank - lines->kept.size() - lines->reduced.size() : 0));
+}
+
 }  // namespace
 
 Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep) {
@@ -41,8 +48,13 @@ Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep) {
     const bool has_columns = skew_of(sweep, tasks[0]) == plan::Skew{} && !runs_alone(tasks[0]);
     if (has_columns) nests = split_loop(program, sweep.region.rank(), pipeline, nests.front());
     verify_guards(program, shared, nests, "splitting");
-    for (Nest& nest : nests)
-      find_interior(program, sweep.region, nest, narrow_rows(program, sweep.region, nest));
+    for (Nest& nest : nests) {
+      const std::optional<Expr> true_within_limits = narrow_rows(program, sweep.region, nest);
+      // A ghost has no position in the region to be remembered by.
+      if (!skew_of(sweep, tasks[0]).on_ghosts)
+        remember_rows(program, sweep.region.rank(), dimensions_visited(sweep), pipeline, nest);
+      find_interior(program, sweep.region, nest, true_within_limits);
+    }
     for (Nest& nest : nests) nest.span = tasks[0].span;
     nests.back().has_takers = has_takers;
   }

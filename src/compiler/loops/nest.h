@@ -62,6 +62,8 @@ struct Instruction {
   std::optional<Expr> mask;    // A local. The result may be read only under the same mask.
   /// The mask that it had before it was straightened. Where that is false, it need not run.
   std::optional<Expr> idle_unless;
+  /// If rows may share this Let's results: a bit for each dimension that it follows.
+  unsigned remembered_along = 0;
 
   template <class Work>
   const Work* as() const {

@@ -26,7 +26,8 @@ std::string print(const ir::Program& program, const Instruction& instruction) {
                            s.lanes);
       });
   return (instruction.mask ? "if " + show(*instruction.mask) + ": " : "") +
-         (instruction.result ? show(*instruction.result) + " = " : "") + work;
+         (instruction.result ? show(*instruction.result) + " = " : "") + work +
+         (instruction.remembered_along ? ", remembered" : "");
 }
 
 }  // namespace

@@ -335,7 +335,9 @@ Expr Table::fits(const Builder& builder) const {
       Builtin::can_look_up, Type::boolean(),
       {builtin(Builtin::tile_count, Type::integer(), {}), builder.read(space_.region.variable),
        bits(space_.region.rank(), is_followed), builder.read(region.variable),
-       bits(region.rank(), [&](int a) { return !followed_[a]; }), integer(threshold(16384, 4))});
+       bits(region.rank(), [&](int a) { return !followed_[a]; }), integer(threshold(16384, 4)),
+       boolean(!builder.may_be_sparse.contains(array_) &&
+               !builder.sparse_temporaries.contains(array_))});
 }
 
 Expr lower_tables(Builder& builder, Expr call, const Site& site) {

@@ -52,6 +52,20 @@ bool reads_window(const Expr& term, const tree::Domain& domain, const Site& site
   });
 }
 
+/// Whether each term has a look-up of its own, as in `trace[q, int(time[q] * h)]`. No ghosts serve
+/// those, and each would want its own table.
+bool looks_up(const Expr& term, const tree::Domain& domain, const Site& site) {
+  const auto is_computed = [&](const Expr& part) {
+    return (part.op == Op::element || part.type.is_float()) && uses(part, domain.indices) &&
+           uses(part, site.space.indices);
+  };
+  return contains(term, [&](const Expr& part) {
+    return part.op == Op::element && std::ranges::any_of(part.operands, [&](const Expr& subscript) {
+             return contains(subscript, is_computed);
+           });
+  });
+}
+
 /// Whether each term reads whole rows of a dense array, and the statement may have many indices.
 bool reads_layers(const Builder& builder, const Expr& term, const tree::Domain& domain,
                   const Site& site) {
@@ -104,7 +118,9 @@ std::vector<std::vector<std::int64_t>> window_of(const Builder& builder, const E
   if (!(is_window || is_one ||
         (indices.size() <= kMostLayers && (reads_layers(builder, terms, domain, site) ||
                                            reads_components(builder, terms, domain, site)))) ||
-      indices.size() * node_count(terms) > kMostNodes)
+      indices.size() * node_count(terms) > kMostNodes ||
+      (std::ssize(indices) > kMostUnrolled && looks_up(terms, domain, site) &&
+       !reads_sparse(builder, terms)))
     return {};
   return indices;
 }
