@@ -39,6 +39,7 @@ def test_matrices_have_matlabs_shape(tmp_path, version):
     assert_reads_as(f"{path}:v", matrix[0], "int")
     assert_reads_as(f"{path}:z", matrix + 2j * matrix[::-1], "c128")
     assert_reads_as(f"{path}:s", sparse.toarray())
+    assert [read(f"{path}:{name}", [None, None]).shape for name in "ms"] == [(5, 7), (300, 200)]
     if version != "4":  # There matio takes it for damage.
         assert_reads_as(f"{path}:none", np.zeros((4, 3)))
     assert "but found m, " in refusal(f"{path}:other", [5, 7])

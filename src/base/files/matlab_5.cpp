@@ -170,10 +170,12 @@ std::vector<Decoded> decode_matlab(const FileDescriptor& file, const Location& l
   std::getline(steps, outermost.dataset, '.');
   std::string name = choose_dataset(outermost, names);
   const std::size_t place = std::ranges::find(names, name) - names.begin();
-  if (need == Need::shape && steps.eof())
+  const bool is_version_5 = Mat_GetVersion(opened) == MAT_FT_MAT5;
+  // In version 4 a sparse matrix's header has the shape of its list of entries.
+  if (need == Need::shape && is_version_5 && steps.eof())
     if (auto outline = outline_of(*headers.at(place), file.size()); !outline.empty())
       return outline;
-  if (Mat_GetVersion(opened) == MAT_FT_MAT5) expect_whole(file, place);
+  if (is_version_5) expect_whole(file, place);
   const std::unique_ptr<matvar_t, void (*)(matvar_t*)> whole(Mat_VarRead(opened, name.c_str()),
                                                              Mat_VarFree);
   if (!whole || !first_complaint().empty()) refuse_damage();
