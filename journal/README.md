@@ -132,6 +132,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 |---|---|
 | [Array files](array-files.md) | No process holds a whole array |
 | [Input formats](input-formats.md) | Contents tell the format. NetCDF-3 and tables are read by our own code |
+| [Public files](public-files.md) | The readers against their libraries, in values and in speed. Measuring a `?` decodes nothing |
 | [Folders](folders.md) | A list of files is stored as the way to make it. What a job has seen of a folder counts as one of its inputs |
 | [Rewritten files](rewritten-files.md) | A job may replace its own inputs, and still recovers exactly. *Overturned by writing once* |
 | [Write once, then publish](write-once.md) | No worker touches a user's file |

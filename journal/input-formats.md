@@ -55,7 +55,7 @@ The other solvers compare with |b| or a first gradient, which do not grow.
 
 matio can read a slab, but a compressed variable would be inflated from its start for each. So each worker decodes the whole once. The slab was not built.
 
-They were compared with SciPy (also on the files that MATLAB wrote for its tests), hdf5storage, sac2mseed and mseed2sac. ObsPy could not be installed, and no recorded seismogram was at hand.
+They were compared with SciPy (also on the files that MATLAB wrote for its tests), hdf5storage, sac2mseed and mseed2sac. [Recorded files came later](public-files.md).
 The footer of SAC 7 and SEG-Y's extension 1 are tested only on files that the tests make. hdf5storage 0.1 reverses the shape of an empty array; a file from matio showed that we need not.
 
 A float32 written with the fewest digits, -8180750000, was refused by our own reader as an integer that no float32 equals. Those above 2^24 now get an exponent.

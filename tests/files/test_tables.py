@@ -85,6 +85,19 @@ def test_plain_numbers_are_rows_by_columns(tmp_path, name, options):
             assert (read(f"{tmp_path / name}:y", [9000], by=by, parts=parts) == array[:, 1]).all()
 
 
+def test_rows_are_chosen_by_their_text(tmp_path):
+    rng = np.random.default_rng(0)
+    stations, phases = rng.choice(["MB01", "MB02", "BFO"], 4000), rng.choice(["P", "Pn", "PP", "S"], 4000)
+    path = saved(tmp_path, "Station,Phase,time\n" + "".join(f'{stations[i]}, "{phases[i]}",{i}\n' for i in range(4000)))
+    for by, parts in WAYS:
+        chosen = read(f"{path}:phase=P,station=MB*,phase=Pn", [None], {"time": "int"}, by=by, parts=parts)["time"]
+        np.testing.assert_array_equal(chosen, np.flatnonzero(np.isin(phases, ["P", "Pn"]) & (stations != "BFO")))
+    assert_reads_as(f"{path}:time,phase=S", np.flatnonzero(phases == "S"), "int")
+    for choices, said in ("time,phase=s", "found none"), ("time,kind=S", "no column `kind`"), ("phase=S", "declare a record"):
+        assert said in refusal(f"{path}:{choices}", [None])
+    assert "line 3 has 1" in refusal(str(saved(tmp_path, "phase,time\nP,1\n2\n")) + ":time,phase=P", [None])
+
+
 def test_a_bad_first_row_is_not_taken_for_a_header(tmp_path):
     assert "line 1" in refusal(saved(tmp_path, "1 2 x\n4 5 6\n"), [1, 3])
 

@@ -6,6 +6,7 @@
 #include <bit>
 #include <charconv>
 #include <cmath>
+#include <map>
 #include <sstream>
 
 #include "base/files/strided.h"
@@ -57,6 +58,8 @@ class Table : public BufferedSource {
     } else if (!chosen.empty()) {
       survey({columns[0]}, ColumnChoice::by_name);
       element = parsed(Element::of(columns[0].wanted));
+    } else if (!patterns_.empty()) {
+      throw Malformed("to choose rows, declare a record, or also name one column after the colon");
     } else if (is_uniform(wanted)) {
       take_as_matrix(columns);
     } else {
@@ -65,8 +68,10 @@ class Table : public BufferedSource {
   }
 
  private:
-  void survey(const std::vector<Column>& columns, ColumnChoice choice) {
-    layout_ = survey_table(*contents_, columns, choice);
+  void survey(std::vector<Column> columns, ColumnChoice choice) {
+    for (const auto& [name, patterns] : patterns_)
+      columns.push_back({.name = name, .patterns = patterns});
+    layout_ = survey_table(*contents_, std::move(columns), choice);
     shape = {layout_.rows};
   }
 
@@ -103,6 +108,8 @@ class Table : public BufferedSource {
     for (std::string word; std::getline(list, word, ',');) {
       if (word == "decimal=point" || word == "decimal=comma") {
         stated_decimal_ = word == "decimal=point" ? '.' : ',';
+      } else if (const std::size_t equals = word.find('='); equals != word.npos) {
+        patterns_[word.substr(0, equals)].push_back(word.substr(equals + 1));
       } else if (column.empty()) {
         column = word;
       } else {
@@ -123,17 +130,12 @@ class Table : public BufferedSource {
     }
     values_.clear();
     for (; next_row_ < first + box.count[0]; ++next_row_) {
-      const auto row = cursor_->next_row(layout_.separator, layout_.header);
+      const auto row = layout_.next_row(*cursor_, cells_);
       if (!row) throw Malformed("it has become shorter while it was read");
       if (next_row_ < first) continue;
-      split_cells(*row, layout_.separator, cells_);
-      while (cells_.size() > layout_.width && cells_.back().empty()) cells_.pop_back();
-      if (cells_.size() != layout_.width)
-        throw Malformed(
-            fmt::format("expected {} cells, but line {} has {}: \"{:.80}\". Correct it, or put # "
-                        "before it if it is no row",
-                        layout_.width, cursor_->place().lines, cells_.size(), *row));
-      for (const Column& column : columns) values_.push_back(value_in(column));
+      layout_.split(*row, cursor_->place().lines, cells_);
+      for (const Column& column : columns)
+        if (column.patterns.empty()) values_.push_back(value_in(column));
     }
     return std::as_bytes(std::span(values_));
   }
@@ -200,7 +202,9 @@ class Table : public BufferedSource {
       const double real = real_in(word).value_or(NAN);
       if (!(std::abs(real) < 0x1p53) || real != std::trunc(real))
         refuse(column, "a whole number",
-               "Correct it, or declare it f64, for which an empty cell is NaN");
+               is_missing(word) || real_in(word)
+                   ? "Correct it, or declare it f64, for which an empty cell is NaN"
+                   : "Write only the number. Text can choose rows, as in FILE:phase=P");
       value = std::int64_t(real);
     }
     if (column.wanted.bytes == 4 && value != std::int32_t(value))
@@ -210,6 +214,7 @@ class Table : public BufferedSource {
 
   std::unique_ptr<ByteSource> contents_;
   TableLayout layout_;
+  std::map<std::string, std::vector<std::string>> patterns_;  // That choose rows, by column.
   char stated_decimal_ = 0;
   bool is_matrix_ = false;
 

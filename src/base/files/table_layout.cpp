@@ -1,6 +1,7 @@
 #include "base/files/table_layout.h"
 
 #include <fmt/format.h>
+#include <fnmatch.h>
 
 #include <algorithm>
 #include <functional>
@@ -190,7 +191,7 @@ class Survey {
     bool all_end_in_separator = layout_.header.empty();  // A header settles the width by itself.
     for (std::int64_t rows = 0;; ++rows) {
       if (rows % TableLayout::kRowsPerPlace == 0) layout_.places.push_back(cursor.place());
-      const auto row = cursor.next_row(layout_.separator, layout_.header);
+      const auto row = layout_.next_row(cursor, cells_);
       if (!row) {
         expect_no_total(label, last_line);
         if (all_end_in_separator) --layout_.width;
@@ -266,9 +267,37 @@ class Survey {
 
 }  // namespace
 
+std::optional<std::string_view> TableLayout::next_row(TableCursor& cursor, Cells& cells) const {
+  const auto allows = [&](const Column& column) {
+    const auto matches = [&](const std::string& pattern) {
+      return fnmatch(pattern.c_str(), std::string(cells[column.index]).c_str(), 0) == 0;
+    };
+    return column.patterns.empty() || std::ranges::any_of(column.patterns, matches);
+  };
+  while (true) {
+    const auto row = cursor.next_row(separator, header);
+    if (!row || !chooses_rows()) return row;
+    split(*row, cursor.place().lines, cells);
+    if (std::ranges::all_of(columns, allows)) return row;
+  }
+}
+
+void TableLayout::split(std::string_view row, std::int64_t line, Cells& cells) const {
+  split_cells(row, separator, cells);
+  while (cells.size() > width && cells.back().empty()) cells.pop_back();
+  if (cells.size() != width)
+    throw Malformed(
+        fmt::format("expected {} cells, but line {} has {}: \"{:.80}\". Correct it, or put # "
+                    "before it if it is no row",
+                    width, line, cells.size(), row));
+}
+
 TableLayout survey_table(ByteSource& contents, std::vector<Column> columns, ColumnChoice choice) {
   TableLayout layout{.columns = std::move(columns)};
   Survey(contents, layout).run(choice);
+  if (layout.rows == 0 && layout.chooses_rows())
+    throw Malformed(
+        "expected rows with the text that follows the colon, but found none. Case matters");
   return layout;
 }
 
