@@ -1,0 +1,235 @@
+// The reading half of file_steps.h.
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include "base/encoding.h"
+#include "base/errors.h"
+#include "base/file.h"
+#include "base/files/audience.h"
+#include "base/files/fingerprint.h"
+#include "base/files/lender.h"
+#include "base/files/paths.h"
+#include "base/files/reader.h"
+#include "base/files/replacing.h"
+#include "base/files/signatures.h"
+#include "data/sparse/array_files.h"
+#include "runtime/file_access.h"
+#include "runtime/file_steps.h"
+#include "runtime/members/member_files.h"
+#include "runtime/survey.h"
+
+namespace tessel::runtime {
+namespace {
+
+/// For a step that takes `file` as an input.
+template <class Step>
+auto unless_one_machine_lacks(Worker& worker, const plan::File& file, Step step) {
+  const auto has_it = [&] {
+    const job::Job& job = worker.job;
+    const files::Location location =
+        file.name.empty() ? files::locate(worker.frame.format(file.path), job.input_directory)
+                          : files::find_input(file.name, job.input_directory, job.bindings);
+    return files::stamp_of(location.path).value != 0;
+  };
+  try {
+    return unless_one_machine_is_unable(worker, has_it, step);
+  } catch (const dense::SharedMistake&) {
+    // A member cannot ask the other machines, so the job does when the member's turn comes.
+    if (worker.member_files) worker.member_files->unread_input = worker.frame.format(file.path);
+    throw;
+  }
+}
+
+/// Calls `reading` with where an input lies, and again if a writer got in its way.
+template <class Reading>
+auto with_input(Worker& worker, const files::Location& location, const std::string& called,
+                double bytes, Reading reading) {
+  while (true) {
+    const files::Location here = worker.inputs.open(location, called, bytes);
+    try {
+      return reading(here);
+    } catch (const dense::SharedMistake&) {
+      if (!worker.inputs.was_disturbed()) throw;
+    }
+  }
+}
+
+/// Among this machine's files and the job's own, or else the submitter's.
+files::Location find_named_input(Worker& worker, const std::string& name) {
+  const job::Job& job = worker.job;
+  const auto is_written = [&](const std::string& path) { return worker.written.has_written(path); };
+  std::vector<std::string> lent;
+  if (!job.submitter.addresses.empty() && !files::bound_input(job.bindings, name) &&
+      files::files_named(name, job.input_directory, is_written).empty())
+    lent = worker.host.lender()->files_named(name);
+  if (lent.size() == 1) return {.path = lent[0], .name = name};
+  return files::find_input(name, job.input_directory, job.bindings, [&](const std::string& path) {
+    return is_written(path) || std::ranges::count(lent, path) > 0;
+  });
+}
+
+std::optional<std::string> given_by_caller(const Worker& worker, const plan::File& file) {
+  return worker.caller ? worker.caller->name_of_input(file) : std::nullopt;
+}
+
+/// Other inputs are used as dense arrays anyway, so their zeros are not counted.
+bool may_be_sparse(Worker& worker, const plan::Array& array, const files::Location& location) {
+  if (array.storage != Storage::automatic) return array.storage == Storage::sparse;
+  if (array.is_operator && !array.keeps_zero_signs) return true;
+  if (location.memory >= 0) return files::describe(location).lists_entries;
+  const std::string answer = dense::from_rank_0(worker.team, [&] {
+    const files::Format format = files::format_of_input(location);
+    const bool lists = format == files::Format::matlab ? files::holds_entries(location)
+                                                       : files::lists_entries(format);
+    return lists ? "lists" : "";
+  });
+  return !answer.empty();
+}
+
+}  // namespace
+
+FileToRead file_to_read(Worker& worker, const plan::File& file) {
+  if (const auto name = given_by_caller(worker, file)) return {worker.caller->location_of(*name)};
+  const std::string bytes = unless_one_machine_lacks(worker, file, [&] {
+    return dense::from_rank_0(worker.team,
+                              [&] { return encoding::encode(choose_file(worker, file)); });
+  });
+  const FileToRead chosen = encoding::decode<FileToRead>(bytes).value();
+  if (chosen.is_input) return chosen;
+  dense::together(worker.team, [&] {
+    if (status_if_present(chosen.location.path)) return;
+    throw UserError(fmt::format(
+        "cannot read back {}, which the job wrote: it is not on {}. A program that reads its own "
+        "files needs an output directory that all the machines share",
+        chosen.asked, worker.host.machine()));
+  });
+  return chosen;
+}
+
+FileToRead choose_file(Worker& worker, const plan::File& file) {
+  if (worker.member_files)
+    return worker.member_files->choose({worker.frame.format(file.path), file.subject},
+                                       output_location(worker, file));
+  const job::Job& job = worker.job;
+  dense::WrittenFiles& written = worker.written;
+  files::Location location;
+  if (file.name.empty()) {
+    location = output_location(worker, file);
+    if (!written.has_written(location.path))
+      location = files::locate(worker.frame.format(file.path), job.input_directory);
+    location = files::for_array(location, file.subject);
+  } else {
+    location = find_named_input(worker, file.name);
+  }
+  // It is read by another path, which shows none of the links on this one. Until it is published,
+  // nobody else could read it, so only those links will do that it could be written through.
+  if (written.has_written(location.path) && !files::open_input(location.path, O_PATH))
+    files::expect_allowed_output(location.path);
+  if (const std::optional<files::Location> own = written.begin_read(location))
+    return {*own, false, "", location.path};
+  written.note_input(location);
+  return {location, true, files::bound_input(job.bindings, file.name) ? "" : file.name};
+}
+
+files::Declared describe(const plan::Array& array, files::Shape shape) {
+  return {array.name, array.element, std::move(shape), array.factors, array.size_origins};
+}
+
+void read_into(Worker& worker, Instance& instance, const files::Location& location) {
+  const plan::Array& array = worker.plan.arrays[instance.declared_as];
+  const files::Declared declared = describe(array, dense::shape_of(instance.region));
+  std::optional<sparse::Sorted> entries;
+  const bool counts_zeros = may_be_sparse(worker, array, location);
+  if (counts_zeros)
+    entries = sparse::read_entries(worker.team, location, declared, instance.region, array.storage);
+  if (counts_zeros || array.storage != Storage::automatic)
+    worker.storage_reasons[instance.declared_as] = storage_reason(array, entries);
+  if (entries) {
+    worker.files.test_checksums(location);
+    worker.instances.make_sparse(instance, std::move(*entries));
+    if (array.is_operator) worker.products.prepare(instance);
+  } else {
+    instance.sparse.reset();
+    worker.files.read(location, declared, worker.instances.for_writing(instance));
+  }
+  instance.version_read = instance.version();
+  instance.origin.reset();
+}
+
+void start_files(Worker& worker, job::Inputs inputs) {
+  if (worker.member_files)
+    return worker.inputs.start(std::move(inputs), {});  // The job has checked.
+  worker.inputs.start(std::move(inputs), worker.kernels.libraries());
+}
+
+void run_step(Worker& worker, const plan::Measure& measure) {
+  worker.traps.settle();
+  const plan::Array& array = worker.plan.arrays[measure.array];
+  const FileToRead file = file_to_read(worker, measure.file);
+  const auto extent_in = [&](const files::Location& location) {
+    return worker.files.measure(location, describe(array, files::Shape(array.rank)),
+                                measure.dimension);
+  };
+  const auto extent_in_input = [&] {
+    return with_input(worker, file.location, file.called, 0, extent_in);
+  };
+  worker.frame.set(measure.result,
+                   file.is_input ? unless_one_machine_lacks(worker, measure.file, extent_in_input)
+                                 : extent_in(file.location));
+  if (worker.host.takes_snapshots()) worker.inputs.report();
+  worker.inputs.close();
+  worker.written.end_read();
+}
+
+void read_input(Worker& worker, Instance& instance, const files::Location& location,
+                const std::string& called) {
+  const double bytes =
+      double(instance.region.size()) * size_of(worker.plan.arrays[instance.declared_as].element);
+  with_input(worker, location, called, bytes,
+             [&](const files::Location& here) { read_into(worker, instance, here); });
+  if (!worker.host.saves()) worker.inputs.report();
+  worker.inputs.close();
+  if (worker.host.saves()) instance.origin = {location, instance.version()};
+}
+
+files::Names lines_of_input(Worker& worker, const std::string& path) {
+  files::Names lines;
+  unless_one_machine_lacks(worker, {"", {{path}}}, [&] {
+    with_input(worker, files::locate(path, worker.job.input_directory), "", 0,
+               [&](const files::Location& here) {
+                 dense::together(worker.team, [&] { lines = files::lines_of(here); });
+               });
+  });
+  if (!worker.host.saves()) worker.inputs.report();
+  worker.inputs.close();
+  return lines;
+}
+
+void run_step(Worker& worker, const plan::Read& read) {
+  worker.traps.settle();
+  Instance& instance = worker.instances[read.array];
+  if (const auto name = given_by_caller(worker, read.file))
+    return worker.caller->read(
+        *name, instance,
+        describe(worker.plan.arrays[read.array], dense::shape_of(instance.region)));
+  FileToRead file = file_to_read(worker, read.file);
+  for (const plan::TextPiece& position : read.file.start)
+    file.location.start.push_back(worker.frame.get<std::int64_t>(*position.value));
+  if (file.is_input)
+    return unless_one_machine_lacks(
+        worker, read.file, [&] { read_input(worker, instance, file.location, file.called); });
+  read_into(worker, instance, file.location);
+  worker.written.end_read();
+}
+
+void blame_if_only_it_lacks(Worker& worker, Rank runner, const std::string& path,
+                            const std::string& error) {
+  try {
+    unless_one_machine_lacks(worker, {"", {{path}}},
+                             [&] { throw dense::SharedMistake(error, runner); });
+  } catch (const dense::SharedMistake&) {
+    return;  // It is the program's, and the caller reports it.
+  }
+}
+
+}  // namespace tessel::runtime
