@@ -6,6 +6,7 @@ import signal
 
 import pytest
 from held import SIMULATED, printed
+from test_tunables import HELD, ask, expect_history
 
 from support import ROOT, TESSEL, wait_until
 
@@ -69,12 +70,31 @@ def test_the_users_own_directory_and_archive_are_used(held, job):
     assert is_requeued(held) and not held.job.exists() and list(held.directory.glob("safe/job-*/iteration-*"))
 
 
-@pytest.mark.parametrize("cpus, processes", [("6,1", 2), ("2,3", 4)])
-def test_no_node_gets_more_processes_than_it_has_cpus(tessel, cpus, processes):
+def two_nodes(tessel, cpus="1,1"):
+    """The environment of an allocation."""
     (tessel.directory / "bin").mkdir()
     srun = '#!/bin/bash\nwhile [[ $1 == --* ]]; do shift; done\nfor n in 0 1; do SLURMD_NODENAME=n$n "$@" & done; wait\n'
     tessel.write(srun, "bin/srun").chmod(0o755)
-    slurm = {"SLURM_JOB_ID": "7", "SLURM_JOB_NUM_NODES": "2", "SLURM_JOB_CPUS_PER_NODE": cpus,
-             "PATH": f"{tessel.directory}/bin:{os.environ['PATH']}"}
+    return {"SLURM_JOB_ID": "7", "SLURM_JOB_NUM_NODES": "2", "SLURM_JOB_CPUS_PER_NODE": cpus,
+            "PATH": f"{tessel.directory}/bin:{os.environ['PATH']}"}
+
+
+@pytest.mark.parametrize("cpus, processes", [("6,1", 2), ("2,3", 4)])
+def test_no_node_gets_more_processes_than_it_has_cpus(tessel, cpus, processes):
+    slurm = two_nodes(tessel, cpus)
     result = tessel("run", tessel.write("print 1"), "--job", "job", "--simulated", "--interface", "lo", env=slurm)
     assert f"running on {processes} processes" in result.stderr
+
+
+def test_a_tunable_is_changed_from_a_login_node_and_a_requeue_keeps_the_change(held):
+    held.write(HELD)
+    slurm, options = two_nodes(held.tessel), ["--simulated", "--scratch", "scratch", "--allow-memory-scratch"]
+    held.submit(*options, "--set", "step=1", env=slurm)
+    held.run_to(60)
+    ask(held, *options, "--set", "step=2")
+    held.kill_everything()
+    held.allow()
+    result = held.submit(*options, "--set", "step=1", env=slurm | {"SLURM_RESTART_COUNT": "1"}).wait()
+    assert list(expect_history(held, result.stdout).values()) == [2] and "`step` keeps its later value" in result.stderr
+    result = held.submit(*options, "--set", "limit=310", env=slurm | {"SLURM_RESTART_COUNT": "1"}).wait()
+    expect_history(held, result.stdout, limit=310)

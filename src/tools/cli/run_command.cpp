@@ -9,6 +9,7 @@
 #include "base/hash.h"
 #include "base/text.h"
 #include "cluster/launch/allocation.h"
+#include "cluster/launch/batch_job.h"
 #include "cluster/launch/display.h"
 #include "cluster/launch/identity.h"
 #include "cluster/launch/launchers.h"
@@ -62,7 +63,7 @@ void choose_machines(RunOptions& options) {
   } else if (const int nodes = int(launch::slurm_allocation().size())) {
     choose(nodes > 1 ? Launcher::slurm : Launcher::none, nodes - machines.spares);
     options.request.default_processes = launch::processes_that_fit(machines.count, job.threads);
-  } else if (machines.spares > 0) {
+  } else if (!launch::join_batch_job(options.request) && machines.spares > 0) {
     throw UserError("--spares needs --simulate-machines, --hosts, --machines or Slurm");
   }
   if (machines.launcher == Launcher::simulated && machines.count + machines.spares == 1) {
@@ -121,6 +122,7 @@ launch::Outcome interpret_program(launch::Request request, const tree::Program& 
 launch::Outcome compile_and_run(RunOptions& options, const LoadedProgram& program) {
   choose_machines(options);
   launch::Request& request = options.request;
+  launch::keep_changes_if_requeued(request);
   const Launcher launcher = request.machines.launcher;
   const bool here = launcher == Launcher::none || launcher == Launcher::simulated;
   compiler::Options how = compiler_options(options.program, program, launch::tiles_if_new(request));

@@ -1,0 +1,57 @@
+#include "cluster/launch/batch_job.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "cluster/launch/display.h"
+#include "cluster/launch/tuning.h"
+
+namespace tessel::launch {
+namespace {
+
+std::optional<Json> job_with_checkpoints(const Request& request) {
+  if (request.job_directory.empty() || !Ledger::is_in(request.job_directory)) return std::nullopt;
+  std::optional<Json> job = Ledger::find(request.job_directory).description();
+  if (job && !job->value("checkpoints", false)) job.reset();
+  return job;
+}
+
+bool names_machines(const std::string& word) {
+  const std::string option = word.substr(0, word.find('='));
+  return option == "--hosts" || option == "--machines" || option == "--simulate-machines";
+}
+
+}  // namespace
+
+bool join_batch_job(Request& request) {
+  const std::optional<Json> job = job_with_checkpoints(request);
+  if (!job || !Ledger::find(request.job_directory).has_keeper() ||
+      std::ranges::any_of(job->at("command").get<std::vector<std::string>>(), names_machines))
+    return false;
+  request.machines.launcher = Launcher::user;
+  request.machines.count = job->at("machines");
+  if (request.machines.spares == 0) request.machines.spares = job->at("spares");
+  if (request.archive.empty()) request.archive = job->at("archive");
+  return true;
+}
+
+void keep_changes_if_requeued(Request& request) {
+  const char* const requeues = std::getenv("SLURM_RESTART_COUNT");
+  if (request.tuned.empty() || !requeues || requeues == std::string_view("0")) return;
+  const std::optional<Json> job = job_with_checkpoints(request);
+  if (!job) return;
+  const auto first = job->at("parameters").get<Values>();
+  const job::Changes changes = changes_in(Ledger::find(request.job_directory));
+  std::set<Values::value_type> had(first.begin(), first.end());
+  for (const job::Change& change : changes) had.insert(change.values.begin(), change.values.end());
+  for (const auto& value : new_values(request.tuned, first, changes)) {
+    if (!had.contains(value)) continue;
+    request.tuned.erase(value.first);
+    Display(request).say(fmt::format(
+        "the job was requeued, so `{}` keeps its later value, and does not go back to {}",
+        value.first, value.second));
+  }
+}
+
+}  // namespace tessel::launch
