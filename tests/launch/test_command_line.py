@@ -23,6 +23,7 @@ def test_set_overrules_the_parameter_file_whose_other_keys_are_ignored(tessel):
         ("--params absent.json", "absent.json"),
         ("--params program.tsl", "is not JSON"),
         ("--set size=1 -n 0", "--processes"),
+        ("--set size=1 --save-period 0.5", "0.5 is not a whole number"),
         ("--set size=1 -n 4 --tiles 3", "4 processes cannot share 3 tiles"),
         ("--set size=1 -n 2 --simulate-machines 3", "3 machines need"),
         ("--set size=1 --spares 1", "--spares needs"),

@@ -41,7 +41,9 @@ constexpr char kExplainExamples[] = R"(Examples:
 const CLI::Range positive(1, 100'000'000, "POSITIVE"), natural(0, 100'000'000, "NATURAL");
 
 /// CLI11 would read `010`, as `seq -w` writes ten, in octal.
-std::string without_leading_zeros(std::string number) {
+std::string as_whole_number(std::string number) {
+  if (number.find('.') != number.npos)
+    throw CLI::ValidationError(number + " is not a whole number");
   const std::size_t first = std::min(number.find_first_not_of(" \t+-"), number.size());
   while (number[first] == '0' && std::isdigit(static_cast<unsigned char>(number[first + 1])))
     number.erase(first, 1);
@@ -58,7 +60,7 @@ CLI::Option* option(CLI::App& command, const char* name, const char* value_name,
   if constexpr (std::is_integral_v<Value> || requires {
                   requires std::is_integral_v<std::remove_cvref_t<decltype(value.value())>>;
                 })
-    added->transform(without_leading_zeros);
+    added->transform(as_whole_number);
   return added;
 }
 
