@@ -143,6 +143,27 @@ def test_a_long_one_keeps_its_iterations(tessel, loop):
     assert events_in(tessel.directory / "events", "finished")[0]["iterations"] >= 11
 
 
+@pytest.mark.parametrize("border", ["border wrap", "border 3", ""])
+def test_a_read_that_all_indices_share_meets_the_border(tessel, border):
+    program = tessel.write(f"""param n = 9
+var g: [0..8] int {border}
+var o: [0..5, 0..n] int border 0
+[t in 0..8] g = 1 + t
+iterate k in 0..1 {{
+  for t in 0..n {{
+    let y = g[t - 1]
+    [r in 0..5] o[r, t] = o[r, t - 1] + y
+    if g[t - 6] == 3 {{ for j in 0..g[t + 8] {{ [r in 0..5] o[r, t] += r + j }} }}
+  }}
+}}
+print o""")
+    assert "private loop" in tessel("explain", program).stdout
+    expected = tessel("run", program, "--interpret", status=int(not border)).stdout
+    for layout in LAYOUTS:
+        result = tessel("run", program, *layout, status=int(not border))
+        assert result.stdout == expected and ("outside `g`" in result.stderr) == (not border)
+
+
 def test_rays_fetch_only_the_tables_of_their_own_sources(tessel):
     """The rays go to other sources in each pass, and some to none."""
     program = tessel.write("""param stride = 1

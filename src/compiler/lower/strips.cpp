@@ -27,10 +27,17 @@ class BorderWriter {
   BorderWriter(Builder& builder, const PrivateLoop& loop, Tested is_tested)
       : builder_(builder), loop_(loop), is_tested_(std::move(is_tested)) {}
 
-  tree::Block write(tree::Block code) {
-    rewrite(code, [&](Expr& part) {
-      if (part.op == Op::element) part = read(std::move(part));
+  /// Those of its own expressions, and not of the statements inside it.
+  void write_reads(tree::Stmt& stmt) const {
+    for_each_expression(stmt, [&](Expr& expr) {
+      rewrite(expr, [&](Expr& part) {
+        if (part.op == Op::element) part = read(std::move(part));
+      });
     });
+  }
+
+  tree::Block write(tree::Block code) {
+    for_each_statement(code, [&](tree::Stmt& stmt) { write_reads(stmt); });
     std::vector<tree::Stmt*> stores;
     for_each_statement(code, [&](tree::Stmt& stmt) {
       if (std::holds_alternative<tree::Parallel>(stmt.node)) stores.push_back(&stmt);
@@ -196,7 +203,7 @@ class StripWriter {
     for (tree::Stmt stmt : block) {
       const auto* declare = std::get_if<tree::Declare>(&stmt.node);
       if (declare && !locals_.contains(declare->variable)) {
-        code.push_back(std::move(stmt));  // It can depend on nothing that the run does.
+        add_shared(std::move(stmt), code);  // It can depend on nothing that the run does.
         continue;
       }
       if (!is_shared(stmt)) {
@@ -211,7 +218,7 @@ class StripWriter {
         inner->prelude = write(inner->prelude);
         inner->body = write(inner->body);
       }
-      code.push_back(std::move(stmt));
+      add_shared(std::move(stmt), code);
     }
     add_run(run, code);
     return code;
@@ -231,6 +238,11 @@ class StripWriter {
                std::holds_alternative<tree::Continue>(stmt.node);
     });
     return found;
+  }
+
+  void add_shared(tree::Stmt stmt, tree::Block& code) {
+    BorderWriter(builder_, loop_, [](const Expr&) { return false; }).write_reads(stmt);
+    code.push_back(std::move(stmt));
   }
 
   void add_run(const tree::Block& run, tree::Block& code) {
