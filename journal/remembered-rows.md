@@ -1,6 +1,6 @@
-# Remembered rows, and three cliffs
+# Remembered rows, and four cliffs
 
-**Problem.** A mean over programs that we have never seen is decided by the few that fall off a cliff. So we wrote about fifty statements of seismic processing, most in two or three spellings, and timed each on one process and two.
+**Problem.** A mean over programs that we have never seen is decided by the few that fall off a cliff. So we wrote about seventy statements of seismic processing, most in two or three spellings, and timed each on one process and two.
 
 Figures are nanoseconds of a process for each index, from single runs on two cores of a Zen 5 whose load was about 150. **The same code moved by up to two times,** so only the large changes mean anything. Every program printed what it had before.
 
@@ -17,6 +17,11 @@ No case has two of the changes to gain from, except where it says so.
 | An array is not held whole while the sweep's shares move | `for r in Traces { ... x[r, t] ... }` | 2.1, **514** | 2.6, 6.3 |
 | A dense table need not be affordable as a whole | A stack of 5,760 traces, as `for q in Quakes { ... += ... }` | **62, 149** | 8.9, 5.8 |
 | That, and over 27 look-ups are not written out as a window | The same as a sum, with its roots in tables | **83, 309** | 7.1, 4.9 |
+| A segmented index runs innermost, and a line with nothing to do is skipped | Sums of 5,000 windows, as `where 80 * k <= p and p < 80 * k + 80` | **916, 1,231** | 0.7, 2.0 |
+| That, and a mask with checks gives limits | A product with ragged rows, by their offsets | **17,816, 13,340** | 4.6, 8.8 |
+
+**Ragged rows took every row times every element,** in the very spelling that our error message for `sum[p in start[k]..start[k + 1]]` advises. The results were innermost, where nothing bounds them.
+And `start[k + 1]` has a check, so its mask gave no limits. Now a row whose checks pass has them. Each result still costs a test for every 65,536 elements of the tile.
 
 **The loop over rows fetched the whole array on every trip.** An operand that keeps moving is copied whole to each tile, so that later moves cost nothing. But when the owners of the indices move too, all is bound anew, and the copy was made again.
 
@@ -36,5 +41,7 @@ The pass only marks instructions, and they keep their expressions. So a loop tha
 | | ns an index, on 1 and 2 | |
 |---|---|---|
 | A gather from a large array, whose subscripts change on each trip | 5, 157 | Its plan is made anew each time |
+| A scatter that stores, with new subscripts, as in packing what a mask keeps | 38, 70 | The same |
+| `median` of 400,000 | 26, 29 | |
 | Marching down rows of 600; back substitution | 13, 52; 26, 100 | About 8 us a trip to bind a sweep anew. No function has over 8% of that |
 | `f[4 * e + i] += ...`; the adjoint of a convolution | 4.3, 5.6; 0.9, 1.8 | They go by key. The convolution itself takes 0.07 |

@@ -349,6 +349,8 @@ class LineWriter {
     std::string line = find_states() +
                        fmt::format("if ({}) {{\n{}}}\n", target_ ? "true" : is_short, one_by_one());
     if (!target_) line += fmt::format("else {{\n{}}}\n", along_long_line());
+    if (!target_ && lines_.reduced.size() == 1 && !text_.limits.empty())
+      line = each_row(fmt::format("if ({}.end > 0) {{\n{}}}\n", wanted(), line));
     if (!is_flat_ || lines_.kept.empty()) return loops(lines_.kept, line);
 
     std::vector<int> others = lines_.kept;
@@ -431,14 +433,23 @@ class LineWriter {
         steps_.inputs, [&](VariableId input) { return writer_.type_of(input).is_scalar(); });
   }
 
+  /// Opens a loop over the `start`s of the row's pieces of that size in which the mask may be true.
+  std::string each_wanted_piece(std::size_t size) const {
+    return fmt::format(
+        "const auto part = {0};\n"
+        "for (int64_t start = part.begin / {1} * {1}; start < part.end; start += {1}) {{\n",
+        wanted(), size);
+  }
+
   /// As with a kernel::Taker, a strip's steps overlap the next one's vector work.
   std::string along_in_strips() const {
     const Buffers inputs = buffers(kernel::kStrip);
-    return each_row(
-        "for (int64_t start = 0; start < length; start += tk::kStrip) {\nuint64_t wanted = 0;\n"
-        "const int64_t count = tk::min<int64_t>(tk::kStrip, length - start);\n" +
-        prefetches("tk::kStrip") + inputs.declarations + along_strip("count", 1, inputs.stores) +
-        each_kept() + take("*first", inputs.at_lane) + "}\n}\n");
+    return each_row(each_wanted_piece(kernel::kStrip) +
+                    "uint64_t wanted = 0;\n"
+                    "const int64_t count = tk::min<int64_t>(tk::kStrip, length - start);\n" +
+                    prefetches("tk::kStrip") + inputs.declarations +
+                    along_strip("count", 1, inputs.stores) + each_kept() +
+                    take("*first", inputs.at_lane) + "}\n}\n");
   }
 
   /// The reducer knows how best to take a column of elements in order.
@@ -453,12 +464,13 @@ class LineWriter {
       addresses += fmt::format("(const char*)in{}, ", i);
     return fmt::format("{}const char* const inputs[] = {{{}nullptr}};\n", inputs.declarations,
                        addresses) +
-           each_row(fmt::format(
-               "for (int64_t start = 0; start < length; start += {0}) {{\n"
-               "const int64_t count = tk::min<int64_t>({0}, length - start);\n{1}"
-               "tessel_reducer_{2}.accumulate(context, (char*)first, inputs, count);\n}}\n",
-               most, recalling("count", each_index("count") + at("start + l", inputs.stores)),
-               lines_.reduction.value));
+           each_row(
+               each_wanted_piece(most) +
+               fmt::format(
+                   "const int64_t count = tk::min<int64_t>({0}, length - start);\n{1}"
+                   "tessel_reducer_{2}.accumulate(context, (char*)first, inputs, count);\n}}\n",
+                   most, recalling("count", each_index("count") + at("start + l", inputs.stores)),
+                   lines_.reduction.value));
   }
 
   Writer& writer_;

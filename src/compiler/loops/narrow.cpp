@@ -19,7 +19,7 @@ using ir::Op;
 class Narrower {
  public:
   Narrower(const ir::Program& program, int rank, Nest& nest)
-      : index_(program.indices[rank - 1]), nest_(nest) {
+      : program_(program), index_(program.indices[rank - 1]), nest_(nest) {
     for (const Instruction& instruction : nest.per_index)
       if (instruction.result) varying_[instruction.result->id] = instruction.as<Let>();
   }
@@ -38,6 +38,28 @@ class Narrower {
       return add_less(sides[0], sides[1], condition.op == Op::less_equal);
     return condition.op == Op::equal &&
            std::ranges::min({add_less(sides[0], sides[1], 1), add_less(sides[1], sides[0], 1)});
+  }
+
+  /// For a mask such as `start[i] <= j and j < start[i + 1]`, whose checks are the same along a
+  /// row. A row in which one would fail has no limits, so that the error is not skipped.
+  void add_unless_it_fails(Expr mask) {
+    Expr passes = ir::boolean(true);
+    ir::rewrite(mask, [&](Expr& part) {
+      const auto& sides = part.operands;
+      const auto is_harmless = [&](const Expr& side) { return !ir::needs_guard(program_, side); };
+      if (part.builtin == ir::Builtin::checked_in_kernel && is_harmless(sides[0])) {
+        part = Expr(sides[1]);
+      } else if (part.op == Op::within && is_fixed_in_row(part) && !ir::uses(part, {&index_, 1}) &&
+                 std::ranges::all_of(sides, is_harmless)) {
+        passes = ir::both(passes, ir::apply(Op::less_equal, Type::boolean(), {sides[1], sides[0]}));
+        passes = ir::both(passes, ir::apply(Op::less, Type::boolean(), {sides[0], sides[2]}));
+        part = Expr(sides[0]);
+      }
+    });
+    if (ir::needs_guard(program_, mask)) return;
+    add(mask);
+    for (Limit& limit : nest_.limits)  // kernel::Interval passes over so large a bound.
+      limit.right = ir::select(passes, limit.right, ir::integer(std::int64_t{1} << 62));
   }
 
  private:
@@ -64,6 +86,7 @@ class Narrower {
     return true;
   }
 
+  const ir::Program& program_;
   const ir::VariableId index_;
   Nest& nest_;
   std::map<std::uint32_t, const Let*> varying_;  // Locals, and their definitions if they are Lets.
@@ -91,6 +114,9 @@ std::optional<Expr> common_mask(const ir::Program& program, const Nest& nest) {
 }  // namespace
 
 std::optional<Expr> narrow_rows(const ir::Program& program, const ir::Region& region, Nest& nest) {
+  const auto* last = nest.per_index.empty() ? nullptr : nest.per_index.back().as<Accumulate>();
+  if (last && last->checked_mask && region.axes.back().unit_stride)
+    Narrower(program, region.rank(), nest).add_unless_it_fails(*last->checked_mask);
   const auto mask = common_mask(program, nest);
   if (mask && region.axes.back().unit_stride && Narrower(program, region.rank(), nest).add(*mask))
     return mask;

@@ -52,7 +52,8 @@ struct Accumulate {
   ir::ReductionId reduction;
   std::uint32_t lanes = 0;
   std::vector<Expr> inputs;
-  std::optional<Expr> mask;  // As in ir::Lines, if it is harmless anywhere.
+  std::optional<Expr> mask;          // As in ir::Lines, if it is harmless anywhere.
+  std::optional<Expr> checked_mask;  // If it is not: all of it, in terms of what is loaded.
 };
 
 /// Locals are variables that are numbered after all of the program's own.

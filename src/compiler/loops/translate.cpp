@@ -154,6 +154,8 @@ class StageTranslator {
     for (const Expr& input : lines.inputs) accumulate.inputs.push_back(let(input));
     if (lines.mask && !ir::needs_guard(program_, lines.inputs[*lines.mask]))
       accumulate.mask = accumulate.inputs[*lines.mask];
+    else if (lines.mask)
+      accumulate.checked_mask = in_locals(lines.inputs[*lines.mask]);
     append(std::move(accumulate));
   }
 

@@ -20,7 +20,29 @@ int count_strided(const std::vector<Expr>& values, VariableId index) {
   return count;
 }
 
+/// Whether some part of a conjunction has the index alone on that side of `<` or `<=`, and on the
+/// other a bound that follows the `kept` indices other than step for step.
+bool bounds(const Expr& mask, VariableId index, int side, std::span<const VariableId> kept) {
+  const auto& sides = mask.operands;
+  if (mask.op == Op::logical_and)
+    return bounds(sides[0], index, side, kept) || bounds(sides[1], index, side, kept);
+  if ((mask.op != Op::less && mask.op != Op::less_equal) || !is_variable(sides[side], index) ||
+      uses(sides[1 - side], {&index, 1}) || !uses(sides[1 - side], kept))
+    return false;
+  const auto bound = affine_in(sides[1 - side], kept);
+  return !bound ||
+         std::ranges::none_of(bound->factors, [](const Term& t) { return t.is(1) || t.is(-1); });
+}
+
 }  // namespace
+
+std::optional<int> segmented_dimension(const Expr& mask, const std::vector<VariableId>& indices,
+                                       int kept) {
+  const auto results = std::span(indices).first(kept);
+  for (int d = std::ssize(indices) - 1; d >= kept; --d)
+    if (bounds(mask, indices[d], 0, results) && bounds(mask, indices[d], 1, results)) return d;
+  return std::nullopt;
+}
 
 std::optional<std::vector<int>> dimensions_followed(const Expr& element,
                                                     const std::vector<VariableId>& indices) {

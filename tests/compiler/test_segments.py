@@ -1,0 +1,45 @@
+"""A reduction whose mask gives each result a segment of a long array visits little more than that."""
+
+import pytest
+
+RAGGED = """param n = 150000, rows = 30, last = 1
+region P = [0..n]; region K = [0..rows]
+reduction horner(x: int) noncommutative {
+  state { hash, scale: int }
+  identity { scale = 1 }
+  accumulate { hash = 31 * hash + x; scale *= 31 }
+  combine(right) { hash = hash * right.scale + right.hash; scale *= right.scale }
+  finalize { return hash }
+}
+var x: [P] int
+[p in P] x = random_int(1, p, 1000)
+var start: [0..rows + last] int
+[k in 0..rows + last] start = int(n * (k / rows)^5) + 40 * (k % 3 - 1)    // Some are empty, or overlap.
+var y: [K] int
+"""
+SEGMENT = "[p in P where start[k] <= p and p < start[k + 1]]"
+STATEMENTS = "".join(f"[k in K] y = {value}\nprint y\n" for value in [
+    f"sum{SEGMENT}(x[p] * x[x[p]])",
+    f"horner{SEGMENT}(x[p])",
+    f"histogram(100, 0, 1000){SEGMENT}(x[p])[7]",
+    f"top_k(40){SEGMENT}(x[p])[2].index",
+    "max[p in P where p >= 700 * k and x[p] % 2 == 0 and p <= 700 * k + 9](x[p])",
+])
+
+
+@pytest.mark.parametrize("layout", [("-n", 1), ("-n", 3, "--tiles", 7)])
+def test_each_result_has_the_elements_of_its_segment(tessel, layout):
+    program = tessel.write(RAGGED + STATEMENTS)
+    assert tessel("run", program, *layout).stdout == tessel("run", program, "--interpret").stdout
+
+
+def test_the_loop_has_both_ends_of_the_segment_as_limits(tessel):
+    program = tessel.write(f"{RAGGED}[k in K] y = sum{SEGMENT}(x[p])\nprint y")
+    nests = tessel("explain", program, "--dump-ir").stdout
+    assert "only where -1 * index" in nests and "only where 1 * index" in nests
+
+
+def test_a_missing_last_offset_is_still_an_error(tessel):
+    done = tessel("run", tessel.write(RAGGED + STATEMENTS), "-n", 2, "--set", "last=0", status=None)
+    assert done.returncode != 0 and done.stdout == ""
+    assert "outside `start`" in done.stderr
