@@ -51,6 +51,9 @@ class Lender {
  public:
   virtual ~Lender() = default;
 
+  /// A lender serves one thread. Any other may call this, and nothing else, to get its own.
+  virtual std::unique_ptr<Lender> another() const = 0;
+
   /// In the job's input directory.
   virtual std::vector<std::string> files_named(const std::string& name) = 0;
   /// Likewise. Throws a UserError if one that it would not lend is not among those `here`.

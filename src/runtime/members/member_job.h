@@ -2,6 +2,7 @@
 
 #include <chrono>
 
+#include "base/files/lender.h"
 #include "comm/transport/tunnel.h"
 #include "runtime/members/member_files.h"
 #include "runtime/members/outer_array.h"
@@ -42,7 +43,7 @@ class MemberJob final : job::Host {
     TileId own_tile;  // The first of the worker whose members these are.
     bool saves = false, lists_inputs = false;
     std::string machine;
-    files::Lender* lender = nullptr;  // The worker's, which reads nothing while its members run.
+    const files::Lender* lender = nullptr;  // The worker's, which it uses while its members run.
   };
   struct Handlers {
     std::function<void(Finished)> on_finished;
@@ -82,7 +83,7 @@ class MemberJob final : job::Host {
   bool lists_inputs() const override { return setting_.lists_inputs; }
   void wrote(const std::vector<job::Output>& /*writes*/) override {}
   std::string machine() const override { return setting_.machine; }
-  files::Lender* lender() override { return setting_.lender; }
+  files::Lender* lender() override { return lender_.get(); }
   bool saves() const override { return setting_.saves; }
   void running(std::int64_t /*iteration*/) override {}
   void end_iteration(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot,
@@ -91,6 +92,7 @@ class MemberJob final : job::Host {
   void finished(const job::Summary& /*summary*/) override {}
 
   Setting setting_;
+  std::unique_ptr<files::Lender> lender_ = setting_.lender ? setting_.lender->another() : nullptr;
   Handlers handlers_;
   std::optional<std::string> failure_;  // If so, the engine was left in mid-step.
   transport::SharedMemory memory_;

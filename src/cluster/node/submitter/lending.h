@@ -20,6 +20,9 @@ class Borrower final : public files::Lender {
   Borrower(const job::Job& job, const SubmitterLine& line)
       : job_(job), line_(line), about_copies_{line}, about_folders_{line} {}
 
+  std::unique_ptr<Lender> another() const override {
+    return std::make_unique<Borrower>(job_, line_.another());
+  }
   std::vector<std::string> files_named(const std::string& name) override;
   std::vector<std::string> find_matches(const std::string& pattern,
                                         const std::vector<std::string>& here) override;
@@ -48,8 +51,7 @@ class Borrower final : public files::Lender {
 
   const job::Job& job_;
   SubmitterLine line_;
-  Errand about_copies_;
-  Errand about_folders_;               // Only these are asked beside a member's thread.
+  Errand about_copies_, about_folders_;
   bool shares_job_directory_ = false;  // From `known_listings` on.
   std::set<std::string> settled_;      // Questions about copies that need not be asked again.
 };

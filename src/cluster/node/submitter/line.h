@@ -60,6 +60,9 @@ class SubmitterLine {
                 std::function<protocol::Recipient()> reception)
       : job_(job), directory_(directory), reception_(std::move(reception)) {}
 
+  /// A new line to the same place. Any thread may call this.
+  SubmitterLine another() const { return {job_, directory_, reception_}; }
+
   /// The life of that submitter.
   std::string recipient() const { return reception_().life; }
 
