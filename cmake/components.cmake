@@ -23,6 +23,8 @@ endif()
 if(TESSEL_SANITIZE)
   add_compile_options(-fsanitize=${TESSEL_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${TESSEL_SANITIZE})
+  # Otherwise each process would begin by relocating 300 MB of the sanitizers' tables.
+  string(APPEND CMAKE_EXE_LINKER_FLAGS " -no-pie")
 endif()
 
 function(tessel_components)
