@@ -11,6 +11,7 @@
 #include "compiler/ir/expressions.h"
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/ir/walk.h"
+#include "compiler/save_costs.h"
 #include "compiler/slow_paths.h"
 #include "compiler/trip_cost.h"
 
@@ -24,7 +25,7 @@ class Explainer {
   Explainer(const Compiled& compiled, Detail detail)
       : program_(compiled.program), bodies_(compiled.bodies), is_brief_(detail == Detail::brief) {}
 
-  std::string run(const std::vector<Warning>& warnings) && {
+  std::string run(const std::vector<SaveCost>& saves, const std::vector<Warning>& warnings) && {
     text_ += "Arrays\n";
     for (const Procedure& procedure : program_.procedures) describe_arrays(procedure.body);
     for (ProcedureId id : program_.procedures.ids()) {
@@ -32,6 +33,8 @@ class Explainer {
                            : fmt::format("\nSteps of `{}`\n", program_.procedures[id].name);
       describe(program_.procedures[id].body);
     }
+    if (!saves.empty()) text_ += "\nSaves of dense arrays, at a rough guess\n";
+    for (const auto& [span, text] : saves) say(span, text);
     if (!warnings.empty()) text_ += "\nWarnings\n";
     for (const Warning& warning : warnings) {
       say(warning.span, warning.problem);
@@ -411,7 +414,8 @@ class Explainer {
           if (s.marks == Iteration::Marks::outer_trip_start) return;
           std::vector<std::string> live;
           for (ArrayId array : s.live) live.push_back(name(array));
-          tell(fmt::format("a checkpoint here holds the scalars{}{}",
+          tell(fmt::format("{}a checkpoint here holds the scalars{}{}",
+                           s.marks == Iteration::Marks::other_trip ? "in a long iteration, " : "",
                            live.empty() ? "" : ", and what changed of ", fmt::join(live, ", ")));
         },
         [](const auto&) {});
@@ -430,7 +434,9 @@ class Explainer {
 }  // namespace
 
 std::string explain(const Compiled& compiled, Detail detail, const Settings& settings) {
-  return Explainer(compiled, detail).run(find_slow_paths(compiled.program, settings));
+  return Explainer(compiled, detail)
+      .run(describe_save_costs(compiled.program, settings),
+           find_slow_paths(compiled.program, settings));
 }
 
 }  // namespace tessel::compiler

@@ -8,6 +8,7 @@
 #include "compiler/ir/affine.h"
 #include "compiler/ir/effects.h"
 #include "compiler/ir/expressions.h"
+#include "compiler/ir/operations.h"
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/ir/walk.h"
 #include "compiler/loops/loops.h"
@@ -41,6 +42,11 @@ class Pricer {
     return warnings;
   }
 
+  std::vector<LoopPrice> price_loops() && {
+    for (const Procedure& procedure : program_.procedures) price(procedure.body);
+    return std::move(loops_);
+  }
+
  private:
   void pay(double price) { total_ += times_ * price; }
 
@@ -55,9 +61,21 @@ class Pricer {
 
   void price(const Block& block, double times = 1) {
     const double outer = std::exchange(times_, times_ * times);
-    for (const Statement& statement : block)
+    for (const Statement& statement : block) {
       std::visit([&](const auto& node) { price(node, statement.span); }, statement.node);
+      if (blocks_of(statement).empty()) note_stores(statement);
+    }
     times_ = outer;
+  }
+
+  void note_stores(const Statement& statement) {
+    const auto* sweep = statement.as<Sweep>();
+    const Effects effects = effects_.of(statement);
+    for (const ArrayId id : effects.arrays.written) {
+      const Array& stored = program_.arrays[id];
+      stored_bytes_[id] += times_ * sizes_.size(sweep ? sweep->region : stored.region) *
+                           double(size_of(stored.info.element));
+    }
   }
 
   void price(const auto&, Span) {}
@@ -66,7 +84,13 @@ class Pricer {
   void price(const Repeat& loop, Span span) {
     const std::optional<Span> outer = std::exchange(loop_, span);
     Effects changing = std::exchange(changing_, EffectAnalysis(program_).of(Statement{loop}));
+    const std::size_t own = loops_.size();
+    loops_.push_back({&loop, span, times_ * sizes_.trips(loop.range), -total_});
+    const auto earlier_bytes = std::exchange(stored_bytes_, {});
     price(loop.body, sizes_.trips(loop.range));
+    loops_[own].time_ns += total_;
+    loops_[own].stored_bytes = stored_bytes_;
+    for (const auto& [id, bytes] : earlier_bytes) stored_bytes_[id] += bytes;
     changing_ = std::move(changing);
     loop_ = outer;
   }
@@ -358,35 +382,8 @@ class Pricer {
           "build it once, outside the loop, or apply it without storing it");
   }
 
-  double operations(const Expr& expr) {
-    double count = expr.op == Op::divide                            ? 4
-                   : calls_library(expr)                            ? 100
-                   : expr.op == Op::builtin && expr.type.is_float() ? 8
-                   : expr.op == Op::element                         ? 1
-                                                                    : !expr.operands.empty();
-    if (const tree::FunctionId callee(expr.id); expr.op == Op::call) {
-      if (functions_.emplace(callee, 0).second)
-        functions_[callee] = operations(program_.source.functions[callee].body);
-      count = functions_[callee];
-    }
-    for (const Expr& operand :
-         std::span(expr.operands).first(expr.op == Op::element ? 0 : expr.operands.size()))
-      count += operations(operand);
-    return count;
-  }
-
-  double operations(const tree::Block& code) {
-    double count = 0;
-    for (const tree::Stmt& stmt : code) {
-      for_each_expression(stmt, [&](const Expr& expr) { count += operations(expr); });
-      if (const auto* branch = std::get_if<tree::If>(&stmt.node))
-        count += (operations(branch->then) + operations(branch->otherwise)) / 2;
-      if (const auto* loop = std::get_if<tree::Loop>(&stmt.node))
-        count += sizes_.trips(loop->counter ? std::optional(loop->counter->range) : std::nullopt) *
-                 operations(loop->body);
-    }
-    return count;
-  }
+  double operations(const Expr& expr) { return operations_.of(expr); }
+  double operations(const tree::Block& code) { return operations_.of(code); }
 
   const Array& array(const Expr& element) const { return program_.arrays[array_of(element)]; }
   double bytes(const Array& of) const { return sizes_.size(of.region) * size_of(of.info.element); }
@@ -397,12 +394,15 @@ class Pricer {
 
   const Program& program_;
   const Sizes sizes_;
-  std::map<tree::FunctionId, double> functions_;  // Their counts of operations.
-  std::optional<Span> loop_;                      // The innermost around what is being priced,
-  double times_ = 1;                              // and how often that runs.
-  Effects changing_;                              // What that loop does.
-  bool in_query_ = false;                         // Whether it is to visit only nonzeros.
+  OperationCounter operations_{program_, [this](const auto& range) { return sizes_.trips(range); }};
+  std::optional<Span> loop_;  // The innermost around what is being priced,
+  double times_ = 1;          // and how often that runs.
+  Effects changing_;          // What that loop does.
+  bool in_query_ = false;     // Whether it is to visit only nonzeros.
   double total_ = 0;
+  EffectAnalysis effects_{program_};
+  std::map<ArrayId, double> stored_bytes_;  // By that loop.
+  std::vector<LoopPrice> loops_;
   std::vector<std::pair<Warning, double>> wastes_;
 };
 
@@ -410,6 +410,10 @@ class Pricer {
 
 std::vector<Warning> find_slow_paths(const Program& program, const Settings& settings) {
   return Pricer(program, settings).run();
+}
+
+std::vector<LoopPrice> price_loops(const Program& program, const Settings& settings) {
+  return Pricer(program, settings).price_loops();
 }
 
 }  // namespace tessel::compiler

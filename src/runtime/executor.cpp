@@ -9,6 +9,7 @@
 #include "base/thresholds.h"
 #include "compiler/plan/shared_passes.h"
 #include "runtime/appender.h"
+#include "runtime/effort.h"
 #include "runtime/file_steps.h"
 #include "runtime/new_layouts.h"
 #include "runtime/renumbering.h"
@@ -27,9 +28,9 @@ Executor::Executor(Worker& worker) : worker_(worker), instances_(worker.instance
 void Executor::run(Meter& meter) try {
   Progress& progress = worker_.progress;
   job::Whereabouts* const whereabouts = worker_.host.whereabouts();
-  make_due_changes();
-  while (progress.next.value < worker_.plan.steps.size() &&
-         !(worker_.job.survey && progress.iterations > 0)) {
+  if (!progress.is_at_a_split()) make_due_changes();
+  const std::size_t end = worker_.plan.steps.size();
+  while (progress.next.value < end && !(is_survey_ && progress.iterations > 0)) {
     const plan::StepId step = progress.next;
     const std::int64_t iterations = progress.iterations;
     if (whereabouts != nullptr) {
@@ -60,11 +61,12 @@ void Executor::take_step() {
   ++worker_.progress.next.value;
   ++worker_.progress.moment;
   const plan::Step& step = worker_.plan.steps[current_];
-  if (worker_.job.survey && is_left_out_of_survey(step)) return;
+  if (is_survey_ && is_left_out_of_survey(step)) return;
   worker_.team.endpoint().check_lockstep([this] { return describe_common_state(); });
   if (step.settles_traps) worker_.traps.settle();
   std::visit([this](const auto& action) { execute(action); }, step.action);
-  if (worker_.job.survey) note_storage(worker_);
+  if (step.effort && takes_snapshots_) add_effort(worker_, step);
+  if (is_survey_) note_storage(worker_);
 }
 
 /// What every worker must have alike before a step, since the step's decisions rest on it.
@@ -138,7 +140,8 @@ void Executor::execute(const plan::Iteration& iteration) {
   Progress& progress = worker_.progress;
   const bool is_left = iteration.is_last && worker_.frame.get<bool>(*iteration.is_last);
   const auto marks = is_left ? outer_trip_start : iteration.marks;
-  if (!progress.pass(marks)) {
+  if (!progress.pass(marks) &&
+      !(iteration.may_split && takes_snapshots_ && split_long_iteration(worker_, iteration))) {
     if (marks == outer_trip) make_due_changes();
     return;
   }
@@ -151,7 +154,7 @@ void Executor::execute(const plan::Iteration& iteration) {
   worker_.host.end_iteration(
       progress.iterations, [this, &iteration] { return begin_save(iteration); },
       [this] { worker_.team.endpoint().progress(); });
-  make_due_changes();
+  if (!progress.is_at_a_split()) make_due_changes();
 }
 
 void Executor::execute(const plan::Members& members) {
@@ -288,7 +291,7 @@ void Executor::run_lines() {
   };
   // One over another region may be long, and so must first learn of any trap.
   const auto joins = [&] {
-    return !worker_.job.survey && shares_pass(steps[current_], steps[next]) &&
+    return !is_survey_ && shares_pass(steps[current_], steps[next]) &&
            region_of(current_) == region_of(next);
   };
   if (!joins()) return sweeper_of(current_)->run();

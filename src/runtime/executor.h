@@ -85,6 +85,7 @@ class Executor {
 
   Worker& worker_;
   Instances& instances_;
+  const bool is_survey_ = worker_.job.survey, takes_snapshots_ = worker_.host.takes_snapshots();
   std::size_t changes_made_ = 0;
   plan::StepId current_;
   std::int64_t last_save_ = 0, excused_until_ = 0;  // Iterations.

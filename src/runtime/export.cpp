@@ -44,7 +44,7 @@ std::string why_not_saved(const SavedVariable& variable) {
   if (variable.state == State::lagging)
     return "an update was put off, which only the job's own build can make";
   return variable.state == State::changing
-             ? "an `each` or a function that is under way is changing it"
+             ? "an `each`, a trip or a function that is under way is changing it"
              : "the job can go on without its values, so they are not saved";
 }
 

@@ -37,7 +37,7 @@ bool lay_out_again(Worker& worker, Instance& matrix) {
   const auto rows = registry.tenure_of(shape.row_region());
   const auto columns = registry.tenure_of(shape.column_region());
   const auto is_open = [&](const std::optional<dense::Registry::Tenure>& tenure) {
-    return tenure && is_due(*tenure, worker.progress.iterations);
+    return tenure && is_due(*tenure, worker.progress.trips());
   };
   if (!is_open(rows) && !is_open(columns)) return false;
 

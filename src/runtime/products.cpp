@@ -137,7 +137,7 @@ bool Products::check_vector(const plan::Product& planned, sparse::NonFinite& non
   if (!matrix.is_sparse() || worker_.plan.arrays[matrix.declared_as].storage == Storage::sparse)
     return false;
   if (planned.repeats && worker_.team.tiles() > 1 && matrix.sparse->shape().size() > kSmallMatrix &&
-      progress.iterations > 0 && !progress.products_met_nan) {
+      progress.trips() > 0 && !progress.products_met_nan) {
     if (non_finite.has_found_any())
       worker_.traps.note({.moment = progress.moment, .details = {.check = planned.meets_zeros}});
     worker_.traps.suspect();

@@ -93,10 +93,10 @@ def write_held(tessel, text):
     return tessel.write(PRELUDE.replace("LIBRARY", str(library)) + text), hold
 
 
-def kill_at_step_130(tessel, text):
+def kill_at_step_130(tessel, text, *options, **settings):
     """Returns what the job prints."""
     program, hold = write_held(tessel, text)
-    job = tessel.start("run", program, *MACHINES)
+    job = tessel.start("run", program, *MACHINES, *options, **settings)
     job.wait_for_event(tessel.directory / "events", "saved", lambda event: event["iteration"] >= 80)
     workers = [worker for machine in tessel.status("job")["machines"] for worker in machine["workers"]]
     os.kill(workers[0]["pid"], signal.SIGKILL)

@@ -1,7 +1,7 @@
 """Exports random loops in mid-run, and compares each variable with the interpreter's at that iteration.
 
 The loops are those whose updates the compiler defers or rotates, whose arrays it swaps, or which it splits into components.
-A job first saves at iteration 25, so an idle loop before the real one chooses the trip."""
+A job first saves at iteration 25, so an idle loop before the real one chooses the trip. The save falls at a trip's end, or at a split."""
 
 import os
 import random
@@ -61,23 +61,64 @@ def solving(seed):
     return text, settings, " ".join([*solver.arrays["Grid"], *"uwst"]), "s t"
 
 
-def with_counted_trips(text, before_each, at_end):
-    text = re.sub(r"(?m)^iterate k in .*\{$", lambda head: f"{head[0]}\n{before_each}\nended += 1", text)
+# It is reckoned to take years, so the next trip's end splits the iteration.
+DEAR = """fn dear(i: int) -> int {
+  for a in 0..10000 { for b in 0..10000 { for c in 0..10000 { for d in 0..10000 { if i + a + b + c + d >= 0 { return 1 } } } } }
+  return 0
+}
+"""
+SPLIT = "[i in 0..9] clock += dear(clock)"
+
+
+def find_loop(text):
+    """The text before the loop, its head, the statements of its body, and the text after."""
+    head = re.search(r"(?m)^iterate k in .*\{$", text)
+    lines, statements, depth = text[head.end() + 1:].split("\n"), [], 0
+    while depth or lines[0].strip() != "}":
+        line = lines.pop(0)
+        statements.append(f"{statements.pop()}\n{line}" if depth else line)
+        depth += line.count("{") - line.count("}")
+    return text[:head.start()], head[0], statements, "\n".join(lines[1:])
+
+
+def at_trips_ends(text, seed, look):
+    before, head, body, after = find_loop(text)
+    return "\n".join([before, head, look, "ended += 1", *body, "}", after])
+
+
+def at_a_plain_loops_ends(text, seed, look):
+    before, head, body, after = find_loop(text)
+    counter, _, condition = head.removeprefix("iterate").removesuffix("{").partition(" while ")
+    test = [f"if not ({condition}) {{ break }}"] * bool(condition)
+    body = [one if re.search(r"\b(for|while) ", one) else one.replace("continue", f"{SPLIT}; continue") for one in body]
+    return "\n".join([DEAR, before, f"iterate once in 0..1 {{ for {counter} {{", *test, look, "ended += 1", *body, SPLIT, "} }", after, "print sum(clock)\n"])
+
+
+def in_mid_trip(text, seed, look):
+    """Statements may be moved past the inner loop. Each trip makes two iterations."""
+    before, head, body, after = find_loop(text)
+    body.insert(random.Random(seed).randint(1, len(body)), f"for once in 0..int(ended < 4) {{ {SPLIT}; ended += 1\n{look}\n}}")
+    return "\n".join([DEAR, before, head, "ended += int(k > 0)", *body, "}", after, "print sum(clock)\n"])
+
+
+def with_counted_trips(text, at_end):
     return f"param idle = 0, wanted = 0\nvar ended = 0\nvar clock: [0..9] int\niterate tick in 0..idle {{ clock += 1 }}\n{text}{at_end}\n"
 
 
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("place, seed", [*((at_trips_ends, seed) for seed in SEEDS),
+                                         *((place, seed) for place in (at_a_plain_loops_ends, in_mid_trip) for seed in SEEDS[:len(SEEDS) // 2])])
 @pytest.mark.parametrize("kind", [deferring, splitting, rotating, solving])
-def test_an_export_has_the_interpreters_values(tessel, tmp_path, kind, seed):
+def test_an_export_has_the_interpreters_values(tessel, tmp_path, kind, place, seed):
     tessel.environment["TESSEL_CXX"] = str(Path(__file__).with_name("quick-g++"))
     text, settings, variables, always = kind(seed)
     sleeper = b"#include <unistd.h>\nlong for_ever(long x) { for (;;) pause(); }"
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "sleep.so"], input=sleeper, check=True)
-    job = tessel.write(with_counted_trips(text, "", 'extern fn for_ever(x: int) -> int from "./sleep.so"\nprint for_ever(ended)'))
+    job = tessel.write(with_counted_trips(place(text, seed, ""), 'extern fn for_ever(x: int) -> int from "./sleep.so"\nprint for_ever(ended)'))
     writes = "; ".join(f'write {name} to "at/{name}.npy"' for name in variables.split())
-    reference = tessel.write(with_counted_trips(text, f"if ended == wanted {{ {writes} }}", ""), "reference.tsl")
+    reference = tessel.write(with_counted_trips(place(text, seed, f"if ended == wanted {{ {writes} }}"), ""), "reference.tsl")
 
-    for trip in {deferring: (1, 2, 3), splitting: (1, 3), rotating: (1, 2), solving: (2,)}[kind]:
+    trips = {deferring: (1, 2, 3), splitting: (1, 3), rotating: (1, 2), solving: (2,)}[kind]
+    for trip in (1, 3) if place == in_mid_trip else trips:
         folder = tmp_path / str(trip)
         (folder / "at").mkdir(parents=True)
         tessel("run", reference, *settings, f"--set=wanted={trip}", "--interpret", "--output", folder)
@@ -92,7 +133,7 @@ def test_an_export_has_the_interpreters_values(tessel, tmp_path, kind, seed):
 
         assert listing.startswith(f"iteration {FIRST_SAVE}\n")
         exported = {path.stem for path in (folder / "exported").iterdir()} & set(variables.split())
-        assert exported >= set(always.split()), listing
+        assert exported if place == in_mid_trip else exported >= set(always.split()), listing
         for name in exported:
             found, meant = np.load(folder / f"exported/{name}.npy"), np.load(folder / f"at/{name}.npy")
             assert (found.shape, found.dtype) == (meant.shape, meant.dtype)

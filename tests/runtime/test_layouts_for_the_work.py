@@ -120,3 +120,15 @@ def test_an_index_that_is_outside_shows_no_new_number(tessel):
     save_mesh(tessel, "shuffled")
     text = MESH.replace("// More", "var v: [N, 0..3] f64 = 1; print v[17, t]")
     assert "the index (_, 3) is outside `v`" in tessel("run", tessel.write(text), "--input", ".", "-n", 2, status=1).stderr
+
+
+def test_so_is_one_that_is_saved_inside_a_long_iteration(tessel):
+    save_mesh(tessel, "shuffled")
+    text = MESH.replace("iterate t in 0..trips {", "iterate half in 0..2 { for t in half * trips..trips {").replace("// More", "assert t < 100 }")
+    program, low = tessel.write(text.replace(": [", ": dense [") + "\noutput u"), {"TESSEL_LOW_THRESHOLDS": "1"}
+    assert "renumbers the mesh" in tessel("explain", program, "--input", ".", "-n", 2, env=low).stdout
+    tessel("run", program, "--set", "trips=101", "--simulate-machines", 2, "-n", 2, "--allow-memory-scratch", "--job", "job", "--output", "out",
+           "--save-period", 0, status=1, env=low)
+    iteration = tessel("export", "job", "u", "--output", "now", env=low).stdout.split()[1]
+    tessel("run", program, "-n", 2, "--set", f"trips={iteration}", "--output", "then", env=low)
+    assert np.array_equal(np.load(tessel.directory / "now/u.npy"), np.load(tessel.directory / "then/u.npy"))

@@ -156,9 +156,11 @@ struct Job {
   Guests guests;
   bool is_tunable = false;  // It has tunables and checkpoints.
   bool may_go_on = false;   // And its directory outlasts its end.
+  /// The period of saves in its first command. A replay must split iterations alike.
+  std::int64_t first_period_s = 60;
   TESSEL_FIELDS(executable, parameters, input_directory, output_directory, bindings, processes,
                 tiles, threads, profile, keeps_inputs, pieces, survey, submitter, name, secret,
-                inputs, terms, guests, is_tunable, may_go_on)
+                inputs, terms, guests, is_tunable, may_go_on, first_period_s)
 };
 
 /// A place in the user's own sources. It is one word, so a worker can show it without a lock.

@@ -208,6 +208,7 @@ Json describe(const Request& request) {
                {"scratch", request.machines.scratch},
                {"pause_limit", request.pause_limit.count()},
                {"save_period", request.save_period.count()},
+               {"first_save_period", job.first_period_s},
                {"archive_period", request.archive_period.count()},
                {"checkpoints", request.saves()},
                {"input", job.input_directory},
@@ -331,7 +332,10 @@ void settle(Request& request, const std::optional<Json>& earlier, Approach appro
   }
   if (earlier) {
     Json before = *earlier;
-    if (before.value("checkpoints", false)) recall_tunables(request, before.at("parameters"));
+    if (before.value("checkpoints", false)) {
+      recall_tunables(request, before.at("parameters"));
+      job.first_period_s = before.value("first_save_period", job.first_period_s);
+    }
     if (!before.value("first_terms", "").empty()) request.first_terms = fixed_terms_hash(before);
     if (approach == Approach::resume) follow_move(request, before);
     require_same_job(request, std::move(before), approach);

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "compiler/emit/effort.h"
 #include "compiler/emit/operands.h"
 #include "compiler/emit/private_loops.h"
 #include "compiler/emit/products.h"
@@ -38,7 +39,8 @@ class PlanWriter {
     const std::uint32_t first_kernel = plan_.kernel_count;
     Effects effects;
     for (const Pause& pause : std::exchange(pauses_, {}))
-      epilogues[pause.step] = write_epilogue(pause, intact.at(pause.scope), effects);
+      epilogues[pause.step] =
+          write_epilogue(pause, intact.at(pause.scope), intact.moved().at(pause.scope), effects);
     // Where a checkpoint is read, the program's libraries may be missing.
     if (!effects.calls_extern) plan_.externs.clear();
 
@@ -75,16 +77,41 @@ class PlanWriter {
     for (const auto& [step, procedure] : calls_)
       action<plan::Call>(step).entry = entries[procedure];
     name_shared_passes();
+    choose_splits(plan_);
+  }
+
+  /// The updates that were put off past it. One that concerns anything `moved` cannot be made, so
+  /// what it stores is added to that.
+  Block updates_due(const Iteration& iteration, const ArraySet& intact, Effects& moved) {
+    Block work = iteration.deferred, possible;
+    // The inputs of an update are saved only if its target is live.
+    for (const Statement& update : iteration.rotated)
+      if (std::ranges::includes(intact, writer_.effects.of(update).arrays.written))
+        work.push_back(update);
+    for (const Statement& update : work) {
+      Effects effects = writer_.effects.of(update);
+      if (conflict(moved, effects)) {
+        moved.variables.written.merge(effects.variables.written);
+        moved.arrays.written.merge(effects.arrays.written);
+      } else {
+        possible.push_back(update);
+      }
+    }
+    return possible;
   }
 
   /// Adds its effects to `all`.
-  plan::Epilogue write_epilogue(const Pause& pause, const ArraySet& intact, Effects& all) {
+  plan::Epilogue write_epilogue(const Pause& pause, const ArraySet& intact, Effects moved,
+                                Effects& all) {
+    const Block work = pause.iteration ? updates_due(*pause.iteration, intact, moved) : Block();
     plan::Epilogue epilogue{.intact = intact, .entry = here()};
-    for (const auto& [name, variable, components, is_changing] : program_.scopes[pause.scope]) {
+    for (const Named& named : program_.scopes[pause.scope]) {
+      const auto& [name, variable, components, is_changing] = named;
       const Type& type = variable ? writer_.type_of(*variable)
                                   : program_.arrays[components.front().array].info.element;
       const auto slot = variable ? std::optional(writer_.slot(*variable)) : std::nullopt;
-      epilogue.variables.push_back({name, type, slot, components, is_changing});
+      epilogue.variables.push_back(
+          {name, type, slot, components, is_changing || stores(moved, named)});
     }
     if (pause.procedure != kMain) {
       epilogue.shared = program_.procedures[kMain].arrays;
@@ -93,11 +120,6 @@ class PlanWriter {
     }
     if (!pause.iteration) return epilogue;
 
-    Block work = pause.iteration->deferred;
-    // The inputs of an update are saved only if its target is live.
-    for (const Statement& update : pause.iteration->rotated)
-      if (std::ranges::includes(intact, writer_.effects.of(update).arrays.written))
-        work.push_back(update);
     for (const Statement& statement : work) {
       const Effects effects = writer_.effects.of(statement);
       epilogue.needed.insert(effects.arrays.read.begin(), effects.arrays.read.end());
@@ -167,6 +189,7 @@ class PlanWriter {
           std::find_if(next, block.end(), [](const Statement& s) { return !s.as<Scalar>(); });
       if (end == next) {
         std::visit([this](const auto& node) { write(node); }, next->node);
+        if (auto effort = effort_of(writer_, *next)) plan_.steps.items.back().effort = *effort;
       } else {
         write_scalars({next, end});
       }
@@ -204,6 +227,10 @@ class PlanWriter {
     action<plan::Jump>(test).target = here();
     write(branch.otherwise);
     if (skip) action<plan::Jump>(*skip).target = here();
+    // Whether these run depends on the processes and on what they have kept, so a replay may
+    // differ.
+    if (branch.asks == If::Asks::if_fetching_pays)
+      for (plan::Step& step : std::span(plan_.steps.items).subspan(test.value)) step.effort.reset();
   }
 
   void write(const Repeat& loop) {
@@ -230,7 +257,8 @@ class PlanWriter {
   }
 
   void write(const Iteration& iteration) {
-    plan::Iteration step{iteration.marks, iteration.live};
+    plan::Iteration step{
+        .marks = iteration.marks, .live = iteration.live, .changing = iteration.changing};
     if (iteration.is_last) step.is_last = writer_.slot(*iteration.is_last);
     pauses_.push_back({add(step), procedure_, iteration.scope, &iteration});
   }

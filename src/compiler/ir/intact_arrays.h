@@ -1,6 +1,7 @@
 #pragma once
 
 #include "compiler/ir/liveness.h"
+#include "compiler/ir/moved_stores.h"
 
 namespace tessel::ir {
 
@@ -13,8 +14,10 @@ class IntactArrays {
   /// Must see the program as it was lowered, and after each pass.
   void observe(const Program& program);
   const ArraySet& at(ScopeId scope) const { return intact_.at(scope); }
+  const MovedStores& moved() const { return moved_; }
 
  private:
+  MovedStores moved_;
   std::map<ScopeId, ArraySet> intact_;
 };
 

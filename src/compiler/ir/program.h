@@ -238,12 +238,29 @@ struct If {
   };
   Asks asks = Asks::the_program;
 };
+
+// As in the plan.
+struct Iteration {
+  using Marks = plan::Iteration::Marks;
+  Marks marks = Marks::counted_trip;
+  std::optional<VariableId> is_last;
+  std::vector<ArrayId> live, changing;
+
+  // The rest is only for its plan::Epilogue, so no analysis looks at it.
+  ScopeId scope;
+  /// What `defer_updates` and `rotate_loops` have moved past it. The first is the older work.
+  Block deferred, rotated;
+};
+
 /// Runs until something exits a scope around it.
 struct Repeat {
   Block body;
   bool iterate = false;
   std::optional<Expr> range;  // Of its counter, if it has one. Only for `tessel explain`.
-  bool is_rotated = false;    // It starts with what ended the trip before.
+  bool is_users = false;      // And not the library's or lowering's.
+  /// What `offer_saves` will end the body with. Until then it stands in no pass's way.
+  std::optional<Iteration> offer;
+  bool is_rotated = false;  // It starts with what ended the trip before.
 };
 struct Scope {
   Label label;
@@ -333,19 +350,6 @@ struct Traversal {
   std::vector<Expr> inputs;  // Of the reduction; or else the one value to store.
   std::optional<Expr> mask, target;
   bool repeats = false;
-};
-
-// As in the plan.
-struct Iteration {
-  using Marks = plan::Iteration::Marks;
-  Marks marks = Marks::counted_trip;
-  std::optional<VariableId> is_last;
-  std::vector<ArrayId> live;
-
-  // The rest is only for its plan::Epilogue, so no analysis looks at it.
-  ScopeId scope;
-  /// What `defer_updates` and `rotate_loops` have moved past it. The first is the older work.
-  Block deferred, rotated;
 };
 
 /// As plan::Named.
@@ -445,7 +449,7 @@ struct Program {
   std::map<Span, std::string> names_as_written;
   /// For each mark, the guards that its bearer needs. Mark 0 needs none.
   std::vector<std::vector<Guard>> guards{{}};
-  IdVector<ScopeId, std::vector<Named>> scopes;  // At each Iteration and Call.
+  IdVector<ScopeId, std::vector<Named>> scopes;  // At each Iteration, offer and Call.
   std::vector<Program> bodies;                   // Of its `each` loops, as they were lowered.
   std::optional<Boundary> boundary;              // If this is such a body.
 

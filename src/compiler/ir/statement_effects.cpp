@@ -12,7 +12,9 @@ namespace {
 
 /// `inside` holds the scopes that an Exit can leave without leaving the outermost statement.
 bool is_barrier(const Statement& statement, std::set<Label> inside = {}) {
-  if (statement.as<Call>() || statement.as<Return>() || statement.as<Iteration>()) return true;
+  if (statement.as<Call>() || statement.as<Return>()) return true;
+  if (const auto* iteration = statement.as<Iteration>())
+    return iteration->marks != Iteration::Marks::other_trip;
   if (statement.as<Members>() || statement.as<Contribute>()) return true;
   if (statement.as<Renumber>()) return true;
   if (const auto* prepare = statement.as<Prepare>()) return prepare->may_lay_out_again;

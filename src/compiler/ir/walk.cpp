@@ -44,6 +44,14 @@ void for_each_statement(const Program& program,
   for (const Procedure& procedure : program.procedures) walk(procedure.body, visit);
 }
 
+std::vector<Iteration*> offers_in(Statement& statement) {
+  std::vector<Iteration*> offers;
+  if (auto* loop = statement.as<Repeat>(); loop && loop->offer) offers.push_back(&*loop->offer);
+  for (Block* block : blocks_of(statement))
+    for (Statement& inner : *block) std::ranges::copy(offers_in(inner), std::back_inserter(offers));
+  return offers;
+}
+
 std::vector<Expr*> values_of(Task& task) {
   std::vector<Expr*> values;
   if (task.mask) values.push_back(&*task.mask);

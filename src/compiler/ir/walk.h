@@ -19,6 +19,9 @@ void for_each_block(Program& program, const std::function<void(Block&)>& visit);
 void walk(const Block& block, const std::function<void(const Statement&)>& visit);
 void for_each_statement(const Program& program, const std::function<void(const Statement&)>& visit);
 
+/// That of the statement, if it is a loop with an offer, and those of the loops inside it.
+std::vector<Iteration*> offers_in(Statement& statement);
+
 /// The expressions that a task evaluates: its mask first, and not its store's target.
 std::vector<Expr*> values_of(Task& task);
 std::vector<const Expr*> values_of(const Task& task);

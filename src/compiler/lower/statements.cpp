@@ -384,6 +384,7 @@ void StatementLowering::lower_trips(const tree::Stmt& stmt, const tree::Loop& lo
     builder_.declare(VariableId(trips.id), integer(0), false);
   }
 
+  std::optional<Iteration> offer;
   auto trip = [&] {
     std::optional<VariableId> is_last;
     if (loop.counter) {
@@ -403,7 +404,10 @@ void StatementLowering::lower_trips(const tree::Stmt& stmt, const tree::Loop& lo
     if (labels.marks == Iteration::Marks::outer_trip)
       emit_iteration(Iteration::Marks::outer_trip_start);
     scope(labels.next_trip, [&] { lower(loop.body); });
-    if (labels.marks) emit_iteration(*labels.marks, is_last);
+    if (labels.marks)
+      emit_iteration(*labels.marks, is_last);
+    else
+      offer = Iteration{.marks = Iteration::Marks::other_trip, .scope = current_scope()};
   };
 
   const CountedLoop outer_counted = counted_loop_;
@@ -413,8 +417,10 @@ void StatementLowering::lower_trips(const tree::Stmt& stmt, const tree::Loop& lo
   current_->loops.push_back(labels);
   ++builder_.loop_depth;
   scope(labels.after, [&] {
-    builder_.emit(Repeat{builder_.collect(trip), counted,
-                         loop.counter ? std::optional(range) : std::nullopt});
+    Block body = builder_.collect(trip);
+    builder_.emit(Repeat{std::move(body), counted,
+                         loop.counter ? std::optional(range) : std::nullopt,
+                         !source_.sources[stmt.span.file].library, offer});
   });
   current_->loops.pop_back();
   --builder_.loop_depth;

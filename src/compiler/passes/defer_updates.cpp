@@ -14,6 +14,7 @@
 
 #include "compiler/ir/expressions.h"
 #include "compiler/ir/guards.h"
+#include "compiler/ir/moved_stores.h"
 #include "compiler/ir/walk.h"
 #include "compiler/passes/deferred_update.h"
 #include "compiler/passes/late_uses.h"
@@ -90,7 +91,7 @@ class Deferral {
   }
 
   /// Returns the new body, and adds what must precede the loop to `start`.
-  Block apply(Block& start) {
+  Block apply(Block& start, std::optional<Iteration>& offer) {
     for (VariableId* flag : {&due_, &late_, &now_, &uses_due_})
       *flag = new_variable(Type::boolean());
     start = {assign(due_, boolean(false)), assign(uses_due_, boolean(false))};
@@ -109,6 +110,10 @@ class Deferral {
         if (i == uses_.statements.back()) body.push_back(use_or_keep());
       } else if (!makers_.contains(i)) {
         Block statement{body_[i]};
+        for (Iteration* inner : offers_in(statement[0])) {
+          inner->deferred.push_back(catch_up_with_results(i));
+          hide_passed_uses(*inner, i);
+        }
         catch_up_before_exits(statement, i);
         append(body, statement);
       }
@@ -117,6 +122,7 @@ class Deferral {
                         std::back_inserter(body.back().as<Round>()->reductions));
       append(body, late_uses());
     }
+    if (offer) offer->deferred.push_back(catch_up_with_results(0));
     return body;
   }
 
@@ -251,6 +257,15 @@ class Deferral {
     return all;
   }
 
+  /// All the uses run where the last one stood, so a loop between them finds the first ones not yet
+  /// made.
+  void hide_passed_uses(const Iteration& offer, std::size_t place) {
+    Effects passed;
+    for (std::size_t i : uses_.statements)
+      if (i < place && place < uses_.statements.back()) passed.merge(effects_[i]);
+    for (Named& named : program_.scopes[offer.scope]) named.is_changing |= stores(passed, named);
+  }
+
   void catch_up_before_exits(Block& block, std::size_t place, std::set<Label> inside = {}) {
     for (std::size_t i = 0; i < block.size(); ++i) {
       if (const auto* scope = block[i].as<Scope>()) inside.insert(scope->label);
@@ -311,11 +326,11 @@ Block take_steady_arguments(const Program& program, EffectAnalysis& analysis, Bl
 }
 
 /// Returns what must precede the loop, if it found an update to put off.
-std::optional<Block> defer_one(Program& program, Block& loop_body) {
-  if (calls_or_returns(loop_body)) return std::nullopt;
+std::optional<Block> defer_one(Program& program, Repeat& loop) {
+  if (calls_or_returns(loop.body)) return std::nullopt;
   EffectAnalysis analysis(program);
   analysis.trust_library_reductions();
-  Block body = loop_body;
+  Block body = loop.body;
   const Block arguments = take_steady_arguments(program, analysis, body);
   std::vector<Effects> effects;
   for (const Statement& statement : body) effects.push_back(analysis.of(statement));
@@ -327,7 +342,7 @@ std::optional<Block> defer_one(Program& program, Block& loop_body) {
       Deferral deferral(program, body, effects, i, std::move(*update));
       if (!deferral.is_possible()) continue;
       Block start;
-      loop_body = deferral.apply(start);
+      loop.body = deferral.apply(start, loop.offer);
       append(start, arguments);
       return start;
     }
@@ -339,7 +354,7 @@ void defer_in(Program& program, Block& block) {
   for (std::size_t i = 0; i < block.size(); ++i) {
     for (Block* inner : blocks_of(block[i])) defer_in(program, *inner);
     while (auto* loop = block[i].as<Repeat>()) {
-      const auto start = defer_one(program, loop->body);
+      const auto start = defer_one(program, *loop);
       if (!start) break;
       block.insert(block.begin() + i, start->begin(), start->end());
       i += start->size();

@@ -40,6 +40,7 @@ void optimise(ir::Program& program, bool fuse, const Observer& observer) {
   }
   run(size_ghosts, "size_ghosts");
   if (fuse) run(start_halos_early, "start_halos_early");
+  run(offer_saves, "offer_saves");
   run(mark_lifetimes, "mark_lifetimes");
   run(plan_saves, "plan_saves");
   if (fuse) run(stay_transposed, "stay_transposed");

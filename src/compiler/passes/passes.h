@@ -96,8 +96,12 @@ void start_halos_early(ir::Program& program);
 /// their zeros where it can.
 void mark_lifetimes(ir::Program& program);
 
+/// Lets the job be saved after any loop's trip, should an iteration be long. It comes after all
+/// that moves statements, so as not to stand in their way.
+void offer_saves(ir::Program& program);
+
 /// Says where a save can be smaller: at the end of an outer loop's trip rather than of an inner
-/// loop's last. Expects lifetimes to be marked.
+/// loop's last; and which arrays make it large. Expects lifetimes to be marked.
 void plan_saves(ir::Program& program);
 
 /// Finds the arrays between Fourier transforms that need not be transposed back. It comes last,

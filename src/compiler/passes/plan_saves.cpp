@@ -31,11 +31,27 @@ void check_last_trips(EffectAnalysis& effects, Block& block, bool outer_is_next)
   }
 }
 
+/// `stored` is what the outermost loop around the block stores, if there is one.
+void list_changing(EffectAnalysis& effects, Block& block, const std::set<ArrayId>* stored) {
+  for (Statement& statement : block) {
+    if (auto* iteration = statement.as<Iteration>(); iteration && stored)
+      std::ranges::set_intersection(iteration->live, *stored,
+                                    std::back_inserter(iteration->changing));
+    const bool is_outermost = !stored && statement.as<Repeat>();
+    const Effects all = is_outermost ? effects.of(statement) : Effects();
+    for (Block* inner : blocks_of(statement))
+      list_changing(effects, *inner, is_outermost ? &all.arrays.written : stored);
+  }
+}
+
 }  // namespace
 
 void plan_saves(Program& program) {
   EffectAnalysis effects(program);
-  for (Procedure& procedure : program.procedures) check_last_trips(effects, procedure.body, false);
+  for (Procedure& procedure : program.procedures) {
+    check_last_trips(effects, procedure.body, false);
+    list_changing(effects, procedure.body, nullptr);
+  }
 }
 
 }  // namespace tessel::passes

@@ -33,7 +33,7 @@ class Rotation {
         if (rotate_one(*inner, liveness)) return true;
       auto* loop = statement->as<Repeat>();
       if (!loop || loop->is_rotated) continue;
-      if (const auto start = rotate(loop->body, liveness)) {
+      if (const auto start = rotate(*loop, liveness)) {
         loop->is_rotated = true;
         block.insert(statement, *start);
         return true;
@@ -44,7 +44,8 @@ class Rotation {
 
  private:
   /// Returns the statement that must precede the loop.
-  std::optional<Statement> rotate(Block& body, const Liveness& liveness) {
+  std::optional<Statement> rotate(Repeat& loop, const Liveness& liveness) {
+    Block& body = loop.body;
     const auto head = std::ranges::find_if(body, [](const Statement& s) {
       return !s.as<Scalar>() && !only_exits(s) && !s.as<Declare>() && !s.as<Prepare>();
     });
@@ -72,8 +73,11 @@ class Rotation {
       if (Block* leave = only_exits(test) ? &test.as<If>()->otherwise : nullptr)
         if (liveness.at_exit(leave->front().as<Exit>()->label).contains(array))
           leave->insert(leave->begin(), moved);
-    for (Statement& later : std::span(tail, body.end()))
+    for (Statement& later : std::span(tail, body.end())) {
       if (auto* iteration = later.as<Iteration>()) iteration->rotated = {moved};
+      for (Iteration* offer : offers_in(later)) offer->rotated.push_back(moved);
+    }
+    if (loop.offer) loop.offer->rotated.push_back(moved);
     const auto head_at = head - body.begin();
     body.insert(body.erase(tail), keep.begin(), keep.end());
     body.insert(body.begin() + head_at, moved);

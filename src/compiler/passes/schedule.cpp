@@ -15,12 +15,23 @@ namespace {
 
 using namespace ir;
 
+bool has_users_loop(const Statement& statement) {
+  if (const auto* loop = statement.as<Repeat>(); loop && loop->is_users) return true;
+  if (const auto* branch = statement.as<If>(); branch && branch->asks != If::Asks::the_program)
+    return false;
+  return std::ranges::any_of(blocks_of(statement), [](const Block* block) {
+    return std::ranges::any_of(*block, has_users_loop);
+  });
+}
+
 class Scheduler {
  public:
   Scheduler(const Program& program, Block block) : program_(program), effects_(program) {
     effects_.trust_library_reductions();
     for (Statement& statement : block)
       nodes_.push_back({effects_.of(statement), std::move(statement)});
+    // It may be long, and could not be saved in while a reduction was under way.
+    for (Node& node : nodes_) node.effects.barrier |= has_users_loop(node.statement);
     for (std::size_t i = 0; i < nodes_.size(); ++i)
       for (std::size_t j = i; j-- > 0;) {
         if (conflict(nodes_[j].effects, nodes_[i].effects)) nodes_[i].needs.push_back(j);

@@ -25,7 +25,7 @@ struct Named {
   Type type;  // Of its elements, if it is an array.
   std::optional<Slot> slot;
   std::vector<Component> components;
-  bool is_changing = false;  // The members of an `each` are at work on it.
+  bool is_changing = false;  // An `each` is at work on it, or a store to it has passed a split.
   bool lags = false;         // The epilogue's steps write its slot.
 };
 

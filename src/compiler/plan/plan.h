@@ -188,6 +188,7 @@ struct Iteration {
     outer_trip_start,  // Of a loop around an `iterate`. It ends nothing.
     outer_trip,        // Of the same. It counts if no iteration has ended since its start.
     inner_trip,        // Of a plain loop inside a counted one. kInnerTrips in a row count as one.
+    other_trip,        // Of any other loop. It counts only in a long iteration (runtime/effort.h).
   };
   static constexpr std::int64_t kInnerTrips = 100;
 
@@ -198,6 +199,8 @@ struct Iteration {
   /// If this is true, the loop is over, and the trip's iteration is left for the next `outer_trip`
   /// to end. Less is live there.
   std::optional<Slot> is_last;
+  std::vector<ArrayId> changing;  // Those of `live` that the loops around it store.
+  bool may_split = false;         // It ends a long iteration even if its marks do not count.
 };
 
 /// Binds the name to a new array of zeros.
@@ -318,14 +321,23 @@ struct Write {
 
 using Renumber = RenumberOf<ArrayId>;
 
+/// What a step's time depends on, for runtime/effort.h.
+struct Effort {
+  std::optional<Slot> region;  // Whose indices it visits.
+  int rank = 0;
+  double index_ns = 0;          // For each visit.
+  std::vector<ArrayId> arrays;  // Whose stored elements it visits.
+};
+
 struct Step {
   std::variant<Scalars, Jump, Call, Return, Iteration, Declare, Release, Alias, Swap, Settle,
                Prepare, Sweep, StartHalo, Round, Deliver, Fourier, Renumber, Gather, Scatter,
                Multiply, Print, Fail, Measure, Ask, Read, Write, TestPattern, TestRoom, ListPattern,
                Assemble, Clear, Traversal, MultiplyMatrices, Members, PrivateLoop>
       action;
-  std::vector<Span> spans;     // The statements whose work it does.
-  bool settles_traps = false;  // It could hang or call out on the values that stand in after one.
+  std::vector<Span> spans;       // The statements whose work it does.
+  bool settles_traps = false;    // It could hang or call out on the values that stand in after one.
+  std::optional<Effort> effort;  // Only if a split may come before the next counted trip ends.
 };
 
 /// Before the first step, a parameter that is set gets its value in `value` and true in `is_set`.

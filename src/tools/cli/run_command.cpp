@@ -100,6 +100,7 @@ void complete_request(RunOptions& options, const LoadedProgram& program) {
   if (!options.checkpoint.empty()) request.checkpoints = options.checkpoint == "on";
   request.pause_limit = std::chrono::seconds(std::llround(std::ceil(options.pause_limit_s)));
   request.save_period = std::chrono::seconds(options.save_period_s);
+  request.job.first_period_s = options.save_period_s;
   request.archive_period = std::chrono::seconds(options.archive_period_s);
 }
 
