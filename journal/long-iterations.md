@@ -47,11 +47,18 @@ of its `latency` shape, on one process with restart points, from runs of 100 and
 
 The noise is greater than a tenth, so these show only that the factor of 2 to 3 is gone.
 
+## What a second reader changed
+
+| Fault | Options | Now |
+|---|---|---|
+| After a save at a split, a tunable could not mend a failure later in that trip, so the job was stuck | Keep the trip's first save too: a change to the protocol. Never split a program with tunables: those are the long ones. Change it at the split: the passes have moved its uses | No split comes before a trip's last use of a tunable, so nobody can tell that the change waited. A limit or a tolerance in the loop's head bars nothing |
+| A spectrum that was live across an inner loop no longer stayed transposed | Drop that loop's offer, or transpose on every trip | It stays transposed, and a split moves it back |
+| The new counters changed the bytes of a checkpoint's `Control`, by which a later build exports | Make the kept job of format 1 anew | They are a piece of their own, which an export does not read |
+
 ## Left open
 - A slow extern function, or a loop of many thousand trips for each index, is taken for far less work than it is.
 - Work may also be overrated, by nested loops for each index that end early. Saves then come sooner than they need.
-- A job that fails after a split cannot be mended by a tunable in that trip. That needs the save of the trip's start to be kept.
+- A trip is not split before its last use of a tunable. And once it is split, lowering its loop's limit cannot undo it.
 - A plain loop of the library's has no offer if a reduction is under way around it.
-- An array that lives from one trip of an inner loop to the next no longer stays transposed between Fourier transforms, just as in a counted loop. That was not timed.
 - A single statement is never split. Nor is a private loop whose indices make their own trips.
 - `explain` guesses the sizes of inputs, and leaves sparse arrays out.

@@ -33,14 +33,15 @@ void add_effort(Worker& worker, const plan::Step& step) {
       visits += count_stored(worker, *array);
   const auto step_ns =
       std::int64_t(std::min(double(kMostNs), index_ns * visits / worker.team.tiles()));
-  std::int64_t& effort_ns = worker.progress.effort_ns;
+  std::int64_t& effort_ns = worker.progress.splits.effort_ns;
   effort_ns = std::min(kMostNs, effort_ns + kStepNs + step_ns);
 }
 
 bool split_long_iteration(Worker& worker, const plan::Iteration& step) {
   Progress& progress = worker.progress;
-  progress.effort_ns += kTripNs;
-  if (double(progress.effort_ns) <= 1e9 * double(progress.first_period_s) / kPartsOfAPeriod)
+  progress.splits.effort_ns += kTripNs;
+  if (double(progress.splits.effort_ns) <=
+      1e9 * double(progress.splits.first_period_s) / kPartsOfAPeriod)
     return false;
   const auto kEffortForAByteNs = threshold<double>(100, 0);  // Ten times what a slow disk takes.
   double bytes = 0;
@@ -49,10 +50,15 @@ bool split_long_iteration(Worker& worker, const plan::Iteration& step) {
     if (array && !array->is_sparse() && !array->comes_from_outside())
       bytes += count_indices(array->region) * double(array->format.element_bytes);
   }
-  if (double(progress.effort_ns) < kEffortForAByteNs * bytes / worker.team.tiles()) return false;
-  progress.last_split = ++progress.iterations;
-  ++progress.splits;
-  progress.effort_ns = 0;
+  if (double(progress.splits.effort_ns) < kEffortForAByteNs * bytes / worker.team.tiles())
+    return false;
+  progress.splits.last = ++progress.iterations;
+  ++progress.splits.count;
+  progress.splits.effort_ns = 0;
+  for (const plan::ArrayId id : step.live)
+    if (const SharedInstance& array = worker.instances.name(id);
+        array && worker.plan.arrays[id].stays_transposed)
+      worker.instances.follow_registry(*array);
   return true;
 }
 

@@ -183,16 +183,18 @@ void Instances::lay_out(Instance& instance, const dense::Layout& layout) {
   if (std::exchange(instance.layout, shared) != shared) instance.dense.reset();
 }
 
+void Instances::follow_registry(Instance& instance) {
+  if (!instance.layout) return;
+  const dense::SharedLayout layout = registry_.layout_of(instance.region);
+  if (std::exchange(instance.layout, layout) == layout || !instance.dense) return;
+  finish_halo(instance);
+  instance.halo.reset();
+  move_elements(instance);
+}
+
 void Instances::follow_registry() {
   spare_halos_.clear();
-  for (const auto& [serial, instance] : all_) {
-    if (!instance->layout) continue;
-    const dense::SharedLayout layout = registry_.layout_of(instance->region);
-    if (std::exchange(instance->layout, layout) == layout || !instance->dense) continue;
-    finish_halo(*instance);
-    instance->halo.reset();
-    move_elements(*instance);
-  }
+  for (const auto& [serial, instance] : all_) follow_registry(*instance);
 }
 
 /// The version must change, so that a checkpoint stores the new tiles.

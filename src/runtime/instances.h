@@ -121,6 +121,8 @@ class Instances {
 
   /// For an array that `stays_transposed`, and is about to be overwritten.
   void lay_out(Instance& instance, const dense::Layout& layout);
+  /// Moves it, with its values, to the layout that its region has. Collective.
+  void follow_registry(Instance& instance);
   /// Moves the arrays whose layouts the registry has replaced, one at a time.
   void follow_registry();
 

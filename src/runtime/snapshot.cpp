@@ -21,7 +21,8 @@ enum Key : std::uint64_t {
   kLayoutsKey,
   kTenuresKey,
   kInputsKey,
-  kChangesKey
+  kChangesKey,
+  kSplitsKey
 };
 /// The pages of the list of writes, beyond any array's keys.
 constexpr std::uint64_t kFirstPageKey = std::uint64_t{1} << 62;
@@ -98,7 +99,7 @@ struct SavedCall {
 };
 
 struct Control {
-  Plain<Progress> progress;
+  Plain<Course> progress;
   std::vector<SavedInstance> instances;
   Names names;
   std::vector<SavedCall> stack;
@@ -420,7 +421,9 @@ Restored restore(Worker& worker, std::span<const job::SavedImage> images, Aim ai
   const files::Relocation moved(places);
   for (SavedInstance& saved : control.instances)
     if (saved.file) saved.file->path = moved(saved.file->path);
-  worker.progress = control.progress.value;
+  static_cast<Course&>(worker.progress) = control.progress.value;
+  if (aim == Aim::resume)
+    worker.progress.splits = decode<Plain<Progress::Splits>>(from_tile_0(kSplitsKey)).value;
   const job::SavedImage& first = *std::ranges::min_element(images, {}, &job::SavedImage::tile);
   auto [inputs, read] =
       first.tile == 0 ? decode<SavedInputs>(read_piece(first, kInputsKey)) : SavedInputs();
@@ -477,6 +480,8 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
     std::vector<job::Snapshot::Piece>& pieces = snapshot.images.front().pieces;
     pieces.push_back(piece_of(kControlKey, now, encode_control(worker, instances)));
     pieces.push_back(piece_of(kInputsKey, now, encode_inputs(worker)));
+    pieces.push_back(piece_of(kSplitsKey, now,
+                              encoding::encode(Plain<Progress::Splits>{worker.progress.splits})));
     if (!worker.changes.empty())
       pieces.push_back(piece_of(kChangesKey, now, encoding::encode(worker.changes)));
     pieces.push_back(piece_of(kFrameKey, now, {worker.frame.data(), worker.frame.bytes().size()}));

@@ -13,7 +13,7 @@ bool Progress::pass(plan::Iteration::Marks marks) {
                     (marks == inner_trip && ++inner_trips == plan::Iteration::kInnerTrips);
   if (!ends) return false;
   ++iterations;
-  effort_ns = 0;
+  splits.effort_ns = 0;
   inner_trips = outer_trips_started = 0;
   return true;
 }
@@ -29,7 +29,7 @@ Worker::Worker(const job::Job& job, transport::Endpoint& endpoint, job::Host& ho
       traps(team, plan),
       threads(job.threads),
       workspaces(job.threads),
-      progress{.first_period_s = job.first_period_s},
+      progress(job),
       frame(plan, job.parameters),
       instances(team, plan, frame, traps, host.saves(), progress.iterations),
       inputs(team, job, host),

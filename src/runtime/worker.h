@@ -57,7 +57,7 @@ struct PendingCall {
 };
 
 /// How far the program has come. Plain bytes, and the same on every worker.
-struct Progress {
+struct Course {
   plan::StepId next;
   std::int64_t moment = 0;  // Steps run.
   std::int64_t iterations = 0, lines = 0;
@@ -67,16 +67,24 @@ struct Progress {
   job::Passes passes;
   // Since the last iteration ended. See plan::Iteration::Marks.
   std::int64_t inner_trips = 0, outer_trips_started = 0;
-  // See effort.h.
-  std::int64_t effort_ns = 0;  // Whole, since steps that overlap add theirs in either order.
-  std::int64_t first_period_s = 0;
-  std::int64_t last_split = -1;  // Its iteration.
-  std::int64_t splits = 0;       // The iterations that effort has ended, or a member's own loops.
+};
 
-  /// The others, which depend on no option. Only these may decide anything that reaches a result.
-  std::int64_t trips() const { return iterations - splits; }
+/// With what decides splits (effort.h). A checkpoint holds that as a piece of its own.
+struct Progress : Course {
+  struct Splits {
+    std::int64_t first_period_s = 0;
+    std::int64_t effort_ns = 0;  // Whole, since steps that overlap add theirs in either order.
+    std::int64_t last = -1;      // Its iteration.
+    std::int64_t count = 0;      // The iterations that effort has ended, or a member's own loops.
+  };
+  Splits splits;
+
+  explicit Progress(const job::Job& job) : splits{job.first_period_s} {}
+
+  /// The iterations that depend on no option. Only these may decide anything that reaches a result.
+  std::int64_t trips() const { return iterations - splits.count; }
   /// Of the iteration that has just ended. The passes take it that no tunable changes at a split.
-  bool is_at_a_split() const { return iterations == last_split; }
+  bool is_at_a_split() const { return iterations == splits.last; }
 
   /// Takes note of a trip. Returns whether it has ended an iteration.
   bool pass(plan::Iteration::Marks marks);

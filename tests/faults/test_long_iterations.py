@@ -35,6 +35,15 @@ PROGRAMS = {
           if depth > 0 { relax(x, depth - 1) }
         }
         iterate k in 0..1 { relax(u, 2) }""",
+    "a spectrum that stays transposed": """
+        var a: [0..30, 0..10] c128
+        [i in 0..30, j in 0..10] a = b[10 * i + j]
+        iterate k in 0..1 {
+          var spectrum = fft(a, (0, 1))
+          for t in 0..80 { spectrum = fft(0.99 * ifft(spectrum + t, (0, 1)), (0, 1)) }
+          a = ifft(spectrum, (0, 1))
+        }
+        [i in G] u = abs(a[i div 10, i % 10])""",
     "a member": "each s in 0..2 { var v: [G] f64 border 0; for t in 0..80 { v += 0.4 * (s + b - bend(v)) }; u += v }",
     "a team": "each s in 0..2 on 2 tiles { var v: [G] f64 border 0; for t in 0..80 { v += 0.4 * (s + b - bend(v)) }; u += v }",
 }

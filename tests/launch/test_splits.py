@@ -13,7 +13,8 @@ ALWAYS = ["--save-period", 0]
 NESTED = """tunable step = 1
 var u: [0..100] int
 iterate k in 0..3 {
-  for t in 0..100 { u += step + held(100 * k + t) }
+  let stride = step
+  for t in 0..100 { u += stride + held(100 * k + t) }
   print k, sum(u)
 }"""
 
@@ -40,6 +41,25 @@ def test_a_change_waits_for_the_trips_end_and_is_repeated_there_under_any_period
     assert result.stdout == "0 10000\n1 20000\n2 50000\n" == (held.job / "log").read_text()
     assert {event["iteration"] for event in held.events("tuned")} == {202}
     assert held.events("finished")[0]["iterations"] == 303
+
+
+@pytest.mark.parametrize("trip", [
+    "for t in 0..80 { u += 1 }; assert k < most",
+    "for t in 0..80 { u += 1; assert t < 79 or k < most }",
+    "for s in 0..20 { assert s < 19 or k < most; var t = 0; while t < 4 { u += 1; t += 1 } }",
+    "checked(k, most)",
+    "deep(k, 1)",
+])
+def test_a_tunable_mends_a_failure_late_in_a_long_trip(tessel, trip):
+    program = tessel.write(f"""tunable most = 2
+        var u: [0..9] int
+        fn checked(k: int, bound: int) {{ for t in 0..80 {{ u += 1 }}; assert k < bound }}
+        fn deep(k: int, depth: int) {{ for t in 0..40 {{ u += 1 }}; if depth > 0 {{ deep(k, depth - 1); assert k < most }} }}
+        iterate k in 0..3 {{ {trip} }}
+        print sum(u)""")
+    command = ["run", program, "--tiles", 2, *SIMULATED, *ALWAYS, "--job", "job"]
+    tessel(*command, status=1)
+    assert tessel(*command, "--set", "most=3").stdout == "2160\n"
 
 
 @pytest.mark.parametrize("loop, iterations", [

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 from held import SIMULATED, printed
 
-from support import TESSEL, locked, wait_until
+from support import TESSEL, files_in, locked, wait_until
 
 NEWER = "0" * 12
 
@@ -135,6 +135,37 @@ def test_a_newer_build_exports_by_itself_all_that_needs_no_old_kernel(installed,
     table = held.job / "job.variables"
     table.write_text(table.read_text().replace('"f32"', '"i32"'))
     assert "is missing or damaged" in installed("export", "job").wait(75).stderr
+
+
+def test_so_it_does_at_a_split(installed, held):
+    held.tessel.environment["TESSEL_LOW_THRESHOLDS"] = "1"
+    held.write("""region Line = [0..300]
+        var r, p, x: dense [Line] f64 border 0
+        [i in Line] { r = sin(f64(i * i)); p = r }
+        var rr = sum(r * r)
+        iterate k in 0..1 {
+          for t in 0..120 {
+            let q = 2.001 * p - p@1 - p@-1
+            let alpha = rr / sum(p * q)
+            x += alpha * p
+            r -= alpha * q
+            let next = sum(r * r)
+            p = r + next / rr * p
+            rr = next
+          }
+          assert rr < 0
+        }
+        output x""")
+    installed("run", *held.arguments("--job", "job", *SIMULATED, "--save-period", 0)).wait(1)
+    held.wait_until_gone()
+    installed("export", "job", "--output", "own").wait()
+    installed.upgrade()
+    shutil.rmtree(installed.builds)
+    listing = installed("export", "job", "--output", "later").wait().stdout
+    own, later = (files_in(held.directory / name) for name in ("own", "later"))
+    lagging = {line.split()[0] + ".npy" for line in listing.splitlines() if "put off" in line}
+    assert lagging and {"r.npy", "t.npy"} <= later.keys()
+    assert later == {name: own[name] for name in own.keys() - lagging}
 
 
 def test_a_job_whose_build_cannot_be_kept_runs_and_is_refused_by_another(installed, held):

@@ -23,6 +23,18 @@ print sum(a)"""
     assert sent_in_a_trip(tessel, text, 4) / (4096 * 16 * 3 / 4) == pytest.approx(transposes, abs=0.2)
 
 
+def test_a_spectrum_stays_transposed_through_an_inner_loop(tessel):
+    text = """param trips: int
+var a: [0..64, 0..64] c128 = 1
+iterate k in 0..1 {
+  var spectrum = fft(a, (0, 1))
+  for t in 0..trips { spectrum = fft(0.99 * ifft(spectrum + t, (0, 1)), (0, 1)) }
+  a = ifft(spectrum, (0, 1))
+}
+print sum(a)"""
+    assert sent_in_a_trip(tessel, text, 4) / (4096 * 16 * 3 / 4) == pytest.approx(2, abs=0.2)
+
+
 def test_a_coarse_level_exchanges_no_halos_unless_its_cells_have_much_work(tessel):
     text = """param trips: int
 var fine: [0..128, 0..128] f64 = 1

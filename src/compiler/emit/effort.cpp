@@ -47,13 +47,8 @@ class Paths {
           [&](const auto&) { earlier_[at + 1].push_back(at); });
     }
     Steps& returns = earlier_[any_return];
-    const auto of_functions = std::ranges::lower_bound(returns, end_of_main);
-    ends_.assign(returns.begin(), of_functions);
-    returns.erase(returns.begin(), of_functions);
+    returns.erase(returns.begin(), std::ranges::lower_bound(returns, end_of_main));
   }
-
-  /// Those of the program.
-  const Steps& ends() const { return ends_; }
 
   /// By step.
   std::vector<bool> leading_to(Steps goals) const {
@@ -69,7 +64,6 @@ class Paths {
 
  private:
   std::vector<Steps> earlier_;
-  Steps ends_;
 };
 
 }  // namespace
@@ -112,19 +106,12 @@ std::optional<plan::Effort> effort_of(Writer& writer, const Statement& statement
       [&](const Write& s) { return moving(s.array); }, [](const auto&) { return Found(); });
 }
 
-void choose_splits(plan::Plan& plan) {
-  const Paths paths(plan);
-  const bool has_tunables = std::ranges::any_of(
-      plan.parameters, [](const plan::Parameter& one) { return one.tunable.has_value(); });
-  const std::vector<bool> is_barred = paths.leading_to(has_tunables ? paths.ends() : Steps());
+void drop_unweighed_efforts(plan::Plan& plan) {
   Steps splits;
-  for (const plan::StepId id : plan.steps.ids()) {
-    auto* end = std::get_if<plan::Iteration>(&plan.steps[id].action);
-    if (!end || is_barred[id.value]) continue;
-    end->may_split = end->marks == Marks::inner_trip || end->marks == Marks::other_trip;
-    if (end->may_split) splits.push_back(id.value);
-  }
-  const std::vector<bool> is_weighed = paths.leading_to(splits);
+  for (const plan::StepId id : plan.steps.ids())
+    if (auto* end = std::get_if<plan::Iteration>(&plan.steps[id].action); end && end->may_split)
+      splits.push_back(id.value);
+  const std::vector<bool> is_weighed = Paths(plan).leading_to(splits);
   for (const plan::StepId id : plan.steps.ids())
     if (!is_weighed[id.value]) plan.steps[id].effort.reset();
 }

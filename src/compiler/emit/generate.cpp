@@ -77,7 +77,7 @@ class PlanWriter {
     for (const auto& [step, procedure] : calls_)
       action<plan::Call>(step).entry = entries[procedure];
     name_shared_passes();
-    choose_splits(plan_);
+    drop_unweighed_efforts(plan_);
   }
 
   /// The updates that were put off past it. One that concerns anything `moved` cannot be made, so
@@ -259,6 +259,8 @@ class PlanWriter {
   void write(const Iteration& iteration) {
     plan::Iteration step{
         .marks = iteration.marks, .live = iteration.live, .changing = iteration.changing};
+    step.may_split = !iteration.is_barred && (iteration.marks == Iteration::Marks::inner_trip ||
+                                              iteration.marks == Iteration::Marks::other_trip);
     if (iteration.is_last) step.is_last = writer_.slot(*iteration.is_last);
     pauses_.push_back({add(step), procedure_, iteration.scope, &iteration});
   }

@@ -245,6 +245,7 @@ struct Iteration {
   Marks marks = Marks::counted_trip;
   std::optional<VariableId> is_last;
   std::vector<ArrayId> live, changing;
+  bool is_barred = false;  // By `bar_splits`.
 
   // The rest is only for its plan::Epilogue, so no analysis looks at it.
   ScopeId scope;
@@ -449,6 +450,7 @@ struct Program {
   std::map<Span, std::string> names_as_written;
   /// For each mark, the guards that its bearer needs. Mark 0 needs none.
   std::vector<std::vector<Guard>> guards{{}};
+  std::set<VariableId> followers;  // Computed again whenever a tunable may have changed.
   IdVector<ScopeId, std::vector<Named>> scopes;  // At each Iteration, offer and Call.
   std::vector<Program> bodies;                   // Of its `each` loops, as they were lowered.
   std::optional<Boundary> boundary;              // If this is such a body.

@@ -36,6 +36,7 @@ std::optional<Expr> StatementLowering::follow(Expr formula) {
     return std::nullopt;
   const VariableId variable = builder_.new_local("", formula.type);
   builder_.declare(variable, formula, /*constant=*/false);
+  builder_.program.followers.insert(variable);
   followers_.push_back({variable, std::move(formula)});
   return builder_.read(variable);
 }

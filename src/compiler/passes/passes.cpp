@@ -17,6 +17,7 @@ void optimise(ir::Program& program, bool fuse, const Observer& observer) {
     optimise(fused, true);
     group_as_in(fused, program);
   }
+  run(bar_splits, "bar_splits");
   run(keep_subscripts, "keep_subscripts");
   run(choose_layouts, "choose_layouts");
   // A list that it moves settles a layout, and so decides bits.

@@ -15,6 +15,11 @@ using Observer = std::function<void(std::string_view pass, const ir::Program&)>;
 /// cannot do without.
 void optimise(ir::Program& program, bool fuse, const Observer& observer = {});
 
+/// A change to a tunable at a split waits for the trip's end, so this bars the splits where that
+/// would show: if the rest of the trip uses a tunable, or if no trip's end is sure to follow. It
+/// comes first, while each use stands where it was written.
+void bar_splits(ir::Program& program);
+
 /// Computes the positions of a gather or scatter in a loop only once, if they cannot change. The
 /// runtime then knows without a round that its plan still serves. It moves declarations of arrays,
 /// so it runs before layouts are chosen.

@@ -39,8 +39,11 @@ bool follows_its_target(const Program& program, const Sweep& sweep, const Arrays
 /// The arrays that the statement needs in their regions' layouts, or saves.
 Arrays held_in_place(const Program& program, EffectAnalysis& analysis, const Statement& statement,
                      const Arrays& free) {
-  if (const auto* iteration = statement.as<Iteration>())
+  if (const auto* iteration = statement.as<Iteration>()) {
+    // A split is rare, so it transposes them back itself.
+    if (iteration->marks == Iteration::Marks::other_trip) return {};
     return {iteration->live.begin(), iteration->live.end()};
+  }
   if (!blocks_of(statement).empty() || statement.as<Declare>() || statement.as<Release>() ||
       statement.as<Fourier>())
     return {};

@@ -71,7 +71,7 @@ bool Loop::run_iteration() {
     const auto next = waiting_.find(applied);
     if (counted < (next == waiting_.end() ? reached_[applied] : next->second.report.iterations)) {
       ++counted;
-      ++worker_.progress.splits;
+      ++worker_.progress.splits.count;
       return true;
     }
     if (next == waiting_.end() && groups < finished_ / group_) {

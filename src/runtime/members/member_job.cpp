@@ -81,7 +81,7 @@ MemberJob::Setting MemberJob::setting_for(const Worker& outer, std::uint32_t bod
   job.parameters.clear();
   job.processes = teams.size();
   job.tiles = teams.tiles();
-  job.first_period_s = outer.progress.first_period_s;
+  job.first_period_s = outer.progress.splits.first_period_s;
   job.profile = job.survey = job.keeps_inputs = false;
   return {std::move(job),       outer.team.own_tiles().begin,
           outer.host.saves(),   outer.host.lists_inputs(),
@@ -203,7 +203,7 @@ void MemberJob::begin_member(const Task& task) {
   Worker& worker = engine_->worker;
   const plan::Boundary& boundary = worker.plan.boundary;
   const std::int64_t member = contribution_.report.batch.end;
-  worker.progress = {.first_period_s = setting_.job.first_period_s};
+  worker.progress = Progress(setting_.job);
   worker.frame.set(boundary.index, kernel::range_index(terms_->range, member));
   for (std::size_t i = 0; const Bytes& value : terms_->values) {
     const plan::Boundary::Value& place = boundary.values[i++];
