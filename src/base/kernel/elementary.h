@@ -44,20 +44,17 @@ inline float hypot(float x, float y) {
   const float root = convert<float>(sqrt(multiply<double>(x, x) + multiply<double>(y, y)));
   return choose(int(is_inf(x)) | int(is_inf(y)), __builtin_inff(), root);
 }
-/// The root of the squares, corrected by what rounding has lost (C. F. Borges's method without
-/// fused products). Scaling by a power of two keeps the squares in range.
+/// The root of the squares, which a power of two keeps in range. It is the only slow operation, and
+/// errs by at most 1.25 units in the last place.
 inline double hypot(double x, double y) {
-  const double large = max(abs(x), abs(y)), small = min(abs(x), abs(y));
-  const bool is_vast = large > 0x1p500, is_tiny = large < 0x1p-400;
-  const double scale = choose(is_vast, 0x1p-600, choose(is_tiny, 0x1p700, 1.0));
-  const double a = multiply(large, scale), b = multiply(small, scale);
-  const double root = sqrt(multiply(a, a) + multiply(b, b)), over_a = root - a, over_b = root - b;
-  const double excess = choose(
-      root <= 2 * b, multiply(a, 2 * over_b - a) + multiply(over_b - 2 * (a - b), over_b),
-      multiply(2 * over_a, a - 2 * b) + (multiply(4 * over_a - b, b) + multiply(over_a, over_a)));
-  const double usual = multiply(root - excess / (2 * root),
-                                choose(is_vast, 0x1p600, choose(is_tiny, 0x1p-700, 1.0)));
-  return choose(int(is_inf(x)) | int(is_inf(y)), __builtin_inf(), choose(small == 0, large, usual));
+  using namespace detail;
+  const double size = abs(x) + abs(y);
+  const bool is_vast = size > 0x1p500, is_tiny = size < 0x1p-400;
+  const double scale = choose(is_vast, 0x1p-600, choose(is_tiny, 0x1p600, 1.0));
+  const double inverse = from_bits<double>(2 * bits_of(1.0) - bits_of(scale));
+  const double a = multiply(x, scale), b = multiply(y, scale);
+  const double root = multiply(sqrt(multiply(a, a) + multiply(b, b)), inverse);
+  return choose(int(is_inf(x)) | int(is_inf(y)), __builtin_inf(), root);
 }
 
 template <Float T>
