@@ -22,6 +22,7 @@ class Bins {
   explicit Bins(dense::SharedLayout layout);
 
   const dense::Layout& layout() const { return *layout_; }
+  const dense::SharedLayout& shared_layout() const { return layout_; }
   std::int64_t keys() const { return keys_; }
   /// Above every bin's number.
   std::int64_t count() const { return count_; }

@@ -4,7 +4,12 @@
 // together, and an index that fits the L1 cache gives each key that occurs a state. A hash table
 // would miss the cache at every element. If the "states" are records of elements
 // (plan::Reduction::at_owners), each element gets one of its own.
+//
+// A mesh gives the same keys on every trip. So a table that is used again keeps that numbering, and
+// for as long as the keys repeat, elements go straight to their states. The pieces are the same
+// either way, bit for bit, so a worker that has just recovered need not have kept anything.
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <numeric>
 
@@ -24,49 +29,121 @@ class SortedTable : public StateTable {
       throw UserError(
           "a tile has over 2 billion elements in one keyed reduction; use more `--tiles`");
     bins_ = shape.bins;
-    count_ = 0;
+    if (numbering_ && numbering_->layout != bins_->shared_layout()) numbering_.reset();
+    count_ = repeated_ = 0;
     ends_.assign(bins_->count() + 1, 0);
     keys_.reserve(most * sizeof(std::int64_t));
     inputs_.resize(operation.plan->input_bytes.size());
     for (std::size_t i = 0; i < inputs_.size(); ++i)
       inputs_[i].reserve(most * operation.plan->input_bytes[i]);
+    // Keys that always change are noted ever more rarely. A step that fails would do so sooner if
+    // its element did not wait, and so might give another error.
+    notes_keys_ = std::has_single_bit(sorts_in_a_row_) && !operation.plan->can_fail;
+    noted_keys_.clear();
+    if (notes_keys_) noted_keys_.reserve(most);
+    if (numbering_) operation.identity(numbering_->states, numbering_->count);
   }
 
   void add(const Operation& operation, const Elements& elements,
            const std::int64_t* keys) override {
-    const std::span<std::int64_t> located(this->keys() + count_, elements.count);
-    std::transform(keys, keys + elements.count, located.begin(),
-                   [](std::int64_t key) { return std::max<std::int64_t>(0, key); });
-    bins_->locate(located);
-    // A record that the mask leaves out has a negative key. It goes in a bin after the last.
-    for (std::int64_t i = 0; operation.plan->at_owners && i < elements.count; ++i)
-      if (keys[i] < 0) located[i] = bins_->count() * Bins::kKeys;
-    for (const std::uint64_t key : located) ++ends_[key / Bins::kKeys];
+    if (numbering_ && repeated_ == count_) {
+      if (count_ + elements.count <= numbering_->keys.size() &&
+          std::equal(keys, keys + elements.count, numbering_->keys.data() + count_)) {
+        operation.reducer->accumulate_at(operation.context, numbering_->states,
+                                         ints(numbering_->slots) + count_, elements.inputs,
+                                         elements.count);
+        repeated_ = count_ += elements.count;
+        return;
+      }
+      stop_repeating(operation);
+    }
     for (std::size_t i = 0; const std::size_t bytes : operation.plan->input_bytes) {
       std::memcpy(inputs_[i].data() + count_ * bytes, elements.inputs[i], elements.count * bytes);
       ++i;
     }
-    count_ += elements.count;
+    add_keys(operation, {keys, std::size_t(elements.count)});
   }
 
   void cut(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) override {
-    auto* const offsets = arena.make<std::uint16_t>(count_);
-    sort_by_bin(offsets);
-    const std::size_t earlier = pieces.size();
-    const std::size_t used =
-        number_states(operation.plan->at_owners.has_value(), offsets, arena, pieces);
-    char* const states = arena.make<char>(used * operation.state_bytes());
-    for (Piece& piece : std::span(pieces).subspan(earlier))
-      piece.elements = states + (piece.offsets - offsets) * operation.state_bytes();
-
-    std::vector<const char*> inputs;
-    for (const Buffer& column : inputs_) inputs.push_back(column.data());
-    operation.identity(states, used);
-    operation.reducer->accumulate_at(operation.context, states, keys(), inputs.data(), count_);
+    if (numbering_ && repeated_ == count_) {
+      if (count_ == numbering_->keys.size()) {
+        sorts_in_a_row_ = 0;
+        pieces.insert(pieces.end(), numbering_->pieces.begin(), numbering_->pieces.end());
+        return;
+      }
+      stop_repeating(operation);
+    }
+    ++sorts_in_a_row_;
+    auto made = std::make_unique<Numbering>();
+    number(operation, notes_keys_ ? made->memory : arena, *made);
+    fill_states(operation, *made);
+    pieces.insert(pieces.end(), made->pieces.begin(), made->pieces.end());
+    numbering_.reset();
+    if (!notes_keys_) return;
+    made->layout = bins_->shared_layout();
+    std::swap(made->keys, noted_keys_);
+    std::swap(made->slots, keys_);
+    numbering_ = std::move(made);
   }
 
  private:
-  std::int64_t* keys() const { return reinterpret_cast<std::int64_t*>(keys_.data()); }
+  /// What a sequence of keys decides.
+  struct Numbering {
+    dense::SharedLayout layout;      // Of the target.
+    std::vector<std::int64_t> keys;  // As they came,
+    Buffer slots;                    // and the number of the state of each.
+    std::size_t count = 0;
+    char* states = nullptr;
+    std::vector<Piece> pieces;
+    Arena memory;
+  };
+
+  static std::int64_t* ints(const Buffer& buffer) {
+    return reinterpret_cast<std::int64_t*>(buffer.data());
+  }
+  std::int64_t* keys() const { return ints(keys_); }
+
+  void add_keys(const Operation& operation, std::span<const std::int64_t> given) {
+    if (notes_keys_) noted_keys_.insert(noted_keys_.end(), given.begin(), given.end());
+    const std::span<std::int64_t> located(keys() + count_, given.size());
+    std::ranges::transform(given, located.begin(),
+                           [](std::int64_t key) { return std::max<std::int64_t>(0, key); });
+    bins_->locate(located);
+    // A record that the mask leaves out has a negative key. It goes in a bin after the last.
+    for (std::size_t i = 0; operation.plan->at_owners && i < given.size(); ++i)
+      if (given[i] < 0) located[i] = bins_->count() * Bins::kKeys;
+    for (const std::uint64_t key : located) ++ends_[key / Bins::kKeys];
+    count_ += given.size();
+  }
+
+  /// The keys so far must be sorted after all. Their elements stay in the old states.
+  void stop_repeating(const Operation& operation) {
+    count_ = 0;
+    add_keys(operation, std::span(numbering_->keys).first(repeated_));
+  }
+
+  /// Replaces each key by the number of its state.
+  void number(const Operation& operation, Arena& arena, Numbering& made) {
+    auto* const offsets = arena.make<std::uint16_t>(count_);
+    sort_by_bin(offsets);
+    made.count = number_states(operation.plan->at_owners.has_value(), offsets, arena, made.pieces);
+    made.states = arena.make<char>(made.count * operation.state_bytes());
+    for (Piece& piece : made.pieces)
+      piece.elements = made.states + (piece.offsets - offsets) * operation.state_bytes();
+  }
+
+  void fill_states(const Operation& operation, Numbering& made) const {
+    const std::size_t bytes = operation.state_bytes();
+    operation.identity(made.states, made.count);
+    for (std::size_t i = 0; i < repeated_; ++i)
+      std::memcpy(made.states + keys()[i] * bytes,
+                  numbering_->states + ints(numbering_->slots)[i] * bytes, bytes);
+    std::vector<const char*> inputs;
+    for (std::size_t i = 0; i < inputs_.size(); ++i)
+      inputs.push_back(inputs_[i].data() + repeated_ * operation.plan->input_bytes[i]);
+    operation.reducer->accumulate_at(operation.context, made.states, keys() + repeated_,
+                                     inputs.data(), count_ - repeated_);
+  }
 
   /// Lists the keys' offsets in their bins, bin by bin, and replaces each key by its place there.
   void sort_by_bin(std::uint16_t* offsets) {
@@ -108,6 +185,12 @@ class SortedTable : public StateTable {
   Buffer keys_;                      // As Bins::locate gives them.
   std::vector<std::uint32_t> ends_;  // How many keys each bin has; once sorted, where they end.
   std::vector<Buffer> inputs_;       // A column for each.
+
+  std::unique_ptr<Numbering> numbering_;  // Of the last use, if it was kept.
+  std::size_t repeated_ = 0;              // The first so many elements are in its states.
+  std::uint64_t sorts_in_a_row_ = 0;
+  bool notes_keys_ = false;
+  std::vector<std::int64_t> noted_keys_;
 };
 
 }  // namespace

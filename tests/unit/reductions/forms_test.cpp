@@ -227,6 +227,51 @@ TEST(KeyedReduction, TakesEachKeysElementsOnceAndInOrder) {
   });
 }
 
+/// Some uses repeat all the keys of the one before, and others only the first so many, or none.
+TEST(KeyedReduction, GivesTheSameBitsWhateverItsEarlierUsesWere) {
+  constexpr std::int64_t kElements = 20'011, kKeys = 300'007;
+  struct Use {
+    std::int64_t changed_from = kElements, end = kElements;
+    MakeLayout new_layout = nullptr;
+  };
+  const std::vector<Use> uses{{},
+                              {.changed_from = 17'000},
+                              {.changed_from = 0},
+                              {.changed_from = 0, .end = 9000},
+                              {.changed_from = 0},
+                              {.changed_from = 0, .new_layout = ragged}};
+  for (const Crew& crew : {Crew{1, 1}, Crew{2, 3}})
+    run_workers(crew, [&](Team& team) {
+      const Operation operation = digest_operation();
+      const Layout source = Layout::in_order(Region::of({kElements}), team.tiles());
+      const std::vector<Box> boxes = own_boxes(team, source);
+      dense::SharedLayout layout = lay_out(team, Layout::balanced, Region::of({kKeys}));
+      const auto run = [&](KeyedReduction& keyed, const Use& use) {
+        const auto key_of = [&](std::int64_t i) {
+          return scramble(i % 5000 + (i >= use.changed_from)) % kKeys;
+        };
+        Array target(layout, dense::Format{sizeof(Digest)}, team.own_tiles());
+        keyed.begin(layout, {boxes});
+        sweep(team, source, boxes, false, [&](int tile, Elements elements, auto keys) {
+          elements.count = std::ranges::count_if(keys, [&](std::int64_t i) { return i < use.end; });
+          std::ranges::transform(keys, keys.begin(), key_of);
+          keyed.add(*operation.context, TileId(tile), elements, keys.data());
+        });
+        KeyedReduction::deliver(team, std::vector<KeyedReduction::Delivery>{{&keyed, &target}});
+        std::vector<Digest> expected(kKeys);
+        for (std::int64_t i = 0; i < use.end; ++i) expected[key_of(i)].add(value_at(i));
+        return check(target, [&](std::int64_t key) { return expected[key]; });
+      };
+      KeyedReduction kept(team, operation);
+      for (const Use& use : uses) {
+        if (use.new_layout) layout = lay_out(team, use.new_layout, Region::of({kKeys}));
+        KeyedReduction fresh(team, operation);
+        const std::uint64_t expected = run(fresh, use);
+        for (int repeat = 0; repeat < 4; ++repeat) EXPECT_EQ(run(kept, use), expected);
+      }
+    });
+}
+
 Grouping along(const Region& source, std::vector<int> dimensions, MakeLayout from, MakeLayout to,
                bool masked) {
   Region target{int(dimensions.size())};
