@@ -54,7 +54,8 @@ bool fills_vectors(const tree::Loop& loop) {
 
 /// A short loop that carries a value from trip to trip, as Horner's rule does, is one long chain of
 /// latencies. Written out, it lets the loop over elements around it vectorise instead; and so must
-/// the copying of a slice be, which then vanishes.
+/// the copying of a slice be, which then vanishes. In a private loop, it lets the small arrays that
+/// it indexes stay in registers.
 std::string unrolling_of(const tree::Loop& loop) {
   constexpr std::int64_t kMostTrips = 64, kMostNodes = 2000;
   const Expr& range = loop.counter->range;
@@ -62,16 +63,18 @@ std::string unrolling_of(const tree::Loop& loop) {
   const auto high = low ? constant_of(range.operands[1]) : std::nullopt;
   const std::int64_t trips = high ? kernel::range_make(*low, *high).count : 0;
   std::int64_t nodes = 0;
-  bool reads_table = false, is_straight = true;
+  bool reads_table = false, is_straight = true, stores = false;
   for_each_statement(loop.body, [&](const tree::Stmt& stmt) {
-    is_straight &= std::holds_alternative<tree::Assign>(stmt.node) ||
+    const bool is_store = std::holds_alternative<tree::Parallel>(stmt.node);
+    stores |= is_store;
+    is_straight &= is_store || std::holds_alternative<tree::Assign>(stmt.node) ||
                    std::holds_alternative<tree::Declare>(stmt.node) ||
                    (std::holds_alternative<tree::If>(stmt.node) && trips < kernel::kLanes);
   });
   walk(loop.body, [&](const Expr& part) {
     ++nodes;
     reads_table |= part.type.kind == Type::Kind::table;
-    is_straight &= part.op != Op::call && part.op != Op::extern_call;
+    is_straight &= stores || (part.op != Op::call && part.op != Op::extern_call);
   });
   const bool is_short =
       is_straight && trips > 1 && trips <= kMostTrips && trips * nodes <= kMostNodes;
