@@ -83,6 +83,33 @@ def test_it_runs_as_one_kernel_with_the_interpreters_values(tessel, text):
         assert tessel("run", program, *layout).stdout == expected
 
 
+OSCILLATORS = """var ground: [-2..5, 0..40] f64 border 0.5
+var spectrum: [-2..5, 3..24] f64
+[r in -2..5, t in 0..40] ground = sin(r + 0.3 * t)
+iterate pass in 0..2 {
+  [r in -2..5, p in 3..24] {
+    let omega = (pass + 1) / (0.1 * p + 0.01 * r)
+    var u, v, peak: f64
+    for t in 0..41 {
+      v -= 0.1 * (DRIVE + omega * v + omega^2 * u)
+      u += 0.1 * v
+      if p > r + 7 { peak = max(peak, omega * abs(u)) }
+    }
+    spectrum = peak + u
+  }
+  print sum(int(1e15 * spectrum))
+}"""
+
+
+@pytest.mark.parametrize(("drive", "is_private"), [("ground[r, t]", True), ("ground[1, t - 1]", True), ("t", True), ("ground[r - 1, t]", False), ("ground[r, t + p]", False)])
+def test_a_loop_over_a_blocks_variables_is_one_kernel_unless_it_shifts(tessel, drive, is_private):
+    program = tessel.write(OSCILLATORS.replace("DRIVE", drive))
+    assert ("private loop" in tessel("explain", program).stdout) == is_private
+    expected = tessel("run", program, "--interpret").stdout
+    for layout in LAYOUTS:
+        assert tessel("run", program, *layout).stdout == expected
+
+
 def test_a_table_that_only_a_serial_loop_works_on_is_never_moved(tessel):
     def messages(text):
         result = tessel("run", tessel.write(text.replace("pass in 0..2", "pass in 0..1")), "-n", 3, "--profile")  # A second asks after traps.
@@ -187,3 +214,22 @@ def test_rays_fetch_only_the_tables_of_their_own_sources(tessel):
         return events_in(tessel.directory / "events", "finished")[-1]["sent_bytes"]
 
     assert 3 * bytes_sent(1) < bytes_sent(37)
+
+
+def test_a_short_loop_inside_one_is_unrolled(tessel):
+    program = tessel.write("""var came_from: [0..5, 0..30, 0..3] int
+iterate pass in 0..1 {
+  [w in 0..5] {
+    var cost: int[3]
+    for z in 0..30 {
+      let best = min_at(cost)
+      for k in 0..3 {
+        came_from[w, z, k] = best.index
+        cost[k] = min(cost[k], best.value + 2) + (w + z * k) % 5
+      }
+    }
+  }
+}
+print came_from""")
+    assert re.search(r"#pragma GCC unroll 3\n(.*\n){1,6}a\d+\[.*a\d+_2\] =", tessel("explain", program, "--kernels").stdout)
+    assert tessel("run", program, "-n", 2).stdout == tessel("run", program, "--interpret").stdout

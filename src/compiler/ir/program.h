@@ -53,10 +53,11 @@ struct Array {
   VariableId border_value;
   /// The array is the result of this product. It is never stored: sweeps emit it as they go.
   std::optional<ProductId> product;
-  bool starts_sparse = false;    // As in lower/storage.h,
-  bool made_by_formula = false;  // and so are
-  bool may_be_sparse = false;    // these. The last is set once lowering has ended.
-  bool is_list = false;          // Of a ListPattern, which may keep it for the next time.
+  bool starts_sparse = false;      // As in lower/storage.h,
+  bool made_by_formula = false;    // and so are
+  bool may_be_sparse = false;      // these. The last is set once lowering has ended.
+  bool is_block_variable = false;  // As in tree::Array.
+  bool is_list = false;            // Of a ListPattern, which may keep it for the next time.
 
   /// If it came through a call: a bool that says whether it was declared `sparse`.
   std::optional<VariableId> is_declared_sparse;

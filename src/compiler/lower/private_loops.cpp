@@ -12,6 +12,31 @@ namespace {
 
 using Rows = PrivateLoop::Rows;
 
+/// What becomes of a loop that is not private.
+enum class Otherwise { in_step, written_out };
+
+/// Whether only a sweep would have it in vectors.
+bool needs_straight_code(const Expr& part) {
+  const bool divides = part.op == Op::divide || part.builtin == Builtin::remainder;
+  return part.op == Op::call || (divides && part.type.is_integer()) ||
+         (is_lazy(part) && contains(part, is_long_call));
+}
+
+/// For stores to the index's own elements. Some processors are very slow to store under a mask.
+void unmask_stores(const Program& program, tree::Block& code) {
+  for_each_statement(code, [&](tree::Stmt& stmt) {
+    const auto* branch = std::get_if<tree::If>(&stmt.node);
+    if (!branch || branch->then.size() != 1 || !branch->otherwise.empty()) return;
+    tree::Stmt plain = branch->then[0];
+    auto* store = std::get_if<tree::Parallel>(&plain.node);
+    if (!store) return;
+    store->value =
+        select(branch->condition, store->value,
+               element(program, ArrayId(store->array.value), store->subscripts, plain.span));
+    stmt = std::move(plain);
+  });
+}
+
 class PrivateLoopLowering {
  public:
   PrivateLoopLowering(Builder& builder, OneIndex one, const std::set<ArrayId>& cleared)
@@ -24,7 +49,7 @@ class PrivateLoopLowering {
         changing_(variables_set_by(one_.code)) {}
 
   /// Emits what the step needs to know beforehand.
-  std::optional<PrivateLoop> run() && {
+  std::optional<PrivateLoop> run(Otherwise otherwise) && {
     const Effects effects = EffectAnalysis(program_).of(one_.code);
     if (effects.calls_extern || rank_ == kernel::kMaxRank ||
         (one_.region && !effects.variables.written.empty()))
@@ -34,13 +59,25 @@ class PrivateLoopLowering {
         loop_.operands.push_back(rows_of(array_of(access.element)));
     if (!std::ranges::all_of(loop_.operands, [&](const Rows& rows) { return suits(rows); }))
       return std::nullopt;
-    // Without an array to walk along, the loop steps in time, which sweeps do as well.
+    // Without an array to walk along, the loop steps in time, which sweeps do as well. But a
+    // block's own variables should not go to memory on each trip.
     const auto walked =
         std::ranges::find_if(loop_.operands, [&](const Rows& rows) { return is_walked(rows); });
-    if (walked == loop_.operands.end()) return std::nullopt;
+    const bool walks = walked != loop_.operands.end();
+    if (!walks) {
+      if (otherwise == Otherwise::written_out || effects.can_fail || !only_steps_variables())
+        return std::nullopt;
+      unmask_stores(program_, one_.code);
+      if (any_expr(one_.code, needs_straight_code)) return std::nullopt;
+    }
 
     loop_.region = one_.region ? builder_.region(*one_.region) : builder_.space_of_one().region;
-    const bool are_neighbours = one_.region && walked->dimensions.back().follows == rank_ - 1;
+    const bool are_neighbours =
+        !walks || (one_.region && walked->dimensions.back().follows == rank_ - 1);
+    if (!walks)
+      for_each_statement(one_.code, [&](tree::Stmt& stmt) {
+        for_each_expression(stmt, [&](Expr& expr) { tabulate_formulas(expr); });
+      });
     const auto is_known = [&](const tree::Stmt& stmt) {
       return known_trips(std::get<tree::Loop>(stmt.node)).has_value();
     };
@@ -175,6 +212,47 @@ class PrivateLoopLowering {
            });
   }
 
+  /// Whether it stores only a block's variables, in steps that a strip can take in vectors. Sweeps
+  /// do better with shifts and look-ups.
+  bool only_steps_variables() const {
+    if (!one_.region || one_.diverges) return false;
+    const std::vector<VariableId> locals(one_.locals.begin(), one_.locals.end());
+    const auto is_shared = [&](const Expr& subscript) {
+      return !names_array(subscript) && !uses(subscript, program_.indices) &&
+             !uses(subscript, locals);
+    };
+    for (const Rows& rows : loop_.operands) {
+      if (builder_.may_be_sparse.contains(rows.array) ||
+          (rows.writes && !program_.arrays[rows.array].is_block_variable))
+        return false;
+      for (int a = 0; a < std::ssize(rows.dimensions); ++a)
+        if (!rows.dimensions[a].is_own() &&
+            !std::ranges::all_of(subscripts_of(rows.array, a), is_shared))
+          return false;
+    }
+    return std::ranges::any_of(loop_.operands, &Rows::writes);
+  }
+
+  /// A formula of the indices that no trip changes, such as an oscillator's frequency, is stored
+  /// before the loop.
+  void tabulate_formulas(Expr& expr) {
+    if (!uses(expr, program_.indices)) return;
+    if (!expr.type.is_float() || names_array(expr) || uses(expr, changing_)) {
+      for (Expr& operand : expr.operands) tabulate_formulas(operand);
+      return;
+    }
+    const Space space{{program_.indices.begin(), program_.indices.begin() + rank_}, loop_.region};
+    auto known =
+        std::ranges::find_if(tabulated_, [&](const auto& made) { return same(made.first, expr); });
+    if (known == tabulated_.end()) {
+      known = tabulated_.emplace(known, expr,
+                                 builder_.materialise("what no trip changes", space, expr));
+      Rows& rows = loop_.operands.emplace_back(Rows{known->second});
+      for (int d = 0; d < rank_; ++d) rows.dimensions.push_back({d});
+    }
+    expr = builder_.at_index(known->second, space);
+  }
+
   /// If neighbouring indices have neighbouring elements, a strip is long enough to stream.
   bool write_code(bool are_neighbours) {
     loop_.strip = are_neighbours ? threshold(512, 3) : threshold(kernel::kLanes, 2);
@@ -243,6 +321,7 @@ class PrivateLoopLowering {
   const int rank_;
   const std::vector<Access> accesses_;
   const std::vector<VariableId> changing_;
+  std::vector<std::pair<Expr, ArrayId>> tabulated_;
   PrivateLoop loop_;
 };
 
@@ -278,6 +357,9 @@ bool StatementLowering::may_be_private(const tree::Stmt& stmt) const {
 std::optional<PrivateLoop> StatementLowering::as_private_loop(tree::Block loops,
                                                               const std::set<ArrayId>& cleared) {
   if (!is_plain(loops)) return std::nullopt;
+  const auto& first = std::get<tree::Loop>(loops[0].node);
+  const Otherwise otherwise =
+      count_written_out(first) ? Otherwise::written_out : Otherwise::in_step;
   for (tree::Stmt& loop : loops) rename(loop);
   for_each_statement(loops, [&](tree::Stmt& stmt) {
     if (current_ != &main_ && source_.sources[stmt.span.file].library) stmt.span = builder_.span;
@@ -288,9 +370,11 @@ std::optional<PrivateLoop> StatementLowering::as_private_loop(tree::Block loops,
   });
 
   if (auto one = for_each_index(builder_, loops))
-    if (auto loop = PrivateLoopLowering(builder_, std::move(*one), cleared).run()) return loop;
+    if (auto loop = PrivateLoopLowering(builder_, std::move(*one), cleared).run(otherwise))
+      return loop;
   auto one = as_serial_code(builder_, std::move(loops));
-  return one ? PrivateLoopLowering(builder_, std::move(*one), cleared).run() : std::nullopt;
+  return one ? PrivateLoopLowering(builder_, std::move(*one), cleared).run(otherwise)
+             : std::nullopt;
 }
 
 /// Only a guess, which the runtime checks. That check would sort an array that is still being

@@ -158,6 +158,7 @@ ArrayId StatementLowering::array_named(tree::ArrayId source, Span place) {
 
 ArrayId StatementLowering::new_array(tree::ArrayId source, Array array) {
   array.made_by_formula = storage_.made_by_formula.contains(source);
+  array.is_block_variable = source_.arrays[source].is_block_variable;
   array.starts_sparse = storage_.starts_sparse.contains(source);
   if (storage_.watches.contains(source)) array.info.watch = storage_.watches.at(source);
   array.info.keeps_zero_signs = zero_signs_.arrays.contains(source);

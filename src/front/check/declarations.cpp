@@ -132,6 +132,7 @@ void declare_zeros(Context& context, const syntax::Name& name, const Type& type,
   if (placement == Placement::under_prefix) {
     const Domain& domain = context.domains.back();
     const ArrayId array = declare_array(context, name, type, *domain.region);
+    context.program.arrays[array].is_block_variable = true;
     return name_element(context, name, element_at(context, array, domain, name.span));
   }
   const VariableId variable = new_variable(context, name, type, Origin::variable);

@@ -294,6 +294,7 @@ void store(Context& context, const Domain& domain, Expr target, Expr value, Span
 
 Expr store_hidden(Context& context, const Domain& domain, const syntax::Name& name, Expr value) {
   const ArrayId array = declare_array(context, name, value.type, *domain.region);
+  context.program.arrays[array].is_block_variable = true;
   const Expr element = element_at(context, array, domain, name.span);
   store(context, domain, element, std::move(value), name.span);
   return element;

@@ -31,6 +31,7 @@ struct Array {
   Span span;
   /// Of an input: for each dimension, which other input gave its size. As in files::Declared.
   std::vector<std::string> size_origins;
+  bool is_block_variable = false;  // Written as one value, of which each index has its own.
 };
 
 /// Text with values in it. A piece is `literal`, then `value` (if any) as `format` says.
