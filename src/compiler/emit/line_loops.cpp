@@ -272,14 +272,19 @@ class LineWriter {
                width, before, each_row(row));
   }
 
+  /// Whether each of its elements is read once, along rows.
+  bool is_streamed(std::uint32_t operand) const {
+    return operands_.known_step(operand) == 1 &&
+           std::ranges::all_of(std::views::iota(0, last_),
+                               [&](int d) { return operands_.moves_along(operand, d); });
+  }
+
   /// Asks for the same strip of the rows that the next call will take, in arrays that are read
   /// once.
   std::string prefetch_next_rows(int width) const {
     std::string code;
     for (std::uint32_t i : text_.operands)
-      if (operands_.known_step(i) == 1 &&
-          std::ranges::all_of(std::views::iota(0, last_),
-                              [&](int d) { return operands_.moves_along(i, d); }))
+      if (is_streamed(i))
         code += fmt::format(
             "if (!is_cached) tk::prefetch<{0}>(a{1} + start + (high{2} - low{2}) * "
             "view{1}.step[{2}]);\n",
@@ -400,9 +405,10 @@ class LineWriter {
     constexpr int kGroupsAhead = 3;
     std::string code;
     for (std::uint32_t i : text_.operands)
-      if (operands_.known_step(i) == 1 && operands_.moves_along(i, d))
+      if (is_streamed(i))
         code += row_of(writer_, operands_, region_, i) +
                 fmt::format("tk::prefetch<{0}>(a{1} + trip * {0});\n", width, i);
+    if (code.empty()) return code;
     return fmt::format("if (!is_cached) {{\nconst int64_t p{} = line + {};\n{}}}\n", d,
                        kGroupsAhead * width, code);
   }
