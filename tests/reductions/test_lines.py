@@ -175,21 +175,12 @@ def test_masks_that_bound_the_lines_and_reductions_that_share_a_loop(tessel, n, 
             np.testing.assert_array_equal(np.load(tessel.directory / f"{name}.npy"), values, f"{name} {how}")
 
 
-@pytest.mark.parametrize("element", ["a[i, j]", "b[j, i]"], ids=["short rows", "columns"])
-def test_lines_side_by_side_share_the_count_of_one_of_several_reductions(tessel, element):
-    program = tessel.write(f"""var a: [0..203, 0..37] int
-var b: [0..37, 0..203] int
-[i in 0..203, j in 0..37] a = (i * j) % 11
-[j in 0..37, i in 0..203] b = (i * j) % 11
-var most: [0..203] int
-var spread: [0..203] f64
-[i in 0..203] {{
-  most = max[j in 0..37]({element})
-  spread = variance[j in 0..37]({element})
-}}
-print sum[i in 0..203](i * (most + int(round(37^2 * spread))))""")
-    kernels = tessel("explain", program, "--kernels").stdout
-    assert "state.f1.f0 = taken;" in kernels
-    expected = tessel("run", program, "--interpret").stdout
-    for tiles in (1, 6):
-        assert tessel("run", program, "-n", 1, "--tiles", tiles).stdout == expected
+def test_short_rows_are_prefetched(tessel):
+    program = tessel.write("""var a: [0..203, 0..37] f64
+[i in 0..203, j in 0..37] a = random(1, (i, j))
+var most: [0..203] f64
+iterate pass in 0..2 {
+  [i in 0..203] most = max[j in 0..37](a[i, j] + pass)
+  print sum(most)
+}""")
+    assert "+ trip * 8);" in tessel("explain", program, "--kernels").stdout

@@ -206,33 +206,24 @@ class LineWriter {
                        across_in_lanes(narrow, step));
   }
 
-  /// A count that all lanes share is a scalar, so a running mean divides once for all of them.
-  struct SharedCount {
-    std::string first, own, next;
-  };
-  SharedCount shared_count(const std::string& state) const {
-    const tree::Assign* counting = use_.is_scan() ? nullptr : counting_statement(steps_);
-    if (!counting) return {};
-    std::string path;
-    for (const Expr* part = &counting->target; part->op == Op::field; part = &part->operands[0])
-      path.insert(0, fmt::format(".f{}", part->id));
-    return {fmt::format("auto taken = {}{};\n", state, path),
-            fmt::format("state{} = taken;\n", path),
-            fmt::format("taken = tk::add(taken, {});\n",
-                        writer_.expression(counting->value.operands[1]))};
-  }
-
   /// `step` leads from one line's state to the next.
   std::string across_in_lanes(int width, const std::string& step) const {
     const Lanes lanes(writer_, lines_.reduction, width);
-    const SharedCount taken = shared_count(fmt::format("first[start * {}]", step));
+    // A count that all lanes share is a scalar, so a running mean divides once for the whole strip.
+    std::string first_count, own_count, next_count;
+    if (const tree::Assign* counting = use_.is_scan() ? nullptr : counting_statement(steps_)) {
+      first_count = fmt::format("auto taken = first[start * {}].f{};\n", step, counting->target.id);
+      own_count = fmt::format("state.f{} = taken;\n", counting->target.id);
+      next_count = fmt::format("taken = tk::add(taken, {});\n",
+                               writer_.expression(counting->value.operands[1]));
+    }
     const auto strip = [&](const std::string& count) {
       const std::string each = each_lane(count, width / 4);
       return with_lanes(
           lanes, each, fmt::format("first[(start + l) * {}]", step),
-          taken.first +
+          first_count +
               each_row((target_ ? prefetches(std::to_string(width)) : prefetch_next_rows(width)) +
-                       along_strip(count, width / 4, take_in_lane(lanes, taken.own)) + taken.next));
+                       along_strip(count, width / 4, take_in_lane(lanes, own_count)) + next_count));
     };
     return skip_idle_lines(width) +
            fmt::format(
@@ -417,15 +408,13 @@ class LineWriter {
   std::string side_by_side(int d, int width) const {
     const Lanes lanes(writer_, lines_.reduction, width);
     const std::string each = each_lane(std::to_string(width));
-    const SharedCount taken = shared_count("first[0]");
     const std::string trips = fmt::format(
         "for (int64_t trip = 0; trip < length; ++trip) {{\n{}{{\nconst int64_t p{} = line + l;\n"
-        "InputChecker k{{context}};\n{}{}failures |= k.failures;\n{}}}\n{}}}\n",
+        "InputChecker k{{context}};\n{}{}failures |= k.failures;\n{}}}\n}}\n",
         prefetch_later_lines(d, width) + each_index(std::to_string(width)), d,
-        index_at(writer_, region_, d, "line + l"), start_row(),
-        at("trip", take_in_lane(lanes, taken.own)), taken.next);
+        index_at(writer_, region_, d, "line + l"), start_row(), at("trip", take_in_lane(lanes)));
     return with_lanes(lanes, each, fmt::format("first[l * states.step[{}]]", d),
-                      taken.first + loops(lines_.reduced, trips));
+                      loops(lines_.reduced, trips));
   }
 
   /// A row goes into all the lanes while it can, then into the first vector, and then one by one.

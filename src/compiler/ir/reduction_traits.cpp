@@ -185,22 +185,12 @@ bool updates_densely(const tree::Program& source, const tree::Reduction& reducti
 }
 
 const tree::Assign* counting_statement(const tree::Reduction& reduction) {
-  // Reductions that run side by side each have a branch that is always taken.
-  std::vector<const tree::Stmt*> always;
   for (const tree::Stmt& stmt : reduction.accumulate) {
-    const auto* scope = std::get_if<tree::If>(&stmt.node);
-    const bool is_scope = scope && constant_of(scope->condition) == 1;
-    for (const tree::Stmt& inner : is_scope ? std::span(scope->then) : std::span(&stmt, 1))
-      always.push_back(&inner);
-  }
-  for (const tree::Stmt* stmt : always) {
-    const auto* count = std::get_if<tree::Assign>(&stmt->node);
-    if (!count || count->target.op != Op::field || count->value.op != Op::add ||
+    const auto* count = std::get_if<tree::Assign>(&stmt.node);
+    if (!count || count->target.op != Op::field ||
+        !is_variable(count->target.operands[0], reduction.state) || count->value.op != Op::add ||
         !same(count->value.operands[0], count->target) || !real_constant(count->value.operands[1]))
       continue;
-    std::vector<const Expr*> holders{&count->target};
-    while (holders.back()->op == Op::field) holders.push_back(&holders.back()->operands[0]);
-    if (!is_variable(*holders.back(), reduction.state)) continue;
     bool is_spoilt = false;
     for_each_statement(reduction.accumulate, [&](const tree::Stmt& other) {
       const auto* assign = std::get_if<tree::Assign>(&other.node);
@@ -208,9 +198,8 @@ const tree::Assign* counting_statement(const tree::Reduction& reduction) {
           std::holds_alternative<tree::Return>(other.node) ||
           std::holds_alternative<tree::Fail>(other.node) ||
           std::holds_alternative<tree::Loop>(other.node) ||
-          (assign && assign != count && std::ranges::any_of(holders, [&](const Expr* holder) {
-             return same(assign->target, *holder);
-           }));
+          (assign && assign != count &&
+           (is_variable(assign->target, reduction.state) || same(assign->target, count->target)));
     });
     if (!is_spoilt) return count;
   }
