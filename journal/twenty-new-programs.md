@@ -51,7 +51,7 @@ and give the least processor time of four runs of a tenth of the steps, on one p
 | | Cause | Programs | Evidence |
 |--:|---|---|---|
 | 1 | **A scatter's `+=` is a general sum by key, planned anew on each trip,** even if its subscripts never change and nearly all lie in the tile's own range. `4 * e + i` is not seen as strides. | `spectral_elements`, `spring_lattice` | On eight processes, `SortedTable` and `Bins::locate` take 38% and 44% of the samples, and every pair exchanges a message. Two processes scale well. Five strided statements gain 1.9 on one process, and 5 in busy time on eight |
-| 2 | **`abs` of a complex number calls SLEEF's half-ulp `hypot`.** | `phase_stack`, `group_arrivals` | `sqrt(re^2 + im^2)` gains 6.8, which matches the twin, and 1.4. The rest of the second is probably that the product, the transform and the maximum are three passes over memory, where the twin stays in cache |
+| 2 | **`abs` of a complex number pays for a nearly half-ulp `hypot`:** SLEEF's in these experiments, and an inline one in the first run. | `phase_stack`, `group_arrivals` | `sqrt(re^2 + im^2)` gains 6.8, which matches the twin, and 1.4. The rest of the second is probably that the product, the transform and the maximum are three passes over memory, where the twin stays in cache |
 | 3 | **A block's loop over only its own variables runs in step,** a pass for each trip. | `response_spectra` | `u`, `v` and `peak` become arrays. `omega` and its division are computed on each trip: a table gains 1.4. On eight processes every trip also fetches `ground` by message |
 | 4 | **A member of `each` pays the whole runtime for each small pass,** even to store one element. | `site_response` | With 16 cells in place of 1,500, 77% of the time remains. The same work in 16 times longer columns gains 3.7 |
 | 5 | **A private loop keeps a short inner loop, and its small array as a distributed one.** | `rock_facies` | Writing out `for k in 0..4` gains 1.5. The other factor of 3 is not explained. The twin keeps its pointers in bytes, for one well at a time |
@@ -63,6 +63,41 @@ and give the least processor time of four runs of a tenth of the steps, on one p
 
 Wrong guesses: that `response_spectra` waits for memory (arrays that fit the cache gained nothing); that `min_at` of a small array is the cost of `rock_facies`,
 a branch that of `dry_spells`, and a 64-bit key that of `variogram` (no gain from any).
+
+## What was mended
+
+The times are processor seconds for a tenth of the steps, the least of twelve runs, old and new in turn. The Zen 5 had a load of about 90, and single runs of
+the same kernels differed by up to 1.6. No program here has two of the changes to gain from, so each gain is that change's own. Each printed what it had before.
+
+| Cause | Change | Program | Before | After | Gain | Without AVX-512 | Twin, one run |
+|--:|---|---|--:|--:|--:|--:|--:|
+| 2 | `hypot` is one scaled root, without its correction | `phase_stack` | 0.55 | 0.30 | 1.8 | 1.7 | 0.28 |
+| | | `group_arrivals` | 0.40 | 0.31 | 1.3 | | |
+| 1 | A sorted table keeps its numbering while its keys repeat | `spectral_elements`, `-n 8` | 3.89 | 2.32 | 1.7 | | 0.13 |
+| | | `spring_lattice`, `-n 8` | 1.36 | 0.91 | 1.5 | | |
+| 3 | A loop over a block's variables is private, and formulas that no trip changes are stored first | `response_spectra` | 0.66 | 0.32 | 2.1 | 2.0 | 0.22 |
+| | | the same, `-n 8` | 0.95 | 0.47 | 2.0 | | |
+| 5 | A short loop that stores is unrolled inside a private one | `rock_facies` | 1.09 | 0.41 | 2.7 | 2.5 | 0.21 |
+| 9 | Short rows that go side by side are prefetched | `ensemble_ranks` | 0.77 | 0.48 | 1.6 | | 0.16 |
+
+**2.** In twenty million pairs over the whole range the error was at most 1.17 units in the last place; it had been 0.75. There is still no branch and no fused product, so all processors and the interpreter agree.
+
+**1.** The table compares each block's keys with the last use's, so the compiler need prove nothing, and any reduction by key gains. If they part halfway, the states so far are copied to
+their new places. The pieces are the same as a fresh table's, so a recovery changes no bit. Switching to a direct table when keys prove local was rejected for that: it sends other pieces.
+A table that is used once keeps nothing. One that is used again keeps 14 more bytes for each element, and its states. Keys that always change are noted on the 2nd, 3rd, 5th, 9th... use.
+This does nothing on one or two processes, where the table is direct. **Most of this cause remains:** `4 * e + i` is still not five strided statements, and every pair still exchanges a message.
+Strides would change the order of additions, the sign of a zero whose terms cancel, and which index an error names.
+
+**3.** The first rule took every such loop, and eleven other loops were timed under it. Horner's rule and a complex recurrence gained 2.2 to 2.7, and six changed little. But `exp` under a condition lost 2 to 2.5, and a remainder
+of integers perhaps 1.5, since only sweeps get straight code. Those stay in step, as do calls and shifts. The cure is to put private loops through the loop IR. The stored formulas were not timed apart.
+
+**5.** `cost[k] = ...` copies the small array, and with a varying `k` it stayed in memory. GCC had not unrolled the loop.
+
+**9** had the wrong cause. The loop is in vectors, though `explain --vectors` says otherwise, and waits for memory. Making the lanes' count a scalar, as columns do, to spare `moments` its divisions,
+gained nothing (0.66 to 0.91 s against 0.77 to 0.83) and slowed `locate_events` from 0.53 s to 0.87. It is in the commit "Prefetch short rows, and share their count", and was removed.
+
+**4 is not mended.** Kernels are a fifth of `site_response`, and no function of the runtime is over 8%. About half of the rest is binding `surface[t] = v[0]` anew on each trip, since an anchor
+that moves cannot slide as an operand does. Sliding it might gain 1.5. More needs a member's whole loop as one kernel.
 
 ## What the manual led one to expect
 
