@@ -51,7 +51,7 @@ struct Effects {
 /// and nothing overtakes a check that may be there to protect it.
 bool conflict(const Effects& earlier, const Effects& later);
 
-/// Works out effects, remembering those of functions.
+/// Works out effects, remembering those of functions and calls.
 class EffectAnalysis {
  public:
   explicit EffectAnalysis(const Program& program) : program_(program) {}
@@ -85,10 +85,13 @@ class EffectAnalysis {
   void add_product(Effects& effects, ProductId product);
   void add_traversal(Effects& effects, const Traversal& traversal);
   void add_call(Effects& effects, const Call& call);
+  /// Those of main's that another procedure names.
+  const std::set<ArrayId>& shared_arrays();
 
   const Program& program_;
   std::map<tree::FunctionId, Effects> functions_;
   std::map<tree::ReductionId, Effects> reductions_;
+  std::optional<std::set<ArrayId>> shared_arrays_;
 };
 
 /// The regions whose layouts a statement needs, given the arrays that it touches.

@@ -135,20 +135,26 @@ void EffectAnalysis::add_call(Effects& effects, const Call& call) {
   effects.arrays.read.insert(call.arguments.begin(), call.arguments.end());
   if (call.result) effects.arrays.written.insert(*call.result);
   add_tunables(program_, effects);
-  const auto& shared = program_.procedures[kMain].arrays;
+  const std::set<ArrayId>& shared = shared_arrays();
+  effects.arrays.read.insert(shared.begin(), shared.end());
+}
+
+const std::set<ArrayId>& EffectAnalysis::shared_arrays() {
+  if (shared_arrays_) return *shared_arrays_;
+  Effects named;
   for (ProcedureId id : program_.procedures.ids()) {
     if (id == kMain) continue;
     walk(program_.procedures[id].body, [&](const Statement& statement) {
-      if (!blocks_of(statement).empty()) return;
-      Touched<ArrayId> touched;
       if (const auto* inner = statement.as<Call>())
-        touched.read.insert(inner->arguments.begin(), inner->arguments.end());
-      else
-        touched = of(statement).arrays;
-      for (ArrayId array : shared)
-        if (touched.has(array)) effects.arrays.read.insert(array);
+        named.arrays.read.insert(inner->arguments.begin(), inner->arguments.end());
+      else if (blocks_of(statement).empty())
+        named.merge(of(statement));
     });
   }
+  shared_arrays_.emplace();
+  for (ArrayId array : program_.procedures[kMain].arrays)
+    if (named.arrays.has(array)) shared_arrays_->insert(array);
+  return *shared_arrays_;
 }
 
 Effects EffectAnalysis::of(const Task& task, const Region& region) {
