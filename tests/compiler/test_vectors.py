@@ -152,3 +152,13 @@ def test_a_shared_table_has_room_if_it_lists_its_elements(tessel):
 print sum[i in 0..300000](x * (i % 11))""".replace("f64", "f64 = 1"))
     assert tessel("explain", program).stdout.count("sum by key") == 1
     assert tessel("run", program, "-n", 2, "--tiles", 4).stdout == tessel("run", program, "--interpret").stdout
+
+
+def test_the_code_for_many_remainders_grows_no_faster_than_the_formula(tessel):
+    def program(count):
+        terms = " + ".join(f"(i * {k} + {k} % n) % n" for k in range(2, 2 + count))
+        return tessel.write(f"param n = 7\nvar a: [0..100] int\n[i in 0..100] a = {terms}\nprint a")
+
+    few, many = (len(tessel("explain", program(count), "--kernels").stdout) for count in (20, 40))
+    assert many < 2.2 * few
+    assert tessel("run", program(20), "-n", 2).stdout == tessel("run", program(20), "--interpret").stdout

@@ -19,6 +19,8 @@ using ir::Op;
 
 /// Less work than this costs no more in a scalar loop than a column does.
 constexpr std::size_t kLeastVectorWork = 12;
+/// Each part repeats all that was hoisted, so the code would grow as the square of a long formula.
+constexpr std::size_t kMostParts = 16;
 
 /// Whether it divides 64-bit integers by other than a power of two. Only AVX-512 vectorises that.
 bool divides_ints(const Expr& expr) {
@@ -47,6 +49,7 @@ class Splitter {
     }
     sink_stores();
     cut(vector_work >= kLeastVectorWork);
+    if (parts_.size() > kMostParts) cut(/*around_scalars=*/false);
     if (parts_.size() < 2) return {nest_};
     placed_.resize(parts_.size());
     for (std::size_t part = 0; part < parts_.size(); ++part)
@@ -147,6 +150,7 @@ class Splitter {
     } part;
     std::set<ir::ArrayId> loaded;
     bool has_shortcut = false;
+    parts_.clear();
     for (std::size_t i = 0; i < code_.size(); ++i) {
       const Instruction& instruction = code_[i];
       if (instruction.result) definitions_[instruction.result->id] = i;
