@@ -49,7 +49,7 @@ every subscript out, and the solvers met only well-posed problems.
 | Cause | The rule's home | Bugs |
 |---|---|---|
 | An array without subscripts took the wrong index | `front/check/implicit_index` | [block hides the second reading](block_hides_the_second_reading.md), [blocks let stands still in a functions short sum](blocks_let_stands_still_in_a_functions_short_sum.md), [blocks let stands still in a nested reduction](blocks_let_stands_still_in_a_nested_reduction.md), [inlined function matches the callers names](inlined_function_matches_the_callers_names.md), [keys in a reduction take its index](keys_in_a_reduction_take_its_index.md), [keys of a region as large](keys_of_a_region_as_large.md), [one reading under a part is refused](one_reading_under_a_part_is_refused.md), [order of factors changes a reductions region](order_of_factors_changes_a_reductions_region.md), [part of a region hides the second reading](part_of_a_region_hides_the_second_reading.md), [reduction over part of a row reads one element](reduction_over_part_of_a_row_reads_one_element.md), [scan beyond its statement reads past a small array](scan_beyond_its_statement_reads_past_a_small_array.md), [scan in a reduction along rows is refused](scan_in_a_reduction_along_rows_is_refused.md), [state field hides the elements index](state_field_hides_the_elements_index.md), [statements array is read at the reductions index](statements_array_is_read_at_the_reductions_index.md), [transposed array is not refused](transposed_array_is_not_refused.md), [transposed array passes under plain ranges](transposed_array_passes_under_plain_ranges.md), [two parts of one region are confused](two_parts_of_one_region_are_confused.md), [weights stand still in a sum along an index](weights_stand_still_in_a_sum_along_an_index.md), [window inside a reduction is around the wrong index](window_inside_a_reduction_is_around_the_wrong_index.md) |
-| A call meant something else for each element, or narrowed | `front/check/binding`, `front/check/inlining` | [array default sees a later parameter](array_default_sees_a_later_parameter.md), [blocks var of a call is a whole array](blocks_var_of_a_call_is_a_whole_array.md), [branch with a call crashes the checker](branch_with_a_call_crashes_the_checker.md), [branch with a call escapes the test around it](branch_with_a_call_escapes_the_test_around_it.md), [chain of widening results is refused](chain_of_widening_results_is_refused.md), [default of a set parameter runs](default_of_a_set_parameter_runs.md), [default reads the global not the parameter](default_reads_the_global_not_the_parameter.md), [first return narrows the others](first_return_narrows_the_others.md), [function reads two values of one name](function_reads_two_values_of_one_name.md), [generic type follows the first array](generic_type_follows_the_first_array.md), [import through a link reads another file](import_through_a_link_reads_another_file.md), [inlined let is read after a later call](inlined_let_is_read_after_a_later_call.md), [int argument is narrowed to i32](int_argument_is_narrowed_to_i32.md), [let of a region stops a call for each element](let_of_a_region_stops_a_call_for_each_element.md), [lets that share a value are not inlined](lets_that_share_a_value_are_not_inlined.md), [library hides the users imported function](library_hides_the_users_imported_function.md), [long function of lets is refused](long_function_of_lets_is_refused.md), [named scale widens a generic function](named_scale_widens_a_generic_function.md), [outlined loop misses a store outside](outlined_loop_misses_a_store_outside.md), [passed zero of a sparse array stays special](passed_zero_of_a_sparse_array_stays_special.md), [power and shift of an i32 do not widen](power_and_shift_of_an_i32_do_not_widen.md), [result keeps a locals border and sparseness](result_keeps_a_locals_border_and_sparseness.md), [scatter rounds each term](scatter_rounds_each_term.md), [scatter to vectors uses the values type](scatter_to_vectors_uses_the_values_type.md), [shared first value is computed for each name](shared_first_value_is_computed_for_each_name.md), [unused argument is not evaluated](unused_argument_is_not_evaluated.md), [whole reduction inside a functions loop crashes](whole_reduction_inside_a_functions_loop_crashes.md), [copied formula prints again](copied_formula_prints_again.md) **(open)** |
+| A call meant something else for each element, or narrowed | `front/check/binding`, `front/check/inlining` | [array default sees a later parameter](array_default_sees_a_later_parameter.md), [blocks var of a call is a whole array](blocks_var_of_a_call_is_a_whole_array.md), [branch with a call crashes the checker](branch_with_a_call_crashes_the_checker.md), [branch with a call escapes the test around it](branch_with_a_call_escapes_the_test_around_it.md), [chain of widening results is refused](chain_of_widening_results_is_refused.md), [default of a set parameter runs](default_of_a_set_parameter_runs.md), [default reads the global not the parameter](default_reads_the_global_not_the_parameter.md), [first return narrows the others](first_return_narrows_the_others.md), [function reads two values of one name](function_reads_two_values_of_one_name.md), [generic type follows the first array](generic_type_follows_the_first_array.md), [import through a link reads another file](import_through_a_link_reads_another_file.md), [inlined let is read after a later call](inlined_let_is_read_after_a_later_call.md), [int argument is narrowed to i32](int_argument_is_narrowed_to_i32.md), [let of a region stops a call for each element](let_of_a_region_stops_a_call_for_each_element.md), [lets that share a value are not inlined](lets_that_share_a_value_are_not_inlined.md), [library hides the users imported function](library_hides_the_users_imported_function.md), [long function of lets is refused](long_function_of_lets_is_refused.md), [named scale widens a generic function](named_scale_widens_a_generic_function.md), [outlined loop misses a store outside](outlined_loop_misses_a_store_outside.md), [passed zero of a sparse array stays special](passed_zero_of_a_sparse_array_stays_special.md), [power and shift of an i32 do not widen](power_and_shift_of_an_i32_do_not_widen.md), [result keeps a locals border and sparseness](result_keeps_a_locals_border_and_sparseness.md), [scatter rounds each term](scatter_rounds_each_term.md), [scatter to vectors uses the values type](scatter_to_vectors_uses_the_values_type.md), [shared first value is computed for each name](shared_first_value_is_computed_for_each_name.md), [unused argument is not evaluated](unused_argument_is_not_evaluated.md), [whole reduction inside a functions loop crashes](whole_reduction_inside_a_functions_loop_crashes.md), [copied formula prints again](copied_formula_prints_again.md) |
 | A prefix was not obeyed, an array had two names, or a store was lost | `front/check/parallel`, `front/check/places` | [computed border is lost in a copy](computed_border_is_lost_in_a_copy.md), [declaration crops a larger array](declaration_crops_a_larger_array.md), [inout changes the variable in an expression](inout_changes_the_variable_in_an_expression.md), [inout default changes a plain argument](inout_default_changes_a_plain_argument.md), [inout element with two names loses a store](inout_element_with_two_names_loses_a_store.md), [inouts that meet at run time lose a store](inouts_that_meet_at_run_time_lose_a_store.md), [loop of lookups retests its mask](loop_of_lookups_retests_its_mask.md), [mask of a block is not fixed](mask_of_a_block_is_not_fixed.md), [masked block value cannot be stored to](masked_block_value_cannot_be_stored_to.md), [prefix is ignored by write and read](prefix_is_ignored_by_write_and_read.md), [prefix mask is ignored by break and return](prefix_mask_is_ignored_by_break_and_return.md), [print under a masked prefix is refused](print_under_a_masked_prefix_is_refused.md), [shifted block value reads a zero](shifted_block_value_reads_a_zero.md), [shifted value of indices is refused](shifted_value_of_indices_is_refused.md), [store to a reshaped field is lost](store_to_a_reshaped_field_is_lost.md), [tuple store reads a subscript after writing it](tuple_store_reads_a_subscript_after_writing_it.md), [unchanged gives an array two names](unchanged_gives_an_array_two_names.md), [unchanged is its argument within an expression](unchanged_is_its_argument_within_an_expression.md), [while under an empty mask never ends](while_under_an_empty_mask_never_ends.md) |
 | A solver or a reduction of the library did not tell the truth | `stdlib/` | [bicgstab and cg claim false convergence](bicgstab_and_cg_claim_false_convergence.md), [bicgstab stands still at a small limit](bicgstab_stands_still_at_a_small_limit.md), [bin of is wrong for subnormal widths](bin_of_is_wrong_for_subnormal_widths.md), [complex scatter spoils an untouched infinity](complex_scatter_spoils_an_untouched_infinity.md), [damping sweep example diverges](damping_sweep_example_diverges.md), [eikonal example waits for unreachable cells](eikonal_example_waits_for_unreachable_cells.md), [examples divide zero by zero](examples_divide_zero_by_zero.md), [gmres leaves x worse than its guess](gmres_leaves_x_worse_than_its_guess.md), [laws check makes up impossible values](laws_check_makes_up_impossible_values.md), [laws check overflows the stack](laws_check_overflows_the_stack.md), [laws pass a commutative that needs order](laws_pass_a_commutative_that_needs_order.md), [laws pass a reduction that fails on empty tiles](laws_pass_a_reduction_that_fails_on_empty_tiles.md), [lbfgs converges beside a large constant](lbfgs_converges_beside_a_large_constant.md), [lbfgs converges while x still moves](lbfgs_converges_while_x_still_moves.md), [lbfgs stops far from the minimum](lbfgs_stops_far_from_the_minimum.md), [lerp of i32 wraps](lerp_of_i32_wraps.md), [lsqr runs past the answer and destroys it](lsqr_runs_past_the_answer_and_destroys_it.md), [max abs misses the most negative i32](max_abs_misses_the_most_negative_i32.md), [mean of moments is nan at an infinity](mean_of_moments_is_nan_at_an_infinity.md), [random int is biased](random_int_is_biased.md), [report draws tiny values as zeros](report_draws_tiny_values_as_zeros.md), [sparse inversion example diverges](sparse_inversion_example_diverges.md), [tomography example diverges without damping](tomography_example_diverges_without_damping.md), [variance is lost after a first spike](variance_is_lost_after_a_first_spike.md), [zero right hand side is not solved](zero_right_hand_side_is_not_solved.md) |
 | An odd program crashed, hung or was misread | `front` | [endless member hides an error](endless_member_hides_an_error.md), [comment is taken for a division](comment_is_taken_for_a_division.md), [count with a leading zero is octal](count_with_a_leading_zero_is_octal.md), [deep nesting never compiles](deep_nesting_never_compiles.md), [deep parameter file crashes](deep_parameter_file_crashes.md), [deep recursion overflows the stack](deep_recursion_overflows_the_stack.md), [floor division by names from elsewhere](floor_division_by_names_from_elsewhere.md), [floor division in a longer line is dropped](floor_division_in_a_longer_line_is_dropped.md), [grown empty region has two sizes](grown_empty_region_has_two_sizes.md), [grown slice is refused](grown_slice_is_refused.md), [interpreter misses three errors](interpreter_misses_three_errors.md), [pythons floor division is silently dropped](pythons_floor_division_is_silently_dropped.md), [recursive function with int crashes the compiler](recursive_function_with_int_crashes_the_compiler.md), [size of a vast region wraps](size_of_a_vast_region_wraps.md), [slice of a reshape in a function crashes](slice_of_a_reshape_in_a_function_crashes.md) |

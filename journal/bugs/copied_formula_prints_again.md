@@ -5,7 +5,6 @@
 **Cause.** The lines are gathered from the checked tree. By then the checker has copied a mask into each statement of its block, and a function of only `let`s and a `return` into its caller.
 
 **Fix.** A block's mask that prints is stored first. A function is called, and not written out, if the formula would print.
+A formula that has a reduction must still be written out. It makes each printing call once, before all else, and where it names the value it calls a copy that prints nothing.
 
-**Left.** A formula that has a reduction is still written out, since the function may have no other way to run for each element. It would need the printing call stored first, under the conditions around it.
-
-**Test.** `test_a_value_that_is_used_twice_prints_once` in `tests/runtime/test_bad_values.py`. Its last case is expected to fail.
+**Test.** `test_a_value_that_is_used_twice_prints_once` in `tests/runtime/test_bad_values.py`.

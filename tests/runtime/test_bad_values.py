@@ -28,14 +28,14 @@ def test_lines_come_in_index_order_up_to_a_limit(tessel, way):
         "1 0", "2 0", "2 1", *(f"{v:3}" for v in [0, 1, 2, 10, 11, 12, *range(20)]), "... and 4980 more", str(sum(range(5000))), "  7", "7"]
 
 
-STILL_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/copied_formula_prints_again.md")
-
-
 @pytest.mark.parametrize("statement", [
     "[Line where loud(x) > 1] { y = 1; z = 2 }",
     "fn twice(k: int) = x[k] + k; [Line] y = twice(loud(x))",
     "fn square(k: int) -> int { let v = loud(k); return v * v }; [Line] y = square(x)",
-    pytest.param("fn scaled(k: int) = k * k div max(x); [Line] y = scaled(loud(x))", marks=STILL_OPEN),
+    "fn scaled(k: int) = k * k div max(x); [Line] y = scaled(scaled(loud(x))); assert sum(y) == 5",
+    "fn below(k: int) -> int { let v = loud(k); return v + sum[j in Line where j < v](x[j]) }; [Line] y = below(x); assert y[3] == 6",
+    "fn relay(k: int, n: int) -> int { if n < 0 { return 0 }; return loud(x[k]) }\n"
+    "fn below(k: int) = k + sum[j in Line where j < k](x[j]); [Line] y = below(relay(x, 2)); assert y[3] == 6",
 ])
 def test_a_value_that_is_used_twice_prints_once(tessel, statement):
     program = tessel.write(f"""region Line = [0..5]
@@ -43,7 +43,7 @@ def test_a_value_that_is_used_twice_prints_once(tessel, statement):
         [i in Line] x = i
         fn loud(k: int) -> int {{ if k == 3 {{ print k }}; return k }}
         {statement}""")
-    assert tessel("run", program, "--interpret").stdout == "3\n"
+    assert tessel("run", program, "--interpret").stdout == tessel("run", program, "-n", 2).stdout == "3\n"
 
 
 def test_the_lines_before_a_failed_assertion_are_shown(tessel):

@@ -29,6 +29,47 @@ std::optional<Expr> guard_of(const Expr& expr, std::size_t operand) {
   return std::nullopt;
 }
 
+void give_own_variables(Context& context, tree::Function& function) {
+  std::map<std::uint32_t, std::uint32_t> copies;
+  const auto copy = [&](VariableId& id) {
+    const Type type = context.program.variables[id].type;
+    id = VariableId(copies[id.value] =
+                        new_variable(context, {"", function.span}, type, Origin::variable).value);
+  };
+  const auto rename = [&](auto& self, Expr& expr) -> void {
+    if (expr.op == Op::variable && copies.contains(expr.id)) expr.id = copies[expr.id];
+    for (Expr& operand : expr.operands) self(self, operand);
+  };
+  std::ranges::for_each(function.parameters, copy);
+  for_each_statement(function.body, [&](tree::Stmt& statement) {
+    if (auto* declare = std::get_if<tree::Declare>(&statement.node)) copy(declare->variable);
+    if (auto* loop = std::get_if<tree::Loop>(&statement.node); loop && loop->counter)
+      copy(loop->counter->variable);
+    for_each_expression(statement, [&](Expr& expr) { rename(rename, expr); });
+  });
+}
+
+/// `copies` has the silent copy of each function so far.
+void silence(Context& context, Expr& expr, std::map<std::uint32_t, FunctionId>& copies) {
+  for (Expr& operand : expr.operands) silence(context, operand, copies);
+  for (tree::Reduce& use : expr.reduce)
+    for (auto* parts : {&use.parameters, &use.domain.mask, &use.inputs, &use.keys})
+      for (Expr& part : *parts) silence(context, part, copies);
+  if (expr.op != Op::call || !may_print(context, expr)) return;
+  if (!copies.contains(expr.id)) {
+    tree::Function copy = context.program.functions[FunctionId(expr.id)];
+    copies[expr.id] = context.program.functions.add(copy);
+    give_own_variables(context, copy);
+    for_each_statement(copy.body, [&](tree::Stmt& statement) {
+      if (std::holds_alternative<tree::Print>(statement.node))
+        statement.node = tree::If{boolean(false)};
+      for_each_expression(statement, [&](Expr& inner) { silence(context, inner, copies); });
+    });
+    context.program.functions[copies[expr.id]] = std::move(copy);
+  }
+  expr.id = copies[expr.id].value;
+}
+
 /// A **log** is a count of lines, or that count and the first of them. The count alone is cheap,
 /// and finds the elements that print. A line is the number of its Print, and a field for each
 /// value of every Print.
@@ -169,27 +210,8 @@ class Gatherer {
     });
     twin.parameters.insert(twin.parameters.begin(), VariableId(log.id));
     twin.result = type;
-    give_own_variables(twin);
+    give_own_variables(context_, twin);
     return twins_[key] = program_.functions.add(std::move(twin));
-  }
-
-  void give_own_variables(tree::Function& function) {
-    std::map<std::uint32_t, std::uint32_t> copies;
-    const auto copy = [&](VariableId& id) {
-      const Type type = program_.variables[id].type;
-      id = VariableId(copies[id.value] = new_local(type).id);
-    };
-    const auto rename = [&](auto& self, Expr& expr) -> void {
-      if (expr.op == Op::variable && copies.contains(expr.id)) expr.id = copies[expr.id];
-      for (Expr& operand : expr.operands) self(self, operand);
-    };
-    std::ranges::for_each(function.parameters, copy);
-    for_each_statement(function.body, [&](tree::Stmt& statement) {
-      if (auto* declare = std::get_if<tree::Declare>(&statement.node)) copy(declare->variable);
-      if (auto* loop = std::get_if<tree::Loop>(&statement.node); loop && loop->counter)
-        copy(loop->counter->variable);
-      for_each_expression(statement, [&](Expr& expr) { rename(rename, expr); });
-    });
   }
 
   tree::ReductionId joining() {
@@ -339,6 +361,12 @@ bool may_print(const Context& context, const Expr& expr) {
     return has_print || any_expr(body, prints);
   };
   return find_expr(expr, prints) != nullptr;
+}
+
+Expr silenced(Context& context, Expr expr) {
+  std::map<std::uint32_t, FunctionId> copies;
+  if (may_print(context, expr)) silence(context, expr, copies);
+  return expr;
 }
 
 void gather_printed_lines(Context& context) { Gatherer(context).run(); }

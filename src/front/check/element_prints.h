@@ -13,6 +13,9 @@ void print_at_each_index(Context& context, tree::Text text, Span span);
 /// Whether it calls a function that prints. Each copy of such a formula would show the lines again.
 bool may_print(const Context& context, const Expr& expr);
 
+/// The same value, from copies of those functions that print nothing.
+Expr silenced(Context& context, Expr expr);
+
 /// Leaves no Print in a pure function. Expects the whole program.
 void gather_printed_lines(Context& context);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "front/check/element_prints.h"
 #include "front/check/facts.h"
 
 namespace tessel::check {
@@ -59,7 +60,7 @@ bool Evaluations::can_fail_itself(const Expr& operation) const {
 void Evaluations::ensure(const Expr& value, Expr& formula) const {
   if (!find_expr(value, [&](const Expr& part) { return can_fail_itself(part); })) return;
   spend(context_, node_count(formula), value.span);
-  if (always_evaluates(formula, value)) return;
+  if (always_evaluates(formula, value) && !may_print(context_, value)) return;
   if (can_fail_itself(value) || is_lazy(value)) {
     const Type type = formula.type;
     formula = builtin(Builtin::after, type, list(value, std::move(formula)));

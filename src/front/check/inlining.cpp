@@ -84,12 +84,18 @@ std::optional<Expr> substitute(Context& context, const syntax::Function& functio
       if (Expr* value = std::get_if<Expr>(&symbol->second.entity))
         *value =
             as_variable(context, with_source(bounded(std::move(*value)), Expr::Source::passed));
+  // Whatever prints does so where it is required, and not wherever it is named.
+  for (auto& [name, symbol] : context.names.scopes.back())
+    if (Expr* value = std::get_if<Expr>(&symbol.entity))
+      *value = silenced(context, std::move(*value));
   join_split_names(context, function, context.names.scopes.back());
   Pushed scope(context.names.scopes);
   for (const syntax::Stmt& statement : lets) {
     const auto& let = std::get<syntax::Declare>(statement.node);
     Expr value = check_value(context, *let.value);
     if (let.type) value = coerce(context, std::move(value), check_type(context, *let.type), "this");
+    if (may_print(context, value))
+      evaluations.require(std::exchange(value, silenced(context, value)));
     for (const Syntax* pattern : let.patterns()) name_parts(context, *pattern, value, evaluations);
   }
   Expr value = coerce(context, check_value(context, *last->value), *result.type, "the result");
@@ -97,7 +103,7 @@ std::optional<Expr> substitute(Context& context, const syntax::Function& functio
   return bounded(evaluations.ensure_in(std::move(value)), 2 * kMostNodes);
 }
 
-/// Written out, an argument or a `let` would print wherever it is named. But a function that has a
+/// Written out, an argument or a `let` that prints is computed twice. But a function that has a
 /// reduction may have no other way to run for each element.
 bool is_better_called(const Context& context, const Expr& formula) {
   return may_print(context, formula) &&
