@@ -43,6 +43,18 @@ def test_a_change_waits_for_the_trips_end_and_is_repeated_there_under_any_period
     assert held.events("finished")[0]["iterations"] == 303
 
 
+def test_a_loop_that_uses_a_tunable_is_not_split(held):
+    held.write(NESTED.replace("u += stride", "u += step"))
+    assert "no tunable could change here" in held.tessel("explain", "held.tsl").stdout
+    held.submit(*SIMULATED, *ALWAYS)
+    held.run_to(160, saves=False)
+    held.kill_everything()
+    held.allow()
+    sums = [int(line.split()[1]) for line in held.submit(*SIMULATED, *ALWAYS, "--set", "step=3").wait().stdout.splitlines()]
+    assert list(np.diff([0, *sums])) in ([30000] * 3, [10000, 30000, 30000])
+    assert held.events("finished")[0]["iterations"] == 3
+
+
 @pytest.mark.parametrize("trip", [
     "for t in 0..80 { u += 1 }; assert k < most",
     "for t in 0..80 { u += 1; assert t < 79 or k < most }",
