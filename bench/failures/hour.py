@@ -3,7 +3,7 @@
 
     bench/failures/hour.py INPUT_DIRECTORY [--minutes 60] [--period 60] [--seed N] [--work DIRECTORY]
 
-The input comes from bench/yardstick/generate.py. The job is first run undisturbed, which takes as long again.
+The input comes from bench/yardstick/generate.py. The same job runs undisturbed beside it.
 The exit status is 0 if both runs give the same bytes.
 """
 
@@ -15,12 +15,14 @@ import signal
 import sys
 import tempfile
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from marked_job import TESSEL, Json, MarkedJob, Tessel, files_in
 
 LAYOUT = ["-n", 4, "--simulate-machines", 4, "--spares", 2, "--scratch", "scratch"]
+STEPS_A_PASS = 200
 
 
 def freeze(group: int, seconds: float) -> None:
@@ -58,29 +60,43 @@ FAULTS = {
 }
 
 
+@contextmanager
+def started(args: argparse.Namespace, most_passes: int) -> Iterator[MarkedJob]:
+    with tempfile.TemporaryDirectory(dir=args.work) as directory, Tessel(directory) as tessel:
+        yield MarkedJob(tessel, TESSEL, args.input, most_passes, *LAYOUT)
+
+
 def seconds_a_pass(args: argparse.Namespace) -> float:
-    with tempfile.TemporaryDirectory(dir=args.work) as directory, Tessel(directory) as tessel:
-        job = MarkedJob(tessel, TESSEL, args.input, 1000, *LAYOUT)
-        job.wait_for_step(200)
+    with started(args, 1000) as job:
+        job.wait_for_step(STEPS_A_PASS)
         start = time.time()
-        job.wait_for_step(600)
-        return (time.time() - start) / 2
+        job.wait_for_step(2 * STEPS_A_PASS)
+        return time.time() - start
 
 
-def run(args: argparse.Namespace, passes: int, chance: random.Random | None) -> tuple[float, dict[str, str]]:
-    """Returns the seconds that it took, and its outputs' hashes."""
-    with tempfile.TemporaryDirectory(dir=args.work) as directory, Tessel(directory) as tessel:
-        start = struck = time.time()
-        job = MarkedJob(tessel, TESSEL, args.input, passes, *LAYOUT)
-        while not job.has_ended():
-            time.sleep(0.1)
-            if chance and time.time() > struck + args.period and (machines := job.working_machines()):
-                struck, fault, victim = time.time(), chance.choice(list(FAULTS)), chance.choice(machines)
-                print(f"{struck - start:6.0f} s, {victim['name']}: {fault}", flush=True)
-                with suppress(ProcessLookupError):
-                    FAULTS[fault](victim, tessel.directory / "scratch")
-        job.command.wait()
-        return time.time() - start, files_in(tessel.directory / "out")
+def run(args: argparse.Namespace, calm: MarkedJob, troubled: MarkedJob) -> None:
+    """A host's speed drifts, so the last pass is chosen only when the time is nearly up."""
+    chance, last_pass = random.Random(args.seed), None
+    start = struck = time.time()
+    while not troubled.has_ended():
+        time.sleep(0.1)
+        furthest = max(calm.furthest(), troubled.furthest())
+        projected_s = (time.time() - start) * min(2, furthest / max(troubled.furthest(), 1))
+        if last_pass is None and projected_s >= 60 * args.minutes:
+            last_pass = furthest // STEPS_A_PASS + 3
+            for job in calm, troubled:
+                job.end_before_pass(last_pass)
+        if time.time() > struck + args.period and (machines := troubled.working_machines()):
+            struck, fault, victim = time.time(), chance.choice(list(FAULTS)), chance.choice(machines)
+            print(f"{struck - start:6.0f} s, step {troubled.furthest()} for {calm.furthest()}, {victim['name']}: {fault}", flush=True)
+            with suppress(ProcessLookupError):
+                FAULTS[fault](victim, troubled.tessel.directory / "scratch")
+
+
+def result_of(job: MarkedJob) -> tuple[float, dict[str, str]]:
+    """The seconds that it took, and its outputs' hashes."""
+    job.command.wait(timeout=3600)
+    return job.events("finished")[0]["total_s"], files_in(job.tessel.directory / "out")
 
 
 def main() -> None:
@@ -91,10 +107,11 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=random.randrange(10**9))
     parser.add_argument("--work", help="a directory on the disk that is to hold the checkpoints")
     args = parser.parse_args()
-    passes = max(1, round(60 * args.minutes / seconds_a_pass(args)))
-    print(f"seed {args.seed}, {passes} passes", flush=True)
-    calm_s, expected = run(args, passes, None)
-    troubled_s, outputs = run(args, passes, random.Random(args.seed))
+    most_passes = 1 + round(4 * 60 * args.minutes / seconds_a_pass(args))
+    print(f"seed {args.seed}, at most {most_passes} passes", flush=True)
+    with started(args, most_passes) as calm, started(args, most_passes) as troubled:
+        run(args, calm, troubled)
+        (troubled_s, outputs), (calm_s, expected) = result_of(troubled), result_of(calm)
     print(f"{troubled_s:.0f} s against {calm_s:.0f} s undisturbed: {calm_s / troubled_s:.0%} of the speed")
     if not expected or outputs != expected:
         sys.exit("the outputs differ")

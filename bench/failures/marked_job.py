@@ -30,7 +30,9 @@ class MarkedJob:
         subprocess.run(["cc", "-O2", "-shared", "-fPIC", Path(__file__).with_name("marks.c"), "-o", library], check=True)
         last_line = "    gamma = rr\n"
         text = yardstick.PROGRAM.read_text().replace(last_line, last_line + "assert mark(pass * inner + k + 1) == 0\n")
-        program = tessel.write(f'extern fn mark(step: int) -> int from "{library}"\n' + text)
+        first_line = "for pass in 0..outer {\n"
+        text = text.replace(first_line, first_line + "if is_over(pass) != 0 { break }\n")
+        program = tessel.write("".join(f'extern fn {name}(n: int) -> int from "{library}"\n' for name in ("mark", "is_over")) + text)
         self._path, self._bytes_read = tessel.write("", "marks"), 0
         self._marks: list[Mark] = []
         self._furthest = 0
@@ -52,6 +54,10 @@ class MarkedJob:
     def furthest(self) -> int:
         self.marks()
         return self._furthest
+
+    def end_before_pass(self, number: int) -> None:
+        """No worker may have come to it yet."""
+        Path(f"{self._path}.end-{number}").touch()
 
     def has_ended(self) -> bool:
         return self.command.process.poll() is not None

@@ -23,6 +23,12 @@ long mark(long step) {
   return 0;
 }
 
+long is_over(long pass) {
+  char path[4096];
+  snprintf(path, sizeof path, "%s.end-%ld", getenv("MARKS"), pass);
+  return access(path, F_OK) == 0;
+}
+
 pid_t fork(void) {
   const pid_t child = ((pid_t(*)(void))dlsym(RTLD_NEXT, "fork"))();
   if (child == 0) note("born", 0);
