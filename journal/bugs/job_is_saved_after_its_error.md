@@ -4,6 +4,8 @@
 
 **Cause.** A worker only notes a trap, and tells the others in the next round. A loop with no round, `print` or `write` never has one. Its checkpoints hold the trap, so no wrong value gets out, but they replace the good ones.
 
-**Not yet fixed.** A worker that has a trap could say so with its snapshot, and the coordinator would then end the job in place of committing that save. That changes the protocol.
+**Fix.** All workers take a snapshot at the same iteration, so they can settle their traps just before it. We had first thought that the coordinator would have to refuse the save, which changes the protocol.
 
-**Test.** `test_the_last_save_before_it_can_be_exported` in `tests/runtime/test_export_after_errors.py`, which is expected to fail.
+**Cost.** One round at a save, and only if a statement that can fail has run since the last round.
+
+**Test.** `tests/runtime/test_export_after_errors.py`.

@@ -181,6 +181,7 @@ void Executor::make_due_changes() {
 /// other programs are still noticed.
 job::Snapshot Executor::begin_save(const plan::Iteration& iteration) {
   constexpr std::int64_t kMostExcused = 8;
+  worker_.traps.settle_for_save();  // Or this checkpoint would replace the last good one.
   const std::int64_t now = worker_.progress.iterations;
   excused_until_ = now + std::min(kMostExcused, (now - std::exchange(last_save_, now)) / 4);
   if (excused_until_ > now) worker_.team.endpoint().excuse_absences(std::chrono::milliseconds(250));

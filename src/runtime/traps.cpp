@@ -84,6 +84,11 @@ void Traps::settle() {
   check_now();
 }
 
+void Traps::settle_for_save() {
+  poll();
+  if (suspected_) check_now();
+}
+
 void Traps::check_now() {
   if (collectives::max_of_all(team_, any_here_)) report();
   suspected_ = false;

@@ -65,6 +65,8 @@ class Traps {
   void settle();
   /// The same, suspicion or no.
   void check_now();
+  /// Like `settle`, before a snapshot. Its round is not the program's, and so is not counted.
+  void settle_for_save();
   /// Ends the job with an error that every worker has found alike, unless a trap came earlier.
   [[noreturn]] void raise(const Diagnostic& diagnostic);
   /// Ends the job with the first trap, when every worker knows that there is one.
