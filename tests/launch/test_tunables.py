@@ -203,6 +203,18 @@ def test_a_solver_follows_its_limit_and_tolerance(tessel, call):
     assert converged == "true" and float(error) <= 1e-6
 
 
+def test_the_output_of_an_earlier_end_is_no_new_match(tessel):
+    program = tessel.write("""tunable limit = 3
+        var u: [0..4] f64
+        print size(glob("*.npy"))
+        iterate k in 0..limit { u += 1 }
+        write u to "u{limit}.npy\"""")
+    for limit in 3, 5, 7:
+        assert tessel("run", program, *SIMULATED, "--job", "job", "--set", f"limit={limit}").stdout == "0\n"
+    assert "" not in (tessel.directory / "job/events.jsonl").read_text().splitlines()
+    assert "with another --output" in tessel("run", program, *SIMULATED, "--job", "job", "--output", "other").stderr
+
+
 def test_a_failed_job_goes_back_to_its_last_save_with_the_new_value(tessel):
     program = tessel.write("""tunable most = 70
         var u: [0..9] int

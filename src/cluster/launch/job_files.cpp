@@ -5,11 +5,30 @@
 #include <algorithm>
 #include <set>
 
+#include "base/encoding.h"
 #include "base/files/fingerprint.h"
 #include "base/files/listing.h"
 #include "base/files/paths.h"
 
 namespace tessel::launch {
+
+namespace {
+
+constexpr char kEarlierOutputs[] = "outputs.earlier";
+
+files::Names outputs_of_all_runs(const Ledger& ledger, const job::Summary& summary) {
+  const auto earlier =
+      encoding::decode<files::Names>(ledger.folder()->read(kEarlierOutputs).value_or(""));
+  files::Names latest = summary.outputs;
+  std::ranges::sort(latest);
+  return files::united(earlier.value_or(files::Names()), latest);
+}
+
+}  // namespace
+
+void remember_outputs(const Ledger& ledger, const job::Summary& summary) {
+  ledger.folder()->replace(kEarlierOutputs, encoding::encode(outputs_of_all_runs(ledger, summary)));
+}
 
 void require_unchanged_inputs(const Ledger& ledger, bool has_results) {
   const job::Inputs inputs = ledger.inputs().read();
@@ -42,7 +61,7 @@ void require_no_new_matches(const Ledger& ledger, const job::Summary& summary) {
     if (input.kind != job::Input::Kind::listing) continue;
     if (!outputs) {
       outputs.emplace(input.path);
-      for (const std::string& path : summary.outputs) outputs->add(path, 1);
+      for (const std::string& path : outputs_of_all_runs(ledger, summary)) outputs->add(path, 1);
     }
     const files::Names seen = files::united(files::names_in(input), outputs->find(input.dataset));
     for (const std::string& match : files::find_matches(input.path, input.dataset))

@@ -16,6 +16,8 @@ void require_unchanged_inputs(const Ledger& ledger, bool has_results);
 
 /// Throws a Refusal if a finished job's `glob` or `exists` would now find another input.
 void require_no_new_matches(const Ledger& ledger, const job::Summary& summary);
+/// Comes before a finished job runs again. It may then write other files, but these stay its own.
+void remember_outputs(const Ledger& ledger, const job::Summary& summary);
 
 /// One that the job has read, and that this machine does not have. Only the machines may ever have.
 std::optional<job::Input> missing_input(const Ledger& ledger);

@@ -29,11 +29,16 @@ constexpr off_t kViewerByte = 0, kDoorByte = 1, kKeeperByte = 2;
 constexpr char kSources[] = "program.sources";
 
 // What a job writes in its directory. An empty `lock` is never written to.
-constexpr const char* kJobsFiles[] = {
-    "program.tsl",  "log",   "log.length", "events.jsonl", "state.json",     "summary.json",
-    "inputs",       "keys",  "addresses",  "nodes",        "client.port",    "output.port",
-    "printed",      "pulse", "places",     "published",    "inputs.workers", "places.workers",
-    "restart.point"};
+constexpr const char* kJobsFiles[] = {"program.tsl",    "log",
+                                      "log.length",     "events.jsonl",
+                                      "state.json",     "summary.json",
+                                      "inputs",         "keys",
+                                      "addresses",      "nodes",
+                                      "client.port",    "output.port",
+                                      "printed",        "pulse",
+                                      "places",         "published",
+                                      "inputs.workers", "places.workers",
+                                      "restart.point",  "outputs.earlier"};
 
 /// By its path, since opening a folder for a job already changes who may write to it.
 bool is_present(const fs::path& path) {
@@ -272,7 +277,8 @@ void Ledger::clear() const {
   if (const life::JobState now = book_.state(); now.finish) reopen(now.run, now.turn + 1);
   inputs().clear();
   node::forget_moves(*folder_);
-  for (const char* name : {"state.json", "summary.json", kLogLength, kPrinted, kLog, kEvents})
+  for (const char* name :
+       {"state.json", "summary.json", "outputs.earlier", kLogLength, kPrinted, kLog, kEvents})
     folder_->remove(name);
 }
 

@@ -111,6 +111,7 @@ Rerun judge_rerun(const Request& request, const Ledger& ledger, const Json& fini
         "change to see its log, or remove {} to run it afresh",
         request.job.pieces ? "without" : "with", ledger.directory().string()));
   }
+  if (rerun != Rerun::show_log) remember_outputs(ledger, summary);
   forget_outputs(ledger.folder(), node::JobDirectory(ledger.folder()).job_name(),
                  files::directories_of(summary.outputs));
   return rerun;
@@ -337,7 +338,7 @@ class Visit {
       settle(request_, earlier, Approach::rerun);
       const Rerun rerun = judge_rerun(request_, ledger_, *finished);
       if (rerun == Rerun::show_log) return show_log(live && live->state != JobState::waiting);
-      if (rerun == Rerun::from_the_start) start_again();
+      if (rerun == Rerun::from_the_start) start_again(*finished);
     } else if (saves) {
       settle(request_, earlier);
       node::note_places(*ledger_.folder(), places_in(*earlier), places_in(describe(request_)));
@@ -397,9 +398,11 @@ class Visit {
 
   /// No checkpoint may be resumed, wherever it lies. The job stays finished until its workers
   /// start.
-  void start_again() {
+  void start_again(const Json& finished) {
+    const bool has_same_output = finished.value("output", "") == request_.job.output_directory;
     Display(request_).say(
-        "the job finished earlier, but its files have changed, so it runs from the start");
+        fmt::format("the job finished earlier, but {}, so it runs from the start",
+                    has_same_output ? "its files have changed" : "with another --output"));
     forget_earlier_run(request_);
     was_resumed_ = false;
   }
