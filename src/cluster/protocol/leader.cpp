@@ -170,10 +170,12 @@ void Leader::bring_to_rest() {
 void Leader::announce(const Needs& needs) {
   constexpr std::uint64_t kWorthSaying = 100'000'000;
   if (needs.scratch_bytes < kWorthSaying) return;
-  clients_.tell({Event::Kind::notice, 0,
-                 fmt::format("so far a machine needs up to {} of scratch and {} of memory; a spare "
-                             "needs the same, and a recovery no more",
-                             show_bytes(needs.scratch_bytes), show_bytes(needs.memory_bytes))});
+  clients_.tell(
+      {Event::Kind::notice, 0,
+       fmt::format(
+           "so far a machine needs up to {} of scratch and {} of memory; a spare "
+           "needs the same, and a recovery no more. Inputs are kept besides, while there is room",
+           show_bytes(needs.scratch_bytes), show_bytes(needs.memory_bytes))});
 }
 
 void Leader::announce_computing() {

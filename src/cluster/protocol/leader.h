@@ -60,6 +60,8 @@ class Leader {
   /// The machines have adopted the epoch, and it begins once the client accepts it too.
   bool awaits_client() const { return awaits_client_; }
   const Pace& pace() const { return pace_; }
+  /// In ticks, or since the epoch began.
+  std::int64_t since_save() const { return since_save_; }
   bool stopped() const { return stopped_; }
   bool at_rest() const { return at_rest_; }
   /// The latest iteration that this epoch has saved, if any.

@@ -51,7 +51,11 @@ void Pacer::note_failure(double now_s) {
   remember(failures_s_, now_s);
   // Once Young's interval is known, and has let an epoch get on, earlier saves would only cost.
   constexpr int kEnoughSaves = 4;
-  if (std::exchange(saves_since_failure_, 0) < kEnoughSaves || failures_s_.size() < 3) ramp_ = 1;
+  const int saves = std::exchange(saves_since_failure_, 0);
+  if (saves >= kEnoughSaves && failures_s_.size() >= 3) return;
+  // An epoch's first save is of what it loaded. If it made no other, any progress is worth its
+  // cost.
+  ramp_ = saves > 1 ? std::max<std::int64_t>(least_step(), 1) : 1;
 }
 
 std::vector<double> Pacer::failures(double now_s) const {
@@ -98,10 +102,13 @@ double Pacer::iteration_alone_s() const {
   return alone_s_.values.empty() ? any_s : std::min(any_s, alone_s_.median());
 }
 
+/// A shorter one would save less work than it costs.
+std::int64_t Pacer::least_step() const {
+  return std::int64_t(std::min<double>(kMaxUnsavedIterations, 2 * cost(kMaxUnsavedIterations)));
+}
+
 Gate Pacer::gate_for(std::int64_t saved, std::int64_t interval, std::int64_t safe_interval) {
-  // A step that would save less work than it costs is skipped.
-  const double least = std::min<double>(cost(kMaxUnsavedIterations), kMaxUnsavedIterations);
-  ramp_ = std::min(std::max<std::int64_t>(2 * ramp_, 2 * least), kMaxUnsavedIterations);
+  ramp_ = std::clamp(2 * ramp_, least_step(), kMaxUnsavedIterations);
   const std::int64_t lead = std::min(ramp_, safe_interval);
   return {saved, saved + interval, saved + std::min(interval + lead, kMaxUnsavedIterations)};
 }

@@ -81,6 +81,7 @@ class Pacer {
   double cost(std::int64_t interval, double share = 1) const;
   std::int64_t cheapest_interval(const Pace& pace) const;
   std::int64_t longest_safe_interval(std::int64_t saved, double now_s) const;
+  std::int64_t least_step() const;
   Gate gate_for(std::int64_t saved, std::int64_t interval, std::int64_t safe_interval);
 
   Recent iteration_s_, alone_s_, staging_s_;
@@ -89,7 +90,7 @@ class Pacer {
   Recent save_speed_;  // Beside running workers, over that while they stand.
   Recent stopped_s_;   // A save for which they stand throughout.
   std::deque<double> failures_s_;
-  std::int64_t ramp_ = kMaxUnsavedIterations;  // 1 after a failure, and doubled at each save.
+  std::int64_t ramp_ = kMaxUnsavedIterations;  // Short after a failure, and then doubled.
   int saves_since_failure_ = 0;
 };
 

@@ -118,7 +118,10 @@ bool Coordinator::swap_if_it_pays(Leading& phase, const Follower& follower, Stra
   // repeated.
   const double iteration_s = phase.leader.pace().iteration_s *
                              (slowness.resource == Resource::disk ? 1 : 1 - slowness.cost);
-  const double swap_s = start_s + (iteration_ - clients_.saved()) * iteration_s;
+  // That leaves out a save under way, and before the first save no pace is known.
+  const Ticks unsaved = phase.leader.since_save() - (phase.leader.saved() ? 0 : start);
+  const double swap_s = start_s + std::max((iteration_ - clients_.saved()) * iteration_s,
+                                           (1 - slowness.cost) * double(unsaved) / ticks::second);
   // The gauges may overstate the cost several times, so a swap must promise twice its price.
   const bool ends_soon = job_.iterations >= iteration_ && job_.iterations > 0 &&
                          (job_.iterations - iteration_) * slowness.cost < 2 * swap_s * rate;

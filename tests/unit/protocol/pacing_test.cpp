@@ -148,8 +148,10 @@ TEST(Pacer, ButSkipsTheStepsThatCostMoreThanTheySave) {
   PacedJob job{{0.01, 30}};
   job.saves(3);
   job.fail();
+  EXPECT_GE(job.gate.next_save - job.gate.saved, kShortestInterval);
+  job.fail();  // Before it has saved anything new.
   const std::int64_t from = job.gate.saved;
-  EXPECT_THAT(job.saves(2), ElementsAre(from + 1, from + 51));
+  EXPECT_THAT(job.saves(1), ElementsAre(from + 1));
 }
 
 TEST(Pacer, FrequentFailuresShortenTheIntervalUntilTheyCease) {

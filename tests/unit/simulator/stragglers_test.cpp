@@ -39,6 +39,20 @@ TEST(Stragglers, AnyWorkingMachineIsNamedAndReplacedWithoutAFailure) {
   }
 }
 
+TEST(Stragglers, AJobThatHasNotSavedYetDoesSoBeforeASwap) {
+  for (int seed = 0; seed < 8; ++seed) {
+    SCOPED_TRACE(seed);
+    Rehearsal job(4, 1, "", seed);
+    job.cluster.workshop.iteration_time = 500ms;
+    ASSERT_TRUE(job.await(Kind::started));
+    const int slow = job.cluster.holders()[seed % 4];
+    job.cluster.slow_down(slow, Resource::processor);
+    ASSERT_TRUE(job.await(Kind::resumed));
+    EXPECT_GT(job.cluster.last[Kind::resumed].iteration, 0);
+    EXPECT_FALSE(works(job, slow));
+  }
+}
+
 TEST(Stragglers, ACoordinatorThatLosesLargePacketsResigns) {
   for (int seed = 0; seed < 24; ++seed) {
     SCOPED_TRACE(seed);
