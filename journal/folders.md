@@ -18,7 +18,11 @@ So one step, `Ask`, serves `glob`, `exists`, `lines`, `split`, text with values,
 A changed input refuses the job. That rule would be wrong for an archive that gains a file each night, so the names themselves are kept, as a `job::Input`. Inputs already reach the checkpoint, the job's directory and the submitter before any line that rests on them.
 
 Wrong guess: that it was enough for the submitter to remember its own answers. Machines that share the inputs but not the job's directory never ask it. Losing rank 0 before the first save then ended in a refusal, which a test showed.
-Now a new rank 0 asks the submitter once for what it has heard. If that is away too, and the folder has changed, the job is still refused, and never goes on with two lists.
+So a new rank 0 asks the submitter once for what it has heard.
+
+That left two holes. The news went out with the node's next tick, so a machine that died before then took it along. The test failed once for that, and we first weakened it and the manual, which was wrong.
+And if the submitter was away, the new rank 0 looked again, and the job was refused when the submitter came back. Now a rank 0 that has only a copy of the job's directory tells the submitter before the program uses the list, and waits for it both times.
+That is one round trip for each new pattern, on a connection that is kept. A sign in the directory tells the original from a copy, so a job with a shared directory asks nobody.
 
 ## The job's own files
 When an output is published depends on the saves, so the folder cannot say whether the job has written a file. The list of writes does, and a recipe holds their count, so that `for f in glob("*") { write ... }` ends.

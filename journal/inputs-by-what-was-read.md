@@ -30,3 +30,8 @@ Values that can be read and differ are refused at once: waiting there would hang
 | Stored `.npz` | 0.63 s | 0.45 s |
 
 A compressed dataset is now inflated twice. Hashing its raw chunks would be as fast as before, but `h5repack` would then strand a job. Hashing the values as they are read would cost nothing, and needs a hash that does not depend on the tiles' boxes. Neither was built.
+
+## Libraries
+The libraries of `extern` functions were compared between the machines, but not with the submitter's, and not at all without checkpoints. So a library that was rebuilt on the login node and not copied gave the old answer, with status 0.
+They now take the same path as any input. The system's are left out of the comparison with the submitter, since a login node's often differ. No job waits for an absent submitter for the sake of a library that the program does not name.
+A library that the submitter would find in another folder, by `LD_LIBRARY_PATH`, is not compared with it.

@@ -28,3 +28,4 @@ One run hung. A stop waited for the writing as soon as any worker had come to th
 - The members of an `each` do not copy their state here, so a running one starts again.
 - A file that is read back through a link, which the compiler cannot foresee, may hold a later write. The run then gives the point up.
 - No test cuts the power. The order of the syncs was only read.
+- Several machines cannot use a point, since they would have to be sent its tiles, its staged files and its publisher's memory. They used to ignore it in silence, and are now refused.

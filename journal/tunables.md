@@ -16,7 +16,7 @@ Only the last of these was built.
 | **A coordinator places it when an epoch begins, beyond all known lines and writes** | Chosen. Workers get the whole list at their start, and need no agreement. A running job pays one recovery |
 
 The client syncs the place before any worker starts with it. So no save need be forced after a change, and a run from the start repeats it too.
-A checkpoint does not count the changes that it holds: they are all made again, in order. A count would make an old copy of the job's directory skip its next change.
+A checkpoint does not count the changes that it holds: they are all made again, in order.
 
 Workers usually run on beside a save, so a change would seldom have fallen on the saved iteration. For a change, and in the stop of a tunable job, the gate's limit is lowered to the save.
 
@@ -43,6 +43,19 @@ None is wrong now. The one cause was that the places were no part of the value t
 
 A fourth fault showed on the way. If no command heard a change being made, a resumed worker reported the place's iteration, which is too early for a change that waited for lines. The checkpoint now has the true one.
 
+## An old copy of the job's directory
+
+If the directory is rolled back and every node restarts, only the checkpoint knows of a change. We had written that the change then merely got a later place. A test showed worse:
+the job went on with the changed value and logged no change, even if the command set the first value again. With a third value, a run from the start gave other bytes.
+
+Refusing would strand the job, and the checkpoint has all that was lost. So workers whose checkpoint has other changes than their epoch say so, and wait. The keeper puts those first in its list,
+then whatever else it had, and then any value of the command's that is no longer in force. It attaches again, and the coordinator begins another epoch, as for any list that contradicts its own.
+
+## Writes in an `each`
+
+The iteration of a member's write depends on timing, and a place is chosen beyond all known writes. That does no harm. The write's count always lies between those at the loop's start and end, which are fixed,
+and no change is made inside the loop. `test_a_change_falls_after_the_each_whose_members_have_written` holds this; it needed no fix.
+
 ## What follows it
 
 The runtime writes the variable at an `Iteration`, whose effects say so. No pass needed a change: `defer_updates` and `rotate_loops` already keep copies of what a loop writes.
@@ -56,5 +69,4 @@ Without that, a kill before the next point would bring the old value back.
 ## Left out
 
 - On one machine a job must be stopped for a change, and cannot go on once it has finished. `tessel status` does not list its changes.
-- If the job's directory is rolled back to before a change had its place, and every node restarts too, the change gets a later place. The checkpoint's values and the `tuned` event stay right, but a run from the start would differ.
 - The simulator's random schedules have no changes. Only its staged tests do.

@@ -17,7 +17,7 @@ directory or the command line, and their checkers excused what the manual admitt
 | An input was known by less than its contents | `base/files/fingerprint` | [attaching ignores a changed input](attaching_ignores_a_changed_input.md), [attaching to an unsaved job misjudges inputs](attaching_to_an_unsaved_job_misjudges_inputs.md), [changed input mixes two answers](changed_input_mixes_two_answers.md), [chmod makes the job forget its originals](chmod_makes_the_job_forget_its_originals.md), [differing copies of an input are mixed](differing_copies_of_an_input_are_mixed.md), [input changed through a mapping](input_changed_through_a_mapping.md), [libraries with one file name](libraries_with_one_file_name.md), [mapped write between small readings](mapped_write_between_small_readings.md), [new file over a replaced input is ignored](new_file_over_a_replaced_input_is_ignored.md), [new input in another format is ignored](new_input_in_another_format_is_ignored.md), [new job is not told of a replaced input](new_job_is_not_told_of_a_replaced_input.md), [resume is refused when a file comes or goes](resume_is_refused_when_a_file_comes_or_goes.md), [small readings from memory hash the whole file](small_readings_from_memory_hash_the_whole_file.md), [submitter without an input is refused](submitter_without_an_input_is_refused.md), [old copies of an input are used](old_copies_of_an_input_are_used.md) |
 | A save was not two sound copies on two disks | `cluster/checkpoint/medium`, `cluster/checkpoint/store` | [archive on local disks is called complete](archive_on_local_disks_is_called_complete.md), [cleaned copy is lost with its epoch](cleaned_copy_is_lost_with_its_epoch.md), [copied archive passes for shared](copied_archive_passes_for_shared.md), [copied scratch deletes the originals stripes](copied_scratch_deletes_the_originals_stripes.md), [leaving a disk out damages the checkpoint](leaving_a_disk_out_damages_the_checkpoint.md), [memory under an overlay passes for a disk](memory_under_an_overlay_passes_for_a_disk.md), [nan makes a checkpoint unreadable elsewhere](nan_makes_a_checkpoint_unreadable_elsewhere.md), [scratch on a file server counts twice](scratch_on_a_file_server_counts_twice.md), [shared scratch holds one copy](shared_scratch_holds_one_copy.md), [verify calls a ruined copy undamaged](verify_calls_a_ruined_copy_undamaged.md) |
 | One machine's trouble, or the archive's, cost the job | `cluster/protocol`, `examples/slurm` | [changing coordinators outlast the pause limit](changing_coordinators_outlast_the_pause_limit.md), [coordinator with a wrong mtu drops healthy machines](coordinator_with_a_wrong_mtu_drops_healthy_machines.md), [emptied archive is never used again](emptied_archive_is_never_used_again.md), [firewalled machine pauses the job](firewalled_machine_pauses_the_job.md), [hung archive holds a resume for ever](hung_archive_holds_a_resume_for_ever.md), [hung archive stops the job for good](hung_archive_stops_the_job_for_good.md), [hung disk under an output is never noticed](hung_disk_under_an_output_is_never_noticed.md), [later input missing on one machine ends the job](later_input_missing_on_one_machine_ends_the_job.md), [machine that drops incoming packets is never named](machine_that_drops_incoming_packets_is_never_named.md), [node dies of its last message](node_dies_of_its_last_message.md), [one bad disk prevents every resume](one_bad_disk_prevents_every_resume.md), [one machine that kills workers ends the job](one_machine_that_kills_workers_ends_the_job.md), [one machine without the input pauses the job](one_machine_without_the_input_pauses_the_job.md), [read only disk is called a mistake](read_only_disk_is_called_a_mistake.md), [recoveries put off the archive](recoveries_put_off_the_archive.md), [returning machines cost a retry](returning_machines_cost_a_retry.md), [sbatch overrides job and archive](sbatch_overrides_job_and_archive.md), [sbatch repeats consent](sbatch_repeats_consent.md), [sbatch requeues an unsaved job for ever](sbatch_requeues_an_unsaved_job_for_ever.md), [second warning ends sbatch in mid save](second_warning_ends_sbatch_in_mid_save.md), [small spare ends the job as a mistake](small_spare_ends_the_job_as_a_mistake.md), [status hangs nodes whose directory hangs](status_hangs_nodes_whose_directory_hangs.md) |
-| A loop was not counted | `compiler/lower/statements` | [loop of reads and writes is never saved](loop_of_reads_and_writes_is_never_saved.md), [recurrence in one pass is never saved](recurrence_in_one_pass_is_never_saved.md), [trip left by return is no iteration](trip_left_by_return_is_no_iteration.md), [finished members are run again](finished_members_are_run_again.md) |
+| A loop was not counted | `compiler/lower/statements` | [loop of reads and writes is never saved](loop_of_reads_and_writes_is_never_saved.md), [recurrence in one pass is never saved](recurrence_in_one_pass_is_never_saved.md), [trip left by return is no iteration](trip_left_by_return_is_no_iteration.md), [finished members are run again](finished_members_are_run_again.md), [each loses more than fifty trips](each_loses_more_than_fifty_trips.md) **(open)** |
 | Two features were never tried together | `base/files/lists`, `runtime/executor`, `tools/cli/export_command` | [change after a last each is not made](change_after_a_last_each_is_not_made.md), [export replaces a result](export_replaces_a_result.md), [lists change under a loop](lists_change_under_a_loop.md) |
 
 ## Files and callers
@@ -61,7 +61,7 @@ every subscript out, and the solvers met only well-posed problems.
 | Cause | The rule's home | Bugs |
 |---|---|---|
 | Code ran outside its guard | `Effects::needs_guard` in `compiler/ir/effects.h` | [assert in finalize ignores the mask](assert_in_finalize_ignores_the_mask.md), [asserting reduction visits every zero](asserting_reduction_visits_every_zero.md), [bound of a reduction leaves its guard](bound_of_a_reduction_leaves_its_guard.md), [finished lanes make one trip too many](finished_lanes_make_one_trip_too_many.md), [guarded call is made without its guard](guarded_call_is_made_without_its_guard.md), [harmless value after an error hangs](harmless_value_after_an_error_hangs.md), [hoisted reduction fails or never ends](hoisted_reduction_fails_or_never_ends.md), [identity runs outside its if](identity_runs_outside_its_if.md), [inner reduction runs outside its if](inner_reduction_runs_outside_its_if.md), [inner reduction strays outside its guard](inner_reduction_strays_outside_its_guard.md), [inner sum at nonzeros ignores its if](inner_sum_at_nonzeros_ignores_its_if.md), [masked reduction that can fail visits zeros](masked_reduction_that_can_fail_visits_zeros.md), [reduction under a mask ignores its if](reduction_under_a_mask_ignores_its_if.md), [reductions test leaves its mask](reductions_test_leaves_its_mask.md), [rotated loop reads a wild subscript](rotated_loop_reads_a_wild_subscript.md), [sparse rows are reduced under a false mask](sparse_rows_are_reduced_under_a_false_mask.md), [sparse sum runs under a false if](sparse_sum_runs_under_a_false_if.md), [statement runs before the assert that guards it](statement_runs_before_the_assert_that_guards_it.md), [sweep overtakes an assert in a function](sweep_overtakes_an_assert_in_a_function.md), [test runs a vast reduction unasked](test_runs_a_vast_reduction_unasked.md), [test takes zeros one by one unasked](test_takes_zeros_one_by_one_unasked.md), [test visits an array that cannot be listed](test_visits_an_array_that_cannot_be_listed.md) |
-| A read was checked late, or not at all | `compiler/lower/elements` | [branch not taken reads past a small array](branch_not_taken_reads_past_a_small_array.md), [condition that fails at a zero goes unreported](condition_that_fails_at_a_zero_goes_unreported.md), [empty bordered array is a false error](empty_bordered_array_is_a_false_error.md), [empty statement reads outside an array](empty_statement_reads_outside_an_array.md), [error waits for a vast sweep](error_waits_for_a_vast_sweep.md), [fetched call overtakes an error](fetched_call_overtakes_an_error.md), [mask of rows is read in an empty region](mask_of_rows_is_read_in_an_empty_region.md), [masked out row reads outside an array](masked_out_row_reads_outside_an_array.md), [read outside an array goes unchecked](read_outside_an_array_goes_unchecked.md), [reduction in a condition strays unreported](reduction_in_a_condition_strays_unreported.md), [search for strays takes a second on every trip](search_for_strays_takes_a_second_on_every_trip.md), [shared read in a private loop has no border](shared_read_in_a_private_loop_has_no_border.md), [statement without indices may report an error](statement_without_indices_may_report_an_error.md), [stray key at a zero of a vast array](stray_key_at_a_zero_of_a_vast_array.md), [stray key or store at a zero goes unreported](stray_key_or_store_at_a_zero_goes_unreported.md), [stray read is checked after it is made](stray_read_is_checked_after_it_is_made.md), [whole factor strays unreported](whole_factor_strays_unreported.md), [job is saved after its error](job_is_saved_after_its_error.md) **(open)** |
+| A read was checked late, or not at all | `compiler/lower/elements` | [branch not taken reads past a small array](branch_not_taken_reads_past_a_small_array.md), [condition that fails at a zero goes unreported](condition_that_fails_at_a_zero_goes_unreported.md), [empty bordered array is a false error](empty_bordered_array_is_a_false_error.md), [empty statement reads outside an array](empty_statement_reads_outside_an_array.md), [error waits for a vast sweep](error_waits_for_a_vast_sweep.md), [fetched call overtakes an error](fetched_call_overtakes_an_error.md), [mask of rows is read in an empty region](mask_of_rows_is_read_in_an_empty_region.md), [masked out row reads outside an array](masked_out_row_reads_outside_an_array.md), [read outside an array goes unchecked](read_outside_an_array_goes_unchecked.md), [reduction in a condition strays unreported](reduction_in_a_condition_strays_unreported.md), [search for strays takes a second on every trip](search_for_strays_takes_a_second_on_every_trip.md), [shared read in a private loop has no border](shared_read_in_a_private_loop_has_no_border.md), [statement without indices may report an error](statement_without_indices_may_report_an_error.md), [stray key at a zero of a vast array](stray_key_at_a_zero_of_a_vast_array.md), [stray key or store at a zero goes unreported](stray_key_or_store_at_a_zero_goes_unreported.md), [stray read is checked after it is made](stray_read_is_checked_after_it_is_made.md), [whole factor strays unreported](whole_factor_strays_unreported.md), [job is saved after its error](job_is_saved_after_its_error.md) |
 | Storage or fusion changed an answer | `compiler/lower`, `data/sparse/updates` | [count by sparse key drops the zeros](count_by_sparse_key_drops_the_zeros.md), [f32 product of sparse matrices adds in f32](f32_product_of_sparse_matrices_adds_in_f32.md), [f32 sum over a chain rounds midway](f32_sum_over_a_chain_rounds_midway.md), [f32 window sum adds in f32](f32_window_sum_adds_in_f32.md), [fading product stops the job](fading_product_stops_the_job.md), [fft of a sparse array loses its zero signs](fft_of_a_sparse_array_loses_its_zero_signs.md), [fusion changes the bits of row sums](fusion_changes_the_bits_of_row_sums.md), [gcc broadcasts a constant that ends in zeros](gcc_broadcasts_a_constant_that_ends_in_zeros.md), [keyed sum of a vast array never ends](keyed_sum_of_a_vast_array_never_ends.md), [masked store wipes an fft or a calls result](masked_store_wipes_an_fft_or_a_calls_result.md), [narrowed sparse entry gives nan in a product](narrowed_sparse_entry_gives_nan_in_a_product.md), [own build for avx meets the broadcast bug](own_build_for_avx_meets_the_broadcast_bug.md), [own sum into sparse result is garbage](own_sum_into_sparse_result_is_garbage.md), [reduction without inputs crashes the compiler](reduction_without_inputs_crashes_the_compiler.md), [regrouped product underflows unseen](regrouped_product_underflows_unseen.md), [repeated f32 entries add in f32](repeated_f32_entries_add_in_f32.md), [save changes how sparse sums round](save_changes_how_sparse_sums_round.md), [scaled product stops at a plain zero](scaled_product_stops_at_a_plain_zero.md), [spread result of nothing is zeros](spread_result_of_nothing_is_zeros.md), [storage changes what plus equals gives](storage_changes_what_plus_equals_gives.md), [vector from entries loses a zeros sign](vector_from_entries_loses_a_zeros_sign.md), [renumbered mesh shows its new numbers](renumbered_mesh_shows_its_new_numbers.md) |
 | Indices wrapped, or the compiler took without bound | `base/kernel`, `compiler` | [cached build lacks a regions check](cached_build_lacks_a_regions_check.md), [check with moving bounds crashes the compiler](check_with_moving_bounds_crashes_the_compiler.md), [clamp goes to the wrong end](clamp_goes_to_the_wrong_end.md), [flattened kernel exhausts memory](flattened_kernel_exhausts_memory.md), [grow without limit is empty](grow_without_limit_is_empty.md), [index beyond 2 to 62 is falsely outside](index_beyond_2_to_62_is_falsely_outside.md), [inlining exhausts memory](inlining_exhausts_memory.md), [keyed reduction of sixteen complex numbers crashes](keyed_reduction_of_sixteen_complex_numbers_crashes.md), [masked store at a stride exhausts memory](masked_store_at_a_stride_exhausts_memory.md), [range without limits is empty](range_without_limits_is_empty.md), [recursion on equal regions crashes](recursion_on_equal_regions_crashes.md), [reduction in a products subscript crashes](reduction_in_a_products_subscript_crashes.md), [region moved without limit wraps](region_moved_without_limit_wraps.md), [shrunk range wraps at the least int](shrunk_range_wraps_at_the_least_int.md), [shrunk strided range wraps](shrunk_strided_range_wraps.md), [slice at the greatest int is empty](slice_at_the_greatest_int_is_empty.md) |
 

@@ -6,7 +6,7 @@ from collections import Counter
 
 import pytest
 
-from support import events_in, files_in
+from support import events_in, files_in, wait_until
 
 # `visit` notes a number in the file `visits`, and `await_visit` waits until somebody has.
 # `hold` lasts while that file exists. The first process to `strike` a number kills itself or its machine.
@@ -103,6 +103,41 @@ def test_a_failure_costs_at_most_fifty_finished_members(tessel):
     if result.stdout != f"{sum(range(200))}\n":
         pytest.fail(f"a failure that is not expected: {result}")
     assert len((tessel.directory / "visits").read_text().split()) <= 200 + 50 + 2
+
+
+MORE_THAN_FIFTY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/each_loses_more_than_fifty_trips.md")
+
+
+def visits_when_right(tessel, job, answer):
+    result = job.wait(status=None)
+    if result.stdout != answer:
+        pytest.fail(f"a failure that is not expected: {result}")
+    return len((tessel.directory / "visits").read_text().split())
+
+
+@MORE_THAN_FIFTY
+def test_a_failure_costs_a_later_member_at_most_fifty_trips(tessel):
+    """The second member begins its trips when the first has been applied."""
+    hold, program = tessel.write("", "hold"), write(tessel, """
+        each s in 0..2 {
+          var count = if s == 1 then hold(0) else nap(60000)
+          iterate k in 0..400 { count += 1 + (if s == 1 then visit(k) + (if k == 399 then strike(1000) else 0) else 0) }
+          print count
+        }""")
+    job = tessel.start("run", program, "-n", 2, *SAVED, env={"STRIKE": "1"})
+    wait_until(lambda: job.stdout, "the first member's line")
+    hold.unlink()
+    assert visits_when_right(tessel, job, "400\n400\n") <= 400 + 50 + 1
+
+
+@MORE_THAN_FIFTY
+def test_a_failure_costs_at_most_fifty_of_very_many_members(tessel):
+    program = write(tessel, """
+        var total = 0
+        each s in 0..2560 { total += 1 + (if s < 200 then visit(s) else if s == 200 then strike(1000) else await_visit(1000)) }
+        print total""")
+    job = tessel.start("run", program, "-n", 2, *SAVED, env={"STRIKE": "1"})
+    assert visits_when_right(tessel, job, "2560\n") <= 200 + 50 + 2
 
 
 UNEVEN = """
