@@ -89,10 +89,10 @@ Afterwards, on the second set, `latency` took 0.55, 0.50 and 0.50 of MPI's time,
 The model gave 0.68 s, from C = 0.525, N = 0.253 and H = 0.0136. For the two sets of 64 it gives 67 and 87 ms, against 87 and 131.
 So an iteration is 1.35 times the slowest machine's own, and 2.4 times the median machine's. `work_imbalance` was 1.6, which counts those speeds too.
 
-The build was of 11740991 before its rebase, so it lacked the shorter recoveries of a907c3da. Seen, and left:
-- **After a recovery the job saves again one iteration later,** which here stood still for 50 s, longer than the recovery.
-- The job said that a machine needs 19.4 GB of scratch "and a recovery no more". The fullest had 21.7 by the end. The kept matrix, which is optional, may be the difference; we did not look.
-- On five machines a straggler was swapped out 50 s into the job, during its first save, and the job began again. A swap's price leaves out a save that is under way.
+The build was of 11740991 before its rebase, so it lacked the shorter recoveries of a907c3da. Seen, and not run again at this size:
+- **After a recovery the job saves again one iteration later,** which here stood still for 50 s, longer than the recovery. [That save is now skipped](pacing-saves.md) if it is known to be dear.
+- The job said that a machine needs 19.4 GB of scratch "and a recovery no more". The fullest had 21.7 by the end. The kept matrix is the likely difference: its two copies are 0.9 GB on the mean machine, and more under the stations. On one host it grows the same way with no recovery. It is optional, and gives way to a save, so only the message was changed.
+- On five machines a straggler was swapped out 50 s into the job, during its first save, and the job began again. A swap's price left out a save under way, and took iterations for free until the first save had timed them. It now is at least the time since the last save, less the straggler's share of that.
 - Placing waits for the machines under the stations, which receive over four times the mean.
 
 ## 2,000 simulated machines

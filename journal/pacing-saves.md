@@ -57,3 +57,4 @@ One of 100,000 fresh schedules of the simulator failed, seed 73019322. The pacer
 - **Any new save is progress.** Saves after 1, 2, 4 iterations creep up to a crash that always recurs, and would hide it. A run of crashes now ends only when the job gets past the first of them.
 
 Doubling from 1 would cost `grid` five more saves in each recovery, so steps shorter than twice a save's cost are skipped.
+The first step was still one iteration, and at [full size](across-machines.md) the job stood 50 s for it. Now that is skipped too, unless the failed epoch had saved nothing new. A new coordinator knows no costs, and nor does a job before its second save, so those still make it.

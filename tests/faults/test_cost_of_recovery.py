@@ -8,6 +8,7 @@ import signal
 from contextlib import suppress
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from faults.jobs import library
@@ -42,9 +43,9 @@ measures_memory = pytest.mark.skipif(SANITIZED, reason="most of the memory is th
 class Run:
     """A job that has come to iteration 130."""
 
-    def __init__(self, tessel, name, cells, *options, prefix=()):
+    def __init__(self, tessel, name, cells, *options, prefix=(), first=""):
         self.tessel, self.name, self.prefix = tessel, name, prefix
-        source = PROGRAM.replace("CELLS", str(cells)).replace("LIBRARY", str(library(tessel, "pause.so", LIBRARY)))
+        source = first + PROGRAM.replace("CELLS", str(cells)).replace("LIBRARY", str(library(tessel, "pause.so", LIBRARY)))
         self.hold, held = tessel.write("", "hold"), tessel.directory / "held"
         held.unlink(missing_ok=True)
         words = ["--job", name, "--events", f"{name}.events", "--pause-limit", 10, *options]
@@ -162,3 +163,19 @@ def test_a_recovery_moves_and_stores_at_most_three_times_what_was_lost(tessel, n
     lost = 2 * 2 * cells * 7.1  # Two shares of two arrays, as they are packed.
     print(f"moved {moved / lost:.2f} and stored {written / lost:.2f} times the loss")
     assert 0.9 * lost < moved < 3 * lost and 0.9 * lost < written < 3 * lost
+
+
+@pytest.mark.skipif(not Path("/proc/self/io").exists(), reason="the kernel does not count the bytes that a process reads")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/recovery_grows_with_the_inputs_read.md")
+def test_inputs_that_the_job_has_done_with_add_nothing_to_a_recovery(tessel):
+    def bytes_read_by_rank_0(files):
+        for k in range(files):
+            np.save(tessel.directory / f"{k}.npy", [1.0])
+        reading = 'param files: int\neach k in 0..1 { var d: [0..1] f64; for n in 0..files { read d from "{n}.npy" } }'
+        run = Run(tessel, f"job{files}", 100, *machines(2), "--set", f"files={files}", first=reading).lose_a_machine()
+        (pid,) = (worker["pid"] for machine in run.machines() for worker in machine["workers"] if worker["rank"] == 0)
+        count = int(Path(f"/proc/{pid}/io").read_text().split()[1])
+        run.finish()
+        return count
+
+    assert bytes_read_by_rank_0(501) - bytes_read_by_rank_0(1) < 10 * 500
