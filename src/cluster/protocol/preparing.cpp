@@ -63,6 +63,12 @@ bool Coordinator::has_waited_enough(const Preparing& phase) const {
                          : occasion_ == Occasion::restart   ? ticks::returns
                                                             : ticks::latecomers;
   if (std::ssize(followers_) < arrivals_.expected && quiet < patience) return false;
+  // A node that has yet to hear of a resignation is alive. Without it the slow machine might work
+  // on.
+  const auto has_resigned = [](const auto& one) { return one.second.profile.resigned.has_value(); };
+  if (std::ssize(followers_) < arrivals_.expected &&
+      std::ranges::any_of(followers_, has_resigned) && circumstances().is_contested)
+    return false;
   if (phase.unanswered.empty()) return true;
   const auto is_slow = [&](const Peer& peer) { return stragglers_.slowness_of(peer, now_); };
   return std::min(quiet, now_ - phase.since) >=
