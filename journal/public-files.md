@@ -54,3 +54,8 @@ Wrong guess: that matio's header always has the variable's shape. For a sparse m
 - **Take the P picks of a table.** Text is no element of an array, so a column of phases was out of reach. `:phase=P` now chooses rows. Numbering the names of stations, and reading dates, were not built.
 - **Raise the limit of a job under Slurm.** On the login node the job's command named no machines, and was refused as a job without checkpoints. And a requeue would have repeated the first `--set`.
   A requeued command now leaves out the values that the job has had before. Leaving out all would lose the change of a new submission that is requeued before it starts.
+
+## What worked as the manual says
+`pip install git+file://`, into an environment and with `--target`, and from there the first inversion. `scripts/build` and `scripts/demo` in a minimal Debian 12. The job that 0.1.0 stored resumed at iteration 353, and gave its four hashes.
+
+Ten stored programs were exported by their own build and by a later one, and every file that both wrote was the same. The later one lacked only `cg.p`, in two. It gave all of the main job.
