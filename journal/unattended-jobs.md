@@ -75,3 +75,10 @@ A worker stores its step's number in shared memory, and its node looks once a se
 
 Of 1,460,000 fresh schedules on three successive builds, only seed 420517448 failed. The last 120,000 came after its fix. The news of an input was dropped on its way to the client while the coordinator was frozen, and later lines got through before either end knew of the break.
 The real mesh should report such a break first, but nothing in the protocol said that it must. Lines now carry the count of inputs that were told, and a client that has heard fewer attaches again.
+
+**The whole hour.** With the code of 553321d5, before its rebase, `rays` with 8.5 million nonzeros ran for 61 minutes under 60 faults of all nine kinds (seed 702666081). It had four simulated machines and two spares, and was given no command.
+It gave the undisturbed bytes, in 3,656 s for 3,639. That ratio is no measure of the speed kept: the two jobs shared four cores of a very busy host, so each gained when the other stood.
+
+**A million more schedules.** A million cost about 7,000 s of one core. Of the first 320,000, seed 2084761776 failed, with no harm to an answer. A stuttering coordinator resigned, and one node heard of it a second late.
+The successor began without that node, so the slow machine had to work on, and the epoch failed. Now a successor to one that has resigned waits up to 7 s for nodes that say that they still follow another (5ba62ed3).
+After that, 1,001,000 fresh schedules from seed 3212870000 upwards were clean, with 2.7 million failures in 29,700 simulated hours. So were 100,000 lives. The simulator does not play a rolled-back directory that has tunables; only a test with real processes does.
