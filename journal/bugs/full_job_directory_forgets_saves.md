@@ -9,7 +9,7 @@ votes, says why, and tries again each second.
 
 **Cost.** While the directory cannot be written no save is announced, and an epoch that needs the client cannot begin.
 
-**Test.** `tests/faults/test_memory.py::test_no_save_is_announced_until_the_submitter_has_synced_it[fails]`; the simulator's `crammed`
+**Test.** `tests/faults/test_memory.py::test_no_save_is_announced_until_the_submitter_has_synced_it[fails-all]`; the simulator's `crammed`
 schedules.
 
 **Found by** the independent review of 7604032.

@@ -13,7 +13,7 @@ with the last save in `events.jsonl`, and tells the difference.
 
 **Cost.** One small sync a save, on a thread of the keeper; workers never wait for it. `witness` has a new format, and `vote` is gone.
 
-**Test.** `tests/faults/test_memory.py::test_no_save_is_announced_until_the_submitter_has_synced_it[hangs]`; the simulator's referee and
+**Test.** `tests/faults/test_memory.py::test_no_save_is_announced_until_the_submitter_has_synced_it[hangs-all]`; the simulator's referee and
 `tests/model/generations.pml`, each with the bug planted.
 
 **Found by** the independent review of 7604032.

@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from faults.jobs import library
 from support import wait_until
 
 
@@ -271,18 +272,34 @@ def test_a_disk_that_others_fill_keeps_the_room_for_a_recovery(job, namespaces):
     job.finish(may_pause=True)  # Its state may have outgrown that room meanwhile.
 
 
+NO_LINKS = r"""
+#include <errno.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int linkat(int from, const char* old, int to, const char* name, int flags) {
+  if (strstr(name, ".copy")) return errno = EPERM, -1;
+  return syscall(SYS_linkat, from, old, to, name, flags);
+}
+"""
+
+
 @pytest.mark.parametrize("spares", [0, 1])
-def test_a_full_disk(job, namespaces, spares):
+@pytest.mark.parametrize("copies", ["whole", "emptied"])
+def test_a_full_disk(job, namespaces, copies, spares):
+    """The next epoch needs new files, since its file system has no hard links or the old ones are emptied."""
     disk = namespaces.small_disk("m0", job.scratch("m0"), megabytes=48)
+    if copies == "whole":
+        job.node_environment = {"LD_PRELOAD": f"{library(job.tessel, 'no_links.so', NO_LINKS)} {job.program.saboteur}"}
     worker = job.start(spares=spares, namespaces=namespaces).worker(3)
     with job.standing_still():
-        for copy in disk.glob("*/*.copy"):  # So the next epoch needs new files.
+        for copy in disk.glob("*/*.copy") if copies == "emptied" else ():
             os.truncate(copy, 0)
         fill(disk)
         job.kill_process(worker)
     if spares == 0:
         assert "No space left" in job.wait_for("paused")["reason"]
-        assert holds_the_last_save(job, "m1")
+        assert holds_the_last_save(job, "m1") and (copies == "emptied" or holds_the_last_save(job, "m0"))
         (disk / "filler").unlink()
     job.wait_for_recovery()
     wait_until(lambda: ("m0" in job.working()) == (spares == 0), "the right machines to work")

@@ -130,13 +130,20 @@ def next_turn(job):
     return wait_until(turns, "a pause or a start")[0]
 
 
+@pytest.mark.parametrize("whose", ["", "tessel-keeper"], ids=["all", "keeper"])
 @pytest.mark.parametrize("how", ["hangs", "fails"])
-def test_no_save_is_announced_until_the_submitter_has_synced_it(job, spoil, how):
+def test_no_save_is_announced_until_the_submitter_has_synced_it(job, spoil, how, whose):
+    def save_150_more():
+        if whose:
+            return get_to(job, job.status()["saved"] + 150)
+        # `status` cannot sync either, and so tells of no save. Workers go at most 50 past one.
+        wait_until(lambda start=furthest(job): furthest(job) >= start + 200, "later saves")
+
     job.start()
-    spoil.write_text(f"{how} job/job.facts tessel-keeper")
-    get_to(job, job.status()["saved"] + 150)
+    spoil.write_text(f"{how} job/job.facts {whose}")
+    save_150_more()
     before = announced(job)
-    get_to(job, job.status()["saved"] + 150)
+    save_150_more()
     assert announced(job) == before and spoil.with_suffix(".met").exists()
     if how == "fails":
         wait_until(lambda: "no save is announced" in job.client.stderr, "the reason")
@@ -152,10 +159,13 @@ def test_new_machines_do_not_begin_a_job_that_others_have_begun(job):
     assert next_turn(job) == "paused"
 
 
-def test_a_damaged_memory_proves_nothing_and_costs_nothing_else(job):
+@pytest.mark.parametrize("part", ["numbers", "all"])
+def test_a_damaged_memory_proves_nothing_and_costs_nothing_else(job, part):
+    """It is stored in a file's name."""
     job.start(spares=0).kill_everything()
     (vote,) = facts(job.directory / "job", "voted")
-    vote.rename(vote.with_suffix("." + "?" * 50))
+    vote.write_bytes(b"?" * 5000)
+    vote.rename(vote.with_suffix("." + "?" * 50) if part == "numbers" else vote.with_name("?" * len(vote.name)))
     (job.directory / "scratch").rename(job.directory / "away")
     job.restart()
     assert next_turn(job) == "paused"

@@ -249,7 +249,7 @@ void FakeCrew::store(TileRun tiles, const Image& image) {
     protocol::Pace pace = epoch_->pace;
     if (workshop_.has_wild_pace) {
       pace.save_s = iteration_s * workshop_.clock.below(60);
-      pace.staging_s = iteration_s * workshop_.clock.below(99) / 4;
+      pace.staging_s = iteration_s * workshop_.clock.below(99);
       pace.held_s = std::min(pace.save_s, 2 * pace.staging_s);
     }
     member_->copy_synced(tiles, checkpoint.iteration, pace);

@@ -161,7 +161,7 @@ void Referee::called_saved(const CheckpointId& checkpoint) {
   for (auto later = epochs_.upper_bound(checkpoint.epoch); later != epochs_.end(); ++later) {
     require(later->second.saved < 0 ||
                 later->second.origin >= owed(checkpoint.epoch, later->first) ||
-                only_repeats(checkpoint.epoch, later->first),
+                (may_repeat_ && only_repeats(checkpoint.epoch, later->first)),
             "epoch {} saved iteration {} after a later epoch had resumed from {}",
             checkpoint.epoch.number, checkpoint.iteration, later->second.origin);
   }

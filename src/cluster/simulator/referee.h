@@ -80,6 +80,9 @@ class Referee {
   void command_run() { told_finished_ = false; }
   /// The user has given up the last checkpoint, so the job may go back, once.
   void excuse_going_back() { may_go_back_ = true; }
+  /// The client has left a side that an old disk made, and nothing can tell that side. It may go on
+  /// saving what the other side has already saved. No random schedule has this excuse.
+  void excuse_repeats() { may_repeat_ = true; }
   /// The job's directory has had time to hear of all that is saved, so old disks excuse no less.
   void expect_saves_noted() { noted_ = latest_saved_; }
   /// The user gives up all machines that have had a seat. They may go on, as a job of their own.
@@ -126,7 +129,7 @@ class Referee {
   std::set<checkpoint::StoreId> seated_, forsaken_;
   Epoch saving_epoch_, begun_epoch_;
   std::int64_t latest_saved_ = 0, told_saved_ = 0, noted_ = 0;
-  bool may_go_back_ = false, told_finished_ = false;
+  bool may_go_back_ = false, may_repeat_ = false, told_finished_ = false;
 };
 
 }  // namespace tessel::simulator

@@ -24,15 +24,9 @@ constexpr std::uint64_t region = std::uint64_t{1} << 32;
 struct Value {
   std::uint64_t version = 0;
   std::string bytes;
+  bool is_damaged = false;  // It is listed, and reading it fails.
 };
 using State = std::map<int, std::map<std::uint64_t, Value>>;  // By tile and key.
-
-bool is_optional_and_damaged(const job::SavedImage::Piece& piece) try {
-  if (job::is_optional(piece.key)) piece.read_all();
-  return false;
-} catch (const WorldError&) {
-  return true;
-}
 
 /// A node that copies each parcel at once, so that a ring never waits.
 struct Planning final : Stager::Node {
@@ -160,10 +154,13 @@ class Copies : public testing::Test {
   void expect_to_read(const CheckpointId& checkpoint, const State& expected,
                       const std::filesystem::path& copy) {
     for (const auto& image : Stager({}, -1, 0).load(read_copy(copy), checkpoint, {0, 4})) {
-      std::vector<job::SavedImage::Piece> pieces = image.pieces;
-      std::erase_if(pieces, is_optional_and_damaged);
-      ASSERT_EQ(pieces.size(), expected.at(image.tile).size());
-      for (const auto& [key, bytes, open] : pieces) {
+      ASSERT_EQ(image.pieces.size(), expected.at(image.tile).size());
+      for (const job::SavedImage::Piece& piece : image.pieces) {
+        const auto& [key, bytes, open] = piece;
+        if (expected.at(image.tile).at(key).is_damaged) {
+          EXPECT_THROW(piece.read_all(), WorldError);
+          continue;
+        }
         std::string text(bytes, '\0');
         const ByteSource source = open();
         for (std::size_t at = 0, step; at < bytes; at += step) {
@@ -365,7 +362,7 @@ TEST_F(Copies, ACheckpointIsIntactWithoutAnOptionalPart) {
   expect_to_load(1, state_, {file(0), file(1)});
   flip_byte(1, 2, 1);
   State without = state_;
-  without[2].erase(job::kFirstOptionalKey);
+  without[2][job::kFirstOptionalKey].is_damaged = true;
   expect_to_load(1, without, {file(0), file(1)});
   const nlohmann::json held = verify(directory_.path / "0")["checkpoints"].at(0);
   EXPECT_EQ(held["tiles"].size(), 4);
@@ -385,7 +382,11 @@ TEST_F(Copies, WhatAFullDiskGivesUpIsInNeitherCheckpoint) {
     if (iteration == 3) punch_holes(file(0), {}, node_.planner.forget_optional());
     punch_holes(file(0), {}, node_.planner.unused());
     if (iteration > 2) expect_to_load(iteration - 1, saved, {file(0)});
-    for (int tile = 0; tile < 4; ++tile) saved[tile] = {{0, state_[tile][0]}};
+    saved = state_;
+    for (auto& [tile, values] : saved) {
+      for (auto& [key, value] : values) value.is_damaged = job::is_optional(key);
+      if (iteration > 3) values = {{0, values[0]}};  // Later checkpoints do not even list them.
+    }
     expect_to_load(iteration, iteration < 3 ? state_ : saved, {file(0)});
   }
 }

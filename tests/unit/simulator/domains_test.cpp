@@ -204,7 +204,6 @@ TEST(Domains, AThirdOfHundredsMayBeLostWithAllWhoKnowTheWholeRoster) {
   EXPECT_TRUE(goes_on(job));
 }
 
-// tests/faults/test_simulator.py expects this to fail.
 TEST(Domains, AWokenCoordinatorListsNoMachines) {
   Rehearsal job(2, 1);
   ASSERT_TRUE(job.await(Kind::saved));
