@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Campaigns aimed at what a seed rarely draws: saves of one layer, relayed messages, even splits, the daily routine,
-inputs that change, `each`, and jobs without a name."""
+inputs that change, `each`, long iterations, steering, outputs that go back, restart points, and jobs without a name."""
 
 import argparse
 import sys
@@ -12,6 +12,7 @@ sys.path[0] = str(Path(__file__).resolve().parents[1])
 
 from promises.campaign import add_options, run_all
 from promises.machines import CLIENT
+from promises.points import run_pointed
 from promises.publishing import NUMBERED
 from promises.routine import WEATHERS
 from promises.trial import run_trial
@@ -96,7 +97,20 @@ def teams(random):
     return members(random) | dict(program="teams")
 
 
-AIMS = {aim.__name__: aim for aim in (layers, relays, splits, routine, fickle, members, teams)}
+def long(random):
+    return members(random) | dict(program="splitting", low_thresholds=True, save_period=0)
+
+
+def steered(random):
+    return members(random) | dict(weather="steered", program="steered", pace=20_000)
+
+
+def rewound(random):
+    return members(random) | dict(weather="rewound", program="writing", streamed=True)
+
+
+AIMS = {aim.__name__: aim for aim in (layers, relays, splits, routine, fickle, members, teams, long, steered, rewound)}
+WITHOUT_MACHINES = {"unnamed": run_unnamed, "points": run_pointed}
 
 
 def aimed_trial(aim, seed, directory):
@@ -106,10 +120,10 @@ def aimed_trial(aim, seed, directory):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("aim", choices=[*AIMS, "unnamed"])
+    parser.add_argument("aim", choices=[*AIMS, *WITHOUT_MACHINES])
     add_options(parser)
     options = parser.parse_args()
-    return run_all(run_unnamed if options.aim == "unnamed" else partial(aimed_trial, AIMS[options.aim]), options)
+    return run_all(WITHOUT_MACHINES.get(options.aim) or partial(aimed_trial, AIMS[options.aim]), options)
 
 
 if __name__ == "__main__":

@@ -49,6 +49,7 @@ def run_all(trial, options):
     directory = options.directory.resolve()
     directory.mkdir(parents=True, exist_ok=True)
     os.environ.setdefault("TESSEL_PIN", "0")
+    os.environ.setdefault("TESSEL_BUILDS", str(directory / "builds"))
 
     summaries = []
     seeds = range(options.first, options.first + options.count)

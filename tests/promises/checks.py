@@ -14,6 +14,7 @@ FIELDS = {
     "failed": {"what", "iteration"},
     "resumed": {"iteration", "processes"},
     "paused": {"reason"},
+    "tuned": {"iteration", "values"},
     "straggler": {"machine", "resource", "what"},
     "finished": {"iterations", "setup_s", "solve_s", "total_s", "rounds", "sent_bytes", "max_received_bytes",
                  "peak_memory_bytes", "nonzero_imbalance", "work_imbalance"},
@@ -188,7 +189,7 @@ def _may_have_missed(world, command, end):
 
 
 def stays_finished(world):
-    """No epoch begins after `finished`, unless a command that was not told of it runs the job again."""
+    """No epoch begins after `finished`, unless a command that was not told of it runs the job again, or changes a tunable."""
     births = {}
     for step in _trace(world):
         births.setdefault(step.pid, step.time / 1e9)
@@ -197,6 +198,8 @@ def stays_finished(world):
     for end in (event["time"] for event in world.events("finished")):
         started_anew = any(event["time"] > end for event in world.events("started"))
         if started_anew and any(_may_have_missed(world, command, end) for command in world.commands):
+            continue
+        if any(one["time"] > end and one["iteration"] == world.program.iterations for one in world.events("tuned")):
             continue
         again = [one.began for one in world.commands if one.began > end and "to run it afresh" not in one.running.stderr]
         if late := [(time, what) for time, what in signs if end < time < min(again, default=float("inf"))]:

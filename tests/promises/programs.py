@@ -32,7 +32,7 @@ class Program:
     printed: str
     iterations: int
     status: int
-    traced: int  # The last number in the trace. Call graphs, `members` and `teams` have more iterations, which they do not trace.
+    traced: int  # The last number in the trace. Call graphs, `members`, `teams` and `splitting` have more iterations, which they do not trace.
 
 
 def _call_graphs():
@@ -46,6 +46,8 @@ def _source(name):
     if name.startswith(GRAPH):
         text = _call_graphs().generate(int(name.removeprefix(GRAPH))).replace("STRIKE", "PROBE")
         return text.replace(" beat(", " trace(").replace("param n, salt, warm_up, length: int\n", GRAPH_PARAMETERS)
+    if name == "recurring-small":  # Its loops are private with low thresholds too.
+        return _source("recurring").replace("0..30", "0..5").replace("29, 29", "4, 4")
     if not name.startswith("main"):
         return "".join((HERE / "programs" / f"{part}.tsl").read_text() for part in ("common", name))
     text, last_line = yardstick.PROGRAM.read_text(), "    gamma = rr\n"
@@ -102,8 +104,10 @@ def _run_in_peace(name, arguments, directory, environment):
             interpreted = tessel("run", arguments[0], "--interpret", "--output", "interpreted", status=status)
             assert interpreted.stdout == printed
             assert files_in(directory / "interpreted") == files
-    iterations = printed.count("\n") - 1 if status else events_in(directory / "events", "finished")[0]["iterations"]
-    traced = steps_in(trace)[-1].iteration if name.startswith(GRAPH) or name in ("members", "teams") else iterations
+        if name == "splitting":  # Only a job that keeps its state is split, and only its count is taken.
+            tessel("run", *arguments, *options, "--job", "job", env=environment)
+    iterations = printed.count("\n") - 1 if status else events_in(directory / "events", "finished")[-1]["iterations"]
+    traced = steps_in(trace)[-1].iteration if name.startswith(GRAPH) or name in ("members", "teams", "splitting") else iterations
     return [files, printed, iterations, status, traced]
 
 
@@ -122,6 +126,7 @@ def prepare(shelf, name, tiles, low_thresholds=False):
 
     arguments = [source, "--tiles", tiles, *{"in-pieces": ["--pieces"], "replacing": ["--input", "out"]}.get(name, [])]
     arguments += ["--input", "out"] * name.startswith(GRAPH) + ["--input", "in"] * (name in ("sharing", "keeping", "hoarding"))
+    arguments += ["--save-period", 0] * (name == "splitting")
     if name.startswith("main"):
         lengths = ["--set", "outer=3", "--set", f"inner={210 if tiles < 1000 else 70}"]
         arguments += ["--input", inputs, "--params", inputs / "params.json", *lengths]

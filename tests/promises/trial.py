@@ -6,9 +6,10 @@ from dataclasses import asdict
 from random import Random
 
 from promises import checks, publishing
-from promises.keeping import FIRST_FICKLE_SEED, FIRST_KEEPING_SEED, Keeping, draw_fickle_or_recurring, keep
+from promises.keeping import FIRST_FICKLE_SEED, FIRST_KEEPING_SEED, draw_fickle_or_recurring, keep
 from promises.programs import prepare
 from promises.routine import FIRST_GROWN_SEED, grow
+from promises.steering import FIRST_STEERING_SEED, Steering, steer
 from promises.weather import (FIRST_GRAPH_SEED, FIRST_NEWEST_SEED, FIRST_WIDER_SEED, choose_setup, draw_a_graph, widen,
                               widen_again)
 from promises.world import World
@@ -36,7 +37,7 @@ def _await_departure(world):
         world.collect(machine)
 
 
-def run_trial(seed, directory, large=False, script=Keeping, **changes):
+def run_trial(seed, directory, large=False, script=Steering, **changes):
     """Returns a summary. The record is kept in `directory`/`seed` only if there are findings.
 
     `script` and `changes` to the setup pin down a case that a campaign has found.
@@ -55,6 +56,8 @@ def run_trial(seed, directory, large=False, script=Keeping, **changes):
         keep(setup, random)
     if seed >= FIRST_FICKLE_SEED and not large:
         draw_fickle_or_recurring(setup, random)
+    if seed >= FIRST_STEERING_SEED and not large:
+        steer(setup, random)
     vars(setup).update(changes)
     program = prepare(directory / "shelf", setup.program, setup.tiles, setup.low_thresholds)
     shutil.rmtree(directory / str(seed), ignore_errors=True)

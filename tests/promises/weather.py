@@ -138,12 +138,19 @@ class Weather:
     def _is_over(self):
         return self.world.finished() or self.world.went_wrong()
 
+    def _progress(self):
+        """The last save. Without checkpoints, how many times the workers have done the iterations of a first save."""
+        world = self.world
+        if world.setup.weather != "bare":
+            return world.saved()
+        return (world.directory / "trace").read_bytes().count(b"\n") // (25 * world.processes)
+
     def _await(self, condition, what):
         """Returns whether it came while the job still runs."""
         world = self.world
         while True:
-            saved = world.saved()
-            if not world.wait(lambda: self._is_over() or condition() or world.saved() > saved, self.patience):
+            before = self._progress()
+            if not world.wait(lambda: self._is_over() or condition() or self._progress() > before, self.patience):
                 status = world.status()
                 world.find("goes on", f"no progress while waiting for {what}: {status['state']} {status.get('reason')}")
             if self._is_over():
