@@ -166,6 +166,7 @@ def test_a_damaged_memory_proves_nothing_and_costs_nothing_else(job, part):
     (vote,) = facts(job.directory / "job", "voted")
     vote.write_bytes(b"?" * 5000)
     vote.rename(vote.with_suffix("." + "?" * 50) if part == "numbers" else vote.with_name("?" * len(vote.name)))
+    (job.directory / "job/state.json").unlink(missing_ok=True)  # It is not synced.
     (job.directory / "scratch").rename(job.directory / "away")
     job.restart()
     assert next_turn(job) == "paused"

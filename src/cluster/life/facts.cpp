@@ -85,7 +85,8 @@ std::optional<Fact> parse_fact(const std::string& name) {
     if (Fact fact = make_fact(run, what); fact.name == name) return fact;
     return Fact{name, run, Garbled{std::holds_alternative<Voted>(what)}};
   }
-  return std::nullopt;
+  if (name.starts_with('.')) return std::nullopt;
+  return Fact{name, 0, Garbled{.was_vote = true}};
 }
 
 }  // namespace tessel::life

@@ -163,7 +163,7 @@ struct Unanswered {
 };
 
 /// Nobody writes this. It stands for a file whose name only begins like a fact's: a draft, or one
-/// that has been damaged.
+/// that has been damaged. Any other name counts as a damaged vote of run 0, and is never removed.
 struct Garbled {
   static constexpr std::string_view kKind = "garbled";
   bool was_vote = false;
@@ -186,7 +186,7 @@ struct Fact {
 };
 
 Fact make_fact(Run run, Statement what);
-/// Nothing if the name does not even begin like a fact's.
+/// Nothing for a hidden file, such as NFS makes.
 std::optional<Fact> parse_fact(const std::string& name);
 
 }  // namespace tessel::life

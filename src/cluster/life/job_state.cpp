@@ -144,7 +144,9 @@ bool supersedes(const Fact& later, const Fact& fact) {
           },
           [&](const Tuned& one) { return is_next && later.as<Tuned>()->number == one.number; },
           [&](const Unanswered&) { return is_next_run; },
-          [&](const Garbled& one) { return one.was_vote ? next_vote != nullptr : is_next_run; },
+          [&](const Garbled& one) {
+            return one.was_vote ? next_vote != nullptr && fact.run > 0 : is_next_run;
+          },
           [&](const auto&) { return is_next; }},
       fact.what);
 }

@@ -41,6 +41,12 @@ TEST(Facts, DraftsAndOtherFilesSayNothing) {
   EXPECT_EQ(superseded(facts), std::vector<std::string>{"1.finished.1_300_1.0123.partial"});
 }
 
+TEST(Facts, AnUnknownNameMayHaveBeenTheVoteUnlessThatIsThere) {
+  EXPECT_TRUE(fold(facts_named({".nfs0001"}), 0).memory.ceiling);
+  EXPECT_FALSE(fold(facts_named({"1.v?ted.0_1"}), 0).memory.ceiling);
+  EXPECT_TRUE(fold(facts_named({"notes", make_fact(1, Voted{}).name}), 0).memory.ceiling);
+}
+
 TEST(Facts, ARunRemembersAllItsKeepers) {
   const auto facts = facts_named({"1.begun.1_11_0", "2.begun.2_22_0", "2.begun.3_33_0"});
   EXPECT_EQ(fold(facts, 0).keepers, (std::set<std::uint64_t>{22, 33}));
