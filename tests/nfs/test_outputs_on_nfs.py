@@ -25,6 +25,7 @@ iterate k in 0..{STEPS} {{
     write y to "y{{k}}.sgy"
     write y to "all.h5:y{{k}}"
     write x to "all.nc:x{{k}}"
+    write y to "y{{k}}.csv"
     write A to "A{{k}}.npz"
     write A to "A{{k}}.mtx"
     write x to "state.npy"
