@@ -53,10 +53,6 @@ void Referee::epoch_proposed(const protocol::Adopt& adopt, std::span<const Parti
   epoch.from = adopt.record.checkpoint;
   epoch.origin = adopt.record.checkpoint.iteration;
   epoch.owes_at_most = excuse_of(seats);
-  if (std::ranges::any_of(seats, &Participant::has_old_disk))
-    epoch.branch = adopt.roster.epoch;
-  else if (epoch.origin > 0)
-    epoch.branch = epochs_.at(epoch.from.epoch).branch;
   epoch.is_forsaken = forsaken_.contains(seats.front().store);
   for (const Participant& seat : seats) seated_.insert(seat.store);
 }
@@ -80,19 +76,6 @@ std::int64_t Referee::owed(Epoch earlier, Epoch later) const {
   for (auto at = epochs_.upper_bound(earlier); at != epochs_.upper_bound(later); ++at)
     iteration = std::min(iteration, at->second.owes_at_most.value_or(iteration));
   return iteration;
-}
-
-/// An old disk can give a job two sides with no voter in common, and then neither can stop the
-/// other. The side with the lesser epoch loses nothing by saving what the other has already saved.
-bool Referee::only_repeats(Epoch earlier, Epoch later) const {
-  const EpochFacts &left = epochs_.at(earlier), &other = epochs_.at(later);
-  const auto votes_there = [&](auto store) { return other.configurations.back().contains(store); };
-  if (left.branch <= other.branch ||
-      std::ranges::any_of(left.configurations.back().voters(), votes_there))
-    return false;
-  return std::any_of(epochs_.find(later), epochs_.end(), [&](const auto& entry) {
-    return entry.second.branch == other.branch && entry.second.saved >= left.saved;
-  });
 }
 
 void Referee::reconfigured(const checkpoint::Record& record) {
@@ -159,9 +142,7 @@ void Referee::called_saved(const CheckpointId& checkpoint) {
           checkpoint.iteration);
   epoch.saved = checkpoint.iteration;
   for (auto later = epochs_.upper_bound(checkpoint.epoch); later != epochs_.end(); ++later) {
-    require(later->second.saved < 0 ||
-                later->second.origin >= owed(checkpoint.epoch, later->first) ||
-                (may_repeat_ && only_repeats(checkpoint.epoch, later->first)),
+    require(later->second.saved < 0 || later->second.origin >= owed(checkpoint.epoch, later->first),
             "epoch {} saved iteration {} after a later epoch had resumed from {}",
             checkpoint.epoch.number, checkpoint.iteration, later->second.origin);
   }

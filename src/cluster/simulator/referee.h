@@ -80,9 +80,6 @@ class Referee {
   void command_run() { told_finished_ = false; }
   /// The user has given up the last checkpoint, so the job may go back, once.
   void excuse_going_back() { may_go_back_ = true; }
-  /// The client has left a side that an old disk made, and nothing can tell that side. It may go on
-  /// saving what the other side has already saved. No random schedule has this excuse.
-  void excuse_repeats() { may_repeat_ = true; }
   /// The job's directory has had time to hear of all that is saved, so old disks excuse no less.
   void expect_saves_noted() { noted_ = latest_saved_; }
   /// The user gives up all machines that have had a seat. They may go on, as a job of their own.
@@ -106,13 +103,10 @@ class Referee {
     /// If it has an excuse: it may forget earlier epochs' saves beyond this iteration, unless a
     /// client has heard of them. The excuse does not cover its own saves, or any later ones.
     std::optional<std::int64_t> owes_at_most;
-    /// The last epoch in its line of descent that began with an old disk.
-    Epoch branch;
     bool is_forsaken = false;
   };
   std::optional<std::int64_t> excuse_of(std::span<const Participant> seats) const;
   std::int64_t owed(Epoch earlier, Epoch later) const;
-  bool only_repeats(Epoch earlier, Epoch later) const;
   /// Whether all holders, and a majority of the voters, have its record or a later one.
   bool is_recorded(const CheckpointId& checkpoint) const;
   void require_two_copies(const CheckpointId& checkpoint, const char* deed) const;
@@ -129,7 +123,7 @@ class Referee {
   std::set<checkpoint::StoreId> seated_, forsaken_;
   Epoch saving_epoch_, begun_epoch_;
   std::int64_t latest_saved_ = 0, told_saved_ = 0, noted_ = 0;
-  bool may_go_back_ = false, may_repeat_ = false, told_finished_ = false;
+  bool may_go_back_ = false, told_finished_ = false;
 };
 
 }  // namespace tessel::simulator

@@ -160,7 +160,6 @@ TEST_P(Rivals, TheSideThatTheClientHasLeftCannotOutrankTheOther) {
   ASSERT_NO_FATAL_FAILURE(begin_a_rival());
   ASSERT_NO_FATAL_FAILURE(change_sides());
   cut(chosen, {Cluster::kClientHost});
-  cluster.referee.excuse_repeats();
   thaw(chosen);
   for (int epoch = 0; epoch < 3; ++epoch) {
     run_for(6s);
