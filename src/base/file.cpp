@@ -167,6 +167,18 @@ std::optional<struct stat> status_if_present(const std::string& path, LastLink l
   return std::nullopt;
 }
 
+FileDescriptor open_and_examine(int folder, const std::string& name, int flags, struct stat& status,
+                                const std::string& shown) {
+  constexpr int kMostAttempts = 20;
+  for (int attempt = 1;; ++attempt) {
+    const int number = TEMP_FAILURE_RETRY(openat(folder, name.c_str(), flags | O_CLOEXEC));
+    if (number < 0) return {};
+    FileDescriptor file(number, shown);
+    if (fstat(number, &status) == 0) return file;
+    if (errno != ESTALE || attempt == kMostAttempts) throw_errno("cannot examine " + shown);
+  }
+}
+
 std::optional<std::string> link_if_present(const std::string& path) {
   char target[PATH_MAX];
   const ssize_t length = TEMP_FAILURE_RETRY(readlink(path.c_str(), target, sizeof target));

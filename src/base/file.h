@@ -89,6 +89,11 @@ std::optional<struct stat> status_if_present(const std::string& path,
 /// Likewise. Nothing also if `path` is no symbolic link.
 std::optional<std::string> link_if_present(const std::string& path);
 
+/// As openat(2), and then fstat(2). Empty, with errno set, if the first fails. On NFS a file that
+/// another machine replaces between the two is stale, so the new one is opened.
+FileDescriptor open_and_examine(int folder, const std::string& name, int flags, struct stat& status,
+                                const std::string& shown);
+
 /// All that a directory holds, in no order. Nothing for an absence.
 std::vector<std::filesystem::path> all_paths_in(const std::filesystem::path& directory);
 /// Nothing if that fails. Only for tidying up, and for hints.

@@ -306,14 +306,17 @@ Way way_to(const std::string& path, int start, const std::string& shown) {
     if (!step && way.error == ENOTDIR && way.detours.empty() && is_in_proc(way.folder)) {
       step = open_step(kFolder);
     } else if (!step && way.error == ENOTDIR) {
-      const FileDescriptor link = open_step(O_PATH | O_NOFOLLOW | O_CLOEXEC);
-      if (!link || !S_ISLNK(status_of(link).st_mode)) break;
+      struct stat status;
+      const FileDescriptor link =
+          open_and_examine(way.folder.get(), name, O_PATH | O_NOFOLLOW, status, so_far);
+      if (!link) way.error = errno;
+      if (!link || !S_ISLNK(status.st_mode)) break;
       way.error = ELOOP;
       if (++links > kMostLinks) break;
       steps.pop_front();
-      if (!has_trusted_owner(status_of(link))) {
+      if (!has_trusted_owner(status)) {
         steps_after[way.detours.size()] = steps.size();
-        way.detours.push_back({so_far, status_of(link)});
+        way.detours.push_back({so_far, status});
       }
       put_first(target_of(link), steps);
       continue;

@@ -37,6 +37,32 @@ def test_what_was_written_through_a_link_is_never_mistaken_for_the_input(tessel,
         assert result.stdout == ("4\n" if result.returncode == 0 else "")
 
 
+STALE = r"""
+#include <errno.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fstat(int file, void* status) {
+  static __thread int looks;
+  char link[64], path[4096] = "";
+  snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+  if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/out/state.npy") && looks++ % 2 == 0) return errno = ESTALE, -1;
+  return syscall(SYS_fstat, file, status);
+}
+"""
+
+
+def test_an_output_may_be_published_while_a_worker_looks_at_its_place(tessel, tmp_path):
+    """On NFS the file that the worker has just opened is then stale."""
+    build_library(tmp_path / "stale.so", STALE)
+    program = tessel.write("""var t: [0..4] f64
+        for k in 0..3 { t += 1; write t to "state.npy"; read t from "state.npy" }
+        print sum(t)""")
+    assert tessel("run", program, "-n", 2, "--output", "out", env={"LD_PRELOAD": str(tmp_path / "stale.so")}).stdout == "12\n"
+    assert np.load(tmp_path / "out/state.npy").tolist() == [3] * 4
+
+
 @pytest.mark.parametrize("calls, part", [("LOOKS", "/kept.h5"), ("LISTINGS", "/results")])
 def test_the_pieces_of_a_copy_stay_if_it_cannot_be_seen(tessel, tmp_path, calls, part):
     command = [tessel.write("param v = 1.0\nvar t: [0..200000] f64 = v\noutput t"), "-n", 2, "--pieces", "--output", "results"]

@@ -87,10 +87,10 @@ bool is_on_own_disk(const FileDescriptor& file) {
 
 Stamp stamp_of(const std::string& path) {
   // By a descriptor, because only opening a file makes NFS ask its server.
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  if (!file && (is_absence(errno) || errno == ENXIO)) return {};
   struct stat status;
-  if (!file || fstat(file.get(), &status) < 0) throw_errno("cannot examine " + path);
+  const FileDescriptor file = open_and_examine(AT_FDCWD, path, O_RDONLY | O_NONBLOCK, status, path);
+  if (!file && (is_absence(errno) || errno == ENXIO)) return {};
+  if (!file) throw_errno("cannot examine " + path);
   if (!S_ISREG(status.st_mode)) return {};
   const std::int64_t facts[] = {std::int64_t(status.st_ino), status.st_size,
                                 status.st_mtim.tv_sec,       status.st_mtim.tv_nsec,

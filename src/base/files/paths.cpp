@@ -18,10 +18,11 @@ std::string target_of(const std::string& path) {
   fs::path target = path;
   for (int links = 0; links < kMostLinks; ++links) {
     // Through one descriptor, so that the link which is read is the one which was tested.
-    const FileDescriptor link(open(target.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
-    if (!link && is_absence(errno)) break;
     struct stat status;
-    if (!link || fstat(link.get(), &status) < 0) throw_errno("cannot examine " + target.string());
+    const FileDescriptor link =
+        open_and_examine(AT_FDCWD, target, O_PATH | O_NOFOLLOW, status, target);
+    if (!link && is_absence(errno)) break;
+    if (!link) throw_errno("cannot examine " + target.string());
     if (!S_ISLNK(status.st_mode) || !has_trusted_owner(status)) break;
     char text[PATH_MAX];
     const ssize_t length = readlinkat(link.get(), "", text, sizeof text);
