@@ -408,7 +408,7 @@ def test_nor_can_a_first_coordinator_that_has_slept_through_the_start(integer_jo
 
 
 def test_a_save_that_only_status_has_told_of_is_not_forgotten(integer_job):
-    job = integer_job.start(spares=0)
+    job = without_notes(integer_job).start(spares=0)
     kill_submitter(job)
     with job.standing_still():
         shutil.copytree(job.directory / "scratch", job.directory / "earlier")

@@ -6,7 +6,7 @@ import subprocess
 import time
 
 import pytest
-from held import SIMULATED, printed
+from held import SIMULATED, printed, send
 
 from support import TESSEL, wait_until
 
@@ -33,8 +33,7 @@ def test_an_error_waits_for_a_slow_rank_0(tessel, machines):
     wait_until(lambda: run.stdout, "the first line")
     rank_0 = [one["pid"] for machine in tessel.status("job")["machines"] for one in machine["workers"] if one["rank"] == 0]
     for number in signal.SIGSTOP, signal.SIGCONT:
-        for pid in set(rank_0) & set(tessel.processes()):
-            os.kill(pid, number)
+        send(set(rank_0) & set(tessel.processes()), number)
         time.sleep(3 * (number == signal.SIGSTOP))
     assert run.wait(1).stdout.count("\n") == 400001
 

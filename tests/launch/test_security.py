@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from faults.jobs import library
 from support import events_in, files_in, wait_until
 
 THREE = ["-n", 6, "--simulate-machines", 3]
@@ -32,6 +33,25 @@ def listeners(pids):
                 host = socket.inet_ntoa(struct.pack("=I", int(host, 16))) if len(host) == 8 else host
                 found.append((host, int(port, 16)))
     return found
+
+
+GATE = """int access(const char*, int), usleep(unsigned);
+int doze(int microseconds) {
+  static int steps;
+  if (++steps == 60) while (access("HERE/listed", 0)) usleep(1000);
+  return usleep(microseconds);
+}"""
+
+
+def start_and_list_ports(tessel, persistent, *options):
+    """The job waits for that soon after its first save, so it cannot end first."""
+    text = (tessel.directory / "persistent.tsl").read_text()
+    tessel.write(text.replace("usleep", "doze").replace("libc.so.6", library(tessel, "gate.so", GATE)), "persistent.tsl")
+    run = persistent.start(*THREE, *options)
+    addresses = listeners(tessel.processes())
+    assert len(addresses) > 6
+    (tessel.directory / "listed").touch()
+    return run, addresses
 
 
 def send(address, data, context=None):
@@ -57,9 +77,7 @@ def test_a_run_on_one_machine_opens_no_port(tessel, persistent):
 
 
 def test_simulated_machines_listen_only_on_loopback_and_in_the_port_range(tessel, persistent):
-    run = persistent.start(*THREE, "--ports", "9100-9899")
-    found = listeners(tessel.processes())
-    assert len(found) > 6
+    run, found = start_and_list_ports(tessel, persistent, "--ports", "9100-9899")
     assert all(host == "127.0.0.1" and 9100 <= port <= 9899 for host, port in found), found
     persistent.check(run.wait())
 
@@ -78,9 +96,7 @@ def test_garbage_and_wrong_keys_at_every_port_change_nothing(tessel, persistent,
     request = b"GET /version HTTP/1.1\r\nHost: tessel\r\n\r\n"
     noise = random.Random(seed)
 
-    run = persistent.start(*THREE)
-    addresses = listeners(tessel.processes())
-    assert len(addresses) > 6
+    run, addresses = start_and_list_ports(tessel, persistent)
     for address in addresses:
         for data in noise.randbytes(3), noise.randbytes(100_000), b"\xff" * 64, bytes(64), request:
             send(address, data)
@@ -97,9 +113,7 @@ def ucx_put(address, data):
 
 
 def test_ucxs_own_frames_at_every_port_change_nothing(tessel, persistent):
-    run = persistent.start(*THREE)
-    addresses = listeners(tessel.processes())
-    assert len(addresses) > 6
+    run, addresses = start_and_list_ports(tessel, persistent)
     for address in addresses:
         with suppress(OSError), socket.create_connection(address, timeout=0.2) as stranger:
             stranger.sendall(ucx_put(8, b"nowhere!"))  # A worker that obeyed would crash.
@@ -109,10 +123,9 @@ def test_ucxs_own_frames_at_every_port_change_nothing(tessel, persistent):
 
 
 def test_strangers_who_stall_at_every_port_change_nothing(tessel, persistent):
-    run = persistent.start(*THREE)
     most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
-    addresses = listeners(tessel.processes())
+    run, addresses = start_and_list_ports(tessel, persistent)
     with ExitStack() as strangers:
         for address in addresses * min(200, most // 2 // len(addresses)):
             with suppress(OSError):
