@@ -6,6 +6,52 @@ commands. Its checks came from the documents. The code was read later, only to a
 
 ## The latest result
 
+### With steering, exports and long iterations
+The harness learnt [tunables, exports and outputs that go back](../tests/promises/steering.py), [restart points](../tests/promises/points.py) and split iterations. A twin in NumPy gives the values at any iteration, after any changes.
+On `c2b83d46`, 150 `tp` runs (seeds from 940000, load 150) had 808 faults, and the disks were verified at 8,279 events. 46 aimed runs followed. No byte or line was wrong, no save was lost, and at most 50 iterations were.
+
+| | Finding | Found by | Now |
+|---|---|---|---|
+| 49 | A vote whose name had lost its kind was ignored, and so proved that the job had never begun. If `state.json` lagged and the disks were away too, **the job started from nothing, unasked** | Restoring `test_a_damaged_memory…` | Fixed: any unknown name counts as a damaged vote. A digit that turns into another still goes unseen, since names have no checksum of ours |
+| 50 | On NFS 4.2 a worker looked at an output's place just as the publisher renamed over it, and got `ESTALE`. That cost a recovery, and **ended a job without checkpoints** that rewrote a file in each iteration | `tests/nfs` with 400 steps, once | Fixed: it looks again. `test_an_output_may_be_published_while_a_worker_looks_at_its_place` |
+| 51 | Each run from a restart point repeats the earlier `tuned` events | `aimed.py points` | Harmless, and left |
+
+| Seed | Alarm | Cause |
+|---|---|---|
+| 940038 | A node died of SIGTERM | It had been started 13 ms before. The check is unchanged |
+| 940077 | The interpreter took over 300 s for the undisturbed run | It had done 595 of 600 iterations, on four crowded cores |
+| 941020 | A job started after its end | A change had come just as it finished, and the manual says that it then goes on. `stays_finished` now knows that |
+
+The rewritten pages on guarantees, operating and outputs were read beside the old ones. No promise was lost or narrowed. Only mechanisms went: generations, the order of succession, and a restarted node's wait of 7 s.
+
+#### Tests that had become looser
+| Test | What it had lost since release 0.1.0 | Now |
+|---|---|---|
+| `Referee::only_repeats` | It excused a save by a side that the client had left | Deleted. Every scene passes without it, [seed 168](rival-epochs.md#seed-168) too, and so did 60,000 schedules |
+| `fake_crew.cpp` | Staging cost at most 24 iterations, not 98 | Restored. Those schedules had it, and every planted bug is still caught |
+| Seed 50899649 | It was dropped for a scene | Back, but it no longer gives its old schedule: with the fix taken out it passes, and the scene fails. So the scene is the stricter |
+| `copies_test.cpp` | Any optional piece could be listed and unreadable | Each case names those that must be, and no other may |
+| `test_a_full_disk` | It emptied the full disk's copies, and verified the partner's | It also runs on a file system without hard links, where the full disk must keep its own copy, as before |
+| `test_a_damaged_memory…` | Only the numbers in the vote's name were spoiled | Also the whole name and the contents, with no `state.json` to help. That failed: finding 49 |
+| `test_no_save_is_announced…` | Only the keeper's syncs failed or hung | Also those of every process of the submitter, with progress read from the workers' trace |
+| `recurring.tsl` | Its table was shrunk after seed 910029 | Restored. That run had no checkpoints, and the harness took only saves for progress. It now takes 25 traced iterations there, and the seed passes. New seeds with low thresholds keep the small table, whose loops are private |
+| `fences.pml` | It went with the fences | `publisher.pml` has its two rules (no older write over a later, none after the end) and four more, under two kills or power cuts. Spin finds no fault in 565,000 states, and finds each of 14 planted bugs. It has one file, and no HDF5 merge |
+| P62 | Errors at skipped zeros | Not restored: [the design gave that up](guards.md). It is now marked as narrowed, not held. The tests of N31 keep both of the reproducer's statements, and demand the right value or the error |
+| P13 | Status 75 when the submitter's outputs are put back | Likewise, by [writing once](write-once.md). `rewound` weather demands that each such file is named or the status is 75, and that the same command gives every byte again |
+
+Three tests lost a race of their own at a load of 250. The jobs of `test_security.py` now wait until their ports are listed, and `test_an_error_waits_for_a_slow_rank_0` lets a worker have ended.
+In `test_a_save_that_only_status_has_told_of…` the machines now take no notes, which is stricter, since those could stand in for `status`.
+
+#### Outputs and the reproducers
+| Aim | Found |
+|---|---|
+| The 264 reproducers are right | 256 are, the two on NFS among them. Six can no longer be set up, and have [replacements](write-once.md#tests-that-were-replaced). One is P62 |
+| | `unnamed_job_is_deleted_over_a_missing_file` says that it shows, wrongly. The job resumes from its kept input, prints the right sum and ends with 0. With `--keep-inputs off` the script says `right`, and `test_a_job_without_a_name_outlasts_an_input_that_is_away` is that case |
+| Every format is right on NFS 3 and 4.2 | Yes, also when the coordinator's node is killed too. The test lacked tables, and now has them. But see finding 50 |
+| 80 snapshots write at most 3 times their size | 2.0 times on one machine, and 2.3 with checkpoints, by the kernel's count for all processes |
+| A write costs no more after many | 2.2, 2.1 and 2.5 ms of processor time for each of 500, 2,000 and 8,000 files on a busy machine. With checkpoints 8.8, 7.7 and 8.1 |
+| The release's nine known issues about outputs | Six are gone, both with another user among them. Two are HDF5's own limits, which `docs/files.md` states. In the ninth, a restored output directory, the files are now named, but the status is still 0 |
+
 ### With teams, tunables and shorter recoveries
 597 `tp` runs had no finding: 430 on `714df8cf` (seeds from 920000), 60 on `14da10d9` (935000), and on `0ec6b0bb` the first 87 to end from 930000 and 20 aimed at teams (932000). None had 1,000 processes.
 They had 3,175 faults, and the disks were verified at 29,624 events. At most 50 iterations were lost.

@@ -43,6 +43,8 @@ The referee was wrong. The sides share no voter and no link, so no protocol coul
 It now follows each epoch's line of descent, and passes such a save only if three things hold: the saving side descends from an old disk and the other does not, they share no voter, and the other has already saved as much.
 All the planted bugs are still caught, and the seed stays in the suite.
 
+That excuse [has since been withdrawn](checking-the-promises.md#tests-that-had-become-looser), since nothing in the suite needs it. If the scene meets such a save again, the alarm is false, and `db53fcf2` has the rule.
+
 ## What is left
 If the forgotten side is out of reach, its unheard saves are [still forgotten](bugs/unheard_save_is_forgotten.md), and it may compute on by itself.
 So may a side that the client has left, as the manual says. The referee would object if such a side overtook the other, although nobody could have heard of those saves.
