@@ -127,3 +127,16 @@ Most of the sanitized runs used a build from just before 5b13e4a, and six were c
 `tests/runtime/test_threads.py` now takes each threaded path. Its products' program makes the sanitizer report both races of that older build (the scratch, and the memory for kept blocks); at d93bed6 it reports nothing.
 
 A product's kernels all use thread 0's context. That is safe only while lowering refuses a product that can fail.
+
+## After splits and private block loops
+Kernels were optimised, and the machine had a load of 120 to 250, so the counts are small.
+
+| Build | Seeds from | Oracle | `compare.py`, in all five modes | Found |
+|---|--:|--:|--:|---|
+| c2b83d46 | 41,000,000 | 24 | 96 | Nothing |
+| 8664b6bc | 42,000,000 | 72 | 312 | No wrong value. The kernels of `42000276 --recurring` did not compile: a row's limit named a variable that was not declared |
+
+A throw-away generator of loops over a block's variables found [a wrong value](bugs/shared_read_in_a_private_loop_has_no_border.md) in 44 programs, and none in 100 more after the fix. About a quarter of those were optimised.
+
+`41 --teams` did not compile in five minutes. Fission cut one nest at each of its many remainders, and each part repeated all that was hoisted. With a limit of 16 such parts its kernels are
+2.5 MB, where they were 6.6, and the whole comparison takes 132 s of processor time. Finding the arrays that procedures share only once took a program of 60 recursive functions from 5.6 s to 0.6.
