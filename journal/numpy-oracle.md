@@ -134,7 +134,7 @@ Kernels were optimised, and the machine had a load of 120 to 250, so the counts 
 | Build | Seeds from | Oracle | `compare.py`, in all five modes | Found |
 |---|--:|--:|--:|---|
 | c2b83d46 | 41,000,000 | 24 | 96 | Nothing |
-| 8664b6bc | 42,000,000 | 72 | 312 | No wrong value. The kernels of `42000276 --recurring` did not compile: a row's limit named a variable that was not declared |
+| 8664b6bc | 42,000,000 | 72 | 312 | No wrong value. The kernels of `42000276 --recurring` did not compile: a row's limit named a mask that fission had left in another nest. That is fixed |
 
 A throw-away generator of loops over a block's variables found [a wrong value](bugs/shared_read_in_a_private_loop_has_no_border.md) in 44 programs, and none in 100 more after the fix. About a quarter of those were optimised.
 

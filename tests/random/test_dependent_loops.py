@@ -9,6 +9,8 @@ import shutil
 
 import pytest
 
+from compare import QUICK_COMPILER
+from programs import generate
 from support import events_in, files_in
 
 SEEDS = range(*map(int, os.environ.get("TESSEL_LOOP_SEEDS", "0:6").split(":")))
@@ -113,3 +115,9 @@ def test_resuming_on_other_processes(tessel, seed):
         tessel(*command, *job, "-n", processes, "--allow-resize")
         assert files_in(tessel.directory / "out") == expected
     assert events_in(tessel.directory / "events", "resumed")[-1]["iteration"] > 0
+
+
+def test_a_rows_limit_names_no_mask_that_fission_left_in_another_nest(tessel):
+    program = tessel.write(generate(42000276, (), recurring=True).text)
+    command = ["run", program, "--set=nx=4", "--set=ny=4", "--set=nz=4"]
+    assert tessel(*command, "-n", 3, env={"TESSEL_CXX": QUICK_COMPILER}).stdout == tessel(*command, "--interpret").stdout

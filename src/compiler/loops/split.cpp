@@ -59,6 +59,13 @@ class Splitter {
     for (const auto& placed : placed_) {
       Code& code = nests.emplace_back(Nest{nest_.per_call, nest_.per_row}).per_index;
       for (const auto& [at, instruction] : placed) code.push_back(instruction);
+      const auto is_elsewhere = [&](const Expr& leaf) {
+        return pipeline_.is_local(leaf) && definitions_.contains(leaf.id) &&
+               !held_[leaf.id].contains(nests.size() - 1);
+      };
+      for (Instruction& instruction : code)
+        if (instruction.idle_unless && ir::contains(*instruction.idle_unless, is_elsewhere))
+          instruction.idle_unless.reset();
     }
     for (const Type& type : columns_) pipeline_.columns.add(type);
     return nests;
