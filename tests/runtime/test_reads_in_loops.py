@@ -37,3 +37,15 @@ print sum(int(stack))""")
     done = tessel("run", program, "-n", processes, "--profile")
     assert int(done.stdout) == 128 * 40 * 3 * sum(range(100))
     assert "gather" not in done.stderr
+
+
+def test_one_tile_does_not_copy_a_large_array_for_one_element_of_each_row(tessel):
+    """The last row is in the border, so a table could not be read where it lies."""
+    program = tessel.write("""region S = [0..2000]
+var traces: dense [S, S] i32 border 0 = 1
+var pick, found: [S] int
+[s in S] pick = s * s % 2000
+[s in S] found = traces[s + 1, pick[s]]
+print sum(found)""")
+    done = tessel("run", program, "-n", 1, "--profile")
+    assert done.stdout == "1999\n" and "gather" in done.stderr

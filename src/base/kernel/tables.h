@@ -180,8 +180,7 @@ inline bool can_look_up(int64_t tiles, const Sweep& sweep, int64_t followed, con
   const double own_share =
       min(all / tiles, max(kLargestShare, is_likely_dense * kGatherCost * tile));
   const double affordable = max(double(always_affordable), kMostWaste * max(tile, own_share));
-  if (is_likely_dense && all > 0 && all / tiles <= kLargestDenseShare)
-    return tiles == 1 || held <= affordable;  // One tile reads the array where it lies.
+  if (is_likely_dense && all > 0 && all / tiles <= kLargestDenseShare) return held <= affordable;
   // A sparse array becomes dense for this, so the whole of it must be affordable too.
   return all > 0 && held <= affordable && all <= affordable * tiles;
 }
