@@ -27,6 +27,14 @@ And `start[k + 1]` has a check, so its mask gave no limits. Now a row whose chec
 
 **A look-up became a gather** once its table had more than 2 million elements a tile, though each tile read only its own rows. The limit was there for sparse arrays, which become dense for a look-up. It still holds for those.
 
+**Two of these changes made new cliffs,** which programs written against them showed. Times are processor seconds on one process.
+
+| Case | Before the change | With it | Now | The rule now |
+|---|---|---|---|---|
+| Overlapping stacks of 2,500 traces of 1,024 samples | 0.22 | **15.4** | 0.17 | A segment does not go innermost if long rows would then be read across |
+| A sum down a cube between two horizons | 0.13 | **0.86** | 0.15 | The same |
+| `A[k + 1, j[k]]` with a border, 200 times, with compiling | 0.60 | **2.4**, in twice the memory | A gather again | One tile is judged like several. We had guessed that it always reads a table in place |
+
 ## Where to keep a value that rows share
 | Design | |
 |---|---|
@@ -45,3 +53,6 @@ The pass only marks instructions, and they keep their expressions. So a loop tha
 | `median` of 400,000 | 26, 29 | |
 | Marching down rows of 600; back substitution | 13, 52; 26, 100 | About 8 us a trip to bind a sweep anew. No function has over 8% of that |
 | `f[4 * e + i] += ...`; the adjoint of a convolution | 4.3, 5.6; 0.9, 1.8 | They go by key. The convolution itself takes 0.07 |
+
+Two cases are slower than before these changes. `A * exp(-w[i, c])`, over two layers of a million rows of three `f32`s, takes nine times as long: its rows are no longer joined, and `w` does not fit the megabyte.
+And `A[int(h * slope[k]), k]` on two processes, which reads a twentieth of each column, takes about twice the time and 2.7 times the memory of its gather.

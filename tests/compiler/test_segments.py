@@ -1,5 +1,7 @@
 """A reduction whose mask gives each result a segment of a long array visits little more than that."""
 
+import re
+
 import pytest
 
 RAGGED = """param n = 150000, rows = 30, last = 1
@@ -37,6 +39,17 @@ def test_the_loop_has_both_ends_of_the_segment_as_limits(tessel):
     program = tessel.write(f"{RAGGED}[k in K] y = sum{SEGMENT}(x[p])\nprint y")
     nests = tessel("explain", program, "--dump-ir").stdout
     assert "only where -1 * index" in nests and "only where 1 * index" in nests
+
+
+@pytest.mark.parametrize("samples, bound, subscripts", [(1024, "k", "i1, i2"), (1024, "t", "i1, i2"), (3, "k", "i2, i0")],
+                         ids=["a stack of traces", "between two horizons", "three components"])
+def test_long_rows_are_not_read_across_for_the_sake_of_a_segment(tessel, samples, bound, subscripts):
+    program = tessel.write(f"""region R = [0..300]; region K = [0..20]; region T = [0..{samples}]
+var traces: [R, T] f64 = 1
+var stack: [K, T] f64
+[k in K, t in T] stack = sum[r in R where 2 * {bound} <= r and r < 2 * {bound} + 250](k * traces[r, t])
+print sum(stack)""")
+    assert set(re.findall(r"load traces#\d+\[(.*)\]", tessel("explain", program, "--dump-ir").stdout)) == {subscripts}
 
 
 def test_a_missing_last_offset_is_still_an_error(tessel):

@@ -36,12 +36,23 @@ bool bounds(const Expr& mask, VariableId index, int side, std::span<const Variab
 
 }  // namespace
 
-std::optional<int> segmented_dimension(const Expr& mask, const std::vector<VariableId>& indices,
-                                       int kept) {
+void put_segments_innermost(std::vector<int>& order, const Expr& mask,
+                            const std::vector<Expr>& values, const std::vector<VariableId>& indices,
+                            const std::vector<bool>& is_short, int kept) {
   const auto results = std::span(indices).first(kept);
-  for (int d = std::ssize(indices) - 1; d >= kept; --d)
-    if (bounds(mask, indices[d], 0, results) && bounds(mask, indices[d], 1, results)) return d;
-  return std::nullopt;
+  const int innermost = order.back();
+  for (int d = std::ssize(indices) - 1; d >= kept; --d) {
+    if (!bounds(mask, indices[d], 0, results) || !bounds(mask, indices[d], 1, results)) continue;
+    const auto is_crossed = [&](const Expr& part) {
+      return part.op == Op::element && uses(part.operands.back(), {&indices[innermost], 1}) &&
+             count_strided({part}, indices[d]) > 0;
+    };
+    if (is_short[innermost] || std::ranges::none_of(values, [&](const Expr& value) {
+          return contains(value, is_crossed);
+        }))
+      std::ranges::stable_partition(order, [&](int other) { return other != d; });
+    return;
+  }
 }
 
 std::optional<std::vector<int>> dimensions_followed(const Expr& element,

@@ -14,11 +14,13 @@ std::optional<std::vector<int>> dimensions_followed(const Expr& element,
 const Expr* find_anchor(const std::vector<Expr>& values, const std::vector<VariableId>& indices,
                         std::size_t fewest);
 
-/// The dimension, not among the first `kept`, that the mask cuts into a segment for each result, as
-/// `start[k] <= p and p < start[k + 1]` does. A band such as `k <= p and p < k + 9` does not count,
-/// since it bounds `k` as narrowly.
-std::optional<int> segmented_dimension(const Expr& mask, const std::vector<VariableId>& indices,
-                                       int kept);
+/// A mask such as `start[k] <= p and p < start[k + 1]` cuts a dimension, not among the first
+/// `kept`, into a segment for each result. Only the innermost loop can jump to that segment, so
+/// this moves the dimension there, unless long rows would then be read across. A band such as `k <=
+/// p and p < k + 9` does not count, since it bounds `k` as narrowly.
+void put_segments_innermost(std::vector<int>& order, const Expr& mask,
+                            const std::vector<Expr>& values, const std::vector<VariableId>& indices,
+                            const std::vector<bool>& is_short, int kept);
 
 /// The dimensions from outermost to innermost, as an element that has them all lists them. Failing
 /// one, the innermost is that along which fewest elements are strided; if possible not a short one,

@@ -148,10 +148,8 @@ class ReduceLowering {
         is_short.push_back(builder_.known_count(region.axes[d]).value_or(kernel::kLanes) <
                            kernel::kLanes);
       std::vector<int> wanted = order_in_memory(all, indices, is_short, outer_count);
-      // Only along the last dimension can a loop skip what its mask rules out.
       for (const Expr& mask : reduce_.domain.mask)
-        if (const auto segmented = segmented_dimension(mask, indices, outer_count))
-          std::ranges::stable_partition(wanted, [&](int d) { return d != *segmented; });
+        put_segments_innermost(wanted, mask, all, indices, is_short, outer_count);
       const bool takes_any_order = declaration().commutative && reduce_.form == Form::fold;
       const auto is_reduced = [&](int d) { return d >= outer_count; };
       if (takes_any_order || std::ranges::is_sorted(wanted | std::views::filter(is_reduced)))
