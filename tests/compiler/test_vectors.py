@@ -6,6 +6,8 @@ from pathlib import Path
 
 import pytest
 
+from support import SANITIZED
+
 HEAD = """param n = 9, m = 70, trips = 3, on = true
 region Grid = [0..n, 0..m]
 var a, b, out: [Grid] f64 border 0
@@ -57,6 +59,7 @@ def scalar_loops(tessel, body, *options):
         "[j in 0..m] out[0, j] = log_sum[i in 0..n](a[i, j])",
     ],
 )
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer's kernels have no vectors")
 def test_it_runs_in_vectors(tessel, body):
     assert scalar_loops(tessel, body, "--vectors") == []
 

@@ -1,5 +1,6 @@
 """HDF5 files, against h5py."""
 
+import os
 import shutil
 import time
 
@@ -103,7 +104,8 @@ def test_damage_is_refused(tmp_path):
     assert (tmp_path / "x.h5").read_text() == "my notes"
 
 
-def test_damage_that_crashes_the_library_is_refused(tmp_path):
+def test_damage_that_crashes_the_library_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setenv("ASAN_OPTIONS", os.environ.get("ASAN_OPTIONS", "") + ":handle_sigfpe=0")  # HDF5 divides by zero.
     with h5py.File(tmp_path / "x.h5", "w") as file:
         file.create_dataset("x", data=random_array(77), chunks=(20,))
     layout = b"\x03\x02\x02"  # Its version, "chunked", and the number of dimensions of a chunk.
