@@ -104,3 +104,46 @@ Both had rotted, since CI runs neither. Under TSan the program did not even star
 | The same: `promises`, `python`, `reductions`, `report`, `runtime` and `sparse` | 3c4910e | 506 tests pass |
 
 So **the whole suite has not passed under ASan on one commit**, and `random` has not run under it in this series. It takes about 8 core-hours.
+
+## The sanitizers, before 0.2.0
+About 47,000 lines had been added since 3fed95f2, and none had run under a sanitizer.
+
+**TSan found one race.** A worker shared its line to the submitter with the thread that runs its members, in the belief that it reads nothing while they run.
+But rank 0 asks the submitter about a path whenever a member is about to read it. So two threads changed the same strings, which could have corrupted the heap while the submitter was away.
+Four tests showed it. Each thread now has its own line (fdad92ff), and nine such tests ran five times each with no report. Those tests were not in `scripts/sanitize thread`, and now are. Without TSan no test shows the race.
+
+**ASan and UBSan reported nothing in Tessel.** Their only two reports were of the division by zero in HDF5 that one test provokes.
+
+Most tests ran at 37385a6d. Most of those added later, and `oracle`, ran at 08cec295 or 2e72c6bb. The machine was shared, at a load of up to 300, and to build in time most files were compiled with `-O1` or `-O0`.
+Under TSan, most of the compiler's stages, which have no threads, were not instrumented. Kernels have ASan but not UBSan, and tests that name their own compiler, as many in `random` do, have plain kernels. ASan's check of the one-definition rule was off.
+
+| Folder | Tests under ASan and UBSan | Failed | Under TSan | Failed |
+|---|---|---|---|---|
+| `files` | 1,305 | 7 | 335 | 0 |
+| `random` | 1,193 of over 1,500 | 0 | | |
+| `sparse` | 424 | 4 | | |
+| `language` | 379 | 2 | 33 | 1 |
+| `launch` | 370 | 3 | 70 | 0 |
+| `compiler` | 370 | 12 | | |
+| `faults` | 334 | 23 | 322 | 22 |
+| `oracle` | 301 of 510 | 0 | | |
+| `runtime` | 222 | 0 | 8 | 0 |
+| `main_job` | 39 | 1 | | |
+| `library`, `python`, `manual`, `examples`, `reductions`, `diagnostics`, `docs`, `report`, `editors` | 617 | 0 | | |
+
+**Not run:** `at_scale`, `promises`, `model`, `nfs`, `install`, `test_miscompilation.py`, and the tests of `faults`, `runtime` and `main_job` with "simulat" in their names. So the whole suite has still not passed under ASan on one commit.
+
+No failure was a wrong answer:
+
+| ASan | TSan | Cause |
+|---|---|---|
+| 22 | 22 | The tests ran from a copy of the tree without `compile_commands.json`, which those that plant a bug need |
+| 16 | 1 | Out of time: nine in the interpreter, six that start very many processes for HDF5, and two long computations. That they were only slow is inferred, since none was run again |
+| 10 | | They expect vectors, which a sanitizer's kernels lack. They are now skipped there |
+| 4 | | Three tests raced with their own jobs, and were changed in f7ef9c6a |
+
+Of the unit suites, 20 of 23 passed under ASan, and five of six under TSan. The others (`dense`, `sparse` and `runtime`; `runtime`) ran out of time. Under ASan their late or unreached cases passed once the load had fallen to about 40.
+
+**A sanitized command took 0.8 s to start.** Its file had 316 MB of data and 270 MB of relocations. Linked with `-no-pie` it takes 0.35 s (single runs, on the busy machine).
+
+**Wrong guess:** that `nice` would give the builds their share. Linux groups processes by terminal session, and each command that a test starts has its own. So 34 compilers at nice -3 got three cores in all.
