@@ -7,6 +7,7 @@
 
 Twins summary_twins();
 Twins model_twins();
+Twins survey_twins();
 
 /// The value of `name=VALUE` on the command line.
 long param(const std::string& name, long otherwise);
