@@ -242,9 +242,12 @@ def test_a_path_that_is_free_on_a_machines_own_disk_is_not_his_to_fill(site, pla
         for name in "library", "input":
             site.folder(top / name, USER if top == site.tmp and name == planted else COLLEAGUE, 0o755)
         site.array(top / "input/x.npy", 0, 0o644)
-        build_library(top / "library/one.so", f"""int creat(const char*, int);
-            __attribute__((constructor)) void mark(void) {{ if ({int(top == disk)}) creat("{marker}", 0600); }}
+        build_library(top / "library/one.so", f"""int creat(const char*, int), access(const char*, int);
+            __attribute__((constructor)) void mark(void) {{ if (!access("{site.tmp}/own", 0)) creat("{marker}", 0600); }}
             double one(void) {{ return 1; }}""")
+    # A library that differed would be refused for that alone. So the copies are alike, and see where they are loaded.
+    (disk / "library/one.so").write_bytes((site.tmp / "library/one.so").read_bytes())
+    (disk / "own").touch()
     folder = site.tmp / "input"
     options = {"option": ["--input", folder], "default": [], "setting": ["--set", f"folder={folder}"]}[named_by]
     run = site.start(f"""extern fn one() -> f64 from "{site.tmp}/library/one.so"

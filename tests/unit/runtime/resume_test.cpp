@@ -442,7 +442,9 @@ TEST_F(Resume, ATrapThatOnlyOneWorkerHadSeenIsNotLost) {
     print "{sum(a)}")");
   EXPECT_THAT(whole_log_, HasSubstr("at index 90"));
   EXPECT_THAT(whole_log_, ::testing::StartsWith("error"));
-  expect_same_end_from_every_snapshot(5);
+  expect_same_end_from_every_snapshot(1);
+  for (int iteration = 2; iteration <= 5; ++iteration)
+    EXPECT_FALSE(fs::exists(snapshot(iteration))) << "a snapshot was taken after the error";
 }
 
 }  // namespace
