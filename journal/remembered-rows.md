@@ -54,5 +54,5 @@ The pass only marks instructions, and they keep their expressions. So a loop tha
 | Marching down rows of 600; back substitution | 13, 52; 26, 100 | About 8 us a trip to bind a sweep anew. No function has over 8% of that |
 | `f[4 * e + i] += ...`; the adjoint of a convolution | 4.3, 5.6; 0.9, 1.8 | They go by key. The convolution itself takes 0.07 |
 
-Two cases are slower than before these changes. `A * exp(-w[i, c])`, over two layers of a million rows of three `f32`s, takes nine times as long: its rows are no longer joined, and `w` does not fit the megabyte.
+Two cases became slower. `A * exp(-w[i, c])`, over two layers of a million rows of three `f32`s, took nine times as long: its rows were no longer joined, and `w` did not fit the megabyte. So a value that reads an array along two dimensions is no longer remembered.
 And `A[int(h * slope[k]), k]` on two processes, which reads a twentieth of each column, takes about twice the time and 2.7 times the memory of its gather.

@@ -4,6 +4,7 @@
 //
 // It gets an instruction of its own, which the kernel runs only for the first of those rows.
 #include <algorithm>
+#include <bit>
 #include <ranges>
 
 #include "compiler/ir/effects.h"
@@ -101,6 +102,8 @@ class Rememberer {
       return {.follows = visited_, .must_stay = true};
     Making making;
     for (const Expr& subscript : load->element.operands) making.add(making_of(subscript));
+    // An array with many rows is seldom small enough, and its short rows are better joined.
+    making.must_stay |= std::popcount(making.follows) > 1;
     return making;
   }
 
