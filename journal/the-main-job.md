@@ -4,6 +4,64 @@ Every figure is Tessel's wall time over the rival's, from runs made in turn on a
 median first and the range after. Their load comes and goes, so only such ratios mean anything.
 
 ## Now
+`versus.py --checkpoints` at 8664b6bc, over all 8,000 iterations, on 32 processes of a Zen 3 EPYC, with seeds 440100 to 440102. Every answer passed the checker.
+
+| | `grid` | `rays` | `latency` | `skew` |
+|---|---|---|---|---|
+| MPI's seconds | 141.6, 121.4, 122.2 | 103.5, 58.0, 62.5 | 2.46, 2.64, 2.51 | 32.6, 35.7, 35.0 |
+| Tessel's | 95.8, 85.8, 88.6 | 56.2, 45.9, 42.5 | 2.14, 2.27, 2.31 | 25.2, 25.9, 34.5 |
+| Over MPI | 0.68, 0.71, 0.73 | 0.54, 0.79, 0.68 | **0.87, 0.86, 0.92** | 0.77, 0.73, 0.99 |
+
+**The worst shape is `latency`, at 0.87, and the geometric mean is 0.75. The targets of 0.68 and 0.60 are missed.**
+During the first pairs the processors waited 497 s for their host, out of 14,000, and the 0.54 of `rays` should not be believed. During the others they waited 15 and 24 s, out of about 11,600.
+We do not know whether the 0.99 of `skew` comes from its seed. A rerun of that pair, on a host that withheld 595 s, had not ended after four minutes, and we did not see which side was running.
+
+The worst shape was published as 0.75 before. Tessel has not slowed: `latency` took 2.4 to 2.8 s then. But MPI took 3.3 to 4.1 s on that host, and 2.5 to 2.9 s in all six runs here and in the next section.
+So 0.87 is what a quiet machine gives, and **`latency` has gained nothing since 3fed95f2.** We met no other make of processor in these runs.
+
+### Against older builds, and the textbook form
+At b8c29c9d, with checkpoints on 32 processes, on seeds 420100 to 420102. MPI and the four others ran in turn, for 600, 800, 8,000 and 1,200 iterations, with the commands of `versus.py`, and every answer was checked.
+Each build ran its own example. The processors waited 28 s (nearly all on `grid`), 15 and 3 s, out of about 5,200.
+
+| | `grid` | `rays` | `latency` | `skew` |
+|---|---|---|---|---|
+| MPI's seconds | 10.26, 9.54, 9.62 | 6.64, 6.85, 6.39 | 2.57, 2.85, 2.58 | 5.76, 6.09, 5.86 |
+| **b8c29c9d over MPI** | 0.75, 0.75, 0.75 | 0.78, 0.74, 0.82 | 0.86, 0.88, 1.03 | 0.78, 0.73, 0.76 |
+| 3fed95f2 over MPI | 0.89, 0.90, 0.87 | 0.83, 0.81, 0.83 | 0.83, 0.87, 0.92 | 0.93, 0.95, 0.92 |
+| `bench/BASELINE` over MPI | 1.23, 1.17, 1.13 | 0.99, 1.14, 1.00 | 1.06, 1.20, 1.24 | 1.09, 0.97, 1.03 |
+| The textbook form over MPI | 1.08, 1.02, 0.98 | 0.71, 0.79, 0.82 | 0.92, 1.15, 1.01 | 1.06, 1.04, 0.99 |
+| b8c29c9d over 3fed95f2 | 0.84, 0.84, 0.86 | 0.95, 0.92, 0.99 | 1.04, 1.00, 1.13 | 0.83, 0.77, 0.82 |
+| b8c29c9d over `bench/BASELINE` | 0.61, 0.65, 0.66 | 0.79, 0.65, 0.82 | 0.81, 0.73, 0.83 | 0.71, 0.76, 0.74 |
+
+The textbook form meets its target of 0.9 only on `rays`. `latency` took longer than at 3fed95f2 in all three pairs, and in the three below.
+
+Milliseconds an iteration, from further runs with `--profile` in the same turns:
+
+| | `grid` | `rays` | `latency` | `skew` |
+|---|---|---|---|---|
+| The median, b8c29c9d | 9.7, 9.2, 8.9 | 5.3, 5.7, 5.6 | 0.15, 0.17, 0.15 | 2.7, 3.1, 3.0 |
+| The median, 3fed95f2 | 11.1, 9.9, 9.6 | 5.3, 6.3, 5.6 | 0.16, 0.19, 0.17 | 3.9, 4.3, 4.1 |
+| The slowest 1%, b8c29c9d | 147, 156, 152 | 17, 19, 16 | 5.9, 7.6, 7.2 | 12, 15, 15 |
+| The slowest 1%, 3fed95f2 | 109, 123, 135 | 13, 17, 14 | 3.3, 4.8, 3.9 | 27, 18, 18 |
+
+**The slowest iterations have become slower in three shapes.** On `latency` that cancels the median's gain of a tenth. Saves are the likely cause, but we did not trace it.
+
+### On 1 and 8 processes, and among strangers
+The same build and method, on seeds 420100 to 420102 and 430100 to 430102. A cell has the median ratio, and then Tessel's seconds over MPI's in each pair.
+One process cannot save on two machines, so there neither side saved.
+
+| | `grid` | `rays` | `latency` | `skew` |
+|---|---|---|---|---|
+| 1 process; 200 iterations (`latency` 2,000) | 1.26: 11.51/10.12, 11.31/8.99, 11.52/9.16 | 0.73: 12.46/15.71, 12.05/16.59, 11.98/16.73 | 1.30: 1.78/1.46, 1.74/1.33, 1.75/1.35 | 0.56: 6.45/12.36, 6.31/11.26, 6.55/11.20 |
+| 8; 400, 400, 8,000 and 600 | 0.89: 4.55/5.29, 5.00/5.59, 4.78/5.12 | 0.87: 3.45/4.32, 3.97/4.57, 4.75/5.05 | 0.84: 2.15/2.57, 2.09/2.89, 2.60/2.99 | 0.76: 3.58/4.17, 3.60/4.72, 4.31/5.90 |
+| 32 among strangers; 600, 800, 8,000 and 1,200 | 0.12: 7.61/66.9, 7.56/63.7, 8.06/62.3 | 0.10: 8.05/81.5, 8.28/77.1, 8.37/82.3 | 0.09: 5.33/62.4, 5.59/60.3, 5.51/45.7 | 0.08: 6.69/86.0, 7.18/84.3, 6.47/77.0 |
+| The same, each MPI rank under `setsid`; 200 (`latency` 2,000) | 0.40: 2.99/7.31, 2.89/7.21, 2.94/7.45 | 0.44: 2.65/6.02, 2.60/6.17, 2.64/5.99 | 0.14: 2.19/13.72, 1.91/13.18, 1.87/15.54 | 0.31: 1.83/5.37, 1.68/5.44, 1.66/5.88 |
+
+On one process `grid` and `latency` lose to MPI. [Strangers](giving-way.md) take a tenth of each core, and the target of 0.9 is met.
+But the third row flatters us. That kernel shares out time by session, and MPI's 32 ranks are in one. Giving each rank its own made MPI's iterations about three times as fast, except on `latency`. So quote the fourth row.
+Its ranks are still pinned, and never yield; we tried no other setting. We had not expected MPI to be so slow, and the first runs on 1 and 8 processes were cut off by our own time limit. Those that were missing ran later, on another host.
+
+## At 41fc2783
 `versus.py --checkpoints` on 32 processes of a Zen 3 EPYC, with 3fed95f2 and 41fc2783 in turn, on seeds 290110 to 290112. Runs had 1,400 iterations (`skew` 3,000, `latency` 8,000), and every answer passed the checker.
 **The host's load was uneven.** The processors waited for it 21, 3 and 16 s in the runs of 41fc2783, and 15, 10 and 7 s in those of 3fed95f2, out of about 3,000. Each wait is for all four shapes together.
 
