@@ -8,7 +8,17 @@ commands. Its checks came from the documents. The code was read later, only to a
 
 ### With steering, exports and long iterations
 The harness learnt [tunables, exports and outputs that go back](../tests/promises/steering.py), [restart points](../tests/promises/points.py) and split iterations. A twin in NumPy gives the values at any iteration, after any changes.
-On `c2b83d46`, 150 `tp` runs (seeds from 940000, load 150) had 808 faults, and the disks were verified at 8,279 events. 46 aimed runs followed. No byte or line was wrong, no save was lost, and at most 50 iterations were.
+No byte or line was wrong, and no save was lost. At most 50 iterations were, in the runs that were not told to go back. The load was 20 to 180.
+
+| Build | Runs | Faults | Events with the disks verified | Alarms |
+|---|---|--:|--:|---|
+| `c2b83d46` | 150 `tp`, from 940000 | 808 | 8,279 | 2 |
+| Builds up to `ad089556` | 90 `tp`, from 942000, and 62 aimed | | | 1 |
+| **`1e68c59c`** | 320 `tp`, from 943000 | 1,456 | 16,574 | none |
+| | 2 at 1,000 processes, from 944000 | 4 | 151 | none |
+| | 40 `pc`, from 945000, and 12 aimed at restart points | | | 3 |
+
+On `1e68c59c` the reproducers gave the verdicts below again, and the 29 programs of the released manual held.
 
 | | Finding | Found by | Now |
 |---|---|---|---|
@@ -21,6 +31,7 @@ On `c2b83d46`, 150 `tp` runs (seeds from 940000, load 150) had 808 faults, and t
 | 940038 | A node died of SIGTERM | It had been started 13 ms before. The check is unchanged |
 | 940077 | The interpreter took over 300 s for the undisturbed run | It had done 595 of 600 iterations, on four crowded cores |
 | 941020 | A job started after its end | A change had come just as it finished, and the manual says that it then goes on. `stays_finished` now knows that |
+| `pc` 945006, 945016, 945036 | `all.replaced-*.h5` was seen for a moment | The old file's second name, as before. Each had bytes that an undisturbed run gives, and none stayed |
 
 The rewritten pages on guarantees, operating and outputs were read beside the old ones. No promise was lost or narrowed. Only mechanisms went: generations, the order of succession, and a restarted node's wait of 7 s.
 
@@ -42,12 +53,24 @@ The rewritten pages on guarantees, operating and outputs were read beside the ol
 Three tests lost a race of their own at a load of 250. The jobs of `test_security.py` now wait until their ports are listed, and `test_an_error_waits_for_a_slow_rank_0` lets a worker have ended.
 In `test_a_save_that_only_status_has_told_of…` the machines now take no notes, which is stricter, since those could stand in for `status`.
 
+The others' changes to fault tests from `1bf8c799` to `1e68c59c` were read, and none is less strict. No referee or checker was touched.
+
+| Changed by its author | Why it is as strict |
+|---|---|
+| Four tests plant their bugs through one function | The bugs, seeds and complaints are the same |
+| `test_a_file_that_arrives_before_a_recovery…` | It has lost the wait that weakened it |
+| `test_a_change_waits_for_the_trips_end…` reads its tunable at the trip's head | A loop that uses one is no longer split. The kills and assertions are the same |
+| `Pacer.ButSkipsTheSteps…` wants a save after one iteration only at the second failure | The rule itself has changed, for saves that are very dear |
+| `test_such_an_error_names_no_new_number_of_a_mesh` is gone | No checkpoint holds an error now, which two tests demand |
+
+**Not covered:** separate machines, a hung disk, the times of P29, `aimed.py layers`, `relays` and `splits`, and a tunable or an export at a split. The later build of N34 is the same code under another hash.
+
 #### Outputs and the reproducers
 | Aim | Found |
 |---|---|
 | The 264 reproducers are right | 256 are, the two on NFS among them. Six can no longer be set up, and have [replacements](write-once.md#tests-that-were-replaced). One is P62 |
 | | `unnamed_job_is_deleted_over_a_missing_file` says that it shows, wrongly. The job resumes from its kept input, prints the right sum and ends with 0. With `--keep-inputs off` the script says `right`, and `test_a_job_without_a_name_outlasts_an_input_that_is_away` is that case |
-| Every format is right on NFS 3 and 4.2 | Yes, also when the coordinator's node is killed too. The test lacked tables, and now has them. But see finding 50 |
+| Every format is right on NFS 3 and 4.2 | Yes, also when a node and then the submitter are killed too, which no test repeats. The test lacked tables, and now has them. Before finding 50 was fixed, one guest without checkpoints had not ended after 20 minutes at a load of 290. That is unexplained; four more have since ended rightly in 3 minutes |
 | 80 snapshots write at most 3 times their size | 2.0 times on one machine, and 2.3 with checkpoints, by the kernel's count for all processes |
 | A write costs no more after many | 2.2, 2.1 and 2.5 ms of processor time for each of 500, 2,000 and 8,000 files on a busy machine. With checkpoints 8.8, 7.7 and 8.1 |
 | The release's nine known issues about outputs | Six are gone, both with another user among them. Two are HDF5's own limits, which `docs/files.md` states. In the ninth, a restored output directory, the files are now named, but the status is still 0 |
