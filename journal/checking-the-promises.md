@@ -17,6 +17,7 @@ No byte or line was wrong, and no save was lost. At most 50 iterations were, in 
 | **`1e68c59c`** | 320 `tp`, from 943000 | 1,456 | 16,574 | none |
 | | 2 at 1,000 processes, from 944000 | 4 | 151 | none |
 | | 40 `pc`, from 945000, and 12 aimed at restart points | | | 3 |
+| `90364e19` | 47 `tp`, from 947000. One more had finished, but was cut short while it was judged | 205 | 2,116 | none |
 
 On `1e68c59c` the reproducers gave the verdicts below again, and the 29 programs of the released manual held.
 
@@ -53,7 +54,7 @@ The rewritten pages on guarantees, operating and outputs were read beside the ol
 Three tests lost a race of their own at a load of 250. The jobs of `test_security.py` now wait until their ports are listed, and `test_an_error_waits_for_a_slow_rank_0` lets a worker have ended.
 In `test_a_save_that_only_status_has_told_of…` the machines now take no notes, which is stricter, since those could stand in for `status`.
 
-The others' changes to fault tests from `1bf8c799` to `1e68c59c` were read, and none is less strict. No referee or checker was touched.
+The others' changes to fault tests from `1bf8c799` to `90364e19` were read, and none is less strict. No referee or checker was touched.
 
 | Changed by its author | Why it is as strict |
 |---|---|
@@ -61,7 +62,8 @@ The others' changes to fault tests from `1bf8c799` to `1e68c59c` were read, and 
 | `test_a_file_that_arrives_before_a_recovery…` | It has lost the wait that weakened it |
 | `test_a_change_waits_for_the_trips_end…` reads its tunable at the trip's head | A loop that uses one is no longer split. The kills and assertions are the same |
 | `Pacer.ButSkipsTheSteps…` wants a save after one iteration only at the second failure | The rule itself has changed, for saves that are very dear |
-| `test_such_an_error_names_no_new_number_of_a_mesh` is gone | No checkpoint holds an error now, which two tests demand |
+| `test_such_an_error_names_no_new_number_of_a_mesh` is gone, and `Resume.ATrapThatOnlyOneWorkerHadSeen…` resumes from one snapshot | No checkpoint holds an error now, which that test and two others demand |
+| `test_a_path_that_is_free_on_a_machines_own_disk…` plants an identical library | One that differed would now be refused for that alone |
 
 **Not covered:** separate machines, a hung disk, the times of P29, `aimed.py layers`, `relays` and `splits`, and a tunable or an export at a split. The later build of N34 is the same code under another hash.
 
