@@ -28,6 +28,10 @@ struct Place {
   bool is_reached_at(const Place& now) const {
     return iterations <= now.iterations && lines <= now.lines;
   }
+  /// The first place at which both are reached.
+  Place after(const Place& other) const {
+    return {std::max(iterations, other.iterations), std::max(lines, other.lines)};
+  }
   bool operator==(const Place&) const = default;
   TESSEL_FIELDS(iterations, lines)
 };
@@ -50,6 +54,16 @@ inline std::size_t count_alike(std::span<const Change> some, std::span<const Cha
            one.values == other.values;
   };
   return std::ranges::mismatch(some, others, are_alike).in1 - some.begin();
+}
+
+/// Whether a checkpoint of that iteration, which holds the changes `made`, is of the history that
+/// the job's `changes` describe. It is not if the job made a change before then which it lacks.
+/// Changes that only the checkpoint has do not count against it: the job's list may be an old copy.
+inline bool is_of_history(std::span<const Change> made, std::int64_t iteration,
+                          std::span<const Change> changes) {
+  const std::size_t alike = count_alike(made, changes);
+  if (alike == changes.size() || !changes[alike].applied) return true;
+  return alike == made.size() && iteration <= changes[alike].applied;
 }
 
 /// The last lines of a job that has ended, which a change takes back: those after its last
