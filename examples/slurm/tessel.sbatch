@@ -18,6 +18,10 @@
 job=${TESSEL_JOB:-$PWD/tessel-$SLURM_JOB_ID}
 tessel=${TESSEL:-tessel}
 
+# The last task of an array has the array's own number, which to Slurm's commands means every task.
+self=$SLURM_JOB_ID
+[[ ${SLURM_ARRAY_JOB_ID:-} != "$self" ]] || self+=_$SLURM_ARRAY_TASK_ID
+
 arguments=()
 previous=
 for word; do
@@ -34,6 +38,9 @@ last_saved() {
   saved=${saved#*:}
   echo "${saved:-0}"
 }
+
+# With a GraceTime, Slurm signals only the nodes, and takes a script that then exits to have failed.
+is_preempted() { [[ $(squeue --noheader --jobs "$self" --Format PreemptTime 2>/dev/null) == *[0-9]* ]]; }
 
 # A job that cannot save has nothing to gain from stopping, and may yet finish.
 warn() {
@@ -63,10 +70,12 @@ while [[ -n $interrupted ]]; do
 done
 trap '' USR1
 
-if [[ -n ${warned:-} ]] && ((status == 75)); then
+if ((status == 75)) && is_preempted; then
+  scontrol requeue "$self"
+elif [[ -n ${warned:-} ]] && ((status == 75)); then
   saved=$(last_saved)
   if ((saved > 0 && saved != saved_before)); then
-    scontrol requeue "$SLURM_JOB_ID"
+    scontrol requeue "$self"
   else
     echo "tessel.sbatch: this allocation saved no new iteration, so another would not either." \
       "Submit it again with a longer --time, and TESSEL_JOB=$job" >&2

@@ -51,7 +51,7 @@ FileDescriptor input_of(const Command& command) {
 struct Launch {
   char* const* words;
   char* const* environment;
-  int input, output;
+  int input, output, errors;
   Command::Life life;
   pid_t parent;
   volatile int error = 0;  // Written by the child, which shares our memory until it execs.
@@ -69,7 +69,7 @@ struct Launch {
   }
   ::dup2(launch.input, STDIN_FILENO);
   ::dup2(launch.output, STDOUT_FILENO);
-  ::dup2(launch.output, STDERR_FILENO);
+  ::dup2(launch.errors, STDERR_FILENO);
   ::closefrom(STDERR_FILENO + 1);
   ::execvpe(launch.words[0], launch.words, launch.environment);
   launch.error = errno;
@@ -82,6 +82,18 @@ struct Launch {
   if (pid == 0) become(launch);
   if (pid < 0) launch.error = errno;
   return pid;
+}
+
+/// Standard error is collected too, unless there is a file for `errors`.
+CommandResult collect(const Command& command, const FileDescriptor& errors) {
+  int ends[2];
+  if (::pipe2(ends, O_CLOEXEC) != 0) throw_errno("cannot make a pipe");
+  const FileDescriptor reader(ends[0]);
+  FileDescriptor writer(ends[1]);
+  Process process(command, writer.get(), errors ? errors.get() : writer.get());
+  writer = {};
+  std::string output = reader.read_to_end();
+  return {process.wait(), std::move(output)};
 }
 
 }  // namespace
@@ -100,13 +112,14 @@ std::string ProcessEnd::describe() const {
 
 Process::Process(const Command& command) : Process(command, open_log(command.log).get()) {}
 
-Process::Process(const Command& command, int output) : life_(command.life) {
+Process::Process(const Command& command, int output, int errors) : life_(command.life) {
   TESSEL_CHECK(!command.words.empty(), "a command has no words");
   const std::vector<std::string> environment = environment_of(command);
   const std::vector<char*> words = pointers_to(command.words), entries = pointers_to(environment);
   const FileDescriptor input = input_of(command);
   Launch launch{words.data(), entries.data(), input ? input.get() : command.input_descriptor,
-                output,       life_,          ::getpid()};
+                output,       errors,         life_,
+                ::getpid()};
 
   sigset_t all, before;  // No handler of ours may run in the child.
   sigfillset(&all);
@@ -139,19 +152,19 @@ std::optional<ProcessEnd> Process::poll() { return reap(WNOHANG); }
 std::optional<ProcessEnd> Process::reap(int options) {
   if (end_) return end_;
   int wait_status = 0;
-  if (TEMP_FAILURE_RETRY(::waitpid(pid_, &wait_status, options)) != 0) {
-    end_ = ProcessEnd::from_wait_status(wait_status);
-  }
+  const pid_t reaped = TEMP_FAILURE_RETRY(::waitpid(pid_, &wait_status, options));
+  if (reaped > 0) end_ = ProcessEnd::from_wait_status(wait_status);
+  // Something else has taken its status, so it is not known to have succeeded.
+  if (reaped < 0) end_ = ProcessEnd{.status = static_cast<int>(ExitStatus::try_later)};
   return end_;
 }
 
-CommandResult run_command(const Command& command) {
-  int ends[2];
-  if (::pipe2(ends, O_CLOEXEC) != 0) throw_errno("cannot make a pipe");
-  const FileDescriptor reader(ends[0]);
-  Process process(command, FileDescriptor(ends[1]).get());
-  std::string output = reader.read_to_end();
-  return {process.wait(), std::move(output)};
+CommandResult run_command(const Command& command) { return collect(command, {}); }
+
+std::optional<std::string> answer_of(const Command& command) {
+  CommandResult result = collect(command, open_log(command.log));
+  if (!result.end.succeeded()) return std::nullopt;
+  return std::move(result.output);
 }
 
 std::optional<std::string> find_program(const std::string& name) {

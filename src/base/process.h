@@ -45,7 +45,8 @@ class Process {
   /// Throws a WorldError if the program cannot be started.
   explicit Process(const Command& command);
   /// As above, with standard output and standard error going to `output`.
-  Process(const Command& command, int output);
+  Process(const Command& command, int output) : Process(command, output, output) {}
+  Process(const Command& command, int output, int errors);
   Process(const Process&) = delete;
   ~Process();
 
@@ -71,6 +72,8 @@ struct CommandResult {
 
 /// Runs a command to its end. Throws a WorldError only if it cannot be started.
 CommandResult run_command(const Command& command);
+/// The same for an answer that will be parsed: only its standard output, and nothing if it fails.
+std::optional<std::string> answer_of(const Command& command);
 
 /// The full path of a program: from PATH, but never from the working directory.
 std::optional<std::string> find_program(const std::string& name);

@@ -58,8 +58,9 @@ def start_sshd(tessel):
 class Slurm:
     """One slurmctld and a slurmd for each node. Under root, jobs are submitted as nobody."""
 
-    def __init__(self, tessel, nodes, kill_wait_s=2, hardware=None):
-        """`hardware` describes each node, as in slurm.conf."""
+    def __init__(self, tessel, nodes, kill_wait_s=2, hardware=None, more=()):
+        """`hardware` describes each node, as in slurm.conf, and `more` has other lines of that."""
+        self.more = more
         self.hardware = hardware or ["CPUs=2"] * nodes
         self.tessel, self.home = tessel, tessel.directory / "slurm"
         self.names = [f"n{index}" for index in range(nodes)]
@@ -88,7 +89,7 @@ class Slurm:
             f"NodeName={name} NodeHostname={host} NodeAddr=127.0.0.1 Port={port} {hardware}"
             for name, port, hardware in zip(self.names, ports, self.hardware)
         ]
-        return "\n".join([*settings, "PartitionName=all Nodes=ALL Default=YES State=UP", ""])
+        return "\n".join([*settings, *self.more, "PartitionName=all Nodes=ALL Default=YES State=UP", ""])
 
     def __call__(self, *words):
         return self.tessel.start_other(*words).wait(status=None).stdout

@@ -14,6 +14,7 @@ from support import ROOT, TESSEL, wait_until
 def allocate(held, *options, requeues=0):
     (held.directory / "bin").mkdir(exist_ok=True)
     held.tessel.write('#!/bin/sh\necho "$@" >> requeued\n', "bin/scontrol").chmod(0o755)
+    held.tessel.write("#!/bin/sh\necho N/A\n", "bin/squeue").chmod(0o755)
     slurm = {"SLURM_JOB_ID": "7", "SLURM_JOB_NUM_NODES": "1", "TESSEL": str(TESSEL), "TESSEL_JOB": str(held.job),
              "PATH": f"{held.directory}/bin:{os.environ['PATH']}", "SLURM_RESTART_COUNT": str(requeues)}
     return held.tessel.start_other("bash", ROOT / "examples/slurm/tessel.sbatch", *held.arguments(*options), env=slurm)
@@ -98,3 +99,31 @@ def test_a_tunable_is_changed_from_a_login_node_and_a_requeue_keeps_the_change(h
     assert list(expect_history(held, result.stdout).values()) == [2] and "`step` keeps its later value" in result.stderr
     result = held.submit(*options, "--set", "limit=310", env=slurm | {"SLURM_RESTART_COUNT": "1"}).wait()
     expect_history(held, result.stdout, limit=310)
+
+
+@pytest.mark.parametrize("array, named", [("7", "7_3"), ("5", "7")], ids=["the last task", "another"])
+def test_a_task_of_an_array_requeues_only_itself(held, array, named):
+    held.tessel.environment |= {"SLURM_ARRAY_JOB_ID": array, "SLURM_ARRAY_TASK_ID": "3"}
+    script = allocate(held, *SIMULATED)
+    held.run_to(120)
+    os.kill(script.pid, signal.SIGUSR1)
+    held.allow(200)
+    script.wait(75)
+    assert (held.directory / "requeued").read_text() == f"requeue {named}\n"
+
+
+def test_slurms_warnings_are_not_taken_for_its_answers(tessel):
+    slurm = two_nodes(tessel, "4(x2)") | {"SLURM_JOB_NODELIST": "n[0-1]"}
+    for name, answer in ("scontrol", "n0\nn1"), ("sinfo", "n0 4 1 2\nn1 4 1 2"):
+        tessel.write(f'#!/bin/sh\necho "{name}: error: Ignoring ControlMachine" >&2\necho "{answer}"\n', f"bin/{name}").chmod(0o755)
+    result = tessel("run", tessel.write("print 1"), "--job", "job", "--simulated", "--interface", "lo", env=slurm)
+    assert "running on 4 processes" in result.stderr
+
+
+def test_dots_in_the_names_of_nodes_do_not_hide_their_switches(tessel):
+    slurm = two_nodes(tessel, "1(x4)") | {"SLURM_JOB_NUM_NODES": "4", "SLURM_TOPOLOGY_ADDR_PATTERN": "switch.switch.node"}
+    tessel.write("""#!/bin/bash
+        while [[ $1 == --* ]]; do shift; done
+        for n in 0 1 2 3; do SLURMD_NODENAME=n$n.ib SLURM_TOPOLOGY_ADDR=core.leaf$((n / 3)).n$n.ib "$@" & done; wait""", "bin/srun")
+    program = tessel.write("var u: [0..100] int\niterate k in 0..60 { u += k }\nprint sum(u)")
+    assert "core.leaf0" in tessel("run", program, "--job", "job", "--simulated", "--interface", "lo", env=slurm).stderr

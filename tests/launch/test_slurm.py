@@ -90,3 +90,15 @@ def test_a_preempted_job_archives_and_resumes_on_other_disks(tessel, persistent)
     wait_for(tessel, "finished")
     assert events_in(persistent.events, "resumed")[-1]["iteration"] >= saved
     persistent.check()
+
+
+def test_a_job_that_is_preempted_with_a_grace_time_is_requeued(tessel, persistent):
+    slurm = Slurm(tessel, nodes=2, kill_wait_s=30, more=["PreemptType=preempt/partition_prio", "PreemptMode=REQUEUE"])
+    slurm("scontrol", "create", "PartitionName=urgent", "Nodes=ALL", "PriorityTier=10")
+    slurm("scontrol", "update", "PartitionName=all", "GraceTime=600")
+    submit(slurm, 2, *persistent.arguments(pause=30000))
+    wait_for(tessel, "saved", lambda event: event["iteration"] > 0)
+    slurm.submit("--partition=urgent", "--nodes=2", "--exclusive", "--output=/dev/null", "--wrap=true")
+    wait_for(tessel, "finished")
+    assert events_in(persistent.events, "resumed")
+    persistent.check()

@@ -23,10 +23,9 @@ int number_in(std::string_view text) {
   return number;
 }
 
-std::istringstream answer_of(std::vector<std::string> words) {
+std::istringstream ask_slurm(std::vector<std::string> words) {
   if (!find_program(words[0])) return {};
-  const CommandResult result = run_command({.words = std::move(words)});
-  return std::istringstream(result.end.succeeded() ? result.output : "");
+  return std::istringstream(answer_of({.words = std::move(words)}).value_or(""));
 }
 
 /// From a list such as "32(x7),16".
@@ -44,7 +43,7 @@ std::vector<int> cpus_of_nodes(const std::string& list) {
 /// By node. A site decides whether Slurm's "CPU" is a core or a hardware thread.
 std::map<std::string, int> cpus_in_a_core(const std::string& node_list) {
   std::map<std::string, int> all;
-  std::istringstream lines = answer_of({"sinfo", "-ahN", "-n", node_list, "-o", "%N %c %X %Y"});
+  std::istringstream lines = ask_slurm({"sinfo", "-ahN", "-n", node_list, "-o", "%N %c %X %Y"});
   std::string name;
   for (int cpus = 0, sockets = 0, cores = 0; lines >> name >> cpus >> sockets >> cores;)
     all[name] = cpus / std::max(1, sockets * cores);
@@ -59,7 +58,7 @@ void add_part(std::vector<AllocatedNode>& nodes, int part, const std::string& su
   std::istringstream names;
   std::map<std::string, int> widths;
   if (!list.empty()) {
-    names = answer_of({"scontrol", "show", "hostnames", list});
+    names = ask_slurm({"scontrol", "show", "hostnames", list});
     widths = cpus_in_a_core(list);
   }
   const int asked = number_in(variable("SLURM_THREADS_PER_CORE" + suffix));

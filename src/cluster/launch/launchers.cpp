@@ -154,11 +154,13 @@ std::string join_command(const Request& request) {
 std::string slurm_switches() {
   const char* found = std::getenv("SLURM_TOPOLOGY_ADDR");  // Such as "core.leaf7.node212".
   const std::string address = found ? found : "";
-  const std::size_t last_dot = address.rfind('.');
+  // It ends in the machine's name, which may have dots too. Without a topology it is only that.
   const char* pattern = std::getenv("SLURM_TOPOLOGY_ADDR_PATTERN");
-  // Without a topology it is only the machine's name, which may have dots too.
-  if (last_dot == std::string::npos || (pattern && pattern == std::string_view("node"))) return "";
-  return address.substr(0, last_dot);
+  const char* name = std::getenv("SLURMD_NODENAME");
+  if (pattern && pattern == std::string_view("node")) return "";
+  const std::string own = fmt::format(".{}", name ? name : "");
+  const std::size_t end = address.ends_with(own) ? address.size() - own.size() : address.rfind('.');
+  return end == std::string::npos ? "" : address.substr(0, end);
 }
 
 }  // namespace tessel::launch

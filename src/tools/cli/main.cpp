@@ -1,3 +1,4 @@
+#include <csignal>
 #include <cstdlib>
 #include <fstream>
 #include <string>
@@ -6,6 +7,8 @@
 #include "tools/cli/hand_over.h"
 
 int main(int count, char** words) {
+  // If it stayed ignored, no child's status could be learnt.
+  std::signal(SIGCHLD, SIG_DFL);
   tessel::cli::hand_over_to_jobs_build(count, words);
 
   // A caller that ignores SIGCHLD, as servers do, can learn the exit status only from a file.
