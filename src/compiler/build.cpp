@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cereal/types/set.hpp>
+#include <cstring>
 #include <filesystem>
 #include <future>
 #include <sstream>
@@ -20,6 +21,7 @@
 #include "base/processor.h"
 #include "base/thresholds.h"
 #include "base/version.h"
+#include "compiler/arithmetic_probe.h"
 #include "compiler/compiler.h"
 #include "compiler/kernel_cache.h"
 #include "compiler/miscompilations.h"
@@ -36,9 +38,19 @@ namespace fs = std::filesystem;
 using Words = std::vector<std::string>;
 
 /// None of these lets the compiler round differently. Those about traps and errno let it vectorise.
-const Words kFlags = {"-std=c++2a",         "-O3",     "-ffp-contract=off", "-fno-math-errno",
-                      "-fno-trapping-math", "-fwrapv", "-fopenmp-simd",     "-fno-exceptions",
-                      "-fno-rtti",          "-fPIC",   "-fno-plt",          "-w"};
+const Words kFlags = {"-std=c++2a",
+                      "-O3",
+                      "-fno-fast-math",
+                      "-ffp-contract=off",
+                      "-fno-math-errno",
+                      "-fno-trapping-math",
+                      "-fwrapv",
+                      "-fopenmp-simd",
+                      "-fno-exceptions",
+                      "-fno-rtti",
+                      "-fPIC",
+                      "-fno-plt",
+                      "-w"};
 
 /// Flags that not every compiler has, and that those without them do not need.
 const Words kOptionalFlags = {"-fno-loop-unroll-and-jam",
@@ -104,7 +116,8 @@ Words flags_for(const emit::KernelSource& source, const std::string& level) {
   return flags;
 }
 
-/// The compiler is no part of the key: kernels give the same bits whichever one built them.
+/// The compiler is no part of the key: nothing is cached unless its compiler has passed the probe
+/// of its arithmetic, and then kernels give the same bits whichever one built them.
 std::string cache_name(const Words& flags, std::string_view code) {
   std::string name;
   for (std::uint64_t seed : {0, 1}) {
@@ -205,6 +218,20 @@ Words find_compiler() {
   return words;
 }
 
+/// The line of a compiler's report that blames the machine, and not the code. It has the same exit
+/// status for both.
+std::optional<std::string> trouble_of_machine(const std::string& report) {
+  Words signs = {"out of memory", "memory exhausted", "Killed",
+                 "Terminated",    "limit exceeded",   "failed to map segment"};
+  for (const int error : {ENOSPC, EDQUOT, EFBIG, EIO, ESTALE, EROFS, ENOMEM, EAGAIN, EMFILE})
+    signs.emplace_back(std::strerror(error));
+  std::istringstream lines(report);
+  for (std::string line; std::getline(lines, line);)
+    for (const std::string& sign : signs)
+      if (!line.starts_with(' ') && line.find(sign) != std::string::npos) return line;
+  return std::nullopt;
+}
+
 /// A folder that holds the kernel headers, and is removed with all that is built in it.
 class BuildFolder {
  public:
@@ -219,6 +246,18 @@ class BuildFolder {
     fs::remove_all(folder_, ignored);
   }
 
+  /// A site's wrapper may add options after ours, and another maker's compiler may ignore them.
+  void require_exact_arithmetic() const {
+    const std::string stem = folder_ / "probe";
+    write_file_atomically(stem + ".cc", kArithmeticProbe, Durability::cached);
+    Words words = flags_for({}, processor_levels().front());
+    words.insert(words.end(), {"-shared", "-nostdlib", stem + ".cc", "-o", stem + ".so"});
+    run(words);
+    if (const auto fault = fault_of_arithmetic(read_file(stem + ".so")))
+      refuse_compiler(fmt::format("{} would change the program's results, since it {}",
+                                  compiler_.back(), *fault));
+  }
+
   /// Gives the object file's path. It is taken from the cache, if there is one.
   std::string make_object(const std::string& unit, const Words& flags,
                           const KernelCache* cache) const {
@@ -229,6 +268,7 @@ class BuildFolder {
     }
     write_file_atomically(stem + ".cpp", unit, Durability::cached);
     compile(stem, flags);
+    probe_.get();
     if (cache) cache->write(name + ".o", read_file(stem + ".o"));
     return stem + ".o";
   }
@@ -284,10 +324,16 @@ class BuildFolder {
     const CommandResult result = attempt(words);
     if (result.end.succeeded()) return result.output;
     if (result.end.signal != 0) throw WorldError("the C++ compiler " + result.end.describe());
+    if (const auto trouble = trouble_of_machine(result.output))
+      throw WorldError(fmt::format("cannot build the kernels in {}: {}",
+                                   folder_.parent_path().string(), *trouble));
+    // Some of them guard against wrong code, and a report may quote flags that it has nothing
+    // against.
     const auto is_unknown = [&](const std::string& word) {
       const auto is_like = [&](const std::string& flag) { return word.starts_with(flag); };
       return std::ranges::any_of(kOptionalFlags, is_like) &&
-             result.output.find(word) != std::string::npos;
+             result.output.find(word) != std::string::npos &&
+             !attempt({word, "-fsyntax-only", "-x", "c++", "/dev/null"}).end.succeeded();
     };
     if (std::erase_if(words, is_unknown) > 0) return run(words);
     if (!knows_concepts())
@@ -324,6 +370,8 @@ class BuildFolder {
 
   fs::path folder_;
   Words compiler_ = find_compiler();
+  const std::shared_future<void> probe_ =
+      std::async(std::launch::deferred, &BuildFolder::require_exact_arithmetic, this);
 };
 
 /// Does the jobs 0..count, starting them in that order.
