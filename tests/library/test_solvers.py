@@ -72,7 +72,7 @@ def test_least_squares(tessel, solver, dtype, rows, damping):
     stacked, padded = np.vstack([matrix, damping * np.eye(20)]), np.concatenate([right, np.zeros(20)])
     assert converged
     np.testing.assert_allclose(x, np.linalg.lstsq(stacked, padded, rcond=None)[0], atol=1e-9)
-    assert residual == pytest.approx(np.linalg.norm(stacked @ x - padded), abs=1e-9)
+    assert residual == pytest.approx(np.linalg.norm(matrix @ x - right), abs=1e-9)
 
 
 CALLS = {name: f"{name}(apply, b, x" for name in ("cg", "bicgstab", "gmres")}
@@ -90,7 +90,7 @@ def test_early_iterates_are_scipys(tessel, solver):
     }.get(solver, ("", {"maxiter": 6, "atol": 0}))
     x, _, iterations, residual = solve(tessel, f"{CALLS[solver]}, limit = 6{ours})", matrix, right, "did not converge")
     np.testing.assert_allclose(x, getattr(scipy.sparse.linalg, solver)(matrix, right, **theirs)[0], atol=1e-11)
-    true_residual = np.hypot(np.linalg.norm(matrix @ x - right), theirs.get("damp", 0) * np.linalg.norm(x))
+    true_residual = np.linalg.norm(matrix @ x - right)
     assert iterations == 6 and residual == pytest.approx(true_residual, rel=1e-9)
 
 

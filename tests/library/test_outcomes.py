@@ -1,0 +1,70 @@
+"""What the solvers report, and what they tell `watch`, against SciPy and against their own answers."""
+
+import numpy as np
+import pytest
+from scipy.sparse import linalg
+from test_many_sides import random, run
+
+
+@pytest.mark.parametrize("dtype", [float, complex])
+@pytest.mark.parametrize("solver", ["lsqr", "lsmr"])
+def test_a_damped_solver_reports_the_residual_without_the_damping(tessel, solver, dtype):
+    matrix, sides = random(dtype, 12, 20), random(dtype, 12, 2)
+    run(tessel, """var seen: [0..2, 0..101] f64
+        var b: [Rows] {type}
+        var x: [Columns] {type}
+        var X: [Columns, Sides] {type}
+        [i in Rows] b = B[i, 1]
+        let one = {solver}(apply, adjoint, b, x, 1e-12, 100, damping = 2, watch = fn(k, r) {{ seen[0, k] = r }})
+        let many = {solver}_many(apply_all, adjoint_all, B, X, 1e-12, 100, damping = 2, watch = fn(k, r) {{ seen[1, k] = r[1] }})
+        seen[0, 0] = one.residual
+        seen[1, 0] = many[1].residual
+        output seen""", matrix, sides, "--interpret", solver=solver)
+    limit = "iter_lim" if solver == "lsqr" else "maxiter"
+    answers = [getattr(linalg, solver)(matrix, sides[:, 1], damp=2, atol=1e-14, btol=1e-14, **{limit: k})[0] for k in (100, 1, 2, 3, 4)]
+    expected = [np.linalg.norm(sides[:, 1] - matrix @ x) for x in answers]
+    np.testing.assert_allclose(np.load(tessel.directory / "seen.npy")[:, :5], [expected] * 2, rtol=1e-8)
+
+
+SIDES = """import solvers
+region Line = [0..200]
+region Sides = [0..3]
+var X, B: [Line, Sides] f64 border 0
+[i in Line, s in Sides] B = if s == 0 then 1 else if s == 1 then random(1, i) - 0.5 else sin(0.9 * i)
+fn apply_all(v: [Line, Sides] f64 border 0) = 2.02 * v - v@(1, 0) - v@(-1, 0)
+"""
+
+
+def test_each_of_many_sides_has_the_history_that_it_has_alone(tessel):
+    tessel("run", tessel.write(SIDES + """var together, alone: [1..101, Sides] f64
+        let outcomes = cg_many(apply_all, B, X, 1e-14, 100, watch = fn(k, r) { [s in Sides] together[k, s] = r[s] })
+        for s in Sides {
+          var x, b: [Line] f64 border 0
+          [i in Line] b = B[i, s]
+          let outcome = cg(fn(v) = 2.02 * v - v@1 - v@-1, b, x, 1e-14, 100, watch = fn(k, r) { alone[k, s] = r })
+        }
+        output together, alone"""), "-n", 2)
+    np.testing.assert_allclose(*(np.load(tessel.directory / f"{name}.npy") for name in ("together", "alone")), rtol=1e-6, atol=1e-11)
+
+
+@pytest.mark.parametrize("call", ["cg_many(apply_all, B, X", "lsqr_many(apply_all, apply_all, B, X", "lbfgs(energy, X"])
+def test_nothing_is_called_converged_at_a_tolerance_that_was_tightened_since(tessel, call):
+    program = tessel.write(SIDES + f"""tunable tolerance = 1e-2
+        fn energy(v: [Line, Sides] f64 border 0, inout g: [Line, Sides] f64) -> f64 {{ g = apply_all(v) - B; return sum(v * (g - B)) / 2 }}
+        let outcome = {call}, tolerance = tolerance)
+        print {"all" * ("many" in call)}(outcome.converged), max(side_norms(B - apply_all(X)) / side_norms(B))""")
+    command = "run", program, "--job", "job", "--simulate-machines", 2, "-n", 2, "--allow-memory-scratch"
+    tessel(*command)
+    converged, error = tessel(*command, "--set", "tolerance=1e-9").stdout.split()
+    assert converged == "true" and float(error) < 1e-8
+
+
+@pytest.mark.parametrize("n", [60, 200])
+def test_a_recurrence_that_runs_wild_does_not_blame_finite_data(tessel, n):
+    program = tessel.write(f"""import solvers
+        region Grid = [0..{n}, 0..{n}]
+        var x, b: [Grid] f32 border 0
+        b = 1
+        let outcome = bicgstab(fn(v) = 2 * v - v@(1, 0) - v@(0, 1), b, x, tolerance = 1e-4)
+        print outcome.converged or outcome.reason == Stop.stalled, outcome.residual <= norm(b)""")
+    assert tessel("run", program, "-n", 2).stdout == "true true\n"
