@@ -1,7 +1,9 @@
 #include "front/check/nan_traps.h"
 
 #include <algorithm>
+#include <set>
 
+#include "front/check/arrays.h"
 #include "front/check/conversions.h"
 #include "front/check/domains.h"
 #include "front/check/effects.h"
@@ -26,28 +28,54 @@ bool has_floats(const Type& type) {
 
 class Trapper {
  public:
-  explicit Trapper(Context& context) : context_(context) {}
+  explicit Trapper(Context& context) : context_(context) {
+    tree::for_each_node<tree::Loop>(context.program, [&](const tree::Loop& loop, Span) {
+      if (!loop.members) return;
+      std::set<tree::ArrayId> totals;
+      for (const auto& [array, use] : loop.members->arrays)
+        if (use.changes()) totals.insert(array);
+      note_totals(loop.body, totals);
+    });
+  }
 
   tree::Block with_traps(tree::Block block) {
     return collect(context_, [&] {
       for (tree::Stmt& statement : block) {
-        if (!context_.program.sources[statement.span.file].library) trap(statement);
+        const bool is_users = !context_.program.sources[statement.span.file].library;
+        if (is_users) trap(statement);
         if (auto* branch = std::get_if<tree::If>(&statement.node))
           for (tree::Block* inner : {&branch->then, &branch->otherwise})
             *inner = with_traps(std::move(*inner));
         if (auto* loop = std::get_if<tree::Loop>(&statement.node)) {
-          if (loop->members) note_totals(*loop->members);
           for (tree::Block* inner : {&loop->prelude, &loop->body})
             *inner = with_traps(std::move(*inner));
+          if (is_users && loop->condition)
+            std::ranges::move(collect(context_, [&] { trap(*loop->condition, statement.span); }),
+                              std::back_inserter(loop->prelude));
         }
-        context_.out->push_back(std::move(statement));
+        context_.out->push_back(statement);
+        if (const auto* transform = std::get_if<tree::Fourier>(&statement.node);
+            is_users && transform)
+          trap(*transform, statement.span);
       }
     });
   }
 
  private:
-  void note_totals(const tree::Members& members) {
-    for (const auto& [array, use] : members.arrays) has_totals_ |= use.changes();
+  /// Notes the arrays that members change, by each name that a call gives them. A member may not
+  /// read those.
+  void note_totals(const tree::Block& body, const std::set<tree::ArrayId>& totals) {
+    tree::for_each_statement(body, [&](const tree::Stmt& statement) {
+      const auto* store = std::get_if<tree::Parallel>(&statement.node);
+      if (store && totals.contains(store->array)) totals_.insert({store->array, statement.span});
+      const auto* call = std::get_if<tree::Call>(&statement.node);
+      if (!call) return;
+      const tree::Function& function = context_.program.functions[call->function];
+      std::set<tree::ArrayId> inner = totals;
+      for (std::size_t i = 0; i < call->arrays.size(); ++i)
+        if (totals.contains(call->arrays[i])) inner.insert(function.array_parameters[i]);
+      if (followed_.emplace(call->function, inner).second) note_totals(function.body, inner);
+    });
   }
 
   Expr holds_nan(const Expr& value) {
@@ -72,55 +100,140 @@ class Trapper {
   }
 
   /// A NaN that is written out, or only copied, is there on purpose.
-  Test computes_nan(const Expr& value) {
+  Test gives_nan(const Expr& value) {
     const Op op = root_of(value).op;
     if (!has_floats(value.type) || op == Op::literal || op == Op::variable || op == Op::element)
       return std::nullopt;
+    constexpr Op kCopying[] = {Op::convert, Op::make_tuple, Op::make_small, Op::fill_small,
+                               Op::select};
+    if (!std::ranges::count(kCopying, value.op) && !only_fetches(root_of(value)))
+      return holds_nan(value);
+    return in_parts(value, &Trapper::gives_nan);
+  }
+
+  /// As the reduction does that stands for a slice, or for an array in a `print`.
+  bool only_fetches(const Expr& value) const {
+    if (value.op != Op::reduce) return false;
+    const tree::Reduction& reduction = context_.program.reductions[value.reduce[0].reduction];
+    return reduction.name == "in_order" && context_.program.sources[reduction.span.file].library;
+  }
+
+  /// A NaN that would vanish into an integer or a bool. To ask about one, with `is_nan` or `!=`, is
+  /// to expect it.
+  Test loses_nan(const Expr& value) {
+    const bool asks = value.op == Op::equal || value.op == Op::not_equal ||
+                      (value.op == Op::builtin && value.type == Type::boolean());
+    const bool picks = value.op == Op::field || value.op == Op::small_element;
+    const Test deeper = in_parts(value, &Trapper::loses_nan);
+    if (has_floats(value.type) || asks || picks) return deeper;
+    return either(deeper, in_parts(value, &Trapper::gives_nan));
+  }
+
+  /// What is lost comes first, since it may have become a subscript.
+  Test computes_nan(const Expr& value) { return either(loses_nan(value), gives_nan(value)); }
+
+  /// Whether `look` finds one in any part of `value` that is evaluated.
+  Test in_parts(const Expr& value, Test (Trapper::*look)(const Expr&)) {
     Test test;
-    if (value.op == Op::select) {
-      const Expr& condition = value.operands[0];
-      for (const int side : {1, 2})
-        if (const Test inner = computes_nan(value.operands[side]))
-          test = either(test, both(side == 1 ? condition : negation(condition), *inner));
-      return test;
+    for (std::size_t i = 0; i < value.operands.size(); ++i) {
+      Test part = (this->*look)(value.operands[i]);
+      const bool is_lazy =
+          value.op == Op::select || value.op == Op::logical_and || value.op == Op::logical_or;
+      if (part && is_lazy && i > 0) {
+        const Expr& condition = value.operands[0];
+        part = both(i == 2 || value.op == Op::logical_or ? negation(condition) : condition, *part);
+      }
+      test = either(test, part);
     }
-    constexpr Op kCopying[] = {Op::convert, Op::make_tuple, Op::make_small, Op::fill_small};
-    if (!std::ranges::count(kCopying, value.op)) return holds_nan(value);
-    for (const Expr& operand : value.operands) test = either(test, computes_nan(operand));
+    for (const tree::Reduce& use : value.reduce) {
+      Test inner;
+      for (const auto* list : {&use.inputs, &use.keys})
+        for (const Expr& part : *list) inner = either(inner, (this->*look)(part));
+      if (look == &Trapper::loses_nan && !use.domain.mask.empty())
+        test = either(test, anywhere({use.domain.indices, use.domain.region},
+                                     loses_nan(use.domain.mask[0]), value.span));
+      test = either(test, anywhere(use.domain, inner, value.span));
+    }
     return test;
+  }
+
+  static Domain domain_of(const tree::Domain& domain) {
+    return {Region::whole(domain.region), domain.indices, domain.mask};
+  }
+
+  Test anywhere(const tree::Domain& domain, const Test& test, Span span) {
+    if (!test) return std::nullopt;
+    return fold_with_library(context_, "any", domain_of(domain), {*test}, span);
   }
 
   void trap(const tree::Stmt& statement) {
     if (const auto* store = std::get_if<tree::Parallel>(&statement.node))
       return trap(*store, statement.span);
+    if (const auto* rows = std::get_if<tree::Assemble>(&statement.node))
+      return fail_where(rows->domain, in_parts(rows->row, &Trapper::computes_nan), statement.span);
     // A parameter's default is not computed if the parameter is set.
     if (const auto* declare = std::get_if<tree::Declare>(&statement.node);
         declare && std::ranges::count(context_.program.parameters, declare->variable,
                                       &tree::Parameter::variable))
       return;
+    const auto* loop = std::get_if<tree::Loop>(&statement.node);
     for_each_expression(statement, [&](const Expr& value) {
-      if (const Test test = computes_nan(value))
-        emit_assertion(context_, negation(*test), {{"this computes a NaN"}}, statement.span);
+      const bool is_of_each_trip = loop && loop->condition && &value == &*loop->condition;
+      if (!is_of_each_trip) trap(value, statement.span);
     });
   }
 
+  void trap(const Expr& value, Span span) {
+    if (const Test test = computes_nan(value))
+      emit_assertion(context_, negation(*test), {{"this computes a NaN"}}, span);
+  }
+
   void trap(const tree::Parallel& store, Span span) {
-    // A member of an `each` may not read the array that it adds to.
-    const bool is_total =
-        has_totals_ && store.update != Combine::none && store.value.operands.size() == 2;
-    const Test test = computes_nan(is_total ? store.value.operands[1] : store.value);
-    if (!test) return;
-    Domain domain{Region::whole(store.domain.region), store.domain.indices, store.domain.mask};
-    Expr anywhere = fold_with_library(context_, "any", domain, {*test}, span);
     const bool is_one_element = std::ranges::none_of(store.subscripts, [&](const Expr& subscript) {
       return find_free_index(context_, subscript);
     });
+    const std::vector<Expr> element = is_one_element ? store.subscripts : std::vector<Expr>();
+    for (const Expr& mask : store.domain.mask)
+      fail_where({store.domain.indices, store.domain.region}, loses_nan(mask), span, element);
+    Test test;
+    for (const Expr& subscript : store.subscripts) test = either(test, loses_nan(subscript));
+    if (store.update != Combine::none && totals_.contains({store.array, span}))
+      test = either(test, in_contribution(store.value, store.array));
+    else
+      test = either(test, computes_nan(store.value));
+    fail_where(store.domain, test, span, element);
+  }
+
+  /// In what a member brings to the array `total`.
+  Test in_contribution(const Expr& value, tree::ArrayId total) {
+    const auto is_total = [&](const Expr& part) {
+      return part.op == Op::element && part.id == total.value;
+    };
+    if (!tree::find_expr(value, is_total)) return computes_nan(value);
+    Test test;
+    for (const Expr& operand : value.operands) test = either(test, in_contribution(operand, total));
+    return test;
+  }
+
+  void trap(const tree::Fourier& transform, Span span) {
+    Domain domain;
+    close_domain(context_, domain, region_of(context_, ArrayView{transform.array}), span);
+    fail_where(to_tree(domain), holds_nan(element_at(context_, transform.array, domain, span)),
+               span);
+  }
+
+  /// Names the `element`, or without one the first index at which `test` holds.
+  void fail_where(const tree::Domain& indices, const Test& test, Span span,
+                  const std::vector<Expr>& element = {}) {
+    if (!test) return;
+    Expr is_found = fold_with_library(context_, "any", domain_of(indices), {*test}, span);
     tree::Block failure = collect(context_, [&] {
+      Domain domain = domain_of(indices);
       add_mask(domain, *test);
-      const std::vector<Expr> index = is_one_element ? store.subscripts : first_index(domain, span);
+      const std::vector<Expr> index = element.empty() ? first_index(domain, span) : element;
       emit(context_, tree::Fail{{{"this computes a NaN at index ", one_or_tuple(index)}}}, span);
     });
-    emit(context_, tree::If{std::move(anywhere), std::move(failure)}, span);
+    emit(context_, tree::If{std::move(is_found), std::move(failure)}, span);
   }
 
   std::vector<Expr> first_index(Domain domain, Span span) {
@@ -134,7 +247,8 @@ class Trapper {
   }
 
   Context& context_;
-  bool has_totals_ = false;
+  std::set<std::pair<tree::ArrayId, Span>> totals_;  // Of the stores to such arrays.
+  std::set<std::pair<tree::FunctionId, std::set<tree::ArrayId>>> followed_;
 };
 
 }  // namespace

@@ -1,0 +1,47 @@
+"""Where `--trap-nan` looks, and what it lets pass."""
+
+import pytest
+
+HEAD = """region R = [0..6]
+var a, b, gaps, other: [R] f64
+var whole: [R] int
+[i in R] b = 1 - i
+gaps[1] = nan
+fn add_root(inout to: [R] f64) { to += sqrt(b) }
+fn add_one(inout to: [R] f64) { to += 1 + abs(b) }
+"""
+both_ways = pytest.mark.parametrize("way", ["--interpret", "-n2"])
+
+
+@both_ways
+@pytest.mark.parametrize("statement, place", [
+    ("each s in 0..2 { other += 1 }; a = sqrt(b) + a", " at index 2"),
+    ("each s in 0..2 { a += 0 * s }; a *= 1 / (b + 1)", " at index 2"),
+    ("each s in 0..2 { a = sqrt(b) + a }", " at index 2"),
+    ("each s in 0..2 { add_root(a) }", " at index 2"),
+    ("whole = int(sqrt(b))", " at index 2"),
+    ("[i in R] a = other[int(sqrt(b))]", " at index 2"),
+    ("[i in R] a[int(sqrt(b))] = 1", " at index 2"),
+    ("[R where sqrt(b) > 0] a = 1", " at index 2"),
+    ("a = if sqrt(b) > 0.5 then 1 else 0", " at index 2"),
+    ("[i in R] a = sum[j in R](other[int(sqrt(b[i] + 0 * j))])", " at index 2"),
+    ("a[1] = inf; a[2] = inf; let f = fft(a); print size(f)", " at index"),
+    ("print count(sqrt(b) > 0)", "\n"),
+    ("var x = 2.0; while sqrt(x) >= 0 { x -= 1 }", "\n"),
+])
+def test_a_computed_nan_stops_the_program(tessel, statement, place, way):
+    said = tessel("run", tessel.write(HEAD + statement + "\noutput a, whole"), way, "--trap-nan", status=1).stderr
+    assert "this computes a NaN" + place in said
+
+
+@both_ways
+def test_one_that_is_fetched_guarded_or_asked_about_does_not(tessel, way):
+    program = tessel.write(HEAD + """print gaps
+        let window = gaps[0..2]
+        print window, count(gaps > 0), count(is_nan(sqrt(b))), count(is_finite(sqrt(b)))
+        [R where b >= 0 and sqrt(b) > 0] a = 1
+        [R where b < 0 or sqrt(b) > 0] a += 1
+        whole = if b >= 0 then int(sqrt(b)) else 7
+        each s in 0..2 { add_one(a); other = b + other }
+        print a, whole, other, sum[i in R where b >= 0](other[int(sqrt(b))])""")
+    assert tessel("run", program, way, "--trap-nan").stdout == tessel("run", program, "--interpret").stdout
