@@ -20,6 +20,7 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr char kJobs[] = ".jobs";
+constexpr char kDraft[] = "draft.";
 constexpr char kSelf[] = "/proc/self/exe";
 constexpr auto kPatience = 20s;
 
@@ -105,7 +106,6 @@ void copy_into(const OwnFolder& folder, const std::string& name, const fs::path&
 }
 
 void copy_build(const OwnFolder& builds, const std::string& id) {
-  constexpr char kDraft[] = "draft.";
   for (const std::string& name : builds.names())
     if (name.starts_with(kDraft)) builds.remove(name);
   const std::string name = kDraft + unique_suffix();
@@ -145,12 +145,18 @@ void remove_unneeded_builds(const OwnFolder& builds, const std::string& own_id) 
     const OwnFolder jobs = builds.make_folder(name);
     for (const std::string& job : jobs.names())
       if (is_abandoned(jobs, job)) jobs.remove(job);
-    if (::unlinkat(builds.descriptor().get(), name.c_str(), AT_REMOVEDIR) == 0) builds.remove(id);
+    // It goes with the drafts, since half a build must not be left under its own name.
+    if (::unlinkat(builds.descriptor().get(), name.c_str(), AT_REMOVEDIR) == 0 && builds.has(id))
+      builds.rename(id, kDraft + unique_suffix());
   }
 }
 
 void keep(const fs::path& path, const std::string& id, const std::string& job,
           const std::string& directory) {
+  // Whatever the umask, nobody else may write in a folder that is made on the way.
+  fs::path above;
+  for (const fs::path& part : path)
+    if (!status_if_present(above /= part)) OwnFolder::make(above);
   const OwnFolder builds = OwnFolder::make(path);
   open_safe_folder(path);  // Or the copy would never be run.
   const OwnFolder jobs = builds.make_folder(id + kJobs);

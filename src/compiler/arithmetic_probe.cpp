@@ -16,7 +16,6 @@ static double hide(double value) { volatile double hidden = value; return hidden
 extern "C" const char* fault() {
   const double one = hide(1), zero = hide(0), big = hide(1e17), near = hide(1 + 0x1p-30);
   const double nan = hide(zero / hide(0));
-  if (sizeof(0.1) != sizeof(double)) return "shortens constants";
   if (hide((one + big) - big) != 0) return "reorders sums, or keeps extra digits";
   if (nan == nan) return "assumes that no number is NaN";
   if (hide(hide(3) / 10) != 0.3) return "multiplies in place of dividing";

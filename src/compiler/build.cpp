@@ -365,7 +365,7 @@ class BuildFolder {
 
   CommandResult attempt(Words words) const {
     words.insert(words.begin(), compiler_.begin(), compiler_.end());
-    return run_command({.words = words});
+    return run_command({.words = words, .environment = {{"LC_ALL", "C"}}});
   }
 
   fs::path folder_;

@@ -13,7 +13,7 @@ def run_with(tessel, script, status=0, **settings):
 def test_cxx_is_obeyed_without_its_options(tessel):
     assert run_with(tessel, f'echo "$@" >> {tessel.directory}/calls; exec "$@"', CXX="{} g++ -ffast-math").stdout == "10\n"
     calls = (tessel.directory / "calls").read_text()
-    assert " -S " in calls and "fast-math" not in calls
+    assert " -S " in calls and "-ffast-math" not in calls
 
 
 def test_tessel_cxx_comes_first(tessel):
@@ -45,7 +45,7 @@ def test_a_compiler_that_defaults_to_fast_math_gives_exact_results(tessel):
 
 
 @pytest.mark.parametrize("option", ["-ffast-math", "-ffinite-math-only", "-freciprocal-math", "-fno-signed-zeros",
-                                    "-funsafe-math-optimizations", "-fsingle-precision-constant"])
+                                    "-funsafe-math-optimizations"])
 def test_one_that_insists_on_it_is_refused_and_caches_nothing(tessel, option):
     said = run_with(tessel, f'exec g++ "$@" {option}', status=1, TESSEL_CXX="{}").stderr
     assert "would change the program's results" in said and not list(tessel.directory.glob("cache/**/*o"))

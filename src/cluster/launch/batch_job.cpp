@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "cluster/launch/display.h"
 #include "cluster/launch/tuning.h"
 
@@ -20,6 +21,14 @@ std::optional<Json> job_with_checkpoints(const Request& request) {
 bool names_machines(const std::string& word) {
   const std::string option = word.substr(0, word.find('='));
   return option == "--hosts" || option == "--machines" || option == "--simulate-machines";
+}
+
+constexpr char kBatchValues[] = "batch-values";
+
+/// The empty file in `kBatchValues` which says that this Slurm job has given a tunable this value.
+std::string name_of_note(const Values::value_type& value) {
+  return fmt::format("{}.{}.{:016x}", std::getenv("SLURM_JOB_ID"), value.first,
+                     hash_text(value.second));
 }
 
 }  // namespace
@@ -52,6 +61,13 @@ void keep_changes_if_requeued(Request& request) {
         "the job was requeued, so `{}` keeps its later value, and does not go back to {}",
         value.first, value.second));
   }
+}
+
+void note_batch_values(const Request& request) {
+  if (request.tuned.empty() || !request.job_folder || !std::getenv("SLURM_JOB_ID")) return;
+  const OwnFolder notes = request.job_folder->make_folder(kBatchValues);
+  for (const auto& value : request.tuned) notes.replace(name_of_note(value), "");
+  request.job_folder->sync();
 }
 
 }  // namespace tessel::launch

@@ -1,0 +1,13 @@
+# A build was not kept under umask 002
+
+**Found by.** A search of 074b70fd.
+
+**Showed.** Once the installation was gone, a lost machine ended the job.
+
+**Cause.** The folders above `builds` were made as the umask allows, and then refused because the group could write to them.
+
+**Fix.** Each missing folder on that path is made private. Also, an unneeded build is now renamed before it is removed, so that a kill cannot leave half of one under its name.
+
+**Cost.** None.
+
+**Test.** `tests/launch/test_kept_builds.py`. No test kills a removal.
