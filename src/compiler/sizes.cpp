@@ -23,6 +23,11 @@ Sizes::Sizes(const Program& program, const Settings& settings) : program_(progra
   }
   for (const auto& [id, definition] : definitions(program)) {
     Expr value = resolved(definition);
+    // A region may name the one before it several times, so a chain of them would grow without
+    // bound.
+    constexpr std::size_t kMostNodes = 500;
+    if (value.type.kind == Type::Kind::region && tree::node_count(value) > kMostNodes)
+      value = box_like(value);
     if (is_whole_constant(value) || value.type.kind == Type::Kind::region)
       values_[id] = std::move(value);
   }
@@ -56,9 +61,17 @@ std::optional<double> Sizes::count(const Expr& region, int dimension) {
   return std::nullopt;
 }
 
+Expr Sizes::box_like(const Expr& region) {
+  std::vector<Expr> ranges;
+  ranges.reserve(region.type.length);
+  for (int d = 0; d < region.type.length; ++d)
+    ranges.push_back(apply(Op::range, Type::region(1),
+                           {integer(0), integer(count(region, d).value_or(kGuessedExtent))}));
+  return apply(Op::product, region.type, std::move(ranges));
+}
+
 double Sizes::extent(const Region& region, int dimension) const {
-  constexpr double kGuess = 1000;
-  return count(resolved(variable(program_, region.variable)), dimension).value_or(kGuess);
+  return count(resolved(variable(program_, region.variable)), dimension).value_or(kGuessedExtent);
 }
 
 double Sizes::size(const Region& region) const {

@@ -26,6 +26,10 @@ class Sizes {
 
  private:
   static std::optional<double> count(const ir::Expr& region, int dimension);
+  /// A plain region that is about as large.
+  static ir::Expr box_like(const ir::Expr& region);
+
+  static constexpr double kGuessedExtent = 1000;
 
   const ir::Program& program_;
   std::map<ir::VariableId, ir::Expr> values_;  // Those that are numbers or regions.

@@ -34,8 +34,16 @@ struct Attempt : Checked {
       : Checked{k.context}, outer(k), trips_left(k.context->fetchers[0]->trips_after_a_miss) {}
   bool failed() const { return is_lost || outer.failed(); }
   bool must_stop() {
-    is_lost |= has_missed && --trips_left < 0;
+    if (has_missed && !is_lost && --trips_left < 0) run_out();
     return is_lost || outer.must_stop();
+  }
+  /// False values that keep one call's loop from ending may do so in every call. So each that runs
+  /// out halves the allowance of the rest of its pass.
+  void run_out() {
+    constexpr int64_t kFewestTrips = 256;
+    int64_t& allowance = context->fetchers[0]->trips_after_a_miss;
+    allowance = max(allowance / 2, kFewestTrips);
+    is_lost = true;
   }
   void require(bool holds, int64_t check, int64_t value, int64_t low, int64_t high) {
     if (has_missed)
