@@ -222,6 +222,11 @@ void exit_when_interrupted() {
   for (const int number : {SIGINT, SIGUSR1}) std::signal(number, leave);
 }
 
+void exit_when_told_to_leave() {
+  for (const int number : {SIGTERM, SIGINT, SIGUSR1})
+    std::signal(number, [](int) { ::_exit(static_cast<int>(ExitStatus::try_later)); });
+}
+
 bool is_stopped(pid_t pid) {
   const std::string status = read_or_nothing(fmt::format("/proc/{}/stat", pid));
   const std::size_t end_of_name = status.rfind(')');

@@ -92,6 +92,8 @@ constexpr char kLauncherVariable[] = "TESSEL_COMMAND";
 /// From now on, until some other handler is set, SIGINT and SIGUSR1 end the process with a word and
 /// `ExitStatus::try_later`.
 void exit_when_interrupted();
+/// The same for a node that is starting, which SIGTERM ends too. It says nothing.
+void exit_when_told_to_leave();
 
 /// Whether a signal has stopped the process. One that a debugger holds does not count.
 bool is_stopped(pid_t pid);
