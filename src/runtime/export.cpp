@@ -55,6 +55,12 @@ class Exporter {
 
   void run(std::span<const job::SavedImage> images) {
     inputs_ = restore_for_export(worker_, images);
+    if (!job::is_of_history(worker_.changes, worker_.progress.iterations, what_.changes))
+      throw UserError(
+          fmt::format("the checkpoint of iteration {} that is within reach is of a history that "
+                      "the job has given up, with "
+                      "other changes to its tunables. Name the job's own disks with --scratch",
+                      worker_.progress.iterations));
     step_ = plan::StepId(worker_.progress.next.value - 1);
     catch_up();
     undo_renumbering(worker_);

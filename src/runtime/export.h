@@ -12,6 +12,7 @@ struct Export {
   std::vector<std::string> names;  // None means all that the checkpoint holds.
   std::string ending;  // Of the files. By default .npy, or .npz for a vast sparse array.
   bool only_lists = false, is_silent = false;
+  job::Changes changes;  // The job's. A checkpoint of another history is refused.
 };
 
 /// Restores a checkpoint, makes the updates that had been put off, and writes the program's

@@ -151,21 +151,24 @@ struct Choice {
 using Failures = std::set<std::tuple<std::string, CheckpointId, TileRun>>;
 
 /// The furthest iteration that is known to be saved. What an earlier generation saved is given up.
-std::int64_t last_saved(const std::vector<Source>& sources, protocol::Witness saved) {
+protocol::Witness last_saved(const std::vector<Source>& sources, protocol::Witness saved) {
   for (const Source& source : sources)
     if (const auto& record = source.listing.record)
-      saved.include({record->checkpoint.iteration, 0, record->generation});
-  return saved.iteration;
+      saved.include(
+          {record->checkpoint.iteration, record->checkpoint.epoch.number, record->generation});
+  return saved;
 }
 
 /// The furthest of which every tile seems to be at hand. A copy may also hold one that is not
-/// saved.
-std::optional<Choice> choose(const std::vector<Source>& sources, std::int64_t saved, int tiles,
-                             const Failures& failures) {
+/// saved. An archive may be ahead of all that is known, but what an earlier epoch put there beyond
+/// the last save was given up.
+std::optional<Choice> choose(const std::vector<Source>& sources, const protocol::Witness& saved,
+                             int tiles, const Failures& failures) {
   std::map<CheckpointId, std::map<TileRun, std::vector<const Source*>>> holders;
   for (const Source& source : sources)
     for (const auto& [id, run] : source.listing.holdings)
-      if ((id.iteration <= saved || source.is_archive) &&
+      if ((id.iteration <= saved.iteration ||
+           (source.is_archive && id.epoch.number >= saved.epoch)) &&
           !failures.contains({source.name(), id, run}))
         holders[id][run].push_back(&source);
 
@@ -258,9 +261,10 @@ SavedCopies read_last_save(const Ledger& ledger, const CopySearch& search) {
     const std::vector<Source> remote = nodes ? nodes->ask() : std::vector<Source>();
     std::vector<Source> sources = sources_here(search, directory.job_name());
     sources.insert(sources.end(), remote.begin(), remote.end());
-    const std::int64_t saved = last_saved(sources, witnessed);
+    const protocol::Witness last = last_saved(sources, witnessed);
+    const std::int64_t saved = last.iteration;
     if (tries == 0) wanted = saved;
-    const std::optional<Choice> choice = choose(sources, saved, search.tiles, failures);
+    const std::optional<Choice> choice = choose(sources, last, search.tiles, failures);
     // The machines of a job that goes on may have answered at different saves.
     const bool is_final = saved == seen_in_vain;
     if (choice && (choice->checkpoint.iteration >= wanted || (is_final && search.accepts_older))) {

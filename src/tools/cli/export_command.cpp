@@ -9,6 +9,7 @@
 #include "cluster/launch/identity.h"
 #include "cluster/launch/local_run.h"
 #include "cluster/launch/saved_copies.h"
+#include "cluster/launch/tuning.h"
 #include "cluster/node/output_places.h"
 #include "comm/collectives/tiles.h"
 #include "compiler/plan/variable_table.h"
@@ -112,7 +113,8 @@ launch::Outcome export_variables(const ExportOptions& options) {
   const Json job = launch::as_moved_to(ledger.directory(), stored);
   runtime::Export what{.names = options.names,
                        .only_lists = options.output.empty(),
-                       .is_silent = options.is_for_report};
+                       .is_silent = options.is_for_report,
+                       .changes = launch::changes_in(ledger)};
   if (!options.format.empty()) {
     what.ending = (options.format.starts_with('.') ? "" : ".") + options.format;
     files::format_of({.path = "NAME" + what.ending});
