@@ -94,7 +94,9 @@ FileToRead file_to_read(Worker& worker, const plan::File& file) {
     return dense::from_rank_0(worker.team,
                               [&] { return encoding::encode(choose_file(worker, file)); });
   });
-  const FileToRead chosen = encoding::decode<FileToRead>(bytes).value();
+  FileToRead chosen = encoding::decode<FileToRead>(bytes).value();
+  for (const plan::Read* read : plan::reads_of(worker.plan))
+    chosen.location.note_input(read->file.name.empty() ? read->file.subject : read->file.name);
   if (chosen.is_input) return chosen;
   dense::together(worker.team, [&] {
     if (status_if_present(chosen.location.path)) return;

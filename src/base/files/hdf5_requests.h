@@ -25,7 +25,7 @@ struct OpenDataset {
   bool as_written = false;  // Without what a NetCDF variable lacks of its unlimited dimension.
   /// The size of a borrowed file. The process then asks for its bytes, by Runs.
   std::optional<std::int64_t> borrowed_bytes;
-  TESSEL_FIELDS(location, unpack, as_written, borrowed_bytes)
+  TESSEL_FIELDS(location, location.other_inputs, unpack, as_written, borrowed_bytes)
 };
 struct DatasetHeader {
   Shape shape;

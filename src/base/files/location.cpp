@@ -134,7 +134,13 @@ Location find_input(const std::string& name, const std::string& directory, const
                     const IsWritten& is_written) {
   if (const auto path = bound_input(bound, name)) {
     Location location = for_array(locate(*path), name);
-    location.is_own_file |= std::ranges::count(bound, *path, &Bindings::value_type::second) == 1;
+    location.is_own_file |= std::ranges::none_of(bound, [&](const auto& other) {
+      std::error_code error;
+      return other.first != name && other.first != "input:" + name &&
+             !other.first.starts_with("output:") &&
+             (entry_of(locate(other.second).path) == entry_of(location.path) ||
+              fs::equivalent(locate(other.second).path, location.path, error));
+    });
     return location;
   }
   const fs::path stem = fs::path(directory) / name;
@@ -182,7 +188,7 @@ bool is_netcdf(const Location& location) {
 
 std::string place_of(const Location& location) {
   if (input_format_by_ending(location.path) != Format::hdf5) return entry_of(location.path);
-  const std::string& dataset = location.dataset.empty() ? location.name : location.dataset;
+  const std::string dataset = location.meant_dataset();
   return entry_of(location.path) + ":" +
          (std::filesystem::path("/") / dataset).lexically_normal().string();
 }

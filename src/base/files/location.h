@@ -42,7 +42,26 @@ struct Location {
   std::shared_ptr<Loan> loan;  // If this machine lacks the file, and reads the submitter's.
   /// If only a part of the file's array is to be read, the position at which that begins.
   std::vector<std::int64_t> start;
+  /// What the program calls its other inputs, if it named no dataset here. A dataset that has one
+  /// of these names does not stand in for `name`. Like `loan`, this is not encoded.
+  std::vector<std::string> other_inputs;
   TESSEL_FIELDS(path, dataset, name, is_own_file, start)
+
+  /// `model.nc:vs,stored` asks for a NetCDF variable's numbers without its scale and its marks.
+  static constexpr std::string_view kStored = ",stored";
+  bool wants_stored() const { return dataset.ends_with(kStored); }
+  /// `dataset` without that option.
+  std::string named_dataset() const {
+    return dataset.substr(0, dataset.size() - (wants_stored() ? kStored.size() : 0));
+  }
+  std::string meant_dataset() const { return named_dataset().empty() ? name : named_dataset(); }
+  /// Keeps the option.
+  void name_dataset(const std::string& chosen) {
+    dataset.replace(0, named_dataset().size(), chosen);
+  }
+  void note_input(const std::string& called) {
+    if (named_dataset().empty() && called != name) other_inputs.push_back(called);
+  }
 };
 
 /// Paths by the name of an input or output. Each may end in `:dataset`. The key `input:m` is for

@@ -238,8 +238,10 @@ std::string sparse_format(const Members& archive) {
 /// The array that the location means, or "" for a sparse matrix.
 std::string choose_array(const ZipArchive& archive, const Location& location) {
   std::vector<std::string> names;
+  // One whose name is damaged counts too, so that another does not pass for the only array.
   for (const std::string& member : archive.members())
-    if (member.ends_with(".npy")) names.push_back(member.substr(0, member.size() - 4));
+    if (!member.ends_with('/'))
+      names.push_back(member.ends_with(".npy") ? member.substr(0, member.size() - 4) : member);
   const auto has = [&](const std::string& name) { return std::ranges::count(names, name) > 0; };
   if (location.dataset.empty() && has("format") && has("shape") && has("data")) return "";
   return choose_dataset(location, names);

@@ -30,7 +30,7 @@ std::string full_name(const std::string& dataset) {
 }
 
 std::string dataset_meant_by(const files::Location& location) {
-  return full_name(location.dataset.empty() ? location.name : location.dataset);
+  return full_name(location.meant_dataset());
 }
 
 }  // namespace
@@ -153,7 +153,7 @@ std::optional<files::Location> WrittenFiles::begin_read(const files::Location& l
       file.latest.contains("") ? &list_[file.latest.at("")] : choose_dataset(file, location);
   if (!write) return std::nullopt;
   files::Location own = location;
-  if (!write->dataset.empty()) own.dataset = write->dataset;
+  if (!write->dataset.empty()) own.name_dataset(write->dataset);
   if (write->is_kept) {
     own.path = find_intact(*write);
   } else if (host_.outlet() || write->number <= restored_writes_) {

@@ -14,6 +14,7 @@
 #include "front/interpret/interpreter.h"
 #include "front/interpret/scalars.h"
 #include "front/tree/outside.h"
+#include "front/tree/walk.h"
 
 namespace tessel::interpret {
 
@@ -232,6 +233,9 @@ Flow Interpreter::run(const tree::Read& stmt, Span) {
   Array& target = *array(stmt.array);
   const files::Shape shape = shape_of(target.region);
   files::Location location = input_location(stmt.file);
+  tree::for_each_node<tree::Read>(program_, [&](const tree::Read& read, Span) {
+    location.note_input(read.file.name.empty() ? read.file.subject : read.file.name);
+  });
   for (const tree::TextPiece& position : stmt.file.start)
     location.start.push_back(from_bytes<std::int64_t>(evaluate(*position.value).data()));
   files::Reader(location, describe(stmt.array, shape))

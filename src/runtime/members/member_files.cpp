@@ -17,7 +17,7 @@ FileToRead MemberFiles::choose(Question question, const files::Location& as_outp
   if (const Wrote* const write = own_write(as_output)) return read_back(*write, as_output);
   const Answer answer = ask_(std::move(question));
   Opened opened{member_, as_output};
-  if (!answer.file.is_input) opened.location.dataset = answer.file.location.dataset;
+  if (!answer.file.is_input) opened.location.name_dataset(answer.file.location.named_dataset());
   events_.emplace_back(std::move(opened));
   if (!answer.error.empty()) throw UserError(answer.error);
   return answer.file;
