@@ -424,6 +424,10 @@ Restored restore(Worker& worker, std::span<const job::SavedImage> images, Aim ai
   static_cast<Course&>(worker.progress) = control.progress.value;
   if (aim == Aim::resume)
     worker.progress.splits = decode<Plain<Progress::Splits>>(from_tile_0(kSplitsKey)).value;
+  // This comes first, so that no write of another history is reported.
+  if (const Bytes changes = from_tile_0(kChangesKey); !changes.empty())
+    worker.changes = decode<job::Changes>(changes);
+  worker.host.expect_changes(worker.changes, [&] { worker.team.endpoint().progress(); });
   const job::SavedImage& first = *std::ranges::min_element(images, {}, &job::SavedImage::tile);
   auto [inputs, read] =
       first.tile == 0 ? decode<SavedInputs>(read_piece(first, kInputsKey)) : SavedInputs();
@@ -436,9 +440,6 @@ Restored restore(Worker& worker, std::span<const job::SavedImage> images, Aim ai
   const Bytes frame = from_tile_0(kFrameKey);
   TESSEL_CHECK(frame.size() == worker.frame.bytes().size(), "a checkpoint is of another program");
   std::ranges::copy(frame, worker.frame.bytes().begin());
-  if (const Bytes changes = from_tile_0(kChangesKey); !changes.empty())
-    worker.changes = decode<job::Changes>(changes);
-  worker.host.expect_changes(worker.changes, [&] { worker.team.endpoint().progress(); });
 
   for (const job::SavedImage& image : images) {
     const auto header = decode<Header>(read_piece(image, kHeaderKey));

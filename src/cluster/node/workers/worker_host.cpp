@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/files/fingerprint.h"
 #include "runtime/memory_limit.h"
 
 namespace tessel::node {
@@ -216,6 +217,10 @@ job::ClosingLines WorkerHost::lines_since(const job::ClosingLines& earlier) cons
 /// An old copy of the job's directory may lack some. Once the keeper has mended that, the epoch
 /// ends.
 void WorkerHost::expect_changes(const job::Changes& made, const std::function<void()>& progress) {
+  if (!job::is_of_history(made, order_.from.iteration, order_.changes)) {
+    lacks("the history of the tunables");
+    throw files::Changed(fmt::format("the job cannot resume, because its checkpoint of iteration {} is of a history with other changes to the tunables. Restore its directory and its scratch from one backup, or add --accept-older", order_.from.iteration));
+  }
   while (job::count_alike(made, order_.changes) < made.size()) {
     if (rank_ == 0) tell(says::Recalled{made});
     const Clock::time_point again = Clock::now() + 2s;  // There may be another keeper by then.
