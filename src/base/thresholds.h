@@ -14,6 +14,14 @@ inline bool has_low_thresholds() {
   return is_set;
 }
 
+/// Makes workers drop all that they keep to spare work, before each step and each member. No bit
+/// may change. Off, since it plans everything anew. Only for tests. See
+/// journal/what-workers-keep.md.
+inline bool forgets_all() {
+  static const bool is_set = std::getenv("TESSEL_FORGET") != nullptr;
+  return is_set;
+}
+
 template <class Number>
 Number threshold(Number usual, Number low) {
   return has_low_thresholds() ? low : usual;

@@ -26,6 +26,10 @@ std::string part_outside(const dense::Point& index, const dense::Region& region)
   return region.rank == 1 ? text : "(" + text + ")";
 }
 
+const dense::Format& format_of(const Instance& array) {
+  return array.dense ? array.dense->format() : array.format;
+}
+
 }  // namespace
 
 Binding::Binding(Worker& worker, const plan::Sweep& sweep, std::span<Instance* const> arrays)
@@ -40,8 +44,7 @@ Binding::Binding(Worker& worker, const plan::Sweep& sweep, std::span<Instance* c
         {.code = "run",
          .message = fmt::format("the region {} has more than 2^63 indices", to_string(region_))});
   for (const Instance* array : arrays)
-    shapes_.push_back({array->layout, array->declared_as, array->format.border, array->region,
-                       array->dense.has_value()});
+    shapes_.push_back({array->layout, format_of(*array), array->region, array->dense.has_value()});
 
   dense::Registry& registry = worker.instances.registry();
   layout_ = sweep.anchor ? arrays.back()->layout : registry.layout_of(region_);
@@ -71,8 +74,7 @@ bool Binding::suits(std::span<Instance* const> arrays) const {
   if (worker_.frame.region(sweep_.region, sweep_.rank) != region_) return false;
   for (std::size_t i = 0; i < arrays.size(); ++i) {
     const Shape& shape = shapes_[i];
-    if (arrays[i]->layout != shape.layout || arrays[i]->declared_as != shape.declared_as ||
-        arrays[i]->format.border != shape.border ||
+    if (arrays[i]->layout != shape.layout || !format_of(*arrays[i]).lies_like(shape.format) ||
         arrays[i]->dense.has_value() != shape.is_dense ||
         (!shape.is_dense && arrays[i]->region != shape.region))
       return false;

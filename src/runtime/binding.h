@@ -70,8 +70,7 @@ class Binding {
  private:
   struct Shape {
     dense::SharedLayout layout;
-    plan::ArrayId declared_as;
-    Border border;
+    dense::Format format;
     dense::Region region;
     bool is_dense;
   };

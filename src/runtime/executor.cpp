@@ -38,6 +38,7 @@ void Executor::run(Meter& meter) try {
       whereabouts->moment.store(progress.moment + 1, std::memory_order_relaxed);
     }
     meter.show(step);
+    if (forgets_) forget(worker_.plan.steps[step]);
     const bool timed = meter.times(step);
     if (timed) meter.start_step();
     if (std::holds_alternative<plan::Sweep>(worker_.plan.steps[step].action))
@@ -67,6 +68,17 @@ void Executor::take_step() {
   std::visit([this](const auto& action) { execute(action); }, step.action);
   if (step.effort && takes_snapshots_) add_effort(worker_, step);
   if (is_survey_) note_storage(worker_);
+}
+
+/// Drops all that only spares work, but for what is under way before the `next` step.
+void Executor::forget(const plan::Step& next) {
+  if (traversed_.empty())
+    for (Kept& kept : kept_) kept = {};
+  if (!std::holds_alternative<plan::StartHalo>(next.action) &&
+      !std::holds_alternative<plan::Swap>(next.action) &&
+      !std::holds_alternative<plan::Multiply>(next.action))
+    instances_.forget();
+  if (std::holds_alternative<plan::Iteration>(next.action)) worker_.forget_reductions();
 }
 
 /// What every worker must have alike before a step, since the step's decisions rest on it.

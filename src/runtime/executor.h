@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "base/thresholds.h"
 #include "data/dense/indirect.h"
 #include "runtime/fetching_sweeper.h"
 #include "runtime/fourier_step.h"
@@ -42,6 +43,7 @@ class Executor {
   };
 
   void take_step();
+  void forget(const plan::Step& next);
   void execute(const plan::Scalars& scalars);
   void execute(const plan::Jump& jump);
   void execute(const plan::Call& call);
@@ -86,6 +88,7 @@ class Executor {
   Worker& worker_;
   Instances& instances_;
   const bool is_survey_ = worker_.job.survey, takes_snapshots_ = worker_.host.takes_snapshots();
+  const bool forgets_ = forgets_all();
   std::size_t changes_made_ = 0;
   plan::StepId current_;
   std::int64_t last_save_ = 0, excused_until_ = 0;  // Iterations.

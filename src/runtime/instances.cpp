@@ -128,8 +128,7 @@ void Instances::retire(Instance* instance) {
   all_.erase(instance->serial);
   if (!instance->halo || instance->halo->is_under_way()) return;
   if (spare_halos_.size() == kSpareHalos) spare_halos_.erase(spare_halos_.begin());
-  spare_halos_.push_back({instance->declared_as, instance->layout, instance->format.border,
-                          std::move(instance->halo)});
+  spare_halos_.push_back(std::move(instance->halo));
 }
 
 dense::Array& Instances::allocate(Instance& instance) {
@@ -180,7 +179,9 @@ void Instances::lay_out(Instance& instance, const dense::Layout& layout) {
     shared =
         known != kept.end() ? *known : kept.emplace_back(std::make_shared<dense::Layout>(layout));
   }
-  if (std::exchange(instance.layout, shared) != shared) instance.dense.reset();
+  if (std::exchange(instance.layout, shared) == shared) return;
+  finish_halo(instance);
+  instance.dense.reset();
 }
 
 void Instances::follow_registry(Instance& instance) {
@@ -188,7 +189,6 @@ void Instances::follow_registry(Instance& instance) {
   const dense::SharedLayout layout = registry_.layout_of(instance.region);
   if (std::exchange(instance.layout, layout) == layout || !instance.dense) return;
   finish_halo(instance);
-  instance.halo.reset();
   move_elements(instance);
 }
 
@@ -307,6 +307,22 @@ dense::Array& Instances::for_writing(Instance& instance) {
   return array;
 }
 
+void Instances::drop_copy(Instance& instance) {
+  if (!instance.is_sparse()) return;
+  finish_halo(instance);
+  instance.dense.reset();
+}
+
+void Instances::forget() {
+  spare_halos_.clear();
+  for (const auto& [serial, instance] : all_) {
+    finish_halo(*instance);
+    instance->halo.reset();
+    instance->content_at.reset();
+    drop_copy(*instance);
+  }
+}
+
 void Instances::start_halo(Instance& instance) {
   const dense::Array& array = dense(instance);
   if (array.ghosts_are_fresh() || !instance.format.has_ghosts()) return;
@@ -314,17 +330,16 @@ void Instances::start_halo(Instance& instance) {
 }
 
 dense::Halo& Instances::halo_of(Instance& instance) {
-  if (!instance.halo) instance.halo = halo_for(instance);
+  const dense::Array& array = instance.dense.value();
+  if (!instance.halo || !instance.halo->suits(array)) instance.halo = halo_for(array);
   return *instance.halo;
 }
 
-std::unique_ptr<dense::Halo> Instances::halo_for(const Instance& instance) {
-  const auto spare = std::ranges::find_if(spare_halos_, [&](const SpareHalo& candidate) {
-    return candidate.declared_as == instance.declared_as && candidate.layout == instance.layout &&
-           candidate.border == instance.format.border;
-  });
-  if (spare == spare_halos_.end()) return std::make_unique<dense::Halo>(team_, *instance.dense);
-  std::unique_ptr<dense::Halo> halo = std::move(spare->halo);
+std::unique_ptr<dense::Halo> Instances::halo_for(const dense::Array& array) {
+  const auto spare =
+      std::ranges::find_if(spare_halos_, [&](const auto& halo) { return halo->suits(array); });
+  if (spare == spare_halos_.end()) return std::make_unique<dense::Halo>(team_, array);
+  std::unique_ptr<dense::Halo> halo = std::move(*spare);
   spare_halos_.erase(spare);
   return halo;
 }

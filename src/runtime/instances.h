@@ -33,7 +33,7 @@ struct Instance {
 
   dense::SharedLayout layout;
   std::optional<dense::Array> dense;
-  std::unique_ptr<dense::Halo> halo;
+  std::unique_ptr<dense::Halo> halo;  // It may be stale: only `halo_of` gives one to start.
 
   /// While it `is_sparse`, these are its values, and `dense` is at most a copy of them.
   std::shared_ptr<sparse::Array> sparse;
@@ -126,13 +126,18 @@ class Instances {
   /// Moves the arrays whose layouts the registry has replaced, one at a time.
   void follow_registry();
 
+  /// Frees the dense copy of an array that is stored sparsely.
+  static void drop_copy(Instance& instance);
+  /// Drops the halos, copies and answers that only spare work. No halo may have been sent ahead.
+  void forget();
+
   /// Starts to refresh its ghosts, if it has any and they are stale.
   void start_halo(Instance& instance);
   /// Of a dense array that has ghosts. Collective, if it has to be made.
   dense::Halo& halo_of(Instance& instance);
   /// Ends the refresh that is under way, if any.
   static void finish_halo(Instance& instance) {
-    if (instance.halo) instance.halo->finish(*instance.dense);
+    if (instance.halo && instance.dense) instance.halo->finish(*instance.dense);
   }
 
   /// What to say when an allocation fails on this worker although the arrays seemed to fit.
@@ -144,20 +149,12 @@ class Instances {
   void check_copy_for_members(const Instance& instance);
 
  private:
-  /// Saves planning again for an array that is declared in a loop.
-  struct SpareHalo {
-    plan::ArrayId declared_as;
-    dense::SharedLayout layout;
-    Border border;
-    std::unique_ptr<dense::Halo> halo;
-  };
-
   dense::Array& allocate(Instance& instance);
   void move_elements(Instance& instance);
   double memory_per_worker();
   void check_memory(const Instance& added);
   [[noreturn]] void refuse(const Diagnostic& diagnostic, double bytes_per_worker);
-  std::unique_ptr<dense::Halo> halo_for(const Instance& instance);
+  std::unique_ptr<dense::Halo> halo_for(const dense::Array& array);
   void retire(Instance* instance);
 
   collectives::Team& team_;
@@ -170,7 +167,8 @@ class Instances {
   const std::int64_t& iterations_;  // That the job has ended.
   std::uint64_t next_serial_ = 0;
   std::uint64_t next_sparse_version_ = std::uint64_t{1} << 63;  // No dense array gets so far.
-  std::vector<SpareHalo> spare_halos_;
+  /// They save planning again for an array that is declared in a loop.
+  std::vector<std::unique_ptr<dense::Halo>> spare_halos_;
   std::vector<dense::SharedLayout> transposed_layouts_;  // So that equal ones have one pointer.
   std::vector<bool> may_be_sparse_, is_traversed_;       // By ArrayId.
   std::optional<double> memory_per_worker_;

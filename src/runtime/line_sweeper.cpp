@@ -151,10 +151,12 @@ bool LineSweeper::prefers_results() {
       registry.layout_of(sweep_.anchor ? worker_.instances[sweep_.anchor->array].region : region),
       registry.layout_of(worker_.instances[lines_.target].region),
       sweep_.anchor ? indices_of(*sweep_.anchor, region, worker_.frame)
-                    : dense::Affine::indices_of(region)};
+                    : dense::Affine::indices_of(region),
+      indices_of(*other_sweep_.anchor, region, worker_.frame)};
   for (const plan::Operand& operand : sweep_.operands)
     if (!operand.anywhere.empty())
-      situation.tables.push_back(worker_.instances[operand.access.array].region);
+      situation.tables.emplace_back(worker_.instances[operand.access.array].region,
+                                    indices_of(operand.access, region, worker_.frame).slope);
   const auto known = std::ranges::find(choices_, situation, &std::pair<Situation, bool>::first);
   if (known != choices_.end()) return known->second;
   if (choices_.size() == kMostChoices) choices_.erase(choices_.begin());
@@ -197,7 +199,7 @@ bool LineSweeper::is_cheaper_with_results(const Situation& situation) const {
     return needed.size() -
            intersection(needed, layout.box(layout.is_replicated() ? TileId(0) : tile)).size();
   };
-  const dense::Affine result = indices_of(*other_sweep_.anchor, situation.region, worker_.frame);
+  const dense::Affine& result = situation.result;
   return slowest({all, *situation.results, result}, [&](TileId tile, const Box& share) {
            return share.size() + kMoved * (foreign_elements(tile, share) * lines_.element_bytes +
                                            table_bytes(share));

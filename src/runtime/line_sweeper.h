@@ -68,8 +68,9 @@ class LineSweeper {
   struct Situation {
     dense::Region region;
     dense::SharedLayout elements, results;
-    dense::Affine anchor;
-    std::vector<dense::Region> tables;  // The regions of their arrays.
+    dense::Affine anchor, result;
+    /// The regions of their arrays, and the factors of their subscripts.
+    std::vector<std::pair<dense::Region, decltype(dense::Affine::slope)>> tables;
     bool operator==(const Situation&) const = default;
   };
 

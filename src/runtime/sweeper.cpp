@@ -68,6 +68,13 @@ void Sweeper::run_instead(const std::function<void(const Binding&)>& work,
 }
 
 void Sweeper::find_arrays() {
+  // Whether a search gives up rests on which arrays are expanded. So a copy that an earlier
+  // statement has left, and that a resumed job would lack, must not count.
+  if (may_give_up_search())
+    for (std::size_t i = 0; i < names_.size(); ++i) {
+      arrays_[i] = &worker_.instances[names_[i]];
+      if (arrays_[i]->is_sparse() && is_better_expanded(i)) Instances::drop_copy(*arrays_[i]);
+    }
   for (std::size_t i = 0; i < names_.size(); ++i) {
     arrays_[i] = &worker_.instances[names_[i]];
     if (i < sweep_.operands.size() && !sweep_.operands[i].anywhere.empty())
@@ -77,6 +84,13 @@ void Sweeper::find_arrays() {
     else if (i == sweep_.operands.size() && !arrays_[i]->layout)
       arrays_[i]->layout = worker_.instances.registry().layout_of(arrays_[i]->region);
   }
+}
+
+bool Sweeper::may_give_up_search() const {
+  const auto* append = std::get_if<plan::Append>(&sweep_.stages.back().actions.back());
+  if (!append || !append->support) return false;
+  const auto visits = dense::checked_size(worker_.frame.region(sweep_.region, sweep_.rank));
+  return visits && *visits / worker_.team.tiles() > plan::kMostVisits;
 }
 
 /// A dense copy lasts and is quicker to read. It is made if it takes no more memory than the

@@ -25,6 +25,7 @@ class Sweeper {
 
  private:
   void find_arrays();
+  bool may_give_up_search() const;
   /// Whether one of the `names_` can do without a dense copy of its sparse array, and gains by it.
   bool is_better_expanded(std::size_t access);
   Binding& current_binding();

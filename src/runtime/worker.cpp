@@ -80,4 +80,12 @@ reductions::KeyedReduction& Worker::keyed(plan::ReductionId id) {
                                    team, operation(strands[0].part), operation(id)));
 }
 
+void Worker::forget_reductions() {
+  for (auto& whole : wholes_) whole.reset();
+  for (auto& keyed : keyeds_) keyed.reset();
+  products.forget_all();
+  for (const auto& [serial, instance] : instances.all())
+    if (instance->is_sparse()) instance->sparse->forget(team);
+}
+
 }  // namespace tessel::runtime

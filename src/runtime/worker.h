@@ -104,6 +104,8 @@ struct Worker {
   reductions::Operation operation(plan::ReductionId id) const;
   reductions::WholeReduction& whole(plan::ReductionId id);
   reductions::KeyedReduction& keyed(plan::ReductionId id);
+  /// Drops those, and all products, operators and sparsity patterns. None may be under way.
+  void forget_reductions();
 
   const job::Job& job;
   job::Host& host;

@@ -25,6 +25,11 @@ struct Format {
   bool has_ghosts() const { return below != Point{} || above != Point{}; }
   /// What a tile with this box has memory for: its ghosts too, and any padding of its rows.
   Box stored_box(const Box& box) const;
+  /// Whether what was planned for one suits the other. A border's value is read when it is used.
+  bool lies_like(const Format& other) const {
+    return element_bytes == other.element_bytes && below == other.below && above == other.above &&
+           corners == other.corners && border == other.border;
+  }
   bool operator==(const Format&) const = default;
 };
 

@@ -59,6 +59,8 @@ std::vector<Transfer::Request> ghost_requests(const Array& array) {
 
 Halo::Halo(collectives::Team& team, const Array& array)
     : team_(team),
+      layout_(array.shared_layout()),
+      format_(array.format()),
       transfer_(team, array.layout(), array.format(), ghost_requests(array)),
       targets_(array.tiles().size()) {}
 

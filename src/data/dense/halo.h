@@ -11,6 +11,10 @@ class Halo {
  public:
   Halo(collectives::Team& team, const Array& array);
 
+  bool suits(const Array& array) const {
+    return array.shared_layout() == layout_ && array.format().lies_like(format_);
+  }
+
   bool has_instalments() const { return transfer_.has_instalments(); }
   /// Sends what it can of the next refresh, while the array is still being written. None may be
   /// under way, and `start` must follow with the final values. Not collective.
@@ -29,6 +33,8 @@ class Halo {
 
  private:
   collectives::Team& team_;
+  SharedLayout layout_;
+  Format format_;
   Transfer transfer_;
   std::vector<Patch> targets_;
   std::int64_t uses_ = 0;

@@ -137,6 +137,18 @@ void InputFiles::adopt(const job::Input& input) {
   if (inputs_.emplace(input.name(), input).second && team_.rank() == 0) host_.read_input(input);
 }
 
+/// A member sees only its own machine's copy, so the copies meet here for the first time.
+void InputFiles::adopt_from(Rank reader, const job::Input& input) {
+  if (!host_.saves() && team_.endpoint().placement().machines() > 1 &&
+      job::contradiction(inputs_, input))
+    throw SharedMistake(
+        fmt::format("{} differs from the other machines' copies on {}, or has changed since the "
+                    "job read it. Copy it again, or remove the copies that you do not mean",
+                    input.description(), machine_of(reader)),
+        reader);
+  adopt(input);
+}
+
 bool InputFiles::was_disturbed() {
   return open_ && host_.saves() && open_->is_part_of_file() &&
          stamps_of([&] { return open_path_; }).sum != checks_[open_->name()].stamps;

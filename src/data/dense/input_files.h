@@ -48,8 +48,10 @@ class InputFiles {
   /// To be called after each reading. Throws if the input was changed in between.
   void close();
 
-  /// Takes in an input that a member of an `each` has read by itself. Sends nothing.
+  /// Takes in an input that was read without this class. Sends nothing.
   void adopt(const job::Input& input);
+  /// The same, for one that a member of an `each` has read on the worker `reader`.
+  void adopt_from(Rank reader, const job::Input& input);
 
   const job::Inputs& all() const { return inputs_; }
 

@@ -105,6 +105,7 @@ SharedLayout Registry::layout_of(const Region& region) {
 SharedLayout Registry::offer(Layout layout, std::int64_t nonzeros) {
   TESSEL_CHECK(layout.tiles() == tiles_, "a layout has the wrong number of tiles");
   const Region region = layout.region();
+  if (ignores_offers_) return layout_of(region);
   if (!is_settled(region))
     entries_.push_back({.region = region,
                         .offered = std::make_shared<Layout>(std::move(layout)),

@@ -35,6 +35,10 @@ class Registry {
 
   int tiles() const { return tiles_; }
 
+  /// From now on every region is cut by the default rule. With one tile, no layout then depends on
+  /// which regions and matrices came before.
+  void ignore_offers() { ignores_offers_ = true; }
+
   /// These three change nothing if the region's layout is settled already.
   void settle(const Region& region, bool prefer_order = false);
   SharedLayout layout_of(const Region& region);
@@ -78,6 +82,7 @@ class Registry {
   SharedLayout make(const Entry& entry);
 
   int tiles_;
+  bool ignores_offers_ = false;
   std::vector<Entry> entries_;
   std::vector<SharedLayout> made_;  // All that are in use, so that one region has one pointer.
 };

@@ -58,6 +58,11 @@ void Array::update(collectives::Team& team, Updates updates) {
     waiting_->append(std::move(updates));
   else
     waiting_ = std::move(updates);
+  forget(team);
+}
+
+void Array::forget(collectives::Team& team) {
+  if (operator_ && !waiting_) sorted(team);
   operator_.reset();
   sparsity_ = std::make_shared<SparsityPattern>();
 }

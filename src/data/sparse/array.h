@@ -63,6 +63,9 @@ class Array {
   const std::shared_ptr<const Operator>& as_operator(collectives::Team& team,
                                                      dense::Registry& registry);
 
+  /// Drops the operator and the sparsity pattern, which are made again when they are wanted.
+  void forget(collectives::Team& team);
+
  private:
   bool has_more_waiting(collectives::Team& team, std::int64_t count) const;
 

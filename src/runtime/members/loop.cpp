@@ -137,7 +137,9 @@ void Loop::apply(Contribution contribution) {
         },
         [&](Opened& opened) { refuse_other_members_file(opened); },
         [&](Searched& searched) { refuse_other_members_file(searched, writes_before); },
-        [&](job::Input& input) { worker_.inputs.adopt(input); },
+        [&](job::Input& input) {
+          worker_.inputs.adopt_from(Rank(contribution.report.leader), input);
+        },
         [&](Wrote& wrote) { write(std::move(wrote)); },
         [&](Failed& failed) {
           if (!failed.unread_input.empty())

@@ -1,5 +1,6 @@
 #include "runtime/members/loops.h"
 
+#include "base/thresholds.h"
 #include "runtime/members/saved_loop.h"
 
 namespace tessel::runtime::members {
@@ -52,7 +53,7 @@ void Loops::run_step(const plan::Members& step) {
   }
   began = 0;
   loop.reset();
-  if (!step.repeats) parts_->bodies.erase(step.body);
+  if (!step.repeats || forgets_all()) parts_->bodies.erase(step.body);
 }
 
 std::int64_t Loops::leeway() const { return parts_->loop ? parts_->loop->leeway() : 0; }

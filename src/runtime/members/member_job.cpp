@@ -62,6 +62,8 @@ struct MemberJob::Engine {
       : worker(host.setting_.job, host.endpoint_, host),
         files(worker, host.events_, host.handlers_.ask) {
     worker.member_files = &files;
+    // The next member gets this registry, and its bits may not show who came before.
+    if (worker.team.tiles() == 1) worker.instances.registry().ignore_offers();
   }
 
   Worker worker;
@@ -144,12 +146,15 @@ void MemberJob::fail(const UserError& error) {
 }
 
 void MemberJob::prepare(const Task& task) {
-  const bool needs_engine = !engine_ || failure_ || task.state || task.terms->teams.tiles() > 1;
+  const bool needs_engine =
+      !engine_ || failure_ || task.state || task.terms->teams.tiles() > 1 || forgets_all();
   if (!needs_engine && terms_ == task.terms) return;
   if (needs_engine) replace_engine(*task.terms);
   arrays_.clear();
   terms_ = task.terms;
   if (task.state) return resume(task);
+  // A list's recipe does not say which outer member's files it has.
+  engine_->worker.lists = files::Lists(folder_for_lists(engine_->worker));
   for (const Terms::Array& array : terms_->arrays)
     if (!array.whole || *array.whole) engine_->worker.instances.name(array.id).reset();
   bind_arrays();
@@ -232,7 +237,8 @@ bool MemberJob::end_member() {
 
   std::size_t bytes = report.totals.size();
   for (const auto& [tile, parcel] : contribution_.parcels) bytes += parcel.changes.size();
-  return !may_be_refused_ && bytes < kLargestBatchBytes && Clock::now() - began_ < kLongestBatch;
+  return !forgets_all() && !may_be_refused_ && bytes < kLargestBatchBytes &&
+         Clock::now() - began_ < kLongestBatch;
 }
 
 void MemberJob::hand_over(bool ends_task) {
