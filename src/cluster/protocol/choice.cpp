@@ -21,7 +21,8 @@ constexpr std::uint32_t kLeap = 100'000;
 /// Those of a generation that was given up count for nothing.
 std::optional<Record> latest_record(Candidates candidates, const Circumstances& now) {
   auto worth = [&](const Record& record) {
-    const auto& [epoch, iteration] = record.checkpoint;
+    const Epoch epoch = record.checkpoint.epoch;
+    const std::int64_t iteration = record.checkpoint.iteration;
     const bool is_superseded =
         iteration > 0 && iteration == now.witnessed.iteration && epoch.number < now.witnessed.epoch;
     return std::tuple(iteration >= now.witnessed.iteration, !is_superseded, record.version());
