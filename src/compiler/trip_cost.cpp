@@ -4,6 +4,8 @@
 
 #include "compiler/compiler.h"
 #include "compiler/ir/effects.h"
+#include "compiler/ir/exits.h"
+#include "compiler/ir/expressions.h"
 #include "compiler/ir/walk.h"
 #include "compiler/slow_paths.h"
 
@@ -28,6 +30,23 @@ bool makes_checks(const Program& program, const Statement& statement) {
   return (statement.as<Deliver>() || statement.as<PrivateLoop>()) && effects.of(statement).can_fail;
 }
 
+/// As `k >= 2` does, of a loop's counter.
+bool holds_on_later_trips(const Program& program, const Expr& condition) {
+  const auto all = definitions(program);
+  const std::map<VariableId, Expr> defined(all.begin(), all.end());
+  const auto meaning = [&](const Expr* expr) {
+    while (expr->op == Op::variable && defined.contains(VariableId(expr->id)))
+      expr = &defined.at(VariableId(expr->id));
+    return expr;
+  };
+  const Expr& test = *meaning(&condition);
+  if (test.op == Op::logical_or)
+    return holds_on_later_trips(program, test.operands[0]) ||
+           holds_on_later_trips(program, test.operands[1]);
+  return (test.op == Op::less || test.op == Op::less_equal) &&
+         meaning(&test.operands[1])->builtin == Builtin::range_index;
+}
+
 void add_cost(const Program& program, const Block& block, TripCost& cost) {
   EffectAnalysis effects(program);
   effects.trust_library_reductions();
@@ -37,7 +56,11 @@ void add_cost(const Program& program, const Block& block, TripCost& cost) {
       cost.rounds += std::exchange(cost.may_have_failed, false);
     cost.may_have_failed =
         !statement.as<Round>() && (cost.may_have_failed || makes_checks(program, statement));
-    cost.rounds += is_sure_round(program, statement);
+    const auto* round = statement.as<Round>();
+    const auto is_begun = [&](ReductionId id) { return cost.begun.contains(id); };
+    cost.rounds += is_sure_round(program, statement) ||
+                   (round && std::ranges::any_of(round->reductions, is_begun));
+    if (statement.as<Sweep>()) cost.begun.merge(effects.of(statement).states.written);
     if (const auto* sweep = statement.as<Sweep>())
       if (const auto* lines = std::get_if<Lines>(&sweep->tasks[0].work))
         cost.rounds += program.reductions[lines->reduction].is_scan();
@@ -47,6 +70,14 @@ void add_cost(const Program& program, const Block& block, TripCost& cost) {
     if (!branch ||
         (branch->asks != If::Asks::the_program && branch->asks != If::Asks::if_first_trip))
       for (const Block* inner : distinct_blocks(statement)) add_cost(program, *inner, cost);
+    if (branch && branch->asks == If::Asks::the_program) {
+      const std::span rest(&statement, block.data() + block.size());
+      const bool then_ends = leads_out(rest, true);
+      if (then_ends != leads_out(rest, false))
+        add_cost(program, then_ends ? branch->otherwise : branch->then, cost);
+      else if (holds_on_later_trips(program, variable(program, branch->condition)))
+        add_cost(program, branch->then, cost);
+    }
   }
 }
 

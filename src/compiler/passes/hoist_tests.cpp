@@ -9,6 +9,7 @@
 
 #include "compiler/ir/affine.h"
 #include "compiler/ir/effects.h"
+#include "compiler/ir/exits.h"
 #include "compiler/ir/expressions.h"
 #include "compiler/ir/walk.h"
 #include "compiler/passes/passes.h"
@@ -20,34 +21,145 @@ using namespace ir;
 
 class Hoister {
  public:
-  explicit Hoister(const Program& program) : program_(program), effects_(program) {
+  Hoister(Program& program, Procedure& procedure)
+      : program_(program), procedure_(procedure), effects_(program) {
     effects_.trust_library_reductions();
   }
 
-  /// From the back, so that what has passed one test goes on to pass the one before.
+  /// From the inside and from the back, so that what has passed one test goes on to pass the one
+  /// before.
   void hoist_in(Block& block) {
+    for (Statement& statement : block)
+      for (Block* inner : blocks_of(statement)) hoist_in(*inner);
+    for (std::size_t at = 0; at < block.size(); ++at) at += join_guarded(block, at);
     for (std::size_t at = block.size(); at-- > 0;) {
-      If* const test = block[at].as<If>();
-      if (!test || test->asks != If::Asks::the_program) continue;
-      const Statement* const companion = reduction_before(std::span(block).first(at));
-      if (!companion) continue;
+      If* const test = programs_test(block[at]);
+      if (!test) continue;
+      const Companions companions = reductions_before(std::span(block).first(at));
+      if (companions.empty()) continue;
 
       Block moved;
-      if (only_leaves(*test)) take_reductions(block, at + 1, *companion, moved);
-      for (Block* branch : {&test->then, &test->otherwise})
-        if (only_computes(*branch)) take_reductions(*branch, 0, *companion, moved);
+      Block* const onward = way_on(*test);
+      if (onward && onward->empty())
+        take_reductions(block, at + 1, companions, Wanted::usually, moved);
+      for (Block* branch : {&test->then, &test->otherwise}) {
+        const bool is_else = branch == &test->otherwise;
+        if (branch == onward || only_computes(*branch) || (is_else && is_another_test(*branch)))
+          take_reductions(*branch, 0, companions,
+                          branch == onward || is_else ? Wanted::usually : Wanted::perhaps, moved);
+      }
       block.insert(block.begin() + at, moved.begin(), moved.end());
     }
   }
 
  private:
-  /// Whether control comes out of it only if it has done nothing.
-  static bool only_leaves(const If& test) {
-    const auto leaves = [](const Block& branch) {
-      return !branch.empty() && (branch.back().as<Exit>() || branch.back().as<Return>());
+  using Companions = std::vector<const Statement*>;  // Reductions that run anyway.
+  enum class Wanted {
+    usually,           // So it may have a pass of its own.
+    perhaps,           // So it must share a companion's.
+    by_another_guard,  // The companions may not have been asked for, so they prove nothing.
+  };
+
+  static If* programs_test(Statement& statement) {
+    If* const test = statement.as<If>();
+    return test && test->asks == If::Asks::the_program ? test : nullptr;
+  }
+
+  /// The branch by which control comes out of a test whose other branch leaves.
+  static Block* way_on(If& test) {
+    if (leaves(test.then) == leaves(test.otherwise)) return nullptr;
+    return leaves(test.then) ? &test.otherwise : &test.then;
+  }
+
+  /// As what follows `else` in `else if`.
+  bool is_another_test(const Block& branch) const {
+    return !branch.empty() && branch.back().as<If>() &&
+           only_computes(std::span(branch).first(branch.size() - 1));
+  }
+
+  /// For tests such as `if k >= 2 and norm(r) < tol { break }`, of which the first is at `first`,
+  /// and has no companion. Puts their reductions before it, to run if any is wanted. Gives the
+  /// count of new statements.
+  std::size_t join_guarded(Block& block, std::size_t first) {
+    If* const head = programs_test(block[first]);
+    if (!head || !only_computes(std::span(block).subspan(first, 1)) ||
+        !reductions_before(std::span(block).first(first)).empty())
+      return 0;
+    const Block model = head->then;
+    const Companions companions = reductions_before(model);
+    if (companions.empty()) return 0;
+
+    Wanted wanted = Wanted::usually;
+    auto tests = guarded_tests(block, first, companions, wanted);
+    if (!std::ranges::all_of(tests,
+                             [&](const auto& one) { return same(one.second, tests[0].second); })) {
+      wanted = Wanted::by_another_guard;
+      tests = guarded_tests(block, first, companions, wanted);
+    }
+    if (tests.size() < 2 || tests[0].first != &head->then) return 0;
+    Block moved;
+    Expr is_wanted = boolean(false);
+    for (const auto& [branch, guard] : tests) {
+      if (branch) take_reductions(*branch, 0, companions, wanted, moved);
+      is_wanted = either(std::move(is_wanted), guard);
+    }
+    if (tests.back().first) {
+      const Span span = block[first].span;
+      const VariableId flag = program_.source.variables.add({"", Type::boolean(), span});
+      procedure_.variables.push_back(flag);
+      moved = {{Scalar{{tree::Declare{flag, std::move(is_wanted)}, span}}, span},
+               {If{flag, std::move(moved)}, span}};
+    }
+    block.insert(block.begin() + first, moved.begin(), moved.end());
+    return moved.size();
+  }
+
+  /// The branches of such tests whose reductions could run at `first`, each with its guard as it
+  /// would be written there. The last has no branch if it is a reduction with no guard.
+  std::vector<std::pair<Block*, Expr>> guarded_tests(Block& start, std::size_t first,
+                                                     const Companions& companions, Wanted wanted) {
+    std::vector<std::pair<Block*, Expr>> tests;
+    std::set<VariableId> set_since;
+    const auto is_ready = [&](const Effects& effects) {
+      return std::ranges::none_of(effects.variables.read,
+                                  [&](VariableId id) { return set_since.contains(id); });
     };
-    return (test.then.empty() && leaves(test.otherwise)) ||
-           (test.otherwise.empty() && leaves(test.then));
+    std::map<VariableId, Expr> declared;
+    Block* block = &start;
+    const bool follows_its_guard = first > 0 && start[first - 1].as<Scalar>();
+    for (std::size_t at = first - follows_its_guard; at < block->size();) {
+      Statement& statement = (*block)[at];
+      If* const test = programs_test(statement);
+      if (!test && !statement.as<Scalar>()) {
+        if (movable_end(*block, at, companions, wanted) > at)
+          tests.emplace_back(nullptr, boolean(true));
+        break;
+      }
+      ++at;
+      if (Block* const onward = test ? way_on(*test) : nullptr) {
+        if (!onward->empty()) std::tie(block, at) = std::pair(onward, 0);
+        continue;
+      }
+      if (!only_computes({&statement, 1})) break;
+      if (test) {
+        const Expr guard = declared.contains(test->condition) ? declared.at(test->condition)
+                                                              : variable(program_, test->condition);
+        const std::span own(test->then.data(), movable_end(test->then, 0, companions, wanted));
+        if (!own.empty() && is_ready(effects_.of(guard)) && !effects_.of(guard).needs_guard() &&
+            std::ranges::all_of(own,
+                                [&](const Statement& one) { return is_ready(effects_.of(one)); }))
+          tests.emplace_back(&test->then, guard);
+      }
+      for (const VariableId id : effects_.of(statement).variables.written) {
+        set_since.insert(id);
+        declared.erase(id);
+      }
+      if (const auto* scalar = statement.as<Scalar>())
+        if (const auto* declare = std::get_if<tree::Declare>(&scalar->code.node);
+            declare && declare->value)
+          declared[declare->variable] = *declare->value;
+    }
+    return tests;
   }
 
   bool is_whole_reduction(const Statement& statement) const {
@@ -72,25 +184,39 @@ class Hoister {
     return branch.asks == If::Asks::if_listable || branch.asks == If::Asks::if_less_moves;
   }
 
+  /// Whether the statement at `at` declares an array, or fills the one just declared, as for a
+  /// formula that is passed to a function.
+  bool makes_temporary(std::span<const Statement> statements, std::size_t at) const {
+    const std::size_t first = statements[at].as<Declare>() || at == 0 ? at : at - 1;
+    const auto* declare = statements[first].as<Declare>();
+    const auto* sweep = first + 1 < statements.size() ? statements[first + 1].as<Sweep>() : nullptr;
+    if (!declare || !sweep || sweep->tasks.size() != 1) return false;
+    const Expr* const target = target_of(sweep->tasks[0]);
+    return target && array_of(*target) == declare->array &&
+           is_over(sweep->region, declare->array) && !program_.arrays[declare->array].may_be_sparse;
+  }
+
   /// As the operand of `and` does. A branch that also prints or stores may be rare, and its
   /// reductions dear.
-  bool only_computes(const Statement& statement) const {
+  bool only_computes(std::span<const Statement> statements, std::size_t at) const {
+    const Statement& statement = statements[at];
     if (plain_reduction(statement) || statement.as<TestPattern>()) return true;
     if (const auto* test = statement.as<If>())
       return only_computes(test->then) && only_computes(test->otherwise);
-    return statement.as<Scalar>() || statement.as<Round>();
+    return statement.as<Scalar>() || statement.as<Round>() || makes_temporary(statements, at);
   }
-  bool only_computes(const Block& block) const {
-    return std::ranges::all_of(block, [&](const Statement& each) { return only_computes(each); });
+  bool only_computes(std::span<const Statement> statements) const {
+    for (std::size_t at = 0; at < statements.size(); ++at)
+      if (!only_computes(statements, at)) return false;
+    return true;
   }
 
-  /// The last one, if only the computing of a condition lies after it.
-  const Statement* reduction_before(std::span<const Statement> statements) const {
-    for (const Statement& statement : statements | std::views::reverse) {
-      if (plain_reduction(statement)) return &statement;
-      if (!only_computes(statement)) break;
-    }
-    return nullptr;
+  /// Those after which lies only the computing of a condition.
+  Companions reductions_before(std::span<const Statement> statements) const {
+    Companions found;
+    for (std::size_t at = statements.size(); at-- > 0 && only_computes(statements, at);)
+      if (plain_reduction(statements[at])) found.push_back(&statements[at]);
+    return found;
   }
 
   bool is_over(const Region& region, ArrayId array) const {
@@ -109,24 +235,28 @@ class Hoister {
            outside != program_.constants.end() && same(outside->second, zero(leaf.type));
   }
 
-  /// Whether it takes no longer than its companion, or than a pass over memory. The region of a
-  /// sparse array may be vast, and the companion have visited little of it.
-  bool is_affordable(const Statement& statement, const Statement& companion) {
+  /// Whether it takes no longer than a pass over memory. The region of a sparse array may be vast.
+  bool is_affordable(const Statement& statement) {
     if (const auto* test = statement.as<TestPattern>()) {
       bool all = true;
       test->pattern.for_each_leaf([&](const Expr& leaf) { all &= covers(leaf, test->region); });
       return all;
     }
-    const std::set<ArrayId> arrays = effects_.of(statement).arrays.read;
     const Sweep* const sweep = plain_reduction(statement);
-    if (!sweep || asks_for_a_list(statement)) return true;
-    const auto is_dense = [&](ArrayId id) {
-      return is_over(sweep->region, id) && !program_.arrays[id].may_be_sparse;
-    };
-    const std::optional<Expr>&own = sweep->tasks[0].mask,
-          &other = plain_reduction(companion)->tasks[0].mask;
-    return std::ranges::any_of(arrays, is_dense) ||
-           (companion.as<Sweep>() && (!other || (own && same(*own, *other))));
+    return !sweep || asks_for_a_list(statement) || is_over_dense(statement, sweep->region);
+  }
+
+  bool is_over_dense(const Statement& statement, const Region& region) {
+    return std::ranges::any_of(effects_.of(statement).arrays.read, [&](ArrayId id) {
+      return is_over(region, id) && !program_.arrays[id].may_be_sparse;
+    });
+  }
+
+  bool visits_no_more(const Sweep& sweep, const Statement& companion) const {
+    const auto* model = companion.as<Sweep>();
+    if (!model) return false;
+    const std::optional<Expr>&own = sweep.tasks[0].mask, &other = model->tasks[0].mask;
+    return !other || (own && same(*own, *other));
   }
 
   static bool asks_for_a_list(const Statement& statement) {
@@ -147,43 +277,111 @@ class Hoister {
   }
 
   /// Whether it sets only names of its own, and does no harm where the program would not run it.
-  bool may_run_unasked(const Statement& statement, const Statement& companion) {
-    const auto* scalar = statement.as<Scalar>();
-    const Sweep* const sweep = plain_reduction(statement);
-    const bool is_of_its_kind = scalar ? std::holds_alternative<tree::Declare>(scalar->code.node)
-                                : sweep
-                                    ? same_placement(program_, *sweep, *plain_reduction(companion))
-                                    : statement.as<Round>() || statement.as<TestPattern>();
-    if (!is_of_its_kind) return false;
+  bool may_run_unasked(const Statement& statement, const Statement& companion, Wanted wanted) {
     const Effects effects = effects_as_meant(statement);
-    // Without an array, the region may be vast, and only the companion's mask make that cheap.
-    return !effects.needs_guard() && !effects.trusts_sizes && !effects.settles &&
-           effects.arrays.written.empty() && is_affordable(statement, companion);
+    if (effects.settles || !effects.arrays.written.empty()) return false;
+    const bool is_vouched_for = wanted != Wanted::by_another_guard;
+    const bool is_harmless = !effects.needs_guard() && !effects.trusts_sizes;
+    const Sweep* const sweep = plain_reduction(statement);
+    if (!sweep) {
+      const auto* scalar = statement.as<Scalar>();
+      if (scalar) return is_harmless && std::holds_alternative<tree::Declare>(scalar->code.node);
+      return is_harmless &&
+             (statement.as<Round>() ||
+              (is_vouched_for && statement.as<TestPattern>() && is_affordable(statement)));
+    }
+    const bool shares_pass =
+        is_vouched_for && same_placement(program_, *sweep, *plain_reduction(companion));
+    if (shares_pass && visits_no_more(*sweep, companion) &&
+        (is_harmless ||
+         (statement.as<Sweep>() && (!effects.needs_guard() || fails_only_with(*sweep, companion)))))
+      return true;
+    const bool may_have_pass = shares_pass || (wanted != Wanted::perhaps && statement.as<Sweep>());
+    return may_have_pass && is_harmless && is_affordable(statement);
   }
 
-  /// Moves the statements from `first` on, up to the last round that leaves no reduction under way.
-  void take_reductions(Block& block, std::size_t first, const Statement& companion, Block& moved) {
+  /// Whether it has no mask, and can fail only by reading outside an array.
+  bool has_only_bounds_to_check(const Sweep& sweep) {
+    const Task& task = sweep.tasks[0];
+    Effects effects =
+        effects_.of(program_.reductions[std::get<Fold>(task.work).reduction].declaration);
+    for (const Expr* value : values_of(task)) effects.merge(effects_.of(*value));
+    return sweep.tasks.size() == 1 && !task.mask && task.checks.empty() && !effects.needs_guard();
+  }
+
+  /// As over the inside of a grid, where the companion reads the same places of an array of that
+  /// shape.
+  bool fails_only_with(const Sweep& sweep, const Statement& companion) {
+    const Sweep& model = *companion.as<Sweep>();
+    const auto is_checked = [&](const Expr* read) {
+      const auto is_alike = [&](const Expr* other) {
+        const Array& array = program_.arrays[array_of(*other)];
+        return constant_of(array.border) == int(Border::none) &&
+               is_over(array.region, array_of(*read)) && same(read->operands, other->operands);
+      };
+      return always_readable(program_, *read, sweep.region) ||
+             std::ranges::any_of(elements_read(model.tasks[0]), is_alike);
+    };
+    return has_only_bounds_to_check(sweep) && has_only_bounds_to_check(model) &&
+           std::ranges::all_of(elements_read(sweep.tasks[0]), is_checked);
+  }
+
+  /// The same for the sweep that fills a temporary, which must be no larger than an array that it
+  /// reads.
+  bool may_fill_unasked(const Statement& statement) {
+    const Effects effects = effects_.of(statement);
+    return !effects.needs_guard() && !effects.settles && effects.vectors.read.empty() &&
+           is_over_dense(statement, statement.as<Sweep>()->region);
+  }
+
+  /// Of the statements from `first` on that may move: after the last round that leaves no reduction
+  /// under way.
+  std::size_t movable_end(const Block& block, std::size_t first, const Companions& companions,
+                          Wanted wanted) {
     std::size_t end = first;
     std::ptrdiff_t under_way = 0;
-    for (std::size_t at = first; at < block.size() && may_run_unasked(block[at], companion); ++at) {
+    for (std::size_t at = first; at < block.size(); ++at) {
+      if (block[at].as<Declare>() && makes_temporary(block, at) &&
+          may_fill_unasked(block[at + 1])) {
+        ++at;
+        continue;
+      }
+      const auto suits = [&](const Statement* one) {
+        return may_run_unasked(block[at], *one, wanted);
+      };
+      if (std::ranges::none_of(companions, suits)) break;
       if (const auto* sweep = block[at].as<Sweep>()) under_way += sweep->tasks.size();
       const auto* round = block[at].as<Round>();
       if (round) under_way -= round->reductions.size();
       if ((round || block[at].as<If>()) && under_way == 0) end = at + 1;
     }
+    return end;
+  }
+
+  void take_reductions(Block& block, std::size_t first, const Companions& companions, Wanted wanted,
+                       Block& moved) {
+    const std::size_t end = movable_end(block, first, companions, wanted);
+    // Their bounds are checked by a companion, which the verifier cannot see.
+    for (Statement& statement : std::span(block).subspan(first, end - first))
+      if (auto* sweep = statement.as<Sweep>())
+        for (Expr* value : values_of(sweep->tasks[0]))
+          rewrite(*value, [](Expr& part) {
+            if (part.op == Op::element) part.mark = 0;
+          });
     moved.insert(moved.end(), block.begin() + first, block.begin() + end);
     block.erase(block.begin() + first, block.begin() + end);
   }
 
-  const Program& program_;
+  Program& program_;
+  Procedure& procedure_;
   EffectAnalysis effects_;
 };
 
 }  // namespace
 
 void hoist_tests(Program& program) {
-  Hoister hoister(program);
-  for_each_block(program, [&](Block& block) { hoister.hoist_in(block); });
+  for (Procedure& procedure : program.procedures)
+    Hoister(program, procedure).hoist_in(procedure.body);
 }
 
 }  // namespace tessel::passes
