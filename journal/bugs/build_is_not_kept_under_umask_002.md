@@ -6,8 +6,8 @@
 
 **Cause.** The folders above `builds` were made as the umask allows, and then refused because the group could write to them.
 
-**Fix.** Each missing folder on that path is made private. Also, an unneeded build is now renamed before it is removed, so that a kill cannot leave half of one under its name.
+**Fix.** Each missing folder on that path is made private.
 
 **Cost.** None.
 
-**Test.** `tests/launch/test_kept_builds.py`. No test kills a removal.
+**Test.** `tests/launch/test_kept_builds.py`.

@@ -21,6 +21,7 @@ using namespace std::chrono_literals;
 
 constexpr char kJobs[] = ".jobs";
 constexpr char kDraft[] = "draft.";
+constexpr char kMissed[] = ".missed";
 constexpr char kSelf[] = "/proc/self/exe";
 constexpr auto kPatience = 20s;
 
@@ -130,12 +131,17 @@ void copy_build(const OwnFolder& builds, const std::string& id) {
   sync_ancestors(builds.path());
 }
 
-/// A directory that is missing may only have been moved, so its job is given a year.
-bool is_abandoned(const OwnFolder& jobs, const std::string& job) {
+/// A directory that is missing may only have been moved, so its job is given a year from when that
+/// is first noticed.
+void forget_if_abandoned(const OwnFolder& jobs, const std::string& job) {
   constexpr std::time_t kYear = std::time_t{366} * 24 * 3600;
-  const auto note = status_if_present(jobs.path(job));
-  return note && std::time(nullptr) - note->st_mtime > kYear &&
-         !status_if_present(jobs.read(job).value_or("") + "/job.json");
+  const std::string note = job + kMissed;
+  if (status_if_present(jobs.read(job).value_or("") + "/job.json")) return jobs.remove(note);
+  const auto missed = status_if_present(jobs.path(note));
+  if (!missed) return jobs.replace(note, "");
+  if (std::time(nullptr) - missed->st_mtime <= kYear) return;
+  jobs.remove(note);
+  jobs.remove(job);
 }
 
 void remove_unneeded_builds(const OwnFolder& builds, const std::string& own_id) {
@@ -144,11 +150,15 @@ void remove_unneeded_builds(const OwnFolder& builds, const std::string& own_id) 
     if (!name.ends_with(kJobs) || id == own_id) continue;
     const OwnFolder jobs = builds.make_folder(name);
     for (const std::string& job : jobs.names())
-      if (is_abandoned(jobs, job)) jobs.remove(job);
+      if (!job.ends_with(kMissed)) forget_if_abandoned(jobs, job);
     // It goes with the drafts, since half a build must not be left under its own name.
     if (::unlinkat(builds.descriptor().get(), name.c_str(), AT_REMOVEDIR) == 0 && builds.has(id))
       builds.rename(id, kDraft + unique_suffix());
   }
+}
+
+bool is_kept(const OwnFolder& builds, const std::string& id) {
+  return builds.has(id + "/bin/tessel");
 }
 
 void keep(const fs::path& path, const std::string& id, const std::string& job,
@@ -162,11 +172,13 @@ void keep(const fs::path& path, const std::string& id, const std::string& job,
   const OwnFolder jobs = builds.make_folder(id + kJobs);
   if (!jobs.has(job) || (!directory.empty() && jobs.read(job) != directory))
     jobs.replace(job, directory);
-  if (builds.has(id)) return;
+  jobs.remove(job + kMissed);
+  if (is_kept(builds, id)) return;
   // Thousands of nodes may share this folder, and one copy serves them all.
   const FileDescriptor lock = builds.open("lock", O_RDWR | O_CREAT);
   ::flock(lock.get(), LOCK_EX);
-  if (builds.has(id)) return;
+  if (is_kept(builds, id)) return;
+  builds.remove(id);
   remove_unneeded_builds(builds, id);
   copy_build(builds, id);
 }
@@ -176,7 +188,8 @@ void keep(const fs::path& path, const std::string& id, const std::string& job,
 std::optional<std::string> kept_command(const std::string& version) try {
   const std::string id = id_in(version);
   const std::optional<OwnFolder> builds = OwnFolder::find(builds_path());
-  if (id.empty() || !builds || !builds->find_folder(id)) return std::nullopt;
+  if (id.empty() || !builds || !builds->find_folder(id) || !is_kept(*builds, id))
+    return std::nullopt;
   return open_safe_folder(builds->path(id)).name() + "/bin/tessel";
 } catch (const std::runtime_error&) {
   return std::nullopt;

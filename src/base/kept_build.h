@@ -2,6 +2,7 @@
 //
 //   BUILDS/ID/bin/tessel   the program, or a bundle's launcher with its lib/tessel beside it
 //   BUILDS/ID.jobs/NAME    for each job that needs the build, the path of its directory
+//   BUILDS/ID.jobs/NAME.missed   dated when that directory was first found to be gone
 //
 // BUILDS is $TESSEL_BUILDS, by default ~/.local/share/tessel/builds. All of a user's jobs share a
 // copy. A hard link would not do, since `cp` over the installed program would change both.

@@ -1,5 +1,8 @@
 """Where a job's build is kept."""
 
+import os
+import shutil
+
 from held import SIMULATED
 
 
@@ -8,3 +11,29 @@ def test_a_umask_that_lets_the_group_write_does_not_prevent_it(tessel):
     settings = {"HOME": f"{tessel.directory}/home", "TESSEL_BUILDS": "", "XDG_DATA_HOME": ""}
     tessel("run", tessel.write("print 1"), *SIMULATED, "--job", "job", env=settings, prefix=["sh", "-c", 'umask 002; exec "$@"', "-"])
     assert list(tessel.directory.glob("home/.local/share/tessel/builds/*/bin/tessel"))
+
+
+def run_briefly(tessel, job, *options):
+    tessel("run", tessel.write("print 1"), *SIMULATED, "--job", job, *options, env={"TESSEL_BUILDS": f"{tessel.directory}/builds"})
+
+
+def test_half_a_build_is_replaced(tessel):
+    run_briefly(tessel, "first")
+    [program] = tessel.directory.glob("builds/*/bin/tessel")
+    program.unlink()
+    run_briefly(tessel, "second")
+    assert program.exists()
+
+
+def test_a_missing_job_has_a_year_from_when_it_is_missed(tessel):
+    other, jobs = tessel.directory / "builds/0123", tessel.directory / "builds/0123.jobs"
+    for folder in other, jobs:
+        folder.mkdir(0o700, parents=True)
+    (jobs / "old").write_text(f"{tessel.directory}/moved away")
+    for is_kept in True, False:
+        for note in jobs.iterdir():
+            os.utime(note, (0, 0))
+        for program in tessel.directory.glob("builds/*/bin/tessel"):
+            shutil.rmtree(program.parents[1])
+        run_briefly(tessel, f"job{is_kept}")
+        assert other.exists() == is_kept

@@ -13,7 +13,8 @@ namespace {
 namespace fs = std::filesystem;
 using Job = FoundStore::Job;
 
-constexpr char kDirectoryNote[] = "job", kFinishedNote[] = "finished";
+constexpr char kDirectoryNote[] = "job", kFinishedNote[] = "finished",
+               kReusedNote[] = "path-reused";
 
 bool is_directory_of(const fs::path& directory, const fs::path& store) try {
   if (directory.empty() || !status_if_present(directory / "keys" / net::kCertificateFile))
@@ -33,6 +34,7 @@ FoundStore examine(const OwnFolder& store) {
     found.job = Job::finished;
   else if (is_directory_of(found.job_directory, found.path))
     found.job = Job::exists;
+  found.is_path_reused = store.read(kReusedNote) == found.job_directory.string();
   for (const std::string& name : store.names()) {
     if (const auto status = status_if_present(store.path(name), LastLink::kept))
       found.bytes += status->st_size;
@@ -49,6 +51,15 @@ std::optional<FoundStore> visit(const fs::path& path) try {
   return std::nullopt;  // It is another user's.
 }
 
+/// The job that reuses the path may leave no store to show that it did.
+void note_if_reused(const fs::path& path, const fs::path& directory) try {
+  const std::optional<OwnFolder> store = OwnFolder::find(path);
+  if (store && store->read(kDirectoryNote) == directory.string())
+    store->replace(kReusedNote, directory.string(), Durability::cached);
+} catch (const std::runtime_error&) {
+  // It is another user's.
+}
+
 }  // namespace
 
 bool is_job_directory(const OwnFolder& folder) { return folder.has("job.json"); }
@@ -59,8 +70,10 @@ bool is_removed(const OwnFolder& folder) {
 }
 
 void note_job_directory(const OwnFolder& store, const fs::path& directory) try {
-  if (store.read(kDirectoryNote) != directory.string())
-    store.replace(kDirectoryNote, directory.string(), Durability::cached);
+  if (store.read(kDirectoryNote) == directory.string()) return;
+  for (const fs::path& other : paths_in(fs::path(store.path()).parent_path()))
+    if (other.filename().string().starts_with("job-")) note_if_reused(other, directory);
+  store.replace(kDirectoryNote, directory.string(), Durability::cached);
 } catch (const std::runtime_error&) {
 }
 

@@ -34,6 +34,7 @@ struct FoundStore {
   std::filesystem::path path, job_directory;
   Job job = Job::missing;
   std::uintmax_t bytes = 0;
+  bool is_path_reused = false;  // Another job has since been in `job_directory`.
 };
 
 /// This user's stores in `scratch` and in the folders right below it.

@@ -44,13 +44,15 @@ fs::path usual_path(const fs::path& directory) {
 std::optional<std::string> job_named(const std::string& word,
                                      const std::vector<FoundStore>& stores) {
   std::set<std::string> names;
+  bool is_reused = false;
   for (const FoundStore& store : stores) {
     const bool was_there = !word.empty() && !store.job_directory.empty() &&
                            usual_path(store.job_directory) == usual_path(word);
     if (store.job == Job::missing && (was_there || name_of(store) == word))
       names.insert(name_of(store));
+    is_reused |= store.job == Job::missing && was_there && store.is_path_reused;
   }
-  if (names.size() > 1)
+  if (names.size() > 1 || is_reused)
     throw UserError(fmt::format("several jobs have been in {}. Name those to remove: {}", word,
                                 fmt::join(names, " ")));
   return names.empty() ? std::nullopt : std::optional(*names.begin());
