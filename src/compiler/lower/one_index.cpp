@@ -15,7 +15,13 @@ const Expr* region_of(const tree::Stmt& stmt) {
   return declare ? &declare->region : nullptr;
 }
 
-/// Whether the two can be one element at different values of the index.
+/// Whether a read outside the array may give one of its elements, wherever that is.
+bool may_fold_reads(const Array& array) {
+  const auto border = constant_of(array.border);
+  return border != int(Border::none) && border != int(Border::constant);
+}
+
+/// Whether the two, inside their array, can be one element at different values of the index.
 bool may_meet(const Expr& one, const Expr& other, const VariableId& index) {
   std::optional<std::int64_t> apart;
   for (std::size_t d = 0; d < one.operands.size(); ++d) {
@@ -235,6 +241,8 @@ class Inverter {
       for (const Access& other : accesses) {
         if (!writes || other.element.id != stored.id) continue;
         if (uses(other.element, locals) || may_meet(stored, other.element, index)) return false;
+        if (!other.writes && may_fold_reads(builder_.program.arrays[array_of(stored)]))
+          return false;
         recurs |= !other.writes && !same(stored, other.element) &&
                   std::ranges::count_if(stored.operands, follows) > 1;
       }
