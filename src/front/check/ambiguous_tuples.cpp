@@ -27,26 +27,16 @@ Entity as_one_array(Context& context, const Group& group, Span span) {
   std::vector<ArrayExpr> elements;
   for (const ArrayExpr& field : *group.fields)
     elements.push_back({Expr{Op::variable, element_type(context, field)}});
-  const Type element = std::get<Expr>(join(context, group.shape, std::move(elements))).type;
+  const Type element = std::get<Expr>(join(group.shape, std::move(elements))).type;
   return ArrayView{declare_array(context, {"", span}, element, region)};
 }
 
 /// Whether `check` finds no mistake if each group in doubt is one array. It leaves no trace.
-bool suits_arrays_of_tuples(Context& context, Span span, const std::function<void()>& check) {
-  const Savepoint before(context);
+bool suits_arrays_of_tuples(Context& context, const std::function<void()>& check) {
   FieldPass no_fields;
-  bool suits = false;
-  {
-    const Temporarily joins(context.joins_tuples, true);
-    const Temporarily pass(context.names.pass, &no_fields);
-    const Temporarily domains(context.domains, context.domains);
-    const Temporarily diagnostics(context.diagnostics, {});
-    const Temporarily failures(context.failures, {});
-    attempt(context, span, [&] { collect(context, check); });
-    suits = context.failures == 0;
-  }
-  before.roll_back(context);
-  return suits;
+  const Temporarily joins(context.joins_tuples, true);
+  const Temporarily pass(context.names.pass, &no_fields);
+  return would_pass(context, check);
 }
 
 /// Whether the expression would see a tuple as a whole.
@@ -61,6 +51,17 @@ bool takes_tuples_whole(const Context& context, const Syntax& written, const Ent
                            written.kind == Kind::tuple || written.kind == Kind::scan ||
                            written.kind == Kind::exclusive_scan || written.op == Operator::equal ||
                            written.op == Operator::not_equal);
+}
+
+bool holds_tuples(const Context& context, const ArrayExpr& field) {
+  return !std::holds_alternative<Region>(field.entity) &&
+         element_type(context, field).kind == Type::Kind::tuple;
+}
+
+[[noreturn]] void refuse_levels(Span use) {
+  throw Mistake("ambiguous-tuple", use,
+                "this could take apart the fields, or the value that each field has")
+      .help("write the formula for each field, or name it with `let` and write its type");
 }
 
 void settle_as_separate(Shape& shape) {
@@ -99,8 +100,39 @@ void require_unstretched(Context& context, const Group& group, const ArrayExpr& 
 
 void require_one_meaning(Context& context, const Group& group, Span use,
                          const std::function<void()>& check) {
-  if (group.shape.may_be_one_array && suits_arrays_of_tuples(context, use, check))
+  if (group.shape.may_be_one_array && suits_arrays_of_tuples(context, check))
     require_separate_arrays(context, group, use);
+}
+
+void refuse_transposition(const Context& context, const Group& group, Span use) {
+  if ((group.shape.is_generic || group.shape.has_made_tuples) &&
+      holds_tuples(context, group.fields->front()))
+    refuse_levels(use);
+}
+
+void refuse_transposition(const ArrayExpr& whole) {
+  const Expr* tuple = std::get_if<Expr>(&whole.entity);
+  const auto is_tuple = [](const Type& type) { return type.kind == Type::Kind::tuple; };
+  if (tuple && whole.is_by_generic_field && std::ranges::all_of(tuple->type.fields, is_tuple))
+    refuse_levels(whole.span);
+}
+
+void refuse_part_of_formula(const Context& context, const std::string& part, Span use) {
+  const FieldPass& pass = *context.names.pass;
+  if (!is_for_one_array(pass) && find_part(*pass.shape, part))
+    throw Mistake("ambiguous-tuple", use, "{} could pick one of the fields `{}`, or a part of each",
+                  quote(context, use), spell(*pass.shape))
+        .help("pick the field first, or name the whole with `let`");
+}
+
+void refuse_use_of_whole_tuple(const Context& context, const Syntax& written, const Shape& shape) {
+  const bool takes_tuples = written.kind == Kind::bracket || written.kind == Kind::fill ||
+                            written.op == Operator::equal || written.op == Operator::not_equal;
+  if (takes_tuples && !shape.is_generic)
+    throw Mistake("ambiguous-tuple", written.span,
+                  "{} could be meant for each of the fields `{}`, or for all together",
+                  quote(context, written.span), spell(shape))
+        .help("write it for each field, or name its operands with `let`");
 }
 
 Entity check_unambiguous(Context& context, const Syntax& written,

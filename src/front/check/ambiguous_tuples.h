@@ -17,6 +17,17 @@ void require_unstretched(Context& context, const Group& group, const ArrayExpr& 
 void require_one_meaning(Context& context, const Group& group, Span use,
                          const std::function<void()>& check);
 
+// A group whose fields hold tuples has two levels, and `.0` or a pattern could be meant for either.
+
+/// Throws if the group is taken apart by position, though its elements' parts may be meant.
+void refuse_transposition(const Context& context, const Group& group, Span use);
+/// The same for a value that is to be named, as in `let (nx, ny) = shape(R)`.
+void refuse_transposition(const ArrayExpr& whole);
+/// Throws if `part`, of a formula that goes field by field, also names one of those fields.
+void refuse_part_of_formula(const Context& context, const std::string& part, Span use);
+/// Throws if `written`, which has given a value for each field, could also take their tuple.
+void refuse_use_of_whole_tuple(const Context& context, const Syntax& written, const Shape& shape);
+
 /// What `check` makes of the expression, which must not have another meaning for arrays of tuples.
 Entity check_unambiguous(Context& context, const Syntax& written,
                          Entity (*check)(Context&, const Syntax&));

@@ -3,6 +3,7 @@
 
 #include "front/check/binding.h"
 #include "front/check/captures.h"
+#include "front/check/early_reads.h"
 #include "front/check/expressions.h"
 #include "front/check/groups.h"
 #include "front/check/names.h"
@@ -25,18 +26,19 @@ void add_pointers(Signature& signature, Parameters parameters) {
   for (const syntax::Parameter& parameter : parameters) signature.parameters.push_back(&parameter);
 }
 
+bool is_tuple(const Context& context, const syntax::TypeExpr& type) {
+  if (type.kind != Kind::name) return type.kind == Kind::tuple;
+  const Symbol* named = find_symbol(context, type.name, NameKind::type);
+  return named && std::holds_alternative<RecordName>(named->entity);
+}
+
 ArrayExpr check_one_value(Context& context, const syntax::Parameter& parameter,
                           const Syntax& written) {
+  const auto elements =
+      is_tuple(context, parameter.type) ? wanting_elements(context) : std::nullopt;
   Expr value = check_value(context, written);
   if (parameter.inout) value = as_target(context, std::move(value));
   return {std::move(value), {}, written.span, name_of_place(context, written) != nullptr};
-}
-
-bool is_array_of_tuples(const Context& context, const syntax::TypeExpr& type) {
-  if (type.kind != Kind::array) return false;
-  if (type.parts[0].kind != Kind::name) return type.parts[0].kind == Kind::tuple;
-  const Symbol* named = find_symbol(context, type.parts[0].name, NameKind::type);
-  return named && std::holds_alternative<RecordName>(named->entity);
 }
 
 /// An array, or a group of them. Arrays that are `inout` stay apart, whatever their regions.
@@ -44,7 +46,8 @@ ArrayExpr check_array(Context& context, const syntax::Parameter& parameter, cons
                       const std::optional<Region>& over = std::nullopt) {
   if (written.kind != Syntax::Kind::tuple) return check_fields(context, written, over);
   if (parameter.inout) return check_group(context, written);
-  if (!is_array_of_tuples(context, parameter.type)) return check_fields(context, written, over);
+  if (parameter.type.kind != Kind::array || !is_tuple(context, parameter.type.parts[0]))
+    return check_fields(context, written, over);
   const Temporarily one_array(context.names.pass, nullptr);
   return check_whole(context, written, over);
 }
@@ -53,16 +56,14 @@ ArrayExpr check_array(Context& context, const syntax::Parameter& parameter, cons
 /// of the statement around it.
 ArrayExpr check_anything(Context& context, const syntax::Parameter& parameter,
                          const Syntax& written) {
-  const Savepoint before(context);
   ArrayExpr whole;
-  tree::Block needed = collect(context, [&] { whole = check_array(context, parameter, written); });
-  const Expr* value = std::get_if<Expr>(&whole.entity);
-  if (value && (whole.domain.region || parameter.inout) &&
-      find_free_index(context, *value, whole.domain.indices)) {
-    before.roll_back(context);
-    return check_one_value(context, parameter, written);
-  }
-  append(context, std::move(needed));
+  const bool is_whole = keep_if(context, [&] {
+    whole = check_array(context, parameter, written);
+    const Expr* value = std::get_if<Expr>(&whole.entity);
+    return !value || !(whole.domain.region || parameter.inout) ||
+           !find_free_index(context, *value, whole.domain.indices);
+  });
+  if (!is_whole) return check_one_value(context, parameter, written);
   whole.is_place = name_of_place(context, written) != nullptr;
   return whole;
 }
@@ -70,11 +71,8 @@ ArrayExpr check_anything(Context& context, const syntax::Parameter& parameter,
 }  // namespace
 
 Signature signature_of(const FunctionName& function) {
-  Signature signature{function.syntax->name,
-                      function.syntax->generics,
-                      {},
-                      names_around(function),
-                      function.captures};
+  Signature signature{function.syntax->name,  function.syntax->generics, {},
+                      names_around(function), function.captures,         function.syntax};
   add_pointers(signature, function.syntax->parameters);
   return signature;
 }
@@ -115,6 +113,7 @@ Arguments check_arguments(Context& context, const syntax::Name& callee, Paramete
   const std::string listing =
       names.empty() ? "" : fmt::format("its {}s are `{}`", noun, fmt::join(names, "`, `"));
   Arguments arguments(parameters.size());
+  const std::size_t emitted = context.out->size();
   for (std::size_t i = 0; i < written.size(); ++i) {
     const Syntax& argument = written[i];
     const bool named = argument.kind == Syntax::Kind::named;
@@ -139,6 +138,7 @@ Arguments check_arguments(Context& context, const syntax::Name& callee, Paramete
       throw Mistake("argument-count", call, "`{}` is not given its {} `{}`", callee.text, noun,
                     names[i])
           .help(listing);
+  postpone_early_reads(context, emitted);
   return arguments;
 }
 

@@ -170,15 +170,18 @@ ArrayId declare_array(Context& context, const syntax::Name& name, const syntax::
                        type.storage);
 }
 
+bool is_border_like(const Syntax& border) {
+  return border.kind == Kind::call && border.operands.size() == 2 &&
+         border.operands[0].is_name("like");
+}
+
 BorderRule check_border(Context& context, const syntax::TypeExpr& array, const Type& element) {
   if (!array.border) return {};
   const Syntax& written = *array.border;
   if (written.is_name("clamp")) return {Border::clamp};
   if (written.is_name("wrap")) return {Border::wrap};
   if (written.is_name("reflect")) return {Border::reflect};
-  if (written.kind == Kind::call && written.operands.size() == 2 &&
-      written.operands[0].is_name("like"))
-    return border_like(context, written.operands[1], element);
+  if (is_border_like(written)) return border_like(context, written.operands[1], element);
   if (written.kind == Kind::name && !find_symbol(context, written.text, NameKind::anything))
     throw Mistake("bad-border", written.span, "there is no border called `{}`", written.text)
         .help(suggest(written.text, {"clamp", "wrap", "reflect"},
@@ -261,6 +264,7 @@ Expr check_shift(Context& context, const Syntax& written) {
   // In a domain that is still open, the array gives the direction its index.
   if (!again && !context.domains.empty() && !context.domains.back().region)
     implicit_subscripts(context, array, shifted.span);
+  const auto elements = wanting_elements(context);
   auto distances = per_dimension(context, check_value(context, written.operands[1]),
                                  region_of(context, array).rank(), "a direction");
   std::vector<Expr> subscripts =

@@ -18,6 +18,8 @@ ArrayId declare_array(Context& context, const syntax::Name& name, Type element,
 ArrayId declare_array(Context& context, const syntax::Name& name, const syntax::TypeExpr& type,
                       const Region& region);
 
+/// Whether it is written `like(x)`.
+bool is_border_like(const Syntax& border);
 BorderRule check_border(Context& context, const syntax::TypeExpr& array, const Type& element);
 /// The array's border, for another to have. What a value was computed from may have changed, or be
 /// out of sight, so such a value is read from beyond the array's end.
@@ -48,6 +50,7 @@ struct ArrayExpr {
   Domain domain;  // Has the region of the first array that a value read without subscripts, if any.
   Span span;
   bool is_place = false;  // Of an argument: it is written as something that can be stored to.
+  bool is_by_generic_field = false;  // It has a part for each field of a generic region.
 };
 /// If the region that it must have is known, pass that as `over`.
 ArrayExpr check_whole(Context& context, const Syntax& written,

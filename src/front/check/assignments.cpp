@@ -4,10 +4,12 @@
 #include "front/check/arrays.h"
 #include "front/check/domains.h"
 #include "front/check/each.h"
+#include "front/check/early_reads.h"
 #include "front/check/effects.h"
 #include "front/check/expressions.h"
 #include "front/check/externs.h"
 #include "front/check/facts.h"
+#include "front/check/field_stores.h"
 #include "front/check/group_statements.h"
 #include "front/check/places.h"
 #include "front/check/statements.h"
@@ -69,25 +71,33 @@ void assign_parts(Context& context, const Syntax& written, std::span<Expr>& targ
     assign_parts(context, written.operands[i], targets, op, std::move(fields[i]), span);
 }
 
-/// The statement, or its part for one field.
-void check_one_assignment(Context& context, const syntax::Assign& statement, Span span) {
+/// Whether all the targets are whole arrays, over regions that need not be equal.
+bool are_arrays_apart(Context& context, const Syntax& targets) {
+  bool are_apart = false;
+  const auto is_named = [](const Syntax& target) {
+    return target.kind == Kind::name || target.kind == Kind::field;
+  };
+  if (!context.domains.empty() || !std::ranges::all_of(targets.operands, is_named)) return false;
+  would_pass(context, [&] {
+    const ArrayExpr all = check_fields(context, targets);
+    are_apart = group_in(all) && std::ranges::all_of(fields_in(all), [](const ArrayExpr& field) {
+                  return std::holds_alternative<ArrayView>(field.entity);
+                });
+  });
+  return are_apart;
+}
+
+/// `(a, b) = value`, where all the targets share one index or have none.
+void assign_to_tuple(Context& context, const syntax::Assign& statement, Span span) {
   // Without a prefix, the statement runs over the target's region if the target is a whole array.
   std::optional<Pushed<Domain>> domain;
   if (context.domains.empty()) domain.emplace(context.domains);
   std::vector<Expr> targets;
-  const std::size_t before = turns_taken(context);
   collect_targets(context, statement.target, targets);
   if (domain && !(*domain)->region) domain.reset();
-  const std::size_t between = turns_taken(context);
   Expr value = check_value(context, statement.value);
-  if (context.names.pass->shape && (between == before || statement.target.kind == Kind::tuple))
-    throw Mistake("several-fields", statement.target.span,
-                  "this statement has several fields, but its target does not")
-        .help("pick one field, or store to a tuple or a record that has the same ones");
-  if (between > before && turns_taken(context) == between)
-    value = part_in_turn(context, std::move(value));
-  if (statement.target.kind == Kind::tuple)
-    value = hold_where_needed(context, statement.target, targets, std::move(value));
+  if (context.names.pass->shape) refuse_target_without_fields(statement);
+  value = hold_where_needed(context, statement.target, targets, std::move(value));
   hold_subscripts_where_needed(context, targets);
   std::span<Expr> rest = targets;
   assign_parts(context, statement.target, rest, statement.op, std::move(value), span);
@@ -118,12 +128,22 @@ void assign(Context& context, Span written, Expr target, std::optional<Operator>
 
 void check_assign(Context& context, const syntax::Assign& statement, Span span) {
   if (assigns_rows(context, statement)) return check_rows(context, statement, span);
-  const auto check = [&] { check_one_assignment(context, statement, span); };
-  if (context.names.pass) return check();  // Its prefix has several regions.
+  if (statement.target.kind != Kind::tuple && !statement.target.is_name("_")) {
+    std::vector<FieldStore> stores;
+    const std::size_t emitted = context.out->size();
+    for_each_field(context, [&] { stores.push_back(check_field_store(context, statement)); });
+    postpone_early_reads(context, emitted);
+    return emit_field_stores(context, statement, std::move(stores), span);
+  }
+  const auto assign_apart = [&] { return assign_from_group(context, statement, span); };
+  if (statement.target.kind == Kind::tuple && are_arrays_apart(context, statement.target) &&
+      keep_if(context, assign_apart))
+    return;
   const std::size_t failures = context.failures;
   const Savepoint before(context);
   try {
-    store_field_by_field(context, check);
+    const auto check = [&] { assign_to_tuple(context, statement, span); };
+    append(context, collect(context, [&] { for_each_field(context, check); }));
   } catch (const Mistake& mistake) {
     // These say that the targets cannot share one index.
     const std::string& code = mistake.diagnostic.code;

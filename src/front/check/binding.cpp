@@ -14,6 +14,7 @@
 #include "front/check/names.h"
 #include "front/check/places.h"
 #include "front/check/regions.h"
+#include "front/check/specialise.h"
 #include "front/check/types.h"
 #include "front/tree/walk.h"
 
@@ -28,14 +29,17 @@ bool is_passed_at_run_time(const Expr& value) {
   return value.type.kind != Type::Kind::string || value.op != Op::literal;
 }
 
+/// Checks a parameter's default, over its region if it is an array.
+using CheckDefault = std::function<ArrayExpr(const std::optional<Region>&)>;
+
 Entity bind_value(Context& context, const syntax::Parameter& parameter,
-                  std::optional<ArrayExpr> argument, std::int64_t trial) {
+                  std::optional<ArrayExpr> argument, const CheckDefault& check_default,
+                  std::int64_t trial) {
   if (parameter.inout && (parameter.default_value || parameter.type.kind == Kind::region ||
                           parameter.type.kind == Kind::function || parameter.type.is_string()))
     throw Mistake("bad-signature", parameter.name.span,
                   "only a value or an array, without a default, can be `inout`");
-  if (!argument && parameter.default_value)
-    argument = check_argument(context, parameter, *parameter.default_value);
+  if (!argument && parameter.default_value) argument = check_default(std::nullopt);
   if (parameter.type.kind == Kind::region)
     return as_region(context, std::move(argument->entity), argument->span);
   if (parameter.type.kind == Kind::function) return std::move(argument->entity);
@@ -70,13 +74,13 @@ BorderRule converted_border(Context& context, ArrayId array, const Type& element
 }
 
 ArrayView bind_array(Context& context, const Signature& signature,
-                     const syntax::Parameter& parameter, std::optional<ArrayExpr> argument) {
+                     const syntax::Parameter& parameter, std::optional<ArrayExpr> argument,
+                     const CheckDefault& check_default) {
   const Type element = check_type(context, parameter.type.parts[0]);
   const Region region = check_extent(context, *parameter.type.extent);
   box_of(region, parameter.type.extent->span);
   BorderRule border = check_border(context, parameter.type, element);
-  if (!argument && parameter.default_value)
-    argument = check_argument(context, parameter, *parameter.default_value, region);
+  if (!argument && parameter.default_value) argument = check_default(region);
   if (!argument) return {new_array(context, parameter.name, element, region, border)};
 
   require_over(context, *argument, region,
@@ -84,12 +88,16 @@ ArrayView bind_array(Context& context, const Signature& signature,
                argument->span);
   const ArrayView* view = std::get_if<ArrayView>(&argument->entity);
   const std::string wanted = border_key(context, border);
+  // The word changes how zeros multiply, which only floats can show.
+  const bool must_be_sparse = parameter.type.storage == Storage::sparse && !element.is_integer() &&
+                              element != Type::boolean();
   const bool fits =
       view && !view->shape && element_type(context, *view) == element &&
+      (!must_be_sparse || context.program.arrays[view->id].storage == Storage::sparse) &&
       (!parameter.type.border ||
        (!border.is_computed() && wanted == border_key(context, context.arrays[view->id].border)));
   if (parameter.inout) require_in_place(context, parameter, *argument, fits);
-  if (fits) return *view;
+  if (fits) return {.id = view->id, .names = region.names};
   // An array that is only converted keeps its border, and the word `sparse`.
   Storage storage = parameter.type.storage;
   if (view && !view->shape) {
@@ -103,23 +111,25 @@ ArrayView bind_array(Context& context, const Signature& signature,
   return {copy};
 }
 
-bool mentions(const Syntax& written, const std::string& name) {
-  return written.is_name(name) || std::ranges::any_of(written.operands, [&](const Syntax& part) {
-           return mentions(part, name);
-         });
+/// That of the parameter as it was written: `m` for `m.vp`.
+std::string written_name(const syntax::Parameter& parameter) {
+  return parameter.name.text.substr(0, parameter.name.text.find('.'));
 }
 
-bool mentions(const syntax::TypeExpr& type, const std::string& name) {
-  return (type.extent && mentions(*type.extent, name)) ||
-         (type.border && mentions(*type.border, name)) ||
-         std::ranges::any_of(type.parts, [&](const auto& part) { return mentions(part, name); });
+FreeNames names_in(Context& context, const Signature& signature, const auto& written) {
+  const Temporarily names(context.names, signature.around);
+  return free_names(context, written);
 }
 
-/// A parameter's type sees those before it. An array's also sees the rest.
-bool type_uses(const Signature& signature, std::size_t i, std::size_t j) {
-  const syntax::TypeExpr& type = signature.parameters[i]->type;
-  return i != j && (j < i || type.kind == Kind::array) &&
-         mentions(type, signature.parameters[j]->name.text);
+/// A default sees the parameters before it.
+bool default_sees(const Signature& signature, std::size_t i, std::size_t j) {
+  return j < i && written_name(*signature.parameters[i]) != written_name(*signature.parameters[j]);
+}
+
+/// So does a type. An array's also sees the rest.
+bool type_sees(const Signature& signature, std::size_t i, std::size_t j) {
+  return default_sees(signature, i, j) ||
+         (signature.parameters[i]->type.kind == Kind::array && default_sees(signature, j, i));
 }
 
 /// Binds each parameter after those that its type and its default name.
@@ -143,23 +153,19 @@ class Binder {
                     parameter.name.text)
           .help("let a generic stand for the array's region, as in `fn f<R>(x: [R] f64)`");
     const auto depth = deeper(context_, parameter.name.span);
-    Scope scope = binding_.generics;
-    for (std::size_t j = 0; j < arguments_.size(); ++j) {
-      if (!needs(i, j)) continue;
-      bind(j);
-      const syntax::Name& name = signature_.parameters[j]->name;
-      if (j < i && is_array(i) && parameter.inout && !signature_.parameters[j]->inout &&
-          !arguments_[i] && parameter.default_value && parameter.default_value->is_name(name.text))
-        throw Mistake("bad-inout", parameter.default_value->span,
-                      "`{}` is `inout`, so its default cannot be `{}`, which is not",
-                      parameter.name.text, name.text)
-            .help("pass a `var` array for it, or copy the other into a `var` in the function");
-      scope[name.text] = {binding_.arguments[j], name.span};
-    }
-    Temporarily names(context_.names, signature_.around.with(std::move(scope)));
+    const bool takes_default = !arguments_[i] && parameter.default_value;
+    if (takes_default) refuse_constant_default(i);
+    const Names of_default =
+        takes_default ? names_for(i, *parameter.default_value, default_sees) : Names{};
+    const auto check_default = [&](const std::optional<Region>& over) {
+      const Temporarily names(context_.names, of_default);
+      return default_of(parameter, over);
+    };
+    const Temporarily names(context_.names, names_for(i, parameter.type, type_sees));
     const auto as_written = [&]() -> Entity {
-      if (is_array(i)) return bind_array(context_, signature_, parameter, arguments_[i]);
-      return bind_value(context_, parameter, arguments_[i], trial_);
+      if (is_array(i))
+        return bind_array(context_, signature_, parameter, arguments_[i], check_default);
+      return bind_value(context_, parameter, arguments_[i], check_default, trial_);
     };
     binding_.arguments[i] = supply_ ? supply_(i, as_written) : as_written();
     progress_[i] = Progress::done;
@@ -170,13 +176,53 @@ class Binder {
 
   bool is_array(std::size_t i) const { return signature_.parameters[i]->type.kind == Kind::array; }
 
-  /// A default sees the parameters before it.
-  bool needs(std::size_t i, std::size_t j) const {
+  /// The names for the type or the default of parameter `i`. Binds the parameters that it uses.
+  Names names_for(std::size_t i, const auto& written, const auto& sees) {
+    const FreeNames used = names_in(context_, signature_, written);
+    Scope scope = binding_.generics;
+    for (std::size_t j = 0; j < arguments_.size(); ++j) {
+      if (!sees(signature_, i, j)) continue;
+      const syntax::Parameter& other = *signature_.parameters[j];
+      scope[written_name(other)] = unbound(other);
+      if (!is_among(used, other)) continue;
+      if (const auto use = used.find(written_name(other));
+          use != used.end() && use->second.is_stored && !other.inout)
+        throw Mistake("bad-inout", written.span, "this would change `{}`, which is not `inout`",
+                      use->first);
+      bind(j);
+      scope[other.name.text] = {binding_.arguments[j], other.name.span};
+    }
+    if (signature_.function) join_split_names(context_, *signature_.function, scope);
+    return signature_.around.with(std::move(scope));
+  }
+
+  /// The default of a parameter that was split is checked once, and gives each field its part.
+  ArrayExpr default_of(const syntax::Parameter& parameter, const std::optional<Region>& over) {
+    const std::string whole = written_name(parameter);
+    if (whole == parameter.name.text)
+      return check_argument(context_, parameter, *parameter.default_value, over);
+    if (!default_fields_.contains(parameter.name.text)) {
+      const Shape shape = shape_of(context_.split_names.at(signature_.function), whole);
+      const syntax::Parameter group{.type = {Kind::group}};
+      std::vector<ArrayExpr> fields =
+          split(context_, check_argument(context_, group, *parameter.default_value), shape);
+      auto field = fields.begin();
+      for (const std::string& suffix : suffixes_of(shape))
+        default_fields_[whole + suffix] = std::move(*field++);
+    }
+    return default_fields_.at(parameter.name.text);
+  }
+
+  void refuse_constant_default(std::size_t i) const {
     const syntax::Parameter& parameter = *signature_.parameters[i];
-    const std::string& name = signature_.parameters[j]->name.text;
-    if (type_uses(signature_, i, j)) return true;
-    return j < i && !arguments_[i] && parameter.default_value &&
-           mentions(*parameter.default_value, name);
+    const Syntax* place = name_of_place(context_, *parameter.default_value);
+    for (const syntax::Parameter* earlier : std::span(signature_.parameters).first(i))
+      if (is_array(i) && parameter.inout && !earlier->inout && place &&
+          place->is_name(written_name(*earlier)))
+        throw Mistake("bad-inout", parameter.default_value->span,
+                      "`{}` is `inout`, so its default cannot be `{}`, which is not",
+                      written_name(parameter), written_name(*earlier))
+            .help("pass a `var` array for it, or copy the other into a `var` in the function");
   }
 
   Context& context_;
@@ -186,6 +232,7 @@ class Binder {
   std::int64_t trial_;
   Supply supply_;
   std::vector<Progress> progress_;
+  std::map<std::string, ArrayExpr> default_fields_;
 };
 
 /// In `axpy(inout y, a, y)` the second `y` keeps the values that it had at the call.
@@ -291,10 +338,24 @@ std::vector<Entity> bind_in_order(Context& context, const Signature& signature, 
   return std::move(binding.arguments);
 }
 
-bool type_uses_parameters(const Signature& signature, std::size_t parameter) {
+bool type_uses_parameters(Context& context, const Signature& signature, std::size_t parameter) {
+  const FreeNames used = names_in(context, signature, signature.parameters[parameter]->type);
   for (std::size_t other = 0; other < signature.parameters.size(); ++other)
-    if (type_uses(signature, parameter, other)) return true;
+    if (type_sees(signature, parameter, other) && is_among(used, *signature.parameters[other]))
+      return true;
   return false;
+}
+
+bool is_among(const FreeNames& names, const syntax::Parameter& parameter) {
+  const auto use = names.find(written_name(parameter));
+  if (use == names.end()) return names.contains(parameter.name.text);
+  return use->second.is_read || parameter.type.kind == Kind::function;
+}
+
+Symbol unbound(const syntax::Parameter& parameter) {
+  // Only a function hides a function.
+  return {parameter.type.kind == Kind::function ? Entity(Broken{}) : Entity(Expr{}),
+          parameter.name.span, Symbol::Role::unbound};
 }
 
 std::vector<Expr> values_of(const CallBinding& binding) {

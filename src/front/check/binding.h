@@ -5,6 +5,7 @@
 #include <span>
 
 #include "front/check/arrays.h"
+#include "front/check/free_names.h"
 
 namespace tessel::check {
 
@@ -14,6 +15,7 @@ struct Signature {
   std::vector<syntax::Parameter const*> parameters;
   Names around;
   Captures captures;
+  const syntax::Function* function = nullptr;  // Null for a reduction.
 };
 Signature signature_of(const FunctionName& function);
 /// Its parameters, and then its inputs.
@@ -63,7 +65,12 @@ using BindDefault = std::function<Entity()>;
 using Supply = std::function<Entity(std::size_t parameter, const BindDefault&)>;
 std::vector<Entity> bind_in_order(Context& context, const Signature& signature, Arguments stand_ins,
                                   Scope generics, const Supply& supply);
-bool type_uses_parameters(const Signature& signature, std::size_t parameter);
+bool type_uses_parameters(Context& context, const Signature& signature, std::size_t parameter);
+
+/// Whether a part of a signature that has these free names uses the parameter.
+bool is_among(const FreeNames& names, const syntax::Parameter& parameter);
+/// Stands for a parameter that has no value yet, so that its name never means the top level's.
+Symbol unbound(const syntax::Parameter& parameter);
 
 /// Equal for arguments that can share an instance.
 std::string key_of(Context& context, const Entity& entity);

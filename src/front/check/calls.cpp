@@ -10,6 +10,7 @@
 #include "front/check/facts.h"
 #include "front/check/functions.h"
 #include "front/check/group_results.h"
+#include "front/check/group_statements.h"
 #include "front/check/inlining.h"
 #include "front/check/inout.h"
 #include "front/check/names.h"
@@ -45,28 +46,27 @@ Expr convert_explicitly(Context& context, const Type& type, const Syntax& call) 
   return convert(context, std::move(value), type);
 }
 
-/// A record with arrays takes its fields as a function would.
-Group construct_group(Context& context, RecordName record, Shape shape, const Syntax& call) {
+/// A record with arrays takes its fields as a function would. They get the types that it declares.
+Group construct_group(Context& context, RecordName record, const GroupType& type,
+                      const Syntax& call) {
   const auto& [name, fields] = *record.syntax;
   syntax::Function made{name};
   for (std::size_t i = 0; i < fields.parts.size(); ++i)
     made.parameters.push_back({fields.field_names[i], fields.parts[i]});
-  FunctionName function{&context.specialised.try_emplace({record.syntax, ""}, made).first->second,
-                        record.module};
-  Arguments arguments = check_arguments(context, name, parameters_of(context, function),
-                                        arguments_of(call), call.span, "field");
-  function = specialise(context, function, arguments);
-  std::vector<ArrayExpr> bound;
-  for (Entity& field :
-       bind_arguments(context, signature_of(function), std::move(arguments), call.span).arguments)
-    bound.push_back({std::move(field), {}, call.span});
-  return make_group(std::move(shape), std::move(bound));
+  Arguments arguments =
+      check_arguments(context, name, parameters_of(context, {&made, record.module}),
+                      arguments_of(call), call.span, "field");
+  std::vector<ArrayExpr> values;
+  for (std::size_t i = 0; i < arguments.size(); ++i)
+    std::ranges::move(split(context, std::move(*arguments[i]), type.shape.parts[i]),
+                      std::back_inserter(values));
+  return as_group_of_type(context, {name.text, call.span}, type, values);
 }
 
 Entity construct(Context& context, RecordName record, const Syntax& call) {
   const Syntax& callee = call.operands[0];
-  if (const auto fields = written_fields(context, {Kind::name, callee.span, callee.text}))
-    return construct_group(context, record, fields->shape, call);
+  if (const auto group = check_group_type(context, {Kind::name, callee.span, callee.text}))
+    return construct_group(context, record, *group, call);
   const Type type = check_record(context, record);
   std::vector<syntax::Parameter> parameters;
   for (const syntax::Name& name : record.syntax->fields.field_names) parameters.push_back({name});
@@ -123,6 +123,14 @@ std::vector<ArrayId> arrays_of(const CallBinding& binding) {
   return arrays;
 }
 
+void note_formula(Context& context, ArrayId result, Expr box) {
+  const ValueNumbers numbers = value_numbers(context, box);
+  for (std::size_t d = 0; d < numbers.size(); ++d)
+    context.equal_numbers[context.arrays[result].numbers[d]] =
+        first_equal_number(context, numbers[d]);
+  context.arrays[result].formula = std::move(box);
+}
+
 /// What a call gives: `value` has any `inout` values before the function's own result.
 struct Outcome {
   std::optional<Expr> value;
@@ -147,7 +155,7 @@ Outcome emit_call(Context& context, FunctionName function, const CallBinding& bi
   if (result.region && instance.finished)
     if (Expr box = in_terms_of_arguments(context, *result.region, call).box;
         is_stable(context, box))
-      context.arrays[*call.result_array].formula = std::move(box);
+      note_formula(context, *call.result_array, std::move(box));
   if (type) call.result = new_variable(context, {"", span}, *type, Origin::constant);
   emit(context, call, span);
   return {type ? std::optional(read_variable(context, *call.result)) : std::nullopt,
@@ -226,12 +234,33 @@ std::optional<Entity> call_bound(Context& context, FunctionName function, CallBi
   return as_result_of(context, binding, std::move(*outcome.value));
 }
 
+bool is_generic_group(const std::optional<ArrayExpr>& argument) {
+  return argument && group_in(*argument) && group_in(*argument)->shape.is_generic;
+}
+
+/// In `[i in R] y = f(x, i)`, the index is that of one field. So `f` is given that field of `x`.
+void keep_to_own_field(Context& context, std::span<const syntax::Parameter> parameters,
+                       Arguments& arguments) {
+  const auto is_own_index = [&](const std::optional<ArrayExpr>& argument) {
+    const Expr* value = argument ? std::get_if<Expr>(&argument->entity) : nullptr;
+    return value && follows_index(*value, context.names.pass->own_indices);
+  };
+  if (!context.names.pass || std::ranges::none_of(arguments, is_own_index)) return;
+  for (std::size_t i = 0; i < arguments.size(); ++i)
+    if (is_generic_group(arguments[i]) && parameters[i].type.kind != Kind::group)
+      arguments[i]->entity = in_turn(context, arguments[i]->entity, arguments[i]->span);
+}
+
 std::optional<Entity> call_with(Context& context, const FunctionName& declared, Arguments arguments,
                                 Span span, Stands stands) {
+  const bool is_generic = std::ranges::any_of(arguments, is_generic_group);
   const FunctionName function = specialise(context, declared, arguments);
   CallBinding binding = bind_arguments(context, signature_of(function), std::move(arguments), span);
   join_split_names(context, *function.syntax, binding.names.scopes.back());
-  return call_bound(context, function, std::move(binding), span, stands);
+  std::optional<Entity> result = call_bound(context, function, std::move(binding), span, stands);
+  if (Group* group = result ? std::get_if<Group>(&*result) : nullptr; group && !is_generic)
+    group->shape = as_generic(std::move(group->shape), false);
+  return result;
 }
 
 std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands stands) {
@@ -245,12 +274,16 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
                   ? "there are no methods: write `sum(a)`, not `a.sum()`; a file gets a prefix "
                     "from `import ... as`"
                   : "a product needs `*`");
+  // For the library's noise, which must differ between the fields of a group: 0, 1, ...
+  if (callee.text == "field_number" && context.names.module->is_library)
+    return integer(context.names.pass ? context.names.pass->field : 0);
   const Entity named = look_up(context, name_of(callee), NameKind::callable).entity;
   if (const auto* function = std::get_if<FunctionName>(&named)) {
     if (gives_row(*function->syntax)) misplace_row(function->syntax->name.text, call.span);
     const std::vector<syntax::Parameter> parameters = parameters_of(context, *function);
     Arguments arguments =
         check_arguments(context, function->syntax->name, parameters, arguments_of(call), call.span);
+    keep_to_own_field(context, parameters, arguments);
     // For `x: [R] T`, either R stands for several regions, or T for a tuple.
     for (std::size_t i = 0; i < arguments.size() && !function->module->is_library; ++i)
       if (arguments[i] && group_in(*arguments[i]) &&
@@ -311,8 +344,12 @@ void check_call_statement(Context& context, const Syntax& call) {
   Temporarily domains(context.domains, {});
   const std::size_t before = context.out->size();
   call_anything(context, call, Stands::alone);
-  if (context.out->size() == before ||
-      !std::holds_alternative<tree::Call>(context.out->back().node))
+  // The numbers of an `inout` record are assigned after the call.
+  const auto ends_call = [](const tree::Stmt& last) {
+    return std::holds_alternative<tree::Call>(last.node) ||
+           std::holds_alternative<tree::Assign>(last.node);
+  };
+  if (context.out->size() == before || !ends_call(context.out->back()))
     throw Mistake("unused-value", call.span, "this value is computed and never used")
         .help("assign it, name it with `let`, or `print` it");
 }

@@ -132,15 +132,19 @@ bool is_same(const Entity& one, const Entity& other) {
 
 FunctionName enclose(const Context& context, const syntax::Function& function) {
   std::vector<Capture> captures;
+  std::multimap<std::string, const Symbol*, std::less<>> outer;
   for (const auto& [name, use] : free_names(context, function)) {
     const Symbol* called = find_symbol(context, name, NameKind::callable);
     const Symbol* read = use.is_read ? find_symbol(context, name, NameKind::anything) : nullptr;
     if (is_local(context, name, called)) captures.push_back({name, *called});
     if (read != called && is_local(context, name, read))
       captures.push_back({name, *read, use.is_stored && can_change(context, read->entity)});
+    for (const Symbol* symbol : {read, called})
+      if (symbol && !is_local(context, name, symbol)) outer.emplace(name, symbol);
   }
   return {&function, context.names.module,
-          std::make_shared<const std::vector<Capture>>(std::move(captures))};
+          std::make_shared<const std::vector<Capture>>(std::move(captures)), nullptr,
+          std::make_shared<OuterMeanings::element_type>(std::move(outer))};
 }
 
 Names names_around(const FunctionName& function) {
@@ -155,7 +159,7 @@ Names names_around(const FunctionName& function) {
       FunctionName{function.declared ? function.declared : function.syntax, function.module,
                    function.captures},
       function.syntax->name.span};
-  return {function.module, {std::move(outer), std::move(inner)}};
+  return {function.module, {std::move(outer), std::move(inner)}, nullptr, function.outer};
 }
 
 bool stores_to_captured_value(const FunctionName& function) {

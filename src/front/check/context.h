@@ -77,6 +77,7 @@ struct VariableFacts {
   std::optional<std::int64_t> pinned;
   bool passed_recursively = false;  // Then it is too late to pin it.
   Dimension dimension;              // Of an index.
+  bool is_early = false;            // See early_reads.h.
 };
 
 struct BorderRule {
@@ -97,6 +98,7 @@ struct ArrayFacts {
   std::optional<Expr> formula;      // That which made its region, if it is stable.
   bool is_captured = false;         // It is a hidden parameter.
   std::optional<tree::Domain> masked_block;  // If it holds such a block's value: who has one.
+  bool is_early = false;                     // See early_reads.h.
 };
 
 /// A read of an array without subscripts, as a reduction around it sees it.
@@ -199,23 +201,50 @@ struct Routine {
 
 /// A formula that is being checked for each field of the groups in it. See groups.h.
 struct FieldPass {
-  std::size_t field = 0;
+  enum class Kind {
+    formula,
+    reduction,  // One without brackets.
+    regions,    // A statement or a reduction whose brackets have a region for each field.
+  };
+  /// What is made of `(a, b)`. See tuples.cpp.
+  enum class Tuples {
+    as_written,
+    elements,   // One value for each index, as a subscript is, even if it is made of groups.
+    by_region,  // Separate arrays if their regions were declared apart, also inside a formula.
+  };
+
+  Kind kind = Kind::formula;
+  Tuples tuples = Tuples::as_written;
+  const Syntax* formula = nullptr;  // All of it, if it may be a group.
+  bool is_conditional = false;      // The present operand is in a branch.
+
   std::optional<Shape> shape;  // Unknown until a group is met.
   std::size_t turns_taken = 0;
-  const Syntax* formula = nullptr;            // All of it, if it may be a group.
-  std::map<const Syntax*, Entity> made_once;  // Results of calls, from the first field's turn.
+  std::size_t region_turns = 0;      // Those of `turns_taken` that took only a field's own region.
+  bool has_joined_regions = false;   // A tuple over regions declared apart became one array.
+  std::optional<Span> nested_tuple;  // A tuple of groups that could also be one of elements.
+  bool is_repeated = false;  // The text has been checked before, in this pass or one around it.
+  std::map<const Syntax*, Entity> made_once;  // Results of calls, from that first time.
+
+  // Of the present turn.
+  std::size_t field = 0;
+  bool is_at_number = false;             // A region was wanted of a field that is a number.
+  std::vector<VariableId> own_indices;   // Those that run over one field's region, here or around.
+  std::set<DimensionName> shared_names;  // Such as that of S, for a generic `[R, S]`.
 };
 
 /// A parameter or a generic that `specialise` has split into one for each field.
 struct SplitName {
   syntax::Name name;
   Shape shape;
+  std::set<std::string> numbers;  // Of a generic region: the suffixes of fields that are no arrays.
 };
 
 struct Names {
   Module* module = nullptr;
   std::deque<Scope> scopes;   // Inside the module's own.
   FieldPass* pass = nullptr;  // Says which field the name of a group stands for.
+  OuterMeanings outer;        // These come before whatever the module has declared since.
 
   Scope& innermost() { return scopes.empty() ? module->scope : scopes.back(); }
   Names with(Scope scope) const {
@@ -253,6 +282,7 @@ struct Context {
            int>
       numbering;
   int last_number = 0;
+  std::map<int, int> equal_numbers;  // For a dimension of a call's result, that of its formula.
   std::vector<DimensionFacts> dimensions{1};  // By DimensionName.
   std::multimap<InstanceKey, Instantiation> functions, reductions;
   std::set<InstanceKey> known_impure;
@@ -292,6 +322,11 @@ struct Context {
   int depth = 0;
   std::size_t work = 0;
 };
+
+inline int first_equal_number(const Context& context, int number) {
+  const auto equal = context.equal_numbers.find(number);
+  return equal == context.equal_numbers.end() ? number : equal->second;
+}
 
 /// Null at the top level.
 inline const Scope* innermost_braces(const Context& context) {

@@ -1,6 +1,7 @@
 // `let`, `var`, `param`, `tunable`, `region` and `direction`.
 #include <algorithm>
 
+#include "front/check/ambiguous_tuples.h"
 #include "front/check/arrays.h"
 #include "front/check/conversions.h"
 #include "front/check/domains.h"
@@ -154,12 +155,18 @@ void declare_typed_values(Context& context, const syntax::Declare& written, Plac
   }
 }
 
+ArrayExpr check_whole_value(Context& context, const syntax::Declare& written) {
+  return written.pattern.kind == Syntax::Kind::tuple ? check_parts(context, *written.value)
+                                                     : check_fields(context, *written.value);
+}
+
 void declare_inferred(Context& context, const syntax::Declare& written, Placement placement) {
   const Syntax& source = *written.value;
   const ArrayId first_new(context.arrays.size());
   const bool is_whole = placement == Placement::anywhere;
   ArrayExpr whole =
-      is_whole ? check_fields(context, source) : ArrayExpr{check_entity(context, source)};
+      is_whole ? check_whole_value(context, written) : ArrayExpr{check_entity(context, source)};
+  refuse_transposition(whole);
   if (is_whole && group_in(whole))
     return declare_group(context, written, *group_in(whole), first_new);
   std::optional<Pushed<Domain>> domain;

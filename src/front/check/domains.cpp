@@ -6,6 +6,7 @@
 #include "front/check/conversions.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
+#include "front/check/groups.h"
 #include "front/check/names.h"
 #include "front/check/regions.h"
 
@@ -81,6 +82,7 @@ struct Item {
   const Syntax* pattern;
   Region region;
   std::vector<VariableId> namesakes;  // The indices that the pattern stood for until now.
+  bool is_of_field = false;           // It is another region for each field of a group.
 };
 
 const Domain* owner_of(const Context& context, VariableId index) {
@@ -114,6 +116,7 @@ std::vector<Item> check_items(Context& context, std::span<const Syntax> written)
   std::vector<Item> items;
   Temporarily domains(context.domains, {});
   for (const Syntax& item : written) {
+    const std::size_t turns = turns_taken(context);
     if (declares_index(context, item))
       items.push_back({&item.operands[0], check_region(context, item.operands[1]),
                        indices_named(context, item.operands[0])});
@@ -121,6 +124,8 @@ std::vector<Item> check_items(Context& context, std::span<const Syntax> written)
       items.push_back({nullptr, region_or_slice(context, check_entity(context, item), item.span)});
     if (items.back().namesakes.size() != std::size_t(items.back().region.rank()))
       items.back().namesakes.clear();
+    items.back().is_of_field =
+        turns_taken(context) > turns && is_for_one_array(*context.names.pass);
   }
   return items;
 }
@@ -164,6 +169,9 @@ void close_with_items(Context& context, Domain& domain, const std::vector<Item>&
     domain.names_indices |= item.pattern != nullptr;
     for (std::size_t d = 0; d < item.namesakes.size(); ++d)
       take_place(context, domain, rest[d], item.namesakes[d]);
+    for (int d = 0; d < item.region.rank() && item.is_of_field; ++d)
+      if (!context.names.pass->shared_names.contains(item.region.name(d)))
+        context.names.pass->own_indices.push_back(rest[d]);
     rest = rest.subspan(item.region.rank());
   }
   domain.outer_position = outer_position(context, domain);

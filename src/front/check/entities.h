@@ -63,11 +63,17 @@ using RecordName = DeclarationName<syntax::Record>;
 struct Capture;
 using Captures = std::shared_ptr<const std::vector<Capture>>;
 
+struct Symbol;
+/// Of the top level, its imports and the builtins. One name may be a variable's and then a
+/// function's.
+using OuterMeanings = std::shared_ptr<const std::multimap<std::string, const Symbol*, std::less<>>>;
+
 struct FunctionName {
   const syntax::Function* syntax;
   Module* module;
   Captures captures;                           // Null if it is declared at the top level.
   const syntax::Function* declared = nullptr;  // If `specialise` has made `syntax` from it.
+  OuterMeanings outer;  // What the names that it does not capture meant at its declaration.
 };
 
 struct BuiltinName {
@@ -80,6 +86,8 @@ struct Shape {
   std::vector<std::string> names;  // One for each part, or none.
   std::vector<Shape> parts;
   bool may_be_one_array = false;  // See ambiguous_tuples.h.
+  bool is_generic = false;  // It is over a generic region, in code that may be meant for one array.
+  bool has_made_tuples = false;  // A call for each element made them, as in `rotate(u, v)`.
 };
 
 struct ArrayExpr;
@@ -102,6 +110,7 @@ struct Symbol {
     direction,    // `name in R` is an edge of R, and does not declare an index.
     per_element,  // Declared in a parallel block, with a value for each index.
     hides_index,  // In `accumulate`: a field or a parameter that is called `index`.
+    unbound,      // In a signature: a parameter or a generic whose value is not yet known.
   };
   Entity entity;
   Span span;

@@ -11,6 +11,7 @@
 #include "front/check/captures.h"
 #include "front/check/conversions.h"
 #include "front/check/domains.h"
+#include "front/check/early_reads.h"
 #include "front/check/excerpts.h"
 #include "front/check/facts.h"
 #include "front/check/groups.h"
@@ -70,10 +71,22 @@ Expr check_tuple(Context& context, const Syntax& written) {
   return tuple;
 }
 
+/// In code over a generic region, `x.0` is a part of each element if there is one, as for one
+/// array.
+bool names_part_of_element(const Context& context, const Group& group, const std::string& name) {
+  const ArrayExpr& first = group.fields->front();
+  return group.shape.is_generic && !std::holds_alternative<Region>(first.entity) &&
+         find_part(top_shape_of(element_type(context, first)), name);
+}
+
 Entity check_field(Context& context, const Syntax& written) {
+  const std::size_t turns = turns_taken(context);
   Entity whole = check_entity(context, written.operands[0]);
-  if (const Group* group = std::get_if<Group>(&whole)) return member_of(context, *group, written);
+  if (const Group* group = std::get_if<Group>(&whole);
+      group && !names_part_of_element(context, *group, written.text))
+    return member_of(context, *group, written);
   Expr tuple = value_of(context, std::move(whole), written.operands[0].span);
+  if (turns_taken(context) > turns) refuse_part_of_formula(context, written.text, written.span);
   const auto& names = tuple.type.field_names;
   const std::size_t count = tuple.type.kind == Type::Kind::tuple ? tuple.type.fields.size() : 0;
   std::size_t field =
@@ -112,8 +125,11 @@ Expr subscript_value(Context& context, Expr value, Expr subscript) {
 
 Expr check_subscript(Context& context, const Syntax& written) {
   const Syntax& bracket = written.operands[1];
-  Entity base =
-      in_turn(context, check_entity(context, written.operands[0]), written.operands[0].span);
+  const std::size_t turns = turns_taken(context);
+  Entity base = check_entity(context, written.operands[0]);
+  const bool is_group = std::holds_alternative<Group>(base),
+             is_by_field = turns_taken(context) > turns;
+  base = in_turn(context, std::move(base), written.operands[0].span);
   if (std::holds_alternative<ReductionName>(base))
     throw Mistake("argument-count", written.span, "this reduction has no input")
         .help("as in `sum[Grid](x)`");
@@ -128,6 +144,13 @@ Expr check_subscript(Context& context, const Syntax& written) {
   if (array) note_subscripts(context, *array, subscripts);
   if (array) return read_view(context, *array, std::move(subscripts), written.span);
   Expr value = std::get<Expr>(std::move(base));
+  if (is_group && value.type.is_scalar() && subscripts.size() == 1 &&
+      subscripts[0].op == Op::variable &&
+      follows_index(subscripts[0], context.names.pass->own_indices))
+    return value;  // A number among the fields is its own only element.
+  if (is_by_field && !subscripts.empty() && integer_literal(subscripts[0]) &&
+      (value.type.kind == Type::Kind::tuple || !find_free_index(context, value)))
+    refuse_part_of_formula(context, std::to_string(*integer_literal(subscripts[0])), written.span);
   for (Expr& subscript : subscripts)
     value = subscript_value(context, std::move(value), std::move(subscript));
   return value;
@@ -180,16 +203,7 @@ Entity check_binary(Context& context, const Syntax& written) {
     return check_logical(context, written);
   if (op == Operator::shift) return check_shift(context, written);
   if (op >= Operator::range) return check_region_operator(context, written);
-  const std::size_t before = turns_taken(context);
-  Expr left = check_value(context, written.operands[0]);
-  const std::size_t between = turns_taken(context);
-  Expr right = check_value(context, written.operands[1]);
-  if (const bool has_group = between > before; has_group != (turns_taken(context) > between)) {
-    Expr& other = has_group ? right : left;
-    other = part_in_turn(context, std::move(other));
-  }
-  refuse_list(left, "be an operand");
-  return apply_binary(context, op, std::move(left), std::move(right), written.span);
+  return check_operation(context, op, written.operands, written.span);
 }
 
 Entity check_literal(const Syntax& written) {
@@ -254,11 +268,25 @@ bool keeps_its_type(const Context& context, const Syntax& written) {
 
 }  // namespace
 
+Expr check_operation(Context& context, Operator op, std::span<const Syntax> operands, Span span) {
+  Operand left = check_operand(context, [&] { return check_value(context, operands[0]); });
+  Operand right = check_operand(context, [&] { return check_value(context, operands[1]); });
+  share_out(context, left, right);
+  share_out(context, right, left);
+  refuse_list(left.value, "be an operand");
+  return apply_binary(context, op, std::move(left.value), std::move(right.value), span);
+}
+
 Entity check_entity(Context& context, const Syntax& written) {
   const auto depth = deeper(context, written.span);
+  const std::size_t emitted = context.out->size(), turns = turns_taken(context);
   Entity entity = check_unambiguous(context, written, dispatch);
+  postpone_early_reads(context, emitted);
   Expr* value = std::get_if<Expr>(&entity);
   if (!value) return entity;
+  if (written.kind == Kind::call && value->type.kind == Type::Kind::tuple &&
+      turns_taken(context) > turns)
+    context.names.pass->shape->has_made_tuples = true;
   if (keeps_its_type(context, written))
     *value = with_source(std::move(*value), Expr::Source::named);
   if (value->op != Op::within && value->op != Op::nonzero) value->span = written.span;
@@ -322,6 +350,7 @@ void require_uniform(const Context& context, const Expr& value, std::string_view
 }
 
 std::vector<Expr> check_subscripts(Context& context, const Syntax& bracket) {
+  const auto elements = wanting_elements(context);
   std::vector<Expr> subscripts;
   for (const Syntax& item : bracket.operands) {
     Entity entity = check_entity(context, item);
@@ -416,12 +445,14 @@ tree::Text check_text(Context& context, const Syntax& written, ArraysInText arra
     show(written, "", written.span);
     return text;
   }
+  const std::size_t emitted = context.out->size();
   for (const Syntax& piece : written.operands) {
     if (piece.kind == Kind::hole)
       show(piece.operands[0], piece.text, piece.span);
     else
       text.push_back({piece.text});
   }
+  postpone_early_reads(context, emitted);
   return text;
 }
 

@@ -11,6 +11,8 @@ Entity check_entity(Context& context, const Syntax& written);
 /// An array stands for its element at the surrounding indices.
 Expr value_of(Context& context, Entity entity, Span span);
 Expr check_value(Context& context, const Syntax& written);
+/// Arithmetic on two operands, or their comparison.
+Expr check_operation(Context& context, Operator op, std::span<const Syntax> operands, Span span);
 Expr check_integer(Context& context, const Syntax& written);
 
 /// Those of a tuple as it is written, if it has any.

@@ -21,6 +21,13 @@ class Finder {
     return std::move(found_);
   }
 
+  template <class Written>
+  FreeNames find(const Written& written) && {
+    const Pushed scope(scopes_);
+    visit(written);
+    return std::move(found_);
+  }
+
  private:
   /// A name that the function declares itself.
   struct Own {
@@ -207,6 +214,14 @@ class Finder {
 
 FreeNames free_names(const Context& context, const syntax::Function& function) {
   return Finder(context).find(function);
+}
+
+FreeNames free_names(const Context& context, const Syntax& written) {
+  return Finder(context).find(written);
+}
+
+FreeNames free_names(const Context& context, const syntax::TypeExpr& type) {
+  return Finder(context).find(type);
 }
 
 }  // namespace tessel::check

@@ -14,5 +14,7 @@ using FreeNames = std::map<std::string, NameUse>;
 
 /// `function` is being declared where `context` has got to.
 FreeNames free_names(const Context& context, const syntax::Function& function);
+FreeNames free_names(const Context& context, const Syntax& written);
+FreeNames free_names(const Context& context, const syntax::TypeExpr& type);
 
 }  // namespace tessel::check

@@ -111,6 +111,7 @@ void declare_parameters(Context& context, tree::Function& function, const syntax
       std::get<Region>(scope[source.name].entity).names =
           std::get<Region>(binding.generics.at(source.name).entity).names;
   }
+  join_split_names(context, written, scope);
   for (std::size_t i = 0; i < received.size(); ++i) {
     const ArrayView* view = std::get_if<ArrayView>(&received[i]);
     if (!view) continue;
@@ -125,7 +126,6 @@ void declare_parameters(Context& context, tree::Function& function, const syntax
     function.known.push_back({context.arrays[array].border.kind,
                               std::size_t(first - function.array_parameters.begin())});
   }
-  join_split_names(context, written, scope);
   context.routine.first_array = ArrayId(context.arrays.size());
 }
 

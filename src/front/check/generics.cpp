@@ -148,15 +148,16 @@ class Deduction {
 void deduce_generics(Context& context, const Signature& signature, const Arguments& arguments,
                      CallBinding& binding, Span use, bool trial) {
   Deduction deduction(context, signature, binding);
+  std::vector<std::size_t> filled;
   for (std::size_t i = 0; i < arguments.size() && !signature.generics.empty(); ++i) {
     if (!arguments[i]) continue;
     const syntax::TypeExpr& type = signature.parameters[i]->type;
     const ArrayExpr& argument = *arguments[i];
     if (type.kind == Kind::array) {
       const auto region = region_of(context, argument);
-      // A number fills the array, if earlier arguments have said over what region.
-      if (const Expr* filling = std::get_if<Expr>(&argument.entity);
-          filling && !region && deduction.knows_region(*type.extent)) {
+      // A number fills the array, if other arguments say over what region.
+      if (const Expr* filling = std::get_if<Expr>(&argument.entity); filling && !region) {
+        filled.push_back(i);
         deduction.from_type(type.parts[0], *filling, Given::value);
         continue;
       }
@@ -174,7 +175,18 @@ void deduce_generics(Context& context, const Signature& signature, const Argumen
       deduction.from_type(type, *value, Given::value);
     }
   }
+  for (const std::size_t i : filled)
+    if (!deduction.knows_region(*signature.parameters[i]->type.extent))
+      as_array(context, arguments[i]->entity, arguments[i]->span);
   deduction.finish(use, trial);
+}
+
+Scope deduce_regions(Context& context, const Signature& signature, std::size_t parameter,
+                     const Region& region, Span argument) {
+  CallBinding binding;
+  Deduction(context, signature, binding)
+      .from_region(parameter, *signature.parameters[parameter]->type.extent, region, argument);
+  return binding.generics;
 }
 
 }  // namespace tessel::check

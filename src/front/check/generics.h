@@ -9,4 +9,8 @@ namespace tessel::check {
 void deduce_generics(Context& context, const Signature& signature, const Arguments& arguments,
                      CallBinding& binding, Span use, bool trial);
 
+/// The generic regions in an array parameter's brackets, if its argument is over `region`.
+Scope deduce_regions(Context& context, const Signature& signature, std::size_t parameter,
+                     const Region& region, Span argument);
+
 }  // namespace tessel::check

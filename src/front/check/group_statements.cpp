@@ -7,6 +7,7 @@
 #include "front/check/expressions.h"
 #include "front/check/names.h"
 #include "front/check/places.h"
+#include "front/check/regions.h"
 #include "front/check/statements.h"
 
 namespace tessel::check {
@@ -119,33 +120,14 @@ void bind_pattern(Context& context, const Syntax& pattern, const Group& group, K
   });
 }
 
-/// Computes now whatever `statement` reads that `earlier` stores will change.
-void read_ahead(Context& context, tree::Stmt& statement, const Changes& earlier) {
-  if (auto* assign = std::get_if<tree::Assign>(&statement.node)) {
-    const auto is_affected = [&](const Expr& expr) { return earlier.affect(expr); };
-    hold_subscripts(context, assign->target, is_affected);
-    if (is_affected(assign->value)) assign->value = hold(context, assign->value);
-  }
-  auto* store = std::get_if<tree::Parallel>(&statement.node);
-  if (!store) return;
-  const auto compute = [&](Expr& expr, const tree::Domain& domain) {
-    if (!earlier.affect(expr)) return;
-    const Span span = statement.span;
-    const ArrayId array =
-        declare_array(context, {"", span}, expr.type, Region::whole(domain.region));
-    const std::vector<Expr> index = read_variables(context, domain.indices);
-    emit(context,
-         tree::Parallel{domain, array, index,
-                        std::exchange(expr, element_at(context, array, index, span))},
-         span);
-    store->adds_by_key = false;
-  };
-  tree::Domain& domain = store->domain;
-  if (earlier.affect(domain.region))
-    domain.region = define(context, {"", statement.span}, domain.region);
-  for (Expr& mask : domain.mask) compute(mask, {domain.indices, domain.region});
-  for (Expr& subscript : store->subscripts) compute(subscript, domain);
-  compute(store->value, domain);
+/// Whether nothing could tell the array from a copy that has this type.
+bool has_type(Context& context, const ArrayView& view, const FieldType& type) {
+  const tree::Array& array = context.program.arrays[view.id];
+  return type.region && !view.shape && !view.names && array.element == type.type &&
+         array.storage == type.storage && array.factors == factors_of(*type.region) &&
+         names_of(context.arrays[view.id].region) == names_of(*type.region) &&
+         !type.border.is_computed() &&
+         border_key(context, type.border) == border_key(context, context.arrays[view.id].border);
 }
 
 }  // namespace
@@ -171,26 +153,27 @@ void declare_group(Context& context, const syntax::Declare& written, const Group
                written.kind);
 }
 
-void store_field_by_field(Context& context, const std::function<void()>& check) {
-  tree::Block stores;
-  append(context, collect(context, [&] {
-           for_each_field(context, [&] {
-             const std::size_t before = context.out->size();
-             check();
-             if (context.out->size() == before) return;
-             stores.push_back(std::move(context.out->back()));
-             context.out->pop_back();
-           });
-         }));
-  Changes earlier;
-  for (tree::Stmt& statement : stores) {
-    read_ahead(context, statement, earlier);
-    if (const auto* assign = std::get_if<tree::Assign>(&statement.node))
-      earlier.add(assign->target);
-    if (const auto* store = std::get_if<tree::Parallel>(&statement.node))
-      earlier.arrays.insert(store->array);
+Group as_group_of_type(Context& context, const syntax::Name& name, const GroupType& type,
+                       const std::vector<ArrayExpr>& values) {
+  std::vector<ArrayExpr> fields;
+  for (const std::string& suffix : suffixes_of(type.shape)) {
+    const ArrayExpr& value = values[fields.size()];
+    const FieldType& wanted = type.fields[fields.size()];
+    const std::string what = fmt::format("the field `{}` of `{}`", suffix.substr(1), name.text);
+    Entity& field = fields.emplace_back(ArrayExpr{value.entity, {}, name.span}).entity;
+    if (!wanted.region) {
+      field = coerce(context, value_of(context, field, value.span), wanted.type, what);
+      continue;
+    }
+    require_over(context, value, *wanted.region, what, value.span);
+    if (const auto* view = std::get_if<ArrayView>(&field); view && has_type(context, *view, wanted))
+      continue;
+    const ArrayId copy = declare_array(context, {"", value.span}, wanted.type, *wanted.region,
+                                       wanted.border, wanted.storage);
+    fill_array(context, copy, value);
+    field = ArrayView{copy};
   }
-  append(context, std::move(stores));
+  return make_group(type.shape, std::move(fields));
 }
 
 bool assign_from_group(Context& context, const syntax::Assign& statement, Span span) {

@@ -11,9 +11,9 @@ void declare_typed_groups(Context& context, const syntax::Declare& written, cons
 void declare_group(Context& context, const syntax::Declare& written, const Group& group,
                    ArrayId first_new);
 
-/// `check` emits one store, after what that needs. If it is run for several fields, all of their
-/// stores read before any writes.
-void store_field_by_field(Context& context, const std::function<void()>& check);
+/// The record `name` with these values. An array is copied unless it has exactly its field's type.
+Group as_group_of_type(Context& context, const syntax::Name& name, const GroupType& type,
+                       const std::vector<ArrayExpr>& values);
 
 /// `(a, b) = value`, where the targets are groups or are over different regions. False if the value
 /// turns out to be no group.

@@ -33,6 +33,8 @@ FieldType check_field_type(Context& context, const syntax::TypeExpr& type) {
   const Region region = settle(context, check_extent(context, *type.extent), type.span);
   box_of(region, type.extent->span);
   const Type element = check_type(context, type.parts[0]);
+  if (context.names.pass && context.names.pass->is_at_number)
+    return is_point(context, region) ? FieldType{element} : FieldType{element, region};
   return {element, region, check_border(context, type, element), type.storage};
 }
 
@@ -94,6 +96,7 @@ std::optional<GroupType> check_group_type(Context& context, const syntax::TypeEx
   }
   const auto written = written_fields(context, type);
   if (!written) return std::nullopt;
+  const Temporarily no_fields(context.names.pass, nullptr);
   group.shape = written->shape;
   for (const syntax::TypeExpr& field : written->types) {
     group.fields.push_back(check_field_type(context, field));

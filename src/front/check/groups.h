@@ -12,50 +12,102 @@
 namespace tessel::check {
 
 inline const Group* group_in(const ArrayExpr& whole) { return std::get_if<Group>(&whole.entity); }
+/// A group's fields, or else the one thing that it is.
+inline std::span<const ArrayExpr> fields_in(const ArrayExpr& whole) {
+  return group_in(whole) ? std::span(*group_in(whole)->fields) : std::span(&whole, 1);
+}
+/// Whether it is neither an array nor a formula of arrays.
+inline bool is_value(const ArrayExpr& field) {
+  return std::holds_alternative<Expr>(field.entity) && !field.domain.region;
+}
 Group make_group(Shape shape, std::vector<ArrayExpr> fields);
 /// The same; but if all the fields are values, a plain tuple.
-Entity join(const Context& context, Shape shape, std::vector<ArrayExpr> fields);
+Entity join(Shape shape, std::vector<ArrayExpr> fields);
 
+std::size_t count_fields(const Shape& shape);
 /// What follows a group's name in that of each field: ".vp", ".0.1".
 std::vector<std::string> suffixes_of(const Shape& shape);
 std::string shape_key(const Shape& shape);
+/// As messages give it: (vp, vs) or (_, (_, _)).
+std::string spell(const Shape& shape);
+/// A tuple's outermost level. Anything else has no parts.
+Shape top_shape_of(const Type& type);
+Shape as_generic(Shape shape, bool is_generic);
+bool agree_at_top(const Shape& one, const Shape& other);
+bool agree(const Shape& one, const Shape& other);
+[[noreturn]] void refuse_shape(const Shape& found, const Shape& wanted, Span span);
+/// Which part has this name or number.
+std::optional<std::size_t> find_part(const Shape& shape, const std::string& name);
 
 /// `whole` as one item for each field of `shape`. A tuple, or an array of tuples, is taken apart;
 /// anything else goes to every field.
 std::vector<ArrayExpr> split(Context& context, ArrayExpr whole, const Shape& shape);
-
 /// `group.name`, as `written`.
 Entity member_of(Context& context, const Group& group, const Syntax& written);
+/// A formula keeps the indices that it was checked with, so elsewhere it is read from an array.
+Entity computed(Context& context, const ArrayExpr& field);
+
+// field_turns.cpp
 
 /// Runs `check`. If that meets a group, runs it again for each further field, and gives the shape.
-std::optional<Shape> for_each_field(Context& context, const std::function<void()>& check);
-
+std::optional<Shape> for_each_field(Context& context, const std::function<void()>& check,
+                                    FieldPass pass = {});
 /// A group stands for the field whose turn it is. Anything else stands for itself.
 Entity in_turn(Context& context, Entity entity, Span span);
-/// The same for a plain tuple that meets a group of its shape, as in `model * (1, 0.5)`.
-Expr part_in_turn(const Context& context, Expr value);
+/// The same where only a region is wanted. A field that is a number gives `point_region`.
+Entity region_in_turn(Context& context, Entity entity, Span span);
+/// A number among a group's fields counts as one element, at the index 0.
+Region point_region();
+bool is_point(Context& context, const Region& region);
 /// How often `in_turn` has met a group. If this grows, what was checked differs by field.
 inline std::size_t turns_taken(const Context& context) {
   return context.names.pass ? context.names.pass->turns_taken : 0;
 }
+/// Whether the formula must mean for each field what it would for one array.
+inline bool is_for_one_array(const FieldPass& pass) {
+  return pass.kind == FieldPass::Kind::regions || (pass.shape && pass.shape->is_generic);
+}
+
+/// One side of an operator or an assignment.
+struct Operand {
+  enum class Varies { not_by_field, with_region, with_field };
+  Expr value;
+  Varies varies;
+};
+Operand check_operand(Context& context, const std::function<Expr()>& check);
+/// If `operand` is a plain tuple beside a group, as in `model * (1, 0.5)`, leaves the field's own
+/// part of it.
+void share_out(const Context& context, Operand& operand, const Operand& other);
 
 /// What `check` makes of a call or a tuple. One that is the same for all fields is made only once.
 Entity once_for_all_fields(Context& context, const Syntax& written,
                            const std::function<Entity()>& check);
 /// What was made for `written` has ended with the `branch` that it stands in.
 void forget_results(Context& context, const Syntax& written, const tree::Block& branch);
+/// Whether the bracket has a region of each field, as with a generic whose array is a group.
+bool names_several_regions(Context& context, const Syntax& bracket);
+/// Whether the value follows one of these indices, other than through the elements that it reads.
+bool follows_index(const Expr& value, std::span<const VariableId> indices);
 
-/// Whether an item of the bracket is a group of regions, as a generic is if its array is a group.
-bool names_several_regions(const Context& context, const Syntax& bracket);
+/// Whether `check` finds no mistake. It leaves no trace.
+bool would_pass(Context& context, const std::function<void()>& check);
+/// Runs `check`, and undoes all that it did if it gives false.
+bool keep_if(Context& context, const std::function<bool()>& check);
+
+// tuples.cpp
 
 /// Like `check_whole`, but a formula with groups in it gives a group.
 ArrayExpr check_fields(Context& context, const Syntax& written,
                        const std::optional<Region>& over = std::nullopt);
 /// The same where a group is wanted, so that any tuple that has arrays is one.
 ArrayExpr check_group(Context& context, const Syntax& written);
+/// The same for what a pattern takes apart, so that each array keeps the names of its dimensions.
+ArrayExpr check_parts(Context& context, const Syntax& written);
 /// A tuple is one value for each index, as `plain` checks it, unless it has groups in it or arrays
 /// over different regions.
 Entity check_tuple_or_group(Context& context, const Syntax& written,
                             const std::function<Expr()>& plain);
+/// Until the result ends, tuples are values whatever they are made of, as in a subscript.
+[[nodiscard]] std::optional<Temporarily<FieldPass::Tuples>> wanting_elements(Context& context);
 
 }  // namespace tessel::check

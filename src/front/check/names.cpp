@@ -65,8 +65,12 @@ std::pair<Module*, std::string_view> split_qualified(const Context& context, con
 
 const Symbol* find_among(const Context& context, const Names& names, std::string_view name,
                          NameKind wanted) {
-  for (const Scope* scope : visible_scopes(names))
+  for (const Scope* scope : visible_scopes(names)) {
+    if (scope == &names.module->scope && names.outer)
+      for (auto [meaning, end] = names.outer->equal_range(name); meaning != end; ++meaning)
+        if (suits(meaning->second->entity, wanted)) return meaning->second;
     if (const Symbol* found = find_in(*scope, name, wanted)) return found;
+  }
   const auto [module, rest] = split_qualified(context, names, name);
   return module ? find_among(context, {module}, rest, wanted) : nullptr;
 }
@@ -213,6 +217,11 @@ bool is_builtin(const Context& context, std::string_view name, NameKind wanted) 
 const Symbol& look_up(const Context& context, const syntax::Name& name, NameKind wanted) {
   if (const Symbol* symbol = find_symbol(context, name.text, wanted)) {
     symbol = first_meaning(context.names, name, wanted, symbol);
+    if (symbol->role == Symbol::Role::unbound)
+      throw Mistake("bad-signature", name.span, "`{}` is not yet known where this is needed",
+                    name.text)
+          .see(symbol->span, "it is declared here")
+          .help("give the call whole arrays in place of numbers and defaults");
     if (std::holds_alternative<Broken>(symbol->entity)) throw Mistake();
     require_one_import(context, name, wanted, *symbol);
     return *symbol;

@@ -82,10 +82,7 @@ BuiltinRule rounded(Builtin function) {
 }
 
 Entity floor_quotient(const BuiltinCall& call) {
-  Expr dividend = check_value(call.context, call.arguments[0]);
-  Expr divisor = check_value(call.context, call.arguments[1]);
-  return apply_binary(call.context, Operator::floor_divide, std::move(dividend), std::move(divisor),
-                      call.span);
+  return check_operation(call.context, Operator::floor_divide, call.arguments, call.span);
 }
 
 Entity argument_of(const BuiltinCall& call) {

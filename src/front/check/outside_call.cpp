@@ -199,7 +199,7 @@ class OutsideCaller {
     Temporarily names(context_.names, signature.around.with(generics));
     // As many as can be are read before any default is computed.
     for (std::size_t i = 0; i < parameters_.size(); ++i)
-      if (takes_argument(i) && !type_uses_parameters(signature, i))
+      if (takes_argument(i) && !type_uses_parameters(context_, signature, i))
         given_[i] = receive(i, /*is_sized_by_arguments=*/false);
     Arguments stand_ins(parameters_.size());
     for (std::size_t i = 0; i < parameters_.size(); ++i)

@@ -4,9 +4,11 @@
 #include <functional>
 
 #include "front/check/domains.h"
+#include "front/check/early_reads.h"
 #include "front/check/effects.h"
 #include "front/check/element_prints.h"
 #include "front/check/facts.h"
+#include "front/check/field_stores.h"
 #include "front/check/group_statements.h"
 #include "front/check/implicit_index.h"
 #include "front/check/regions.h"
@@ -51,55 +53,105 @@ void check_under(Context& context, const Expr& condition, const syntax::Block& b
   append(context, check_block(context, block));
 }
 
-void check_over_one_region(Context& context, const syntax::Prefixed& prefixed) {
-  const Span span = prefixed.domain.span;
-  Pushed scope(context.names.scopes);
-  Pushed domain(context.domains);
-  check_domain(context, prefixed.domain);
-  Temporarily masks(context.routine.masks, context.routine.masks + !domain->mask.empty());
-  Temporarily own_masks(context.routine.prefix_masks, int(!domain->mask.empty()));
-  const bool is_block = !is_one_store(prefixed.body);
-  if (is_block) domain->region = settle(context, *domain->region, span);
+/// A prefix, checked for one field or for its only region.
+struct Prefix {
+  Scope scope;
+  Domain domain;
+  std::vector<VariableId> own_indices;  // As in FieldPass.
+  bool is_at_number;
+};
 
+/// Emits the body that `check` checks under these domains, with their regions and masks fixed
+/// first.
+void check_with_fixed(Context& context, const syntax::Prefixed& prefixed,
+                      const std::vector<Domain*>& domains, const std::function<void()>& check) {
+  const Span span = prefixed.domain.span;
+  const bool has_mask = !domains[0]->mask.empty(), is_block = !is_one_store(prefixed.body);
+  Temporarily masks(context.routine.masks, context.routine.masks + has_mask);
+  Temporarily own_masks(context.routine.prefix_masks, int(has_mask));
+  if (is_block)
+    for (Domain* domain : domains) domain->region = settle(context, *domain->region, span);
   const auto is_unsafe = [&](const tree::Block& block) {
-    if (may_change(context, domain->region->box, block)) return true;
-    if (domain->mask.empty()) return false;
-    // A reduction in the mask is not worth repeating for each statement.
-    const auto reduces = [](const Expr& expr) { return expr.op == Op::reduce; };
-    return may_change(context, domain->mask[0], block) ||
-           (is_block &&
-            (find_expr(domain->mask[0], reduces) || may_print(context, domain->mask[0])));
+    return std::ranges::any_of(domains, [&](const Domain* domain) {
+      if (may_change(context, domain->region->box, block)) return true;
+      if (domain->mask.empty()) return false;
+      // A reduction in the mask is not worth repeating for each statement.
+      const auto reduces = [](const Expr& expr) { return expr.op == Op::reduce; };
+      return may_change(context, domain->mask[0], block) ||
+             (is_block &&
+              (find_expr(domain->mask[0], reduces) || may_print(context, domain->mask[0])));
+    });
   };
   const auto fix = [&] {
-    domain->region = settle(context, *domain->region, span);
-    for (Expr& mask : std::exchange(domain->mask, {}))
-      domain->mask = {store_hidden(context, *domain, {"", span}, std::move(mask))};
-  };
-  const auto check = [&] {
-    Temporarily reads(domain->in_position, domain->in_position);
-    append(context, check_block(context, prefixed.body));
+    for (Domain* domain : domains) {
+      domain->region = settle(context, *domain->region, span);
+      for (Expr& mask : std::exchange(domain->mask, {}))
+        domain->mask = {store_hidden(context, *domain, {"", span}, std::move(mask))};
+    }
   };
   check_hopefully(context, check, is_unsafe, fix);
-  require_one_reading_in_block(context, span);
+}
+
+void check_over_one_region(Context& context, const syntax::Prefixed& prefixed, Prefix prefix) {
+  Pushed scope(context.names.scopes, std::move(prefix.scope));
+  Pushed domain(context.domains, std::move(prefix.domain));
+  check_with_fixed(context, prefixed, {&*domain}, [&] {
+    Temporarily reads(domain->in_position, domain->in_position);
+    append(context, check_block(context, prefixed.body));
+  });
+  require_one_reading_in_block(context, prefixed.domain.span);
+}
+
+void assign_over_fields(Context& context, const syntax::Assign& statement,
+                        const std::vector<Prefix>& prefixes, const FieldPass& pass, Span span) {
+  if (statement.target.kind == Syntax::Kind::tuple) refuse_target_without_fields(statement);
+  std::vector<FieldStore> stores;
+  const auto check = [&] {
+    const Prefix& prefix = prefixes[stores.size()];
+    const Pushed scope(context.names.scopes, prefix.scope);
+    const Pushed domain(context.domains, prefix.domain);
+    context.names.pass->own_indices = prefix.own_indices;
+    FieldStore& store = stores.emplace_back(check_field_store(context, statement));
+    require_one_reading_in_block(context, span);
+    store.domain = *domain;
+    store.is_to_number = prefix.is_at_number && is_point(context, *domain->region) &&
+                         root_of(store.target).op == Op::variable;
+  };
+  const std::size_t emitted = context.out->size();
+  for_each_field(context, check, pass);
+  postpone_early_reads(context, emitted);
+  emit_field_stores(context, statement, std::move(stores), span);
 }
 
 }  // namespace
 
 void check_prefixed(Context& context, const syntax::Prefixed& prefixed) {
-  if (!names_several_regions(context, prefixed.domain))
-    return check_over_one_region(context, prefixed);
+  FieldPass pass;
+  if (names_several_regions(context, prefixed.domain)) pass.kind = FieldPass::Kind::regions;
+  std::vector<Prefix> prefixes;
+  const auto check_prefix = [&] {
+    const Pushed scope(context.names.scopes);
+    const Pushed domain(context.domains);
+    check_domain(context, prefixed.domain);
+    prefixes.push_back(
+        {*scope, *domain, context.names.pass->own_indices, context.names.pass->is_at_number});
+  };
+  pass.shape = for_each_field(context, check_prefix, pass);
+  if (!pass.shape) return check_over_one_region(context, prefixed, std::move(prefixes[0]));
+  std::vector<Domain*> domains;
+  for (Prefix& prefix : prefixes) domains.push_back(&prefix.domain);
   // Each statement ends for all fields before the next begins.
-  for (const syntax::Stmt& statement : prefixed.body) {
-    if (!std::holds_alternative<syntax::Assign>(statement.node) ||
-        (prefixed.body.size() > 1 && prefixed.domain.operands.back().is_clause()))
-      throw Mistake(
-          "several-fields", statement.span,
-          "only assignments can run over the regions of several fields, and under a mask only one")
-          .see(prefixed.domain.span, "this has a region for each field")
-          .help("put the work for one element in a function");
-    const syntax::Prefixed one{prefixed.domain, {statement}};
-    store_field_by_field(context, [&] { check_over_one_region(context, one); });
-  }
+  check_with_fixed(context, prefixed, domains, [&] {
+    for (const syntax::Stmt& statement : prefixed.body) {
+      const auto* assignment = std::get_if<syntax::Assign>(&statement.node);
+      if (!assignment)
+        throw Mistake("several-fields", statement.span,
+                      "only assignments can run over the regions of several fields")
+            .see(prefixed.domain.span, "this has a region for each field")
+            .help("put the work for one element in a function");
+      assign_over_fields(context, *assignment, prefixes, pass, statement.span);
+    }
+  });
 }
 
 void check_masked_if(Context& context, const syntax::If& branch, Expr condition) {

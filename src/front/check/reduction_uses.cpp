@@ -12,6 +12,7 @@
 #include "front/check/reductions.h"
 #include "front/check/regions.h"
 #include "front/check/serial.h"
+#include "front/tree/walk.h"
 
 namespace tessel::check {
 namespace {
@@ -96,7 +97,16 @@ struct CheckedUse {
   std::optional<CallBinding> binding;  // If it is of one field of a group.
 };
 
-CheckedUse check_use(Context& context, const Syntax& call, Form form) {
+bool is_small(const std::optional<ArrayExpr>& argument) {
+  const Expr* value = argument ? std::get_if<Expr>(&argument->entity) : nullptr;
+  return value && value->type.kind == Type::Kind::small;
+}
+
+/// Whether the use has a pass of its own, and so gives one result for any groups that it meets.
+enum class Joining { nothing, fields };
+
+CheckedUse check_use(Context& context, const Syntax& call, Form form,
+                     Joining joining = Joining::nothing) {
   const Use use = take_apart(call);
   const Entity named = look_up(context, name_of(*use.name), NameKind::callable).entity;
   const ReductionName* reduction = std::get_if<ReductionName>(&named);
@@ -118,18 +128,21 @@ CheckedUse check_use(Context& context, const Syntax& call, Form form) {
   for (auto& input :
        check_arguments(context, written.name, written.inputs, use.inputs, call.span, "input"))
     arguments.push_back(std::move(input));
+  const bool joins_fields = joining == Joining::fields && turns_taken(context) > 0;
+  if (!domain->region && joins_fields && std::ranges::none_of(arguments, is_small))
+    close_domain(context, *domain, point_region(), call.span);
   if (!domain->region)
     return {fold_small(context, *reduction, *domain, std::move(arguments), call.span)};
   const CallBinding binding =
       bind_arguments(context, signature_of(*reduction), std::move(arguments), call.span);
   domain->inputs = values_of(binding);
-  if (form == Form::fold && !key && is_serial(context, *domain, binding))
+  if (form == Form::fold && !key && !joins_fields && is_serial(context, *domain, binding))
     if (auto loop = fold_serially(context, *reduction, *domain, binding, call.span))
       return {std::move(*loop), *domain};
   CheckedUse checked{fold(context, *reduction, *domain, binding, call.span)};
   if (key) checked.keys = to_integers(context, check_value(context, *key), "a key");
   checked.domain = *domain;
-  if (turns_taken(context) > 0) checked.binding = binding;
+  if (joins_fields) checked.binding = binding;
   return checked;
 }
 
@@ -139,9 +152,10 @@ Expr place(Context& context, Domain outer, Expr result, bool in_place) {
   // One array serves all the indices further out, so it cannot heed a mask that follows them.
   std::erase_if(outer.mask,
                 [&](const Expr& mask) { return find_free_index(context, mask, outer.indices); });
-  return in_place && !outer.is_reduction
-             ? result
-             : store_hidden(context, outer, {"", span}, std::move(result));
+  if (in_place && !outer.is_reduction) return result;
+  Expr element = store_hidden(context, outer, {"", span}, std::move(result));
+  context.arrays[ArrayId(element.id)].is_early = true;
+  return element;
 }
 
 Expr check_keyed(Context& context, CheckedUse checked, Span span) {
@@ -226,6 +240,57 @@ Expr fold_fields(Context& context, const Syntax& call, std::vector<CheckedUse> f
   return combine_states(context, reduction, *widest->binding, std::move(states), call.span);
 }
 
+CheckedUse check_as_fold(Context& context, const Syntax& call, Joining joining) {
+  CheckedUse checked = check_use(context, call, Form::fold, joining);
+  if (checked.domain.region) require_one_reading(context, checked.domain);
+  return checked;
+}
+
+Expr result_of(Context& context, CheckedUse checked, Span span) {
+  return checked.keys ? check_keyed(context, std::move(checked), span) : std::move(checked.fold);
+}
+
+/// `sum((m, m * m))` could be one number, as of any tuple of records, or a pair, as for arrays.
+bool suits_pairs(Context& context, const Syntax& call) {
+  const Temporarily alone(context.names.pass, nullptr);
+  const auto as_pairs = [&] {
+    for_each_field(context, [&] { check_use(context, call, Form::fold, Joining::fields); },
+                   {FieldPass::Kind::reduction, FieldPass::Tuples::elements});
+  };
+  return would_pass(context, as_pairs);
+}
+
+/// One result for all the fields of any groups in the reduction. Nothing if it uses an index of one
+/// field, as in `[i in R] y = sum[j in R](w(i, j) * x[j])`, and so belongs to that field.
+std::optional<Expr> fold_all_fields(Context& context, const Syntax& call, FieldPass::Kind kind) {
+  std::vector<CheckedUse> fields;
+  std::optional<Span> nested_tuple;
+  const auto check = [&] {
+    fields.push_back(check_as_fold(context, call, Joining::fields));
+    nested_tuple = context.names.pass->nested_tuple;
+  };
+  const auto shape = for_each_field(context, check, {kind});
+  if (!shape) return result_of(context, std::move(fields[0]), call.span);
+  const FieldPass* outer = context.names.pass;
+  const auto is_own_index = [&](const Expr& part) {
+    return part.op == Op::variable && follows_index(part, outer->own_indices);
+  };
+  for (const CheckedUse& field : fields)
+    if (outer && find_expr(field.fold, is_own_index)) return std::nullopt;
+  // In code over a generic region, a named tuple too would be an array of pairs for one array.
+  if ((nested_tuple && suits_pairs(context, call)) ||
+      std::ranges::all_of(shape->parts, &Shape::is_generic))
+    throw Mistake("ambiguous-tuple", nested_tuple.value_or(call.span),
+                  "this tuple could be reduced as a whole, or part by part")
+        .help("reduce each part by itself");
+  Expr result = fold_fields(context, call, std::move(fields));
+  if (!outer || outer->is_conditional || find_free_index(context, result)) return result;
+  // A formula around it may be checked for each field, and should not reduce again for each.
+  result = define(context, {"", call.span}, std::move(result));
+  context.variables[VariableId(result.id)].is_early = true;
+  return result;
+}
+
 }  // namespace
 
 bool is_reduction_use(const Context& context, const Syntax& call) {
@@ -240,23 +305,16 @@ bool is_reduction_use(const Context& context, const Syntax& call) {
 }
 
 Expr check_fold(Context& context, const Syntax& call) {
-  std::vector<CheckedUse> fields;
-  const auto check = [&] {
-    fields.push_back(check_use(context, call, Form::fold));
-    if (fields.back().domain.region) require_one_reading(context, fields.back().domain);
-  };
-  if (const Syntax* bracket = take_apart(call).bracket;
-      bracket && !names_several_regions(context, *bracket)) {
-    check();
-  } else if (for_each_field(context, check)) {
-    Expr result = fold_fields(context, call, std::move(fields));
-    // A formula around it may be checked for each field, and should not reduce again for each.
-    const bool is_named = context.names.pass && !find_free_index(context, result);
-    return is_named ? define(context, {"", call.span}, std::move(result)) : result;
-  }
-  CheckedUse& checked = fields[0];
-  return checked.keys ? check_keyed(context, std::move(checked), call.span)
-                      : std::move(checked.fold);
+  const Syntax* bracket = take_apart(call).bracket;
+  std::optional<Expr> result;
+  if (!bracket || names_several_regions(context, *bracket))
+    keep_if(context, [&] {
+      result = fold_all_fields(context, call,
+                               bracket ? FieldPass::Kind::regions : FieldPass::Kind::reduction);
+      return result.has_value();
+    });
+  return result ? std::move(*result)
+                : result_of(context, check_as_fold(context, call, Joining::nothing), call.span);
 }
 
 Expr check_scan(Context& context, const Syntax& scan) {

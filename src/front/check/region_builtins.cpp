@@ -13,7 +13,7 @@ namespace {
 
 /// Wherever these functions take a region, an array stands for its own.
 Region region_from(Context& context, Entity entity, Span span) {
-  entity = in_turn(context, std::move(entity), span);
+  entity = region_in_turn(context, std::move(entity), span);
   const ArrayView* array = std::get_if<ArrayView>(&entity);
   Region region = array ? region_of(context, *array) : as_region(context, std::move(entity), span);
   spend(context, 8 * node_count(box_of(region, span)) * region.rank(), span);
@@ -27,9 +27,12 @@ Region region_argument(const BuiltinCall& call, std::size_t i) {
 
 Expr box_argument(const BuiltinCall& call, std::size_t i) { return region_argument(call, i).box; }
 
-ArrayView array_argument(const BuiltinCall& call) {
-  return as_array(call.context, check_entity(call.context, call.arguments[0]),
-                  call.arguments[0].span);
+Entity region_of_array(const BuiltinCall& call) {
+  const Syntax& array = call.arguments[0];
+  const Entity whole = check_entity(call.context, array);
+  Entity field = region_in_turn(call.context, whole, array.span);
+  if (std::holds_alternative<Group>(whole) && std::holds_alternative<Region>(field)) return field;
+  return region_of(call.context, as_array(call.context, field, array.span));
 }
 
 /// The dimension that the second argument names.
@@ -102,6 +105,12 @@ Expr countable(Context& context, const Expr& box, Expr count, Span span) {
 Entity size(const BuiltinCall& call) {
   Entity entity = check_entity(call.context, call.arguments[0]);
   if (const auto* group = std::get_if<Group>(&entity); group && call.arguments.size() == 1) {
+    const FieldPass* pass = call.context.names.pass;
+    if (pass && !pass->own_indices.empty())
+      throw Mistake("several-fields", call.span,
+                    "{} could count this field's elements, or those of all the fields",
+                    quote(call.context, call.span))
+          .help("for one field's, write `size(region_of(x))`; for all, name it first with `let`");
     Expr total = integer(0);
     for_each_field(call.context, [&] {
       const Expr box = region_from(call.context, *group, call.arguments[0].span).box;
@@ -254,7 +263,9 @@ Entity unchanged(const BuiltinCall& call) {
 }
 
 Entity nonzero(const BuiltinCall& call) {
+  const std::size_t turns = turns_taken(call.context);
   const ArrayExpr whole = check_whole(call.context, call.arguments[0]);
+  if (turns_taken(call.context) > turns) ++call.context.names.pass->region_turns;
   const ArrayId array = to_array(call.context, whole);
   const Type& element = call.context.program.arrays[array].element;
   if (!element.is_number() && element != Type::boolean())
@@ -277,8 +288,7 @@ void add_region_builtins(BuiltinRules& rules) {
   rules["rank"] = {1, 1,
                    [](const BuiltinCall& call) { return integer(rank_of(box_argument(call, 0))); }};
   rules["axis"] = {2, 2, one_axis};
-  rules["region_of"] = {
-      1, 1, [](const BuiltinCall& call) { return region_of(call.context, array_argument(call)); }};
+  rules["region_of"] = {1, 1, region_of_array};
   rules["grow"] = {2, 2, grow<1>};
   rules["shrink"] = {2, 2, grow<-1>};
   rules["intersect"] = {2, 2, intersect};

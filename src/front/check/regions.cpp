@@ -163,7 +163,7 @@ Region check_region_operator(Context& context, const Syntax& written) {
 }
 
 Region as_region(Context& context, Entity entity, Span span) {
-  entity = in_turn(context, std::move(entity), span);
+  entity = region_in_turn(context, std::move(entity), span);
   if (Region* region = std::get_if<Region>(&entity)) return std::move(*region);
   throw Mistake("not-a-region", span, "{} is {}, but a region is needed here", quote(context, span),
                 describe(entity))

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "front/check/captures.h"
+#include "front/check/default_regions.h"
 #include "front/check/domains.h"
+#include "front/check/facts.h"
 #include "front/check/group_results.h"
 #include "front/check/regions.h"
 
@@ -43,48 +45,13 @@ std::optional<WrittenFields> fields_of(Context& context, const FunctionName& fun
   return written_fields(context, type);
 }
 
-/// The regions that a generic's default gives, one for each field. Its calls are checked, but not
-/// made.
-std::vector<Region> default_regions(Context& context, const FunctionName& function,
-                                    const Arguments& arguments, const Syntax& written) {
-  Scope scope;
-  for (std::size_t i = 0; i < arguments.size(); ++i)
-    if (arguments[i] && !arguments[i]->domain.region)
-      scope[function.syntax->parameters[i].name.text] = {arguments[i]->entity, arguments[i]->span};
-  const Temporarily names(context.names, names_around(function).with(std::move(scope)));
-  const Temporarily domains(context.domains, {});
-  const Savepoint before(context);
-  std::vector<Region> regions;
-  const auto add_region = [&] {
-    const auto region = in_earlier_terms(context, check_region(context, written), before);
-    if (!region)
-      throw Mistake("undecided-generic", written.span,
-                    "this region does not follow from the arguments");
-    box_of(*region, written.span);
-    regions.push_back(*region);
-  };
-  collect(context, [&] { for_each_field(context, add_region); });
-  before.roll_back(context);
-  return regions;
-}
-
-/// A number that is given for `x: [R] T`, or for one of its fields, fills R's default region.
-void apply_default_regions(Context& context, const FunctionName& function, const Arguments& given,
-                           std::size_t parameter, std::vector<ArrayExpr>& fields) {
-  const TypeExpr& type = function.syntax->parameters[parameter].type;
-  const auto is_number = [&](const ArrayExpr& field) {
-    return std::holds_alternative<Expr>(field.entity) && !field.domain.region;
-  };
-  if (type.kind != Kind::array || type.extent->operands.size() != 1 ||
-      std::ranges::none_of(fields, is_number))
-    return;
-  const auto written = function.syntax->default_regions.find(type.extent->operands[0].text);
-  if (written == function.syntax->default_regions.end()) return;
-  const std::vector<Region> regions = default_regions(context, function, given, written->second);
-  if (regions.size() != 1 && regions.size() != fields.size()) return;
-  for (std::size_t i = 0; i < fields.size(); ++i)
-    if (is_number(fields[i]))
-      close_domain(context, fields[i].domain, regions[i % regions.size()], fields[i].span);
+/// `0..1`, which takes the place of a number's region in a product.
+Syntax written_point(Span span) {
+  return {.kind = Syntax::Kind::binary,
+          .span = span,
+          .operands = {{Syntax::Kind::integer, span},
+                       {.kind = Syntax::Kind::integer, .span = span, .integer = 1}},
+          .op = Operator::range};
 }
 
 /// Gives a function one parameter for each field of a group, and one generic for each region.
@@ -98,19 +65,20 @@ class Splitter {
         names.push_back({parameter.name, fields->shape});
         field_types_[i] = std::move(fields->types);
       } else if (const auto shape = shape_given(i)) {
-        if (parameter.type.kind == Kind::inferred) names.push_back({parameter.name, *shape});
-        const auto regions = generic_regions(parameter.type);
-        if (!regions.empty() && !split_region(parameter.type))
-          names.push_back({differ_only_later(i) ? regions.back() : regions.front(), *shape});
+        if (parameter.type.kind == Kind::inferred)
+          names.push_back({parameter.name, as_generic(*shape, false)});
+        if (generic_regions(parameter.type).size() == 1) split_a_region(i, *shape);
       }
     }
+    for (std::size_t i = 0; i < arguments.size(); ++i)
+      if (const auto shape = shape_given(i)) split_a_region(i, *shape);
     for (std::size_t i = 0; i < arguments.size(); ++i) {
       const SplitName* region = split_region(written_.parameters[i].type);
       const auto own = shape_given(i);
       // The fields keep their names, whichever argument has them.
       if (region && own && region->shape.names.empty() &&
           suffixes_of(*own).size() == suffixes_of(region->shape).size())
-        names[region - names.data()].shape = *own;
+        names[region - names.data()].shape = as_generic(*own, true);
     }
     for (const syntax::Parameter& parameter : written_.parameters)
       if (const SplitName* region = split_region(parameter.type))
@@ -119,20 +87,23 @@ class Splitter {
 
   /// Gives the arguments for the parameters that it puts into `made`.
   Arguments rewrite(syntax::Function& made) {
+    std::vector<std::vector<ArrayExpr>> fields(arguments_.size());
+    for (std::size_t i = 0; i < arguments_.size(); ++i)
+      if (arguments_[i])
+        fields[i] =
+            split(context_, *arguments_[i], shape_of(names, written_.parameters[i].name.text));
+    for (SplitName& name : names) find_numbers(name, fields);
     for (const syntax::Name& generic : written_.generics)
-      for (const std::string& suffix : suffixes_of(shape_of(generic.text)))
-        made.generics.push_back({generic.text + suffix, generic.span});
+      for (const std::string& suffix : suffixes_of(shape_of(names, generic.text)))
+        if (suffix.empty() || !find(generic.text)->numbers.contains(suffix))
+          made.generics.push_back({generic.text + suffix, generic.span});
     Arguments all;
     for (std::size_t i = 0; i < arguments_.size(); ++i) {
-      const Shape shape = shape_of(written_.parameters[i].name.text);
-      for (std::size_t field = 0; field < suffixes_of(shape).size(); ++field)
+      const Shape shape = shape_of(names, written_.parameters[i].name.text);
+      for (std::size_t field = 0; field < count_fields(shape); ++field)
         made.parameters.push_back(shape.parts.empty() ? written_.parameters[i]
                                                       : parameter_for(i, field));
-      if (arguments_[i]) {
-        std::vector<ArrayExpr> fields = split(context_, *arguments_[i], shape);
-        apply_default_regions(context_, function_, arguments_, i, fields);
-        std::ranges::move(fields, std::back_inserter(all));
-      }
+      std::ranges::move(fields[i], std::back_inserter(all));
       all.resize(made.parameters.size());
     }
     return all;
@@ -146,7 +117,6 @@ class Splitter {
         std::ranges::find_if(names, [&](const SplitName& one) { return one.name.text == name; });
     return found == names.end() ? nullptr : &*found;
   }
-  Shape shape_of(const std::string& name) const { return find(name) ? find(name)->shape : Shape{}; }
 
   std::vector<syntax::Name> generic_regions(const TypeExpr& type) const {
     std::vector<syntax::Name> regions;
@@ -163,19 +133,55 @@ class Splitter {
     return nullptr;
   }
 
+  /// Makes one of the generics in the brackets of parameter `i` stand for several regions.
+  void split_a_region(std::size_t i, const Shape& shape) {
+    const TypeExpr& type = written_.parameters[i].type;
+    const auto regions = generic_regions(type);
+    if (!regions.empty() && !split_region(type))
+      names.push_back(
+          {differ_only_later(i) ? regions.back() : regions.front(), as_generic(shape, true)});
+  }
+
   /// Whether the fields of an argument agree in their first dimension, and not in their last. That
   /// says which generic of `[R, S]` stands for several regions.
   bool differ_only_later(std::size_t i) const {
-    const Group* group = group_in(*arguments_[i]);
-    if (!group) return false;
-    std::set<int> firsts, lasts;
-    for (const ArrayExpr& field : *group->fields)
+    std::set<std::pair<int, DimensionName>> firsts, lasts;
+    for (const ArrayExpr& field : fields_in(*arguments_[i]))
       if (const auto region = region_of(context_, field)) {
-        const ValueNumbers numbers = value_numbers(context_, region->box);
-        firsts.insert(numbers.front());
-        lasts.insert(numbers.back());
+        const std::vector<Dimension> all = dimensions_of(context_, *region);
+        firsts.emplace(all.front().bounds, all.front().declaration);
+        lasts.emplace(all.back().bounds, all.back().declaration);
       }
     return firsts.size() == 1 && lasts.size() > 1;
+  }
+
+  /// Finds the fields of a generic region for which the arguments have only numbers. But in an
+  /// array of tuples, such as `(d, 0)`, a number is over the region of the whole.
+  void find_numbers(SplitName& generic, std::vector<std::vector<ArrayExpr>>& fields) const {
+    const int point = value_numbers(context_, point_region().box)[0];
+    const std::vector<std::string> suffixes = suffixes_of(generic.shape);
+    for (std::size_t field = 0; field < suffixes.size(); ++field) {
+      bool has_number = false, has_array = false;
+      std::optional<std::size_t> of_tuples;
+      for (std::size_t i = 0; i < fields.size(); ++i) {
+        const TypeExpr& type = written_.parameters[i].type;
+        if (!arguments_[i] || split_region(type) != &generic) continue;
+        const bool is_product = type.extent->operands.size() > 1;
+        if (const auto region = region_of(context_, fields[i][field]))
+          has_array |=
+              !is_product || std::ranges::count(value_numbers(context_, region->box), point) == 0;
+        else if (arguments_[i]->domain.region)
+          of_tuples = i;
+        else
+          has_number |= !is_product && group_in(*arguments_[i]);
+      }
+      if (has_array) continue;
+      if (has_number)
+        generic.numbers.insert(suffixes[field]);
+      else if (of_tuples)
+        close_domain(context_, fields[*of_tuples][field].domain,
+                     *arguments_[*of_tuples]->domain.region, generic.name.span);
+    }
   }
 
   /// `(a, b)` is one array of pairs if both are over one region. It is split all the same if
@@ -196,25 +202,35 @@ class Splitter {
       if (element.kind != Kind::name || type.kind != Kind::array ||
           type.parts[0].name != element.name || !arguments_[i])
         continue;
-      const Group* group = group_in(*arguments_[i]);
-      const ArrayExpr& array = group ? group->fields->front() : *arguments_[i];
-      if (region_of(context_, array) && element_type(context_, array).is_number()) return true;
+      for (const ArrayExpr& array : fields_in(*arguments_[i]))
+        if (region_of(context_, array) && element_type(context_, array).is_number()) return true;
     }
     return false;
   }
 
+  /// Only a generic that is an item of the brackets, and the `x` of `border like(x)`, become those
+  /// of the field. Anywhere else in the type or the default, a name stands for the whole group.
   syntax::Parameter parameter_for(std::size_t i, std::size_t field) const {
     syntax::Parameter parameter = written_.parameters[i];
-    const auto rename = [&](std::string& name) {
-      if (const auto suffixes = suffixes_of(shape_of(name)); field < suffixes.size())
-        name += suffixes[field];
+    const Shape shape = shape_of(names, parameter.name.text);
+    const std::string suffix = suffixes_of(shape)[field];
+    parameter.name.text += suffix;
+    TypeExpr& type = parameter.type;
+    if (field_types_.contains(i)) type = field_types_.at(i)[field];
+    const SplitName* region = split_region(written_.parameters[i].type);
+    if (!region) return parameter;
+    const bool is_number = region->numbers.contains(suffix);
+    const auto rename = [&](Syntax& name) {
+      const SplitName* other = name.kind == Syntax::Kind::name ? find(name.text) : nullptr;
+      if (other == region && is_number)
+        name = written_point(name.span);
+      else if (other && count_fields(other->shape) == count_fields(shape))
+        name.text += suffixes_of(other->shape)[field];
     };
-    rename(parameter.name.text);
-    if (field_types_.contains(i))
-      parameter.type = field_types_.at(i)[field];
-    else
-      rename_in(parameter.type, rename);
-    if (parameter.default_value) rename_in(*parameter.default_value, rename);
+    std::ranges::for_each(type.extent->operands, rename);
+    if (type.border && is_border_like(*type.border)) rename(type.border->operands[1]);
+    if (is_number) type.border.reset();
+    if (is_number && type.extent->operands.size() == 1) type = written_.parameters[i].type.parts[0];
     return parameter;
   }
 
@@ -238,22 +254,35 @@ std::vector<syntax::Parameter> parameters_of(Context& context, const FunctionNam
 void join_split_names(const Context& context, const syntax::Function& function, Scope& scope) {
   const auto names = context.split_names.find(&function);
   if (names == context.split_names.end()) return;
-  for (const auto& [name, shape] : names->second) {
+  for (const auto& [name, shape, numbers] : names->second) {
     std::vector<ArrayExpr> fields;
-    for (const std::string& suffix : suffixes_of(shape))
-      fields.push_back({scope.at(name.text + suffix).entity, {}, name.span});
-    scope[name.text] = {make_group(shape, std::move(fields)), name.span};
+    for (const std::string& suffix : suffixes_of(shape)) {
+      if (numbers.contains(suffix))
+        fields.push_back({integer(0), {}, name.span});
+      else if (const auto part = scope.find(name.text + suffix); part != scope.end())
+        fields.push_back({part->second.entity, {}, name.span});
+    }
+    if (fields.size() == count_fields(shape))
+      scope[name.text] = {make_group(shape, std::move(fields)), name.span};
   }
+}
+
+Shape shape_of(std::span<const SplitName> names, const std::string& name) {
+  for (const SplitName& one : names)
+    if (one.name.text == name) return one.shape;
+  return {};
 }
 
 FunctionName specialise(Context& context, FunctionName function, Arguments& arguments) {
   const syntax::Function& written = *function.syntax;
   if (written.library) return function;
   syntax::Function made{.name = written.name, .result = written.result};
+  fill_default_regions(context, function, arguments);
   Splitter splitter(context, function, arguments);
   arguments = splitter.rewrite(made);
   std::string key;
-  for (const auto& [name, shape] : splitter.names) key += name.text + shape_key(shape);
+  for (const auto& [name, shape, numbers] : splitter.names)
+    key += fmt::format("{}{}={};", name.text, shape_key(shape), fmt::join(numbers, ""));
   for (std::size_t i = 0; i < arguments.size(); ++i) {
     syntax::Parameter& parameter = made.parameters[i];
     if (parameter.type.kind != Kind::inferred) continue;

@@ -6,6 +6,7 @@
 #include "front/check/calls.h"
 #include "front/check/captures.h"
 #include "front/check/conversions.h"
+#include "front/check/early_reads.h"
 #include "front/check/effects.h"
 #include "front/check/element_prints.h"
 #include "front/check/expressions.h"
@@ -32,11 +33,13 @@ void check_if(Context& context, const syntax::If& branch, Span span) {
 
 tree::Text text_of(Context& context, const syntax::Print& print, ArraysInText arrays) {
   tree::Text text;
+  const std::size_t emitted = context.out->size();
   for (const Syntax& value : print.values) {
     if (&value != &print.values[0]) text.push_back({" "});
     for (tree::TextPiece& piece : check_text(context, value, arrays))
       text.push_back(std::move(piece));
   }
+  postpone_early_reads(context, emitted);
   return text;
 }
 

@@ -102,6 +102,14 @@ void for_each_statement(Code& code, Visit&& visit) {
   }
 }
 
+template <class Node>
+bool has_statement(const Block& block) {
+  bool found = false;
+  for_each_statement(
+      block, [&](const Stmt& statement) { found |= std::holds_alternative<Node>(statement.node); });
+  return found;
+}
+
 /// Whether any expression of a statement or a block, at any depth, passes `test`.
 template <class Code, class Test>
 bool any_expr(const Code& code, Test&& test) {

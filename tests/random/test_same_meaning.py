@@ -1,0 +1,12 @@
+"""A program means the same however it is spelt: see same_meaning.py."""
+
+import pytest
+from same_meaning import KINDS, campaign
+
+
+@pytest.mark.parametrize("first_seed", [0, 50, 100])
+@pytest.mark.parametrize("kind", KINDS)
+def test_every_spelling_prints_the_same_or_is_refused(kind, first_seed, tmp_path):
+    share_that_agrees, wrong = campaign(kind, range(first_seed, first_seed + 50), tmp_path)
+    assert not wrong, wrong[0]
+    assert share_that_agrees > 0.7
