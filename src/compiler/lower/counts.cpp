@@ -244,6 +244,7 @@ Expr lower_count(Builder& builder, Expr count, const Region& region, const Site&
   std::vector<VariableId> all = site.space.indices, visited;
   all.insert(all.end(), indices.begin(), indices.end());
   std::vector<std::pair<Region, int>> dimensions;
+  const Expr written = count;
   Expr copies = integer(1);
   bool has_bounds = false;
   std::optional<int> sloping_key;
@@ -256,7 +257,13 @@ Expr lower_count(Builder& builder, Expr count, const Region& region, const Site&
     }
     visited.push_back(index);
     dimensions.emplace_back(region, d);
-    const auto found = ending ? std::nullopt : dependence_on(builder, count, index, all);
+    auto found = ending ? std::nullopt : dependence_on(builder, count, index, all);
+    // Runs of earlier indices hide that a sum is modest. Without bounds they do not depend on this
+    // one, so its period is as written.
+    if (!found && !ending && !has_bounds) {
+      found = dependence_on(builder, written, index, all);
+      if (found && (found->sloping_key || !found->bounds.empty())) found.reset();
+    }
     if (!found || (has_bounds && !found->bounds.empty()) ||
         (found->sloping_key &&
          !(region.axes[d].unit_stride && site.space.region.axes[*found->sloping_key].unit_stride)))

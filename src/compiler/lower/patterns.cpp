@@ -50,13 +50,16 @@ std::optional<Pattern> unless(const Hazards& hazards, std::optional<Pattern> pat
   return pattern;
 }
 
-/// Where one side's zeros make the product zero.
+Signs signs_of_side(const Builder& builder, const Expr& product, int side, Signs signs) {
+  return constant_of(zero_wins(builder, product, side)) == 1 ? Signs::ignored : signs;
+}
+
+/// Where one side's zeros make the product zero, given that side's own `pattern`.
 std::optional<Pattern> of_side(const Builder& builder, const Expr& product, int side,
-                               std::span<const VariableId> indices, Signs signs) {
+                               std::optional<Pattern> pattern, std::span<const VariableId> indices,
+                               Signs signs) {
   const Expr wins = zero_wins(builder, product, side);
   const bool always_wins = constant_of(wins) == 1;
-  auto pattern = nonzero_pattern(builder, product.operands[side], indices,
-                                 always_wins ? Signs::ignored : signs);
   if (!pattern || is_empty(*pattern)) return std::nullopt;
   if (always_wins) return pattern;
   if (signs == Signs::kept && product.type.is_complex()) return std::nullopt;
@@ -70,8 +73,13 @@ std::optional<Pattern> of_side(const Builder& builder, const Expr& product, int 
 /// indices, the other's is dropped when that spares testing its hazards.
 std::optional<Pattern> of_product(const Builder& builder, const Expr& product,
                                   std::span<const VariableId> indices, Signs signs) {
-  auto left = of_side(builder, product, 0, indices, signs),
-       right = of_side(builder, product, 1, indices, signs);
+  // Each is found once, or a chain of n factors would take 2^n steps.
+  std::array<std::optional<Pattern>, 2> own;
+  for (const int side : {0, 1})
+    own[side] = nonzero_pattern(builder, product.operands[side], indices,
+                                signs_of_side(builder, product, side, signs));
+  auto left = of_side(builder, product, 0, own[0], indices, signs),
+       right = of_side(builder, product, 1, own[1], indices, signs);
   if (!left || !right) return left ? left : right;
   const auto of_left = indices_bound(*left, indices), of_right = indices_bound(*right, indices);
   const auto is_enough = [&](const Pattern& side) {
@@ -84,8 +92,7 @@ std::optional<Pattern> of_product(const Builder& builder, const Expr& product,
   }
   if (left->hazards.empty() || right->hazards.empty())
     return in_both(std::move(left), std::move(right));
-  return in_either(nonzero_pattern(builder, product.operands[0], indices, signs),
-                   nonzero_pattern(builder, product.operands[1], indices, signs));
+  return in_either(std::move(own[0]), std::move(own[1]));
 }
 
 /// +0 plus either zero is +0.

@@ -42,9 +42,23 @@ bool has_continue(const tree::Block& block) {
   return found;
 }
 
-bool counts_to(const tree::Loop* loop, std::int64_t length) {
+/// Its definition, if it names a constant.
+Expr spelt_out(const tree::Program& program, const Expr& expr) {
+  if (expr.op != Op::variable) return expr;
+  const VariableId id(expr.id);
+  std::optional<Expr> value;
+  bool varies = std::ranges::count(program.parameters, id, &tree::Parameter::variable) > 0;
+  tree::for_each_node<tree::Declare>(program, [&](const tree::Declare& declare, Span) {
+    if (declare.variable == id) value = declare.value;
+  });
+  tree::for_each_node<tree::Assign>(
+      program, [&](const tree::Assign& assign, Span) { varies |= root_of(assign.target) == id; });
+  return value && !varies ? spelt_out(program, *value) : expr;
+}
+
+bool counts_to(const tree::Program& program, const tree::Loop* loop, std::int64_t length) {
   if (!loop || !loop->counter || loop->condition) return false;
-  const Expr& range = loop->counter->range;
+  const Expr range = spelt_out(program, loop->counter->range);
   return range.op == Op::range && constant_of(range.operands[0]) == 0 &&
          constant_of(range.operands[1]) == length;
 }
@@ -93,7 +107,7 @@ class Narrowing {
     tree::Block code;
     for (const tree::Stmt& stmt : block) {
       const auto* assign = as<tree::Assign>(stmt);
-      if (counts_to(as<tree::Loop>(stmt), length)) {
+      if (counts_to(program_, as<tree::Loop>(stmt), length)) {
         if (!add_trip(*as<tree::Loop>(stmt), code)) return {};
       } else if (assign && is_wide_field(assign->target)) {
         const std::optional<Expr> value = element_of(assign->value);
@@ -159,7 +173,7 @@ class Narrowing {
     });
     if (uses(loop.body, {&counter, 1})) return false;
     if (has_continue(loop.body)) {
-      loop.counter->range.operands[1] = integer(1);
+      loop.counter->range = apply(Op::range, Type::region(1), {integer(0), integer(1)});
       code.push_back({std::move(loop)});
     } else {
       code.insert(code.end(), loop.body.begin(), loop.body.end());
@@ -184,7 +198,7 @@ class Narrowing {
     const auto* loop = as<tree::Loop>(body[1]);
     const auto* result = as<tree::Return>(body[2]);
     if (!declare || !result || !is_variable(*result->value, declare->variable) ||
-        !counts_to(loop, call.type.length) || loop->body.size() != 1)
+        !counts_to(program_, loop, call.type.length) || loop->body.size() != 1)
       return {};
     const VariableId counter = loop->counter->variable;
     const auto* assign = as<tree::Assign>(loop->body[0]);
