@@ -16,3 +16,9 @@ def test_not_one_that_was_moved_before_another_ran_there(held, tessel):
     shutil.rmtree(held.job)
     assert "several jobs" in tessel("clean", "job", "--scratch", "disk", status=1).stderr
     assert set(stores(held)) == moved
+
+
+def test_nor_does_it_take_a_folder_of_the_users_for_a_store(tessel):
+    (tessel.directory / "disk/job-17").mkdir(parents=True)
+    files = [tessel.write("", f"disk/job-17/{name}") for name in ("job", "finished", "result.csv")]
+    assert "no checkpoints" in tessel("clean", "--scratch", "disk").stdout and all(file.exists() for file in files)

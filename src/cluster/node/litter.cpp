@@ -3,6 +3,7 @@
 #include <sys/file.h>
 
 #include <algorithm>
+#include <regex>
 
 #include "cluster/checkpoint/store.h"
 #include "cluster/node/job_directory.h"
@@ -15,6 +16,11 @@ using Job = FoundStore::Job;
 
 constexpr char kDirectoryNote[] = "job", kFinishedNote[] = "finished",
                kReusedNote[] = "path-reused";
+
+bool has_name_of_store(const fs::path& path) {
+  static const std::regex kName("job-[0-9a-f]{16}");
+  return std::regex_match(path.filename().string(), kName);
+}
 
 bool is_directory_of(const fs::path& directory, const fs::path& store) try {
   if (directory.empty() || !status_if_present(directory / "keys" / net::kCertificateFile))
@@ -72,7 +78,7 @@ bool is_removed(const OwnFolder& folder) {
 void note_job_directory(const OwnFolder& store, const fs::path& directory) try {
   if (store.read(kDirectoryNote) == directory.string()) return;
   for (const fs::path& other : paths_in(fs::path(store.path()).parent_path()))
-    if (other.filename().string().starts_with("job-")) note_if_reused(other, directory);
+    if (has_name_of_store(other)) note_if_reused(other, directory);
   store.replace(kDirectoryNote, directory.string(), Durability::cached);
 } catch (const std::runtime_error&) {
 }
@@ -99,9 +105,8 @@ bool remove_store(const FoundStore& store) {
 
 std::vector<FoundStore> find_stores(const fs::path& scratch) {
   const auto is_store = [](const fs::path& path) {
-    const auto status = path.filename().string().starts_with("job-")
-                            ? status_if_present(path, LastLink::kept)
-                            : std::nullopt;
+    const auto status =
+        has_name_of_store(path) ? status_if_present(path, LastLink::kept) : std::nullopt;
     return status && S_ISDIR(status->st_mode);
   };
   std::vector<fs::path> paths = all_paths_in(scratch);
