@@ -68,3 +68,27 @@ def test_a_recurrence_that_runs_wild_does_not_blame_finite_data(tessel, n):
         let outcome = bicgstab(fn(v) = 2 * v - v@(1, 0) - v@(0, 1), b, x, tolerance = 1e-4)
         print outcome.converged or outcome.reason == Stop.stalled, outcome.residual <= norm(b)""")
     assert tessel("run", program, "-n", 2).stdout == "true true\n"
+
+
+def test_the_dot_product_test_tells_fields_and_imaginary_parts_apart(tessel):
+    program = tessel.write("""import solvers
+        region Line = [0..40]
+        record Pair { a, b: [Line] f64 }
+        var m: Pair
+        var z: [Line] c128
+        fn twice(v: Pair) = 2 * v
+        print dot_product_test(twice, twice, m, m), dot_product_test(twice, fn(y) = Pair(2 * y.a, 2 * y.a), m, m)
+        print dot_product_test(fn(v) = 2 * v, fn(y) = 2 * y, z, z), dot_product_test(fn(v) = 2 * v, fn(y) = 2 * conj(y), z, z)""")
+    for line in tessel("run", program, "-n", 2).stdout.splitlines():
+        right, wrong = map(float, line.split())
+        assert right < 1e-14 and wrong > 1e-3
+
+
+def test_a_number_fills_its_part_of_many_right_sides(tessel):
+    program = tessel.write("""import solvers
+        region Line = [0..4]; region Sides = [0..3]
+        var x, d: [Line, Sides] f64
+        d = 10
+        let outcomes = lsqr_many(fn(v) = (2 * v, 1 * v), fn(y) = 2 * y.0 + y.1, (d, 0), x)
+        print "{min(x):.3f} {max(x):.3f}" """)
+    assert tessel("run", program, "-n", 2).stdout == "4.000 4.000\n"
