@@ -40,8 +40,7 @@ def test_matrices_have_matlabs_shape(tmp_path, version):
     assert_reads_as(f"{path}:z", matrix + 2j * matrix[::-1], "c128")
     assert_reads_as(f"{path}:s", sparse.toarray())
     assert [read(f"{path}:{name}", [None, None]).shape for name in "ms"] == [(5, 7), (300, 200)]
-    if version != "4":  # There matio takes it for damage.
-        assert_reads_as(f"{path}:none", np.zeros((4, 3)))
+    assert_reads_as(f"{path}:none", np.zeros((4, 3)))
     assert "but found m, " in refusal(f"{path}:other", [5, 7])
 
 
@@ -90,3 +89,26 @@ def test_the_files_that_matlab_wrote_for_scipys_tests(tmp_path):
         np.testing.assert_array_equal(read(f"{tmp_path}/a.mat:{name}", expected.shape, "c128"), expected, err_msg=path.name)
     (tmp_path / "a.mat").write_bytes((folder / "testhdf5_7.4_GLNX86.mat").read_bytes())
     np.testing.assert_array_equal(read(f"{tmp_path}/a.mat:testdouble", [None, None]), [np.arange(9) * np.pi / 4])
+
+
+@pytest.mark.parametrize("format", ["csr", "coo"])
+@pytest.mark.parametrize("factor, element", [(1, "f64"), (1 + 2j, "c128")])
+def test_version_4_lists_entries_in_any_order(tmp_path, format, factor, element):
+    matrix = factor * scipy.sparse.random(30, 20, 0.2, format=format, random_state=1)
+    SAVERS["4"](tmp_path / "a.mat", {"text": "abc", "z": np.ones(3) * 1j, "s": matrix})
+    assert_reads_as(f"{tmp_path}/a.mat:s", matrix.toarray(), element)
+
+
+@pytest.mark.parametrize("version", list(SAVERS)[:3])
+def test_a_variable_that_was_appended_again_has_its_new_values(tmp_path, version):
+    with open(tmp_path / "a.mat", "wb") as file:
+        for values in np.ones((2, 2)), random_array((3, 4)):
+            SAVERS[version](file, {"vp": values})
+    np.testing.assert_array_equal(read(tmp_path / "a.mat", [None, None]), random_array((3, 4)))
+
+
+def test_a_logical_matrix_may_store_false(tmp_path):
+    mask = scipy.sparse.csc_matrix(np.ones((2, 2), bool))
+    mask[1, 0] = False
+    SAVERS["7"](tmp_path / "a.mat", {"mask": mask})
+    assert_reads_as(tmp_path / "a.mat", mask.toarray(), "bool")

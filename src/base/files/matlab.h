@@ -17,6 +17,10 @@ std::unique_ptr<Source> open_matlab(const InputFile& file, const Location& locat
 /// rows, by where each column starts, and by an empty array with as many rows as the matrix.
 std::vector<Decoded> decode_matlab(const FileDescriptor& file, const Location& location, Need need);
 
+/// The same for a sparse matrix of version 4, whose entries matio takes to be sorted by columns.
+/// Empty if the file's variable at that place, counting from 0, is not sparse.
+std::vector<Decoded> decode_matlab_4_matrix(const FileDescriptor& file, std::size_t place);
+
 /// Version 7.3 is HDF5.
 struct MatlabVariable {
   std::string dataset;  // Or the group of a sparse matrix's datasets.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 #include <sstream>
 
 #include "base/files/matlab.h"
@@ -110,10 +111,7 @@ std::vector<Decoded> arrays_of(const matvar_t& variable, const std::string& name
     if (!variable.data || shape.size() != 2) refuse_damage();
     const auto& matrix = *static_cast<const mat_sparse_t*>(variable.data);
     if (matrix.njc != shape[1] + 1) refuse_damage();
-    // MATLAB labels the bytes of a logical matrix as doubles. They are all true.
-    const std::string trues(variable.isLogical ? matrix.nir : 0, 1);
-    arrays.push_back(variable.isLogical ? vector_of({Kind::boolean, 1}, trues.data(), matrix.nir)
-                                        : values_of(variable, matrix.data, matrix.ndata));
+    arrays.push_back(values_of(variable, matrix.data, matrix.ndata));
     arrays.push_back(vector_of({Kind::natural, 4}, matrix.ir, matrix.nir));
     arrays.push_back(vector_of({Kind::natural, 4}, matrix.jc, matrix.njc));
     arrays.push_back({{shape[0], 0}, Element::of({})});
@@ -151,7 +149,8 @@ std::vector<Decoded> decode_matlab(const FileDescriptor& file, const Location& l
   TESSEL_LOAD(TESSEL_MATIO_SONAME, Mat_Open);
   TESSEL_LOAD(TESSEL_MATIO_SONAME, Mat_GetVersion);
   TESSEL_LOAD(TESSEL_MATIO_SONAME, Mat_VarReadNextInfo);
-  TESSEL_LOAD(TESSEL_MATIO_SONAME, Mat_VarRead);
+  TESSEL_LOAD(TESSEL_MATIO_SONAME, Mat_VarReadNext);
+  TESSEL_LOAD(TESSEL_MATIO_SONAME, Mat_Rewind);
   TESSEL_LOAD(TESSEL_MATIO_SONAME, Mat_VarGetStructFieldByName);
   TESSEL_LOAD(TESSEL_MATIO_SONAME, Mat_VarFree);
   Mat_LogInitFunc("tessel", note_complaint);
@@ -168,16 +167,24 @@ std::vector<Decoded> decode_matlab(const FileDescriptor& file, const Location& l
   std::istringstream steps(location.dataset);
   Location outermost = location;
   std::getline(steps, outermost.dataset, '.');
-  std::string name = choose_dataset(outermost, names);
-  const std::size_t place = std::ranges::find(names, name) - names.begin();
+  // A variable that was appended again takes the place of the first, as in MATLAB's `load`.
+  std::vector<std::string> distinct;
+  std::set<std::string> seen;
+  std::ranges::copy_if(names, std::back_inserter(distinct),
+                       [&](const std::string& each) { return seen.insert(each).second; });
+  std::string name = choose_dataset(outermost, distinct);
+  const std::size_t place = names.rend() - std::find(names.rbegin(), names.rend(), name) - 1;
   const bool is_version_5 = Mat_GetVersion(opened) == MAT_FT_MAT5;
   // In version 4 a sparse matrix's header has the shape of its list of entries.
   if (need == Need::shape && is_version_5 && steps.eof())
     if (auto outline = outline_of(*headers.at(place), file.size()); !outline.empty())
       return outline;
   if (is_version_5) expect_whole(file, place);
-  const std::unique_ptr<matvar_t, void (*)(matvar_t*)> whole(Mat_VarRead(opened, name.c_str()),
-                                                             Mat_VarFree);
+  if (!is_version_5 && steps.eof())
+    if (auto matrix = decode_matlab_4_matrix(file, place); !matrix.empty()) return matrix;
+  Mat_Rewind(opened);
+  for (std::size_t i = 0; i < place; ++i) Mat_VarFree(Mat_VarReadNextInfo(opened));
+  const std::unique_ptr<matvar_t, void (*)(matvar_t*)> whole(Mat_VarReadNext(opened), Mat_VarFree);
   if (!whole || !first_complaint().empty()) refuse_damage();
 
   matvar_t* variable = whole.get();
