@@ -5,6 +5,7 @@
 #include <libmseed.h>
 
 #include <algorithm>
+#include <bit>
 #include <chrono>
 #include <cmath>
 #include <sstream>
@@ -68,9 +69,16 @@ struct Options {
     return word.find('=') == std::string::npos && std::exchange(channel, word).empty();
   }
 
-  bool wants(const std::string& name) const {
-    return channel.empty() || fnmatch(channel.c_str(), name.c_str(), 0) == 0 ||
-           fnmatch(("*." + channel).c_str(), name.c_str(), 0) == 0;
+  /// The pattern's parts stand for the name's last ones, and no star reaches over a dot.
+  bool wants(std::string name) const {
+    std::string pattern = channel.empty() ? "*" : channel;
+    while (std::ranges::count(pattern, '.') < std::ranges::count(name, '.'))
+      pattern.insert(0, "*.");
+    for (std::string* text : {&pattern, &name}) {
+      std::ranges::replace(*text, '/', '_');
+      std::ranges::replace(*text, '.', '/');
+    }
+    return fnmatch(pattern.c_str(), name.c_str(), FNM_PATHNAME) == 0;
   }
 
   std::string channel;
@@ -85,6 +93,7 @@ struct Record {
   std::int64_t count = 0;
   std::vector<double> samples;  // Which hold those of any encoding. Empty unless they are needed.
   std::int64_t position = 0;
+  bool has_drifted = false;  // It touches the one before, but its time puts it elsewhere.
 };
 using Channels = std::map<std::string, std::vector<Record>>;  // By NET.STA.LOC.CHA.
 
@@ -152,11 +161,10 @@ Channels read_channels(const FileDescriptor& file, const Options& options, Need 
       continue;
     complaints().clear();
     const int rest = int(std::min<std::size_t>(bytes.size() - at, MAXRECLEN));
-    // A record that does not state its length ends at the next. The last is like the one before.
-    const int known =
-        record && record->reclen == rest && !record->Blkt1000 && ms_detect(&bytes[at], rest) == 0
-            ? rest
-            : 0;
+    // A record that does not state its length ends at the next, or with the file.
+    const bool is_like_the_last =
+        record && !record->Blkt1000 ? record->reclen == rest : std::has_single_bit(unsigned(rest));
+    const int known = is_like_the_last && ms_detect(&bytes[at], rest) == 0 ? rest : 0;
     if (rest < 64 ||
         msr_parse(&bytes[at], rest, &record, known, /*dataflag=*/flag(need == Need::values), 0) !=
             0 ||
@@ -179,8 +187,10 @@ Channels read_channels(const FileDescriptor& file, const Options& options, Need 
   }
   if (channels.empty() && other.empty()) throw Malformed("expected samples, but found none");
   if (channels.empty())
-    throw Malformed(fmt::format("expected a channel {}, but found only others, such as {}",
-                                options.channel, other));
+    throw Malformed(
+        fmt::format("expected a channel {}, but found only others, such as {}. A * stands for no "
+                    "dot, so a station is NET.STA.*.*",
+                    options.channel, other));
   return channels;
 }
 
@@ -191,37 +201,124 @@ struct Grid {
   std::int64_t count = 0;
 };
 
-/// As in libmseed, a record that starts within half a sample of the last one's end follows it.
-Grid place_records(Channels& channels, const Options& options) {
-  const auto rounded = [](double samples) {
-    return std::llround(std::clamp(samples, -1e15, 1e15));
-  };
+std::int64_t rounded(double samples) { return std::llround(std::clamp(samples, -1e15, 1e15)); }
+
+bool are_alike(double rate, double other) { return std::abs(1 - rate / other) < kRateTolerance; }
+
+std::chrono::sys_days day_of(Microseconds time) {
+  return std::chrono::sys_days(
+      std::chrono::floor<std::chrono::days>(std::chrono::microseconds(time)));
+}
+
+std::string date_of(Microseconds time) {
+  const std::chrono::year_month_day date(day_of(time));
+  return fmt::format("{}-{:02}-{:02}", int(date.year()), unsigned(date.month()),
+                     unsigned(date.day()));
+}
+
+/// A stretch may lie in a gap, or after a station has failed. But one that is on none of the
+/// recording's days has a mistaken date, and `fill` would hide that.
+void expect_near_the_records(const Channels& channels, Microseconds from, double seconds) {
+  Microseconds first = INT64_MAX, last = INT64_MIN;
+  for (const auto& [name, records] : channels) {
+    for (const Record& record : records) {
+      first = std::min(first, record.start);
+      last =
+          std::max(last, record.start + rounded(double(record.count - 1) / record.rate * kSecond));
+    }
+  }
+  if (day_of(from) > day_of(last) || day_of(from + rounded(seconds * kSecond)) < day_of(first))
+    throw Malformed(fmt::format(
+        "its samples are from {0} to {1}, but from= means a time on {2}. Write a date with "
+        "hyphens, as in from={0}; a plain number is seconds since 1970",
+        date_of(first), date_of(last), date_of(from)));
+}
+
+/// Leaves only the records of the stretch that is asked for, and gives its start and its rate.
+Grid choose_stretch(Channels& channels, const Options& options) {
+  constexpr double kYearInSeconds = 366 * 86400;
+  if (options.from)
+    expect_near_the_records(channels, *options.from, options.seconds.value_or(kYearInSeconds));
   Grid grid;
   for (auto& [name, records] : channels) {
     std::ranges::stable_sort(records, {}, &Record::start);
     grid.start = options.from.value_or(std::min(grid.start, records[0].start));
   }
-  grid.rate = channels.begin()->second[0].rate;
+  // How many samples lie between the record and the stretch.
+  const auto distance = [&](const Record& record) {
+    const double first = double(record.start - grid.start) / kSecond * record.rate;
+    return std::max({0.0, 1 - first - double(record.count),
+                     1 + first - options.seconds.value_or(INFINITY) * record.rate});
+  };
+  const std::string& leader = channels.begin()->first;
   for (auto& [name, records] : channels) {
+    const Record& nearest = *std::ranges::min_element(records, {}, distance);
+    if (name == leader) grid.rate = nearest.rate;
+    for (const Record& record : records) {
+      if (are_alike(record.rate, grid.rate) || (distance(record) >= 0.5 && &record != &nearest))
+        continue;
+      throw Malformed(fmt::format(
+          "expected one sampling rate, but found {} Hz in {} and {} Hz in {}. Choose {}", grid.rate,
+          leader, record.rate, name,
+          name == leader ? "a stretch with from= and seconds=" : "a channel, as in FILE:" + name));
+    }
+    std::erase_if(records, [&](const Record& record) {
+      return distance(record) > 1 || !are_alike(record.rate, grid.rate);
+    });
+  }
+  return grid;
+}
+
+/// As in libmseed, a record that starts within half a sample of the last one's end follows it. But
+/// where a sample's place stands for its time, those differences may add up to only half a sample.
+Grid place_records(Channels& channels, const Options& options) {
+  Grid grid = choose_stretch(channels, options);
+  const bool is_timed = options.from || options.seconds || options.fill || channels.size() > 1;
+  for (auto& [name, records] : channels) {
+    double first_error = 0;  // Of the last record that was placed by its own time.
     for (const Record* last = nullptr; Record & record : records) {
-      if (std::abs(1 - record.rate / grid.rate) >= kRateTolerance)
+      if (is_timed && double(record.count) * std::abs(1 - grid.rate / record.rate) > 0.5)
         throw Malformed(fmt::format(
-            "expected one sampling rate, but found {} Hz in {} and {} Hz in {}. Choose a channel, "
-            "as in FILE:{}",
-            grid.rate, channels.begin()->first, record.rate, name, name));
+            "expected one sampling rate, but found {} Hz, and {} Hz in {}. Choose a channel or a "
+            "stretch that has one",
+            grid.rate, record.rate, name));
       const auto since = [&](Microseconds time) {
         return double(record.start - time) / kSecond * grid.rate;
       };
       const bool touches = last && since(last->start) <= double(last->count) + 0.5;
-      record.position = touches ? last->position + std::min<std::int64_t>(
-                                                       rounded(since(last->start)), last->count)
-                                : rounded(since(grid.start));
+      if (touches)
+        record.position = last->position + std::min(rounded(since(last->start)), last->count);
+      const double error = double(record.position) - since(grid.start);
+      record.has_drifted =
+          touches && is_timed && std::abs(error) > 0.5 && std::abs(error - first_error) > 0.5;
+      if (!touches || record.has_drifted) {
+        record.position = rounded(since(grid.start));
+        first_error = double(record.position) - since(grid.start);
+      }
       grid.count = std::max(grid.count, record.position + record.count);
       last = &record;
     }
   }
   if (options.seconds) grid.count = rounded(*options.seconds * grid.rate);
   return grid;
+}
+
+void expect_no_gap(const std::string& name, const std::vector<Record>& records, const Grid& grid) {
+  std::int64_t known = 0;
+  for (const Record& record : records) {
+    if (record.has_drifted && std::min(known, record.position) < grid.count)
+      throw Malformed(fmt::format(
+          "by sample {0}, the times of {1} have drifted from {2} Hz. Read it alone and whole, as "
+          "FILE:{1}; or keep each sample at its time, and say what to put where one is then "
+          "missing or doubled, as in FILE:fill=nan",
+          known, name, grid.rate));
+    if (record.position > known) break;
+    known = std::max(known, record.position + record.count);
+  }
+  if (known < grid.count)
+    throw Malformed(fmt::format(
+        "{} has a gap at sample {}. Say what to put there, as in FILE:fill=0 or FILE:fill=nan",
+        name, known));
 }
 
 void fill_row(const std::string& name, const std::vector<Record>& records, const Options& options,
@@ -243,14 +340,8 @@ void fill_row(const std::string& name, const std::vector<Record>& records, const
       row[at] = differs ? *options.fill : sample;
     }
   }
-  for (std::size_t at = 0; at < row.size(); ++at) {
-    if (is_known[at]) continue;
-    if (!options.fill)
-      throw Malformed(fmt::format(
-          "{} has a gap at sample {}. Say what to put there, as in FILE:fill=0 or FILE:fill=nan",
-          name, at));
-    row[at] = *options.fill;
-  }
+  for (std::size_t at = 0; options.fill && at < row.size(); ++at)
+    if (!is_known[at]) row[at] = *options.fill;
 }
 
 Decoded headers_of(const Grid& grid, std::size_t channels) {
@@ -291,6 +382,8 @@ std::vector<Decoded> decode_miniseed(const FileDescriptor& file, const Location&
         "with its gaps it has the shape {}, which is too large. Choose a channel, or a stretch "
         "with from= and seconds=",
         to_string(result[0].shape)));
+  if (!options.fill)
+    for (const auto& [name, records] : channels) expect_no_gap(name, records, grid);
   if (need == Need::shape) return result;
   result[0].bytes.resize(volume(result[0].shape) * sizeof(double));
   auto* row = reinterpret_cast<double*>(result[0].bytes.data());

@@ -81,10 +81,15 @@ std::optional<Format> format_by_contents(const Location& location) try {
   if (found) return found;
   if (named == Format::matlab && !head.empty() && is_text(head))
     return Format::table;  // `save -ascii`
-  if (named && !may_be_table) return named;
+  if (named == Format::raw && !may_be_table) return named;
   if (starts_as_matlab(head)) return Format::matlab;
-  if (starts_as_miniseed(head)) return Format::miniseed;
   if (is_sac(head, file.size())) return Format::sac;
+  // A format without a mark may begin like a record by chance, but not with its six digits.
+  const bool is_unmarked =
+      named == Format::segy || named == Format::seismic_unix || named == Format::matlab;
+  if (starts_as_miniseed(head) && (!is_unmarked || head.find_first_not_of("0123456789") == 6))
+    return Format::miniseed;
+  if (!may_be_table) return named;
   // HDF5 may follow a user block. Its size is a power of two.
   for (std::int64_t block = 512; block < file.size(); block *= 2)
     if (bytes_at(file, block, kHdf5.size()) == kHdf5) return Format::hdf5;
