@@ -41,7 +41,7 @@ def test_packed_and_missing_values_are_read_as_the_library_reads_them(tmp_path, 
         assert_reads_as(path, file["heat"][:].filled(np.nan), element)
         file.set_auto_maskandscale(False)
         if dtype == "i2":
-            assert_reads_as(path, file["heat"][:], "i32")
+            assert_reads_as(f"{path}:heat,stored", file["heat"][:], "i32")
 
 
 def test_the_library_reads_what_is_written(tmp_path):
@@ -64,7 +64,7 @@ def test_unsigned_values_and_valid_ranges_are_read_as_the_library_reads_them(tmp
         expected = file["heat"][:].astype(float)
     expected[0, {"valid_max": [2, 3], "valid_range": [0, 1, 2, 3]}.get(next(iter(attributes), ""), [3])] = np.nan
     assert_reads_as(path, expected)
-    assert_reads_as(path, np.array([[1, -100, -2, 7, 50]], dtype).view("u" + dtype[1]), "i32")
+    assert_reads_as(f"{path}:heat,stored", np.array([[1, -100, -2, 7, 50]], dtype).view("u" + dtype[1]), "i32")
 
 
 def test_a_dimension_is_not_read_as_zeros(tmp_path):
@@ -98,9 +98,10 @@ def test_large_integers_are_never_rounded(tmp_path):
 
 
 @pytest.mark.parametrize("element", [["int", 2], {"#0": "int", "#1": "int"}], ids=str)
-def test_integers_inside_an_element_get_the_stored_numbers(tmp_path, element):
+def test_integers_inside_an_element_are_read_as_any_others(tmp_path, element):
     path = write(tmp_path / "x.nc", np.array([[110, 120]]), "i2", dict(scale_factor=10.0, add_offset=100.0))
-    assert read(path, [1], element).view("i8").ravel().tolist() == [1, 2]
+    assert read(path, [1], element).view("i8").ravel().tolist() == [110, 120]
+    assert read(f"{path}:heat,stored", [1], element).view("i8").ravel().tolist() == [1, 2]
 
 
 def test_a_variable_is_as_long_as_its_unlimited_dimension(tmp_path):
@@ -201,7 +202,7 @@ def test_a_scalar_variable_stays_one(tmp_path, dtype, element):
 
 def test_integers_keep_their_mark_for_missing_values(tmp_path):
     path = write(tmp_path / "x.nc", np.ma.masked_equal([[1, 2]], 2), "i2", fill_value=-9)
-    copy(path, f"{path}:heat", [1, 2], "int")
+    copy(f"{path}:heat,stored", f"{path}:heat", [1, 2], "int")
     assert contents(path)[1]["heat"][2] == [[1, None]]
 
 
@@ -211,7 +212,7 @@ def test_integers_keep_the_default_mark_of_their_old_type(tmp_path, dtype, eleme
     path = write(tmp_path / "x.nc", np.array([[1, netCDF4.default_fillvals[dtype], 3]]), dtype, attributes)
     expected = [[1, None, None if attributes else 3]]
     for _ in range(2):
-        copy(path, f"{path}:heat", [1, 3], element)
+        copy(f"{path}:heat,stored", f"{path}:heat", [1, 3], element)
         with netCDF4.Dataset(path) as file:
             assert file["heat"][:].tolist() == expected
         assert_reads_as(path, np.array(expected, float))

@@ -31,7 +31,7 @@ def test_every_type_is_read_as_the_library_reads_it(tmp_path, format, records):
     with netCDF4.Dataset(path) as file:
         for name, variable in file.variables.items():
             assert_reads_as(f"{path}:{name}", variable[:].astype("f8").filled(np.nan))
-        assert_reads_as(f"{path}:i2", file["i2"][:].data, "i32")
+        assert_reads_as(f"{path}:i2,stored", file["i2"][:].data, "i32")
 
 
 def test_a_lone_variable_with_records_has_no_padding_and_needs_no_name(tmp_path):
@@ -84,3 +84,12 @@ def test_a_name_that_was_shortened_in_place(tmp_path):
     path.write_bytes(path.read_bytes().replace(b"\2f8\0\0", b"\3f8\0\0"))
     with netCDF4.Dataset(path) as file:
         assert_reads_as(f"{path}:f8", file["f8"][:].filled(np.nan))
+
+
+@pytest.mark.parametrize("records", [False, True])
+def test_variables_that_overlap_are_refused(tmp_path, records):
+    path = save(tmp_path / "a.nc", FORMATS[0], ["i4"], records)
+    whole = path.read_bytes()
+    begin = len(whole) - 4 * 3 * 5 * 4
+    path.write_bytes(whole.replace(begin.to_bytes(4, "big"), (begin - 4).to_bytes(4, "big"), 1))
+    assert "overlap" in refusal(f"{path}:i4", [4, 3, 5])

@@ -66,14 +66,15 @@ void convert_number(Number from, const std::byte* in, Number to, std::byte* out)
   if (store_real(to_part, real, out) &&
       (to == to_part ? imaginary == 0 : store_real(to_part, imaginary, out + to_part.bytes)))
     return;
-  const std::string value = from.kind == Kind::complex
-                                ? fmt::format("{}{:+}j", double(real), double(imaginary))
-                            : from.kind == Kind::real ? fmt::format("{}", double(real))
-                                                      : fmt::format("{:.20g}", real);
-  throw Malformed(fmt::format(
-      "expected values that {0} holds exactly, but found the {1} value {2}. Declare a type that "
-      "holds it, or convert the file first, as with NumPy's astype('{0}')",
-      to_string(to), to_string(from), value));
+  const std::string value =
+      from.kind == Kind::complex ? fmt::format("{}{:+}j", double(real), double(imaginary))
+      : from.kind == Kind::real && double(real) == real ? fmt::format("{}", double(real))
+                                                        : fmt::format("{:.20g}", real);
+  throw Inexact(fmt::format("expected values that {0} holds exactly, but found the {1} value {2}. "
+                            "Declare a type that "
+                            "holds it, or convert the file first, as with NumPy's astype('{0}')",
+                            to_string(to), to_string(from), value),
+                to, double(real));
 }
 
 template <class T, bool kBigEndian>

@@ -19,7 +19,7 @@ struct Open {
   Format format = Format::miniseed;
   Location location;
   Need need = Need::values;
-  TESSEL_FIELDS(format, location, need)
+  TESSEL_FIELDS(format, location, location.other_inputs, need)
 };
 struct Stretch {
   std::size_t array = 0, offset = 0, bytes = 0;

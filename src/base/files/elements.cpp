@@ -70,11 +70,6 @@ Element Element::repeated(std::int64_t count) const {
   return row;
 }
 
-bool is_whole(const Type& type) {
-  return type.is_composite() ? std::ranges::all_of(type.fields, is_whole)
-                             : type.is_integer() || type == Type::boolean();
-}
-
 std::string field_name(const Type& tuple, std::size_t field) {
   return tuple.field_names.empty() ? fmt::format("f{}", field) : tuple.field_names[field];
 }

@@ -28,6 +28,14 @@ struct Number {
   TESSEL_FIELDS(kind, bytes, big_endian)
 };
 
+/// A value that the declared type does not hold exactly.
+struct Inexact : Malformed {
+  Inexact(const std::string& message, Number type, double found)
+      : Malformed(message), wanted(type), value(found) {}
+  Number wanted;
+  double value;
+};
+
 /// NumPy's name for it, such as `float32`.
 std::string to_string(Number number);
 
@@ -54,9 +62,6 @@ struct Element {
 
 /// A real number's value. A long double holds every one exactly.
 long double load_real(Number number, const std::byte* stored);
-
-/// Whether all the numbers of an element are integers or booleans.
-bool is_whole(const Type& type);
 
 /// How a type lies in memory.
 Element element_of(const Type& type);
@@ -94,7 +99,7 @@ class Converter {
   /// Whether the stored bytes can be used as they are.
   bool copies() const { return copies_; }
 
-  /// Steps are in bytes. Throws Malformed at a value that the type cannot hold exactly.
+  /// Steps are in bytes. Throws Inexact at a value that the type cannot hold exactly.
   void convert(const std::byte* from, std::int64_t from_step, std::byte* to, std::int64_t to_step,
                std::int64_t count) const;
   void convert(const std::byte* from, std::byte* to, std::int64_t count) const {

@@ -68,15 +68,25 @@ Hdf5Id open_file(const std::string& path) {
                 "a whole HDF5 or NetCDF-4 file");
 }
 
-/// Those that only label a dimension of others, as NetCDF's coordinates do, count only if asked
-/// for.
+/// A group or a type, rather than a broken link or a dataset that is damaged.
+bool is_sound_but_no_dataset(hid_t file, const std::string& name) {
+  // Where a link leads to another file, only `find_dataset` may follow it.
+  if (!hdf5_gate::places_searched().empty()) return false;
+  const hid_t object = hdf5().H5Oopen(file, name.c_str(), H5P_DEFAULT);
+  return object >= 0 && hdf5().H5Iget_type(Hdf5Id(object)) != H5I_DATASET;
+}
+
+/// With those that cannot be opened. Those that only label a dimension of others, as NetCDF's
+/// coordinates do, count only if asked for.
 std::vector<std::string> datasets_in(hid_t file, bool with_scales) {
   std::vector<std::string> names = links_in(file, /*only_hard=*/false);
   std::erase_if(names, [&](const std::string& name) {
     if (names_pieces(name)) return true;
     try {
+      hdf5_gate::places_searched().clear();
       const std::optional<Hdf5Id> dataset = find_dataset(file, name);
-      return !dataset || (!with_scales && has_attribute(*dataset, "REFERENCE_LIST"));
+      if (!dataset) return is_sound_but_no_dataset(file, name);
+      return !with_scales && has_attribute(*dataset, "REFERENCE_LIST");
     } catch (const Malformed&) {
       return false;  // That is said if it is chosen.
     }
@@ -88,11 +98,14 @@ std::vector<std::string> datasets_in(hid_t file, bool with_scales) {
 /// Sets `name` to that of the dataset.
 Hdf5Id open_dataset(const Location& location, std::string& name) {
   const Hdf5Id file = open_file(location.path);
-  name = location.dataset.empty() ? location.name : location.dataset;
-  name = stored_name(file, name);
+  name = stored_name(file, location.meant_dataset());
   if (std::optional<Hdf5Id> dataset = find_dataset(file, name)) return std::move(*dataset);
   if (hdf5_gate::places_searched().empty()) {
-    name = choose_dataset(location, datasets_in(file, !location.dataset.empty()));
+    const std::string only =
+        choose_dataset(location, datasets_in(file, !location.named_dataset().empty()));
+    // It stands in for a name that is absent, or for the group that holds it.
+    if (only.starts_with(name + "/") || hdf5().H5Lexists(file, name.c_str(), H5P_DEFAULT) <= 0)
+      name = only;
     if (std::optional<Hdf5Id> dataset = find_dataset(file, name)) return std::move(*dataset);
   }
   throw Malformed(fmt::format("expected the link {} to lead to a dataset, but found none", name));
@@ -158,7 +171,7 @@ Hdf5Dataset::Hdf5Dataset(const Location& location, bool unpack, bool as_written)
     if (unpack) throw;
   }
   unpacks_ = unpack && packing_;
-  if (unpacks_) element_ = Element::of({Kind::real, sizeof(double)});
+  if (unpacks_) element_ = packing_->unpacked_element();
 }
 
 /// `box` has only the dataset's own dimensions.
@@ -204,7 +217,7 @@ std::string Hdf5Dataset::read(const Box& box) {
     if (unpacks_) {
       NetcdfPacking::Stored stored;
       std::memcpy(&stored, &items[at], step);
-      const double value = packing_->unpack(stored);
+      const NetcdfPacking::Stored value = packing_->unpack(stored);
       elements.append(reinterpret_cast<const char*>(&value), sizeof value);
     } else {
       append_box(elements, &items[at], std::span(shape_).subspan(rank), &box.begin[rank],

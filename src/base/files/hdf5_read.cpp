@@ -6,6 +6,7 @@
 #include "base/files/hdf5_requests.h"
 #include "base/files/lender.h"
 #include "base/files/matlab.h"
+#include "base/files/netcdf_packing.h"
 #include "base/files/strided.h"
 #include "base/hash.h"
 
@@ -24,7 +25,7 @@ std::string read_for_library(const std::shared_ptr<Loan>& loan, std::string_view
 class Hdf5Source : public BufferedSource {
  public:
   Hdf5Source(const Location& location, bool unpack, bool as_written = false)
-      : library_(std::bind_front(read_for_library, location.loan)) {
+      : library_(std::bind_front(read_for_library, location.loan)), unpacks_(unpack) {
     OpenDataset request{location, unpack, as_written};
     if (location.loan) request.borrowed_bytes = location.loan->size();
     auto header = library_.ask_for<DatasetHeader>(request);
@@ -35,6 +36,14 @@ class Hdf5Source : public BufferedSource {
       if (field.offset > element.bytes ||
           std::size_t(field.number.bytes) > element.bytes - field.offset)
         throw Malformed("expected a sound type, but found a field that lies outside its record");
+  }
+
+  void read_box(const View& view, const Box& box, const Converter& converter, std::byte* out,
+                const Shape& out_strides) override try {
+    BufferedSource::read_box(view, box, converter, out, out_strides);
+  } catch (const Inexact& inexact) {
+    if (!unpacks_ || packing_.empty()) throw;
+    refuse_unpacked(inexact);
   }
 
   /// Hashes only the elements' numbers, since the library gives text as pointers.
@@ -72,13 +81,39 @@ class Hdf5Source : public BufferedSource {
   }
 
   Hdf5Process library_;
+  bool unpacks_;
   std::string packing_;
 };
+
+/// A complex number is stored as a record with the fields `r` and `i`. Only the declaration tells
+/// the two apart.
+Element with_records_of_r_and_i(const Element& stored, const Type& wanted) {
+  Shape small_extents;
+  const Element declared = element_of(unfold(wanted, small_extents));
+  Element element{.bytes = stored.bytes};
+  for (const Element::Field& field : stored.fields) {
+    const std::string stem = field.name.empty() ? "" : field.name + ".";
+    const auto is_a_part = [&](const Element::Field& own) {
+      return own.name == stem + "r" || own.name == stem + "i";
+    };
+    if (field.number.kind != Number::Kind::complex ||
+        std::ranges::none_of(declared.fields, is_a_part)) {
+      element.fields.push_back(field);
+      continue;
+    }
+    const Number part{Number::Kind::real, field.number.bytes / 2};
+    element.fields.push_back({part, field.offset, stem + "r"});
+    element.fields.push_back({part, field.offset + part.bytes, stem + "i"});
+  }
+  return element;
+}
 
 }  // namespace
 
 std::unique_ptr<DenseSource> open_hdf5(const Location& location, const Type& wanted) {
-  return std::make_unique<Hdf5Source>(location, /*unpack=*/!is_whole(wanted));
+  auto source = std::make_unique<Hdf5Source>(location, /*unpack=*/!location.wants_stored());
+  source->element = with_records_of_r_and_i(source->element, wanted);
+  return source;
 }
 
 MatlabVariable matlab_variable_at(const Location& location) {

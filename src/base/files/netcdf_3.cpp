@@ -60,6 +60,7 @@ class Header {
     take_attributes();
     take_list(kVariablesTag, [&](const std::string& name) { variables[name] = take_variable(); });
     count_records(stated_records);
+    expect_apart();
   }
 
   std::map<std::string, Variable> variables;
@@ -160,6 +161,23 @@ class Header {
           is_streamed ? (contents_.size() - begin + record_bytes - 1) / record_bytes : stated;
   }
 
+  /// The header, the variables without records, and the slices of the first record, in that order.
+  void expect_apart() const {
+    std::multimap<std::pair<bool, std::int64_t>, std::string> in_order;
+    for (const auto& [name, variable] : variables)
+      if (volume(variable.shape) > 0)
+        in_order.insert({{variable.has_records, variable.begin}, name});
+    std::int64_t end = at_, end_of_record = INT64_MAX;
+    for (const auto& [place, name] : in_order) {
+      const Variable& variable = variables.at(name);
+      if (variable.has_records)
+        end_of_record = std::min(end_of_record, variable.begin + record_bytes);
+      if (variable.begin < end || variable.begin + variable.bytes() > end_of_record)
+        damaged(fmt::format("the values of {} to overlap nothing else", name));
+      end = variable.begin + variable.bytes();
+    }
+  }
+
   ByteSource& contents_;
   std::int64_t at_ = 0;
   int count_bytes_ = 4, offset_bytes_ = 4;
@@ -170,7 +188,7 @@ const Variable& choose_variable(const Header& header, const Location& location) 
   std::vector<std::string> names;
   for (const auto& [name, variable] : header.variables) {
     const bool is_coordinate = variable.dimensions == std::vector{name};
-    if (!is_coordinate || name == location.name || !location.dataset.empty() ||
+    if (!is_coordinate || name == location.name || !location.named_dataset().empty() ||
         header.variables.size() == 1)
       names.push_back(name);
   }
@@ -182,10 +200,17 @@ class UnpackedSource : public BufferedSource {
   UnpackedSource(std::unique_ptr<StridedSource> stored, NetcdfPacking packing)
       : stored_(std::move(stored)), packing_(std::move(packing)) {
     shape = stored_->shape;
-    element = Element::of({Kind::real, sizeof(double)});
+    element = packing_.unpacked_element();
     Number& number = stored_->element.fields[0].number;
     number_ = number;
     if (number.bytes == 8 && number.kind == Kind::natural) number.kind = Kind::integer;
+  }
+
+  void read_box(const View& view, const Box& box, const Converter& converter, std::byte* out,
+                const Shape& out_strides) override try {
+    BufferedSource::read_box(view, box, converter, out, out_strides);
+  } catch (const Inexact& inexact) {
+    refuse_unpacked(inexact);
   }
 
  private:
@@ -198,25 +223,27 @@ class UnpackedSource : public BufferedSource {
         reinterpret_cast<std::byte*>(values_.data()), packed_strides(box.count, sizeof(double)));
     if (packing_.fits_double) {
       packing_.unpack_all(values_);
-    } else {
-      for (double& value : values_)
-        value = packing_.unpack(number_.kind == Kind::natural
-                                    ? std::bit_cast<std::uint64_t>(value)
-                                    : Stored(std::bit_cast<std::int64_t>(value)));
+      return std::as_bytes(std::span(values_));
     }
-    return std::as_bytes(std::span(values_));
+    wide_values_.clear();
+    for (const double bits : values_)
+      wide_values_.push_back(packing_.unpack(number_.kind == Kind::natural
+                                                 ? std::bit_cast<std::uint64_t>(bits)
+                                                 : Stored(std::bit_cast<std::int64_t>(bits))));
+    return std::as_bytes(std::span(wide_values_));
   }
 
   std::unique_ptr<StridedSource> stored_;
   NetcdfPacking packing_;
   Number number_;
   std::vector<double> values_;
+  std::vector<Stored> wide_values_;
 };
 
 }  // namespace
 
 std::unique_ptr<DenseSource> open_netcdf_3(std::unique_ptr<ByteSource> contents,
-                                           const Location& location, const Type& wanted) {
+                                           const Location& location) {
   const Header header(*contents);
   const Variable& variable = choose_variable(header, location);
   if (variable.type == kText) throw Malformed("expected numbers, but found text");
@@ -238,7 +265,7 @@ std::unique_ptr<DenseSource> open_netcdf_3(std::unique_ptr<ByteSource> contents,
     const auto found = variable.attributes.find(name);
     return found == variable.attributes.end() ? std::nullopt : std::optional(found->second);
   };
-  if (is_whole(wanted)) {
+  if (location.wants_stored()) {
     if (number.kind == Kind::integer && is_unsigned(attributes)) number.kind = Kind::natural;
     stored->element = Element::of(number);
     return stored;

@@ -7,8 +7,9 @@
 
 namespace tessel::files {
 
-/// Unpacks and masks the variable as netcdf_packing.h says, unless `wanted` is of integers.
+/// Unpacks and masks the variable as netcdf_packing.h says, unless the location wants what is
+/// stored.
 std::unique_ptr<DenseSource> open_netcdf_3(std::unique_ptr<ByteSource> contents,
-                                           const Location& location, const Type& wanted);
+                                           const Location& location);
 
 }  // namespace tessel::files

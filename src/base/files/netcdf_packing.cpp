@@ -158,27 +158,30 @@ bool is_unsigned(const NetcdfAttributes& attributes) {
   return flag && (flag->text == "true" || flag->text == "True");
 }
 
-double NetcdfPacking::unpack(Stored stored) const {
+Stored NetcdfPacking::unpack(Stored stored) const {
   if (stored < 0) stored += wrap;
   if (std::ranges::count(missing, stored) || stored < lowest || stored > highest) return NAN;
   if (const auto doubt = std::ranges::find(doubts, stored, &Doubt::stored); doubt != doubts.end())
     throw Malformed(fmt::format(
         "its integers cannot hold its {} of {:g}, so the stored number {:.20g} may be a value or "
-        "that mark. Correct the attribute, or declare integers to get the stored numbers",
+        "that mark. Correct the attribute, or get the stored numbers with FILE:VARIABLE,stored",
         doubt->attribute, doubt->mark, stored));
-  const double value = double(stored);
-  if (is_scaled()) return scaled(value);
-  if (value != stored && !std::isnan(value))
-    throw Malformed(fmt::format(
-        "expected values that float64 holds exactly, but found the value {:.20g}. Declare a type "
-        "that holds it",
-        stored));
-  return value;
+  return is_scaled() ? scaled(double(stored)) : stored;
+}
+
+void refuse_unpacked(const Inexact& inexact) {
+  if (inexact.wanted.kind == Kind::real || inexact.wanted.kind == Kind::complex)
+    throw Malformed(inexact.what());
+  throw Malformed(fmt::format(
+      "expected values that {} holds, but found {}. Declare it f64, or get the numbers without "
+      "their scale_factor, add_offset and missing values with FILE:VARIABLE,stored",
+      to_string(inexact.wanted),
+      std::isnan(inexact.value) ? "one that is missing" : fmt::format("{}", inexact.value)));
 }
 
 void NetcdfPacking::unpack_all(std::span<double> values) const {
   if (wrap != 0 || !doubts.empty()) {
-    for (double& value : values) value = unpack(value);
+    for (double& value : values) value = double(unpack(value));
     return;
   }
   const auto mask = [values](auto is_missing) {

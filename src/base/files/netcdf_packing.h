@@ -33,12 +33,19 @@ struct NetcdfPacking {
   double scaled(double value) const {
     return is_single ? float(value) * float(scale) + float(offset) : value * scale + offset;
   }
-  /// Throws Malformed at a number in doubt, and at a plain integer that no double holds.
-  double unpack(Stored stored) const;
+  /// Throws Malformed at a number in doubt.
+  Stored unpack(Stored stored) const;
   /// The same for many, in place and much faster. Needs `fits_double`.
   void unpack_all(std::span<double> values) const;
+  /// A double if it `fits_double`, and otherwise a Stored.
+  Element unpacked_element() const {
+    return Element::of({Number::Kind::real, int(fits_double ? sizeof(double) : sizeof(Stored))});
+  }
   std::string describe() const;
 };
+
+/// Throws Malformed, with what can be done about an unpacked value that the declared type lacks.
+[[noreturn]] void refuse_unpacked(const Inexact& inexact);
 
 /// It holds numbers or text.
 struct NetcdfAttribute {

@@ -1,6 +1,7 @@
 #include "base/files/source.h"
 
 #include <fmt/format.h>
+#include <strings.h>
 
 #include <algorithm>
 
@@ -34,13 +35,29 @@ std::unique_ptr<ByteSource> contents_of(InputFile file, std::int64_t begin,
   return std::make_unique<FileBytes>(std::move(file), begin, end);
 }
 
+void expect_no_other_inputs_name(const Location& location, const std::string& dataset) {
+  const auto is_its_name = [&](const std::string& name) {
+    return strcasecmp(name.c_str(), &dataset[dataset.rfind('/') + 1]) == 0;
+  };
+  const auto other = std::ranges::find_if(location.other_inputs, is_its_name);
+  if (other == location.other_inputs.end()) return;
+  if (is_its_name(location.name) && !dataset.ends_with(*other)) return;
+  throw Malformed(fmt::format(
+      "expected an array called {0}, but found only {1}, which has the name of the input `{2}`. If "
+      "that is the one, write {3}:{1}",
+      location.name, dataset, *other, location.path));
+}
+
 std::string choose_dataset(const Location& location, const std::vector<std::string>& names) {
-  std::string wanted = location.dataset.empty() ? location.name : location.dataset;
+  std::string wanted = location.meant_dataset();
   wanted.erase(0, wanted.find_first_not_of('/'));
   if (std::ranges::count(names, wanted)) return wanted;
   // `numpy.savez` gives this name to an array that has none.
   const bool any_name_will_do = location.is_own_file || (names.size() == 1 && names[0] == "arr_0");
-  if (location.dataset.empty() && names.size() == 1 && any_name_will_do) return names[0];
+  if (location.named_dataset().empty() && names.size() == 1 && any_name_will_do) {
+    expect_no_other_inputs_name(location, names[0]);
+    return names[0];
+  }
   if (names.empty()) throw Malformed("expected an array, but found none");
   const auto shown = std::span(names).first(std::min<std::size_t>(names.size(), 20));
   throw Malformed(fmt::format("expected {}, but found {}{}. Choose one, as in {}:{}",

@@ -71,7 +71,11 @@ class ByteSource {
 std::unique_ptr<ByteSource> contents_of(InputFile file, std::int64_t begin = 0,
                                         std::optional<std::int64_t> end = {});
 
-/// Which of the arrays in a file the location means.
+/// Throws Malformed if `dataset`, which would stand in for the location's own, has the name of one
+/// of the program's other inputs, in any case and any group.
+void expect_no_other_inputs_name(const Location& location, const std::string& dataset);
+
+/// Which of the arrays in a file the location means. `names` includes those that cannot be read.
 std::string choose_dataset(const Location& location, const std::vector<std::string>& names);
 
 }  // namespace tessel::files

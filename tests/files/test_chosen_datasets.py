@@ -1,0 +1,71 @@
+"""A file's only dataset stands in for a name that is absent, and not for one that is broken, or for another input."""
+import h5py
+import netCDF4
+import numpy as np
+import pytest
+import scipy.io
+from copying import read
+
+RATIO = "region Z = [0..?]\ninput vp: [Z] f64\ninput vs: [Z] f64\nprint mean(vp / vs)\n"
+
+
+def netcdf(format):
+    def save(path, name, values):
+        with netCDF4.Dataset(path, "w", format=format) as file:
+            file.createDimension("z", len(values))
+            file.createVariable(name, "f8", ["z"])[:] = values
+    return save
+
+
+SAVERS = {"nc": netcdf("NETCDF3_CLASSIC"), "nc4": netcdf("NETCDF4"), "npz": lambda path, name, values: np.savez(path, **{name: values}),
+          "mat": lambda path, name, values: scipy.io.savemat(path, {name: values})}
+
+
+@pytest.mark.parametrize("ending, way", [*((ending, ["--interpret"]) for ending in SAVERS), ("nc4", ["-n", 2]), ("nc4", ["-n", 2, "--simulate-machines", 2])])
+def test_a_dataset_with_another_inputs_name_does_not_stand_in(tessel, ending, way):
+    SAVERS[ending](tessel.directory / f"vp.{ending}", "speed", [6.0, 6.0])
+    SAVERS[ending](tessel.directory / f"vs.{ending}", "Vp", [3.0, 3.0])
+    assert f"vs.{ending}:Vp" in tessel("run", tessel.write(RATIO), *way, status=1).stderr
+    assert tessel("run", tessel.write(RATIO, "named.tsl"), *way, "--bind", f"vs=vs.{ending}:Vp").stdout == "2\n"
+
+
+@pytest.mark.parametrize("other", ["model.nc:speed", "./model.nc", "link.nc:speed"])
+def test_a_dataset_does_not_serve_two_inputs(tessel, other):
+    SAVERS["nc"](tessel.directory / "model.nc", "speed", [6.0])
+    (tessel.directory / "link.nc").symlink_to("model.nc")
+    assert "but found speed" in tessel("run", tessel.write(RATIO), "--interpret", "--bind", f"vp={other}", "--bind", "vs=model.nc", status=1).stderr
+
+
+@pytest.mark.parametrize("fault", ["link", "header", "group", "other link"])
+def test_what_cannot_be_read_is_not_absent(tessel, fault):
+    path = tessel.directory / "model.h5"
+    with h5py.File(path, "w") as file:
+        file["uncertainty"] = [0.5]
+        if fault == "header":
+            file["model"] = [3000.0]
+            address = h5py.h5o.get_info(file["model"].id).addr
+        elif fault == "group":
+            file.create_group("model")
+        else:
+            file["model" if fault == "link" else "speed"] = h5py.SoftLink("/gone")
+    if fault == "header":
+        with open(path, "r+b") as file:
+            file.seek(address + 16)
+            file.write(b"\xff" * 8)
+    assert "model.h5" in tessel("run", tessel.write("input model: [0..?] f64\nprint sum(model)"), "--interpret", status=1).stderr
+
+
+def test_an_array_whose_name_is_damaged_still_counts(tessel):
+    path = tessel.directory / "model.npz"
+    np.savez(path, model=[3000.0], uncertainty=[0.5])
+    path.write_bytes(path.read_bytes().replace(b"model.npy", b"model.npx"))
+    assert "model.npx" in tessel("run", tessel.write("input model: [0..?] f64\nprint sum(model)"), "--interpret", status=1).stderr
+
+
+def test_the_declaration_tells_a_record_of_r_and_i_from_a_complex_number(tmp_path):
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file["turn"] = [6371 + 20j]
+        file["ray"] = np.array([(7, 6371 + 20j)], [("n", "i8"), ("turn", "c16")])
+    assert read(f"{tmp_path}/a.h5:turn", [None], "c128").tolist() == [6371 + 20j]
+    assert read(f"{tmp_path}/a.h5:turn", [None], {"i": "f64", "r": "f64"}).tolist() == [(20, 6371)]
+    assert read(f"{tmp_path}/a.h5:ray", [None], {"n": "int", "turn": {"r": "f64", "i": "f64"}}).tolist() == [(7, (6371, 20))]
