@@ -112,7 +112,8 @@ def test_a_garbled_first_number_is_not_taken_for_a_title(tmp_path, first):
 def test_a_row_of_missing_numbers_is_not_dropped(tmp_path, separator):
     path = saved(tmp_path, "1,2,3\n\n,,\n4,5,6\n".replace(",", separator))
     assert "line 3" in refusal(path, [2, 3])
-    assert read(path, [2, 3], "int").tolist() == [[1, 2, 3], [4, 5, 6]]
+    assert "line 3" in refusal(path, [2, 3], "int")
+    assert read(f"{path}:empty_rows=skip", [2, 3], "int").tolist() == [[1, 2, 3], [4, 5, 6]]
 
 
 @pytest.mark.parametrize("separator", ",;\t")

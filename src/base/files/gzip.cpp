@@ -1,7 +1,5 @@
 #include "base/files/gzip.h"
 
-#include <fcntl.h>
-#include <unistd.h>
 #include <zlib.h>
 
 #include <algorithm>
@@ -11,23 +9,54 @@
 namespace tessel::files {
 namespace {
 
-using Stream = std::unique_ptr<gzFile_s, decltype(&gzclose)>;
-
 constexpr int kPieceBytes = 256 << 10;
 
-Stream open_stream(const FileDescriptor& file) {
-  FileDescriptor own(fcntl(file.get(), F_DUPFD_CLOEXEC, 0), file.name());
-  if (!own || lseek(own.get(), 0, SEEK_SET) < 0) throw_errno("cannot read " + file.name());
-  Stream stream(gzdopen(own.get(), "rb"), gzclose);
-  if (!stream) throw_errno("cannot read " + file.name());
-  own.release();
-  return stream;
-}
+/// Decompresses one member after another, up to the file's very end. zlib's own gzread ignores
+/// whatever follows a member if that does not begin as another does.
+class Inflater {
+ public:
+  explicit Inflater(const FileDescriptor& file) : file_(file), size_(file.size()) {
+    constexpr int kOnlyGzip = 16;
+    if (inflateInit2(&stream_, kOnlyGzip + MAX_WBITS) != Z_OK) throw std::bad_alloc();
+  }
+  Inflater(const Inflater&) = delete;
+  Inflater& operator=(const Inflater&) = delete;
+  ~Inflater() { inflateEnd(&stream_); }
+
+  /// Returns how many bytes it has filled: all, unless it has met the end or damage.
+  std::size_t read(std::span<std::byte> into) {
+    stream_.next_out = reinterpret_cast<Bytef*>(into.data());
+    stream_.avail_out = into.size();
+    while (stream_.avail_out > 0 && !is_damaged()) {
+      if (stream_.avail_in == 0) refill();
+      if (state_ == Z_STREAM_END && stream_.avail_in == 0) break;
+      if (state_ == Z_STREAM_END) inflateReset(&stream_);
+      state_ = inflate(&stream_, Z_NO_FLUSH);
+    }
+    return into.size() - stream_.avail_out;
+  }
+
+  bool is_damaged() const { return state_ != Z_OK && state_ != Z_STREAM_END; }
+
+ private:
+  void refill() {
+    input_.resize(std::min<std::int64_t>(size_ - offset_, kPieceBytes));
+    file_.read_at(offset_, input_);
+    offset_ += std::ssize(input_);
+    stream_.next_in = reinterpret_cast<Bytef*>(input_.data());
+    stream_.avail_in = input_.size();
+  }
+
+  const FileDescriptor& file_;
+  std::int64_t size_, offset_ = 0;
+  Bytes input_;
+  z_stream stream_{};
+  int state_ = Z_OK;
+};
 
 class GzipBytes : public ByteSource {
  public:
-  explicit GzipBytes(FileDescriptor file) : file_(std::move(file)), stream_(open_stream(file_)) {
-    gzbuffer(stream_.get(), kPieceBytes);
+  explicit GzipBytes(FileDescriptor file) : file_(std::move(file)), stream_(file_) {
     while (extend_window()) drop_before(end_);
     size_ = end_;
   }
@@ -37,7 +66,7 @@ class GzipBytes : public ByteSource {
 
   void read_at(std::int64_t offset, std::span<std::byte> into) override {
     if (offset < begin()) {
-      if (gzrewind(stream_.get()) < 0) throw_errno("cannot read " + file_.name());
+      stream_.emplace(file_);
       window_.clear();
       end_ = 0;
     }
@@ -62,11 +91,8 @@ class GzipBytes : public ByteSource {
   bool extend_window() {
     const std::size_t kept = window_.size();
     window_.resize(kept + kPieceBytes);
-    const int count = gzread(stream_.get(), &window_[kept], kPieceBytes);
-    int error = Z_OK;
-    gzerror(stream_.get(), &error);
-    if (error == Z_ERRNO) throw_errno("cannot read " + file_.name());
-    if (error != Z_OK)
+    const auto count = std::int64_t(stream_->read(std::span(window_).subspan(kept)));
+    if (stream_->is_damaged())
       throw Malformed("expected a whole gzip file, but found it truncated or damaged");
     window_.resize(kept + count);
     end_ += count;
@@ -74,7 +100,7 @@ class GzipBytes : public ByteSource {
   }
 
   FileDescriptor file_;
-  Stream stream_;
+  std::optional<Inflater> stream_;
   Bytes window_;  // What was decompressed last, up to `end_`.
   std::int64_t end_ = 0, size_ = 0;
 };
@@ -89,8 +115,8 @@ bool is_gzip(const InputFile& file) {
 
 std::string gzip_head(const InputFile& file, int bytes) {
   std::string head(bytes, '\0');
-  head.resize(
-      std::max(0, gzread(open_stream(file.descriptor(kPieceBytes)).get(), head.data(), bytes)));
+  const FileDescriptor start = file.descriptor(kPieceBytes);
+  head.resize(Inflater(start).read(std::as_writable_bytes(std::span(head))));
   return head;
 }
 

@@ -9,6 +9,7 @@
 namespace tessel::files {
 
 /// Reads lines from some offset on, through a buffer. They may end in LF, CR LF or CR.
+/// A zero byte is Malformed: no text has one, but a crash or a bad copy leaves blocks of them.
 class LineReader {
  public:
   LineReader(ByteSource& contents, std::int64_t offset) : contents_(contents), offset_(offset) {}
@@ -35,6 +36,13 @@ class LineReader {
   std::string buffer_;
   std::string_view rest_;
 };
+
+/// The word as C writes a number, if it has a plus sign, a decimal comma or Fortran's D exponent.
+/// The result may lie in `buffer`.
+std::string_view respelled(std::string_view word, std::string& buffer);
+
+/// Whether `word` spells out an integer that its `value` is only near to.
+bool is_rounded_integer(std::string_view word, double value);
 
 /// The float32 that `word` is the rounded form of, if there is one, and otherwise its `value`. Text
 /// does not say how wide its numbers were: 1.0000000e-01 may be a float32, 1.000000000e-01 not.

@@ -38,7 +38,8 @@ class Words {
   template <class T>
   T number(std::string_view expected) {
     word_ = next();
-    if (word_.starts_with('+') && !word_.starts_with("+-")) word_.remove_prefix(1);
+    if (word_.find(',') != word_.npos) fail(expected);
+    word_ = respelled(word_, buffer_);
     T value{};
     const auto [end, error] = std::from_chars(word_.begin(), word_.end(), value);
     if (error != std::errc() || end != word_.end()) fail(expected);
@@ -47,6 +48,7 @@ class Words {
 
   double real(std::string_view expected, const Type& wanted) {
     const double value = number<double>(expected);
+    if (is_rounded_integer(word_, value)) fail("no integer that float64 would round");
     const bool is_single = wanted.kind == Type::Kind::f32 || wanted.kind == Type::Kind::c64;
     return is_single ? as_single(word_, value) : value;
   }
@@ -75,6 +77,7 @@ class Words {
 
  private:
   std::string_view line_, rest_, word_;
+  std::string buffer_;
 };
 
 class MatrixMarket : public SparseSource {

@@ -73,6 +73,8 @@ std::unique_ptr<Source> open_source(const Location& location, const Declared& ar
   const Format format = format_of_input(location);
   if (!location.dataset.empty() && (format == Format::npy || format == Format::matrix_market))
     throw Malformed("a file of this format holds only one array, which has no name");
+  // The runtime may have chosen the file's only dataset already.
+  expect_no_other_inputs_name(location, location.named_dataset());
   InputFile file = format == Format::memory ? FileDescriptor() : open_file(location);
   switch (format) {
     case Format::memory:
@@ -86,9 +88,9 @@ std::unique_ptr<Source> open_source(const Location& location, const Declared& ar
     case Format::hdf5:
       return open_hdf5(location, array.element);
     case Format::netcdf_3:
-      return open_netcdf_3(plain_contents(std::move(file)), location, array.element);
+      return open_netcdf_3(plain_contents(std::move(file)), location);
     case Format::table:
-      return open_table(plain_contents(std::move(file)), location.dataset, array.element);
+      return open_table(plain_contents(std::move(file)), location.dataset, array);
     case Format::seismic_unix:
       return open_seismic_unix(std::move(file), array, location.dataset);
     case Format::segy:

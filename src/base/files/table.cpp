@@ -42,7 +42,6 @@ class Table : public BufferedSource {
  public:
   Table(std::unique_ptr<ByteSource> contents, const std::string& choices, const Type& wanted)
       : contents_(std::move(contents)) {
-    expect_narrow_text();
     const std::string chosen = obey(choices);
     const bool is_record = !wanted.field_names.empty();
     if (is_record && !chosen.empty())
@@ -71,7 +70,7 @@ class Table : public BufferedSource {
   void survey(std::vector<Column> columns, ColumnChoice choice) {
     for (const auto& [name, patterns] : patterns_)
       columns.push_back({.name = name, .patterns = patterns});
-    layout_ = survey_table(*contents_, std::move(columns), choice);
+    layout_ = survey_table(*contents_, std::move(columns), choice, stated_);
     shape = {layout_.rows};
   }
 
@@ -93,14 +92,6 @@ class Table : public BufferedSource {
     element = parsed(element_of(item));
   }
 
-  void expect_narrow_text() {
-    std::string head(std::min<std::int64_t>(contents_->size(), 64), '\0');
-    contents_->read_at(0, std::as_writable_bytes(std::span(head)));
-    if (head.find('\0') != head.npos)
-      throw Malformed(
-          "expected a table of text, but found UTF-16 or binary data. Save it as UTF-8");
-  }
-
   /// Gives the column that is named, if any.
   std::string obey(const std::string& choices) {
     std::string column;
@@ -108,6 +99,16 @@ class Table : public BufferedSource {
     for (std::string word; std::getline(list, word, ',');) {
       if (word == "decimal=point" || word == "decimal=comma") {
         stated_decimal_ = word == "decimal=point" ? '.' : ',';
+      } else if (word == "empty_rows=nan" || word == "empty_rows=skip") {
+        stated_.keeps_empty_rows = word == "empty_rows=nan";
+      } else if (word == "comments=none" || word == "comments=skip") {
+        stated_.has_comments = word == "comments=skip";
+      } else if (word == "header=none" || word == "header=numbers") {
+        stated_.has_column_numbers = word == "header=numbers";
+      } else if (word == "row_names=none" || word == "row_names=skip") {
+        stated_.has_row_names = word == "row_names=skip";
+      } else if (word == "totals=none") {
+        stated_.may_have_totals = false;
       } else if (const std::size_t equals = word.find('='); equals != word.npos) {
         patterns_[word.substr(0, equals)].push_back(word.substr(equals + 1));
       } else if (column.empty()) {
@@ -172,10 +173,8 @@ class Table : public BufferedSource {
     const std::string_view cell = cells_[column.index];
     const Number wanted = column.wanted;
     if (wanted.kind == Kind::boolean) {
-      for (const std::string_view word : {"true", "True", "TRUE", "1"})
-        if (cell == word) return 1;
-      for (const std::string_view word : {"false", "False", "FALSE", "0"})
-        if (cell == word) return 0;
+      if (const std::optional<bool> truth = truth_in(cell)) return *truth;
+      if (cell == "T" || cell == "F") return cell == "T";  // As Fortran prints them.
       refuse(column, "true or false", "Correct it");
     }
     expect_clear_decimals(column, cell);
@@ -187,6 +186,9 @@ class Table : public BufferedSource {
       refuse(column, "a number",
              "Write only the number, or leave the cell empty for NaN. If the line is no row, put # "
              "before it");
+    if (is_rounded_integer(word, *value))
+      refuse(column, "a number that a float holds exactly",
+             "Declare it int, and fill any empty cells; or write it with an exponent");
     if (wanted.bytes == (wanted.kind == Kind::complex ? 8 : 4)) {
       value = as_single(word, *value);
       if (std::isfinite(*value) && float(*value) != *value)
@@ -215,6 +217,7 @@ class Table : public BufferedSource {
   std::unique_ptr<ByteSource> contents_;
   TableLayout layout_;
   std::map<std::string, std::vector<std::string>> patterns_;  // That choose rows, by column.
+  TableLayout::Stated stated_;
   char stated_decimal_ = 0;
   bool is_matrix_ = false;
 
@@ -228,8 +231,12 @@ class Table : public BufferedSource {
 }  // namespace
 
 std::unique_ptr<DenseSource> open_table(std::unique_ptr<ByteSource> contents,
-                                        const std::string& choices, const Type& wanted) {
-  return std::make_unique<Table>(std::move(contents), choices, wanted);
+                                        const std::string& choices, const Declared& array) {
+  auto table = std::make_unique<Table>(std::move(contents), choices, array.element);
+  // Without numbers, a table shows neither its rows nor its columns.
+  if (table->shape == Shape{0, 1} && array.element.is_scalar() && volume(array.shape) == 0)
+    table->shape = array.shape;
+  return table;
 }
 
 }  // namespace tessel::files

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/files/lines.h"
+
 namespace tessel::files {
 namespace {
 
@@ -59,28 +61,9 @@ bool is_comment(std::string_view line) {
   return !is_error && std::ranges::count(kUnavailable, cell) == 0;
 }
 
-std::string plain_name(std::string_view name) {
-  const std::size_t unit = name.find_last_of("([");
-  if (unit != name.npos && unit > 0 && !std::ranges::all_of(name.substr(unit + 1, 1), is_digit))
-    name = name.substr(0, unit);
-  std::string plain;
-  for (const unsigned char letter : name)
-    if (std::isalnum(letter) || letter >= 0x80) plain += char(std::tolower(letter));
-  return plain;
-}
-
 bool is_missing(std::string_view cell) {
   constexpr std::string_view kMarks[] = {"", "NA", "N/A", "n/a", "#N/A", "null", "NULL", "None"};
   return std::ranges::count(kMarks, cell) > 0;
-}
-
-std::string_view respelled(std::string_view cell, std::string& buffer) {
-  if (cell.starts_with('+') && !cell.starts_with("+-")) cell.remove_prefix(1);
-  if (std::ranges::none_of(cell, [](char c) { return c == ',' || c == 'D' || c == 'd'; }))
-    return cell;
-  buffer = cell;
-  for (char& letter : buffer) letter = letter == ',' ? '.' : (letter | 32) == 'd' ? 'e' : letter;
-  return buffer;
 }
 
 std::optional<double> real_in(std::string_view respelled) {
@@ -88,6 +71,23 @@ std::optional<double> real_in(std::string_view respelled) {
   const auto [end, error] = std::from_chars(respelled.begin(), respelled.end(), value);
   if (error != std::errc() || end != respelled.end()) return std::nullopt;
   return value;
+}
+
+std::optional<bool> truth_in(std::string_view cell) {
+  for (const std::string_view word : {"true", "True", "TRUE", "1"})
+    if (cell == word) return true;
+  for (const std::string_view word : {"false", "False", "FALSE", "0"})
+    if (cell == word) return false;
+  return std::nullopt;
+}
+
+bool is_number(std::string_view cell) {
+  std::string buffer;
+  return real_in(respelled(cell, buffer)).has_value();
+}
+
+bool is_text(std::string_view cell) {
+  return !is_number(cell) && !is_missing(cell) && !truth_in(cell);
 }
 
 bool may_be_thousands(std::string_view cell) {

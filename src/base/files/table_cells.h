@@ -22,16 +22,14 @@ bool is_blank(std::string_view line);
 /// It starts with # or %, and not with a spreadsheet's #N/A or the like.
 bool is_comment(std::string_view line);
 
-/// Makes `Travel time (s)` and `travel_time` alike.
-std::string plain_name(std::string_view name);
-
 /// An empty cell, NA and the like.
 bool is_missing(std::string_view cell);
 
-/// The cell as C writes a number, if it has a plus sign, a decimal comma or Fortran's D exponent.
-/// The result may lie in `buffer`.
-std::string_view respelled(std::string_view cell, std::string& buffer);
 std::optional<double> real_in(std::string_view respelled);
+std::optional<bool> truth_in(std::string_view cell);
+bool is_number(std::string_view cell);
+/// Neither a number, nor true or false, nor missing.
+bool is_text(std::string_view cell);
 
 /// Whether its point or comma could separate thousands, as in 12,500.
 bool may_be_thousands(std::string_view cell);

@@ -15,32 +15,36 @@ bool closes_a_cell(std::string_view line, char separator) {
   return after == line.size() || line[after] == separator;
 }
 
+/// A quote that is a whole cell may mean "as above".
+bool has_ditto_mark(std::string_view line, char separator) {
+  const std::string cells = separator + std::string(line) + separator;
+  return cells.find(std::string{separator, '"', separator}) != cells.npos;
+}
+
 }  // namespace
 
 std::optional<std::string_view> TableCursor::next_line() {
-  for (std::string_view line; !(line = reader_.next()).empty();) {
-    ++lines_;
-    last_bytes_ = std::ssize(line);
-    line = without_byte_order_mark(line);
-    if (!is_blank(line)) return line.substr(0, line.find_last_not_of("\r\n") + 1);
-    if (skipped_) skipped_(line, lines_);
-  }
-  return std::nullopt;
+  std::string_view line = reader_.next();
+  if (line.empty()) return std::nullopt;
+  ++lines_;
+  line = without_byte_order_mark(line);
+  return line.substr(0, line.find_last_not_of("\r\n") + 1);
 }
 
-std::optional<std::string_view> TableCursor::next_row(char separator, std::string_view header) {
-  std::optional<std::string_view> line = next_line();
-  for (; line && (is_comment(*line) || *line == header); line = next_line())
-    if (skipped_ && *line != header) skipped_(*line, lines_);
-  if (!line || line->find('"') == line->npos || split_cells(*line, separator, cells_)) return line;
+std::string_view TableCursor::whole_row(std::string_view line, char separator) {
+  if (line.find('"') == line.npos || split_cells(line, separator, cells_)) return line;
   constexpr std::size_t kLongestRow = 64 << 10;
   const std::int64_t first = lines_;
-  joined_ = *line;
-  while (joined_.size() < kLongestRow && (line = next_line())) {
-    joined_.append("\n").append(*line);
+  const bool may_be_ditto = has_ditto_mark(line, separator);
+  joined_ = line;
+  for (std::optional<std::string_view> more;
+       joined_.size() < kLongestRow && (more = next_line());) {
+    joined_.append("\n").append(*more);
     if (!split_cells(joined_, separator, cells_)) continue;
     // Two stray quotes would otherwise swallow the rows between them.
-    if (std::ranges::count(joined_, '"') % 2 != 0 || !closes_a_cell(*line, separator)) break;
+    if (std::ranges::count(joined_, '"') % 2 != 0 || !closes_a_cell(*more, separator) ||
+        (may_be_ditto && has_ditto_mark(*more, separator)))
+      break;
     return joined_;
   }
   throw Malformed(

@@ -1,0 +1,150 @@
+"""Every line of a table is a header, a row, a title or a comment. One that could be two of them is named."""
+import gzip
+
+import numpy as np
+import pytest
+from copying import copy, read, refusal
+
+NAN = np.nan
+MOTION = {"e": "f64", "z": "f64"}
+OCTAVE = "# Created by Octave 7.3.0\n# name: vp\n# type: matrix\n# rows: 2\n# columns: 1\n 5.5\n 6.5\n\n\n"
+
+# The text, what follows the path's colon, and the values or a part of the refusal. Then the element, unless it is f64.
+NAMED = {
+    "a cell has its column's name": ("event,Mw,scale\n1,5.25,Mw\n2,,Mw\n3,4.75,Mw\n", "Mw", [5.25, NAN, 4.75]),
+    "that cell is in a row without numbers": ("event,Mw,scale\nA,,Mw\nB,4.75,Mw\n", "Mw", [NAN, 4.75]),
+    "only a cell has the name": ("event,mag,scale\n1,5.25,mb\n2,4.75,Mw\n", "Mw", "line 3"),
+    "only a last remark has the name": ("10 5.5\n20 6.5\n# depth first\n", "depth", "line 3"),
+    "no rows": ("Picks of 2024\nevent,time\n", "time", []),
+    "legend": ("# 1 depth\n# 2 vp\n10 5.5\n20 6.5\n", "depth", "line 1"),
+    "legend with colons": ("# 1: focal depth\n# 2: P speed\n10 5.5\n20 6.5\n", "depth", "line 1"),
+    "legend of units": ("# depth km\n# vp km/s\n10 5.5\n20 6.5\n", "vp", "line 2"),
+    "legend with commas": ("# depth, km\n# vp, km/s\n10,5.5\n20,6.5\n", "vp", "line 2"),
+    "legend and header": ("# depth vp\n# 1 depth\n# 2 vp\n10 5.5\n20 6.5\n", "depth", [10, 20]),
+    "remark below the header": ("# depth vp vs\n# sorted by depth\n10 5.5 3\n", "depth", [10]),
+    "two headers": ("# depth vp\n# rising depth\n10 5.5\n", "depth", "line 1 and line 2"),
+    "names like little words": ("bx by bz\n1 2 3\n", "bz", [3]),
+    "units between spaces": ("Station  Distance (km)  Time (s after origin)\nMB01  10  2.5\n", "time", [2.5]),
+    "unit and date": ("time lat lon depth (km)\n2020-01-01 12:00:00 35.25 -117.5 8\n", "depth", "line 2"),
+    "two words and date": ("time lat lon focal depth\n2020-01-01 12:00:00 35.25 -117.5 8\n", "lon", "line 1"),
+    "date and time": ("date time lat lon\n2020-01-01 12:00:00 35.25 -117.5\n", "lon", [-117.5]),
+    "line of units": ("event,depth\n,km\n1,10\n", "event", [1]),
+    "line of unknown units": ("event,depth\n,fathoms\n1,10\n", "event", "line 2"),
+    "unit after a comma": ("Depth, km;Vp, km/s\n12,5;6,2\n30,75;8,1\n", "depth", [12.5, 30.75]),
+    "word after a comma": ("Depth, top\tVp, mean\n12,5\t6,2\n", "depth", "no column `depth`"),
+    "unit after the only comma": ("Depth, km\n12,5\n30,75\n", "depth", "line 1"),
+    "one name of two words": ("Travel time\n12.5\n", "travel_time", [12.5]),
+    "t*": ("time,t*\n12.5,0.03\n", "t", "no column `t`"),
+    "Vp%": ("z,Vp%\n1,3\n", "vp", "no column `vp`"),
+    "-z": ("-z,vp\n1,3\n", "z", "no column `z`"),
+    "T1.5": ("T1.5,vp\n1,3\n", "T15", "no column `T15`"),
+    "not equal": ("t,quality\n1,good\n9,bad\n", "t,quality!=bad", "no column `quality!`"),
+    "R's spaces": ("Travel.time,Lat.\n1,3\n", "travel_time", [1]),
+    "rows with a hash": ("Shot,t\n#1,0.5\n#2,1.5\n", "t", "line 2"),
+    "some rows with a hash": ("Shot,t\nS1,0.5\n#2,1.5\n", "t", "line 3"),
+    "rows with a hash, as stated": ("Shot,t\n#1,0.5\n%2,1.5\n", "t,comments=none", [0.5, 1.5]),
+    "comments, as stated": ("Shot,t\nS1,0.5\n#2,1.5\n", "t,comments=skip", [0.5]),
+    "a row that is struck out": ("Shot,t\n1,0.5\n#2,1.5\n", "t", [0.5]),
+    "gap": ("e,z\n1,2\n,\n3,4\n", "", "line 3", MOTION),
+    "gap in counts": ("e,z\n1,2\n,\n3,4\n", "z", "line 3", "int"),
+    "gap at the start": ("e,z\n,\n3,4\n", "z", "line 2"),
+    "gap, as stated": ("e,z\n1,2\n,\n\n3,4\n", "z,empty_rows=nan", [2, NAN, 4]),
+    "no gap, as stated": ("e,z\n1,2\n,\n3,4\n", "z,empty_rows=skip", [2, 4]),
+    "gap in one column": ('z\n1\n""\n3\n', "z", [1, NAN, 3]),
+    "empty row among stations": ("station,t\nMB01,1\n,\nMB02,2\n,\n", "t", [1, 2]),
+    "total in the second column": ("No,Station,t\n1,MB01,0.5\n2,MB02,1.5\n,Total,2\n", "t", "line 4"),
+    "total in the last column": ("t,Station\n0.5,MB01\n1.5,MB02\n2,Grand Total\n", "t", "line 4"),
+    "total and mean": ("Station,t\nMB01,0.5\nMB02,1.5\nTotal:,2\nMean,1\n", "t", "line 5"),
+    "subtotal": ("No,t\n1,0.5\nSum,0.5\n2,1.5\n", "t", "line 3"),
+    "total as a value": ("t,kind\n1,total\n2,partial\n3,total\n", "t", [1, 2, 3]),
+    "no total, as stated": ("Station,t\nMB01,1\nSUM,2\n", "t,totals=none", [1, 2]),
+    "joined in another order": ("phase,t,res\nP,12.5,1\nphase,res,t\nP,2,14.5\n", "t,phase=P", "line 3"),
+    "joined with other names": ("phase,t,res\nP,12.5,1\nPhase,dt,time\nP,2,14.5\n", "t,phase=P", "line 3"),
+    "joined without the column": ("# event t w\n1 12.5 1\n# event res w\n2 0.5 1\n", "t", "line 3"),
+    "sorted with its header": ("MB01,1.5\nstation,t\nzz01,2.5\n", "t", "line 1"),
+    "R's row names": ('"lon","depth","remark"\n"1",139.5,10,\n"2",140.5,30,\n', "depth", "line 2"),
+    "R's row names, as stated": ('"lon","depth","remark"\n"1",139.5,10,\n"2",140.5,30,"felt"\n', "depth,row_names=skip", [10, 30]),
+    "no row names, as stated": ("event,t\n1,10,\n2,30,\n", "t,row_names=none", [10, 30]),
+    "a separator after each row": ("x,t\n1.5,10,\n2.5,30,\n", "t", [10, 30]),
+    "a comma in a cell and no remark": ("x,t,remark\n1,10,\n2,5,30,\n", "t", "line 3"),
+    "ditto marks": ('station,t\nMB01,1\n",2\n",3\n', "t", "line 3"),
+    "unnamed column between tabs": ("event\t\tP time\tS time\n1\t\t2.5\t4.5\n2\t\t\t6.5\n", "p_time", [2.5, NAN]),
+    "lined up with tabs": ("station\t\tt\tw\nMB01\t\t2.5\t1\nMARROWBASIN\t3.5\t1\n", "t", [2.5, 3.5]),
+    "lined up or empty": ("station\t\tt\tw\nMB01\t\t2.5\t1\nMARROWBASIN\t3\t\t1\n", "t", "line 3"),
+    "long integers": ("event,t\n20200215120000121,1\n", "event", "line 2"),
+    "long integers with a point": ("event,t\n20200215120000121.0,1\n", "event", "line 2"),
+    "large numbers": ("m\n9007199254740992\n11200000000000000000000000\n", "m", [2.0**53, 1.12e25]),
+    "zero bytes": ("t,remark\n" + "1,picked by hand\n" * 9 + "2,pick" + "\0" * 99 + "and\n", "t", "zero byte"),
+    "Octave's variable": (OCTAVE, "vp", "Octave"),
+}
+PLAIN = {
+    **{f"{cell} first": (f"{cell}\n1.5\n2.5\n", "", "line 1") for cell in ["#DIV/0!", "Err:502", "-", "?", "n.a.", "<NA>", "missing", "1.5s"]},
+    "bad cells below a header": ("a,b\n#REF!,#REF!\n1,2\n", "", "line 2"),
+    "bad cells and a number": ("bad,bad,3\n1,2,3\n", "", "line 1"),
+    "titles with numbers": ("Survey of 2024\nExported 2024-01-05 12:00\n=====\n\n1 2 3\n", "", [[1, 2, 3]]),
+    "gap at the start": (",\n1.5,2\n", "", "line 1"),
+    "gap at the start, as stated": (",\n1.5,2\n", "empty_rows=nan", [[NAN, NAN], [1.5, 2]]),
+    "a named last column without values": ("a,b\n1,\n2,\n", "", [[1, NAN], [2, NAN]]),
+    "pandas's numbers": ("0,1,2\n5.5,5.0,5.5\n", "", "line 1"),
+    "pandas's numbers above integers": ("0,1\n5,7\n", "", "line 1"),
+    "pandas's Series": ("0\n5.5\n6.0\n", "", "line 1"),
+    "pandas's numbers, as stated": ("0,1\n5.5,6.5\n", "header=numbers", [[5.5, 6.5]]),
+    "no numbers of pandas, as stated": ("0,1\n5.5,6.5\n", "header=none", [[0, 1], [5.5, 6.5]]),
+    "a ramp": ("0,1,2\n3,4,5\n", "", [[0, 1, 2], [3, 4, 5]]),
+    "an axis": ("0\n0.5\n1\n", "", [[0], [0.5], [1]]),
+    "Octave's one matrix": (OCTAVE, "", [[5.5], [6.5]]),
+    "Octave's two": (OCTAVE + OCTAVE.split("\n", 1)[1], "", "Octave"),
+    "Octave's range": ("# Created by Octave\n# name: z\n# type: double_range\n# base, limit, increment\n1 9 2\n", "", "Octave"),
+}
+
+
+def check(folder, shape, text, choices, expected, element="f64"):
+    (folder / "a.csv").write_text(text)
+    path = f"{folder}/a.csv:{choices}"
+    if isinstance(expected, str):
+        assert expected in refusal(path, shape, element)
+    else:
+        np.testing.assert_array_equal(read(path, shape, element), np.array(expected, float), strict=True)
+
+
+@pytest.mark.parametrize("case", NAMED)
+def test_a_column_by_its_name(tmp_path, case):
+    check(tmp_path, [None], *NAMED[case])
+
+
+@pytest.mark.parametrize("case", PLAIN)
+def test_plain_numbers(tmp_path, case):
+    check(tmp_path, [None, None], *PLAIN[case])
+
+
+@pytest.mark.parametrize("values", [[], np.zeros((0, 3)), [0, 0.5], [[0, 1], [5, 7]], [[0, 1, 2], [0.5, 0.5, 0.5]]], ids=str)
+@pytest.mark.parametrize("ending", ["csv", "tsv", "txt"])
+def test_what_is_written_is_not_doubted(tmp_path, ending, values):
+    values = np.array(values, float)
+    np.save(tmp_path / "a.npy", values)
+    copy(tmp_path / "a.npy", tmp_path / f"a.{ending}", values.shape)
+    np.testing.assert_array_equal(read(tmp_path / f"a.{ending}", values.shape), values, strict=True)
+
+
+def test_fortrans_logicals(tmp_path):
+    (tmp_path / "a.txt").write_text("k ok\n1 T\n2 F\n")
+    (tmp_path / "b.txt").write_text("True\nFalse\n")
+    assert read(f"{tmp_path}/a.txt:ok", [None], "bool").tolist() == read(tmp_path / "b.txt", [None], "bool").tolist() == [True, False]
+
+
+def test_every_member_of_a_gzip_file_counts(tmp_path):
+    first, second, path = gzip.compress(b"t\n1\n"), gzip.compress(b"2\n"), tmp_path / "a.csv.gz"
+    path.write_bytes(first + second + gzip.compress(b""))
+    assert read(f"{path}:t", [None]).tolist() == [1, 2]
+    for rest in b"\0" + second[1:], second[:1], bytes(len(second)), b"2\n":
+        path.write_bytes(first + rest)
+        assert "damaged" in refusal(f"{path}:t", [None])
+
+
+def test_matrix_market_has_the_same_numbers(tmp_path):
+    path, start = tmp_path / "a.mtx", "%%MatrixMarket matrix coordinate real general\n1 1 1\n1 1 "
+    path.write_text(start + "0.15D+01\n")
+    assert read(path, [1, 1], "f32").tolist() == [[1.5]]
+    for word in "1,500", "20200215120000121":
+        path.write_text(start + word + "\n")
+        assert word in refusal(path, [1, 1])
