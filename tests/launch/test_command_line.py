@@ -110,7 +110,7 @@ def test_a_parameter_file_gives_values_of_the_declared_types(tessel, name, value
 
 def test_a_null_that_is_overruled_or_unused_does_no_harm(tessel):
     tessel.write('\ufeff{"size": 3,\r"name": null, "other": null}', "params.json")
-    assert tessel("run", tessel.write(PROGRAM), "--params", "params.json", "--set", "name=y", "--interpret").stdout == "3 y 1.5\n"
+    assert tessel("run", tessel.write(PROGRAM), "--params", "params.json", "--set", "name=y", "--shared-params", "--interpret").stdout == "3 y 1.5\n"
 
 
 @pytest.mark.parametrize("end", ["\r", "\r\n"])

@@ -72,7 +72,9 @@ void repeated(CLI::App& command, const char* name, const char* value_name,
 void add_program(CLI::App& command, ProgramOptions& program) {
   option(command, "PROGRAM", " ", program.path, "The .tsl file")->required();
   option(command, "--params", "FILE.json", program.parameter_file,
-         "Parameters; those that the program does not declare are ignored");
+         "Parameters, as one JSON object");
+  command.add_flag("--shared-params", program.shared_parameter_file,
+                   "Ignore its names that the program does not declare");
   repeated(command, "--set", "NAME=VALUE", program.settings, "A parameter; overrules --params");
 }
 

@@ -13,6 +13,7 @@ struct ProgramOptions {
   std::vector<std::string> settings, bindings;  // Each is NAME=VALUE.
   std::string input_directory;
   bool no_fusion = false, flush_subnormals = false, trap_nan = false;
+  bool shared_parameter_file = false;
 };
 
 struct RunOptions {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <set>
 
 #include "base/file.h"
@@ -87,6 +88,23 @@ void require_declared(const Assignments& settings, const tree::Program& program)
   }
 }
 
+/// A name that the program lacks is harmless only if no parameter is left for it to have meant.
+void require_nothing_misspelt(const Assignments& from_file, const Assignments& given,
+                              const std::string& path, const tree::Program& program) {
+  Assignments unknown = from_file;
+  std::vector<std::string> unset;
+  for (const tree::Parameter& parameter : program.parameters) {
+    const std::string& name = program.variables[parameter.variable].name;
+    unknown.erase(name);
+    if (!parameter.required && !given.contains(name)) unset.push_back(name);
+  }
+  if (unknown.empty() || unset.empty()) return;
+  throw UserError(fmt::format(
+      "{} sets `{}`, which the program does not declare, and leaves `{}` at the default. Correct "
+      "the name, or add --shared-params if other programs use this file too",
+      path, fmt::join(unknown | std::views::keys, "`, `"), fmt::join(unset, "`, `")));
+}
+
 /// Values are tried here, so that a bad one is reported before anything is compiled or started.
 Assignments declared_values(const Assignments& given, const tree::Program& program,
                             LoadFor purpose) {
@@ -129,6 +147,8 @@ LoadedProgram load(const ProgramOptions& options, LoadFor purpose) {
                        .input_directory = full_path(
                            options.input_directory.empty() ? "." : options.input_directory)};
   require_declared(settings, loaded.tree);
+  if (!options.shared_parameter_file)
+    require_nothing_misspelt(spelled(from_file), given, options.parameter_file, loaded.tree);
   require_text_for_strings(from_file, options.parameter_file, loaded.tree);
   require_bound_names(loaded.tree, loaded.bindings);
   loaded.parameters = declared_values(given, loaded.tree, purpose);
