@@ -49,8 +49,9 @@ def call(arguments, echo=False):
                     if echo:
                         sys.stdout.write(line)
                 process.wait()
-            except BaseException:  # A notebook's interrupt may reach only Python, so pass it on.
-                process.send_signal(signal.SIGINT)
+            except BaseException:
+                # An interrupt may have reached only Python, or the command too, which at a second would not save.
+                process.send_signal(signal.SIGUSR1)
                 process.communicate()
                 raise
         messages.seek(0)

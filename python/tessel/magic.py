@@ -31,7 +31,7 @@ class TesselMagics(Magics):
         variables = self.shell.user_ns
         names = running.names(program)
         inputs, params = ({name: variables[name] for name in names[kind] if name in variables} for kind in ("inputs", "parameters"))
-        result = running.run(program, inputs, params, echo=True, **options)
+        result = running._run(program, inputs, params, names["outputs"], echo=True, **options)
         if options["profile"]:
             sys.stdout.write(result.messages)
         self.shell.push(dict(result))

@@ -17,8 +17,8 @@ import numpy as np
 
 from . import library
 from .errors import Error, error_for
-from .running import _as_declared, _flags, _program_path
-from .values import as_array, as_records, copy_into, fields_of, holds, setting, without_names
+from .running import _as_declared, _flags, _program_path, _settings
+from .values import as_array, as_records, copy_into, fields_of, holds, without_names
 
 PRODUCTS = """
 region Rows = [0..?]
@@ -59,9 +59,7 @@ class Job:
         self._handle = _Handle(self._library)
         self._sparse = {sparse} if isinstance(sparse, str) else set(sparse)
         self._echo, self.outputs, self.printed, self.messages = echo, {}, "", ""
-        words = _flags({"processes": processes, **options})
-        for name, value in (params or {}).items():
-            words += ["--set", setting(name, value)]
+        words = _flags({"processes": processes, **options}) + _settings(params or {}, program)
         inputs = _as_declared(inputs, program)
         for name in [name for name, value in inputs.items() if isinstance(value, (str, os.PathLike))]:
             words += ["--bind", f"input:{name}={Path(inputs.pop(name)).absolute()}"]
@@ -234,7 +232,7 @@ def _require_room(arrays, parameters):
 
 def _rounded(vector, dtype, copy):
     """SciPy's solvers work in 64 bits whatever the operator's type. Integers are left to the job, which never wraps them."""
-    vector = as_array(vector)
+    vector = as_array(without_names(vector))
     return vector.astype(dtype if dtype.kind in "fc" else vector.dtype, casting="same_kind", copy=copy)
 
 

@@ -4,17 +4,19 @@ import errno
 import filecmp
 import json
 import os
+import shlex
 import shutil
 import stat
 import tempfile
 import warnings
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
-from .command import call
-from .errors import Error, Mistake
-from .values import as_array, has_named_tuples, setting, without_names
+from .command import call, executable
+from .errors import Error, Mistake, TryLater
+from .values import as_array, has_names, is_compound, setting, without_names
 
 
 class Result(dict):
@@ -30,6 +32,15 @@ class Result(dict):
         raise KeyError(f"the program has no output `{name}`; it has {', '.join(self) or 'none'}{others}")
 
 
+class _Resumable(TryLater):
+    """A job without a name has stopped. Its temporary directory stays, since it can go on only there."""
+
+    def __init__(self, error: TryLater, command: list) -> None:
+        super().__init__(f"{error.diagnostic}\nThis call had no `job`, so another would start again. In a shell, this resumes it:\n"
+                         + shlex.join(map(str, command)), error.printed)
+        self.outputs, self.files = {}, {}
+
+
 def run(program, inputs=None, params=None, *, processes=None, sparse=(), echo=False, workspace=None, **options):
     """Runs a program to its end and returns its Result, or raises an Error.
 
@@ -42,6 +53,11 @@ def run(program, inputs=None, params=None, *, processes=None, sparse=(), echo=Fa
                of the job must see it. With `job=`, they are kept in the job's directory instead.
     options    any other options of `tessel run`, such as tiles=64, interpret=True or job="run1"
     """
+    return _run(program, inputs, params, None, processes=processes, sparse=sparse, echo=echo, workspace=workspace, **options)
+
+
+def _run(program, inputs, params, returned, *, processes, sparse, echo, workspace=None, **options):
+    """`returned` names the arrays to load, or is None for all. The others stay files."""
     if "n" in options:
         raise TypeError("the command's -n is called `processes`")
     if "output" in options:
@@ -61,8 +77,7 @@ def run(program, inputs=None, params=None, *, processes=None, sparse=(), echo=Fa
 
         arguments = ["run", _program_path(program, given), "--output", output, "--events", events]
         arguments += ["-n", processes] if processes else []
-        for name, value in (params or {}).items():
-            arguments += ["--set", setting(name, value)]
+        arguments += _settings(params or {}, program)
         for name, path in bindings.items():
             arguments += ["--bind", f"{name}={path}"]
         if job:  # A checkpoint is of no use after a power cut that has taken the inputs.
@@ -74,10 +89,13 @@ def run(program, inputs=None, params=None, *, processes=None, sparse=(), echo=Fa
         except BaseException as error:
             if not job:
                 _stop_jobs_in(output)
-                error.outputs, error.files = _rescue(output, workspace)
+                for stopped in output.glob("tessel-job-*") if isinstance(error, TryLater) else ():
+                    if str(stopped) in error.diagnostic:
+                        raise _Resumable(error, [executable(), *arguments, *_flags(options), "--job", stopped]) from None
+                error.outputs, error.files = _rescue(output, workspace, returned)
             raise
         if not job:
-            outputs, files = _rescue(output, workspace)
+            outputs, files = _rescue(output, workspace, returned)
         elif options.get("interpret"):  # That keeps no records.
             outputs, files = _load([path for path, stamp in _stamps(output).items() if earlier.get(path) != stamp], output)
         else:
@@ -98,31 +116,47 @@ def explain(program):
 
 
 def names(program):
-    """The program's "inputs" and "parameters", also those of the files that it imports. "plain_inputs" hold no records or tuples."""
+    """The program's "inputs", "outputs", "parameters" and "string_parameters", also those of the files that it imports. "plain_inputs" hold no records or tuples."""
     with tempfile.TemporaryDirectory(prefix="tessel-") as folder:
         return json.loads(call(["check", _program_path(program, Path(folder)), "--names"])[0])
 
 
 def _as_declared(inputs, program):
-    """Only the program can say whether a named tuple is a record or a row of numbers."""
+    """Only the program can say whether a named tuple, or a row of a DataFrame, is a record or a row of numbers."""
     inputs = dict(inputs or {})
-    plain = names(program)["plain_inputs"] if any(map(has_named_tuples, inputs.values())) else []
+    plain = names(program)["plain_inputs"] if any(map(has_names, inputs.values())) else []
     return {name: without_names(value) if name in plain else value for name, value in inputs.items()}
+
+
+def _settings(params: dict, program: Any) -> list:
+    """The options for the command. To that, the spelling of a list would be a good string."""
+    compound = [name for name, value in params.items() if is_compound(value)]
+    for name in names(program)["string_parameters"] if compound else ():
+        if name in compound:
+            raise Mistake(f"the parameter `{name}` is of type `string`, but was given {params[name]!r}; give one string")
+    return [word for name, value in params.items() for word in ("--set", setting(name, value))]
 
 
 @contextlib.contextmanager
 def _scratch(workspace):
-    """A temporary directory. It stays if the program wrote anything there that has not been rescued."""
+    """A temporary directory. It stays if a job can resume there, or the program wrote anything there that has not been rescued."""
     scratch = Path(tempfile.mkdtemp(prefix="tessel-", dir=workspace)).resolve()
-    try:
-        yield scratch
-    finally:
-        shutil.rmtree(scratch / "python", ignore_errors=True)
-        (scratch / "events.jsonl").unlink(missing_ok=True)
-        if _stamps(scratch):
-            warnings.warn(f"the program wrote files that could not be returned, which are kept in {scratch}")
-        else:
-            shutil.rmtree(scratch)
+    with contextlib.ExitStack() as at_the_end:
+        at_the_end.callback(_remove_scratch, scratch)
+        try:
+            yield scratch
+        except _Resumable:
+            at_the_end.pop_all()
+            raise
+
+
+def _remove_scratch(scratch: Path) -> None:
+    shutil.rmtree(scratch / "python", ignore_errors=True)
+    (scratch / "events.jsonl").unlink(missing_ok=True)
+    if _stamps(scratch):
+        warnings.warn(f"the program wrote files that could not be returned, which are kept in {scratch}")
+    else:
+        shutil.rmtree(scratch)
 
 
 def _refuse_others_links(path, links_left=40):
@@ -176,7 +210,7 @@ def _save(value, stem, lasting):
         if hasattr(value, "tocsr"):
             import scipy.sparse
 
-            scipy.sparse.save_npz(file, value.tocsr(), compressed=False)
+            scipy.sparse.save_npz(file, _for_saving(value), compressed=False)
         else:
             np.save(file, as_array(value), allow_pickle=False)
     if path.exists() and not filecmp.cmp(path, draft, shallow=False):
@@ -185,6 +219,13 @@ def _save(value, stem, lasting):
     if lasting:
         _sync(draft)
     return draft.replace(path)
+
+
+def _for_saving(matrix: Any) -> Any:
+    """SciPy would add repeated entries in their own type, however narrow."""
+    by_rows = matrix.tocsr()
+    adds_narrowly = matrix.format == "coo" and by_rows.nnz < matrix.nnz and matrix.dtype not in (np.float64, np.complex128)
+    return matrix if adds_narrowly else by_rows
 
 
 def _sync(path):
@@ -204,13 +245,13 @@ def _stamps(folder):
     return {path: (path.stat().st_ino, path.stat().st_ctime_ns) for path in folder.rglob("*") if not is_own(path) and path.is_file()}
 
 
-def _load(paths, output):
+def _load(paths, output, returned=None):
     """The arrays in NumPy's and SciPy's files under `output`, and the paths of the other files, by name."""
     outputs, files = {}, {}
     for path in sorted(paths):
         name = os.path.relpath(path, output)
         stem, ending = os.path.splitext(name)
-        if ending not in (".npy", ".npz") or stem in outputs or name.startswith("../"):
+        if ending not in (".npy", ".npz") or stem in outputs or name.startswith("../") or (returned is not None and stem not in returned):
             files[name] = path
             continue
         try:
@@ -227,10 +268,10 @@ def _load_matrix(path):
     return scipy.sparse.load_npz(path).tocsr()
 
 
-def _rescue(output, workspace):
+def _rescue(output, workspace, returned):
     """As `_load`, from a directory that is about to be removed. So the other files move to a new one."""
     written = _stamps(output.parent)
-    outputs, files = _load(written, output)
+    outputs, files = _load(written, output, returned)
     if files:
         _keep(files, workspace)
     for path in written:

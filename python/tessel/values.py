@@ -1,6 +1,7 @@
 """Python's values in Tessel's terms. Every way of passing one goes through here."""
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from numbers import Integral, Number
+from typing import Any
 
 import numpy as np
 
@@ -10,9 +11,13 @@ from .errors import Mistake
 def as_array(value):
     """However deep in lists they lie, records keep their fields' names, integers their values, and masked elements, as
     NetCDF gives them, become NaN. NumPy itself would drop the names and the masks, and round."""
+    if _is_frame(value):
+        return _frame_as_array(value, _has_labels(value))
     first, rank = value, 0
     while fields_of(first) is None and _is_list(first) and len(first) > 0:
         first, rank = first[0], rank + 1
+    if _is_frame(first):
+        return np.array([as_array(item[list(first.columns)] if _is_frame(item) else item) for item in value])
     if names := fields_of(first):
         return as_records({name: as_array(_field(value, name, rank)) for name in names}, rank)
     value = _unmasked(value)
@@ -23,15 +28,48 @@ def as_array(value):
     return array
 
 
-def has_named_tuples(value):
+def has_names(value: Any) -> bool:
+    """Whether it is or holds a named tuple, or a DataFrame or Series that is labelled with text."""
     if not _is_list(value):
-        return False
-    return hasattr(value, "_asdict") or not _are_numbers(value) and any(map(has_named_tuples, value))
+        return _has_labels(value)
+    return hasattr(value, "_asdict") or not _are_numbers(value) and any(map(has_names, value))
 
 
 def without_names(value):
-    """For an array of plain numbers, a named tuple is a row like any other."""
-    return [without_names(item) for item in value] if has_named_tuples(value) else value
+    """For an array of plain numbers, a named tuple or a DataFrame's row is a row like any other."""
+    if _has_labels(value):
+        return _frame_as_array(value, False) if _is_frame(value) else _column(value)
+    return [without_names(item) for item in value] if has_names(value) else value
+
+
+def _is_frame(value: object) -> bool:
+    return hasattr(type(value), "iloc") and hasattr(type(value), "columns")
+
+
+def _has_labels(value: Any) -> bool:
+    return hasattr(type(value), "iloc") and any(isinstance(label, str) for label in value.keys())
+
+
+def _column(series: Any) -> np.ndarray:
+    """pandas gives Python objects for text, and for numbers of the types that have a mask."""
+    if hasattr(series.dtype, "numpy_dtype") and series.dtype.kind in "biuf":
+        return _unmasked(np.ma.array(series.to_numpy(series.dtype.numpy_dtype, na_value=0), mask=series.isna()))
+    column = np.asarray(series)
+    if not column.dtype.hasobject:
+        return column
+    return as_array(column.tolist()) if _are_numbers(column) else column.astype(str)
+
+
+def _frame_as_array(frame: Any, by_name: bool) -> np.ndarray:
+    columns = [(str(label), _column(series)) for label, series in frame.items()]
+    if by_name:
+        if len(dict(columns)) < len(columns):
+            raise TypeError("the DataFrame has several columns of one name; rename all but one")
+        return as_records(dict(columns), 1)
+    array = np.array([column for _, column in columns]).T.reshape(frame.shape)
+    if array.dtype.kind in "fc" and any(_any_is_rounded(column[np.abs(column / 2**53) >= 1]) for _, column in columns):
+        raise TypeError("the DataFrame's columns would all become floats, but no float holds some of its integers; declare a record")
+    return array
 
 
 def as_records(fields, rank):
@@ -84,32 +122,45 @@ def _unmasked(value):
 
 
 def fields_of(value):
-    """A dictionary, a named tuple or an element of a structured array is a record. Otherwise None."""
-    if isinstance(value, np.void) and value.dtype.names:
+    """A dictionary, a named tuple, an element of a structured array or a DataFrame's row is a record. Otherwise None."""
+    if _has_labels(value) and not _is_frame(value):
+        return {str(label): item for label, item in value.items()}
+    if isinstance(value, (np.void, np.ndarray)) and value.ndim == 0 and value.dtype.names:
         return {name: value[name] for name in value.dtype.names}
     return value._asdict() if hasattr(value, "_asdict") else value if isinstance(value, dict) else None
 
 
+def is_compound(value: object) -> bool:
+    return _is_list(value) or fields_of(value) is not None or getattr(value, "ndim", 0) > 0
+
+
 def setting(name: str, value: object) -> str:
     """What follows `--set`."""
-    if value is None or isinstance(value, (bytes, set, frozenset)) or value is np.ma.masked:
-        raise Mistake(f"the parameter `{name}` was given {value!r}; give a number, a boolean, a string or a tuple, "
-                      "or leave it out to get its default")
-    return f"{name}={spelling(value)}"
+    try:
+        return f"{name}={spelling(value) if is_compound(value) else _scalar_spelling(value)}"
+    except ValueError as error:
+        raise Mistake(f"the parameter `{name}` was given {error}; give a number, a boolean, a string or a tuple, "
+                      "or leave it out to get its default") from None
 
 
 def spelling(value):
     """As `--set` takes it."""
     if fields := fields_of(value):
         return "({})".format(", ".join(f"{name} = {spelling(field)}" for name, field in fields.items()))
-    if isinstance(value, (np.generic, np.ndarray)):
-        array = as_array(value)
-        if array.dtype.names:
-            return spelling(list(array) if array.ndim else array[()])
-        value = array.tolist()
-    if isinstance(value, (tuple, list)):
-        items = ", ".join(map(spelling, value))
+    if is_compound(value):
+        items = ", ".join(map(spelling, value if _is_list(value) else as_array(value)))
         return f"({items})" if isinstance(value, tuple) else f"[{items}]"
+    text = _scalar_spelling(value)
+    if text and text == text.strip() and not set(text) & set(",])=") and text[0] not in "'\"":
+        return text
+    return f"'{text}'" if '"' in text else f'"{text}"'
+
+
+def _scalar_spelling(value: Any) -> str:
+    if value is not np.ma.masked and isinstance(value, (np.generic, np.ndarray)) and value.dtype.kind not in "mM":
+        value = as_array(value).item()
+    if value is None or value is np.ma.masked or (isinstance(value, Iterable) and not isinstance(value, str) and not hasattr(value, "ndim")):
+        raise ValueError(repr(value))
     if isinstance(value, complex):
         return f"{value.real}{value.imag:+}i"
     return str(value).lower() if isinstance(value, bool) else str(value)

@@ -62,8 +62,8 @@ void CallerSteps::read(const std::string& name, Instance& instance,
     is_touched = true;
     read_into(worker_, instance, location_of(name));
   } catch (const UserError& error) {
-    // An input that is half replaced must never be used.
-    if (!request_ || (is_touched && !is_new)) throw;
+    // An input that is half replaced must never be used. Entries replace a sparse array at once.
+    if (!request_ || (is_touched && !is_new && !instance.is_sparse())) throw;
     refusal_ = error.what();
   }
 }
@@ -75,6 +75,7 @@ void CallerSteps::take_request(Instance& instance) {
       worker_.team, [&] { return encoding::encode(caller_.next_request(refusal_)); });
   request_ = encoding::decode<job::Caller::Request>(bytes).value();
   refusal_.clear();
+  worker_.files.forget_checksums();
   fill(instance, request_->numbers);
 }
 

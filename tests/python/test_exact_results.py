@@ -166,7 +166,7 @@ def test_the_magic_finds_imported_and_continued_parameters(tessel):
 
 
 def test_a_job_that_its_command_has_left_is_stopped_before_its_directory_goes(tessel):
-    """A terminal's Ctrl-C reaches the command twice, and at the second it leaves at once."""
+    """At a second Ctrl-C, the command leaves at once."""
     tessel.write('var u: [0..100] f64\niterate k in 0..1000000000 { u += 1; if k == 100 { print "going" } }\nprint sum(u)')
     script = 'import tessel; tessel.run("program.tsl", processes=2, simulate_machines=2, echo=True, workspace=".")'
     python = tessel.start_other(sys.executable, "-uc", script, env=PACKAGE)

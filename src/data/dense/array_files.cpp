@@ -139,9 +139,12 @@ void ArrayFiles::read(const files::Location& location, const files::Declared& de
 }
 
 void ArrayFiles::test_checksums(const files::Location& location) {
-  const bool is_new =
-      location.memory < 0 && collectives::max_of_all(team_, tested_.insert(location.path).second);
-  if (!is_new) return;
+  if (location.memory >= 0) return;
+  const auto is_new = [&]() -> std::int64_t {
+    const std::uint64_t stamp = location.loan ? 0 : files::stamp_of(location.path).value;
+    return tested_.emplace(location.path, stamp).second;
+  };
+  if (combine_together(team_, is_new, std::ranges::max) == 0) return;
   // The submitter tests a file that it lends, or that would cross the network twice.
   const std::optional<Rank> borrower = first_rank_with(team_, location.loan != nullptr);
   const auto damage = [&]() -> std::uint32_t {
@@ -173,7 +176,6 @@ void ArrayFiles::write_entries(const files::Location& location, const files::Dec
   Output output(team_, location, declared, options);
   output.write_entries(first, own_entries);
   output.publish();
-  tested_.insert(options.instead);
 }
 
 }  // namespace tessel::dense

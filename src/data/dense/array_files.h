@@ -85,8 +85,10 @@ class ArrayFiles {
   void read(const files::Location& location, const files::Declared& declared, Array& array);
 
   /// Tests the file's checksums. `read` and `measure` call this; so must whatever else reads a
-  /// file. It is free for a file that was seen before.
+  /// file. It is cheap for a file that was seen before, and whose dates are the same.
   void test_checksums(const files::Location& location);
+  /// For when files may have been changed on purpose, which their dates can miss.
+  void forget_checksums() { tested_.clear(); }
 
   /// When this returns the file is whole.
   void write(const files::Location& location, const files::Declared& declared, const Array& array,
@@ -100,7 +102,7 @@ class ArrayFiles {
 
  private:
   collectives::Team& team_;
-  std::set<std::string> tested_;
+  std::set<std::pair<std::string, std::uint64_t>> tested_;  // Paths and their stamps.
 };
 
 }  // namespace tessel::dense

@@ -20,9 +20,16 @@ void show(const std::string& text) {
 
 /// What the program can be given.
 nlohmann::json names_in(const tree::Program& program) {
-  std::vector<std::string> parameters;
-  for (const tree::Parameter& each : program.parameters)
-    parameters.push_back(program.variables[each.variable].name);
+  std::vector<std::string> parameters, strings;
+  for (const tree::Parameter& each : program.parameters) {
+    const tree::Variable& variable = program.variables[each.variable];
+    parameters.push_back(variable.name);
+    if (variable.type.kind == Type::Kind::string) strings.push_back(variable.name);
+  }
+  std::set<std::string> outputs;
+  tree::for_each_node<tree::Write>(program, [&](const tree::Write& write, Span) {
+    if (!write.file.name.empty()) outputs.insert(write.file.name);
+  });
   std::set<std::string> plain;
   tree::for_each_node<tree::Read>(program, [&](const tree::Read& read, Span) {
     std::vector<std::int64_t> small_extents;
@@ -30,7 +37,11 @@ nlohmann::json names_in(const tree::Program& program) {
         !read.file.name.empty())
       plain.insert(read.file.name);
   });
-  return {{"parameters", parameters}, {"inputs", input_names(program)}, {"plain_inputs", plain}};
+  return {{"parameters", parameters},
+          {"inputs", input_names(program)},
+          {"plain_inputs", plain},
+          {"string_parameters", strings},
+          {"outputs", outputs}};
 }
 
 /// Storage is chosen from the inputs, so this runs the program's beginning.
