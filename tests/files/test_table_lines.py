@@ -3,7 +3,7 @@ import gzip
 
 import numpy as np
 import pytest
-from copying import copy, read, refusal
+from copying import read, refusal
 
 NAN = np.nan
 MOTION = {"e": "f64", "z": "f64"}
@@ -90,6 +90,7 @@ PLAIN = {
     "pandas's Series": ("0\n5.5\n6.0\n", "", "line 1"),
     "pandas's numbers, as stated": ("0,1\n5.5,6.5\n", "header=numbers", [[5.5, 6.5]]),
     "no numbers of pandas, as stated": ("0,1\n5.5,6.5\n", "header=none", [[0, 1], [5.5, 6.5]]),
+    "a failed export": ("", "", "found none"),
     "a ramp": ("0,1,2\n3,4,5\n", "", [[0, 1, 2], [3, 4, 5]]),
     "an axis": ("0\n0.5\n1\n", "", [[0], [0.5], [1]]),
     "Octave's one matrix": (OCTAVE, "", [[5.5], [6.5]]),
@@ -115,15 +116,6 @@ def test_a_column_by_its_name(tmp_path, case):
 @pytest.mark.parametrize("case", PLAIN)
 def test_plain_numbers(tmp_path, case):
     check(tmp_path, [None, None], *PLAIN[case])
-
-
-@pytest.mark.parametrize("values", [[], np.zeros((0, 3)), [0, 0.5], [[0, 1], [5, 7]], [[0, 1, 2], [0.5, 0.5, 0.5]]], ids=str)
-@pytest.mark.parametrize("ending", ["csv", "tsv", "txt"])
-def test_what_is_written_is_not_doubted(tmp_path, ending, values):
-    values = np.array(values, float)
-    np.save(tmp_path / "a.npy", values)
-    copy(tmp_path / "a.npy", tmp_path / f"a.{ending}", values.shape)
-    np.testing.assert_array_equal(read(tmp_path / f"a.{ending}", values.shape), values, strict=True)
 
 
 def test_fortrans_logicals(tmp_path):

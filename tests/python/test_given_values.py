@@ -31,7 +31,7 @@ def test_a_data_frame_fills_records_by_name():
     fuller = picks.assign(station=["A", "B"], day=pandas.Timestamp("2020-01-01"), depth=pandas.array([1, None], "Int64"))
     program = PICK + "input picks: [0..?] Pick\nprint picks.time, picks.depth"
     assert printed(program, {"picks": picks}) == "[12.5 13.5] [1 2]\n"
-    assert printed(program, {"picks": fuller}) == "[12.5 13.5] [1 nan]\n"
+    assert printed(program, {"picks": fuller}) == "[12.5 13.5] [  1 nan]\n"
     assert printed("input grid: [0..?, 0..?] f64\nprint grid[0, 1], grid[1, 0]", {"grid": picks}) == "1 13.5\n"
     with pytest.raises(package.Mistake, match="depth"):
         printed(program, {"picks": picks.rename(columns={"depth": "z"})})

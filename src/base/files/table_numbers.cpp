@@ -148,6 +148,8 @@ TableCursor::Place find_numbers(TopLines& top, TableLayout& layout) {
   }
   if (top.at(index) == nullptr) {
     if (!titles.empty()) refuse_for_lack_of_numbers(*titles[0]);
+    if (top.at(0) == nullptr || top.at(0)->text != kEmptyTable)
+      throw Malformed("expected a table of numbers, but found none");
     layout.width = layout.columns.size();
     layout.is_width_settled = true;
     return {};

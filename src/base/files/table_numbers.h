@@ -6,6 +6,9 @@
 
 namespace tessel::files {
 
+/// All the text of a table without elements. A file that is simply empty may be a failed export.
+inline constexpr std::string_view kEmptyTable = "# empty";
+
 /// Sets the layout's separator and width, and returns where the rows begin: at the first line that
 /// has only values. Each line above it must be a comment, or plainly a title.
 TableCursor::Place find_numbers(TopLines& top, TableLayout& layout);
