@@ -151,6 +151,9 @@ def test_a_missing_dataset_is_not_filled_from_another(tessel, tmp_path, how):
         assert "expected an array called vs, but found vp" in tessel("run", program, *how, status=1).stderr
     program = tessel.write("input vp, vs: [0..3] f64\nprint sum(vp + vs)")
     tessel("run", program, *how, "--bind", "vp=model.h5", "--bind", "vs=model.h5", status=1)
+    assert "vs.h5:vp" in tessel("run", program, *how, "--bind", "vp=model.h5", status=1).stderr
+    with h5py.File(tmp_path / "vs.h5", "a") as file:
+        file.move("vp", "speed")
     assert tessel("run", program, *how, "--bind", "vp=model.h5").stdout == "36000\n"  # vs.h5 is named for vs.
 
 
