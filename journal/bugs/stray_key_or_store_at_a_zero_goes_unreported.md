@@ -16,3 +16,8 @@ index, if there are at most 2^30: see `keyed_sum_of_a_vast_array_never_ends`.
 **Found by** the independent review of 7604032.
 
 **Since then** errors at skipped zeros are no longer promised, and the search and its tests have gone: see [guards.md](../guards.md).
+
+**Then** a review asked whether a value could differ. None was found that does. A skipped zero adds nothing to a sum, and stores nothing that could be read; a reduction that counts its zeros looks at their keys.
+In 150 random keyed reductions with strays, each run failed or gave the interpreter's answer with the strays masked out.
+The commonest mistake, a bound or a bin that is off by one, is an error again: `check_at_corners` in `lower/queries.cpp` evaluates an unmasked formula at the corners of its region, in a few scalar operations.
+Keys from arrays, and strays under a mask or inside the region, can still go unreported. The tests are in `tests/sparse/test_errors_at_zeros.py`, with one of those expected to fail.

@@ -8,6 +8,12 @@
 namespace tessel::lower {
 namespace {
 
+/// The first index of a range, or its last.
+Expr end_of(const Expr& range, bool is_last) {
+  const Expr last = add(builtin(Builtin::range_count, Type::integer(), {range}), integer(-1));
+  return builtin(Builtin::range_index, Type::integer(), {range, is_last ? last : integer(0)});
+}
+
 void emit_list(Builder& builder, const Query& query, const Pattern& pattern) {
   const Space entries{{builder.new_local("", Type::integer())}, builder.unknown_region(1, true)};
   ListPattern step{query.space.region, normal_form(builder, pattern, query.space),
@@ -85,6 +91,31 @@ VariableId emit_test(Builder& builder, const Space& space, const Pattern& patter
   auto test = [&] { builder.assign(serves, lower_hazard_test(builder, pattern.hazards, space)); };
   if (!pattern.hazards.empty()) builder.emit(If{serves, builder.collect(test), {}});
   return serves;
+}
+
+void check_at_corners(Builder& builder, const tree::Domain& domain,
+                      const std::vector<Expr>& subscripts, const Region& region,
+                      const std::string& what, Span span) {
+  const auto is_formula = [](const Expr& subscript) {
+    return !names_array(subscript) && !contains(subscript, [](const Expr& part) {
+      return part.op == Op::call || part.op == Op::extern_call || part.op == Op::reduce;
+    });
+  };
+  if (!domain.mask.empty() || !std::ranges::all_of(subscripts, is_formula)) return;
+  const Region own = lower_space(builder, domain).region;
+  for (unsigned corner = 0; corner < 1U << own.rank(); ++corner) {
+    std::vector<Expr> there = subscripts;
+    for (Expr& subscript : there) {
+      rewrite(subscript, [&](Expr& part) {
+        for (int d = 0; d < own.rank(); ++d)
+          if (is_variable(part, domain.indices[d]))
+            part = end_of(axis(builder.program, own, d), corner >> d & 1);
+      });
+      subscript = lower_value(builder, std::move(subscript));
+    }
+    builder.hold(select(has_indices(builder, own),
+                        checked_position(builder, region, there, what, span), integer(0)));
+  }
 }
 
 Expr emit_room_test(Builder& builder, ArrayId array, Expr stores) {

@@ -45,6 +45,14 @@ void emit_query(Builder& builder, const Query& query);
 VariableId emit_test(Builder& builder, const Space& space, const Pattern& pattern,
                      const Expr& condition = boolean(true));
 
+/// A query never looks at the keys or subscripts of the zeros that it skips. This emits a check
+/// that they are in `region`, which is `what`, at the domain's corners. That finds every stray of a
+/// formula that only rises or falls along each index. It does nothing under a mask, or if they read
+/// arrays.
+void check_at_corners(Builder& builder, const tree::Domain& domain,
+                      const std::vector<Expr>& subscripts, const Region& region,
+                      const std::string& what, Span span);
+
 /// Emits a test that the array is sparse, and stays so if it takes as many `stores` as that float
 /// says.
 Expr emit_room_test(Builder& builder, ArrayId array, Expr stores);

@@ -204,6 +204,10 @@ class ReduceQuery : public ReducePattern {
       }
     };
     query.over_list = [=, this](const Listing& listing) {
+      if (const tree::Reduce& written = original_.reduce[0];
+          written.form == Form::keyed && !outer_.is_guarded())
+        check_at_corners(builder_, written.domain, written.keys, results_.region,
+                         "the region of keys", written.keys[0].span);
       if (has_gaps_ && kept_ == 0 && ignores_order())
         return store_with_one_gap(listing, size_of_only_gap(listing));
       store(over(listed, listing));

@@ -274,6 +274,10 @@ class StoreQuery {
   }
 
   void scatter(const Listing& listing) const {
+    if (!covers_sparse_array_)
+      check_at_corners(builder_, domain_, target_.operands,
+                       Region(builder_.program.arrays[array_].region),
+                       builder_.program.quoted_as_written(target_), target_.span);
     Expr stored = target_;
     stored.operands = listing.translate(target_.operands);
     lower_scatter(builder_,
