@@ -237,6 +237,11 @@ class PlanWriter {
     const StepId head = here();
     write(loop.body);
     add(plan::Jump{head});
+    // An exit that has no target yet is from a scope around the loop.
+    for (const auto& [label, exits] : exits_)
+      for (const StepId exit : exits)
+        if (auto& jump = action<plan::Jump>(exit); exit >= head && jump.target == StepId())
+          jump.leaves_iterations |= loop.iterate;
   }
 
   void write(const Scope& scope) {

@@ -124,6 +124,8 @@ class ProductWriter {
   }
 
   void add_checks(plan::Product& product) {
+    product.first_trip = plan::Slot((writer_.plan.frame_bytes + 7) / 8 * 8);
+    writer_.plan.frame_bytes = product.first_trip.value + sizeof(std::int64_t);
     const std::string matrix = quoted(program_.arrays[product.matrix].info);
     product.meets_zeros = writer_.add_check(
         {"this product has met a NaN or an infinity, which would spread through the zeros of " +

@@ -122,6 +122,7 @@ struct Product {
   int factors = 1;       // How many of those an element of x has in each lane: two for A * w * u.
   bool repeats = false;  // It is in a loop, where it must not cost a round.
   int meets_zeros = 0;   // A check, numbered as in a kernel::Trap.
+  Slot first_trip;  // An int, if it inspects: the iteration, from 1, in which it first ran; or 0.
   Span span;
 };
 
@@ -162,7 +163,8 @@ struct Scalars {
 
 struct Jump {
   StepId target;
-  std::optional<Slot> unless;  // A bool. If it is true, the next step follows after all.
+  std::optional<Slot> unless;      // A bool. If it is true, the next step follows after all.
+  bool leaves_iterations = false;  // It leaves a loop whose trips are iterations.
 };
 
 /// Enters a recursive function; all others were inlined. It first pushes the function's slots and
