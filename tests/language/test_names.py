@@ -43,3 +43,12 @@ def test_a_name_that_is_not_yet_known_is_refused(tessel):
 def test_a_default_cannot_change_a_parameter_that_is_not_inout(tessel):
     text = "fn bump(inout a: [Line] f64) -> int { a += 1; return 1 }\nfn f(a: [Line] f64, k: int = bump(a)) = k\nprint f(y)"
     assert "would change `a`" in tessel("check", tessel.write(HEAD + text), status=1).stderr
+
+
+def test_write_starts_a_statement_before_any_formula_and_can_still_be_a_name(tessel):
+    text = """fn write(to: f64) { print to }
+write -y to "a.npy"; read y from "a.npy"
+write (y - 3) / 2 to "a.npy"; read y from "a.npy"
+write(y[0]); let to = 1
+"""
+    assert tessel("run", tessel.write(HEAD + text), "--interpret").stdout == "-2\n"

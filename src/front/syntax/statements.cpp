@@ -95,6 +95,19 @@ void parse_outputs(Cursor& in, Block& block) {
   } while (in.accept(","));
 }
 
+/// `write` can also be a name. So in `write (a + b) / 2 to path`, only the `to` tells.
+bool writes_formula(const Cursor& in) {
+  if (!in.at("write") || (in.peek(1).text != "-" && in.peek(1).text != "(")) return false;
+  int depth = 0;
+  for (std::size_t ahead = 1; in.peek(ahead).kind != Token::Kind::end; ++ahead) {
+    const Token& token = in.peek(ahead);
+    if (depth == 0 && (token.starts_line || token.text == ";" || token.text == "}")) return false;
+    if (depth == 0 && token.text == "to") return true;
+    depth += int(token.text == "(") - int(token.text == ")");
+  }
+  return false;
+}
+
 Transfer parse_transfer(Cursor& in) {
   Transfer transfer{in.next().text == "write", parse_expr(in)};
   in.expect(transfer.write ? "to" : "from");
@@ -131,7 +144,8 @@ void parse_statement(Cursor& in, Block& block, Diagnostics& diagnostics) {
   if (in.accept("print")) return add(parse_print(in));
   if (in.accept("assert")) return add(parse_assert(in));
   if (before_word && in.accept("output")) return parse_outputs(in, block);
-  if (before_word && (in.at("read") || in.at("write"))) return add(parse_transfer(in));
+  if ((before_word && (in.at("read") || in.at("write"))) || writes_formula(in))
+    return add(parse_transfer(in));
   add(parse_assignment_or_call(in));
 }
 
